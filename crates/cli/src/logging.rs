@@ -1,0 +1,36 @@
+//! Sends the `tracing` logs of every crate to standard error, as text or as JSON lines.
+
+use std::io::{IsTerminal, stderr};
+
+use clap::{Args, ValueEnum};
+use tracing_subscriber::EnvFilter;
+
+/// The logging options that every command takes.
+#[derive(Args)]
+#[command(next_help_heading = "Logging")]
+pub struct Options {
+    /// What to log: error, warn, info, debug, or a list such as `warn,instep_node=debug`
+    #[arg(long, global = true, env = "INSTEP_LOG", value_name = "FILTER")]
+    log: Option<String>,
+    /// The form of log lines
+    #[arg(long, global = true, env = "INSTEP_LOG_FORMAT", value_name = "FORMAT", default_value = "text")]
+    log_format: Format,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Format {
+    Text,
+    Json,
+}
+
+impl Options {
+    /// Installs the process's logger, at `default_level` unless the user chose a filter.
+    pub fn install(&self, default_level: &str) {
+        let filter = EnvFilter::new(self.log.as_deref().unwrap_or(default_level));
+        let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr).log_internal_errors(false);
+        match self.log_format {
+            Format::Text => logger.with_ansi(stderr().is_terminal()).init(),
+            Format::Json => logger.json().init(),
+        }
+    }
+}
