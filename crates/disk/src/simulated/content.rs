@@ -1,0 +1,98 @@
+//! The bytes of one simulated file: what a reader sees, what is durable, and the writes in between.
+
+use rand::{Rng, rngs::SmallRng};
+
+/// A torn write keeps or loses whole sectors of this size, or else keeps a prefix of any length.
+const SECTOR_BYTES: usize = 512;
+
+#[derive(Clone, Debug)]
+enum Write {
+    Bytes(usize, Vec<u8>),
+    Length(usize),
+}
+
+/// One file's bytes.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Content {
+    pub(super) visible: Vec<u8>,
+    durable: Vec<u8>,
+    unsynced: Vec<Write>,
+}
+
+fn put(file: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
+    if file.len() < offset {
+        file.resize(offset, 0);
+    }
+    let (over, beyond) = bytes.split_at(bytes.len().min(file.len() - offset));
+    file[offset..offset + over.len()].copy_from_slice(over);
+    file.extend_from_slice(beyond);
+}
+
+impl Content {
+    pub(super) fn write(&mut self, offset: usize, bytes: &[u8]) {
+        if !bytes.is_empty() {
+            put(&mut self.visible, offset, bytes);
+            self.unsynced.push(Write::Bytes(offset, bytes.to_vec()));
+        }
+    }
+
+    pub(super) fn truncate(&mut self, len: usize) {
+        self.visible.resize(len, 0);
+        self.unsynced.push(Write::Length(len));
+    }
+
+    pub(super) fn sync(&mut self) {
+        for write in self.unsynced.drain(..) {
+            match write {
+                Write::Bytes(offset, bytes) => put(&mut self.durable, offset, &bytes),
+                Write::Length(len) => self.durable.resize(len, 0),
+            }
+        }
+        self.durable.resize(self.visible.len(), 0);
+    }
+
+    /// Lets a random part of the unsynced writes reach the medium, and forgets the rest.
+    pub(super) fn sync_partly(&mut self, random: &mut SmallRng) {
+        let writes = std::mem::take(&mut self.unsynced);
+        let whole = match random.random_range(0..4) {
+            0 => return,
+            1 => 0,
+            _ => random.random_range(0..=writes.len()),
+        };
+        let in_order = random.random();
+        for (index, write) in writes.into_iter().enumerate() {
+            match write {
+                Write::Length(len) if index < whole || random.random() => self.durable.resize(len, 0),
+                Write::Length(_) => {}
+                Write::Bytes(offset, bytes) if index < whole => put(&mut self.durable, offset, &bytes),
+                Write::Bytes(offset, bytes) if in_order => {
+                    put(&mut self.durable, offset, &bytes[..random.random_range(0..=bytes.len())]);
+                }
+                Write::Bytes(offset, bytes) => {
+                    for (sector, piece) in bytes.chunks(SECTOR_BYTES).enumerate() {
+                        if random.random_ratio(2, 3) {
+                            put(&mut self.durable, offset + sector * SECTOR_BYTES, piece);
+                        }
+                    }
+                }
+            }
+            if in_order && index >= whole {
+                return;
+            }
+        }
+    }
+
+    /// Drops what is not durable.
+    pub(super) fn revert(&mut self) {
+        self.unsynced.clear();
+        self.visible.clone_from(&self.durable);
+    }
+
+    pub(super) fn flip(&mut self, offset: usize, mask: u8) {
+        for copy in [&mut self.visible, &mut self.durable] {
+            if let Some(byte) = copy.get_mut(offset) {
+                *byte ^= mask;
+            }
+        }
+    }
+}

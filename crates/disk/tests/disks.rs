@@ -1,0 +1,100 @@
+//! Both disks keep the same contract, and the simulated one really does break things.
+
+use std::{collections::BTreeSet, io::ErrorKind};
+
+use instep_disk::{Disk, Job, RealDisk, SimDisk};
+
+fn keeps_the_contract(disk: &dyn Disk) {
+    assert_eq!(disk.open("a/b").unwrap_err().kind(), ErrorKind::NotFound);
+    let file = disk.create("a/b").unwrap();
+    file.write_at(2, b"xy").unwrap();
+    assert_eq!(file.read_at(3, &mut [0; 2]).unwrap_err().kind(), ErrorKind::UnexpectedEof);
+    disk.rename("a/b", "c/d/e").unwrap();
+    file.truncate(3).unwrap();
+    assert_eq!(disk.read("c/d/e").unwrap().unwrap(), b"\0\0x");
+    disk.replace("c/f", b"new").unwrap();
+    assert_eq!(disk.list("c").unwrap(), ["d", "f"]);
+    disk.remove_dir("c").unwrap();
+    disk.remove("c/f").unwrap();
+    assert!(disk.list("c").unwrap().is_empty());
+    assert_eq!(file.len().unwrap(), 3);
+    let lock = disk.lock().unwrap();
+    assert_eq!(disk.lock().unwrap_err().kind(), ErrorKind::WouldBlock);
+    drop(lock);
+    disk.lock().unwrap();
+}
+
+#[test]
+fn both_disks_keep_the_contract() {
+    keeps_the_contract(&SimDisk::new(0));
+    keeps_the_contract(&RealDisk::open(tempfile::tempdir().unwrap().path().join("new/data")).unwrap());
+}
+
+#[test]
+fn a_power_loss_keeps_what_was_synced_and_tears_the_rest() {
+    let mut outcomes = BTreeSet::new();
+    for seed in 0..100 {
+        let disk = SimDisk::new(seed);
+        disk.replace("log", b"kept").unwrap();
+        let file = disk.open("log").unwrap();
+        file.write_at(4, b"ab").unwrap();
+        disk.create("unnamed").unwrap().sync().unwrap();
+        disk.power_loss();
+        assert!(file.len().is_err());
+        let log = disk.read("log").unwrap().unwrap();
+        assert!(log.starts_with(b"kept"));
+        outcomes.insert((log.len(), disk.open("unnamed").is_ok()));
+    }
+    assert_eq!(outcomes.len(), 6);
+}
+
+#[test]
+fn replace_is_atomic_at_every_crash_point() {
+    for seed in 0..200 {
+        let disk = SimDisk::new(seed);
+        disk.replace("dir/file", b"old").unwrap();
+        disk.crash_after(seed % 6);
+        let replaced = disk.replace("dir/file", b"new").is_ok();
+        assert_eq!(replaced, !disk.has_crashed());
+        disk.power_loss();
+        let bytes = disk.read("dir/file").unwrap().unwrap();
+        assert!(bytes == b"new" || (!replaced && bytes == b"old"));
+    }
+}
+
+#[test]
+fn a_retried_sync_does_not_save_what_the_failed_one_lost() {
+    let lost = (0..20).filter(|&seed| {
+        let disk = SimDisk::new(seed);
+        disk.replace("log", b"").unwrap();
+        let file = disk.open("log").unwrap();
+        file.write_at(0, b"data").unwrap();
+        disk.fail_syncs(1);
+        assert!(file.sync().is_err());
+        file.sync().unwrap();
+        disk.power_loss();
+        disk.read("log").unwrap().unwrap() != b"data"
+    });
+    assert!(lost.count() > 0);
+}
+
+#[test]
+fn a_disk_fills_flips_and_rewinds() {
+    let disk = SimDisk::new(0);
+    disk.replace("file", b"abc").unwrap();
+    let backup = disk.snapshot();
+    disk.set_capacity(Some(4));
+    assert_eq!(disk.open("file").unwrap().write_at(3, b"de").unwrap_err().kind(), ErrorKind::StorageFull);
+    disk.flip_byte("file", 0);
+    assert_ne!(disk.read("file").unwrap().unwrap()[0], b'a');
+    disk.rewind(&backup);
+    assert_eq!(disk.read("file").unwrap().unwrap(), b"abc");
+}
+
+#[test]
+fn a_ticket_yields_the_result_once_the_job_has_run() {
+    let (job, ticket) = Job::new("answer", || 42);
+    assert_eq!(ticket.take(), None);
+    job.run();
+    assert_eq!((ticket.take(), ticket.take()), (Some(42), None));
+}
