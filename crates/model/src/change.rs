@@ -1,0 +1,214 @@
+//! One signed step in a tree's history.
+
+use std::ops::Deref;
+
+use smallvec::SmallVec;
+
+use crate::{
+    ChangeId, DeviceId, Heads, Payload, PayloadHash, Root, SecretKey, Signature, TreeId,
+    codec::{Malformed, Reader, put_varint},
+    ids::Domain,
+    keys, limits,
+};
+
+/// How a change's payload is read.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum Kind {
+    /// An RFC 7396 JSON merge patch. One that does not parse leaves the value as it was.
+    Patch = 0,
+    /// Bytes that instep does not look at.
+    Opaque = 1,
+    /// The object is deleted, whatever else happened at the same time. No payload.
+    Tombstone = 2,
+}
+
+/// Why a change can never be part of a tree.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum InvalidChange {
+    /// No parents, or too many.
+    #[error("a change needs 1 to {} parents", limits::PARENTS)]
+    ParentCount,
+    /// The payload is over the limit for its kind.
+    #[error(
+        "the payload is too large: the limits are {} bytes, and {} for JSON",
+        limits::PAYLOAD_BYTES,
+        limits::PATCH_BYTES
+    )]
+    TooLarge,
+    /// The payload is inline although large, or the reverse, or belongs to a tombstone.
+    #[error("the payload's form does not fit its length or kind")]
+    PayloadForm,
+    /// The root is a parent of something other than a first change by the root's author.
+    #[error("only the object's author can write directly on its root, and with no other parent")]
+    NotFirstChange,
+    /// The root does not hash to the change's tree id.
+    #[error("the root belongs to another object")]
+    WrongRoot,
+}
+
+/// A change without its tree id, as it is sent and stored wherever the tree is clear from the context.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Body {
+    /// The changes that it follows. A tree's first change has the root alone, see [`TreeId::as_change`].
+    pub parents: Heads,
+    /// Who signed it.
+    pub author: DeviceId,
+    /// Milliseconds since 1970 on the author's clock. It decides nothing.
+    pub time_ms: u64,
+    /// How the payload is read.
+    pub kind: Kind,
+    /// The content.
+    pub payload: Payload,
+    /// The author's signature of the change's id.
+    pub signature: Signature,
+}
+
+impl Body {
+    /// Appends all of it.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        out.extend_from_slice(&self.author.0);
+        self.parents.encode(out);
+        self.encode_tail(out);
+    }
+
+    /// Reads what [`Body::encode`] wrote.
+    pub fn decode(input: &mut Reader<'_>) -> Result<Self, Malformed> {
+        let author = DeviceId(input.array()?);
+        let parents = Heads::decode(input)?;
+        Self::decode_tail(input, author, parents)
+    }
+
+    /// Appends all but the author and parents, for formats that have a shorter way to give those.
+    pub fn encode_tail(&self, out: &mut Vec<u8>) {
+        put_varint(out, self.time_ms);
+        put_varint(out, self.payload.len() << 2 | self.kind as u64);
+        out.extend_from_slice(&self.signature.0);
+        match &self.payload {
+            Payload::Inline(bytes) => out.extend_from_slice(bytes),
+            Payload::Large { hash, .. } => out.extend_from_slice(&hash.0),
+        }
+    }
+
+    /// Reads what [`Body::encode_tail`] wrote.
+    pub fn decode_tail(input: &mut Reader<'_>, author: DeviceId, parents: Heads) -> Result<Self, Malformed> {
+        let time_ms = input.varint()?;
+        let len_and_kind = input.varint()?;
+        let kind = match len_and_kind & 3 {
+            0 => Kind::Patch,
+            1 => Kind::Opaque,
+            2 => Kind::Tombstone,
+            _ => return Err(Malformed("unknown kind of change")),
+        };
+        let signature = Signature(input.array()?);
+        let payload = match len_and_kind >> 2 {
+            len if len <= limits::INLINE_PAYLOAD_BYTES as u64 => Payload::Inline(input.bytes(len as usize)?),
+            len => Payload::Large { len, hash: PayloadHash(input.array()?) },
+        };
+        Ok(Self { parents, author, time_ms, kind, payload, signature })
+    }
+
+    fn check_form(&self, tree: TreeId) -> Result<(), InvalidChange> {
+        let len = self.payload.len();
+        let inline = matches!(self.payload, Payload::Inline(_));
+        if self.parents.is_empty() || self.parents.len() > limits::PARENTS {
+            Err(InvalidChange::ParentCount)
+        } else if self.parents.len() > 1 && self.parents.has(&tree.as_change()) {
+            Err(InvalidChange::NotFirstChange)
+        } else if len > if self.kind == Kind::Patch { limits::PATCH_BYTES } else { limits::PAYLOAD_BYTES } {
+            Err(InvalidChange::TooLarge)
+        } else if inline != (len <= limits::INLINE_PAYLOAD_BYTES as u64) || (self.kind == Kind::Tombstone && len > 0) {
+            Err(InvalidChange::PayloadForm)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn id(&self, tree: TreeId) -> ChangeId {
+        let mut bytes = SmallVec::<[u8; 256]>::new();
+        bytes.extend_from_slice(&tree.0);
+        bytes.extend_from_slice(&self.author.0);
+        bytes.extend_from_slice(&self.time_ms.to_le_bytes());
+        bytes.push(self.kind as u8);
+        bytes.extend_from_slice(&self.payload.len().to_le_bytes());
+        bytes.extend_from_slice(&self.payload.hash().0);
+        self.parents.iter().for_each(|parent| bytes.extend_from_slice(&parent.0));
+        ChangeId(Domain::Change.hash(&bytes))
+    }
+}
+
+/// A well-formed change, whose id is the hash of its fields. Its signature is checked apart, mostly in batches.
+///
+/// It dereferences to its [`Body`].
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Change {
+    id: ChangeId,
+    tree: TreeId,
+    body: Body,
+}
+
+impl Change {
+    /// Checks the form of `body` and hashes it.
+    pub fn new(tree: TreeId, body: Body) -> Result<Self, InvalidChange> {
+        body.check_form(tree)?;
+        Ok(Self { id: body.id(tree), tree, body })
+    }
+
+    /// Makes and signs a change.
+    pub fn sign(
+        key: &SecretKey,
+        tree: TreeId,
+        parents: Heads,
+        time_ms: u64,
+        kind: Kind,
+        payload: Payload,
+    ) -> Result<Self, InvalidChange> {
+        let body = Body { parents, author: key.id(), time_ms, kind, payload, signature: Signature([0; 64]) };
+        let mut change = Self::new(tree, body)?;
+        change.body.signature = key.sign_hash(&change.id.0);
+        Ok(change)
+    }
+
+    /// The change's id.
+    pub fn id(&self) -> ChangeId {
+        self.id
+    }
+
+    /// The tree that it belongs to.
+    pub fn tree(&self) -> TreeId {
+        self.tree
+    }
+
+    /// Gives up the fields.
+    pub fn into_body(self) -> Body {
+        self.body
+    }
+
+    /// Whether its parent is the root.
+    pub fn is_first(&self) -> bool {
+        self.parents.has(&self.tree.as_change())
+    }
+
+    /// Checks the change against the root of its tree. Needed for first changes, harmless for others.
+    pub fn check_root(&self, root: &Root) -> Result<(), InvalidChange> {
+        if root.id() != self.tree {
+            Err(InvalidChange::WrongRoot)
+        } else if self.is_first() && root.author != self.author {
+            Err(InvalidChange::NotFirstChange)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Whether the author signed it. [`crate::verify_changes`] is several times faster for many.
+    pub fn is_signed(&self) -> bool {
+        keys::verify_hash(&self.author, &self.id.0, &self.signature)
+    }
+}
+
+impl Deref for Change {
+    type Target = Body;
+
+    fn deref(&self) -> &Body {
+        &self.body
+    }
+}

@@ -1,0 +1,157 @@
+//! The cluster map: which nodes there are, and which of them own a space.
+
+use std::{cmp::Reverse, collections::BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    DeviceId, Digest, SecretKey, Signature, SpaceId,
+    ids::{Domain, hash},
+    keys, limits,
+};
+
+/// How many nodes own each space. A change is saved once two of them have it.
+pub const OWNERS: usize = 3;
+
+/// A node's number in the map. It is never given to another node.
+pub type NodeIndex = u16;
+
+/// Why a cluster map cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum MapError {
+    /// The text is not a cluster file.
+    #[error("{0}")]
+    Syntax(#[from] toml::de::Error),
+    /// Too few nodes, or too many.
+    #[error("a cluster needs {OWNERS} to {most} nodes, and this one has {0}", most = limits::NODES)]
+    NodeCount(usize),
+    /// Two nodes share an index, a key or an address.
+    #[error("node {0} has the same index, id or address as another node")]
+    Repeated(NodeIndex),
+    /// An address lacks its host or port.
+    #[error("the address {0:?} is not HOST:PORT")]
+    Address(String),
+}
+
+/// One node.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeInfo {
+    /// Its number.
+    pub index: NodeIndex,
+    /// Its public key.
+    pub id: DeviceId,
+    /// `HOST:PORT`, for devices and nodes alike.
+    pub address: String,
+    /// Nodes that can fail together share a zone. Empty means a zone of its own.
+    #[serde(default)]
+    pub zone: String,
+}
+
+/// The nodes of a cluster at one version. A map from a local file is trusted; one from the network must be signed.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClusterMap {
+    /// The key that creates spaces and signs maps.
+    pub admin: DeviceId,
+    /// 1 for a new cluster, then one more for each successor.
+    pub version: u64,
+    /// The [`ClusterMap::hash`] of the version before; zero for the first.
+    pub previous: Digest,
+    /// The admin's signature of the hash, in hex.
+    pub signature: String,
+    /// The nodes.
+    #[serde(rename = "node")]
+    pub nodes: Vec<NodeInfo>,
+}
+
+impl ClusterMap {
+    /// The first map of a cluster.
+    pub fn new(admin: &SecretKey, nodes: Vec<NodeInfo>) -> Result<Self, MapError> {
+        Self::signed(admin, 1, Digest::default(), nodes)
+    }
+
+    /// The map that follows this one.
+    pub fn successor(&self, admin: &SecretKey, nodes: Vec<NodeInfo>) -> Result<Self, MapError> {
+        Self::signed(admin, self.version + 1, self.hash(), nodes)
+    }
+
+    fn signed(admin: &SecretKey, version: u64, previous: Digest, nodes: Vec<NodeInfo>) -> Result<Self, MapError> {
+        let mut map = Self { admin: admin.id(), version, previous, signature: String::new(), nodes };
+        map.check()?;
+        map.signature = hex::encode(admin.sign_hash(&map.hash().0).0);
+        Ok(map)
+    }
+
+    /// Reads a cluster file.
+    pub fn from_toml(text: &str) -> Result<Self, MapError> {
+        let map: Self = toml::from_str(text)?;
+        map.check()?;
+        Ok(map)
+    }
+
+    /// The text of a cluster file.
+    pub fn to_toml(&self) -> String {
+        toml::to_string(self).expect("a map has no part that TOML cannot hold")
+    }
+
+    fn check(&self) -> Result<(), MapError> {
+        if !(OWNERS..=limits::NODES).contains(&self.nodes.len()) {
+            return Err(MapError::NodeCount(self.nodes.len()));
+        }
+        let (mut indexes, mut ids, mut addresses) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+        for node in &self.nodes {
+            if !(indexes.insert(node.index) && ids.insert(node.id) && addresses.insert(&node.address)) {
+                return Err(MapError::Repeated(node.index));
+            }
+            if !node
+                .address
+                .rsplit_once(':')
+                .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())
+            {
+                return Err(MapError::Address(node.address.clone()));
+            }
+        }
+        Ok(())
+    }
+
+    /// The hash of everything but the signature.
+    pub fn hash(&self) -> Digest {
+        let fields = (&self.admin, self.version, &self.previous, &self.nodes);
+        Digest(Domain::Map.hash(&postcard::to_stdvec(&fields).expect("a map has no part that fails to encode")))
+    }
+
+    /// Whether the map is well-formed and signed by `admin`.
+    pub fn is_signed_by(&self, admin: &DeviceId) -> bool {
+        self.admin == *admin
+            && self.check().is_ok()
+            && hex::FromHex::from_hex(&self.signature)
+                .is_ok_and(|signature| keys::verify_hash(admin, &self.hash().0, &Signature(signature)))
+    }
+
+    /// The node with this number.
+    pub fn node(&self, index: NodeIndex) -> Option<&NodeInfo> {
+        self.nodes.iter().find(|node| node.index == index)
+    }
+
+    /// The node with this key.
+    pub fn node_with_id(&self, id: &DeviceId) -> Option<&NodeInfo> {
+        self.nodes.iter().find(|node| node.id == *id)
+    }
+
+    /// Every node in the space's rendezvous order, with the best of each zone ahead of all the rest.
+    pub fn ranking(&self, space: &SpaceId) -> Vec<NodeIndex> {
+        let mut nodes: Vec<_> = self.nodes.iter().collect();
+        nodes.sort_by_cached_key(|node| Reverse(hash(Domain::Placement, &[&space.0, &node.index.to_le_bytes()])));
+        let mut zones = BTreeSet::new();
+        let (firsts, rest): (Vec<_>, Vec<_>) =
+            nodes.into_iter().partition(|node| node.zone.is_empty() || zones.insert(&node.zone));
+        firsts.into_iter().chain(rest).map(|node| node.index).collect()
+    }
+
+    /// The nodes that keep the space: the first of its [`ClusterMap::ranking`]. It hashes once per node, so keep the result.
+    pub fn owners(&self, space: &SpaceId) -> [NodeIndex; OWNERS] {
+        let ranking = self.ranking(space);
+        std::array::from_fn(|rank| ranking[rank])
+    }
+}

@@ -1,0 +1,89 @@
+//! Digests of heads: LtHash over a type's trees, and a plain hash over a space's types.
+
+use std::fmt;
+
+use crate::{Digest, Heads, TreeId, TypeName, ids::Domain};
+
+const LANES: usize = 1024;
+
+/// The LtHash (1,024 lanes of 16 bits) of a set of (tree, known heads). Updates take constant time, and a writer
+/// cannot craft two sets that collide.
+#[derive(Clone, PartialEq, Eq)]
+pub struct SetHash(Box<[u16; LANES]>);
+
+impl SetHash {
+    /// The size of the stored form.
+    pub const BYTES: usize = 2 * LANES;
+
+    /// Adds a tree.
+    pub fn insert(&mut self, tree: &TreeId, heads: &Heads) {
+        self.combine(tree, heads, u16::wrapping_add);
+    }
+
+    /// Takes out a tree that was added with these heads.
+    pub fn remove(&mut self, tree: &TreeId, heads: &Heads) {
+        self.combine(tree, heads, u16::wrapping_sub);
+    }
+
+    /// Adds all the trees of another set.
+    pub fn add(&mut self, other: &Self) {
+        self.0.iter_mut().zip(other.0.iter()).for_each(|(lane, more)| *lane = lane.wrapping_add(*more));
+    }
+
+    /// The short form, which replicas exchange.
+    pub fn digest(&self) -> Digest {
+        Digest(Domain::TypeDigest.hash(&self.to_bytes()))
+    }
+
+    /// The stored form.
+    pub fn to_bytes(&self) -> [u8; Self::BYTES] {
+        let mut bytes = [0; Self::BYTES];
+        bytes.as_chunks_mut().0.iter_mut().zip(self.0.iter()).for_each(|(pair, lane)| *pair = lane.to_le_bytes());
+        bytes
+    }
+
+    /// Reads the stored form.
+    pub fn from_bytes(bytes: &[u8; Self::BYTES]) -> Self {
+        let pairs = bytes.as_chunks().0;
+        Self(Box::new(std::array::from_fn(|lane| u16::from_le_bytes(pairs[lane]))))
+    }
+
+    #[inline]
+    fn combine(&mut self, tree: &TreeId, heads: &Heads, op: impl Fn(u16, u16) -> u16) {
+        let mut hasher = Domain::Entry.hasher();
+        hasher.update(&tree.0);
+        for head in heads.iter() {
+            hasher.update(&head.0);
+        }
+        let mut bytes = [0; Self::BYTES];
+        hasher.finalize_xof().fill(&mut bytes);
+        for (lane, pair) in self.0.iter_mut().zip(bytes.as_chunks().0) {
+            *lane = op(*lane, u16::from_le_bytes(*pair));
+        }
+    }
+}
+
+impl Default for SetHash {
+    /// The hash of no trees.
+    fn default() -> Self {
+        Self(Box::new([0; LANES]))
+    }
+}
+
+impl fmt::Debug for SetHash {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.digest().fmt(f)
+    }
+}
+
+/// The digest of a space, from its types' digests in any order. Types without trees make no difference.
+pub fn space_digest(types: impl IntoIterator<Item = (TypeName, Digest)>) -> Digest {
+    let empty = SetHash::default().digest();
+    let mut types: Vec<_> = types.into_iter().filter(|(_, digest)| *digest != empty).collect();
+    types.sort_unstable();
+    let mut hasher = Domain::SpaceDigest.hasher();
+    for (ty, digest) in &types {
+        hasher.update(&[ty.as_str().len() as u8]).update(ty.as_str().as_bytes()).update(&digest.0);
+    }
+    Digest(hasher.finalize().into())
+}

@@ -1,0 +1,155 @@
+//! The 32-byte names of things: lowercase hex in text, raw bytes on the wire.
+
+use std::{fmt, str::FromStr};
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+/// Text that is not an id.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("not a {0}: expected 64 hex digits")]
+pub struct ParseIdError(&'static str);
+
+macro_rules! id {
+    ($(#[$doc:meta])* $name:ident, $what:literal) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Default)]
+        pub struct $name(pub [u8; 32]);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.pad(&hex::encode(self.0))
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.write_str(&hex::encode(&self.0[..6]))
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = ParseIdError;
+
+            fn from_str(text: &str) -> Result<Self, ParseIdError> {
+                hex::FromHex::from_hex(text).map(Self).map_err(|_| ParseIdError($what))
+            }
+        }
+
+        impl Serialize for $name {
+            fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+                if out.is_human_readable() { out.collect_str(self) } else { self.0.serialize(out) }
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
+                if input.is_human_readable() {
+                    String::deserialize(input)?.parse().map_err(de::Error::custom)
+                } else {
+                    Deserialize::deserialize(input).map(Self)
+                }
+            }
+        }
+    };
+}
+
+id!(
+    /// A space: the hash of its cluster's admin key and its name.
+    SpaceId,
+    "space id"
+);
+id!(
+    /// The Ed25519 public key of a device, a node or the cluster's admin.
+    DeviceId,
+    "device id"
+);
+id!(
+    /// A tree, or object: the hash of its root.
+    TreeId,
+    "object id"
+);
+id!(
+    /// A change: the hash of all of it but the signature.
+    ChangeId,
+    "change id"
+);
+id!(
+    /// The hash of a payload.
+    PayloadHash,
+    "payload hash"
+);
+id!(
+    /// A summary of the heads of every tree in a type or a space.
+    Digest,
+    "digest"
+);
+
+/// The first eight bytes of a tree id, which order as the ids do. Two trees can share one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Default, Serialize, Deserialize)]
+pub struct Prefix(#[serde(with = "postcard::fixint::be")] pub u64);
+
+impl Prefix {
+    /// The first prefix.
+    pub const MIN: Self = Self(0);
+    /// The last prefix.
+    pub const MAX: Self = Self(u64::MAX);
+}
+
+impl TreeId {
+    /// The short reference to this tree.
+    pub fn prefix(&self) -> Prefix {
+        let [a, b, c, d, e, f, g, h, ..] = self.0;
+        Prefix(u64::from_be_bytes([a, b, c, d, e, f, g, h]))
+    }
+
+    /// The root, as the parent of the tree's first change.
+    pub fn as_change(&self) -> ChangeId {
+        ChangeId(self.0)
+    }
+}
+
+impl SpaceId {
+    /// The id of the space called `name` in the cluster that `admin` runs.
+    pub fn named(admin: &DeviceId, name: &str) -> Self {
+        Self(hash(Domain::Space, &[&admin.0, name.as_bytes()]))
+    }
+}
+
+/// What a hash is of. Each has its own BLAKE3 key, so no bytes hash alike in two roles.
+#[derive(Clone, Copy)]
+pub(crate) enum Domain {
+    Space = 1,
+    Root = 2,
+    Change = 3,
+    InlinePayload = 4,
+    Chunk = 5,
+    LargePayload = 6,
+    Entry = 7,
+    TypeDigest = 8,
+    SpaceDigest = 9,
+    Map = 10,
+    Placement = 11,
+}
+
+impl Domain {
+    pub(crate) fn key(self) -> [u8; 32] {
+        let mut key = *b"instep format 1, hash domain no.";
+        key[31] = self as u8;
+        key
+    }
+
+    pub(crate) fn hasher(self) -> blake3::Hasher {
+        blake3::Hasher::new_keyed(&self.key())
+    }
+
+    pub(crate) fn hash(self, bytes: &[u8]) -> [u8; 32] {
+        blake3::keyed_hash(&self.key(), bytes).into()
+    }
+}
+
+/// The hash of `parts` joined. At most one part may vary in length.
+pub(crate) fn hash(domain: Domain, parts: &[&[u8]]) -> [u8; 32] {
+    let mut joined = smallvec::SmallVec::<[u8; 256]>::new();
+    parts.iter().for_each(|part| joined.extend_from_slice(part));
+    domain.hash(&joined)
+}

@@ -1,0 +1,89 @@
+//! Ed25519 keys and signatures, under the ZIP-215 rules, on which single and batch checks agree.
+
+use std::{fmt, str::FromStr};
+
+use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes, batch};
+use rand_chacha::{ChaCha12Rng, rand_core::SeedableRng};
+
+use crate::{Change, DeviceId, ParseIdError};
+
+/// Sets signed hashes apart from what the same key signs in a TLS handshake.
+const CONTEXT: &[u8; 15] = b"instep signed 1";
+
+/// An Ed25519 signature.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Signature(pub [u8; 64]);
+
+impl fmt::Debug for Signature {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Signature")
+    }
+}
+
+/// The private key of a device, a node or the admin.
+#[derive(Clone)]
+pub struct SecretKey {
+    seed: [u8; 32],
+    signing: SigningKey,
+    id: DeviceId,
+}
+
+impl SecretKey {
+    /// The key that 32 secret, random bytes stand for.
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        let signing = SigningKey::from(seed);
+        Self { seed, id: DeviceId(VerificationKeyBytes::from(&signing).into()), signing }
+    }
+
+    /// The secret bytes. In text they are 64 hex digits, which `str::parse` reads.
+    pub fn seed(&self) -> &[u8; 32] {
+        &self.seed
+    }
+
+    /// The public key.
+    pub fn id(&self) -> DeviceId {
+        self.id
+    }
+
+    pub(crate) fn sign_hash(&self, hash: &[u8; 32]) -> Signature {
+        Signature(self.signing.sign(&message(hash)).into())
+    }
+}
+
+impl FromStr for SecretKey {
+    type Err = ParseIdError;
+
+    fn from_str(text: &str) -> Result<Self, ParseIdError> {
+        text.parse().map(|DeviceId(seed)| Self::from_seed(seed))
+    }
+}
+
+impl fmt::Debug for SecretKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "SecretKey({:?})", self.id)
+    }
+}
+
+fn message(hash: &[u8; 32]) -> [u8; 47] {
+    let mut message = [0; 47];
+    message[..15].copy_from_slice(CONTEXT);
+    message[15..].copy_from_slice(hash);
+    message
+}
+
+pub(crate) fn verify_hash(signer: &DeviceId, hash: &[u8; 32], signature: &Signature) -> bool {
+    VerificationKey::try_from(signer.0).and_then(|key| key.verify(&signature.0.into(), &message(hash))).is_ok()
+}
+
+/// Whether every one of `changes` is signed by its author. If not, [`Change::is_signed`] tells which.
+pub fn verify_changes<'a>(changes: impl IntoIterator<Item = &'a Change>) -> bool {
+    let mut verifier = batch::Verifier::new();
+    // The batch's coefficients come from a hash of all of it, so no signer can know them before choosing a signature.
+    let mut transcript = blake3::Hasher::new_derive_key("instep batch verification 1");
+    for change in changes {
+        transcript.update(&change.id().0).update(&change.signature.0);
+        let (author, signature) = (VerificationKeyBytes::from(change.author.0), change.signature.0.into());
+        verifier.queue((author, signature, &message(&change.id().0)));
+    }
+    transcript.count() == 0 || verifier.verify(ChaCha12Rng::from_seed(transcript.finalize().into())).is_ok()
+}

@@ -1,0 +1,29 @@
+//! What instep's data is: trees of signed changes, their heads and digests, who may write them, and which nodes own them.
+//!
+//! Everything here is a pure function of its arguments. The crate depends on no other part of instep.
+
+mod change;
+mod cluster;
+pub mod codec;
+mod digest;
+mod heads;
+mod ids;
+mod keys;
+pub mod limits;
+mod members;
+mod payload;
+mod root;
+mod type_name;
+mod value;
+
+pub use change::{Body, Change, InvalidChange, Kind};
+pub use cluster::{ClusterMap, MapError, NodeIndex, NodeInfo, OWNERS};
+pub use digest::{SetHash, space_digest};
+pub use heads::Heads;
+pub use ids::{ChangeId, DeviceId, Digest, ParseIdError, PayloadHash, Prefix, SpaceId, TreeId};
+pub use keys::{SecretKey, Signature, verify_changes};
+pub use members::{MemberEdit, Members, Role};
+pub use payload::{ChunkHash, Payload, chunk_count, chunk_hash, large_payload_hash};
+pub use root::{Nonce, Root};
+pub use type_name::{InvalidTypeName, Selection, TypeName};
+pub use value::{InvalidPatch, merge_patch, parse_patch, replay_order};

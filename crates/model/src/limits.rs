@@ -1,0 +1,20 @@
+//! The limits on what can be stored. They are part of the format: replicas that disagreed on one would diverge.
+
+/// The longest type name, in bytes.
+pub const TYPE_NAME_BYTES: usize = 64;
+/// The most parents that one change names. A tree may have more heads than this.
+pub const PARENTS: usize = 256;
+/// Payloads up to this size travel and are stored inside their change.
+pub const INLINE_PAYLOAD_BYTES: usize = 16 << 10;
+/// Larger payloads are hashed, sent and resumed in chunks of this size.
+pub const CHUNK_BYTES: usize = 128 << 10;
+/// The largest payload.
+pub const PAYLOAD_BYTES: u64 = 8 << 30;
+/// The largest JSON merge patch, which has to fit in memory to be applied.
+pub const PATCH_BYTES: u64 = 4 << 20;
+/// The most devices that one membership change names, so that it stays inline.
+pub const DEVICES_PER_EDIT: usize = 500;
+/// The most types in a space. Applied at intake only.
+pub const TYPES_PER_SPACE: usize = 4096;
+/// The most nodes in a cluster.
+pub const NODES: usize = 1024;
