@@ -1,0 +1,44 @@
+//! Places in the nodes' logs, which devices keep as cursors.
+
+use instep_model::NodeIndex;
+use serde::{Deserialize, Serialize};
+
+use crate::limits::CUT_POSITIONS;
+
+/// Random for each start of a node, so that a rewound disk cannot give an old position a new meaning.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Default, Serialize, Deserialize)]
+pub struct BootId(#[serde(with = "postcard::fixint::le")] pub u64);
+
+/// A place in one node's log. It stands for every record that starts before `offset`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    /// Whose log.
+    pub node: NodeIndex,
+    /// The boot in which the log had this length.
+    pub boot: BootId,
+    /// A length of the log.
+    pub offset: u64,
+}
+
+/// How far a device has followed a type, in terms that each owner can use: it lacks nothing that would not follow
+/// from that owner's log after its position here. A hint only, since digests decide.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cut(pub Vec<Position>);
+
+impl Cut {
+    /// The position in `node`'s log.
+    pub fn position(&self, node: NodeIndex) -> Option<Position> {
+        self.0.iter().find(|position| position.node == node).copied()
+    }
+
+    /// Moves on to `newer`. A node that `newer` does not mention, or puts earlier in the same boot, keeps its position.
+    pub fn advance(&mut self, newer: &Cut) {
+        for position in newer.0.iter().take(CUT_POSITIONS).rev() {
+            let kept =
+                self.position(position.node).filter(|old| old.boot == position.boot && old.offset > position.offset);
+            self.0.retain(|old| old.node != position.node);
+            self.0.insert(0, kept.unwrap_or(*position));
+        }
+        self.0.truncate(CUT_POSITIONS);
+    }
+}

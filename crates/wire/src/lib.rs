@@ -1,0 +1,57 @@
+//! What devices and nodes say to each other, and the few terms that their drivers share.
+//!
+//! A frame holds one message; the transport adds the length. An empty frame is a heartbeat. The transport also hands
+//! one up while a long frame is slowly arriving, so that a thin link does not look dead.
+//!
+//! The crate depends on the model alone.
+
+mod batch;
+mod cut;
+pub mod limits;
+mod payload;
+mod record;
+mod to_device;
+mod to_node;
+
+use std::time::Duration;
+
+pub use batch::{BatchReader, BatchWriter, Item, TreeRef};
+use bytes::Bytes;
+pub use cut::{BootId, Cut, Position};
+pub use instep_model::codec::Malformed;
+pub use payload::{PayloadKey, PayloadMessage, PayloadPart};
+pub use record::Record;
+use serde::{Serialize, de::DeserializeOwned};
+pub use to_device::{End, Refusal, ToDevice, TypeState, Verdict};
+pub use to_node::{Fetch, ToNode};
+
+/// The version of the wire format, agreed as the TLS application protocol.
+pub const PROTOCOL: &[u8] = b"instep/1";
+
+/// A driver's name for one connection. It is never used again.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnId(pub u64);
+
+/// A reading of the driver's monotonic clock, from any start.
+pub type Now = Duration;
+
+/// A device's number for one subscription on a connection. Each `Subscribe` takes a new one.
+pub type Channel = u32;
+
+/// The asker's number for a request, repeated in the answer.
+pub type RequestId = u64;
+
+/// The frame for a message.
+pub fn encode(message: &impl Serialize) -> Bytes {
+    let len = postcard::experimental::serialized_size(message).expect("messages have no part that fails to encode");
+    postcard::to_extend(message, Vec::with_capacity(len)).expect("a vector grows").into()
+}
+
+/// The message in a frame that is not empty.
+pub fn decode<T: DeserializeOwned>(frame: &[u8]) -> Result<T, Malformed> {
+    match postcard::take_from_bytes(frame) {
+        Ok((message, [])) => Ok(message),
+        Ok(_) => Err(Malformed("bytes after the message")),
+        Err(_) => Err(Malformed("not a message of this protocol")),
+    }
+}

@@ -1,0 +1,154 @@
+//! What a node sends, and what a device must make of it.
+//!
+//! A frame is made at the moment it is sent, from saved changes only, after a barrier. So heads in a later frame are
+//! never older than those in an earlier one, on this connection or any before, and the device simply overwrites.
+
+use bytes::Bytes;
+use instep_model::{ChangeId, ClusterMap, Digest, NodeIndex, Prefix, SpaceId, TreeId, TypeName};
+use serde::{Deserialize, Serialize};
+
+use crate::{Channel, Cut, PayloadMessage, RequestId};
+
+/// A message from a node.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToDevice {
+    /// The barrier has passed and the stream begins. Each type here gets a `Feed` with a state before the first
+    /// `Beat`. A type that the device has and that is not listed has no trees on the node.
+    Started {
+        /// The subscription.
+        channel: Channel,
+        /// Each type, and its number of trees.
+        types: Vec<(TypeName, u64)>,
+    },
+    /// The next part of one type's feed. Commit `batch` and `cursor` together.
+    ///
+    /// The membership type is brought up to date ahead of any frame that could depend on it. For each item:
+    /// - a root adds the tree if it is new (such an item always gives heads);
+    /// - a change that is not held joins the held content if its parents are held, and is otherwise left for a pull.
+    ///   If the tree was present before it, the known heads move with the held ones;
+    /// - heads, where given, overwrite the known heads;
+    /// - an unknown or ambiguous reference is passed over, since the digest will show what is missing.
+    Feed {
+        /// The subscription.
+        channel: Channel,
+        /// The type. It may be one that `Started` did not list.
+        ty: TypeName,
+        /// See [`crate::BatchReader`].
+        batch: Bytes,
+        /// For [`Cut::advance`].
+        cursor: Cut,
+        /// About how many changes of the type are still to come.
+        behind: u64,
+        /// Given when the feed is at its end. If the device's digest now differs, it must compare.
+        state: Option<TypeState>,
+    },
+    /// A round is complete: every type that had changed when the round began has since reached the end of its feed.
+    /// If the last state of each type matched, the device has the heads of all that was saved before the barrier for
+    /// `token`, and of every change whose `Saved` verdict came before the previous `Beat`.
+    Beat {
+        /// The subscription.
+        channel: Channel,
+        /// The highest `Sync` token covered; 0 stands for the subscription's own barrier.
+        token: u64,
+    },
+    /// The stream is over, and its fetches will not be answered.
+    Ended {
+        /// The subscription.
+        channel: Channel,
+        /// Why.
+        why: End,
+    },
+    /// Answers [`crate::Fetch::Compare`]. The type's feed is at its end, so both sides look at the same instant.
+    Compared {
+        /// What it answers.
+        request: RequestId,
+        /// For the comparison.
+        answer: Bytes,
+    },
+    /// Answers [`crate::Fetch::Page`], as of some earlier time. Trees with long histories are left out, for pulls.
+    Page {
+        /// What it answers.
+        request: RequestId,
+        /// Roots and changes, parents first. No item gives heads, so it adds no tree to the index.
+        batch: Bytes,
+        /// Where to ask again from, if the page was cut short.
+        rest: Option<Prefix>,
+    },
+    /// Answers [`crate::Fetch::Pull`], as of now. Changes are applied as in a `Feed`.
+    Pulled {
+        /// What it answers.
+        request: RequestId,
+        /// Changes, parents first. No item gives heads.
+        batch: Bytes,
+        /// How many of the trees were dealt with. The next one may have been answered in part; ask again for the rest.
+        answered: u32,
+        /// Trees among those whose named held heads the node does not all have: the cluster lost that content.
+        diverged: Vec<TreeId>,
+    },
+    /// A fetch was dropped for lack of room.
+    Later {
+        /// What it answers.
+        request: RequestId,
+        /// When to come back.
+        after_ms: u32,
+    },
+    /// What became of offered changes, in any order and grouping.
+    Verdicts {
+        /// The space.
+        space: SpaceId,
+        /// One for each change decided.
+        verdicts: Vec<(ChangeId, Verdict)>,
+    },
+    /// The node's map, sent before it turns a device away from a space that it does not own. Check the signature, and
+    /// keep it if its version is higher.
+    Map(ClusterMap),
+    /// Part of moving a large payload, either way.
+    Payload(PayloadMessage),
+    /// Answers `Admin`.
+    Admin(Bytes),
+}
+
+/// One type on the node at one instant.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TypeState {
+    /// The digest of its known heads.
+    pub digest: Digest,
+    /// Its number of trees.
+    pub trees: u64,
+}
+
+/// Why a stream is over.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum End {
+    /// The device is not, or no longer, a member; or there is no such space. Said only after a barrier.
+    NotAMember,
+    /// The node cannot serve the space now. Try another owner.
+    Unavailable,
+    /// Subscribe at one of these nodes.
+    Redirect(Vec<NodeIndex>),
+}
+
+/// What became of one offered change.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    /// It is fsynced on two owners, and visible on this one: a `Feed` with a state for its type that follows on this
+    /// connection covers it.
+    Saved,
+    /// This node lacks a parent. Offer it again later, behind its parents.
+    ParentMissing,
+    /// This node cannot take it now. Offer it again, best to another owner.
+    Unavailable,
+    /// It will not be saved.
+    Refused(Refusal),
+}
+
+/// Why a change was refused for good.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    /// Its author may not write here. Said only after a barrier.
+    NotPermitted,
+    /// Its signature or form is wrong.
+    Invalid,
+    /// It would give the space too many types.
+    TooManyTypes,
+}

@@ -1,0 +1,96 @@
+//! What a device sends.
+
+use bytes::Bytes;
+use instep_model::{Heads, Prefix, Selection, SpaceId, TreeId, TypeName};
+use serde::{Deserialize, Serialize};
+
+use crate::{Channel, Cut, PayloadMessage, RequestId};
+
+/// A message from a device. It may send any of them right after the handshake, without waiting for an answer.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToNode {
+    /// Opens the stream of a space. After a read barrier the node answers `Started` or `Ended`.
+    Subscribe {
+        /// A number not yet used on this connection.
+        channel: Channel,
+        /// The space.
+        space: SpaceId,
+        /// The types that flow at once, with their changes. All others flow on the beat, as heads.
+        selection: Selection,
+        /// The time between beats.
+        beat_ms: u32,
+        /// Where each type was left. A type without a usable cursor flows from now.
+        cursors: Vec<(TypeName, Cut)>,
+    },
+    /// Replaces the selection from here on. Earlier content has to be fetched.
+    Select {
+        /// The subscription.
+        channel: Channel,
+        /// The new selection.
+        selection: Selection,
+    },
+    /// Asks for a new read barrier, and then a `Beat` with this token, without waiting for the beat's time.
+    Sync {
+        /// The subscription.
+        channel: Channel,
+        /// Higher than any before on this channel, and not 0.
+        token: u64,
+    },
+    /// Closes a stream, and drops its unanswered fetches.
+    Unsubscribe {
+        /// The subscription.
+        channel: Channel,
+    },
+    /// Asks for something about one type. Answers need not come in the order asked.
+    Fetch {
+        /// The subscription.
+        channel: Channel,
+        /// Repeated in the answer.
+        request: RequestId,
+        /// The type.
+        ty: TypeName,
+        /// What is wanted.
+        what: Fetch,
+    },
+    /// Offers changes for saving, parents first. It needs no subscription. Each change gets a verdict, repeats too.
+    Offer {
+        /// The space.
+        space: SpaceId,
+        /// Encoded [`crate::Record`]s, one after another.
+        records: Bytes,
+    },
+    /// Part of moving a large payload, either way.
+    Payload(PayloadMessage),
+    /// An operator's request, in the node's own format. Answered by `Admin`.
+    Admin(Bytes),
+}
+
+/// The things a device can ask for. The node keeps nothing about them once it has answered.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fetch {
+    /// A step of a range comparison, or of listing the index. Answered by `Compared`.
+    Compare(Bytes),
+    /// The whole history of the trees whose prefixes lie in `first..=last`. Answered by `Page`. Nodes cache pages by
+    /// their bounds, so ask for those that [`Fetch::page`] gives, or for the `rest` of one.
+    Page {
+        /// The first prefix.
+        first: Prefix,
+        /// The last prefix.
+        last: Prefix,
+    },
+    /// The changes of these trees that the given held heads (empty for none) do not cover. Answered by `Pulled`.
+    Pull {
+        /// The trees, in the order to be answered.
+        trees: Vec<(TreeId, Heads)>,
+        /// The app is waiting: answer ahead of other fetches.
+        urgent: bool,
+    },
+}
+
+impl Fetch {
+    /// The bounds of the standard page that holds `prefix`, in a type of `trees` trees: 256 to 512 trees on average.
+    pub fn page(prefix: Prefix, trees: u64) -> (Prefix, Prefix) {
+        let within = u64::MAX >> (trees / 256).max(1).ilog2();
+        (Prefix(prefix.0 & !within), Prefix(prefix.0 | within))
+    }
+}
