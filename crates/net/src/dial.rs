@@ -1,0 +1,65 @@
+//! The byte stream beneath TLS, and how to get one.
+
+use std::collections::HashMap;
+use std::io;
+use std::pin::Pin;
+
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
+
+/// The kernel takes no more while this many bytes wait unsent in a socket. Whatever it has taken can no longer be
+/// overtaken or replaced by something newer, so this is kept small.
+#[cfg(any(target_os = "linux", target_os = "android"))]
+const UNSENT_BYTES_MAX: u32 = 32 << 10;
+
+/// Any ordered, reliable stream of bytes.
+pub trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> ByteStream for T {}
+
+/// A stream that carries TLS records.
+pub type Stream = Box<dyn ByteStream>;
+
+/// A dial in progress.
+pub type Dialing<'a> = Pin<Box<dyn Future<Output = io::Result<Stream>> + Send + 'a>>;
+
+/// Opens streams. It sees only ciphertext, so it is the place to shape, proxy or cut a link.
+pub trait Dialer: Send + Sync + 'static {
+    /// Connects to `address`, which is `HOST:PORT` as written in the cluster map.
+    fn dial<'a>(&'a self, address: &'a str) -> Dialing<'a>;
+}
+
+/// Dials TCP.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct TcpDialer;
+
+impl Dialer for TcpDialer {
+    fn dial<'a>(&'a self, address: &'a str) -> Dialing<'a> {
+        Box::pin(async move {
+            let stream = TcpStream::connect(address).await?;
+            tune(&stream)?;
+            Ok(Box::new(stream) as Stream)
+        })
+    }
+}
+
+/// Dials TCP, but reaches some addresses of the cluster map through others: a private network, a tunnel or a proxy.
+#[derive(Debug, Clone, Default)]
+pub struct Rerouted(pub HashMap<String, String>);
+
+impl Dialer for Rerouted {
+    fn dial<'a>(&'a self, address: &'a str) -> Dialing<'a> {
+        TcpDialer.dial(self.0.get(address).map_or(address, String::as_str))
+    }
+}
+
+/// Makes a socket send at once and push back early.
+pub fn tune(stream: &TcpStream) -> io::Result<()> {
+    stream.set_nodelay(true)?;
+    #[cfg(any(target_os = "linux", target_os = "android"))]
+    {
+        // Some sandboxed kernels lack the option. Links work without it, with more queued in the kernel.
+        let _ = socket2::SockRef::from(stream).set_tcp_notsent_lowat(UNSENT_BYTES_MAX);
+    }
+    Ok(())
+}

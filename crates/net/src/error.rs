@@ -1,0 +1,47 @@
+//! Why a link ended, or never began.
+
+use std::io;
+
+/// Why a link ended, or never began.
+#[derive(Debug, thiserror::Error)]
+pub enum LinkError {
+    /// No stream could be opened.
+    #[error("cannot connect: {0}")]
+    Dial(io::Error),
+    /// The other end does not speak this protocol, or does not hold the expected key.
+    #[error("TLS handshake failed: {0}")]
+    Handshake(io::Error),
+    /// Connecting took too long.
+    #[error("no answer while connecting")]
+    TimedOut,
+    /// A frame was announced that is larger than this end accepts.
+    #[error("a frame of {bytes} bytes is over the limit of {limit}")]
+    FrameTooLarge {
+        /// The frame's length.
+        bytes: usize,
+        /// The largest length allowed.
+        limit: usize,
+    },
+    /// The other end stopped reading, and too much was waiting for it.
+    #[error("too many bytes are waiting to be sent")]
+    Overflow,
+    /// The other end closed the link.
+    #[error("closed by the other end")]
+    ClosedByPeer,
+    /// This end closed or dropped its [`Link`](crate::Link).
+    #[error("closed by this end")]
+    ClosedLocally,
+    /// The stream failed.
+    #[error("the link broke: {0}")]
+    Broken(io::Error),
+}
+
+impl From<io::Error> for LinkError {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            // Frames carry their lengths, so a missing TLS farewell cannot hide a truncation.
+            io::ErrorKind::UnexpectedEof => Self::ClosedByPeer,
+            _ => Self::Broken(error),
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! Key files, and the cluster folder: `cluster.toml`, `admin.key` and one `node-N.key` for each node.
+
+use std::io::{self, Read, Write};
+use std::path::{Path, PathBuf};
+use std::{fs, str};
+
+use instep_model::{ClusterMap, MapError, NodeIndex, SecretKey};
+use rand::Rng;
+
+/// Far above the largest cluster file. It keeps a wrong path from filling memory.
+const FILE_BYTES_MAX: u64 = 4 << 20;
+
+/// Why a key file or a cluster file cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum FileError {
+    /// The file cannot be read.
+    #[error("cannot read {}: {}", .0.display(), .1)]
+    Read(PathBuf, io::Error),
+    /// The file cannot be written. Key files are never overwritten.
+    #[error("cannot write {}: {}", .0.display(), .1)]
+    Write(PathBuf, io::Error),
+    /// The file is in another encoding, or is not text.
+    #[error("{} is not UTF-8 text: save it as UTF-8", .0.display())]
+    NotText(PathBuf),
+    /// The file does not hold a key.
+    #[error("{} is not a key file: it should hold 64 hex digits", .0.display())]
+    NotKey(PathBuf),
+    /// The file does not hold a cluster map.
+    #[error("{} is not a usable cluster file: {}", .0.display(), .1)]
+    NotMap(PathBuf, MapError),
+    /// The map is not as the admin signed it.
+    #[error(
+        "{} does not match its signature, so a value in it was edited or lost: copy it again from the cluster's \
+         folder, and change nodes only with `instep cluster add-node`, `remove-node` or `replace-node`",
+        .0.display()
+    )]
+    Edited(PathBuf),
+}
+
+/// A new random key.
+pub fn generate_key() -> SecretKey {
+    SecretKey::from_seed(rand::rng().random())
+}
+
+/// Reads a key file.
+pub fn read_key(path: &Path) -> Result<SecretKey, FileError> {
+    read_text(path)?.trim().parse().map_err(|_| FileError::NotKey(path.into()))
+}
+
+/// Durably writes a new key file that only its owner can read. It fails if the file exists.
+pub fn write_key(path: &Path, key: &SecretKey) -> Result<(), FileError> {
+    let write = || {
+        draft(path, &(hex::encode(key.seed()) + "\n"))?.persist_noclobber(path)?;
+        sync_folder(path)
+    };
+    write().map_err(|error| FileError::Write(path.into(), error))
+}
+
+/// Reads a cluster file, and checks that it is as the admin key named in it signed it.
+pub fn read_cluster(path: &Path) -> Result<ClusterMap, FileError> {
+    let map = ClusterMap::from_toml(&read_text(path)?).map_err(|error| FileError::NotMap(path.into(), error))?;
+    if map.is_signed_by(&map.admin) { Ok(map) } else { Err(FileError::Edited(path.into())) }
+}
+
+/// Writes or replaces a cluster file, atomically and durably.
+pub fn write_cluster(path: &Path, map: &ClusterMap) -> Result<(), FileError> {
+    let write = || {
+        let file = draft(path, &map.to_toml())?;
+        #[cfg(unix)]
+        file.as_file().set_permissions(std::os::unix::fs::PermissionsExt::from_mode(0o644))?;
+        file.persist(path)?;
+        sync_folder(path)
+    };
+    write().map_err(|error| FileError::Write(path.into(), error))
+}
+
+/// The folder from which a cluster is operated.
+#[derive(Debug, Clone)]
+pub struct ClusterFolder(pub PathBuf);
+
+impl ClusterFolder {
+    /// The public cluster file.
+    pub fn cluster_file(&self) -> PathBuf {
+        self.0.join("cluster.toml")
+    }
+
+    /// The admin's key file.
+    pub fn admin_key(&self) -> PathBuf {
+        self.0.join("admin.key")
+    }
+
+    /// A node's key file.
+    pub fn node_key(&self, index: NodeIndex) -> PathBuf {
+        self.0.join(format!("node-{index}.key"))
+    }
+
+    /// Writes a new cluster's files; `node_keys` are in the order of the map's nodes. The cluster file comes last, so
+    /// a folder that has it is complete.
+    pub fn create(&self, map: &ClusterMap, admin: &SecretKey, node_keys: &[SecretKey]) -> Result<(), FileError> {
+        fs::create_dir_all(&self.0).map_err(|error| FileError::Write(self.0.clone(), error))?;
+        write_key(&self.admin_key(), admin)?;
+        for (node, key) in map.nodes.iter().zip(node_keys) {
+            write_key(&self.node_key(node.index), key)?;
+        }
+        write_cluster(&self.cluster_file(), map)
+    }
+}
+
+fn read_text(path: &Path) -> Result<String, FileError> {
+    let mut bytes = Vec::new();
+    fs::File::open(path)
+        .and_then(|file| file.take(FILE_BYTES_MAX).read_to_end(&mut bytes))
+        .map_err(|error| FileError::Read(path.into(), error))?;
+    let text = str::from_utf8(&bytes).map_err(|_| FileError::NotText(path.into()))?;
+    Ok(text.trim_start_matches('\u{feff}').to_owned())
+}
+
+/// A synced temporary file beside `path`, with mode 0600.
+fn draft(path: &Path, text: &str) -> io::Result<tempfile::NamedTempFile> {
+    let mut file = tempfile::NamedTempFile::new_in(folder_of(path))?;
+    file.write_all(text.as_bytes())?;
+    file.as_file().sync_all()?;
+    Ok(file)
+}
+
+fn sync_folder(path: &Path) -> io::Result<()> {
+    if cfg!(unix) { fs::File::open(folder_of(path))?.sync_all() } else { Ok(()) }
+}
+
+fn folder_of(path: &Path) -> &Path {
+    path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}

@@ -1,0 +1,24 @@
+//! Links between devices and nodes: TLS 1.3 with both ends authenticated by their Ed25519 keys, carrying
+//! length-prefixed frames.
+//!
+//! A driver of a sans-IO state machine needs three things from here:
+//!
+//! 1. an [`Endpoint`], which holds its key and counts its bytes;
+//! 2. for each connection, a [`Link`] to send frames with, and a task that reports [`LinkEvent`]s
+//!    ([`Endpoint::open`] makes both);
+//! 3. a [`Dialer`] for the byte stream beneath TLS, normally [`TcpDialer`].
+
+mod dial;
+mod error;
+mod files;
+mod frame;
+mod link;
+mod meter;
+mod tls;
+
+pub use dial::{ByteStream, Dialer, Dialing, Rerouted, Stream, TcpDialer, tune};
+pub use error::LinkError;
+pub use files::{ClusterFolder, FileError, generate_key, read_cluster, read_key, write_cluster, write_key};
+pub use link::{Connection, Link, LinkEvent, Outgoing};
+pub use meter::Traffic;
+pub use tls::Endpoint;

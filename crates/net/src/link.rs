@@ -1,0 +1,198 @@
+//! A running link: a handle that queues frames without blocking, and a task that moves them and reports what happens.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use instep_model::DeviceId;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::sync::{mpsc, oneshot};
+use tokio_rustls::TlsStream;
+
+use crate::meter::Metered;
+use crate::{Dialer, Endpoint, LinkError, frame};
+
+/// A backstop. The state machines pace themselves by [`LinkEvent::Flushed`], and stay far below it.
+const QUEUED_BYTES_MAX: usize = 256 << 20;
+/// Frames are gathered into one write until it holds this much, so that progress is reported in small steps.
+const WRITE_BYTES: usize = 64 << 10;
+const WRITE_FRAMES_MAX: usize = 256;
+/// How long a closing link may take to deliver its last frames.
+const LINGER: Duration = Duration::from_secs(2);
+
+/// What a link's task reports, in order.
+#[derive(Debug)]
+pub enum LinkEvent {
+    /// The handshake is done, and the other end holds this key. It comes first, unless connecting fails.
+    Connected(DeviceId),
+    /// A frame arrived. The next one is not read until the report of this one has finished.
+    Frame(Bytes),
+    /// Frames of this total length (without their prefixes) have been handed to the socket.
+    Flushed(usize),
+    /// The link is over. It comes last, exactly once, also after a local close.
+    Closed(LinkError),
+}
+
+/// The sending side of a link. Dropping it gives queued frames a moment to leave, and then closes the link.
+#[derive(Debug)]
+pub struct Link {
+    frames: mpsc::UnboundedSender<Bytes>,
+    queued_bytes: Arc<AtomicUsize>,
+    stop: Option<oneshot::Sender<LinkError>>,
+}
+
+/// The far end of a [`Link`]'s queue, for [`Connection::run`].
+#[derive(Debug)]
+pub struct Outgoing {
+    frames: mpsc::UnboundedReceiver<Bytes>,
+    queued_bytes: Arc<AtomicUsize>,
+    stop: oneshot::Receiver<LinkError>,
+}
+
+impl Link {
+    /// A link that is not connected yet.
+    pub fn new() -> (Self, Outgoing) {
+        let (frames, queue) = mpsc::unbounded_channel();
+        let (stop, stopped) = oneshot::channel();
+        let queued_bytes = Arc::new(AtomicUsize::new(0));
+        let outgoing = Outgoing { frames: queue, queued_bytes: queued_bytes.clone(), stop: stopped };
+        (Self { frames, queued_bytes, stop: Some(stop) }, outgoing)
+    }
+
+    /// Queues a frame, from any thread, without blocking. On a closed link it is dropped.
+    pub fn send(&mut self, frame: Bytes) {
+        if self.queued_bytes.fetch_add(frame.len(), Relaxed) > QUEUED_BYTES_MAX
+            && let Some(stop) = self.stop.take()
+        {
+            let _ = stop.send(LinkError::Overflow);
+        }
+        if self.stop.is_some() {
+            let _ = self.frames.send(frame);
+        }
+    }
+
+    /// Bytes queued and not yet handed to the socket.
+    pub fn queued_bytes(&self) -> usize {
+        self.queued_bytes.load(Relaxed)
+    }
+}
+
+/// An authenticated connection: use it directly, or [`run`](Self::run) it behind a [`Link`].
+pub struct Connection {
+    pub(crate) stream: TlsStream<Metered>,
+    pub(crate) peer: DeviceId,
+    pub(crate) frame_bytes_max: usize,
+}
+
+impl Connection {
+    /// The key that the other end proved it holds.
+    pub fn peer(&self) -> DeviceId {
+        self.peer
+    }
+
+    /// Sends frames, and returns once the socket has taken them.
+    pub async fn send(&mut self, frames: &[Bytes]) -> Result<(), LinkError> {
+        frame::write(&mut self.stream, frames).await
+    }
+
+    /// Waits for the next frame. If the wait is cancelled, the connection must be dropped.
+    pub async fn receive(&mut self) -> Result<Bytes, LinkError> {
+        frame::read(&mut self.stream, self.frame_bytes_max).await
+    }
+
+    /// Moves frames both ways until the link ends, and reports each step, from `Connected` to `Closed`.
+    ///
+    /// Reading and writing wait for their own reports independently, so a slow consumer of frames pushes back on the
+    /// other end without holding up what this end sends.
+    pub async fn run<F: Future<Output = ()>>(self, outgoing: Outgoing, report: impl Fn(LinkEvent) -> F) {
+        let Outgoing { frames, queued_bytes, stop } = outgoing;
+        report(LinkEvent::Connected(self.peer)).await;
+        let (reader, writer) = tokio::io::split(self.stream);
+        let cause = tokio::select! {
+            Err(cause) = read_frames(reader, self.frame_bytes_max, &report) => cause,
+            Err(cause) = write_frames(writer, frames, &queued_bytes, &report) => cause,
+            cause = stopped(stop) => cause,
+        };
+        report(LinkEvent::Closed(cause)).await;
+    }
+}
+
+impl Endpoint {
+    /// Dials `address`, where `peer` must answer, and runs the link. Spawn the returned task; frames sent before it
+    /// has connected wait in the queue. Dropping the link abandons the dial.
+    pub fn open<R, F>(
+        &self,
+        dialer: Arc<dyn Dialer>,
+        address: String,
+        peer: DeviceId,
+        report: R,
+    ) -> (Link, impl Future<Output = ()> + Send + use<R, F>)
+    where
+        R: Fn(LinkEvent) -> F + Send + Sync,
+        F: Future<Output = ()> + Send,
+    {
+        let (link, mut outgoing) = Link::new();
+        let endpoint = self.clone();
+        let task = async move {
+            let connected = tokio::select! {
+                connected = endpoint.connect(&*dialer, &address, peer) => connected,
+                cause = &mut outgoing.stop => Err(cause.unwrap_or(LinkError::ClosedLocally)),
+            };
+            match connected {
+                Ok(connection) => connection.run(outgoing, report).await,
+                Err(cause) => report(LinkEvent::Closed(cause)).await,
+            }
+        };
+        (link, task)
+    }
+}
+
+async fn stopped(stop: oneshot::Receiver<LinkError>) -> LinkError {
+    match stop.await {
+        Ok(cause) => cause,
+        Err(_dropped) => {
+            tokio::time::sleep(LINGER).await;
+            LinkError::ClosedLocally
+        }
+    }
+}
+
+async fn read_frames<F: Future<Output = ()>>(
+    mut stream: impl AsyncRead + Unpin,
+    limit: usize,
+    report: &impl Fn(LinkEvent) -> F,
+) -> Result<Infallible, LinkError> {
+    loop {
+        let frame = frame::read(&mut stream, limit).await?;
+        report(LinkEvent::Frame(frame)).await;
+    }
+}
+
+async fn write_frames<F: Future<Output = ()>>(
+    mut stream: impl AsyncWrite + Unpin,
+    mut queue: mpsc::UnboundedReceiver<Bytes>,
+    queued_bytes: &AtomicUsize,
+    report: &impl Fn(LinkEvent) -> F,
+) -> Result<Infallible, LinkError> {
+    let mut frames = Vec::new();
+    while let Some(first) = queue.recv().await {
+        let mut bytes = first.len();
+        frames.push(first);
+        while bytes < WRITE_BYTES
+            && frames.len() < WRITE_FRAMES_MAX
+            && let Ok(next) = queue.try_recv()
+        {
+            bytes += next.len();
+            frames.push(next);
+        }
+        frame::write(&mut stream, &frames).await?;
+        frames.clear();
+        queued_bytes.fetch_sub(bytes, Relaxed);
+        report(LinkEvent::Flushed(bytes)).await;
+    }
+    stream.shutdown().await?;
+    // Keep reading until the other end closes too: closing with unread input resets the stream, and loses the tail.
+    std::future::pending().await
+}

@@ -1,0 +1,192 @@
+//! TLS 1.3 with raw Ed25519 public keys (RFC 7250) at both ends. There are no certificates, so nothing expires and no
+//! clock is consulted.
+
+use std::io;
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use instep_model::{DeviceId, SecretKey};
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
+use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, ring};
+use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
+use rustls::sign::CertifiedKey;
+use rustls::{CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, ServerConfig, SignatureScheme};
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+use crate::meter::Metered;
+use crate::{Connection, Dialer, LinkError, Stream, Traffic};
+
+const PROTOCOL: &[u8] = b"instep";
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+const FRAME_BYTES_MAX: usize = 16 << 20;
+/// RFC 8410's encodings of an Ed25519 key are these fixed prefixes, followed by the key's 32 bytes.
+const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
+const SECRET_KEY_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+
+/// One key's end of any number of links. Clones share their byte counters.
+#[derive(Clone)]
+pub struct Endpoint {
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+    traffic: Arc<Traffic>,
+}
+
+impl Endpoint {
+    /// An endpoint that proves it holds `key`.
+    pub fn new(key: &SecretKey) -> Self {
+        #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds for tablets with only cc")]
+        let provider = Arc::new(CryptoProvider {
+            cipher_suites: vec![
+                ring::cipher_suite::TLS13_AES_128_GCM_SHA256,
+                ring::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
+            ],
+            kx_groups: vec![ring::kx_group::X25519],
+            ..ring::default_provider()
+        });
+        let secret = PrivatePkcs8KeyDer::from([SECRET_KEY_PREFIX, key.seed()].concat());
+        let signer = ring::sign::any_eddsa_type(&secret).expect("any 32 bytes are an Ed25519 key");
+        let public = CertificateDer::from([PUBLIC_KEY_PREFIX, &key.id().0].concat());
+        let identity = Arc::new(CertifiedKey::new(vec![public], signer));
+        let verifier = Arc::new(HoldsItsKey(provider.signature_verification_algorithms));
+
+        let mut client = ClientConfig::builder_with_details(provider.clone(), Arc::new(NoClock))
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .expect("the provider has TLS 1.3 suites")
+            .dangerous()
+            .with_custom_certificate_verifier(verifier.clone())
+            .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(identity.clone())));
+        client.resumption = Resumption::disabled();
+        client.alpn_protocols = vec![PROTOCOL.to_vec()];
+
+        let mut server = ServerConfig::builder_with_details(provider, Arc::new(NoClock))
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .expect("the provider has TLS 1.3 suites")
+            .with_client_cert_verifier(verifier)
+            .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(identity)));
+        server.session_storage = Arc::new(NoServerSessionStorage {});
+        server.send_tls13_tickets = 0;
+        server.alpn_protocols = vec![PROTOCOL.to_vec()];
+
+        Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into(), traffic: Arc::default() }
+    }
+
+    /// The bytes that this endpoint has moved.
+    pub fn traffic(&self) -> &Arc<Traffic> {
+        &self.traffic
+    }
+
+    /// Dials `address`, and fails unless the other end holds the key `peer`.
+    pub async fn connect(&self, dialer: &dyn Dialer, address: &str, peer: DeviceId) -> Result<Connection, LinkError> {
+        let connection = handshake(async {
+            let stream = Metered::new(dialer.dial(address).await.map_err(LinkError::Dial)?, self.traffic.clone());
+            // Keys name the ends. An address in place of a host name keeps the name out of the clear-text hello.
+            let name = ServerName::from(std::net::IpAddr::from(Ipv4Addr::UNSPECIFIED));
+            Ok(self.connector.connect(name, stream).await.map_err(LinkError::Handshake)?.into())
+        })
+        .await?;
+        if connection.peer != peer {
+            let mismatch = format!("{address} holds the key {}, not {peer}", connection.peer);
+            return Err(LinkError::Handshake(io::Error::other(mismatch)));
+        }
+        Ok(connection)
+    }
+
+    /// Answers a caller. Any key may connect: what it may then do is for the protocol to decide.
+    pub async fn accept(&self, stream: Stream) -> Result<Connection, LinkError> {
+        let stream = Metered::new(stream, self.traffic.clone());
+        handshake(async { Ok(self.acceptor.accept(stream).await.map_err(LinkError::Handshake)?.into()) }).await
+    }
+}
+
+async fn handshake(work: impl Future<Output = Result<TlsStream<Metered>, LinkError>>) -> Result<Connection, LinkError> {
+    // Boxed, so that the handshake's large state is not part of every link's task for as long as it lives.
+    let stream = tokio::time::timeout(CONNECT_TIMEOUT, Box::pin(work)).await.map_err(|_| LinkError::TimedOut)??;
+    let presented = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+    let peer = presented.and_then(public_key).ok_or_else(|| LinkError::Handshake(io::Error::other("no key shown")))?;
+    Ok(Connection { stream, peer, frame_bytes_max: FRAME_BYTES_MAX })
+}
+
+fn public_key(presented: &CertificateDer<'_>) -> Option<DeviceId> {
+    Some(DeviceId(presented.strip_prefix(PUBLIC_KEY_PREFIX)?.try_into().ok()?))
+}
+
+/// Checks that the other end signed the handshake with the Ed25519 key that it showed.
+#[derive(Debug)]
+struct HoldsItsKey(WebPkiSupportedAlgorithms);
+
+/// rustls has one verifier trait for each end, and this is what they have in common.
+macro_rules! verify_raw_ed25519 {
+    () => {
+        fn verify_tls12_signature(
+            &self,
+            _: &[u8],
+            _: &CertificateDer<'_>,
+            _: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, rustls::Error> {
+            Err(rustls::PeerIncompatible::Tls12NotOffered.into())
+        }
+
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            key: &CertificateDer<'_>,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, rustls::Error> {
+            rustls::crypto::verify_tls13_signature_with_raw_key(message, &key.as_ref().into(), signature, &self.0)
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            vec![SignatureScheme::ED25519]
+        }
+
+        fn requires_raw_public_keys(&self) -> bool {
+            true
+        }
+    };
+}
+
+impl ServerCertVerifier for HoldsItsKey {
+    fn verify_server_cert(
+        &self,
+        key: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: &ServerName<'_>,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        public_key(key).map(|_| ServerCertVerified::assertion()).ok_or(CertificateError::BadEncoding.into())
+    }
+
+    verify_raw_ed25519!();
+}
+
+impl ClientCertVerifier for HoldsItsKey {
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        key: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: UnixTime,
+    ) -> Result<ClientCertVerified, rustls::Error> {
+        public_key(key).map(|_| ClientCertVerified::assertion()).ok_or(CertificateError::BadEncoding.into())
+    }
+
+    verify_raw_ed25519!();
+}
+
+/// rustls asks for the time even when nothing depends on it, and its default fails on a clock set before 1970.
+#[derive(Debug)]
+struct NoClock;
+
+impl rustls::time_provider::TimeProvider for NoClock {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(UnixTime::since_unix_epoch(Duration::ZERO))
+    }
+}

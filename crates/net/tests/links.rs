@@ -1,0 +1,133 @@
+//! Links over in-memory pipes, in virtual time.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use bytes::Bytes;
+use instep_net::{Connection, Dialer, Dialing, Endpoint, Link, LinkError, LinkEvent, Stream, generate_key};
+use tokio::io::{AsyncWriteExt, DuplexStream};
+use tokio::sync::mpsc;
+
+/// Hands out one end of a pipe, once.
+struct Pipe(Mutex<Option<DuplexStream>>);
+
+impl Dialer for Pipe {
+    fn dial<'a>(&'a self, _: &'a str) -> Dialing<'a> {
+        Box::pin(async { Ok(Box::new(self.0.lock().unwrap().take().unwrap()) as Stream) })
+    }
+}
+
+fn pipe() -> (Pipe, Stream) {
+    let (near, far) = tokio::io::duplex(8192);
+    (Pipe(Mutex::new(Some(near))), Box::new(far))
+}
+
+async fn connected() -> (Connection, Connection) {
+    let (caller_key, node_key) = (generate_key(), generate_key());
+    let (caller, node) = (Endpoint::new(&caller_key), Endpoint::new(&node_key));
+    let (dialer, far) = pipe();
+    let (near, far) = tokio::join!(caller.connect(&dialer, "node:1", node_key.id()), node.accept(far));
+    let (near, far) = (near.unwrap(), far.unwrap());
+    assert_eq!((near.peer(), far.peer()), (node_key.id(), caller_key.id()));
+    assert_eq!(caller.traffic().bytes_sent(), node.traffic().bytes_received());
+    assert!(caller.traffic().bytes_sent() > 0);
+    (near, far)
+}
+
+fn spawn(connection: Connection) -> (Link, mpsc::UnboundedReceiver<LinkEvent>) {
+    let (link, outgoing) = Link::new();
+    let (events, reported) = mpsc::unbounded_channel();
+    tokio::spawn(connection.run(outgoing, move |event| std::future::ready(drop(events.send(event)))));
+    (link, reported)
+}
+
+async fn cause_of_closure(events: &mut mpsc::UnboundedReceiver<LinkEvent>) -> LinkError {
+    loop {
+        if let LinkEvent::Closed(cause) = events.recv().await.unwrap() {
+            assert!(events.recv().await.is_none(), "closure is reported last");
+            return cause;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn frames_queued_before_a_close_arrive_whole_and_in_order() {
+    let (near, mut far) = connected().await;
+    let (mut link, mut events) = spawn(near);
+    let frames: Vec<Bytes> =
+        [0, 1, 5, 16_384, 70_000, 0, 1_000_000, 3].map(|len| (0..len).map(|at| (at % 251) as u8).collect()).into();
+    frames.iter().for_each(|frame| link.send(frame.clone()));
+    drop(link);
+    for frame in &frames {
+        assert_eq!(far.receive().await.unwrap(), frame);
+    }
+    assert!(matches!(far.receive().await, Err(LinkError::ClosedByPeer)));
+    let mut flushed = 0;
+    while let Some(event) = events.recv().await {
+        if let LinkEvent::Flushed(bytes) = event {
+            flushed += bytes;
+        }
+    }
+    assert_eq!(flushed, frames.iter().map(Bytes::len).sum::<usize>());
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_counts_as_flushed_while_the_other_end_does_not_read() {
+    let (near, _deaf) = connected().await;
+    let (mut link, mut events) = spawn(near);
+    link.send(vec![0; 20_000].into());
+    tokio::time::sleep(Duration::from_secs(60)).await;
+    assert!(matches!(events.try_recv(), Ok(LinkEvent::Connected(_))));
+    assert!(events.try_recv().is_err());
+    assert_eq!(link.queued_bytes(), 20_000);
+    drop(link);
+    assert!(matches!(cause_of_closure(&mut events).await, LinkError::ClosedLocally));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_queue_that_only_grows_ends_the_link() {
+    let (near, _deaf) = connected().await;
+    let (mut link, mut events) = spawn(near);
+    let frame = Bytes::from(vec![0; 1 << 20]);
+    (0..300).for_each(|_| link.send(frame.clone()));
+    assert!(matches!(cause_of_closure(&mut events).await, LinkError::Overflow));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_oversized_frame_ends_the_link() {
+    let (near, far) = connected().await;
+    let (mut link, _near_events) = spawn(near);
+    let (_far_link, mut events) = spawn(far);
+    link.send(vec![0; 100 << 20].into());
+    assert!(matches!(cause_of_closure(&mut events).await, LinkError::FrameTooLarge { .. }));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_with_another_key_is_refused() {
+    let (caller, node) = (Endpoint::new(&generate_key()), Endpoint::new(&generate_key()));
+    let (dialer, far) = pipe();
+    let (near, _) = tokio::join!(caller.connect(&dialer, "node:1", generate_key().id()), node.accept(far));
+    assert!(near.err().unwrap().to_string().contains("node:1 holds the key"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn plain_text_and_silence_are_refused() {
+    let node = Endpoint::new(&generate_key());
+    let (mut browser, far) = tokio::io::duplex(1024);
+    browser.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+    assert!(matches!(node.accept(Box::new(far)).await, Err(LinkError::Handshake(_))));
+    let (_silent, far) = pipe();
+    assert!(matches!(node.accept(far).await, Err(LinkError::TimedOut)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn dropping_a_link_abandons_its_dial() {
+    let (dialer, _silent) = pipe();
+    let (events, mut reported) = mpsc::unbounded_channel();
+    let report = move |event| std::future::ready(drop(events.send(event)));
+    let (link, task) =
+        Endpoint::new(&generate_key()).open(Arc::new(dialer), "node:1".into(), generate_key().id(), report);
+    tokio::spawn(task);
+    drop(link);
+    assert!(matches!(cause_of_closure(&mut reported).await, LinkError::ClosedLocally));
+}
