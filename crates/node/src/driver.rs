@@ -1,0 +1,91 @@
+//! What a driver gives a node at the start, and what it is asked to do.
+
+use std::io;
+
+use bytes::Bytes;
+use instep_disk::Job;
+use instep_model::{ClusterMap, DeviceId, NodeInfo};
+use instep_wire::ConnId;
+
+/// How to run a node.
+#[derive(Debug, Clone)]
+pub struct Config {
+    /// The node's public key.
+    pub id: DeviceId,
+    /// A map that lists the node. It may be out of date: the node keeps the current one on its disk.
+    pub map: ClusterMap,
+    /// The disk was restored from a backup, so serve no space before reading both of its other owners.
+    pub recover: bool,
+    /// The most device connections. Further ones are closed.
+    pub max_devices: usize,
+    /// How fast spaces are copied to each new owner when the map changes.
+    pub copy_bytes_per_s: u64,
+    /// How many trees the background scrub checks. 0 turns it off.
+    pub scrub_trees_per_s: usize,
+    /// Replaces the size of the store's overlay. Make it tiny in tests.
+    pub overlay_bytes: Option<usize>,
+}
+
+impl Config {
+    /// The usual settings.
+    pub fn new(id: DeviceId, map: ClusterMap) -> Self {
+        Self {
+            id,
+            map,
+            recover: false,
+            max_devices: 50_000,
+            copy_bytes_per_s: 64 << 20,
+            scrub_trees_per_s: 1000,
+            overlay_bytes: None,
+        }
+    }
+}
+
+/// The node's name for one attempt to connect.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct DialId(pub u64);
+
+/// Something for the driver to do.
+#[derive(Debug)]
+pub enum Output {
+    /// Send a frame, and report its length to [`crate::Node::sent`] once the socket has taken it.
+    Send {
+        /// Where.
+        conn: ConnId,
+        /// One message; empty for a heartbeat.
+        frame: Bytes,
+    },
+    /// Close a connection, after a short try at sending what is queued. The node has already forgotten it.
+    Close {
+        /// Which.
+        conn: ConnId,
+    },
+    /// Connect to a node and check its key, then call [`crate::Node::connected`] or [`crate::Node::dial_failed`].
+    Dial {
+        /// To be given back.
+        dial: DialId,
+        /// Whom.
+        node: NodeInfo,
+    },
+    /// Run this on another thread, then call [`crate::Node::tick`].
+    Job(Job),
+    /// The node cannot go on. Drop it; opening it again is safe.
+    Fatal(Error),
+}
+
+/// Why a node cannot start or go on.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The map does not list the node's key.
+    #[error("this node's key is not in the cluster file")]
+    NotInMap,
+    /// The data folder was written under another key or cluster.
+    #[error("the data folder belongs to another node or cluster; give each node a folder of its own")]
+    ForeignDisk,
+    /// The node's record of itself cannot be read or written.
+    #[error("cannot use the node's ledger: {0}")]
+    Ledger(#[source] io::Error),
+    /// The store failed.
+    #[error(transparent)]
+    Store(#[from] instep_store::Error),
+}

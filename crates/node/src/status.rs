@@ -1,0 +1,129 @@
+//! What a node says about itself, and what an operator can ask of it.
+
+use instep_model::{ClusterMap, Digest, NodeIndex, SpaceId};
+use serde::{Deserialize, Serialize};
+
+/// A node at one instant.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// Its number in the map.
+    pub index: NodeIndex,
+    /// Whether it has caught up, and can reach a second owner, for every space that it has.
+    pub ready: bool,
+    /// Whether it has lost data that it has not yet read back from its peers.
+    pub recovering: bool,
+    /// The peers whose logs it has yet to read to the end since it started or lost data.
+    pub awaited: Vec<NodeIndex>,
+    /// Whether it is refusing writes because its disk is full or failing.
+    pub storage_full: bool,
+    /// The map in force.
+    pub map: ClusterMap,
+    /// The change of map that is under way.
+    pub transition: Option<Transition>,
+    /// Whether the node has left the cluster, and can be switched off.
+    pub removed: bool,
+    /// How many spaces it has.
+    pub spaces: u64,
+    /// How many device connections it has.
+    pub devices: u64,
+    /// The length of its log.
+    pub log_bytes: u64,
+    /// Changes that are logged and not yet known to be on a second owner.
+    pub unsaved: u64,
+    /// Large payloads of logged changes that it has yet to fetch from a peer.
+    pub missing_payloads: u64,
+    /// Trees whose stored history it has yet to mend from a peer.
+    pub damaged_trees: u64,
+    /// Every other node.
+    pub peers: Vec<PeerStatus>,
+    /// Totals since it started.
+    pub counters: Counters,
+}
+
+/// A node's view of one peer.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerStatus {
+    /// The peer's number.
+    pub index: NodeIndex,
+    /// Whether each is following the other's log.
+    pub connected: bool,
+    /// How much of the peer's log this node has yet to read, as last heard.
+    pub behind_bytes: u64,
+    /// How much of this node's log the peer has yet to acknowledge; 0 while it is not connected.
+    pub unacknowledged_bytes: u64,
+}
+
+/// Totals since a node started.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    /// Changes that devices offered, repeats included.
+    pub offered: u64,
+    /// Offers answered as saved.
+    pub saved: u64,
+    /// Offers refused for good.
+    pub refused: u64,
+    /// Offers to be made again.
+    pub deferred: u64,
+    /// Changes made visible, whichever owner took them in.
+    pub visible: u64,
+    /// Bytes of changes sent to peers.
+    pub shipped_bytes: u64,
+    /// Group commits.
+    pub log_syncs: u64,
+    /// Trees mended from a peer.
+    pub repaired_trees: u64,
+    /// Full passes of the scrub.
+    pub scrub_passes: u64,
+}
+
+/// One space on one node.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SpaceStatus {
+    /// The space.
+    pub space: SpaceId,
+    /// The digest of its saved heads.
+    pub digest: Digest,
+    /// Its number of objects, without the membership tree.
+    pub objects: u64,
+    /// Whether the node owns it and has caught up on it.
+    pub serving: bool,
+}
+
+/// A change of map, as one node sees it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Transition {
+    /// The map that the cluster is moving to.
+    pub target: ClusterMap,
+    /// Whether the old map is sealed. Until then the new owners are copying, and the old map is in force.
+    pub sealed: bool,
+    /// The nodes of the new map that have not finished this step.
+    pub waiting_for: Vec<NodeIndex>,
+    /// How much of its peers' logs this node has been through in this step.
+    pub done_bytes: u64,
+    /// How much there is.
+    pub total_bytes: u64,
+}
+
+/// What an operator asks: `ToNode::Admin(instep_wire::encode(&request))`, on a connection with the admin key.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AdminRequest {
+    /// Answered by [`AdminReply::Status`].
+    Status,
+    /// Answered by [`AdminReply::Spaces`].
+    Spaces,
+    /// Proposes the successor of the newest map: [`Transition::target`] if there is one, or else [`Status::map`].
+    /// One node is enough, and repeats do no harm. Answered by [`AdminReply::Status`] once it is on that node's disk.
+    /// The nodes do the rest by themselves; it is done when the map is in force and there is no transition.
+    Propose(ClusterMap),
+}
+
+/// The answer, in `ToDevice::Admin`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AdminReply {
+    /// The node's state.
+    Status(Box<Status>),
+    /// Every space that the node has.
+    Spaces(Vec<SpaceStatus>),
+    /// Why the request was turned down.
+    Refused(String),
+}
