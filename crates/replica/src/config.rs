@@ -1,0 +1,25 @@
+//! What a replica is told when it opens.
+
+use std::time::Duration;
+
+use instep_model::{ClusterMap, SecretKey};
+
+/// A replica's identity and settings.
+#[derive(Debug, Clone)]
+pub struct Config {
+    /// The device's key.
+    pub key: SecretKey,
+    /// The cluster. A newer map that the replica has learnt and stored takes its place.
+    pub map: ClusterMap,
+    /// How often nodes send the heads of skipped types.
+    pub beat: Duration,
+    /// The pause between two steps of the background scrub. `None` turns it off.
+    pub scrub_pause: Option<Duration>,
+}
+
+impl Config {
+    /// The default settings for a device with this key in this cluster.
+    pub fn new(key: SecretKey, map: ClusterMap) -> Self {
+        Self { key, map, beat: Duration::from_secs(1), scrub_pause: Some(Duration::from_millis(250)) }
+    }
+}

@@ -1,0 +1,100 @@
+//! Why a call on a replica failed. A call that fails changes nothing.
+
+use std::io;
+
+use instep_model::{InvalidChange, InvalidPatch, SpaceId, TypeName};
+
+/// The result of a call on a replica.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Why a call failed. [`Error::code`] gives the stable name that the device API reports.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The device has no selection for the space.
+    #[error("this device has not joined the space {0}")]
+    NotJoined(SpaceId),
+    /// A write to a type that the device does not select.
+    #[error("the type {0:?} is not selected on this device, so it cannot be written")]
+    TypeNotSelected(TypeName),
+    /// The membership that the device holds does not let it write.
+    #[error("this device is not permitted to write in the space")]
+    NotPermitted,
+    /// The content is not here, or not yet.
+    #[error("{0}")]
+    NotHeld(&'static str),
+    /// What is stored failed its check. It is not served, and is fetched again.
+    #[error("the stored copy is damaged, and is being fetched again")]
+    Damaged,
+    /// The index is complete, and has no such object or change.
+    #[error("no such {0}")]
+    NotFound(&'static str),
+    /// The input is over a limit.
+    #[error("{0}")]
+    TooLarge(String),
+    /// The input makes no sense.
+    #[error("{0}")]
+    Invalid(String),
+    /// The disk is full. Calls succeed again once there is room.
+    #[error("the disk is full")]
+    StorageFull,
+    /// Another process has the device's folder open.
+    #[error("the device's folder is in use by another process")]
+    Locked,
+    /// The disk failed in another way.
+    #[error("storage failed: {0}")]
+    Storage(#[source] io::Error),
+}
+
+impl Error {
+    /// The error's code in the device API.
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::TypeNotSelected(_) => "type_not_selected",
+            Self::NotPermitted => "not_permitted",
+            Self::NotHeld(_) | Self::Damaged => "not_held",
+            Self::NotJoined(_) | Self::NotFound(_) => "not_found",
+            Self::TooLarge(_) => "too_large",
+            Self::Invalid(_) => "invalid",
+            Self::StorageFull => "storage_full",
+            Self::Locked => "locked",
+            Self::Storage(_) => "storage",
+        }
+    }
+}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::StorageFull,
+            io::ErrorKind::FileTooLarge => Self::TooLarge(error.to_string()),
+            _ => Self::Storage(error),
+        }
+    }
+}
+
+impl From<InvalidChange> for Error {
+    fn from(error: InvalidChange) -> Self {
+        match error {
+            InvalidChange::TooLarge => Self::TooLarge(error.to_string()),
+            _ => Self::Invalid(error.to_string()),
+        }
+    }
+}
+
+impl From<InvalidPatch> for Error {
+    fn from(error: InvalidPatch) -> Self {
+        Self::Invalid(error.to_string())
+    }
+}
+
+impl From<instep_store::Error> for Error {
+    fn from(error: instep_store::Error) -> Self {
+        match error {
+            instep_store::Error::Full => Self::StorageFull,
+            instep_store::Error::Locked => Self::Locked,
+            instep_store::Error::Io(error) => error.into(),
+            instep_store::Error::Damaged(_) => Self::Damaged,
+            other => Self::Storage(io::Error::other(other)),
+        }
+    }
+}

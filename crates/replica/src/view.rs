@@ -1,0 +1,211 @@
+//! What reads return.
+
+use std::{fmt, str::FromStr, time::Duration};
+
+use instep_model::{
+    ChangeId, DeviceId, Digest, Heads, Kind, NodeIndex, PayloadHash, Role, Selection, TreeId, TypeName,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+
+/// How much of an object is here. It is derived from the selection and the heads, never stored.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum State {
+    /// Selected or pinned, and held up to its known heads.
+    Present,
+    /// Selected or pinned, and not yet held up to its known heads. An older whole version may be readable.
+    Pending,
+    /// Neither selected nor pinned: only its heads are here.
+    Skipped,
+}
+
+impl State {
+    /// The state's name in lowercase.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Present => "present",
+            Self::Pending => "pending",
+            Self::Skipped => "skipped",
+        }
+    }
+}
+
+impl fmt::Display for State {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(self.as_str())
+    }
+}
+
+impl FromStr for State {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        [Self::Present, Self::Pending, Self::Skipped]
+            .into_iter()
+            .find(|state| state.as_str() == text)
+            .ok_or_else(|| Error::Invalid(format!("{text:?} is not a state: use present, pending or skipped")))
+    }
+}
+
+/// An object's entry in the index, with unsaved local changes laid over it.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Entry {
+    /// The object.
+    pub id: TreeId,
+    /// Its type.
+    pub ty: TypeName,
+    /// How much of it is here.
+    pub state: State,
+    /// The known heads.
+    pub heads: Heads,
+    /// The heads up to which it is held; empty if nothing is.
+    pub held_heads: Heads,
+    /// Whether it is kept although its type may be skipped.
+    pub pinned: bool,
+}
+
+/// An object with its value.
+#[derive(Debug, Clone, PartialEq)]
+pub struct Object {
+    /// Its heads and state.
+    pub entry: Entry,
+    /// Whether the held history has a tombstone.
+    pub deleted: bool,
+    /// The merged JSON at the held heads. Null if nothing is held, no change is JSON, or it is deleted.
+    pub value: serde_json::Value,
+}
+
+/// One step of an object's history. The root is listed as a step with no parents, kind or payload.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct ChangeInfo {
+    /// The change; for the root, the object's id.
+    pub id: ChangeId,
+    /// What it follows.
+    pub parents: Heads,
+    /// Who made it.
+    pub author: DeviceId,
+    /// Milliseconds since 1970 on the author's clock; zero for the root.
+    pub time_ms: u64,
+    /// How its payload is read; `None` for the root.
+    pub kind: Option<Kind>,
+    /// The payload's length.
+    pub size: u64,
+    /// The payload's hash; `None` for the root.
+    pub payload_hash: Option<PayloadHash>,
+    /// False while it is in the outbox and no node has reported it saved.
+    pub saved: bool,
+}
+
+/// A local change that the cluster refused for good. Its payload stays readable.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Refused {
+    /// The change.
+    pub id: ChangeId,
+    /// Its object.
+    pub object: TreeId,
+    /// The object's type.
+    pub ty: TypeName,
+    /// Why, for a person to read.
+    pub reason: String,
+}
+
+/// What became of a local change.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum SaveState {
+    /// It waits in the outbox.
+    Unsaved,
+    /// It is neither waiting nor refused.
+    Saved,
+    /// It was refused, for this reason.
+    Refused(String),
+}
+
+/// Which objects to list. They come in order of type, then id.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Filter {
+    /// Only this type.
+    pub ty: Option<TypeName>,
+    /// Only this state.
+    pub state: Option<State>,
+}
+
+/// Part of a list. To bound the work of one call, a page may be short or empty and still have a `next`.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Page<T, After> {
+    /// The items.
+    pub items: Vec<T>,
+    /// The `after` that continues the list, or `None` at its end.
+    pub next: Option<After>,
+}
+
+/// A space's link to the cluster.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Link {
+    /// No node serves the space yet; the replica keeps trying.
+    Connecting,
+    /// This node serves it.
+    Connected(NodeIndex),
+    /// The cluster does not let this device read it, for this reason. The replica asks again from time to time.
+    Denied(String),
+}
+
+/// Objects by state, unsaved ones included and the membership tree left out.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Counts {
+    /// Objects that are present.
+    pub present: u64,
+    /// Objects that are pending.
+    pub pending: u64,
+    /// Objects that are skipped.
+    pub skipped: u64,
+}
+
+/// How far the current download has come. All zero while nothing is pending.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Progress {
+    /// Objects that became present since the last moment with none pending.
+    pub objects_done: u64,
+    /// Content bytes received since then.
+    pub bytes_done: u64,
+    /// An estimate of the content bytes to come.
+    pub bytes_left: u64,
+    /// An estimate of the time to come, once there is a rate to go by.
+    pub time_left: Option<Duration>,
+}
+
+/// The state of one space on this device.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Status {
+    /// The space's name, once its membership is here.
+    pub name: Option<String>,
+    /// This device's role, as far as it knows.
+    pub role: Option<Role>,
+    /// The digest of every tree's known heads, unsaved changes included.
+    pub digest: Digest,
+    /// Connected, the digest matched a node's recent beat, and nothing is pending or unsaved.
+    pub in_step: bool,
+    /// Whether the device has ever had the whole index. Until then it never says "no such object".
+    pub index_complete: bool,
+    /// The selected types.
+    pub selection: Selection,
+    /// Objects by state.
+    pub counts: Counts,
+    /// The same for each type that has objects, in order of name.
+    pub by_type: Vec<(TypeName, Counts)>,
+    /// Local changes that are not yet saved.
+    pub unsaved: u64,
+    /// Local changes on the refused list.
+    pub refused: u64,
+    /// Message bytes received for this space since the replica opened.
+    pub bytes_received: u64,
+    /// Message bytes sent for this space since the replica opened.
+    pub bytes_sent: u64,
+    /// The link to the cluster.
+    pub link: Link,
+    /// Whether syncing waits for room on the disk.
+    pub storage_full: bool,
+    /// The current download.
+    pub progress: Progress,
+}
