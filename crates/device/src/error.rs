@@ -1,0 +1,104 @@
+//! What can go wrong, in terms that an app can act on.
+
+use std::{io, path::PathBuf};
+
+use instep_model::{SpaceId, TypeName};
+
+/// The result of a call on a device.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Why a call failed. A write that fails has changed nothing.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum Error {
+    /// A write to a type that the device does not select.
+    #[error("the type {0:?} is not selected on this device: select it before writing to it")]
+    TypeNotSelected(TypeName),
+    /// The device is not a writer of the space.
+    #[error("{0}")]
+    NotPermitted(String),
+    /// The content is not on this device yet, or the index is too incomplete to say whether it exists.
+    #[error("{0}")]
+    NotHeld(String),
+    /// No such object or change.
+    #[error("{0}")]
+    NotFound(String),
+    /// The device has not joined the space.
+    #[error("this device has not joined the space {0}")]
+    NotJoined(SpaceId),
+    /// A payload or batch is over a limit.
+    #[error("{0}")]
+    TooLarge(String),
+    /// The input makes no sense.
+    #[error("{0}")]
+    Invalid(String),
+    /// The disk is full. Everything resumes once there is room.
+    #[error("the device's disk is full")]
+    StorageFull,
+    /// The cluster refused a change for good. It is listed by [`Space::refused`](crate::Space::refused).
+    #[error("the cluster refused the change: {0}")]
+    Refused(String),
+    /// A wait ran out. What it waited for goes on in the background.
+    #[error("timed out")]
+    TimedOut,
+    /// Events after this cursor are no longer kept. Read the current state again.
+    #[error("some events were missed")]
+    EventsMissed,
+    /// The folder is open in another process, or elsewhere in this one.
+    #[error("{} is in use by another process", .0.display())]
+    Locked(PathBuf),
+    /// The folder was not made by [`Device::init`](crate::Device::init).
+    #[error("{} is not a device folder", .0.display())]
+    NotADevice(PathBuf),
+    /// The folder holds a device, or something else, already.
+    #[error("{} is already in use: a device needs a new or empty folder", .0.display())]
+    Exists(PathBuf),
+    /// The device was closed.
+    #[error("the device is closed")]
+    Closed,
+    /// The disk, or a payload's source, failed.
+    #[error(transparent)]
+    Io(io::Error),
+}
+
+impl Error {
+    /// A stable name for the cause, as the HTTP API reports it.
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::TypeNotSelected(_) => "type_not_selected",
+            Self::NotPermitted(_) => "not_permitted",
+            Self::NotHeld(_) => "not_held",
+            Self::NotFound(_) | Self::NotJoined(_) => "not_found",
+            Self::TooLarge(_) => "too_large",
+            Self::Invalid(_) | Self::NotADevice(_) | Self::Exists(_) => "invalid",
+            Self::StorageFull => "storage_full",
+            Self::Refused(_) => "refused",
+            Self::TimedOut => "timed_out",
+            Self::EventsMissed => "events_missed",
+            Self::Locked(_) => "locked",
+            Self::Closed => "closed",
+            Self::Io(_) => "io",
+        }
+    }
+}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::StorageFull,
+            _ => Self::Io(error),
+        }
+    }
+}
+
+impl From<instep_model::InvalidTypeName> for Error {
+    fn from(error: instep_model::InvalidTypeName) -> Self {
+        Self::Invalid(error.to_string())
+    }
+}
+
+impl From<instep_model::ParseIdError> for Error {
+    fn from(error: instep_model::ParseIdError) -> Self {
+        Self::Invalid(error.to_string())
+    }
+}
