@@ -1,0 +1,146 @@
+//! One payload on its way in: which parts it still needs, and its `.part` file.
+//!
+//! The file is the only record of progress. After a restart it is read again, and the fetch goes on from the first chunk
+//! that fails its hash.
+
+use std::{collections::BTreeSet, io};
+
+use instep_disk::File;
+use instep_model::{chunk_count, chunk_hash};
+use instep_wire::{PayloadKey, PayloadPart};
+
+use crate::{
+    Files,
+    files::{HASH_BYTES, chunk_span, is_damage, is_hash_list, listed_hash, partial_path, read_chunk, read_hashes},
+};
+
+/// Why a part was not stored.
+pub(crate) enum Rejected {
+    /// It does not match its hash.
+    Wrong,
+    /// The disk refused it.
+    Disk(io::Error),
+    /// The file is gone or damaged, and with it the progress.
+    FileLost(io::Error),
+}
+
+/// The parts of one payload.
+#[derive(Debug)]
+pub(crate) struct Parts {
+    chunks: u32,
+    /// Whether the file exists, with a checked list of hashes.
+    listed: bool,
+    /// The first chunk never asked for.
+    next: u32,
+    /// Parts to ask for ahead of `next`.
+    again: BTreeSet<PayloadPart>,
+    stored: u32,
+}
+
+impl Parts {
+    /// The parts of a payload whose first `sound` chunks are in its file, or that has no usable file.
+    pub(crate) fn new(key: &PayloadKey, sound: Option<u32>) -> Self {
+        let chunks = chunk_count(key.len) as u32;
+        let stored = sound.unwrap_or(0);
+        // A lone chunk is its own list, which saves a round trip.
+        let again = (sound.is_none() && chunks > 1).then_some(PayloadPart::Hashes).into_iter().collect();
+        Self { chunks, listed: sound.is_some(), next: stored, again, stored }
+    }
+
+    pub(crate) fn is_complete(&self) -> bool {
+        self.stored == self.chunks
+    }
+
+    pub(crate) fn stored_chunks(&self) -> u32 {
+        self.stored
+    }
+
+    /// The next part to ask for, if one can be checked yet.
+    pub(crate) fn take_next(&mut self) -> Option<PayloadPart> {
+        self.again.pop_first().or_else(|| {
+            ((self.listed || self.chunks == 1) && self.next < self.chunks).then(|| {
+                self.next += 1;
+                PayloadPart::Chunk(self.next - 1)
+            })
+        })
+    }
+
+    pub(crate) fn put_back(&mut self, part: PayloadPart) {
+        self.again.insert(part);
+    }
+
+    /// Checks a part that was asked for, and writes it.
+    pub(crate) fn store(
+        &mut self,
+        files: &Files,
+        key: &PayloadKey,
+        part: PayloadPart,
+        bytes: &[u8],
+    ) -> Result<(), Rejected> {
+        let PayloadPart::Chunk(chunk) = part else { return self.start_file(files, key, bytes) };
+        let hash = chunk_hash(bytes);
+        if bytes.len() as u64 != part_bytes(key, part) {
+            return Err(Rejected::Wrong);
+        }
+        if !self.listed {
+            self.start_file(files, key, &hash)?;
+        }
+        let file = files.disk.open(&partial_path(key)).map_err(Rejected::FileLost)?;
+        if listed_hash(&*file, key, chunk).map_err(Rejected::FileLost)? != hash {
+            return Err(read_hashes(&*file, key).map_or_else(Rejected::FileLost, |_| Rejected::Wrong));
+        }
+        file.write_at(chunk_span(key, chunk).0, bytes).map_err(Rejected::Disk)?;
+        self.stored += 1;
+        Ok(())
+    }
+
+    fn start_file(&mut self, files: &Files, key: &PayloadKey, hashes: &[u8]) -> Result<(), Rejected> {
+        if !is_hash_list(key, hashes) {
+            return Err(Rejected::Wrong);
+        }
+        files
+            .disk
+            .create(&partial_path(key))
+            .and_then(|file| file.write_at(key.len, hashes))
+            .map_err(Rejected::Disk)?;
+        self.listed = true;
+        Ok(())
+    }
+}
+
+/// How long a part is.
+pub(crate) fn part_bytes(key: &PayloadKey, part: PayloadPart) -> u64 {
+    match part {
+        PayloadPart::Hashes => chunk_count(key.len) * HASH_BYTES,
+        PayloadPart::Chunk(chunk) => chunk_span(key, chunk).1 as u64,
+    }
+}
+
+/// How many chunks at the start of a `.part` file are sound, or `None` if its list of hashes is not. Slow.
+pub(crate) fn count_sound_chunks(file: &dyn File, key: &PayloadKey) -> io::Result<Option<u32>> {
+    let mut sound = None;
+    let mut buffer = Vec::new();
+    let checked = read_hashes(file, key).and_then(|_| {
+        (0..chunk_count(key.len) as u32).try_for_each(|chunk| {
+            sound = Some(chunk);
+            read_chunk(file, key, chunk, &mut buffer)
+        })
+    });
+    match checked {
+        Ok(()) => Ok(Some(chunk_count(key.len) as u32)),
+        Err(error) if is_damage(&error) => Ok(sound),
+        Err(error) => Err(error),
+    }
+}
+
+/// Fsyncs a `.part` file. If that fails the file is removed, since what reads back may never reach the disk.
+pub(crate) fn sync_partial(files: &Files, key: &PayloadKey) -> io::Result<()> {
+    let path = partial_path(key);
+    files.disk.open(&path)?.sync().inspect_err(|_| drop(files.disk.remove(&path)))
+}
+
+/// Makes complete `.part` files into payloads.
+pub(crate) fn publish(files: &Files, keys: &[PayloadKey]) -> io::Result<()> {
+    keys.iter().try_for_each(|key| sync_partial(files, key))?;
+    files.publish(&keys.iter().map(|key| (partial_path(key), key)).collect::<Vec<_>>())
+}

@@ -1,0 +1,228 @@
+//! Where payload files are, and what is in one.
+//!
+//! A payload is `payloads/<space>/<type in hex>/<tree>-<hash>-<length>`. While it is incomplete or known to be damaged, its
+//! name ends in `.part`.
+
+use std::{
+    collections::BTreeSet,
+    io::{self, ErrorKind},
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+};
+
+use instep_disk::{Disk, File, folder_of};
+use instep_model::{ChunkHash, SpaceId, TreeId, TypeName, chunk_count, chunk_hash, large_payload_hash, limits};
+use instep_wire::{PayloadKey, PayloadMessage, PayloadPart, RequestId};
+
+use crate::{Reader, Writer};
+
+const DRAFTS: &str = "payloads/drafts";
+/// How many damaged payloads are remembered until [`Files::take_damaged`]. Others are found by not being held.
+const DAMAGED_LIMIT: usize = 4096;
+pub(crate) const HASH_BYTES: u64 = size_of::<ChunkHash>() as u64;
+
+/// The large payloads on one disk. Clones share them, and any thread may use one.
+#[derive(Debug, Clone)]
+pub struct Files {
+    pub(crate) disk: Arc<dyn Disk>,
+    state: Arc<Mutex<State>>,
+}
+
+#[derive(Debug, Default)]
+struct State {
+    drafts: u64,
+    /// Folders synced since opening. In any other, a process that was killed may have left a name that is not durable.
+    synced_folders: BTreeSet<String>,
+    /// Names that a thread has given, or is about to, and has not yet made durable.
+    unsynced_names: Vec<String>,
+    damaged: BTreeSet<PayloadKey>,
+}
+
+fn type_folder(space: SpaceId, ty: &TypeName) -> String {
+    format!("payloads/{space}/{}", hex::encode(ty.as_str()))
+}
+
+pub(crate) fn path(key: &PayloadKey) -> String {
+    format!("{}/{}-{}-{}", type_folder(key.space, &key.ty), key.tree, key.hash, key.len)
+}
+
+pub(crate) fn partial_path(key: &PayloadKey) -> String {
+    path(key) + ".part"
+}
+
+/// Where a chunk starts, and its length.
+pub(crate) fn chunk_span(key: &PayloadKey, chunk: u32) -> (u64, usize) {
+    let start = u64::from(chunk) * limits::CHUNK_BYTES as u64;
+    (start, key.len.saturating_sub(start).min(limits::CHUNK_BYTES as u64) as usize)
+}
+
+pub(crate) fn is_hash_list(key: &PayloadKey, bytes: &[u8]) -> bool {
+    bytes.len() as u64 == chunk_count(key.len) * HASH_BYTES
+        && large_payload_hash(key.len, bytes.as_chunks().0) == key.hash
+}
+
+/// Whether an error says that the bytes are wrong, not that the disk failed to answer.
+pub(crate) fn is_damage(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof)
+}
+
+fn damage(key: &PayloadKey) -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, format!("a payload of object {} is damaged", key.tree))
+}
+
+/// The file's list of chunk hashes, checked against the key.
+pub(crate) fn read_hashes(file: &dyn File, key: &PayloadKey) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; (chunk_count(key.len) * HASH_BYTES) as usize];
+    file.read_at(key.len, &mut bytes)?;
+    if is_hash_list(key, &bytes) { Ok(bytes) } else { Err(damage(key)) }
+}
+
+/// What the file's list says that a chunk hashes to.
+pub(crate) fn listed_hash(file: &dyn File, key: &PayloadKey, chunk: u32) -> io::Result<ChunkHash> {
+    let mut hash = ChunkHash::default();
+    file.read_at(key.len + u64::from(chunk) * HASH_BYTES, &mut hash)?;
+    Ok(hash)
+}
+
+/// Reads a chunk into `buffer`, and checks it against the file's list.
+pub(crate) fn read_chunk(file: &dyn File, key: &PayloadKey, chunk: u32, buffer: &mut Vec<u8>) -> io::Result<()> {
+    let (start, len) = chunk_span(key, chunk);
+    buffer.resize(len, 0);
+    file.read_at(start, buffer)?;
+    if chunk_hash(buffer) == listed_hash(file, key, chunk)? { Ok(()) } else { Err(damage(key)) }
+}
+
+impl Files {
+    /// Opens the payloads under `payloads/`, and clears away unfinished drafts. Hold the disk's lock first.
+    pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
+        disk.remove_dir(DRAFTS)?;
+        Ok(Self { disk, state: Arc::default() })
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Whether the payload is here, whole and fsynced. It does not read the bytes.
+    pub fn has(&self, key: &PayloadKey) -> bool {
+        let path = path(key);
+        if self.disk.open(&path).is_err() {
+            return false;
+        }
+        let folder = folder_of(&path);
+        let state = self.state();
+        let durable = state.synced_folders.contains(folder) && !state.unsynced_names.contains(&path);
+        drop(state);
+        durable || self.sync_folder(folder).is_ok()
+    }
+
+    fn sync_folder(&self, folder: &str) -> io::Result<()> {
+        let result = self.disk.sync_dir(folder);
+        match result {
+            Ok(()) => self.state().synced_folders.insert(folder.to_owned()),
+            Err(_) => self.state().synced_folders.remove(folder),
+        };
+        result
+    }
+
+    /// Gives fsynced files their payloads' names, durably, with one sync for each folder.
+    pub(crate) fn publish(&self, files: &[(String, &PayloadKey)]) -> io::Result<()> {
+        let paths: Vec<_> = files.iter().map(|(_, key)| path(key)).collect();
+        self.state().unsynced_names.extend_from_slice(&paths);
+        let mut result = files.iter().zip(&paths).try_for_each(|((from, _), to)| self.disk.rename(from, to));
+        for folder in paths.iter().map(|path| folder_of(path)).collect::<BTreeSet<_>>() {
+            result = result.and(self.sync_folder(folder));
+        }
+        self.state().unsynced_names.retain(|name| !paths.contains(name));
+        result
+    }
+
+    /// Starts a new payload of any length.
+    pub fn writer(&self) -> io::Result<Writer> {
+        let mut state = self.state();
+        state.drafts += 1;
+        let path = format!("{DRAFTS}/{}", state.drafts);
+        drop(state);
+        Writer::create(self.clone(), path)
+    }
+
+    /// Streams a payload. One that is not here is [`ErrorKind::NotFound`], and a damaged one [`ErrorKind::InvalidData`].
+    pub fn reader(&self, key: &PayloadKey) -> io::Result<Reader> {
+        let file = self.disk.open(&path(key))?;
+        self.noting_damage(key, read_hashes(&*file, key))?;
+        Ok(Reader::new(self.clone(), key.clone(), file))
+    }
+
+    /// Reads and checks all of a payload, with the errors of [`Files::reader`].
+    pub fn verify(&self, key: &PayloadKey) -> io::Result<()> {
+        io::copy(&mut self.reader(key)?, &mut io::sink()).map(drop)
+    }
+
+    /// Checks one chunk, so that a paced scrub can spread a payload over time. Chunk 0 includes the list of hashes.
+    pub fn verify_chunk(&self, key: &PayloadKey, chunk: u32) -> io::Result<()> {
+        if chunk == 0 {
+            self.read_part(key, PayloadPart::Hashes)?;
+        }
+        self.read_part(key, PayloadPart::Chunk(chunk)).map(drop)
+    }
+
+    /// The answer to a [`PayloadMessage::Want`]. The caller has checked that the asker may read the space.
+    pub fn serve(&self, request: RequestId, key: &PayloadKey, part: PayloadPart) -> PayloadMessage {
+        match self.read_part(key, part) {
+            Ok(bytes) => PayloadMessage::Part { request, bytes: bytes.into() },
+            Err(_) => PayloadMessage::Missing { request },
+        }
+    }
+
+    fn read_part(&self, key: &PayloadKey, part: PayloadPart) -> io::Result<Vec<u8>> {
+        let file = self.disk.open(&path(key))?;
+        let bytes = match part {
+            PayloadPart::Hashes => read_hashes(&*file, key),
+            PayloadPart::Chunk(chunk) if u64::from(chunk) < chunk_count(key.len) => {
+                let mut bytes = Vec::new();
+                read_chunk(&*file, key, chunk, &mut bytes).map(|()| bytes)
+            }
+            PayloadPart::Chunk(_) => Err(ErrorKind::InvalidInput.into()),
+        };
+        self.noting_damage(key, bytes)
+    }
+
+    /// Sets a payload aside if `result` shows it to be damaged. A fetch then resumes from its sound beginning.
+    pub(crate) fn noting_damage<T>(&self, key: &PayloadKey, result: io::Result<T>) -> io::Result<T> {
+        if !result.as_ref().is_err_and(is_damage) {
+            return result;
+        }
+        let set_aside = self.disk.rename(&path(key), &partial_path(key)).is_ok();
+        let mut state = self.state();
+        if set_aside && state.damaged.len() < DAMAGED_LIMIT {
+            state.damaged.insert(key.clone());
+        }
+        Err(damage(key))
+    }
+
+    /// The payloads found damaged since the last call. They are no longer held: fetch them again.
+    pub fn take_damaged(&self) -> BTreeSet<PayloadKey> {
+        std::mem::take(&mut self.state().damaged)
+    }
+
+    /// Removes a payload, or what has arrived of it.
+    pub fn remove(&self, key: &PayloadKey) -> io::Result<()> {
+        self.disk.remove(&path(key))?;
+        self.disk.remove(&partial_path(key))
+    }
+
+    /// Removes a type's payloads, whole or not, except those of the trees to `keep`.
+    pub fn remove_type(&self, space: SpaceId, ty: &TypeName, keep: impl Fn(TreeId) -> bool) -> io::Result<()> {
+        let folder = type_folder(space, ty);
+        for name in self.disk.list(&folder)? {
+            if !name.split('-').next().and_then(|tree| tree.parse().ok()).is_some_and(&keep) {
+                self.disk.remove(&format!("{folder}/{name}"))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes all of a space's payloads.
+    pub fn remove_space(&self, space: SpaceId) -> io::Result<()> {
+        self.disk.remove_dir(&format!("payloads/{space}"))
+    }
+}

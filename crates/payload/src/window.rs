@@ -1,0 +1,101 @@
+//! How much to ask for at a time: enough to fill a link, and so little more that nothing urgent waits long behind it.
+
+use std::time::Duration;
+
+use instep_wire::Now;
+
+/// The limit before anything is measured, and the least that it becomes.
+const FLOOR_BYTES: u64 = 64 << 10;
+/// A quarter of what a node allows on a connection, so that several windows can share one.
+const MAX_REQUESTS: usize = instep_wire::limits::OPEN_REQUESTS / 4;
+/// Allows for the other end's own delays, which on a short link outweigh the round trip.
+const SLACK: Duration = Duration::from_millis(10);
+/// A rate is remembered for at least this many of its round trips.
+const EPOCH_ROUND_TRIPS: u32 = 4;
+
+/// Limits the answers outstanding on one connection to about twice its bandwidth-delay product.
+///
+/// The bandwidth is the best recent rate of delivery, and the delay is the quickest answer. Until the link is full, each
+/// round trip doubles the limit. Two requests are always allowed, so that the link does not idle between answers.
+#[derive(Debug, Clone)]
+pub struct Window {
+    max_bytes: u64,
+    requests: usize,
+    expected_bytes: u64,
+    delivered_bytes: u64,
+    quickest: Option<Duration>,
+    /// The best bytes per second in this epoch and the one before.
+    rates: [f64; 2],
+    epoch_start: Now,
+}
+
+/// One outstanding request. Hand it back through [`Window::answered`] or [`Window::lost`].
+#[derive(Debug)]
+pub struct Flight {
+    expected_bytes: u64,
+    sent_at: Now,
+    delivered_before: u64,
+    alone: bool,
+}
+
+impl Window {
+    /// A window that never grows beyond `max_bytes`.
+    pub fn new(max_bytes: u64) -> Self {
+        Self {
+            max_bytes,
+            requests: 0,
+            expected_bytes: 0,
+            delivered_bytes: 0,
+            quickest: None,
+            rates: [0.0; 2],
+            epoch_start: Now::ZERO,
+        }
+    }
+
+    /// The measured bytes per second; 0 before the first answer.
+    pub fn rate(&self) -> f64 {
+        self.rates[0].max(self.rates[1])
+    }
+
+    /// How many bytes may be outstanding.
+    pub fn limit_bytes(&self) -> u64 {
+        let span = 2 * self.quickest.unwrap_or_default() + SLACK;
+        ((self.rate() * span.as_secs_f64()) as u64).max(FLOOR_BYTES).min(self.max_bytes)
+    }
+
+    /// Whether another request may be sent.
+    pub fn has_room(&self) -> bool {
+        self.requests < 2 || (self.requests < MAX_REQUESTS && self.expected_bytes < self.limit_bytes())
+    }
+
+    /// Counts a request whose answer should be about `expected_bytes` long.
+    pub fn sent(&mut self, expected_bytes: u64, now: Now) -> Flight {
+        self.requests += 1;
+        self.expected_bytes += expected_bytes;
+        Flight { expected_bytes, sent_at: now, delivered_before: self.delivered_bytes, alone: self.requests == 1 }
+    }
+
+    /// Takes in an answer of `bytes`, and learns from it.
+    pub fn answered(&mut self, flight: Flight, bytes: u64, now: Now) {
+        self.delivered_bytes += bytes;
+        let took = now.saturating_sub(flight.sent_at).max(Duration::from_micros(10));
+        self.quickest = Some(match self.quickest {
+            // Only a request that queued behind no other can show that the path has become longer.
+            Some(quickest) if took > quickest && flight.alone => quickest + (took - quickest).min(quickest) / 8,
+            Some(quickest) => quickest.min(took),
+            None => took,
+        });
+        if now.saturating_sub(self.epoch_start) > EPOCH_ROUND_TRIPS * took + SLACK {
+            (self.rates, self.epoch_start) = ([0.0, self.rates[0]], now);
+        }
+        let rate = self.delivered_bytes.saturating_sub(flight.delivered_before) as f64 / took.as_secs_f64();
+        self.rates[0] = self.rates[0].max(rate);
+        self.lost(flight);
+    }
+
+    /// Gives up on a request, or takes in an answer that says nothing about the link.
+    pub fn lost(&mut self, flight: Flight) {
+        self.requests = self.requests.saturating_sub(1);
+        self.expected_bytes = self.expected_bytes.saturating_sub(flight.expected_bytes);
+    }
+}
