@@ -7,7 +7,10 @@
 //! 2. for each connection, a [`Link`] to send frames with, and a task that reports [`LinkEvent`]s
 //!    ([`Endpoint::open`] makes both);
 //! 3. a [`Dialer`] for the byte stream beneath TLS, normally [`TcpDialer`].
+//!
+//! [`Client`] is for callers that keep no replica: it saves signed changes and manages spaces.
 
+mod client;
 mod dial;
 mod error;
 mod files;
@@ -16,6 +19,7 @@ mod link;
 mod meter;
 mod tls;
 
+pub use client::{Client, ClientError, Session};
 pub use dial::{ByteStream, Dialer, Dialing, Rerouted, Stream, TcpDialer, tune};
 pub use error::LinkError;
 pub use files::{ClusterFolder, FileError, generate_key, read_cluster, read_key, write_cluster, write_key};

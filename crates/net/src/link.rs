@@ -27,7 +27,8 @@ const LINGER: Duration = Duration::from_secs(2);
 pub enum LinkEvent {
     /// The handshake is done, and the other end holds this key. It comes first, unless connecting fails.
     Connected(DeviceId),
-    /// A frame arrived. The next one is not read until the report of this one has finished.
+    /// A frame arrived. The next one is not read until the report of this one has finished. While a long frame is
+    /// slowly arriving, empty ones are reported as signs of life.
     Frame(Bytes),
     /// Frames of this total length (without their prefixes) have been handed to the socket.
     Flushed(usize),
@@ -92,6 +93,11 @@ impl Connection {
         self.peer
     }
 
+    /// Lowers the length of the longest frame that this end accepts.
+    pub fn limit_frames(&mut self, bytes: usize) {
+        self.frame_bytes_max = self.frame_bytes_max.min(bytes);
+    }
+
     /// Sends frames, and returns once the socket has taken them.
     pub async fn send(&mut self, frames: &[Bytes]) -> Result<(), LinkError> {
         frame::write(&mut self.stream, frames).await
@@ -99,7 +105,7 @@ impl Connection {
 
     /// Waits for the next frame. If the wait is cancelled, the connection must be dropped.
     pub async fn receive(&mut self) -> Result<Bytes, LinkError> {
-        frame::read(&mut self.stream, self.frame_bytes_max).await
+        frame::read(&mut self.stream, self.frame_bytes_max, || async {}).await
     }
 
     /// Moves frames both ways until the link ends, and reports each step, from `Connected` to `Closed`.
@@ -165,7 +171,7 @@ async fn read_frames<F: Future<Output = ()>>(
     report: &impl Fn(LinkEvent) -> F,
 ) -> Result<Infallible, LinkError> {
     loop {
-        let frame = frame::read(&mut stream, limit).await?;
+        let frame = frame::read(&mut stream, limit, || report(LinkEvent::Frame(Bytes::new()))).await?;
         report(LinkEvent::Frame(frame)).await;
     }
 }

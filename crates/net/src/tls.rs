@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use instep_model::{DeviceId, SecretKey};
+use instep_wire::{PROTOCOL, limits::FRAME_BYTES};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, ring};
@@ -20,9 +21,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use crate::meter::Metered;
 use crate::{Connection, Dialer, LinkError, Stream, Traffic};
 
-const PROTOCOL: &[u8] = b"instep";
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
-const FRAME_BYTES_MAX: usize = 16 << 20;
 /// RFC 8410's encodings of an Ed25519 key are these fixed prefixes, followed by the key's 32 bytes.
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 const SECRET_KEY_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
@@ -107,7 +106,7 @@ async fn handshake(work: impl Future<Output = Result<TlsStream<Metered>, LinkErr
     let stream = tokio::time::timeout(CONNECT_TIMEOUT, Box::pin(work)).await.map_err(|_| LinkError::TimedOut)??;
     let presented = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
     let peer = presented.and_then(public_key).ok_or_else(|| LinkError::Handshake(io::Error::other("no key shown")))?;
-    Ok(Connection { stream, peer, frame_bytes_max: FRAME_BYTES_MAX })
+    Ok(Connection { stream, peer, frame_bytes_max: FRAME_BYTES })
 }
 
 fn public_key(presented: &CertificateDer<'_>) -> Option<DeviceId> {

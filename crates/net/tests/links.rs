@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use instep_net::{Connection, Dialer, Dialing, Endpoint, Link, LinkError, LinkEvent, Stream, generate_key};
-use tokio::io::{AsyncWriteExt, DuplexStream};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::sync::mpsc;
 
 /// Hands out one end of a pipe, once.
@@ -130,4 +130,32 @@ async fn dropping_a_link_abandons_its_dial() {
     tokio::spawn(task);
     drop(link);
     assert!(matches!(cause_of_closure(&mut reported).await, LinkError::ClosedLocally));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slowly_arriving_frame_gives_signs_of_life() {
+    let (caller_key, node_key) = (generate_key(), generate_key());
+    let ((dialer, mut near), (mut far, node_end)) = (pipe(), tokio::io::duplex(8192));
+    tokio::spawn(async move {
+        let (mut up, mut down) = ([0; 4096], [0; 4096]);
+        loop {
+            tokio::select! {
+                Ok(read @ 1..) = near.read(&mut up) => far.write_all(&up[..read]).await.unwrap(),
+                Ok(read @ 1..) = far.read(&mut down) => near.write_all(&down[..read]).await.unwrap(),
+                else => break,
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    });
+    let (caller, node) = (Endpoint::new(&caller_key), Endpoint::new(&node_key));
+    let (near, far) = tokio::join!(caller.connect(&dialer, "node:1", node_key.id()), node.accept(Box::new(node_end)));
+    let ((mut link, _near_events), (_far_link, mut events)) = (spawn(near.unwrap()), spawn(far.unwrap()));
+    link.send(vec![7; 400_000].into());
+    let started = tokio::time::Instant::now();
+    loop {
+        let event = tokio::time::timeout(Duration::from_secs(2), events.recv()).await.expect("a sign of life");
+        if matches!(event, Some(LinkEvent::Frame(frame)) if frame.len() == 400_000) {
+            break assert!(started.elapsed() > Duration::from_secs(8));
+        }
+    }
 }

@@ -1,0 +1,107 @@
+//! Creating spaces, and reading and editing their membership trees.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, SystemTime};
+
+use instep_model::limits::{DEVICES_PER_EDIT, PARENTS};
+use instep_model::{Change, DeviceId, Heads, Kind, MemberEdit, Members, Role, Root, Selection, SpaceId, TypeName};
+use instep_wire::{BatchReader, End, Fetch, Malformed, Record, ToDevice, ToNode};
+use tokio::time::Instant;
+
+use super::{Attempts, Client, ClientError, Session};
+
+/// How long one node may take for each step of reading a membership tree.
+const STEP: Duration = Duration::from_secs(8);
+
+impl Client {
+    /// Creates a space with the cluster's admin key, and returns once that is saved. A repeat changes nothing.
+    pub async fn create_space(&self, name: &str) -> Result<SpaceId, ClientError> {
+        let space = SpaceId::named(&self.key.id(), name);
+        let root = Root::members(space, self.key.id());
+        // With no time in it, every attempt makes the very same change.
+        let change =
+            self.sign_edit(&root, Heads::one(root.id().as_change()), 0, MemberEdit::Create { name: name.into() })?;
+        self.offer(space, &[Record { ty: root.ty, nonce: Some(root.nonce), change }]).await?;
+        Ok(space)
+    }
+
+    /// The members of a space, with every edit that was saved before the call.
+    pub async fn members(&self, space: SpaceId) -> Result<Members, ClientError> {
+        Ok(self.membership(space).await?.0)
+    }
+
+    /// Gives `devices` a role, or revokes them with `None`, and returns once that is saved.
+    pub async fn set_role(&self, space: SpaceId, devices: &[DeviceId], role: Option<Role>) -> Result<(), ClientError> {
+        let (members, heads) = self.membership(space).await?;
+        let root = Root::members(space, self.map().admin);
+        let time_ms = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64);
+        let mut parents: Heads = heads.iter().copied().take(PARENTS).collect();
+        let mut records = Vec::new();
+        for devices in devices.chunks(DEVICES_PER_EDIT) {
+            let edit = MemberEdit::Set { generation: members.next_generation(), role, devices: devices.to_vec() };
+            let change = self.sign_edit(&root, parents, time_ms, edit)?;
+            parents = Heads::one(change.id());
+            records.push(Record { ty: root.ty.clone(), nonce: None, change });
+        }
+        self.offer(space, &records).await
+    }
+
+    fn sign_edit(&self, root: &Root, parents: Heads, time_ms: u64, edit: MemberEdit) -> Result<Change, ClientError> {
+        Ok(Change::sign(&self.key, root.id(), parents, time_ms, Kind::Opaque, edit.payload())?)
+    }
+
+    async fn membership(&self, space: SpaceId) -> Result<(Members, Heads), ClientError> {
+        let mut attempts = Attempts::new(self, space);
+        loop {
+            let node = attempts.node();
+            match pull_membership(self.session(&node), space, self.map().admin).await {
+                Ok(membership) => return Ok(membership),
+                Err(error) => attempts.failed(node, error).await?,
+            }
+        }
+    }
+}
+
+async fn pull_membership(
+    mut session: Session,
+    space: SpaceId,
+    admin: DeviceId,
+) -> Result<(Members, Heads), ClientError> {
+    let (mut members, mut heads) = (Members::new(space, admin), Heads::default());
+    let (channel, ty, tree) = (1, TypeName::members(), members.tree());
+    let selection = Selection::Only(BTreeSet::new());
+    session.send(&ToNode::Subscribe { channel, space, selection, beat_ms: 60_000, cursors: Vec::new() });
+    let mut seen = BTreeSet::from([tree.as_change()]);
+    let mut deadline = Instant::now() + STEP;
+    for request in 0.. {
+        match session.receive_by(deadline).await? {
+            ToDevice::Started { types, .. } if !types.iter().any(|(listed, _)| *listed == ty) => break,
+            ToDevice::Started { .. } => {}
+            ToDevice::Ended { why: End::NotAMember, .. } => break,
+            ToDevice::Ended { .. } => return Err(ClientError::Unavailable),
+            ToDevice::Later { after_ms, .. } => {
+                tokio::time::sleep(STEP.min(Duration::from_millis(after_ms.into()))).await
+            }
+            ToDevice::Pulled { batch, answered, .. } => {
+                for item in BatchReader::new(&batch, space, &ty)? {
+                    let Some(change) = item?.open(tree)?.0 else { continue };
+                    if change.tree() != tree || !change.is_signed() || !members.ever_allowed(&change.author, &ty) {
+                        return Err(Malformed("a membership change that no admin signed").into());
+                    }
+                    if seen.insert(change.id()) {
+                        members.apply(&change);
+                        heads.advance(&change);
+                        deadline = Instant::now() + STEP;
+                    }
+                }
+                if answered > 0 {
+                    return members.name().map(|_| (members.clone(), heads)).ok_or(ClientError::NoSuchSpace);
+                }
+            }
+            _ => continue,
+        }
+        let what = Fetch::Pull { trees: vec![(tree, heads.clone())], urgent: true };
+        session.send(&ToNode::Fetch { channel, request, ty: ty.clone(), what });
+    }
+    Err(ClientError::NoSuchSpace)
+}

@@ -1,0 +1,149 @@
+//! A client with no store: it gets signed changes saved, and manages spaces and their members.
+
+mod members;
+mod offer;
+mod session;
+
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
+
+use instep_model::{ChangeId, ClusterMap, InvalidChange, NodeInfo, OWNERS, SecretKey, SpaceId};
+use instep_wire::{Malformed, Refusal};
+pub use session::Session;
+use tokio::time::Instant;
+
+use crate::{Dialer, Endpoint, LinkError, TcpDialer};
+
+const PATIENCE: Duration = Duration::from_secs(20);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// Why a request failed.
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    /// The link to one node failed.
+    #[error(transparent)]
+    Link(#[from] LinkError),
+    /// One node stopped answering.
+    #[error("it does not answer")]
+    Silent,
+    /// One node cannot do it now.
+    #[error("it is not ready: it is catching up, cannot reach a second owner of the space, or has a full disk")]
+    Unavailable,
+    /// One node lacks a parent of a change.
+    #[error("it does not have a parent of the change {0}")]
+    ParentMissing(ChangeId),
+    /// One node sent something that does not parse or verify.
+    #[error("it sent a bad message: {0}")]
+    Malformed(#[from] Malformed),
+    /// No node could do it. The text gives each one's last failure.
+    #[error("no node could do it (whatever was sent may still get saved){0}")]
+    NoNode(String),
+    /// There is no such space, or this key is not a member of it.
+    #[error("the space does not exist, or this key is not a member of it")]
+    NoSuchSpace,
+    /// The request does not fit in a change.
+    #[error(transparent)]
+    Invalid(#[from] InvalidChange),
+    /// The cluster refused a change for good.
+    #[error("the cluster refused the change {0}: {reason}", reason = describe(.1))]
+    Refused(ChangeId, Refusal),
+}
+
+fn describe(refusal: &Refusal) -> &'static str {
+    match refusal {
+        Refusal::NotPermitted => "its author's role does not allow it",
+        Refusal::Invalid => "its signature or form is wrong",
+        Refusal::TooManyTypes => "the space has too many types",
+    }
+}
+
+/// Talks to a cluster with one key. Each call makes its own connection and moves on to another node if one fails, so
+/// calls may run at the same time. Clones share what they learn of the cluster's map.
+#[derive(Clone)]
+pub struct Client {
+    key: SecretKey,
+    endpoint: Endpoint,
+    map: Arc<Mutex<ClusterMap>>,
+    /// How nodes are reached; TCP at first.
+    pub dialer: Arc<dyn Dialer>,
+    /// A call gives up after this long without progress; 20 s at first.
+    pub patience: Duration,
+}
+
+impl Client {
+    /// A client of the cluster that `map` describes.
+    pub fn new(key: SecretKey, map: ClusterMap) -> Self {
+        let endpoint = Endpoint::new(&key);
+        Self { key, endpoint, map: Arc::new(map.into()), dialer: Arc::new(TcpDialer), patience: PATIENCE }
+    }
+
+    /// The newest map that the client has seen.
+    pub fn map(&self) -> ClusterMap {
+        self.map.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    /// Keeps `offered` if it is a newer map of the same cluster.
+    pub fn learn(&self, offered: &ClusterMap) {
+        let mut map = self.map.lock().unwrap_or_else(PoisonError::into_inner);
+        if offered.version > map.version && offered.is_signed_by(&map.admin) {
+            *map = offered.clone();
+        }
+    }
+
+    /// Starts to connect to one node. Messages can be sent at once.
+    pub fn session(&self, node: &NodeInfo) -> Session {
+        Session::open(self.clone(), node)
+    }
+}
+
+/// Chooses the node for each attempt at a request about one space, and decides when to give up.
+struct Attempts<'a> {
+    client: &'a Client,
+    space: SpaceId,
+    turn: usize,
+    deadline: Instant,
+    failures: Vec<(NodeInfo, ClientError)>,
+}
+
+impl<'a> Attempts<'a> {
+    fn new(client: &'a Client, space: SpaceId) -> Self {
+        let (turn, deadline) = (rand::random_range(0..OWNERS), Instant::now() + client.patience);
+        Self { client, space, turn, deadline, failures: Vec::new() }
+    }
+
+    /// The owners in turn. After each round of them comes one other node, which may know a newer map.
+    fn node(&self) -> NodeInfo {
+        let map = self.client.map();
+        let ranking = map.ranking(&self.space);
+        let others = ranking.len() - OWNERS;
+        let round = OWNERS + others.min(1);
+        let rank = match self.turn % round {
+            OWNERS => OWNERS + self.turn / round % others,
+            owner => owner,
+        };
+        map.node(ranking[rank]).expect("a ranking lists the map's nodes").clone()
+    }
+
+    fn progressed(&mut self) {
+        self.deadline = Instant::now() + self.client.patience;
+    }
+
+    /// Returns an error if no other attempt should follow.
+    async fn failed(&mut self, node: NodeInfo, error: ClientError) -> Result<(), ClientError> {
+        if matches!(error, ClientError::Refused(..) | ClientError::NoSuchSpace) {
+            return Err(error);
+        }
+        self.failures.retain(|(earlier, _)| earlier.index != node.index);
+        self.failures.push((node, error));
+        if Instant::now() >= self.deadline {
+            self.failures.sort_by_key(|(node, _)| node.index);
+            let line = |(node, error): &(NodeInfo, _)| format!("\n  node {} at {}: {error}", node.index, node.address);
+            return Err(ClientError::NoNode(self.failures.iter().map(line).collect()));
+        }
+        self.turn += 1;
+        if self.failures.len() > 1 {
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+        Ok(())
+    }
+}
