@@ -1,11 +1,16 @@
 //! Making, opening and stopping a device.
 
-use std::{path::Path, sync::Arc, time::Duration};
+use std::{fmt, path::Path, sync::Arc, time::Duration};
 
 use instep_model::{ClusterMap, DeviceId, SecretKey, Selection, SpaceId};
-use instep_net::Dialer;
+use instep_net::{Dialer, Endpoint};
+use instep_replica::{Config, Now, Replica};
 
-use crate::{Event, Result, Space, Verified};
+use crate::{
+    Event, Result, Space, Verified,
+    driver::{Driver, Stop},
+    folder,
+};
 
 /// Sees every [`Event`], in order, as soon as it is durable. It holds up the device, so it must be quick, and must not
 /// call the device.
@@ -16,7 +21,8 @@ pub type Observer = Arc<dyn Fn(SpaceId, &Event) + Send + Sync>;
 pub struct Options {
     /// Opens the streams beneath TLS. The default dials TCP.
     pub dialer: Option<Arc<dyn Dialer>>,
-    /// A multi-threaded runtime to run links on, for processes with many devices. By default the device has its own.
+    /// A multi-threaded runtime to run links on, for processes with many devices. By default they run on the device's
+    /// own thread.
     pub runtime: Option<tokio::runtime::Handle>,
     /// Sees every event.
     pub observer: Option<Observer>,
@@ -28,17 +34,22 @@ pub struct Options {
 
 /// An open device folder. Clones share it; it closes when the last clone and [`Space`] is dropped.
 #[derive(Clone)]
-pub struct Device {}
+pub struct Device {
+    driver: Arc<Driver>,
+    id: DeviceId,
+    admin: DeviceId,
+}
 
 impl Device {
     /// Makes a device folder with a new key, for the cluster that `cluster_file` describes.
     pub fn init(dir: impl AsRef<Path>, cluster_file: impl AsRef<Path>) -> Result<DeviceId> {
-        todo!()
+        Self::init_with(dir, &instep_net::read_cluster(cluster_file.as_ref())?, &instep_net::generate_key())
     }
 
     /// Makes a device folder with the given key.
     pub fn init_with(dir: impl AsRef<Path>, cluster: &ClusterMap, key: &SecretKey) -> Result<DeviceId> {
-        todo!()
+        folder::create(dir.as_ref(), cluster, key)?;
+        Ok(key.id())
     }
 
     /// Opens a device folder, and starts syncing its spaces.
@@ -48,56 +59,76 @@ impl Device {
 
     /// [`Device::open`], with options.
     pub fn open_with(dir: impl AsRef<Path>, options: Options) -> Result<Self> {
-        todo!()
+        let (endpoint, replica) = folder::open(dir.as_ref(), |disk, key, cluster| {
+            let endpoint = Endpoint::new(&key);
+            let mut config = Config::new(key, cluster);
+            config.beat = options.beat.unwrap_or(config.beat);
+            Ok((endpoint, Replica::open(disk, config, rand::random(), Now::ZERO)?))
+        })?;
+        let (id, admin) = (replica.id(), replica.map().admin);
+        Ok(Self { driver: Arc::new(Driver::start(replica, endpoint, options)?), id, admin })
     }
 
     /// The public key, which a space's admin grants access to.
     pub fn id(&self) -> DeviceId {
-        todo!()
+        self.id
     }
 
     /// The id of the space called `name` in this device's cluster.
     pub fn space_id(&self, name: &str) -> SpaceId {
-        todo!()
+        SpaceId::named(&self.admin, name)
     }
 
     /// Joins a space, or changes its selection. Durable on return; works offline.
     pub fn join(&self, space: SpaceId, types: Selection) -> Result<Space> {
-        todo!()
+        let space = Space::new(self.driver.clone(), space);
+        space.select(types)?;
+        Ok(space)
     }
 
     /// A space that the device has joined.
     pub fn space(&self, space: SpaceId) -> Result<Space> {
-        todo!()
+        self.driver.read(|replica| replica.members(space).map(drop))?;
+        Ok(Space::new(self.driver.clone(), space))
     }
 
     /// Every space that the device has joined.
     pub fn spaces(&self) -> Result<Vec<SpaceId>> {
-        todo!()
+        self.driver.read(|replica| Ok(replica.spaces()))
     }
 
     /// The network is back: reconnect now.
     pub fn wake(&self) {
-        todo!()
+        // This fails only once the device is closed, when there is nothing to wake.
+        let _ = self.driver.update(|core, now| {
+            core.replica.wake(now);
+            Ok(())
+        });
     }
 
     /// Durably discards where each feed left off, so that the next connection compares ranges.
     pub fn forget_cursors(&self) -> Result<()> {
-        todo!()
+        self.driver.commit(|replica, now| Ok((replica.forget_cursors(now)?, ())))
     }
 
     /// Finishes the writes in progress, stops, and unlocks the folder. Later calls on any clone fail.
     pub fn close(&self) -> Result<()> {
-        todo!()
+        self.driver.stop(Stop::Cleanly)
     }
 
-    /// Stops as a killed process would, with nothing more written or sent, and unlocks the folder.
+    /// Stops as a killed process would, with no last fsync or goodbye, and unlocks the folder.
     pub fn abort(&self) {
-        todo!()
+        let _ = self.driver.stop(Stop::Abruptly);
+    }
+}
+
+impl fmt::Debug for Device {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Device({:?})", self.id)
     }
 }
 
 /// Checks a stopped device's folder against its hashes, signatures and digests.
 pub fn verify(dir: impl AsRef<Path>) -> Result<Verified> {
-    todo!()
+    folder::open(dir.as_ref(), |disk, _, _| instep_replica::verify(disk)).map(Verified::from)
 }

@@ -3,11 +3,15 @@
 use std::{io, path::PathBuf};
 
 use instep_model::{SpaceId, TypeName};
+use instep_net::FileError;
 
 /// The result of a call on a device.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
-/// Why a call failed. A write that fails has changed nothing.
+/// Why a call failed.
+///
+/// A write that fails has changed nothing, unless it was the fsync that failed: then it stays readable, and is saved if
+/// the disk recovers before the device stops.
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
 pub enum Error {
@@ -100,5 +104,33 @@ impl From<instep_model::InvalidTypeName> for Error {
 impl From<instep_model::ParseIdError> for Error {
     fn from(error: instep_model::ParseIdError) -> Self {
         Self::Invalid(error.to_string())
+    }
+}
+
+impl From<instep_replica::Error> for Error {
+    fn from(error: instep_replica::Error) -> Self {
+        use instep_replica::Error as Cause;
+        let text = error.to_string();
+        match error {
+            Cause::NotJoined(space) => Self::NotJoined(space),
+            Cause::TypeNotSelected(ty) => Self::TypeNotSelected(ty),
+            Cause::NotPermitted => Self::NotPermitted(text),
+            Cause::NotHeld(_) | Cause::Damaged => Self::NotHeld(text),
+            Cause::NotFound(_) => Self::NotFound(text),
+            Cause::TooLarge(_) => Self::TooLarge(text),
+            Cause::Invalid(_) => Self::Invalid(text),
+            Cause::StorageFull => Self::StorageFull,
+            Cause::Locked => Self::Io(io::Error::new(io::ErrorKind::WouldBlock, text)),
+            Cause::Storage(error) => error.into(),
+        }
+    }
+}
+
+impl From<FileError> for Error {
+    fn from(error: FileError) -> Self {
+        match &error {
+            FileError::Read(_, cause) | FileError::Write(_, cause) => io::Error::new(cause.kind(), error).into(),
+            _ => Self::Invalid(error.to_string()),
+        }
     }
 }

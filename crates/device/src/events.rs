@@ -1,11 +1,15 @@
-//! What a device tells its app.
+//! What a device tells its app, and the bounded log from which the app can resume.
 
-use std::{fmt, str::FromStr};
+use std::{collections::{HashMap, VecDeque}, fmt, str::FromStr, time::{Duration, Instant}};
 
-use instep_model::{ChangeId, TreeId, TypeName};
+use instep_model::{ChangeId, SpaceId, TreeId, TypeName};
+use parking_lot::{Condvar, Mutex};
 use serde::Serialize;
 
-use crate::{Error, Progress};
+use crate::{Error, Progress, Result};
+
+/// The memory that kept events may take: room for about 30,000 changed objects.
+const LOG_BYTES: usize = 1 << 20;
 
 /// Names one call of [`Space::start_sync`](crate::Space::start_sync).
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
@@ -42,6 +46,11 @@ pub enum Event {
     },
     /// Fetching has moved on. The last of a run has nothing pending.
     Progress(Progress),
+    /// [`Status::connected`](crate::Status::connected) changed.
+    Connected {
+        /// Its new value.
+        connected: bool,
+    },
     /// [`Status::in_step`](crate::Status::in_step) changed.
     InStep {
         /// Its new value.
@@ -57,22 +66,184 @@ pub enum Event {
         /// The sync.
         sync: SyncId,
     },
+    /// A sync cannot finish, because the cluster does not let this device read the space.
+    SyncDenied {
+        /// The sync.
+        sync: SyncId,
+        /// Why.
+        reason: String,
+    },
+}
+
+impl Event {
+    fn memory_bytes(&self) -> usize {
+        let owned = match self {
+            Self::Changed { objects, .. } => objects.capacity() * size_of::<TreeId>(),
+            Self::Refused { reason, .. } | Self::SyncDenied { reason, .. } => reason.capacity(),
+            _ => 0,
+        };
+        size_of::<(SpaceId, Self)>() + owned
+    }
 }
 
 /// A place in a space's events. It has a text form, and holds until the device is closed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct EventCursor {}
+pub struct EventCursor {
+    /// Random for each opening of the device, so that a cursor from another is never taken for one of this.
+    opening: u64,
+    /// How many events, of all spaces, came before this place.
+    seen: u64,
+}
 
 impl fmt::Display for EventCursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        todo!()
+        write!(f, "{:016x}-{}", self.opening, self.seen)
     }
 }
 
 impl FromStr for EventCursor {
     type Err = Error;
 
-    fn from_str(text: &str) -> Result<Self, Error> {
-        todo!()
+    fn from_str(text: &str) -> Result<Self> {
+        let parse = |(opening, seen): (&str, &str)| {
+            Some(Self { opening: u64::from_str_radix(opening, 16).ok()?, seen: seen.parse().ok()? })
+        };
+        text.split_once('-').and_then(parse).ok_or_else(|| Error::Invalid(format!("{text:?} is not an event cursor")))
+    }
+}
+
+/// The latest events of all spaces. It has a lock of its own, so that waiting for events holds nothing up.
+pub(crate) struct EventLog {
+    opening: u64,
+    kept: Mutex<Kept>,
+    grown: Condvar,
+}
+
+#[derive(Default)]
+struct Kept {
+    events: VecDeque<(SpaceId, Event)>,
+    bytes: usize,
+    /// How many events came before the first that is kept.
+    dropped: u64,
+    /// For each space, the earliest cursor that misses none of its events. A busy space does not break a quiet one's.
+    whole_from: HashMap<SpaceId, u64>,
+    closed: bool,
+}
+
+impl Kept {
+    fn end(&self) -> u64 {
+        self.dropped + self.events.len() as u64
+    }
+}
+
+impl EventLog {
+    pub(crate) fn new() -> Self {
+        Self { opening: rand::random(), kept: Mutex::default(), grown: Condvar::new() }
+    }
+
+    pub(crate) fn push(&self, space: SpaceId, event: Event) {
+        let kept = &mut *self.kept.lock();
+        kept.bytes += event.memory_bytes();
+        kept.events.push_back((space, event));
+        while kept.bytes > LOG_BYTES
+            && let Some((space, event)) = kept.events.pop_front()
+        {
+            kept.bytes -= event.memory_bytes();
+            kept.dropped += 1;
+            kept.whole_from.insert(space, kept.dropped);
+        }
+        self.grown.notify_all();
+    }
+
+    /// Ends all waits. What is kept can still be read.
+    pub(crate) fn close(&self) {
+        self.kept.lock().closed = true;
+        self.grown.notify_all();
+    }
+
+    pub(crate) fn cursor(&self) -> EventCursor {
+        EventCursor { opening: self.opening, seen: self.kept.lock().end() }
+    }
+
+    pub(crate) fn after(&self, space: SpaceId, cursor: EventCursor, timeout: Duration) -> Result<Vec<(EventCursor, Event)>> {
+        let started = Instant::now();
+        let mut seen = cursor.seen;
+        let mut kept = self.kept.lock();
+        loop {
+            let whole_from = kept.whole_from.get(&space).copied().unwrap_or(0);
+            if cursor.opening != self.opening || !(whole_from..=kept.end()).contains(&seen) {
+                return Err(Error::EventsMissed);
+            }
+            seen = seen.max(kept.dropped);
+            let events: Vec<_> = (seen + 1..)
+                .zip(kept.events.range((seen - kept.dropped) as usize..))
+                .filter(|(_, (of, _))| *of == space)
+                .map(|(seen, (_, event))| (EventCursor { seen, ..cursor }, event.clone()))
+                .collect();
+            let left = timeout.saturating_sub(started.elapsed());
+            if events.is_empty() && kept.closed {
+                return Err(Error::Closed);
+            } else if !events.is_empty() || left.is_zero() {
+                return Ok(events);
+            }
+            seen = kept.end();
+            self.grown.wait_for(&mut kept, left);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BUSY: SpaceId = SpaceId([1; 32]);
+    const QUIET: SpaceId = SpaceId([2; 32]);
+
+    fn changed(count: usize) -> Event {
+        Event::Changed { ty: "note".parse().unwrap(), objects: vec![TreeId::default(); count] }
+    }
+
+    #[test]
+    fn a_reader_resumes_from_the_text_of_any_cursor() {
+        let log = EventLog::new();
+        let start = log.cursor();
+        [(BUSY, 1), (QUIET, 2), (BUSY, 3)].into_iter().for_each(|(space, count)| log.push(space, changed(count)));
+
+        let events = log.after(BUSY, start, Duration::ZERO).unwrap();
+        assert_eq!(events.iter().map(|(_, event)| event.clone()).collect::<Vec<_>>(), [changed(1), changed(3)]);
+        let resumed = events[0].0.to_string().parse().unwrap();
+        assert_eq!(log.after(BUSY, resumed, Duration::ZERO).unwrap(), events[1..]);
+        assert_eq!(log.after(BUSY, events[1].0, Duration::ZERO).unwrap(), []);
+    }
+
+    #[test]
+    fn only_the_space_that_lost_events_is_told_so() {
+        let log = EventLog::new();
+        let start = log.cursor();
+        (0..100).for_each(|_| log.push(BUSY, changed(1000)));
+        log.push(QUIET, changed(1));
+
+        assert!(log.kept.lock().bytes <= LOG_BYTES);
+        assert!(matches!(log.after(BUSY, start, Duration::ZERO), Err(Error::EventsMissed)));
+        assert_eq!(log.after(QUIET, start, Duration::ZERO).unwrap().len(), 1);
+    }
+
+    #[test]
+    fn a_cursor_from_another_opening_or_the_future_has_missed_events() {
+        let log = EventLog::new();
+        for cursor in [EventLog::new().cursor(), EventCursor { seen: u64::MAX, ..log.cursor() }] {
+            assert!(matches!(log.after(BUSY, cursor, Duration::ZERO), Err(Error::EventsMissed)));
+        }
+        assert!(matches!("12".parse::<EventCursor>(), Err(Error::Invalid(_))));
+    }
+
+    #[test]
+    fn closing_ends_an_endless_wait() {
+        let log = EventLog::new();
+        std::thread::scope(|scope| {
+            let reader = scope.spawn(|| log.after(BUSY, log.cursor(), Duration::MAX));
+            log.close();
+            assert!(matches!(reader.join().unwrap(), Err(Error::Closed)));
+        });
     }
 }

@@ -2,12 +2,35 @@
 //! and stays in step with the cluster in the background.
 //!
 //! Every call blocks, needs no async runtime, and may be made from any thread, a runtime's included.
-
-#![allow(unused_variables, dead_code)]
+//!
+//! ```no_run
+//! use std::time::Duration;
+//! use instep_device::{Content, Device, Query};
+//! use serde_json::json;
+//!
+//! # fn main() -> instep_device::Result<()> {
+//! let id = Device::init("tablet", "cluster.toml")?; // once; the space's admin grants `id` a role
+//! let device = Device::open("tablet")?;
+//! let space = device.join(device.space_id("north"), instep_device::types(["work_order"])?)?;
+//!
+//! let order = space.create("work_order", Content::json(&json!({"title": "Replace rail clip"})))?;
+//! space.wait_saved(&order, Duration::from_secs(10))?;
+//!
+//! space.sync(Duration::from_secs(60))?;
+//! for entry in space.list(&Query::default())?.items {
+//!     println!("{} {} {}", entry.id, entry.ty, entry.state);
+//! }
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! The protocol itself is in `instep-replica`. This crate gives it a disk, a clock, links and threads.
 
 mod device;
+mod driver;
 mod error;
 mod events;
+mod folder;
 mod space;
 mod views;
 mod write;
@@ -16,9 +39,11 @@ pub use device::{Device, Observer, Options, verify};
 pub use error::{Error, Result};
 pub use events::{Event, EventCursor, SyncId};
 pub use instep_model::{
-    ChangeId, ClusterMap, DeviceId, Digest, Heads, Kind, PayloadHash, SecretKey, Selection, SpaceId, TreeId, TypeName,
+    ChangeId, ClusterMap, DeviceId, Digest, Heads, Kind, PayloadHash, Role, SecretKey, Selection, SpaceId, TreeId,
+    TypeName,
 };
 pub use instep_net::{Dialer, Dialing, Stream, TcpDialer};
-pub use space::{PayloadReader, Space};
-pub use views::{ChangeInfo, Entry, Object, Page, Progress, Query, RefusedChange, State, Status, Verified};
+pub use instep_replica::{ChangeInfo, Counts, Entry, Object, Page, PayloadReader, Refused as RefusedChange, State};
+pub use space::{Space, types};
+pub use views::{Progress, Query, Status, Verified};
 pub use write::{Content, Write, Written};

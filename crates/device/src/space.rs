@@ -1,51 +1,92 @@
 //! Reading and writing one space.
 
-use std::{io, time::Duration};
+use std::{
+    fmt,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
-use instep_model::{ChangeId, Selection, SpaceId, TreeId};
+use instep_model::{ChangeId, Digest, Kind, Selection, SpaceId, TreeId, TypeName};
+use instep_replica::{Filter, Replica, SaveState};
 
 use crate::{
-    ChangeInfo, Content, Entry, Event, EventCursor, Object, Page, Query, RefusedChange, Result, Status, SyncId, Write,
-    Written,
+    ChangeInfo, Content, Entry, Error, Event, EventCursor, Object, Page, PayloadReader, Query, RefusedChange, Result,
+    State, Status, SyncId, Write, Written,
+    driver::{Driver, Topic},
+    write::Staged,
 };
+
+/// The most objects listed under one hold of the lock.
+const LIST_STEP: usize = 1024;
+
+/// The selection of these types. With none, a device keeps heads alone; [`Selection::All`] keeps everything.
+pub fn types(names: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Selection> {
+    names.into_iter().map(|name| Ok(TypeName::new(name.as_ref())?)).collect()
+}
 
 /// A space that a device has joined. Cheap to clone.
 #[derive(Clone)]
-pub struct Space {}
+pub struct Space {
+    driver: Arc<Driver>,
+    id: SpaceId,
+}
 
-/// A payload's bytes, checked against its hash as they are read.
-pub struct PayloadReader {}
-
-impl PayloadReader {
-    /// The payload's length.
-    pub fn size(&self) -> u64 {
-        todo!()
+impl fmt::Debug for Space {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Space({:?})", self.id)
     }
 }
 
-impl io::Read for PayloadReader {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        todo!()
-    }
-}
-
-impl io::Seek for PayloadReader {
-    fn seek(&mut self, to: io::SeekFrom) -> io::Result<u64> {
-        todo!()
-    }
-}
-
+/// # Choosing what to keep
 impl Space {
+    pub(crate) fn new(driver: Arc<Driver>, id: SpaceId) -> Self {
+        Self { driver, id }
+    }
+
     /// The space's id.
     pub fn id(&self) -> SpaceId {
-        todo!()
+        self.id
     }
 
     /// Changes the selection. Durable on return; works offline.
     pub fn select(&self, types: Selection) -> Result<()> {
-        todo!()
+        self.driver.commit(|replica, now| Ok((replica.select(self.id, types, now)?, ())))
     }
 
+    /// Keeps one object of a skipped type, read-only, and keeps it current.
+    pub fn pin(&self, object: TreeId) -> Result<()> {
+        self.driver.commit(|replica, now| Ok((replica.pin(self.id, object, true, now)?, ())))
+    }
+
+    /// Stops keeping a pinned object.
+    pub fn unpin(&self, object: TreeId) -> Result<()> {
+        self.driver.commit(|replica, now| Ok((replica.pin(self.id, object, false, now)?, ())))
+    }
+
+    /// Gets an object ahead of all other content, and waits until it is present. One of a skipped type is pinned, also
+    /// after a time-out.
+    pub fn fetch(&self, object: TreeId, timeout: Duration) -> Result<Object> {
+        let started = Instant::now();
+        if self.entry(object)?.state == State::Skipped {
+            self.pin(object)?;
+        }
+        while let Some(wait) = self.driver.update(|core, now| match core.replica.entry(self.id, object)?.state {
+            State::Present => Ok(None),
+            State::Skipped => Err(Error::NotHeld("the object was unpinned or deselected while being fetched".into())),
+            State::Pending if started.elapsed() > timeout => Err(Error::TimedOut),
+            State::Pending => {
+                core.replica.want(self.id, object, now)?;
+                Ok(Some(core.waiters.get_mut().begin(Topic::Changed(object))))
+            }
+        })? {
+            self.driver.finish(wait, timeout.saturating_sub(started.elapsed()))?;
+        }
+        self.get(object)
+    }
+}
+
+/// # Writing
+impl Space {
     /// Starts an object. Like every write, it is fsynced on return, and saved in the background.
     pub fn create(&self, ty: &str, content: Content<'_>) -> Result<Written> {
         self.write(Write::create(ty.parse()?, content))
@@ -63,109 +104,182 @@ impl Space {
 
     /// Makes any write. Writes from several threads share an fsync.
     pub fn write(&self, write: Write<'_>) -> Result<Written> {
-        todo!()
+        Ok(self.batch([write])?.remove(0))
     }
 
     /// Makes all of the writes or none, with one fsync. The cluster saves them one by one.
     pub fn batch<'a>(&self, writes: impl IntoIterator<Item = Write<'a>>) -> Result<Vec<Written>> {
-        todo!()
+        let staged = self.stage(writes)?;
+        self.driver.commit(|replica, now| staged.apply(replica, self.id, now))
     }
 
-    /// Makes a write without waiting for its fsync. `on_durable` is told how that went, under the rules of an
-    /// [`Observer`](crate::Observer), before the change can be reported as saved.
+    /// Makes a write without waiting for its fsync. Unless this fails, `on_durable` is told how that went, under the
+    /// rules of an [`Observer`](crate::Observer), before the change can be reported as saved.
     pub fn submit(
         &self,
         write: Write<'_>,
         on_durable: impl FnOnce(Result<&Written>) + Send + 'static,
     ) -> Result<Written> {
-        todo!()
+        let staged = self.stage([write])?;
+        self.driver.update(|core, now| {
+            let (commit, mut written) = staged.apply(&mut core.replica, self.id, now)?;
+            let told = written[0].clone();
+            core.when_durable(commit, Box::new(move |outcome| on_durable(outcome.map(|()| &told))));
+            Ok(written.remove(0))
+        })
     }
 
-    /// Waits until a change is on two nodes. Fails with [`Refused`](crate::Error::Refused) or
-    /// [`TimedOut`](crate::Error::TimedOut); after a time-out the change stays queued.
+    fn stage<'a>(&self, writes: impl IntoIterator<Item = Write<'a>>) -> Result<Staged> {
+        // Staging writes to the folder, which may be another process's once this device has closed.
+        self.driver.read(|_| Ok(()))?;
+        Staged::new(&self.driver.stager, writes)
+    }
+
+    /// Waits until a change is on two nodes. Fails with [`Error::Refused`] or [`Error::TimedOut`]; after a time-out
+    /// the change stays queued.
     pub fn wait_saved(&self, written: &Written, timeout: Duration) -> Result<()> {
-        todo!()
+        let wait = self.driver.inspect(|core, _| match core.replica.save_state(self.id, written.change)? {
+            SaveState::Saved => Ok(None),
+            SaveState::Refused(reason) => Err(Error::Refused(reason)),
+            SaveState::Unsaved => Ok(Some(core.waiters.lock().begin(Topic::Saved(written.change)))),
+        })?;
+        wait.map_or(Ok(()), |wait| self.driver.finish(wait, timeout))
     }
 
-    /// Waits until the device has all that was saved before the call, and its own earlier writes are saved or refused.
-    pub fn sync(&self, timeout: Duration) -> Result<()> {
-        todo!()
+    /// Local changes that the cluster refused for good. [`Space::payload`] still reads them.
+    pub fn refused(&self, after: Option<ChangeId>, limit: usize) -> Result<Page<RefusedChange, ChangeId>> {
+        self.fill(after, limit, |replica, after, limit| replica.refused(self.id, after, limit))
     }
 
-    /// [`Space::sync`] without the wait: [`Event::SelectedSynced`] and then [`Event::Synced`] follow.
-    pub fn start_sync(&self) -> Result<SyncId> {
-        todo!()
+    /// Takes a change off the refused list, and frees its payload.
+    pub fn discard_refused(&self, change: ChangeId) -> Result<()> {
+        self.driver.commit(|replica, _| Ok((replica.discard_refused(self.id, change)?, ())))
     }
+}
 
+/// # Reading
+impl Space {
     /// An object and its value.
     pub fn get(&self, object: TreeId) -> Result<Object> {
-        todo!()
+        self.driver.read(|replica| replica.object(self.id, object))
     }
 
     /// An object's type, state and heads, without reading its content.
     pub fn entry(&self, object: TreeId) -> Result<Entry> {
-        todo!()
+        self.driver.read(|replica| replica.entry(self.id, object))
     }
 
     /// The one object whose id starts with these hex digits.
     pub fn resolve(&self, id_prefix: &str) -> Result<TreeId> {
-        todo!()
+        let prefix = id_prefix.to_ascii_lowercase();
+        let lowest = format!("{prefix:0<64}").parse().ok().filter(|_| !prefix.is_empty());
+        let lowest = lowest.ok_or_else(|| Error::Invalid(format!("{id_prefix:?} is not the start of an object id")))?;
+        if prefix.len() == 64 {
+            return Ok(lowest);
+        }
+        let status = self.status()?;
+        let mut found = Vec::new();
+        for (ty, _) in status.by_type {
+            let page = self.list(&Query { ty: Some(ty), state: None, after: Some(lowest), limit: 2 })?;
+            found.extend(page.items.iter().map(|entry| entry.id).filter(|id| id.to_string().starts_with(&prefix)));
+        }
+        match found[..] {
+            [id] => Ok(id),
+            [] if status.index_complete => Err(Error::NotFound(format!("no object's id starts with {prefix}"))),
+            [] => Err(Error::NotHeld(format!("no id starts with {prefix} yet, and the index is still arriving"))),
+            _ => Err(Error::Invalid(format!("several objects' ids start with {prefix}: give more digits"))),
+        }
     }
 
     /// An object's held changes in the order they are replayed: the root first, and parents before children.
     pub fn history(&self, object: TreeId, after: Option<ChangeId>, limit: usize) -> Result<Page<ChangeInfo, ChangeId>> {
-        todo!()
+        self.fill(after, limit, |replica, after, limit| replica.history(self.id, object, after, limit))
     }
 
     /// The payload of a held or refused change.
     pub fn payload(&self, object: TreeId, change: ChangeId) -> Result<PayloadReader> {
-        todo!()
+        self.driver.read(|replica| replica.payload(self.id, object, change))
     }
 
     /// The payload of the object's last opaque change in replay order, if it has one: the bytes of a photo or a file.
     pub fn bytes(&self, object: TreeId) -> Result<Option<PayloadReader>> {
-        todo!()
+        let history = self.history(object, None, usize::MAX)?.items;
+        let last = history.iter().rfind(|change| change.kind == Some(Kind::Opaque));
+        last.map(|change| self.payload(object, change.id)).transpose()
     }
 
-    /// Lists objects.
+    /// Lists objects. Only the last page is short.
     pub fn list(&self, query: &Query) -> Result<Page<Entry, TreeId>> {
-        todo!()
+        let filter = Filter { ty: query.ty.clone(), state: query.state };
+        self.fill(query.after, query.limit, |replica, after, limit| {
+            replica.list(self.id, &filter, after, limit.min(LIST_STEP))
+        })
     }
 
-    /// Keeps one object of a skipped type, read-only, and keeps it current.
-    pub fn pin(&self, object: TreeId) -> Result<()> {
-        todo!()
+    /// Joins the replica's short pages into a full one, letting other threads in between them.
+    fn fill<T, Id: Copy>(
+        &self,
+        after: Option<Id>,
+        limit: usize,
+        step: impl Fn(&Replica, Option<Id>, usize) -> instep_replica::Result<Page<T, Id>>,
+    ) -> Result<Page<T, Id>> {
+        if limit == 0 {
+            return Err(Error::Invalid("the limit must be at least 1".into()));
+        }
+        let mut page = self.driver.read(|replica| step(replica, after, limit))?;
+        while page.next.is_some() && page.items.len() < limit {
+            let more = self.driver.read(|replica| step(replica, page.next, limit - page.items.len()))?;
+            page.items.extend(more.items);
+            page.next = more.next;
+        }
+        Ok(page)
+    }
+}
+
+/// # Keeping up
+impl Space {
+    /// Waits until the device has all that was saved before the call, and its own earlier writes are saved or refused.
+    /// Fails with [`Error::NotPermitted`] if the cluster does not let the device read the space.
+    pub fn sync(&self, timeout: Duration) -> Result<()> {
+        let (token, wait) = self.driver.update(|core, now| {
+            let token = core.replica.sync(self.id, now)?;
+            Ok((token, core.waiters.get_mut().begin(Topic::Synced(self.id, SyncId(token.0)))))
+        })?;
+        let outcome = self.driver.finish(wait, timeout);
+        if let Err(Error::TimedOut) = outcome {
+            self.driver.update(|core, _| {
+                core.replica.cancel_sync(self.id, token);
+                Ok(())
+            })?;
+        }
+        outcome
     }
 
-    /// Stops keeping a pinned object.
-    pub fn unpin(&self, object: TreeId) -> Result<()> {
-        todo!()
-    }
-
-    /// Gets an object ahead of all other content, and waits for it. One of a skipped type is pinned.
-    pub fn fetch(&self, object: TreeId, timeout: Duration) -> Result<Object> {
-        todo!()
-    }
-
-    /// Local changes that the cluster refused for good.
-    pub fn refused(&self, after: Option<ChangeId>, limit: usize) -> Result<Page<RefusedChange, ChangeId>> {
-        todo!()
+    /// [`Space::sync`] without the wait: [`Event::SelectedSynced`] and then [`Event::Synced`] follow, or else
+    /// [`Event::SyncDenied`].
+    pub fn start_sync(&self) -> Result<SyncId> {
+        self.driver.update(|core, now| Ok(SyncId(core.replica.sync(self.id, now)?.0)))
     }
 
     /// The digest, the counts and the progress.
     pub fn status(&self) -> Result<Status> {
-        todo!()
+        self.driver.inspect(|core, now| core.status(self.id, now))
+    }
+
+    /// [`Status::digest`] alone.
+    pub fn digest(&self) -> Result<Digest> {
+        self.driver.read(|replica| replica.digest(self.id))
     }
 
     /// The cursor of the latest event. Take it before reading the state that events are to keep fresh.
     pub fn event_cursor(&self) -> EventCursor {
-        todo!()
+        self.driver.events.cursor()
     }
 
     /// The events after `cursor`, each with its own cursor, waiting for one if need be. Empty on a time-out.
     ///
-    /// Fails with [`EventsMissed`](crate::Error::EventsMissed) if the cursor is too old or from an earlier opening.
+    /// Fails with [`Error::EventsMissed`] if the cursor is too old or from an earlier opening.
     pub fn events(&self, cursor: EventCursor, timeout: Duration) -> Result<Vec<(EventCursor, Event)>> {
-        todo!()
+        self.driver.events.after(self.id, cursor, timeout)
     }
 }

@@ -1,77 +1,9 @@
-//! What reads return.
+//! What an app asks for and is told about a space as a whole.
 
-use instep_model::{ChangeId, DeviceId, Digest, Heads, Kind, PayloadHash, Selection, TreeId, TypeName};
-use serde::{Deserialize, Serialize};
-
-/// How much of an object a device has.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum State {
-    /// Its whole history.
-    Present,
-    /// It is wanted, and some content has yet to arrive. An older complete version may be readable.
-    Pending,
-    /// Its heads alone: its type is not selected.
-    Skipped,
-}
-
-/// An object's place in the index, without content.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
-pub struct Entry {
-    /// The object.
-    pub id: TreeId,
-    /// Its type.
-    #[serde(rename = "type")]
-    pub ty: TypeName,
-    /// How much of it is here.
-    pub state: State,
-    /// Its current heads.
-    pub heads: Heads,
-    /// The heads up to which its content is here. Empty if there is none.
-    pub held_heads: Heads,
-}
-
-/// An object with its value.
-#[derive(Debug, Clone, PartialEq, Serialize)]
-pub struct Object {
-    /// Its id, type, state and heads.
-    #[serde(flatten)]
-    pub entry: Entry,
-    /// Whether a tombstone is held.
-    pub deleted: bool,
-    /// The merged JSON at the held heads, or null.
-    pub value: serde_json::Value,
-}
-
-/// One step of an object's history. The root comes first, with the object's id, no parents and no kind.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
-pub struct ChangeInfo {
-    /// The change.
-    pub id: ChangeId,
-    /// The changes that it follows.
-    pub parents: Heads,
-    /// Who signed it.
-    pub author: DeviceId,
-    /// Milliseconds since 1970 on the author's clock.
-    pub time_ms: u64,
-    /// How its payload is read.
-    pub kind: Option<Kind>,
-    /// Its payload's length.
-    pub size: u64,
-    /// Its payload's hash.
-    pub payload_hash: Option<PayloadHash>,
-}
-
-/// A local write that the cluster refused for good.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
-pub struct RefusedChange {
-    /// The change.
-    pub id: ChangeId,
-    /// Its object.
-    pub object: TreeId,
-    /// Why it was refused.
-    pub reason: String,
-}
+use instep_model::{Digest, NodeIndex, Role, Selection, TreeId, TypeName};
+use instep_net::Traffic;
+use instep_replica::{Counts, Link, Report, State};
+use serde::Serialize;
 
 /// Which objects to list. They come ordered by type, then id.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -92,24 +24,19 @@ impl Default for Query {
     }
 }
 
-/// Part of a list.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Page<T, Id> {
-    /// The items.
-    pub items: Vec<T>,
-    /// What to pass as `after` for the rest, or `None` at the end.
-    pub next: Option<Id>,
-}
-
 /// Where a device stands in a space. Counts leave out the membership tree.
 #[derive(Debug, Clone, PartialEq)]
 pub struct Status {
     /// The space's name, once its membership has arrived.
     pub name: Option<String>,
+    /// This device's role, as far as it knows.
+    pub role: Option<Role>,
     /// The digest of every object's heads, unsaved changes included.
     pub digest: Digest,
     /// A node is serving the space to this device.
     pub connected: bool,
+    /// Which node that is.
+    pub node: Option<NodeIndex>,
     /// Connected, with the digest verified against a recent beat, and nothing pending or unsaved.
     pub in_step: bool,
     /// Every object of the space is in the index.
@@ -122,11 +49,13 @@ pub struct Status {
     pub pending: u64,
     /// Objects of which only the heads are kept.
     pub skipped: u64,
+    /// The three counts for each type, in order of name.
+    pub by_type: Vec<(TypeName, Counts)>,
     /// Local changes not yet saved.
     pub unsaved: u64,
     /// Local changes refused for good.
     pub refused: u64,
-    /// Bytes from the network since the device was opened, over all its spaces.
+    /// Bytes on the wire, TLS included, since the device was opened, over all its spaces.
     pub bytes_received: u64,
     /// Bytes to the network, likewise.
     pub bytes_sent: u64,
@@ -136,6 +65,38 @@ pub struct Status {
     pub problem: Option<String>,
 }
 
+impl Status {
+    /// `link_failure` is why the last connection failed or ended.
+    pub(crate) fn new(status: instep_replica::Status, traffic: &Traffic, link_failure: Option<&str>) -> Self {
+        let progress = (status.counts.pending > 0).then(|| Progress::of(&status));
+        let (node, problem) = match status.link {
+            Link::Connected(node) => (Some(node), None),
+            Link::Connecting => (None, link_failure.map(str::to_owned)),
+            Link::Denied(reason) => (None, Some(reason)),
+        };
+        Self {
+            name: status.name,
+            role: status.role,
+            digest: status.digest,
+            connected: node.is_some(),
+            node,
+            in_step: status.in_step,
+            index_complete: status.index_complete,
+            types: status.selection,
+            present: status.counts.present,
+            pending: status.counts.pending,
+            skipped: status.counts.skipped,
+            by_type: status.by_type,
+            unsaved: status.unsaved,
+            refused: status.refused,
+            bytes_received: traffic.bytes_received(),
+            bytes_sent: traffic.bytes_sent(),
+            progress,
+            problem: if status.storage_full { Some(crate::Error::StorageFull.to_string()) } else { problem },
+        }
+    }
+}
+
 /// How far the fetching of pending objects has come, since there last were none.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize)]
 pub struct Progress {
@@ -143,10 +104,24 @@ pub struct Progress {
     pub done: u64,
     /// Objects still pending.
     pub pending: u64,
-    /// Bytes received.
+    /// Content bytes received.
     pub bytes: u64,
+    /// An estimate of the content bytes to come.
+    pub bytes_left: u64,
     /// An estimate from the rate so far.
     pub seconds_left: Option<f64>,
+}
+
+impl Progress {
+    pub(crate) fn of(status: &instep_replica::Status) -> Self {
+        Self {
+            done: status.progress.objects_done,
+            pending: status.counts.pending,
+            bytes: status.progress.bytes_done,
+            bytes_left: status.progress.bytes_left,
+            seconds_left: status.progress.time_left.map(|left| left.as_secs_f64()),
+        }
+    }
 }
 
 /// What [`verify`](crate::verify) found.
@@ -158,4 +133,14 @@ pub struct Verified {
     pub changes: u64,
     /// What is wrong. Empty if the store is sound.
     pub problems: Vec<String>,
+}
+
+impl From<Report> for Verified {
+    fn from(Report { trees, changes, problem_count, mut problems }: Report) -> Self {
+        let unlisted = problem_count.saturating_sub(problems.len() as u64);
+        if unlisted > 0 {
+            problems.push(format!("and {unlisted} more"));
+        }
+        Self { objects: trees, changes, problems }
+    }
 }

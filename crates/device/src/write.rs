@@ -1,18 +1,21 @@
 //! What an app asks to have written, and what it gets back.
 
-use std::io::Read;
+use std::{io::Read, time::SystemTime};
 
 use bytes::Bytes;
-use instep_model::{ChangeId, Heads, Kind, TreeId, TypeName};
+use instep_model::{ChangeId, Heads, Kind, SpaceId, TreeId, TypeName, limits};
+use instep_replica::{Commit, Edit, Now, Replica, Stager, Target};
 use serde::Serialize;
+
+use crate::{Error, Result};
 
 /// The content of one change.
 pub struct Content<'a> {
-    pub(crate) kind: Kind,
-    pub(crate) source: Source<'a>,
+    kind: Kind,
+    source: Source<'a>,
 }
 
-pub(crate) enum Source<'a> {
+enum Source<'a> {
     Memory(Bytes),
     Reader(Box<dyn Read + 'a>),
 }
@@ -42,33 +45,46 @@ impl<'a> Content<'a> {
     pub fn stream(kind: Kind, reader: impl Read + 'a) -> Self {
         Self { kind, source: Source::Reader(Box::new(reader)) }
     }
+
+    fn stage(self, stager: &Stager) -> Result<instep_replica::Content> {
+        let bytes = match (self.kind, self.source) {
+            (_, Source::Memory(bytes)) => bytes,
+            (Kind::Opaque, Source::Reader(mut reader)) => return Ok(stager.stream(&mut reader)?),
+            (_, Source::Reader(reader)) => {
+                let mut bytes = Vec::new();
+                reader.take(limits::PATCH_BYTES + 1).read_to_end(&mut bytes)?;
+                bytes.into()
+            }
+        };
+        match self.kind {
+            Kind::Patch => Ok(stager.patch(bytes)?),
+            Kind::Opaque => Ok(stager.bytes(bytes)?),
+            Kind::Tombstone if bytes.is_empty() => Ok(instep_replica::Content::tombstone()),
+            Kind::Tombstone => Err(Error::Invalid("a tombstone has no payload".into())),
+        }
+    }
 }
 
 /// One or more changes in a row to one object.
 pub struct Write<'a> {
-    pub(crate) target: Target,
-    pub(crate) contents: Vec<Content<'a>>,
-}
-
-pub(crate) enum Target {
-    New(TypeName),
-    Existing { object: TreeId, parents: Option<Heads> },
+    target: Target,
+    contents: Vec<Content<'a>>,
 }
 
 impl<'a> Write<'a> {
     /// Starts an object.
     pub fn create(ty: TypeName, content: Content<'a>) -> Self {
-        Self { target: Target::New(ty), contents: vec![content] }
+        Self { target: Target::Create(ty), contents: vec![content] }
     }
 
     /// Changes an object, on top of the heads that the device holds.
     pub fn change(object: TreeId, content: Content<'a>) -> Self {
-        Self { target: Target::Existing { object, parents: None }, contents: vec![content] }
+        Self { target: Target::Append { object, parents: None }, contents: vec![content] }
     }
 
     /// Changes an object on top of `parents`: an editor passes the heads that it showed.
     pub fn change_from(object: TreeId, parents: Heads, content: Content<'a>) -> Self {
-        Self { target: Target::Existing { object, parents: Some(parents) }, contents: vec![content] }
+        Self { target: Target::Append { object, parents: Some(parents) }, contents: vec![content] }
     }
 
     /// Adds a further change, on top of the last.
@@ -87,4 +103,35 @@ pub struct Written {
     pub change: ChangeId,
     /// The change's parents.
     pub parents: Heads,
+}
+
+/// Writes whose content is checked and on the disk. Getting there is the slow part, and needs no lock.
+pub(crate) struct Staged {
+    edits: Vec<Edit>,
+    /// For each write, the index of its last edit.
+    ends: Vec<usize>,
+}
+
+impl Staged {
+    pub(crate) fn new<'a>(stager: &Stager, writes: impl IntoIterator<Item = Write<'a>>) -> Result<Self> {
+        let (mut edits, mut ends) = (Vec::new(), Vec::new());
+        for Write { mut target, contents } in writes {
+            for content in contents {
+                let next = Target::After(edits.len());
+                edits.push(Edit { target: std::mem::replace(&mut target, next), content: content.stage(stager)? });
+            }
+            ends.push(edits.len() - 1);
+        }
+        Ok(Self { edits, ends })
+    }
+
+    pub(crate) fn apply(self, replica: &mut Replica, space: SpaceId, now: Now) -> Result<(Commit, Vec<Written>)> {
+        let time_ms = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64);
+        let (commit, changes) = replica.write(space, self.edits, time_ms, now)?;
+        let written = self.ends.into_iter().map(|end| {
+            let last = &changes[end];
+            Written { id: last.object, change: last.change, parents: last.parents.clone() }
+        });
+        Ok((commit, written.collect()))
+    }
 }

@@ -1,0 +1,94 @@
+//! What the driver's lock guards, and how the replica's inputs and outputs are passed on.
+
+use std::sync::Arc;
+
+use instep_model::SpaceId;
+use instep_net::LinkEvent;
+use instep_replica::{Commit, Now, Output, Replica};
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+
+use super::{
+    Signal, Waiters,
+    links::{Input, Links},
+    waiters::OnDurable,
+};
+use crate::{Result, Status};
+
+pub(crate) struct Core {
+    pub(crate) replica: Replica,
+    /// Has a lock of its own so that a reader can check a condition and start waiting for it in one step.
+    pub(crate) waiters: Mutex<Waiters>,
+    links: Links,
+    jobs: Handle,
+    signal: Arc<Signal>,
+}
+
+impl Core {
+    pub(super) fn new(replica: Replica, links: Links, waiters: Waiters, jobs: Handle, signal: Arc<Signal>) -> Self {
+        Self { replica, waiters: Mutex::new(waiters), links, jobs, signal }
+    }
+
+    pub(crate) fn status(&self, space: SpaceId, now: Now) -> Result<Status> {
+        Ok(Status::new(self.replica.status(space, now)?, self.links.traffic(), self.links.last_failure()))
+    }
+
+    pub(crate) fn when_durable(&mut self, commit: Commit, then: OnDurable) {
+        if commit <= self.replica.durable() { then(Ok(())) } else { self.waiters.get_mut().await_commit(commit, then) }
+    }
+
+    /// Takes in what the links reported, does one slice of work, and says when to come back.
+    pub(super) fn step(&mut self, arrived: impl Iterator<Item = Input>, now: Now) -> Option<Now> {
+        for input in arrived {
+            match self.links.accept(input) {
+                (conn, LinkEvent::Connected(_)) => self.replica.connected(conn, now),
+                (conn, LinkEvent::Frame(frame)) => self.replica.received(conn, frame, now),
+                (conn, LinkEvent::Flushed(bytes)) => self.replica.sent(conn, bytes, now),
+                (conn, LinkEvent::Closed(_)) => self.replica.closed(conn, now),
+            }
+        }
+        self.replica.tick(now);
+        self.drain(now);
+        if self.replica.wants_input() {
+            self.links.read_on();
+        }
+        self.replica.next_wake()
+    }
+
+    /// Does all that the replica asks for.
+    pub(super) fn drain(&mut self, now: Now) {
+        while let Some(output) = self.replica.poll(now) {
+            match output {
+                Output::Dial { conn, node } => self.links.dial(conn, node),
+                Output::Send { conn, frame } => self.links.send(conn, frame),
+                Output::Close { conn } => self.links.close(conn),
+                Output::Event(event) => self.waiters.get_mut().tell(event, &self.replica, now),
+                Output::Job(job) => {
+                    let signal = self.signal.clone();
+                    self.jobs.spawn_blocking(move || {
+                        signal.guard(|| job.run());
+                        signal.work.notify_one();
+                    });
+                }
+            }
+        }
+    }
+
+    /// Makes every commit durable, and tells those who wait for that. No other work is started.
+    pub(super) fn flush(&mut self, now: Now) -> Result<()> {
+        self.replica.flush()?;
+        let waiters = self.waiters.get_mut();
+        waiters.tell(instep_replica::Event::Durable(self.replica.durable()), &self.replica, now);
+        while let Some(output) = self.replica.poll(now) {
+            if let Output::Event(event) = output {
+                waiters.tell(event, &self.replica, now);
+            }
+        }
+        Ok(())
+    }
+
+    /// Cuts the links and ends all waits.
+    pub(super) fn into_replica(self) -> Replica {
+        self.replica
+    }
+}

@@ -1,0 +1,130 @@
+//! The replica's connections: a task for each, whose reports queue for the driver's thread within a fixed window.
+
+use std::{collections::HashMap, sync::Arc};
+
+use bytes::Bytes;
+use instep_model::NodeInfo;
+use instep_net::{Dialer, Endpoint, Link, LinkEvent, TcpDialer, Traffic};
+use instep_replica::ConnId;
+use tokio::{
+    runtime::Handle,
+    sync::{Semaphore, mpsc},
+    task::AbortHandle,
+};
+
+use crate::Options;
+
+/// Sockets are read until this many bytes of frames have come since the replica last wanted input. A longer frame
+/// takes the whole window.
+const WINDOW_BYTES: usize = 256 << 10;
+/// What a frame counts as at the least, so that the number of empty ones is bounded too.
+const FRAME_COST_BYTES: usize = 256;
+
+pub(super) type Input = (ConnId, LinkEvent);
+/// Bounded by the window for frames, and for the other reports by what the replica has asked for.
+pub(super) type Inbox = mpsc::UnboundedReceiver<Input>;
+
+pub(super) struct Links {
+    endpoint: Endpoint,
+    /// `None` on a device that stays offline.
+    dialer: Option<Arc<dyn Dialer>>,
+    runtime: Handle,
+    open: HashMap<ConnId, OpenLink>,
+    inbox: mpsc::UnboundedSender<Input>,
+    window: Arc<Semaphore>,
+    /// The part of the window taken by frames that the replica has been given.
+    withheld_bytes: usize,
+    last_failure: Option<String>,
+}
+
+struct OpenLink {
+    link: Link,
+    address: String,
+    task: AbortHandle,
+}
+
+impl Drop for OpenLink {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+impl Links {
+    pub(super) fn new(endpoint: Endpoint, options: &Options, own_runtime: &Handle) -> (Self, Inbox) {
+        let (inbox, received) = mpsc::unbounded_channel();
+        let links = Self {
+            endpoint,
+            dialer: (!options.offline).then(|| options.dialer.clone().unwrap_or_else(|| Arc::new(TcpDialer))),
+            runtime: options.runtime.as_ref().unwrap_or(own_runtime).clone(),
+            open: HashMap::new(),
+            inbox,
+            window: Arc::new(Semaphore::new(WINDOW_BYTES)),
+            withheld_bytes: 0,
+            last_failure: None,
+        };
+        (links, received)
+    }
+
+    pub(super) fn dial(&mut self, conn: ConnId, node: NodeInfo) {
+        // Left unanswered, a dial times out in the replica.
+        let Some(dialer) = self.dialer.clone() else { return };
+        let (inbox, window) = (self.inbox.clone(), self.window.clone());
+        let (link, task) = self.endpoint.open(dialer, node.address.clone(), node.id, move |event| {
+            let (inbox, window) = (inbox.clone(), window.clone());
+            async move {
+                if let LinkEvent::Frame(frame) = &event
+                    && let Ok(room) = window.acquire_many(cost(frame) as u32).await
+                {
+                    room.forget();
+                }
+                let _ = inbox.send((conn, event));
+            }
+        });
+        let task = self.runtime.spawn(task).abort_handle();
+        self.open.insert(conn, OpenLink { link, address: node.address, task });
+    }
+
+    pub(super) fn send(&mut self, conn: ConnId, frame: Bytes) {
+        if let Some(open) = self.open.get_mut(&conn) {
+            open.link.send(frame);
+        }
+    }
+
+    pub(super) fn close(&mut self, conn: ConnId) {
+        self.open.remove(&conn);
+    }
+
+    /// Accounts for a report on its way to the replica.
+    pub(super) fn accept(&mut self, input: Input) -> Input {
+        match &input {
+            (_, LinkEvent::Frame(frame)) => self.withheld_bytes += cost(frame),
+            (_, LinkEvent::Connected(_)) => self.last_failure = None,
+            (conn, LinkEvent::Closed(cause)) => {
+                if let Some(open) = self.open.remove(conn) {
+                    tracing::debug!(address = open.address, %cause, "a link ended");
+                    self.last_failure = Some(format!("no link to the node at {}: {cause}", open.address));
+                }
+            }
+            (_, LinkEvent::Flushed(_)) => {}
+        }
+        input
+    }
+
+    /// Opens the window again.
+    pub(super) fn read_on(&mut self) {
+        self.window.add_permits(std::mem::take(&mut self.withheld_bytes));
+    }
+
+    pub(super) fn traffic(&self) -> &Traffic {
+        self.endpoint.traffic()
+    }
+
+    /// Why the last link ended, unless another has connected since.
+    pub(super) fn last_failure(&self) -> Option<&str> {
+        self.last_failure.as_deref()
+    }
+}
+
+fn cost(frame: &Bytes) -> usize {
+    frame.len().clamp(FRAME_COST_BYTES, WINDOW_BYTES)
+}

@@ -1,0 +1,220 @@
+//! Runs a [`Replica`]: one thread for its timers and input, a small pool for its jobs, and one lock around it.
+//!
+//! An app's threads call the replica themselves, under the lock, which is fair and is held for one slice of work at a
+//! time. Nobody waits under it: a writer leaves a note in [`Waiters`] and sleeps outside, so all who write during one
+//! fsync share the next.
+
+mod core;
+mod links;
+mod waiters;
+
+use std::{
+    io,
+    panic::{self, AssertUnwindSafe},
+    sync::{Arc, OnceLock, mpsc},
+    thread::{self, JoinHandle, ThreadId},
+    time::{Duration, Instant},
+};
+
+use instep_net::Endpoint;
+use instep_replica::{Commit, Now, Replica, Stager};
+use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
+use tokio::{runtime::Runtime, sync::Notify};
+
+pub(crate) use self::{
+    core::Core,
+    waiters::{Topic, Wait, Waiters},
+};
+use crate::{
+    Error, Options, Result,
+    driver::links::{Inbox, Links},
+    events::EventLog,
+};
+
+/// Enough that an fsync never queues behind merges and payloads. Threads are made on demand, and end when idle.
+const JOB_THREADS: usize = 8;
+/// How long the thread sleeps when the replica has no timer.
+const IDLE: Duration = Duration::from_secs(3600);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Stop {
+    Cleanly,
+    Abruptly,
+}
+
+/// The handle that an app's `Device` and `Space`s share. Dropping it stops the thread.
+pub(crate) struct Driver {
+    shared: Arc<Shared>,
+    thread: Mutex<Option<JoinHandle<Result<()>>>>,
+    thread_id: ThreadId,
+    pub(crate) stager: Stager,
+    pub(crate) events: Arc<EventLog>,
+}
+
+struct Shared {
+    /// `None` once stopped.
+    core: RwLock<Option<Core>>,
+    signal: Arc<Signal>,
+    opened: Instant,
+}
+
+/// How other threads get the driver's thread to look at the replica, or to stop.
+#[derive(Default)]
+struct Signal {
+    work: Notify,
+    stop: OnceLock<Stop>,
+}
+
+impl Signal {
+    fn stop(&self, how: Stop) {
+        let _ = self.stop.set(how);
+        self.work.notify_one();
+    }
+
+    /// Runs `work`. If it panics the replica's memory cannot be trusted, so the device stops as in a crash, and those
+    /// who wait get an error in place of waiting for ever.
+    fn guard<T>(&self, work: impl FnOnce() -> T) -> T {
+        panic::catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|cause| {
+            self.stop(Stop::Abruptly);
+            panic::resume_unwind(cause)
+        })
+    }
+}
+
+impl Driver {
+    pub(crate) fn start(replica: Replica, endpoint: Endpoint, options: Options) -> Result<Self> {
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        if options.runtime.is_none() {
+            builder.enable_io();
+        }
+        let runtime = builder.enable_time().max_blocking_threads(JOB_THREADS).thread_name("instep-job").build()?;
+        let (links, inbox) = Links::new(endpoint, &options, runtime.handle());
+        let (stager, events, signal) = (replica.stager(), Arc::new(EventLog::new()), Arc::<Signal>::default());
+        let waiters = Waiters::new(options.observer, events.clone());
+        let core = Core::new(replica, links, waiters, runtime.handle().clone(), signal.clone());
+        let shared = Arc::new(Shared { core: RwLock::new(Some(core)), signal, opened: Instant::now() });
+        let thread = thread::Builder::new().name("instep-device".into()).spawn({
+            let shared = shared.clone();
+            move || shared.run(runtime, inbox)
+        })?;
+        Ok(Self { shared, thread_id: thread.thread().id(), thread: Mutex::new(Some(thread)), stager, events })
+    }
+
+    /// Looks at the core, beside other readers.
+    pub(crate) fn inspect<T>(&self, look: impl FnOnce(&Core, Now) -> Result<T>) -> Result<T> {
+        let core = self.shared.core.read();
+        let core = core.as_ref().filter(|_| self.shared.is_running()).ok_or(Error::Closed)?;
+        look(core, self.shared.opened.elapsed())
+    }
+
+    /// [`Driver::inspect`], for a read of the replica.
+    pub(crate) fn read<T>(&self, read: impl FnOnce(&Replica) -> instep_replica::Result<T>) -> Result<T> {
+        self.inspect(|core, _| Ok(read(&core.replica)?))
+    }
+
+    /// Changes the core from an app's thread.
+    pub(crate) fn update<T>(&self, change: impl FnOnce(&mut Core, Now) -> Result<T>) -> Result<T> {
+        let result = self.shared.update(change);
+        self.shared.signal.work.notify_one();
+        result
+    }
+
+    /// Makes a commit, and waits until it is durable.
+    pub(crate) fn commit<T>(&self, change: impl FnOnce(&mut Replica, Now) -> Result<(Commit, T)>) -> Result<T> {
+        let (tell, told) = mpsc::sync_channel(1);
+        let value = self.update(|core, now| {
+            let (commit, value) = change(&mut core.replica, now)?;
+            core.when_durable(commit, Box::new(move |outcome| drop(tell.send(outcome))));
+            Ok(value)
+        })?;
+        told.recv().unwrap_or(Err(Error::Closed))?;
+        Ok(value)
+    }
+
+    /// Sleeps until the topic of `wait` comes up.
+    pub(crate) fn finish(&self, wait: Wait, timeout: Duration) -> Result<()> {
+        wait.outcome(timeout).unwrap_or_else(|| {
+            self.inspect(|core, _| {
+                core.waiters.lock().cancel(&wait);
+                Err(Error::TimedOut)
+            })
+        })
+    }
+
+    /// Returns once the folder is unlocked.
+    pub(crate) fn stop(&self, how: Stop) -> Result<()> {
+        self.shared.signal.stop(how);
+        // A callback may own the last handle, and is dropped on the driver's thread, which cannot wait for itself.
+        if thread::current().id() == self.thread_id {
+            return Ok(());
+        }
+        let mut thread = self.thread.lock();
+        thread.take().map_or(Ok(()), |thread| thread.join().unwrap_or_else(|_| Err(panicked())))
+    }
+}
+
+impl Drop for Driver {
+    fn drop(&mut self) {
+        if let Err(error) = self.stop(Stop::Cleanly) {
+            tracing::warn!(%error, "the device did not close cleanly");
+        }
+    }
+}
+
+impl Shared {
+    fn is_running(&self) -> bool {
+        self.signal.stop.get().is_none()
+    }
+
+    fn update<T>(&self, change: impl FnOnce(&mut Core, Now) -> Result<T>) -> Result<T> {
+        let mut locked = self.core.write();
+        let core = locked.as_mut().filter(|_| self.is_running()).ok_or(Error::Closed)?;
+        let now = self.opened.elapsed();
+        let result = self.signal.guard(|| {
+            let result = change(core, now);
+            core.drain(now);
+            result
+        });
+        // Hands the lock to whoever waits, or a busy device would take it back before a reader had woken.
+        RwLockWriteGuard::unlock_fair(locked);
+        result
+    }
+
+    /// The driver's thread.
+    fn run(&self, runtime: Runtime, inbox: Inbox) -> Result<()> {
+        let served = panic::catch_unwind(AssertUnwindSafe(|| runtime.block_on(self.serve(inbox))));
+        let mut core = self.core.write().take().ok_or(Error::Closed)?;
+        let outcome = match (served, self.signal.stop.get()) {
+            (Ok(()), Some(Stop::Cleanly)) => core.flush(self.opened.elapsed()),
+            (Ok(()), _) => Ok(()),
+            (Err(_), _) => Err(panicked()),
+        };
+        let replica = core.into_replica();
+        // Jobs that are running still write to the folder, so its lock, which the replica holds, outlasts them.
+        drop(runtime);
+        drop(replica);
+        outcome
+    }
+
+    async fn serve(&self, mut inbox: Inbox) {
+        let mut arrived = Vec::new();
+        while let Ok(next_wake) = self.update(|core, now| Ok(core.step(arrived.drain(..), now))) {
+            let pause = next_wake.map_or(IDLE, |at| at.saturating_sub(self.opened.elapsed()).min(IDLE));
+            if pause.is_zero() {
+                // Lets the links that share this thread run between two slices.
+                tokio::task::yield_now().await;
+            } else {
+                tokio::select! {
+                    Some(input) = inbox.recv() => arrived.push(input),
+                    () = self.signal.work.notified() => {}
+                    () = tokio::time::sleep(pause) => {}
+                }
+            }
+            arrived.extend(std::iter::from_fn(|| inbox.try_recv().ok()));
+        }
+    }
+}
+
+fn panicked() -> Error {
+    Error::Io(io::Error::other("the device stopped after an internal error"))
+}

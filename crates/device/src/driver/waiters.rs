@@ -1,0 +1,173 @@
+//! Passes the replica's events to whoever waits for them: blocked calls, the observer and the event log.
+
+use std::{
+    collections::{BTreeMap, HashMap, VecDeque},
+    io,
+    sync::{
+        Arc,
+        mpsc::{self, RecvTimeoutError},
+    },
+    time::Duration,
+};
+
+use instep_model::{ChangeId, SpaceId, TreeId};
+use instep_replica::{Commit, Event as Told, Link, Now, Replica};
+
+use crate::{Error, Event, Observer, Progress, Result, SyncId, events::EventLog};
+
+/// Is told, once, whether a commit became durable.
+pub(super) type OnDurable = Box<dyn FnOnce(Result<()>) + Send>;
+
+/// What a call can wait for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Topic {
+    /// The change is saved or refused.
+    Saved(ChangeId),
+    /// The sync is done or denied.
+    Synced(SpaceId, SyncId),
+    /// The object's heads or content change.
+    Changed(TreeId),
+}
+
+/// One call's wait.
+pub(crate) struct Wait {
+    key: (Topic, u64),
+    outcome: mpsc::Receiver<Result<()>>,
+}
+
+impl Wait {
+    /// Blocks for the outcome. `None` on a time-out.
+    pub(super) fn outcome(&self, timeout: Duration) -> Option<Result<()>> {
+        match self.outcome.recv_timeout(timeout) {
+            Ok(outcome) => Some(outcome),
+            Err(RecvTimeoutError::Disconnected) => Some(Err(Error::Closed)),
+            Err(RecvTimeoutError::Timeout) => None,
+        }
+    }
+}
+
+/// What the app was last told of a space's status.
+#[derive(Clone, Copy, Default)]
+struct Reported {
+    connected: bool,
+    in_step: bool,
+    progress: Option<Progress>,
+}
+
+/// Dropping it ends every wait with [`Error::Closed`].
+pub(crate) struct Waiters {
+    /// In order of commit.
+    commits: VecDeque<(Commit, OnDurable)>,
+    /// One for each blocked thread.
+    waits: BTreeMap<(Topic, u64), mpsc::SyncSender<Result<()>>>,
+    waits_begun: u64,
+    reported: HashMap<SpaceId, Reported>,
+    observer: Option<Observer>,
+    log: Arc<EventLog>,
+}
+
+impl Waiters {
+    pub(super) fn new(observer: Option<Observer>, log: Arc<EventLog>) -> Self {
+        Self { commits: VecDeque::new(), waits: BTreeMap::new(), waits_begun: 0, reported: HashMap::new(), observer, log }
+    }
+
+    pub(super) fn await_commit(&mut self, commit: Commit, then: OnDurable) {
+        self.commits.push_back((commit, then));
+    }
+
+    pub(crate) fn begin(&mut self, topic: Topic) -> Wait {
+        let (tell, outcome) = mpsc::sync_channel(1);
+        self.waits_begun += 1;
+        let key = (topic, self.waits_begun);
+        self.waits.insert(key, tell);
+        Wait { key, outcome }
+    }
+
+    pub(super) fn cancel(&mut self, wait: &Wait) {
+        self.waits.remove(&wait.key);
+    }
+
+    pub(super) fn tell(&mut self, told: Told, replica: &Replica, now: Now) {
+        match told {
+            Told::Durable(durable) => {
+                let reached = self.commits.partition_point(|(commit, _)| *commit <= durable);
+                self.commits.drain(..reached).for_each(|(_, then)| then(Ok(())));
+            }
+            Told::StorageFailed { full, reason } => {
+                tracing::warn!(reason, "the device cannot write to its disk");
+                let error = || if full { Error::StorageFull } else { Error::Io(io::Error::other(reason.clone())) };
+                self.commits.drain(..).for_each(|(_, then)| then(Err(error())));
+            }
+            Told::Changed { space, ty, objects } => {
+                let topics: Vec<_> = self.awaited_objects().filter(|object| objects.contains(object)).collect();
+                self.publish(space, Event::Changed { ty, objects });
+                topics.into_iter().for_each(|object| self.end(Topic::Changed(object), || Ok(())));
+            }
+            Told::Saved { space, object, change } => {
+                self.publish(space, Event::Saved { object, change });
+                self.end(Topic::Saved(change), || Ok(()));
+            }
+            Told::Refused { space, object, change, reason } => {
+                self.publish(space, Event::Refused { object, change, reason: reason.clone() });
+                self.end(Topic::Saved(change), || Err(Error::Refused(reason.clone())));
+            }
+            Told::Progress { space } => {
+                if let Ok(status) = replica.status(space, now) {
+                    self.report_status(space, &status);
+                }
+            }
+            Told::ContentSynced { space, token } => self.publish(space, Event::SelectedSynced { sync: SyncId(token.0) }),
+            Told::Synced { space, token } => {
+                self.publish(space, Event::Synced { sync: SyncId(token.0) });
+                self.end(Topic::Synced(space, SyncId(token.0)), || Ok(()));
+            }
+            Told::SyncDenied { space, token, reason } => {
+                self.publish(space, Event::SyncDenied { sync: SyncId(token.0), reason: reason.clone() });
+                self.end(Topic::Synced(space, SyncId(token.0)), || Err(Error::NotPermitted(reason.clone())));
+            }
+        }
+    }
+
+    fn awaited_objects(&self) -> impl Iterator<Item = TreeId> {
+        self.waits.range((Topic::Changed(TreeId::default()), 0)..).filter_map(|((topic, _), _)| match topic {
+            Topic::Changed(object) => Some(*object),
+            _ => None,
+        })
+    }
+
+    fn report_status(&mut self, space: SpaceId, status: &instep_replica::Status) {
+        let (connected, in_step) = (matches!(status.link, Link::Connected(_)), status.in_step);
+        let progress = (status.counts.pending > 0).then(|| Progress::of(status));
+        let before = self.reported.insert(space, Reported { connected, in_step, progress }).unwrap_or_default();
+        if connected != before.connected {
+            self.publish(space, Event::Connected { connected });
+        }
+        if progress != before.progress {
+            self.publish(space, Event::Progress(Progress::of(status)));
+        }
+        if in_step != before.in_step {
+            self.publish(space, Event::InStep { in_step });
+        }
+    }
+
+    fn publish(&self, space: SpaceId, event: Event) {
+        if let Some(observer) = &self.observer {
+            observer(space, &event);
+        }
+        self.log.push(space, event);
+    }
+
+    fn end(&mut self, topic: Topic, outcome: impl Fn() -> Result<()>) {
+        while let Some((&key, tell)) = self.waits.range((topic, 0)..=(topic, u64::MAX)).next() {
+            let _ = tell.send(outcome());
+            self.waits.remove(&key);
+        }
+    }
+}
+
+impl Drop for Waiters {
+    fn drop(&mut self) {
+        self.commits.drain(..).for_each(|(_, then)| then(Err(Error::Closed)));
+        self.log.close();
+    }
+}
