@@ -1,6 +1,11 @@
 //! What a device tells its app, and the bounded log from which the app can resume.
 
-use std::{collections::{HashMap, VecDeque}, fmt, str::FromStr, time::{Duration, Instant}};
+use std::{
+    collections::{HashMap, VecDeque},
+    fmt,
+    str::FromStr,
+    time::{Duration, Instant},
+};
 
 use instep_model::{ChangeId, SpaceId, TreeId, TypeName};
 use parking_lot::{Condvar, Mutex};
@@ -165,7 +170,12 @@ impl EventLog {
         EventCursor { opening: self.opening, seen: self.kept.lock().end() }
     }
 
-    pub(crate) fn after(&self, space: SpaceId, cursor: EventCursor, timeout: Duration) -> Result<Vec<(EventCursor, Event)>> {
+    pub(crate) fn after(
+        &self,
+        space: SpaceId,
+        cursor: EventCursor,
+        timeout: Duration,
+    ) -> Result<Vec<(EventCursor, Event)>> {
         let started = Instant::now();
         let mut seen = cursor.seen;
         let mut kept = self.kept.lock();

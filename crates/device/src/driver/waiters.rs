@@ -68,7 +68,14 @@ pub(crate) struct Waiters {
 
 impl Waiters {
     pub(super) fn new(observer: Option<Observer>, log: Arc<EventLog>) -> Self {
-        Self { commits: VecDeque::new(), waits: BTreeMap::new(), waits_begun: 0, reported: HashMap::new(), observer, log }
+        Self {
+            commits: VecDeque::new(),
+            waits: BTreeMap::new(),
+            waits_begun: 0,
+            reported: HashMap::new(),
+            observer,
+            log,
+        }
     }
 
     pub(super) fn await_commit(&mut self, commit: Commit, then: OnDurable) {
@@ -116,7 +123,9 @@ impl Waiters {
                     self.report_status(space, &status);
                 }
             }
-            Told::ContentSynced { space, token } => self.publish(space, Event::SelectedSynced { sync: SyncId(token.0) }),
+            Told::ContentSynced { space, token } => {
+                self.publish(space, Event::SelectedSynced { sync: SyncId(token.0) })
+            }
             Told::Synced { space, token } => {
                 self.publish(space, Event::Synced { sync: SyncId(token.0) });
                 self.end(Topic::Synced(space, SyncId(token.0)), || Ok(()));
