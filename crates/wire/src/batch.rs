@@ -63,6 +63,15 @@ pub struct BatchWriter {
 }
 
 impl BatchWriter {
+    /// A writer that expects about `bytes`.
+    pub fn with_capacity(bytes: usize) -> Self {
+        Self {
+            items: Vec::with_capacity(bytes + bytes / 8),
+            stubs: Vec::with_capacity(bytes + STUB_BYTES),
+            ..Self::default()
+        }
+    }
+
     /// About how many bytes the batch has so far.
     pub fn len(&self) -> usize {
         self.authors.len() + self.items.len() + self.stubs.len()

@@ -1,0 +1,75 @@
+//! What a comparison needs of a head index.
+
+use std::ops::ControlFlow;
+
+use instep_model::{Heads, Prefix, Root, SpaceId, TreeId, TypeName};
+use instep_store::{Result, Store};
+
+/// The entries of one type, in order of id.
+pub trait Index {
+    /// The space.
+    fn space(&self) -> SpaceId;
+    /// The type.
+    fn ty(&self) -> &TypeName;
+    /// How many trees there are.
+    fn trees(&self) -> u64;
+    /// Visits the known heads of each tree from the prefix `from` on.
+    fn scan(&self, from: Prefix, visit: impl FnMut(&TreeId, &Heads) -> ControlFlow<()>) -> Result<()>;
+    /// [`Index::scan`], with roots.
+    fn scan_with_roots(&self, from: Prefix, visit: impl FnMut(&TreeId, &Heads, &Root) -> ControlFlow<()>)
+    -> Result<()>;
+    /// One tree's root.
+    fn root(&self, tree: TreeId) -> Result<Option<Root>>;
+}
+
+/// One type of a store.
+#[derive(Debug, Clone, Copy)]
+pub struct StoredType<'a> {
+    /// The store.
+    pub store: &'a Store,
+    /// The space.
+    pub space: SpaceId,
+    /// The type.
+    pub ty: &'a TypeName,
+}
+
+impl Index for StoredType<'_> {
+    fn space(&self) -> SpaceId {
+        self.space
+    }
+
+    fn ty(&self) -> &TypeName {
+        self.ty
+    }
+
+    fn trees(&self) -> u64 {
+        self.store.summary(self.space, self.ty).trees
+    }
+
+    fn scan(&self, from: Prefix, mut visit: impl FnMut(&TreeId, &Heads) -> ControlFlow<()>) -> Result<()> {
+        until_break(self.store.scan(self.space, self.ty, from), |stub| visit(&stub.id, &stub.known))
+    }
+
+    fn scan_with_roots(
+        &self,
+        from: Prefix,
+        mut visit: impl FnMut(&TreeId, &Heads, &Root) -> ControlFlow<()>,
+    ) -> Result<()> {
+        until_break(self.store.scan_with_roots(self.space, self.ty, from), |(stub, root)| {
+            visit(&stub.id, &stub.known, &root)
+        })
+    }
+
+    fn root(&self, tree: TreeId) -> Result<Option<Root>> {
+        self.store.root(self.space, self.ty, tree)
+    }
+}
+
+fn until_break<T>(entries: impl Iterator<Item = Result<T>>, mut visit: impl FnMut(T) -> ControlFlow<()>) -> Result<()> {
+    for entry in entries {
+        if visit(entry?).is_break() {
+            break;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,317 @@
+//! One device's connection: its sessions and requests, and the order in which they use the link.
+//!
+//! First come short messages such as verdicts, then the selected types. Skipped heads and requested content share the rest.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use instep_compare::StoredType;
+use instep_model::{DeviceId, TypeName};
+use instep_wire::{Channel, End, Fetch, Now, PayloadKey, PayloadMessage, PayloadPart, RequestId, ToDevice};
+
+use crate::{
+    Config, Source, Totals,
+    content::{self, Pages},
+    scheduler::Class,
+    session::{Session, Turn},
+    space::Spaces,
+};
+
+/// A request that waits for its turn.
+#[derive(Debug)]
+pub(crate) struct Request {
+    pub channel: Channel,
+    pub id: RequestId,
+    pub want: Want,
+}
+
+#[derive(Debug)]
+pub(crate) enum Want {
+    Fetch(TypeName, Fetch),
+    Payload(PayloadKey, PayloadPart),
+}
+
+impl Request {
+    /// About the memory that it takes.
+    pub fn bytes(&self) -> usize {
+        256 + match &self.want {
+            Want::Fetch(_, Fetch::Compare(ask)) => ask.len(),
+            Want::Fetch(_, Fetch::Pull { trees, .. }) => trees.iter().map(|(_, held)| 48 + 32 * held.len()).sum(),
+            _ => 0,
+        }
+    }
+
+    /// Lower goes first: what the app waits for, then heads, then content.
+    pub fn rank(&self) -> u8 {
+        match &self.want {
+            Want::Fetch(_, Fetch::Pull { urgent: true, .. }) => 0,
+            Want::Fetch(_, Fetch::Compare(_)) => 1,
+            _ => 2,
+        }
+    }
+}
+
+/// What all connections share.
+#[derive(Debug, Default)]
+pub(crate) struct Shared {
+    pub config: Config,
+    pub spaces: Spaces,
+    pub pages: Pages,
+    pub totals: Totals,
+    /// The size of all waiting requests.
+    pub request_bytes: usize,
+}
+
+/// Why a session cannot go on.
+enum Failure {
+    Ended(End),
+    Protocol(&'static str),
+}
+
+impl From<End> for Failure {
+    fn from(why: End) -> Self {
+        Self::Ended(why)
+    }
+}
+
+impl From<instep_store::Error> for Failure {
+    fn from(error: instep_store::Error) -> Self {
+        tracing::warn!(%error, "cannot read the index; sending the device to another node");
+        Self::Ended(End::Unavailable)
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Connection {
+    pub device: DeviceId,
+    pub sessions: BTreeMap<Channel, Session>,
+    /// Frames that go out before all else.
+    messages: VecDeque<Bytes>,
+    pub message_bytes: usize,
+    /// In order of rank.
+    requests: VecDeque<Request>,
+    /// Bytes of rounds less bytes of answers, while both wait.
+    round_lead: isize,
+    /// The session that made the last frame, so that they take turns.
+    last_channel: Channel,
+    /// Bytes handed to the driver and not yet on the socket.
+    pub link_bytes: usize,
+    /// The scheduler's queue that it waits in.
+    pub queued: Option<Class>,
+    pub heard_at: Now,
+    pub sent_at: Now,
+    pub paged_at: Option<Now>,
+}
+
+impl Connection {
+    pub fn new(device: DeviceId, now: Now) -> Self {
+        Self {
+            device,
+            sessions: BTreeMap::new(),
+            messages: VecDeque::new(),
+            message_bytes: 0,
+            requests: VecDeque::new(),
+            round_lead: 0,
+            last_channel: 0,
+            link_bytes: 0,
+            queued: None,
+            heard_at: now,
+            sent_at: now,
+            paged_at: None,
+        }
+    }
+
+    pub fn push_frame(&mut self, frame: Bytes) {
+        self.message_bytes += frame.len();
+        self.messages.push_back(frame);
+    }
+
+    pub fn push(&mut self, message: &ToDevice) {
+        self.push_frame(instep_wire::encode(message));
+    }
+
+    pub fn open_requests(&self) -> usize {
+        self.requests.len()
+    }
+
+    pub fn add_request(&mut self, shared: &mut Shared, request: Request) {
+        shared.request_bytes += request.bytes();
+        let at = self.requests.partition_point(|other| other.rank() <= request.rank());
+        self.requests.insert(at, request);
+    }
+
+    /// Forgets a session and its requests.
+    pub fn remove_session(&mut self, shared: &mut Shared, channel: Channel) {
+        self.sessions.remove(&channel);
+        for request in std::mem::take(&mut self.requests) {
+            if request.channel != channel {
+                self.requests.push_back(request);
+                continue;
+            }
+            shared.request_bytes -= request.bytes();
+            if matches!(request.want, Want::Payload(..)) {
+                self.push(&ToDevice::Payload(PayloadMessage::Missing { request: request.id }));
+            }
+        }
+    }
+
+    pub fn end_session(&mut self, source: &impl Source, shared: &mut Shared, channel: Channel, why: End) {
+        if matches!(why, End::Redirect(_)) {
+            self.push(&ToDevice::Map(source.map().clone()));
+        }
+        self.push(&ToDevice::Ended { channel, why });
+        self.remove_session(shared, channel);
+    }
+
+    /// The most urgent kind of work for which the link has room.
+    pub fn class(&self, config: &Config, now: Now) -> Option<Class> {
+        if !self.messages.is_empty() && self.link_bytes < 4 * config.link_bytes {
+            return Some(Class::Live);
+        }
+        if !self.messages.is_empty() || self.link_bytes >= config.link_bytes {
+            return None;
+        }
+        let due = self.sessions.values().filter(|session| session.has_selected_due() || session.has_round_due(now));
+        let streams = due.map(|session| if session.behind { Class::CatchUp } else { Class::Live });
+        let request =
+            self.next_request().map(|at| if self.requests[at].rank() < 2 { Class::CatchUp } else { Class::Bulk });
+        streams.chain(request).min()
+    }
+
+    /// The place of the first request whose session has started.
+    fn next_request(&self) -> Option<usize> {
+        self.requests.iter().position(|request| self.sessions.get(&request.channel).is_some_and(Session::is_started))
+    }
+
+    /// The next frame, if the work that gave the connection its `class` yields one. An error closes the connection.
+    pub fn next_frame(
+        &mut self,
+        source: &mut impl Source,
+        shared: &mut Shared,
+        class: Class,
+        now: Now,
+    ) -> Result<Option<Bytes>, &'static str> {
+        if let Some(frame) = self.messages.pop_front() {
+            self.message_bytes -= frame.len();
+            return Ok(Some(frame));
+        }
+        let request = self.next_request().filter(|_| class != Class::Live);
+        let (channel, step) = if let Some(channel) = self.next_session(Session::has_selected_due) {
+            (channel, Step::Selected)
+        } else {
+            let round = self.next_session(|session| session.has_round_due(now));
+            match (round, request) {
+                (Some(channel), None) => (channel, Step::Round),
+                (Some(channel), Some(at)) if self.round_lead <= 0 && self.requests[at].rank() > 0 => {
+                    (channel, Step::Round)
+                }
+                (_, Some(at)) => (self.requests[at].channel, Step::Request(at)),
+                (None, None) => return Ok(None),
+            }
+        };
+        self.last_channel = channel;
+        match self.take_step(source, shared, channel, step, now) {
+            Ok(message) => {
+                let frame = message.as_ref().map(instep_wire::encode);
+                let bytes = frame.as_ref().map_or(0, Bytes::len) as isize;
+                self.round_lead = match step {
+                    Step::Selected => self.round_lead,
+                    Step::Round => self.round_lead.min(0) + bytes,
+                    Step::Request(_) => self.round_lead.max(0) - bytes,
+                };
+                Ok(frame)
+            }
+            Err(Failure::Ended(why)) => {
+                self.end_session(source, shared, channel, why);
+                Ok(None)
+            }
+            Err(Failure::Protocol(reason)) => Err(reason),
+        }
+    }
+
+    fn next_session(&self, is_due: impl Fn(&Session) -> bool) -> Option<Channel> {
+        let later = self.sessions.range(self.last_channel.saturating_add(1)..);
+        later.chain(&self.sessions).find(|(_, session)| is_due(session)).map(|(channel, _)| *channel)
+    }
+
+    fn take_step(
+        &mut self,
+        source: &mut impl Source,
+        shared: &mut Shared,
+        channel: Channel,
+        step: Step,
+        now: Now,
+    ) -> Result<Option<ToDevice>, Failure> {
+        let session = self.sessions.get_mut(&channel).ok_or(End::Unavailable)?;
+        let space = shared.spaces.get(session.space).ok_or(End::Unavailable)?;
+        let turn = &mut Turn { source, space, device: &self.device, config: &shared.config, now };
+        if let Some(frame) = session.members_frame(turn)? {
+            return Ok(Some(frame));
+        }
+        let at = match step {
+            Step::Selected => return Ok(session.selected_frame(turn)),
+            Step::Round => return Ok(session.round_frame(turn)?),
+            Step::Request(at) => at,
+        };
+        if let Want::Fetch(ty, Fetch::Compare(_)) = &self.requests[at].want
+            && let Some(frame) = session.frame_before_answer(turn, ty)
+        {
+            // The answer follows at once if this frame reached the end, since the next change would reopen the feed.
+            if !matches!(frame, ToDevice::Feed { state: Some(_), .. }) {
+                return Ok(Some(frame));
+            }
+            let space = session.space;
+            self.push(&frame);
+            let answer = self.answer(source, shared, space, at, now)?;
+            self.push(&answer);
+            return Ok(None);
+        }
+        let space = session.space;
+        self.answer(source, shared, space, at, now).map(Some)
+    }
+
+    fn answer(
+        &mut self,
+        source: &mut impl Source,
+        shared: &mut Shared,
+        space: instep_model::SpaceId,
+        at: usize,
+        now: Now,
+    ) -> Result<ToDevice, Failure> {
+        let waiting = self.requests.remove(at).ok_or(End::Unavailable)?;
+        shared.request_bytes -= waiting.bytes();
+        let request = waiting.id;
+        let (ty, fetch) = match waiting.want {
+            Want::Fetch(ty, fetch) => (ty, fetch),
+            Want::Payload(key, part) => {
+                let found = source.payload_part(&key, part).map(|bytes| PayloadMessage::Part { request, bytes });
+                return Ok(ToDevice::Payload(found.unwrap_or(PayloadMessage::Missing { request })));
+            }
+        };
+        let index = StoredType { store: source.store(), space, ty: &ty };
+        let Shared { config, pages, totals, .. } = shared;
+        Ok(match fetch {
+            Fetch::Compare(ask) => {
+                totals.comparison_steps += 1;
+                match instep_compare::answer(&index, &ask) {
+                    Ok(answer) => ToDevice::Compared { request, answer },
+                    Err(instep_compare::Error::Malformed(error)) => return Err(Failure::Protocol(error.0)),
+                    Err(instep_compare::Error::Store(error)) => return Err(error.into()),
+                }
+            }
+            Fetch::Page { first, last } => {
+                self.paged_at = Some(now);
+                pages.tidy(config.page_cache_bytes, now);
+                pages.page(index, (request, first, last), config.page_bytes, totals, now)?
+            }
+            Fetch::Pull { trees, .. } => content::pull(index, request, &trees, config.page_bytes, totals)?,
+        })
+    }
+}
+
+#[derive(Debug, Clone, Copy)]
+enum Step {
+    Selected,
+    Round,
+    Request(usize),
+}

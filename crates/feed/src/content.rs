@@ -1,0 +1,167 @@
+//! Content on request: pages, which a crowd shares, and pulls.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use instep_compare::StoredType;
+use instep_model::{Change, Heads, Payload, Prefix, Root, SpaceId, TreeId, TypeName};
+use instep_store::{Found, Result, Stub};
+use instep_wire::{BatchWriter, Now, RequestId, ToDevice};
+
+use crate::Totals;
+
+/// How long a page is used again. Trees that have moved since cost each device a pull.
+const PAGE_LIFE: Duration = Duration::from_secs(30);
+/// A page leaves out trees with more changes than this.
+const PAGE_HISTORY: usize = 64;
+/// What a cached page costs besides its batch.
+const PAGE_OVERHEAD_BYTES: usize = 256;
+
+type PageKey = (SpaceId, TypeName, Prefix, Prefix);
+
+#[derive(Debug, Clone)]
+struct Page {
+    batch: Bytes,
+    rest: Option<Prefix>,
+    trees: u64,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Pages {
+    cached: BTreeMap<PageKey, Page>,
+    /// The keys in order of building.
+    ages: VecDeque<(Now, PageKey)>,
+    pub memory_bytes: usize,
+}
+
+impl Pages {
+    /// Drops pages that are too old, and the oldest others until all fit.
+    pub fn tidy(&mut self, budget_bytes: usize, now: Now) {
+        while self.ages.front().is_some_and(|(built, _)| self.memory_bytes > budget_bytes || now >= *built + PAGE_LIFE)
+        {
+            let page = self.ages.pop_front().and_then(|(_, key)| self.cached.remove(&key));
+            self.memory_bytes -= page.map_or(0, |page| page.batch.len() + PAGE_OVERHEAD_BYTES);
+        }
+    }
+
+    /// Answers `request` for the page `first..=last`.
+    pub fn page(
+        &mut self,
+        index: StoredType<'_>,
+        (request, first, last): (RequestId, Prefix, Prefix),
+        max_bytes: usize,
+        totals: &mut Totals,
+        now: Now,
+    ) -> Result<ToDevice> {
+        let key = (index.space, index.ty.clone(), first, last);
+        let page = match self.cached.get(&key) {
+            Some(page) => page.clone(),
+            None => {
+                let page = build_page(index, first, last, max_bytes)?;
+                totals.pages_built += 1;
+                self.memory_bytes += page.batch.len() + PAGE_OVERHEAD_BYTES;
+                self.ages.push_back((now, key.clone()));
+                self.cached.insert(key, page.clone());
+                page
+            }
+        };
+        totals.pages += 1;
+        totals.trees_served += page.trees;
+        Ok(ToDevice::Page { request, batch: page.batch, rest: page.rest })
+    }
+}
+
+fn build_page(index: StoredType<'_>, first: Prefix, last: Prefix, max_bytes: usize) -> Result<Page> {
+    let mut batch = BatchWriter::default();
+    let (mut trees, mut rest, mut work_bytes) = (0, None, 0);
+    for entry in index.store.scan_with_roots(index.space, index.ty, first) {
+        let (stub, root) = entry?;
+        if stub.id.prefix() > last {
+            break;
+        }
+        if batch.len() + work_bytes >= max_bytes && stub.id.prefix() > first {
+            rest = Some(stub.id.prefix());
+            break;
+        }
+        match short_history(index, &stub, max_bytes) {
+            Some(changes) => {
+                put_changes(&mut batch, Some(&root), false, changes.iter().rev());
+                trees += 1;
+            }
+            // Reading a tree and leaving it out is work too.
+            None => work_bytes += max_bytes / 16,
+        }
+    }
+    Ok(Page { batch: batch.finish(), rest, trees })
+}
+
+/// A tree's changes from last to first, unless they are too many for a page, or damaged.
+fn short_history(index: StoredType<'_>, stub: &Stub, max_bytes: usize) -> Option<Vec<Change>> {
+    let (mut changes, mut bytes) = (Vec::new(), 0);
+    for stored in index.store.history(index.space, index.ty, stub.id, &stub.held) {
+        let change = stored.ok()?.change;
+        bytes += if let Payload::Inline(payload) = &change.payload { payload.len() } else { 0 };
+        changes.push(change);
+        if changes.len() > PAGE_HISTORY || bytes > max_bytes {
+            return None;
+        }
+    }
+    Some(changes)
+}
+
+fn put_changes<'a>(
+    batch: &mut BatchWriter,
+    root: Option<&Root>,
+    ambiguous: bool,
+    changes: impl Iterator<Item = &'a Change>,
+) {
+    for change in changes {
+        match (change.is_first(), root) {
+            (true, Some(root)) => batch.first_change(&root.nonce, change, &[]),
+            (true, None) => return,
+            (false, _) => batch.change(change, ambiguous, &[]),
+        }
+    }
+}
+
+/// Answers `request` for what `trees` lack, up to about `max_bytes`.
+pub(crate) fn pull(
+    index: StoredType<'_>,
+    request: RequestId,
+    trees: &[(TreeId, Heads)],
+    max_bytes: usize,
+    totals: &mut Totals,
+) -> Result<ToDevice> {
+    let StoredType { store, space, ty } = index;
+    let mut batch = BatchWriter::default();
+    let (mut answered, mut diverged) = (0, Vec::new());
+    for (tree, held) in trees {
+        if batch.len() >= max_bytes {
+            break;
+        }
+        let (stub, ambiguous) = match store.find_prefix(space, ty, tree.prefix())? {
+            Found::One(stub) if stub.id == *tree => (Some(stub), false),
+            _ => (store.stub(space, ty, *tree)?, true),
+        };
+        match stub.map(|stub| store.changes_after(space, ty, *tree, &stub.held, held, max_bytes - batch.len())) {
+            None => diverged.extend(held.first().map(|_| *tree)),
+            // The store has noted the damage, and the tree stays pending on the device until it is mended.
+            Some(Err(error)) => tracing::warn!(%error, %tree, "cannot read a tree's history"),
+            Some(Ok(lacking)) if !lacking.unknown.is_empty() => diverged.push(*tree),
+            Some(Ok(lacking)) => {
+                let changes = lacking.changes.iter().map(|stored| &stored.change);
+                let root = if changes.clone().any(Change::is_first) { store.root(space, ty, *tree)? } else { None };
+                put_changes(&mut batch, root.as_ref(), ambiguous, changes);
+                if !lacking.rest.is_empty() {
+                    break;
+                }
+            }
+        }
+        answered += 1;
+    }
+    totals.trees_served += u64::from(answered);
+    Ok(ToDevice::Pulled { request, batch: batch.finish(), answered, diverged })
+}

@@ -1,0 +1,366 @@
+//! The feed's inputs, timers and outputs.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use instep_model::{DeviceId, SpaceId, limits::TYPES_PER_SPACE};
+use instep_store::{Logged, Store};
+use instep_wire::{
+    ConnId, Fetch, Now, PayloadMessage, ToDevice, ToNode,
+    limits::{CHANNELS, DEVICE_SILENCE, HEARTBEAT, OPEN_REQUESTS, PULL_TREES},
+};
+
+use crate::{
+    Config, Output, Source, Stats,
+    connection::{Connection, Request, Shared, Want},
+    scheduler::{Class, Scheduler},
+    session::Session,
+};
+
+/// Changes to selected types gather for at most this long, so that a busy space costs few frames.
+pub(crate) const FLUSH: Duration = Duration::from_millis(40);
+/// How often memory is measured and freed.
+const TIDY: Duration = Duration::from_secs(1);
+/// A device that lets this many bytes of verdicts and the like pile up is disconnected.
+const MOST_MESSAGE_BYTES: usize = 32 << 20;
+/// A device counts as widening for this long after a page.
+const WIDENING: Duration = Duration::from_secs(3);
+
+/// All of a node's connections to devices.
+#[derive(Debug, Default)]
+pub struct Feed {
+    shared: Shared,
+    connections: BTreeMap<ConnId, Connection>,
+    scheduler: Scheduler,
+    /// Connections with a session that waits for a barrier.
+    waiting: BTreeSet<ConnId>,
+    closed: VecDeque<(ConnId, &'static str)>,
+    all_links_bytes: usize,
+    /// The time of the last input that told it.
+    now: Now,
+    flushed_at: Now,
+    next_flush: Option<Now>,
+    next_tidy: Now,
+}
+
+impl Feed {
+    /// A feed with no connections.
+    pub fn new(config: Config) -> Self {
+        Self { shared: Shared { config, ..Shared::default() }, ..Self::default() }
+    }
+
+    /// A device has connected.
+    pub fn open(&mut self, conn: ConnId, device: DeviceId, now: Now) {
+        self.connections.insert(conn, Connection::new(device, now));
+        self.flush_by(now + HEARTBEAT / 2);
+    }
+
+    /// A connection is gone.
+    pub fn close(&mut self, conn: ConnId) {
+        let Some(mut connection) = self.connections.remove(&conn) else { return };
+        self.all_links_bytes -= connection.link_bytes;
+        while let Some((&channel, _)) = connection.sessions.first_key_value() {
+            connection.remove_session(&mut self.shared, channel);
+        }
+    }
+
+    /// Some frame has come from a device.
+    pub fn heard(&mut self, conn: ConnId, now: Now) {
+        self.now = now;
+        if let Some(connection) = self.connections.get_mut(&conn) {
+            connection.heard_at = now;
+        }
+    }
+
+    /// `bytes` of the frames from [`Feed::poll`] have left for the socket.
+    pub fn sent(&mut self, conn: ConnId, bytes: usize) {
+        let Some(connection) = self.connections.get_mut(&conn) else { return };
+        let bytes = bytes.min(connection.link_bytes);
+        connection.link_bytes -= bytes;
+        self.all_links_bytes -= bytes;
+        self.schedule(conn);
+    }
+
+    /// Sends a short message of the node's own, such as verdicts, ahead of all streams.
+    pub fn send(&mut self, conn: ConnId, message: &ToDevice) {
+        if let Some(connection) = self.connections.get_mut(&conn) {
+            connection.push(message);
+            self.schedule(conn);
+        }
+    }
+
+    /// A change is about to become visible: call this just before [`Store::index_change`].
+    pub fn showing(&mut self, store: &Store, logged: &Logged) {
+        if self.shared.spaces.record(store, logged) {
+            self.flush_by(Now::ZERO);
+        }
+    }
+
+    /// The index of `space` has changed other than as told to [`Feed::showing`], or is gone. Its sessions end.
+    pub fn reset(&mut self, source: &impl Source, space: SpaceId, why: &instep_wire::End) {
+        self.shared.spaces.forget(space);
+        for conn in self.connections.keys().copied().collect::<Vec<_>>() {
+            let Some(connection) = self.connections.get_mut(&conn) else { continue };
+            let channels = connection.sessions.iter().filter(|(_, session)| session.space == space);
+            for channel in channels.map(|(channel, _)| *channel).collect::<Vec<_>>() {
+                connection.end_session(source, &mut self.shared, channel, why.clone());
+            }
+            self.schedule(conn);
+        }
+    }
+
+    /// Takes a device's message. Offers, operators' requests and answers about payloads are not the feed's.
+    pub fn handle(&mut self, source: &mut impl Source, conn: ConnId, message: ToNode, now: Now) {
+        self.heard(conn, now);
+        match self.accept(source, conn, message) {
+            Ok(()) => self.schedule(conn),
+            Err(reason) => self.disconnect(conn, reason),
+        }
+    }
+
+    fn accept(&mut self, source: &mut impl Source, conn: ConnId, message: ToNode) -> Result<(), &'static str> {
+        let Some(connection) = self.connections.get_mut(&conn) else { return Ok(()) };
+        let request = match message {
+            ToNode::Subscribe { channel, space, selection, beat_ms, cursors } => {
+                if connection.sessions.len() >= CHANNELS || connection.sessions.contains_key(&channel) {
+                    return Err("too many subscriptions, or one channel used twice");
+                }
+                if cursors.len() > 2 * TYPES_PER_SPACE {
+                    return Err("too many cursors");
+                }
+                let beat = Duration::from_millis(beat_ms.into());
+                connection
+                    .sessions
+                    .insert(channel, Session::new(channel, space, selection, beat, cursors, source.barrier(space)));
+                self.waiting.insert(conn);
+                return Ok(());
+            }
+            ToNode::Select { channel, selection } => {
+                if let Some(session) = connection.sessions.get_mut(&channel) {
+                    session.select(self.shared.spaces.get(session.space), selection);
+                }
+                return Ok(());
+            }
+            ToNode::Sync { channel, token } => {
+                if let Some(session) = connection.sessions.get_mut(&channel) {
+                    session.sync(token, source.barrier(session.space));
+                    self.waiting.insert(conn);
+                }
+                return Ok(());
+            }
+            ToNode::Unsubscribe { channel } => {
+                connection.remove_session(&mut self.shared, channel);
+                return Ok(());
+            }
+            ToNode::Fetch { what: Fetch::Pull { trees, .. }, .. } if trees.len() > PULL_TREES => {
+                return Err("too many trees in a pull");
+            }
+            ToNode::Fetch { channel, request, ty, what } if connection.sessions.contains_key(&channel) => {
+                Request { channel, id: request, want: Want::Fetch(ty, what) }
+            }
+            ToNode::Payload(PayloadMessage::Want { request, key, part }) => {
+                let Some((&channel, _)) = connection.sessions.iter().find(|(_, session)| session.space == key.space)
+                else {
+                    connection.push(&ToDevice::Payload(PayloadMessage::Missing { request }));
+                    return Ok(());
+                };
+                Request { channel, id: request, want: Want::Payload(key, part) }
+            }
+            _ => return Ok(()),
+        };
+        // A device with nothing waiting always gets a small request in, so that each makes progress under overload.
+        let fits = self.shared.request_bytes + request.bytes() <= self.shared.config.request_bytes
+            || (connection.open_requests() == 0 && request.bytes() <= 64 << 10);
+        if fits && connection.open_requests() < OPEN_REQUESTS {
+            connection.add_request(&mut self.shared, request);
+            return Ok(());
+        }
+        self.shared.totals.deferred += 1;
+        connection.push(&match request.want {
+            Want::Payload(..) => ToDevice::Payload(PayloadMessage::Missing { request: request.id }),
+            // Spread over a second, so that a crowd does not come back at once.
+            Want::Fetch(..) => ToDevice::Later {
+                request: request.id,
+                after_ms: 250 + (self.shared.totals.deferred * 397 % 1000) as u32,
+            },
+        });
+        Ok(())
+    }
+
+    fn disconnect(&mut self, conn: ConnId, reason: &'static str) {
+        self.close(conn);
+        self.closed.push_back((conn, reason));
+    }
+
+    /// Queues a connection for the scheduler, if it has work that its link has room for.
+    fn schedule(&mut self, conn: ConnId) {
+        let Some(connection) = self.connections.get_mut(&conn) else { return };
+        if connection.message_bytes > MOST_MESSAGE_BYTES {
+            return self.disconnect(conn, "the device does not read");
+        }
+        enqueue(&mut self.scheduler, conn, connection, &self.shared.config, self.now);
+    }
+
+    fn flush_by(&mut self, time: Now) {
+        let time = time.max(self.flushed_at + FLUSH);
+        self.next_flush = Some(self.next_flush.map_or(time, |planned| planned.min(time)));
+    }
+
+    /// When [`Feed::tick`] is next needed, if no barrier passes before.
+    pub fn next_wake(&self) -> Option<Now> {
+        self.next_flush
+            .or((self.shared.spaces.memory_bytes + self.shared.pages.memory_bytes > 0).then_some(self.next_tidy))
+    }
+
+    /// Does what is due. Call it at [`Feed::next_wake`], and whenever a barrier may have passed.
+    pub fn tick(&mut self, source: &mut impl Source, now: Now) {
+        self.now = now;
+        for conn in std::mem::take(&mut self.waiting) {
+            self.pass_barriers(source, conn);
+        }
+        if self.next_flush.is_some_and(|time| time <= now) {
+            self.flush();
+        }
+        if now >= self.next_tidy {
+            self.next_tidy = now + TIDY;
+            let Shared { config, spaces, pages, .. } = &mut self.shared;
+            spaces.tidy(config.history_bytes, now);
+            pages.tidy(config.page_cache_bytes, now);
+        }
+    }
+
+    fn pass_barriers(&mut self, source: &mut impl Source, conn: ConnId) {
+        let Some(connection) = self.connections.get_mut(&conn) else { return };
+        let Shared { spaces, config, .. } = &mut self.shared;
+        let device = connection.device;
+        let waiting = connection.sessions.iter_mut().filter(|(_, session)| session.awaits_barrier());
+        let passed = waiting
+            .map(|(channel, session)| (*channel, session.pass_barriers(source, spaces, &device, config, self.now)));
+        for (channel, outcome) in
+            passed.filter_map(|(channel, outcome)| Some((channel, outcome.transpose()?))).collect::<Vec<_>>()
+        {
+            match outcome {
+                Ok(started) => connection.push(&started),
+                Err(why) => connection.end_session(source, &mut self.shared, channel, why),
+            }
+        }
+        if connection.sessions.values().any(Session::awaits_barrier) {
+            self.waiting.insert(conn);
+        }
+        self.schedule(conn);
+    }
+
+    /// Wakes every connection that has something due, and finds when that is next needed.
+    fn flush(&mut self) {
+        let now = self.now;
+        let (mut next, mut silent) = (None::<Now>, Vec::new());
+        for (conn, connection) in &mut self.connections {
+            if now >= connection.heard_at + DEVICE_SILENCE {
+                silent.push(*conn);
+                continue;
+            }
+            let mut due = now + HEARTBEAT;
+            for session in connection.sessions.values_mut().filter(|session| session.is_started()) {
+                if let Some(space) = self.shared.spaces.get(session.space) {
+                    session.flush(space, now);
+                }
+                due = due.min(session.next_flush(now));
+            }
+            if now < connection.sent_at + HEARTBEAT {
+                due = due.min(connection.sent_at + HEARTBEAT);
+            } else if connection.link_bytes == 0 && connection.class(&self.shared.config, now) != Some(Class::Live) {
+                connection.push_frame(Bytes::new());
+            }
+            enqueue(&mut self.scheduler, *conn, connection, &self.shared.config, now);
+            next = Some(next.map_or(due, |next| next.min(due)));
+        }
+        silent.into_iter().for_each(|conn| self.disconnect(conn, "the device is silent"));
+        (self.flushed_at, self.next_flush) = (now, next.map(|next| next.max(now + FLUSH)));
+    }
+
+    /// The next thing to do. Each call makes at most one frame, so the caller can turn to saves in between.
+    pub fn poll(&mut self, source: &mut impl Source, now: Now) -> Option<Output> {
+        self.now = now;
+        loop {
+            if let Some((conn, reason)) = self.closed.pop_front() {
+                return Some(Output::Close(conn, reason));
+            }
+            let lowest = match self.all_links_bytes / self.shared.config.all_links_bytes.div_ceil(2).max(1) {
+                0 => Class::Bulk,
+                1 => Class::CatchUp,
+                _ => Class::Live,
+            };
+            let (class, conn) = self.scheduler.pop(lowest)?;
+            let Some(connection) =
+                self.connections.get_mut(&conn).filter(|connection| connection.queued == Some(class))
+            else {
+                continue;
+            };
+            connection.queued = None;
+            match connection.next_frame(source, &mut self.shared, class, now) {
+                Err(reason) => self.disconnect(conn, reason),
+                Ok(None) => {
+                    let pushed_bytes = connection.message_bytes;
+                    if pushed_bytes > 0 {
+                        self.scheduler.charge(class, pushed_bytes);
+                    }
+                    self.after_turn(conn);
+                }
+                Ok(Some(frame)) => {
+                    connection.link_bytes += frame.len();
+                    connection.sent_at = now;
+                    self.all_links_bytes += frame.len();
+                    self.shared.totals.sent_bytes += frame.len() as u64;
+                    self.scheduler.charge(class, frame.len());
+                    self.after_turn(conn);
+                    return Some(Output::Send(conn, frame));
+                }
+            }
+        }
+    }
+
+    fn after_turn(&mut self, conn: ConnId) {
+        let sessions = self.connections.get(&conn).into_iter().flat_map(|connection| connection.sessions.values());
+        if let Some(time) =
+            sessions.filter(|session| session.is_started()).map(|session| session.next_flush(self.now)).min()
+        {
+            self.flush_by(time);
+        }
+        self.schedule(conn);
+    }
+
+    /// How many subscriptions each space has.
+    pub fn subscriptions(&self) -> BTreeMap<SpaceId, usize> {
+        let mut counts = BTreeMap::new();
+        for session in self.connections.values().flat_map(|connection| connection.sessions.values()) {
+            *counts.entry(session.space).or_default() += 1;
+        }
+        counts
+    }
+
+    /// The current figures.
+    pub fn stats(&self) -> Stats {
+        let sessions = || self.connections.values().flat_map(|connection| connection.sessions.values());
+        let is_widening = |connection: &&Connection| connection.paged_at.is_some_and(|time| self.now < time + WIDENING);
+        let Shared { spaces, pages, request_bytes, totals, .. } = &self.shared;
+        Stats {
+            connections: self.connections.len(),
+            subscriptions: sessions().count(),
+            catching_up: sessions().filter(|session| session.behind).count(),
+            widening: self.connections.values().filter(is_widening).count(),
+            memory_bytes: spaces.memory_bytes + pages.memory_bytes + request_bytes + self.all_links_bytes,
+            totals: *totals,
+        }
+    }
+}
+
+fn enqueue(scheduler: &mut Scheduler, conn: ConnId, connection: &mut Connection, config: &Config, now: Now) {
+    let Some(class) = connection.class(config, now) else { return };
+    if connection.queued.is_none_or(|queued| class < queued) {
+        connection.queued = Some(class);
+        scheduler.push(class, conn);
+    }
+}

@@ -1,0 +1,100 @@
+//! The node's side of its connections to devices: feeds, beats, comparisons, pages and pulls, and their pacing.
+//!
+//! Nothing is queued for a device but its cursors and its own requests. A frame is made when the link has room for it,
+//! from the index as it is then. The crate has no sockets, clock or randomness, and reaches the rest of the node
+//! through [`Source`].
+
+mod connection;
+mod content;
+mod feed;
+mod history;
+mod scheduler;
+mod session;
+mod source;
+mod space;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+pub use feed::Feed;
+use instep_wire::ConnId;
+pub use source::{Source, Standing};
+
+/// Sizes and budgets. The defaults suit a node with 2 GB of memory.
+#[derive(Debug, Clone)]
+pub struct Config {
+    /// A feed frame ends at the first chance after this size.
+    pub frame_bytes: usize,
+    /// So does a page, or the answer to a pull.
+    pub page_bytes: usize,
+    /// How much may be on its way to one connection's socket.
+    pub link_bytes: usize,
+    /// How much may be on its way to all sockets before only live frames are made. Bulk stops at half of it.
+    pub all_links_bytes: usize,
+    /// The size of all waiting requests, past which devices are told to come back.
+    pub request_bytes: usize,
+    /// The memory for cached pages.
+    pub page_cache_bytes: usize,
+    /// The memory for recent history. A device whose cursor is older than fits has to compare.
+    pub history_bytes: usize,
+    /// How long a round may take before selected types, too, flow as heads alone.
+    pub content_patience: Duration,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            frame_bytes: 48 << 10,
+            page_bytes: 160 << 10,
+            link_bytes: 128 << 10,
+            all_links_bytes: 256 << 20,
+            request_bytes: 64 << 20,
+            page_cache_bytes: 256 << 20,
+            history_bytes: 640 << 20,
+            content_patience: Duration::from_secs(10),
+        }
+    }
+}
+
+/// What the driver is to do.
+#[derive(Debug)]
+pub enum Output {
+    /// Send this frame, and report it to [`Feed::sent`] when it has left.
+    Send(ConnId, Bytes),
+    /// Close this connection, for this reason. The feed has forgotten it.
+    Close(ConnId, &'static str),
+}
+
+/// Figures for operators.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Stats {
+    /// Connected devices.
+    pub connections: usize,
+    /// Open subscriptions.
+    pub subscriptions: usize,
+    /// Subscriptions that are catching up.
+    pub catching_up: usize,
+    /// Connections that fetched a page in the last few seconds.
+    pub widening: usize,
+    /// The memory in history, cached pages, waiting requests and frames on their way.
+    pub memory_bytes: usize,
+    /// Totals since the start.
+    pub totals: Totals,
+}
+
+/// Counts that only grow.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Totals {
+    /// Bytes in frames to devices.
+    pub sent_bytes: u64,
+    /// Steps of comparisons answered.
+    pub comparison_steps: u64,
+    /// Pages sent.
+    pub pages: u64,
+    /// Pages that had to be built, not being cached.
+    pub pages_built: u64,
+    /// Trees in pages and pulls.
+    pub trees_served: u64,
+    /// Requests told to come back later.
+    pub deferred: u64,
+}

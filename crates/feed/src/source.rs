@@ -1,0 +1,48 @@
+//! What the feed needs from the rest of the node.
+
+use bytes::Bytes;
+use instep_model::{ClusterMap, DeviceId, Role, SpaceId};
+use instep_store::{Offset, Store};
+use instep_wire::{Cut, End, PayloadKey, PayloadPart};
+
+/// Whether the node may serve a space.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Standing {
+    /// The barrier has not passed yet.
+    Waiting,
+    /// It may.
+    Ready,
+    /// It may not: it is no owner, is recovering, or has passed no barrier for too long.
+    Ended(End),
+}
+
+/// The node, as the feed sees it. Offsets are into the node's own log.
+pub trait Source {
+    /// The store, whose index holds exactly the visible changes. Damage that the feed runs into shows there.
+    fn store(&self) -> &Store;
+
+    /// The current cluster map.
+    fn map(&self) -> &ClusterMap;
+
+    /// Starts or joins a read barrier for `space`, and names it.
+    fn barrier(&mut self, space: SpaceId) -> u64;
+
+    /// Whether `space` may be served, and if a `barrier` is named, whether that has passed. Asked often.
+    fn standing(&mut self, space: SpaceId, barrier: Option<u64>) -> Standing;
+
+    /// A device's role, by the visible changes.
+    fn role(&mut self, space: SpaceId, device: &DeviceId) -> Option<Role>;
+
+    /// An offset up to which every change of `space` is in the index, and after which none is.
+    fn frontier(&self, space: SpaceId) -> Offset;
+
+    /// The cut for an `offset` at or before the frontier: this node's position, and each co-owner's latest position
+    /// up to which all its changes of `space` are in this log by `offset`.
+    fn cut(&self, space: SpaceId, offset: Offset) -> Cut;
+
+    /// The offset that `cursor` gives for this node, if its boot is in this node's chain and got that far.
+    fn locate(&self, cursor: &Cut) -> Option<Offset>;
+
+    /// A checked part of a large payload, if it is here.
+    fn payload_part(&mut self, key: &PayloadKey, part: PayloadPart) -> Option<Bytes>;
+}

@@ -1,0 +1,95 @@
+//! The histories of the spaces that devices follow, within one memory budget.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use instep_model::{SpaceId, TypeName};
+use instep_store::{Logged, Store};
+use instep_wire::Now;
+
+use crate::history::History;
+
+/// How long a space's history is kept up after its last device has left, for when they return.
+const LINGER: Duration = Duration::from_secs(20 * 60);
+
+/// The place of the membership type in [`Space::types`].
+pub(crate) const MEMBERS: usize = 0;
+
+#[derive(Debug)]
+pub(crate) struct Space {
+    /// A type keeps its place, so sessions refer to types by number.
+    pub types: Vec<History>,
+    places: BTreeMap<TypeName, usize>,
+    /// Grows with each change shown.
+    pub version: u64,
+    pub followed_at: Now,
+}
+
+impl Space {
+    fn new(store: &Store, id: SpaceId, now: Now) -> Self {
+        let mut space = Self { types: Vec::new(), places: BTreeMap::new(), version: 0, followed_at: now };
+        space.history(store, id, &TypeName::members());
+        for (ty, _) in store.types(id) {
+            space.history(store, id, ty);
+        }
+        space
+    }
+
+    pub fn place(&self, ty: &TypeName) -> Option<usize> {
+        self.places.get(ty).copied()
+    }
+
+    fn history(&mut self, store: &Store, id: SpaceId, ty: &TypeName) -> &mut History {
+        let place = self.place(ty).unwrap_or_else(|| {
+            self.places.insert(ty.clone(), self.types.len());
+            self.types.push(History::new(id, ty.clone(), store.summary(id, ty).changed));
+            self.types.len() - 1
+        });
+        &mut self.types[place]
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Spaces {
+    spaces: BTreeMap<SpaceId, Space>,
+    /// As of the last [`Spaces::tidy`], plus what rebuilding has added since.
+    pub memory_bytes: usize,
+}
+
+impl Spaces {
+    pub fn get(&mut self, id: SpaceId) -> Option<&mut Space> {
+        self.spaces.get_mut(&id)
+    }
+
+    pub fn follow(&mut self, store: &Store, id: SpaceId, now: Now) -> &mut Space {
+        self.spaces.entry(id).or_insert_with(|| Space::new(store, id, now))
+    }
+
+    pub fn forget(&mut self, id: SpaceId) {
+        self.spaces.remove(&id);
+    }
+
+    /// Adds a change to its type's history, and says whether anyone may be following it.
+    pub fn record(&mut self, store: &Store, logged: &Logged) -> bool {
+        let Some(space) = self.spaces.get_mut(&logged.space) else { return false };
+        space.version += 1;
+        let history = space.history(store, logged.space, &logged.ty);
+        if let Err(error) = history.record(store, logged) {
+            tracing::warn!(%error, "cannot read the index; the type's recent history starts again");
+            *history = History::new(logged.space, logged.ty.clone(), logged.end);
+        }
+        true
+    }
+
+    /// Drops the spaces that nobody has followed for a while, and shrinks the largest histories until all fit.
+    pub fn tidy(&mut self, budget_bytes: usize, now: Now) {
+        self.spaces.retain(|_, space| now < space.followed_at + LINGER);
+        let mut histories: Vec<_> = self.spaces.values_mut().flat_map(|space| &mut space.types).collect();
+        self.memory_bytes = histories.iter().map(|history| history.memory_bytes()).sum();
+        while self.memory_bytes > budget_bytes {
+            let Some(largest) = histories.iter_mut().max_by_key(|history| history.memory_bytes()) else { break };
+            self.memory_bytes -= largest.memory_bytes();
+            largest.shrink();
+            self.memory_bytes += largest.memory_bytes();
+        }
+    }
+}
