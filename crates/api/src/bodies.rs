@@ -1,0 +1,417 @@
+//! The JSON that the API takes and gives. Rust clients can use these types too.
+
+use base64::{Engine, prelude::BASE64_STANDARD};
+use instep_device as device;
+use instep_model::{ChangeId, DeviceId, Digest, Heads, Kind, Selection, SpaceId, TreeId, TypeName};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use serde_json::{Value, value::RawValue};
+use utoipa::ToSchema;
+
+/// An id or a digest: 32 bytes in lowercase hex.
+#[derive(ToSchema)]
+#[schema(pattern = "^[0-9a-f]{64}$")]
+pub struct Id(pub String);
+
+/// Bytes, in base64 with padding.
+#[derive(Debug, Clone, PartialEq, Eq, ToSchema)]
+#[schema(value_type = String, format = Byte)]
+pub struct Base64(pub Vec<u8>);
+
+impl Serialize for Base64 {
+    fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        out.serialize_str(&BASE64_STANDARD.encode(&self.0))
+    }
+}
+
+impl<'de> Deserialize<'de> for Base64 {
+    fn deserialize<D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
+        let decoded = BASE64_STANDARD.decode(String::deserialize(input)?);
+        decoded.map(Self).map_err(|error| de::Error::custom(format_args!("not base64: {error}")))
+    }
+}
+
+/// A device and its spaces.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct DeviceInfo {
+    /// The id that an admin grants access to.
+    #[schema(value_type = Id)]
+    pub id: DeviceId,
+    /// The spaces that it has joined.
+    #[schema(value_type = Vec<Id>)]
+    pub spaces: Vec<SpaceId>,
+}
+
+/// The full id that a name or a prefix stands for.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Resolved {
+    /// The id.
+    #[schema(value_type = Id)]
+    pub id: String,
+}
+
+/// Every type, future ones included.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum AllTypes {
+    /// The word `all`.
+    All,
+}
+
+/// The types whose content a device keeps.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(untagged, expecting = "`types` must be \"all\" or a list of type names")]
+pub enum Types {
+    /// Every type.
+    All(AllTypes),
+    /// These types. With none, the device keeps heads alone.
+    Only(Vec<String>),
+}
+
+impl Types {
+    /// Whether the type called `name` is selected.
+    pub fn contains(&self, name: &str) -> bool {
+        match self {
+            Self::All(_) => true,
+            Self::Only(names) => names.iter().any(|selected| selected == name),
+        }
+    }
+}
+
+impl From<Selection> for Types {
+    fn from(selection: Selection) -> Self {
+        match selection {
+            Selection::All => Self::All(AllTypes::All),
+            Selection::Only(types) => Self::Only(types.iter().map(TypeName::to_string).collect()),
+        }
+    }
+}
+
+/// A new selection.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Select {
+    /// It replaces the old one.
+    pub types: Types,
+}
+
+/// Where a device stands in a space. Counts leave out the membership tree.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    /// The space.
+    #[schema(value_type = Id)]
+    pub id: SpaceId,
+    /// Its name, once its membership has arrived.
+    pub name: Option<String>,
+    /// The digest of every object's heads, unsaved changes included. It does not depend on the selection.
+    #[schema(value_type = Id)]
+    pub digest: Digest,
+    /// A node is serving the space to this device.
+    pub connected: bool,
+    /// Connected, with the digest verified against a recent beat, and nothing pending or unsaved.
+    pub in_step: bool,
+    /// Every object of the space is in the index.
+    pub index_complete: bool,
+    /// The selection.
+    pub types: Types,
+    /// Objects that are here in full.
+    pub present: u64,
+    /// Objects whose content is on its way.
+    pub pending: u64,
+    /// Objects of which only the heads are kept.
+    pub skipped: u64,
+    /// Local changes not yet saved.
+    pub unsaved: u64,
+    /// Local changes refused for good.
+    pub refused: u64,
+    /// Bytes from the network since the process started.
+    pub bytes_received: u64,
+    /// Bytes to the network since the process started.
+    pub bytes_sent: u64,
+    /// How far fetching has come, while anything is pending.
+    pub progress: Option<Progress>,
+    /// Why the space is not syncing, if that is known.
+    pub problem: Option<String>,
+}
+
+impl Status {
+    pub(crate) fn of(space: &device::Space) -> device::Result<Self> {
+        let status = space.status()?;
+        let progress = status.progress.map(|device::Progress { done, pending, bytes, seconds_left }| Progress {
+            done,
+            pending,
+            bytes,
+            seconds_left,
+        });
+        Ok(Self {
+            id: space.id(),
+            name: status.name,
+            digest: status.digest,
+            connected: status.connected,
+            in_step: status.in_step,
+            index_complete: status.index_complete,
+            types: status.types.into(),
+            present: status.present,
+            pending: status.pending,
+            skipped: status.skipped,
+            unsaved: status.unsaved,
+            refused: status.refused,
+            bytes_received: status.bytes_received,
+            bytes_sent: status.bytes_sent,
+            progress,
+            problem: status.problem,
+        })
+    }
+}
+
+/// How far the fetching of pending objects has come, since there last were none.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize, ToSchema)]
+pub struct Progress {
+    /// Objects that have arrived.
+    pub done: u64,
+    /// Objects still pending.
+    pub pending: u64,
+    /// Bytes received.
+    pub bytes: u64,
+    /// An estimate from the rate so far.
+    pub seconds_left: Option<f64>,
+}
+
+/// How much of an object a device has.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum State {
+    /// Its whole history.
+    Present,
+    /// It is wanted, and some content has yet to arrive. An older complete version may be readable.
+    Pending,
+    /// Its heads alone: its type is not selected.
+    Skipped,
+}
+
+impl State {
+    /// The word that JSON has for it.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Present => "present",
+            Self::Pending => "pending",
+            Self::Skipped => "skipped",
+        }
+    }
+}
+
+/// An object's place in the index.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Entry {
+    /// The object.
+    #[schema(value_type = Id)]
+    pub id: TreeId,
+    /// Its type.
+    #[serde(rename = "type")]
+    #[schema(value_type = String)]
+    pub ty: TypeName,
+    /// How much of it is here.
+    pub state: State,
+    /// Its current heads, sorted.
+    #[schema(value_type = Vec<Id>)]
+    pub heads: Heads,
+}
+
+impl From<device::Entry> for Entry {
+    fn from(entry: device::Entry) -> Self {
+        let state = match entry.state {
+            device::State::Present => State::Present,
+            device::State::Pending => State::Pending,
+            device::State::Skipped => State::Skipped,
+        };
+        Self { id: entry.id, ty: entry.ty, state, heads: entry.heads }
+    }
+}
+
+/// A page of objects, ordered by type and then id.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Entries {
+    /// The objects.
+    pub objects: Vec<Entry>,
+    /// The next `after`, or null at the end.
+    #[schema(value_type = Option<Id>)]
+    pub next: Option<TreeId>,
+}
+
+/// An object with its value.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+#[schema(as = ObjectWithValue)]
+pub struct Object {
+    /// Its id, type, state and heads.
+    #[serde(flatten)]
+    pub entry: Entry,
+    /// The heads up to which its content is here, sorted. Empty if there is none.
+    #[schema(value_type = Vec<Id>)]
+    pub held_heads: Heads,
+    /// Whether a tombstone is held.
+    pub deleted: bool,
+    /// The merged JSON at `held_heads`, or null.
+    pub value: Value,
+}
+
+impl From<device::Object> for Object {
+    fn from(mut object: device::Object) -> Self {
+        let held_heads = std::mem::take(&mut object.entry.held_heads);
+        Self { entry: object.entry.into(), held_heads, deleted: object.deleted, value: object.value }
+    }
+}
+
+/// What is held of an object, in the form in which it is exported.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Content {
+    /// The object.
+    #[schema(value_type = Id)]
+    pub id: TreeId,
+    /// Its type.
+    #[serde(rename = "type")]
+    #[schema(value_type = String)]
+    pub ty: TypeName,
+    /// How much of it is here.
+    pub state: State,
+    /// Whether a tombstone is held. A deleted object has neither `json` nor `bytes`.
+    pub deleted: bool,
+    /// Its JSON: the very text of its patch if it has had only one, and otherwise the merged value.
+    #[schema(value_type = Value)]
+    pub json: Option<Box<RawValue>>,
+    /// Its last opaque payload.
+    pub bytes: Option<Opaque>,
+}
+
+/// An opaque payload.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Opaque {
+    /// The change that carries it.
+    #[schema(value_type = Id)]
+    pub change: ChangeId,
+    /// Its length.
+    pub size: u64,
+    /// The bytes, if there are at most 64 KiB. Read larger ones from the change.
+    pub data: Option<Base64>,
+}
+
+/// A page of contents, ordered by type and then id.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Contents {
+    /// The objects.
+    pub objects: Vec<Content>,
+    /// The next `after`, or null at the end.
+    #[schema(value_type = Option<Id>)]
+    pub next: Option<TreeId>,
+}
+
+/// One step of an object's history.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Change {
+    /// The change. The root has the object's id.
+    #[schema(value_type = Id)]
+    pub id: ChangeId,
+    /// The changes that it follows.
+    #[schema(value_type = Vec<Id>)]
+    pub parents: Heads,
+    /// The device that signed it.
+    #[schema(value_type = Id)]
+    pub author: DeviceId,
+    /// Its payload's length.
+    pub size: u64,
+    /// `root`, `patch`, `opaque` or `tombstone`.
+    pub kind: String,
+    /// Milliseconds since 1970 on the author's clock. It decides nothing.
+    pub time_ms: u64,
+}
+
+impl From<device::ChangeInfo> for Change {
+    fn from(change: device::ChangeInfo) -> Self {
+        let kind = match change.kind {
+            None => "root",
+            Some(Kind::Patch) => "patch",
+            Some(Kind::Opaque) => "opaque",
+            Some(Kind::Tombstone) => "tombstone",
+        };
+        let device::ChangeInfo { id, parents, author, size, time_ms, .. } = change;
+        Self { id, parents, author, size, kind: kind.into(), time_ms }
+    }
+}
+
+/// A page of history: the root first, and parents before children.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Changes {
+    /// The changes.
+    pub changes: Vec<Change>,
+    /// The next `after`, or null at the end.
+    #[schema(value_type = Option<Id>)]
+    pub next: Option<ChangeId>,
+}
+
+/// A local write that the cluster refused for good. Its payload stays readable.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Refusal {
+    /// The change.
+    #[schema(value_type = Id)]
+    pub id: ChangeId,
+    /// Its object.
+    #[schema(value_type = Id)]
+    pub object: TreeId,
+    /// Why it was refused.
+    pub reason: String,
+}
+
+/// A page of refused changes.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Refusals {
+    /// The changes.
+    pub changes: Vec<Refusal>,
+    /// The next `after`, or null at the end.
+    #[schema(value_type = Option<Id>)]
+    pub next: Option<ChangeId>,
+}
+
+/// A write that is fsynced on this device.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Written {
+    /// The object.
+    #[schema(value_type = Id)]
+    pub id: TreeId,
+    /// The change.
+    #[schema(value_type = Id)]
+    pub change: ChangeId,
+    /// Whether two nodes are known to have it too.
+    pub saved: bool,
+}
+
+/// One write of a batch. Give `type` or `object`, and `patch`, `bytes` or both, which are written in that order.
+#[derive(Debug, Clone, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct BatchWrite {
+    /// Start an object of this type.
+    #[serde(rename = "type", skip_serializing_if = "Option::is_none")]
+    pub ty: Option<String>,
+    /// Change this object, on top of its held heads.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Id>)]
+    pub object: Option<TreeId>,
+    /// A JSON merge patch.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Value>)]
+    pub patch: Option<Box<RawValue>>,
+    /// Opaque bytes.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub bytes: Option<Base64>,
+}
+
+/// Writes that the device makes together or not at all.
+#[derive(Debug, Clone, Default, Serialize, Deserialize, ToSchema)]
+pub struct Batch {
+    /// The writes.
+    #[schema(max_items = 10_000)]
+    pub writes: Vec<BatchWrite>,
+}
+
+/// What a batch wrote.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct BatchWritten {
+    /// The last change of each write, in order.
+    pub writes: Vec<Written>,
+}

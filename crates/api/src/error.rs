@@ -1,0 +1,115 @@
+//! The one form that every failure takes: a code for programs and a message for people.
+
+use axum::{
+    Json,
+    http::{HeaderValue, StatusCode, header::WWW_AUTHENTICATE},
+    response::{IntoResponse, Response},
+};
+use instep_device::Error;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// Why a request failed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Code {
+    /// The request makes no sense.
+    Invalid,
+    /// The token is missing or wrong.
+    Unauthorized,
+    /// A write to a type that the device does not select.
+    TypeNotSelected,
+    /// The device may not do this in the space.
+    NotPermitted,
+    /// No such space, object, change or route.
+    NotFound,
+    /// The route does not take this method.
+    MethodNotAllowed,
+    /// A wait ran out. What it waited for goes on.
+    TimedOut,
+    /// The content is not on this device yet.
+    NotHeld,
+    /// The body is over a limit.
+    TooLarge,
+    /// The `Range` lies outside the payload.
+    BadRange,
+    /// The disk failed.
+    Internal,
+    /// The device is stopping, or has too many event streams open.
+    Unavailable,
+    /// The disk is full.
+    StorageFull,
+}
+
+impl Code {
+    /// The HTTP status that goes with the code.
+    pub fn status(self) -> StatusCode {
+        match self {
+            Self::Invalid => StatusCode::BAD_REQUEST,
+            Self::Unauthorized => StatusCode::UNAUTHORIZED,
+            Self::TypeNotSelected | Self::NotPermitted => StatusCode::FORBIDDEN,
+            Self::NotFound => StatusCode::NOT_FOUND,
+            Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
+            Self::NotHeld | Self::TimedOut => StatusCode::CONFLICT,
+            Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+            Self::BadRange => StatusCode::RANGE_NOT_SATISFIABLE,
+            Self::Internal => StatusCode::INTERNAL_SERVER_ERROR,
+            Self::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+            Self::StorageFull => StatusCode::INSUFFICIENT_STORAGE,
+        }
+    }
+
+    /// An error with this code.
+    pub fn because(self, message: impl ToString) -> ApiError {
+        ApiError { error: self, message: message.to_string() }
+    }
+}
+
+/// The body of every failure.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
+#[error("{message}")]
+pub struct ApiError {
+    /// The cause, for programs.
+    pub error: Code,
+    /// The cause, for people.
+    pub message: String,
+}
+
+pub(crate) type Result<T> = std::result::Result<T, ApiError>;
+
+impl From<Error> for ApiError {
+    fn from(error: Error) -> Self {
+        let code = match error {
+            Error::TypeNotSelected(_) => Code::TypeNotSelected,
+            Error::NotPermitted(_) | Error::Refused(_) => Code::NotPermitted,
+            Error::NotHeld(_) => Code::NotHeld,
+            Error::NotFound(_) | Error::NotJoined(_) => Code::NotFound,
+            Error::TooLarge(_) => Code::TooLarge,
+            Error::Invalid(_) => Code::Invalid,
+            Error::StorageFull => Code::StorageFull,
+            Error::TimedOut => Code::TimedOut,
+            Error::Closed => Code::Unavailable,
+            _ => Code::Internal,
+        };
+        code.because(error)
+    }
+}
+
+impl From<std::io::Error> for ApiError {
+    fn from(error: std::io::Error) -> Self {
+        error.downcast::<Error>().unwrap_or_else(Error::from).into()
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        if self.error == Code::Internal {
+            tracing::error!("a request failed: {self}");
+        }
+        let mut response = (self.error.status(), Json(&self)).into_response();
+        if self.error == Code::Unauthorized {
+            response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        }
+        response
+    }
+}

@@ -1,0 +1,160 @@
+//! Reads paths and queries, so that every mistake in a request becomes an `invalid` error that names it.
+
+use std::{fmt::Display, str::FromStr, time::Duration};
+
+use axum::{extract::FromRequestParts, http::request::Parts};
+use instep_device::{ChangeId, Space, SpaceId, TreeId};
+use serde::{Deserialize, Deserializer, de};
+use utoipa::IntoParams;
+
+use crate::{
+    ApiError, Code,
+    bodies::Id,
+    error::Result,
+    limits,
+    server::{Api, blocking},
+};
+
+/// A route's path parameters.
+pub struct Path<T>(pub T);
+
+impl<T: de::DeserializeOwned + Send> FromRequestParts<Api> for Path<T> {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, api: &Api) -> Result<Self> {
+        let path = axum::extract::Path::from_request_parts(parts, api).await;
+        path.map(|path| Self(path.0)).map_err(|rejection| Code::Invalid.because(rejection.body_text()))
+    }
+}
+
+/// A request's query parameters.
+pub struct Query<T>(pub T);
+
+impl<T: de::DeserializeOwned> FromRequestParts<Api> for Query<T> {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &Api) -> Result<Self> {
+        let query = axum::extract::Query::try_from_uri(&parts.uri);
+        query.map(|query| Self(query.0)).map_err(|rejection| Code::Invalid.because(rejection.body_text()))
+    }
+}
+
+/// Parses an optional query parameter. An empty one counts as absent.
+pub fn optional<'de, D: Deserializer<'de>, T: FromStr<Err: Display>>(
+    input: D,
+) -> std::result::Result<Option<T>, D::Error> {
+    let text = String::deserialize(input)?;
+    if text.is_empty() { Ok(None) } else { text.parse().map(Some).map_err(de::Error::custom) }
+}
+
+/// The path of a space.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+pub struct SpacePath {
+    /// The space's id.
+    #[param(value_type = Id)]
+    pub space: SpaceId,
+}
+
+/// The path of an object.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+pub struct ObjectPath {
+    /// The object's id.
+    #[param(value_type = Id)]
+    pub object: TreeId,
+}
+
+/// The path of a change.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+pub struct ChangePath {
+    /// The object's id.
+    #[param(value_type = Id)]
+    pub object: TreeId,
+    /// The change's id.
+    #[param(value_type = Id)]
+    pub change: ChangeId,
+}
+
+/// The space in a request's path. The device must have joined it.
+#[derive(Clone)]
+pub struct Joined {
+    pub api: Api,
+    id: SpaceId,
+}
+
+impl FromRequestParts<Api> for Joined {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, api: &Api) -> Result<Self> {
+        let Path(SpacePath { space }) = Path::from_request_parts(parts, api).await?;
+        Ok(Self { api: api.clone(), id: space })
+    }
+}
+
+impl Joined {
+    /// Works on the space, on a thread that may block.
+    pub async fn call<T: Send + 'static>(&self, work: impl FnOnce(Space) -> Result<T> + Send + 'static) -> Result<T> {
+        let (device, id) = (self.api.device.clone(), self.id);
+        blocking(move || work(device.space(id)?)).await
+    }
+
+    /// Waits for the cluster, for at most `timeout` in all. Waits share a limited number of threads, so that they
+    /// cannot hold up reads and writes, and they end when the server stops.
+    pub async fn wait<T: Send + 'static>(
+        &self,
+        timeout: Duration,
+        wait: impl FnOnce(Space, Duration) -> instep_device::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let deadline = tokio::time::Instant::now() + timeout;
+        let waiting = async {
+            let turn = tokio::time::timeout_at(deadline, self.api.waiters.clone().acquire_owned()).await;
+            let turn = turn.map_err(|_| instep_device::Error::TimedOut)?;
+            let left = deadline.saturating_duration_since(tokio::time::Instant::now());
+            let work = move |space| {
+                let _turn = turn;
+                Ok(wait(space, left)?)
+            };
+            self.call(work).await
+        };
+        self.api.stopping.run_until_cancelled(waiting).await.ok_or(instep_device::Error::Closed)?
+    }
+}
+
+/// Which part of a list to return.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Paging {
+    /// The most items to return: 1,000 by default, and never more than 10,000.
+    #[serde(default, deserialize_with = "optional")]
+    #[param(value_type = Option<u64>, minimum = 1)]
+    limit: Option<std::num::NonZeroUsize>,
+    /// The `next` of the page before.
+    #[serde(default, deserialize_with = "optional")]
+    #[param(value_type = Option<Id>)]
+    pub after: Option<ChangeId>,
+}
+
+impl Paging {
+    /// The most items to return.
+    pub fn limit(&self) -> usize {
+        self.limit.map_or(limits::DEFAULT_PAGE_ITEMS, |limit| limit.get().min(limits::PAGE_ITEMS))
+    }
+}
+
+/// How long to wait for the cluster.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Patience {
+    /// How long to wait, in milliseconds: 10,000 by default, and never more than an hour.
+    #[serde(default, deserialize_with = "optional")]
+    timeout_ms: Option<u64>,
+}
+
+impl Patience {
+    /// How long to wait.
+    pub fn timeout(&self) -> Duration {
+        self.timeout_ms.map_or(limits::DEFAULT_WAIT, Duration::from_millis).min(limits::WAIT)
+    }
+}

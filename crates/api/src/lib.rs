@@ -1,0 +1,14 @@
+//! The device HTTP API: a [`Server`] over an open [`instep_device::Device`], the [`bodies`] that it exchanges, and its
+//! [`openapi`] description, which is generated from the same routes that are served.
+
+pub mod bodies;
+mod error;
+mod extract;
+pub mod limits;
+mod routes;
+mod server;
+mod streams;
+
+pub use error::{ApiError, Code};
+pub use routes::openapi;
+pub use server::Server;

@@ -1,0 +1,93 @@
+//! The list of routes, from which both the router and the OpenAPI description are made.
+
+mod contents;
+mod events;
+mod reads;
+mod spaces;
+mod writes;
+
+use axum::{
+    Router,
+    http::{Method, Uri},
+    routing::get,
+};
+use utoipa::openapi::{
+    self, Content, Ref, ResponseBuilder,
+    security::{Http, HttpAuthScheme, SecurityScheme},
+};
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+use crate::{ApiError, Code, server::Api};
+
+/// Reads and writes the spaces of one instep device. Every request needs `Authorization: Bearer` with the text of the
+/// `token` file in the device's folder.
+#[derive(utoipa::OpenApi)]
+#[openapi(info(title = "instep device API"), security(("token" = [])), components(schemas(ApiError)))]
+struct Description;
+
+/// The failures that any route may answer with.
+const FAILURES: [(Code, &str); 9] = [
+    (Code::Invalid, "`invalid`"),
+    (Code::Unauthorized, "`unauthorized`"),
+    (Code::NotPermitted, "`type_not_selected` or `not_permitted`"),
+    (Code::NotFound, "`not_found`"),
+    (Code::NotHeld, "`not_held` or `timed_out`"),
+    (Code::TooLarge, "`too_large`"),
+    (Code::Internal, "`internal`"),
+    (Code::Unavailable, "`unavailable`"),
+    (Code::StorageFull, "`storage_full`"),
+];
+
+fn described() -> OpenApiRouter<Api> {
+    OpenApiRouter::with_openapi(<Description as utoipa::OpenApi>::openapi())
+        .routes(routes!(spaces::get_device))
+        .routes(routes!(spaces::wake))
+        .routes(routes!(spaces::resolve_space))
+        .routes(routes!(spaces::select, spaces::get_status))
+        .routes(routes!(spaces::sync))
+        .routes(routes!(writes::create_object, reads::list_objects))
+        .routes(routes!(reads::get_object, writes::delete_object))
+        .routes(routes!(writes::change_object, reads::list_changes))
+        .routes(routes!(reads::get_payload))
+        .routes(routes!(writes::pin, writes::unpin))
+        .routes(routes!(reads::fetch_object))
+        .routes(routes!(reads::resolve_object))
+        .routes(routes!(reads::list_refused))
+        .routes(routes!(contents::get_content))
+        .routes(routes!(contents::list_contents))
+        .routes(routes!(writes::write_batch))
+        .routes(routes!(events::stream_events))
+}
+
+pub fn router() -> Router<Api> {
+    Router::from(described())
+        .route("/v1/openapi.json", get(async || axum::Json(description())))
+        .fallback(async |uri: Uri| Code::NotFound.because(format!("there is no route {}", uri.path())))
+        .method_not_allowed_fallback(async |method: Method| {
+            Code::MethodNotAllowed.because(format!("this route does not take {method}"))
+        })
+}
+
+fn description() -> openapi::OpenApi {
+    let mut description = described().into_openapi();
+    let components = description.components.get_or_insert_default();
+    components.add_security_scheme("token", SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer)));
+    for (code, text) in FAILURES {
+        let body = Content::new(Some(Ref::from_schema_name("ApiError")));
+        let response = ResponseBuilder::new().description(text).content("application/json", body);
+        let name = format!("Failure{}", code.status().as_str());
+        components.responses.insert(name.clone(), response.build().into());
+        for path in description.paths.paths.values_mut() {
+            for operation in [&mut path.get, &mut path.put, &mut path.post, &mut path.delete].into_iter().flatten() {
+                let reference = Ref::from_response_name(&name).into();
+                operation.responses.responses.insert(code.status().as_str().into(), reference);
+            }
+        }
+    }
+    description
+}
+
+/// The API's OpenAPI 3.1 description, as JSON.
+pub fn openapi() -> serde_json::Result<String> {
+    description().to_pretty_json()
+}

@@ -1,0 +1,175 @@
+//! Routes that read objects, histories and payloads.
+
+use std::{
+    io::{Seek, SeekFrom},
+    ops::{Bound, Range},
+};
+
+use axum::{
+    Json,
+    http::{HeaderMap, StatusCode},
+    response::{IntoResponse, Response},
+};
+use headers::{AcceptRanges, ContentLength, ContentRange, ContentType, HeaderMapExt};
+use instep_device::{self as device, TreeId, TypeName};
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::writes::Binary;
+use crate::{
+    ApiError, Code,
+    bodies::{self, Changes, Entries, Refusal, Refusals, Resolved, State},
+    error::Result,
+    extract::{ChangePath, Joined, ObjectPath, Paging, Path, Patience, Query, SpacePath, optional},
+    streams::download,
+};
+
+/// Which objects to list.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Filter {
+    /// Only objects of this type.
+    #[serde(rename = "type", default, deserialize_with = "optional")]
+    #[param(value_type = Option<String>)]
+    ty: Option<TypeName>,
+    /// Only objects in this state.
+    #[param(value_type = Option<State>)]
+    state: Option<String>,
+}
+
+impl Filter {
+    /// The library's form of one page of the list.
+    pub fn query(self, paging: &Paging) -> Result<device::Query> {
+        let state = match self.state.as_deref() {
+            None | Some("") => None,
+            Some("present") => Some(device::State::Present),
+            Some("pending") => Some(device::State::Pending),
+            Some("skipped") => Some(device::State::Skipped),
+            Some(_) => return Err(Code::Invalid.because("`state` must be present, pending or skipped")),
+        };
+        Ok(device::Query { ty: self.ty, state, after: paging.after.map(|id| TreeId(id.0)), limit: paging.limit() })
+    }
+}
+
+/// Lists objects, skipped ones included, ordered by type and then id.
+#[utoipa::path(
+    get, path = "/v1/spaces/{space}/objects", tag = "objects", params(SpacePath, Filter, Paging),
+    responses((status = 200, description = "A page", body = Entries)),
+)]
+pub async fn list_objects(space: Joined, filter: Query<Filter>, paging: Query<Paging>) -> Result<Json<Entries>> {
+    let query = filter.0.query(&paging.0)?;
+    let page = space.call(move |space| Ok(space.list(&query)?)).await?;
+    Ok(Json(Entries { objects: page.items.into_iter().map(Into::into).collect(), next: page.next }))
+}
+
+/// An object's state, heads and value.
+#[utoipa::path(
+    get, path = "/v1/spaces/{space}/objects/{object}", tag = "objects", params(SpacePath, ObjectPath),
+    responses((status = 200, description = "The object", body = bodies::Object)),
+)]
+pub async fn get_object(space: Joined, Path(path): Path<ObjectPath>) -> Result<Json<bodies::Object>> {
+    space.call(move |space| Ok(Json(space.get(path.object)?.into()))).await
+}
+
+/// Gets an object ahead of all other content, and waits for it. One of a skipped type is pinned.
+#[utoipa::path(
+    post, path = "/v1/spaces/{space}/objects/{object}/fetch", tag = "objects", params(SpacePath, ObjectPath, Patience),
+    responses((status = 200, description = "The object", body = bodies::Object)),
+)]
+pub async fn fetch_object(
+    space: Joined,
+    Path(path): Path<ObjectPath>,
+    Query(patience): Query<Patience>,
+) -> Result<Json<bodies::Object>> {
+    let object = space.wait(patience.timeout(), move |space, left| space.fetch(path.object, left)).await?;
+    Ok(Json(object.into()))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Prefix {
+    /// The first hex digits of an object's id.
+    #[param(pattern = "^[0-9a-f]{1,64}$")]
+    prefix: String,
+}
+
+/// The id of the one object that starts with a prefix.
+#[utoipa::path(
+    get, path = "/v1/spaces/{space}/object-id", tag = "objects", params(SpacePath, Prefix),
+    responses((status = 200, description = "The id", body = Resolved)),
+)]
+pub async fn resolve_object(space: Joined, Query(Prefix { prefix }): Query<Prefix>) -> Result<Json<Resolved>> {
+    space.call(move |space| Ok(Json(Resolved { id: space.resolve(&prefix)?.to_string() }))).await
+}
+
+/// An object's held history: the root first, and parents before children.
+#[utoipa::path(
+    get, path = "/v1/spaces/{space}/objects/{object}/changes", tag = "changes", params(SpacePath, ObjectPath, Paging),
+    responses((status = 200, description = "A page", body = Changes)),
+)]
+pub async fn list_changes(
+    space: Joined,
+    Path(path): Path<ObjectPath>,
+    Query(paging): Query<Paging>,
+) -> Result<Json<Changes>> {
+    let page = space.call(move |space| Ok(space.history(path.object, paging.after, paging.limit())?)).await?;
+    Ok(Json(Changes { changes: page.items.into_iter().map(Into::into).collect(), next: page.next }))
+}
+
+/// The local writes that the cluster refused for good. Their payloads stay readable.
+#[utoipa::path(
+    get, path = "/v1/spaces/{space}/refused", tag = "changes", params(SpacePath, Paging),
+    responses((status = 200, description = "A page", body = Refusals)),
+)]
+pub async fn list_refused(space: Joined, Query(paging): Query<Paging>) -> Result<Json<Refusals>> {
+    let page = space.call(move |space| Ok(space.refused(paging.after, paging.limit())?)).await?;
+    let refusal = |device::RefusedChange { id, object, reason }| Refusal { id, object, reason };
+    Ok(Json(Refusals { changes: page.items.into_iter().map(refusal).collect(), next: page.next }))
+}
+
+/// A change's payload, streamed and checked against its hash. A `Range` header with one range is honoured.
+#[utoipa::path(
+    get, path = "/v1/spaces/{space}/objects/{object}/changes/{change}", tag = "changes", params(SpacePath, ChangePath),
+    responses(
+        (status = 200, description = "The payload", body = Binary, content_type = "application/octet-stream"),
+        (status = 206, description = "The range", body = Binary, content_type = "application/octet-stream"),
+        (status = 416, description = "`bad_range`", body = ApiError),
+    ),
+)]
+pub async fn get_payload(space: Joined, Path(path): Path<ChangePath>, request: HeaderMap) -> Result<Response> {
+    let respond = move |space: device::Space| {
+        let mut payload = space.payload(path.object, path.change)?;
+        let size = payload.size();
+        let mut headers = HeaderMap::new();
+        let (status, part) = match request.typed_get().and_then(|range| one_range(&range, size)) {
+            None => (StatusCode::OK, 0..size),
+            Some(part) => match ContentRange::bytes(part.clone(), size) {
+                Ok(range) if !part.is_empty() => {
+                    headers.typed_insert(range);
+                    (StatusCode::PARTIAL_CONTENT, part)
+                }
+                _ => {
+                    headers.typed_insert(ContentRange::unsatisfied_bytes(size));
+                    let error = Code::BadRange.because(format!("the payload has {size} bytes"));
+                    return Ok((headers, error).into_response());
+                }
+            },
+        };
+        headers.typed_insert(ContentType::octet_stream());
+        headers.typed_insert(AcceptRanges::bytes());
+        headers.typed_insert(ContentLength(part.end - part.start));
+        payload.seek(SeekFrom::Start(part.start))?;
+        Ok((status, headers, download(payload, part.end - part.start)?).into_response())
+    };
+    space.call(respond).await
+}
+
+/// The part of `size` bytes that a header asks for, or `None` if it is not one range and is therefore ignored.
+fn one_range(header: &headers::Range, size: u64) -> Option<Range<u64>> {
+    let mut ranges = header.satisfiable_ranges(size);
+    match (ranges.next()?, ranges.next()) {
+        ((Bound::Included(first), Bound::Included(last)), None) => Some(first..last.saturating_add(1).min(size)),
+        ((Bound::Included(first), Bound::Unbounded), None) => Some(first..size),
+        _ => None,
+    }
+}

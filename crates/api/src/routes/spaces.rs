@@ -1,0 +1,90 @@
+//! Routes about the device and whole spaces.
+
+use axum::{Json, body::Body, extract::State, http::HeaderMap};
+use instep_device::{Selection, TypeName};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use utoipa::IntoParams;
+
+use super::writes::upload;
+use crate::{
+    Code,
+    bodies::{DeviceInfo, Resolved, Select, Status, Types},
+    error::Result,
+    extract::{Joined, Path, Patience, Query, SpacePath},
+    limits,
+    server::{Api, blocking},
+};
+
+/// The device's id, and the spaces that it has joined.
+#[utoipa::path(get, path = "/v1/device", tag = "device", responses((status = 200, description = "The device", body = DeviceInfo)))]
+pub async fn get_device(State(Api { device, .. }): State<Api>) -> Result<Json<DeviceInfo>> {
+    blocking(move || Ok(Json(DeviceInfo { id: device.id(), spaces: device.spaces()? }))).await
+}
+
+/// The network is back: reconnect now.
+#[utoipa::path(post, path = "/v1/wake", tag = "device", responses((status = 200, description = "An empty object", body = Object)))]
+pub async fn wake(State(Api { device, .. }): State<Api>) -> Result<Json<Value>> {
+    blocking(move || {
+        device.wake();
+        Ok(Json(json!({})))
+    })
+    .await
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Name {
+    /// The name that the space was created with.
+    name: String,
+}
+
+/// The id that a space with this name has, whether or not it exists. Works offline.
+#[utoipa::path(get, path = "/v1/space-id", tag = "spaces", params(Name), responses((status = 200, description = "The id", body = Resolved)))]
+pub async fn resolve_space(State(api): State<Api>, Query(Name { name }): Query<Name>) -> Result<Json<Resolved>> {
+    blocking(move || Ok(Json(Resolved { id: api.device.space_id(&name).to_string() }))).await
+}
+
+/// Joins a space, or changes its selection. Durable on return; works offline.
+#[utoipa::path(
+    put, path = "/v1/spaces/{space}", tag = "spaces", params(SpacePath), request_body = Select,
+    responses((status = 200, description = "The status under the new selection", body = Status)),
+)]
+pub async fn select(
+    State(api): State<Api>,
+    Path(SpacePath { space }): Path<SpacePath>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Json<Status>> {
+    let body = upload(&headers, body, limits::JSON_BODY_BYTES)?;
+    blocking(move || {
+        let selection = match body.json::<Select>()?.types {
+            Types::All(_) => Selection::All,
+            Types::Only(names) => names
+                .iter()
+                .map(|name| TypeName::new(name).map_err(|error| Code::Invalid.because(error)))
+                .collect::<Result<_>>()?,
+        };
+        Ok(Json(Status::of(&api.device.join(space, selection)?)?))
+    })
+    .await
+}
+
+/// The digest, the counts and the progress.
+#[utoipa::path(
+    get, path = "/v1/spaces/{space}", tag = "spaces", params(SpacePath),
+    responses((status = 200, description = "The status", body = Status)),
+)]
+pub async fn get_status(space: Joined) -> Result<Json<Status>> {
+    space.call(|space| Ok(Json(Status::of(&space)?))).await
+}
+
+/// Waits until the device has all that was saved before the request, and its own earlier writes are saved or refused.
+#[utoipa::path(
+    post, path = "/v1/spaces/{space}/sync", tag = "spaces", params(SpacePath, Patience),
+    responses((status = 200, description = "The status afterwards", body = Status)),
+)]
+pub async fn sync(space: Joined, Query(patience): Query<Patience>) -> Result<Json<Status>> {
+    let synced = space.wait(patience.timeout(), |space, left| space.sync(left).and_then(|()| Status::of(&space)));
+    synced.await.map(Json)
+}

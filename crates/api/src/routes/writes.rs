@@ -1,0 +1,242 @@
+//! Routes that write. Each answers once the write is fsynced, or on request once it is saved.
+
+use std::time::Duration;
+
+use axum::{
+    Json,
+    body::Body,
+    extract::FromRequestParts,
+    http::{HeaderMap, StatusCode, header::CONTENT_TYPE, request::Parts},
+};
+use headers::{ContentLength, HeaderMapExt};
+use instep_device::{self as device, Content, Heads, Kind, TypeName, Write};
+use instep_model::limits::{PATCH_BYTES, PAYLOAD_BYTES};
+use serde::Deserialize;
+use tokio::time::Instant;
+use utoipa::{IntoParams, ToSchema};
+
+use crate::{
+    ApiError, Code,
+    bodies::{Batch, BatchWrite, BatchWritten, Entry, Written},
+    error::Result,
+    extract::{Joined, ObjectPath, Path, Patience, Query, SpacePath},
+    limits,
+    server::Api,
+    streams::Upload,
+};
+
+/// A wait for the quorum gives up its thread this often, so that one whose client has left does not keep it.
+const WAIT_SLICE: Duration = Duration::from_secs(1);
+
+/// Any bytes.
+#[derive(ToSchema)]
+#[schema(value_type = String, format = Binary)]
+pub struct Binary(#[expect(dead_code, reason = "it only describes bodies")] Vec<u8>);
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Wait {
+    /// `saved` waits until two nodes have the change.
+    #[param(pattern = "^saved$")]
+    wait: Option<String>,
+}
+
+/// How long a write waits to be saved, if it does.
+pub struct UntilSaved(Option<Duration>);
+
+impl FromRequestParts<Api> for UntilSaved {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, api: &Api) -> Result<Self> {
+        let Query(patience) = Query::<Patience>::from_request_parts(parts, api).await?;
+        match Query::<Wait>::from_request_parts(parts, api).await?.0.wait.as_deref() {
+            None | Some("") => Ok(Self(None)),
+            Some("saved") => Ok(Self(Some(patience.timeout()))),
+            Some(_) => Err(Code::Invalid.because("`wait` must be `saved`")),
+        }
+    }
+}
+
+type Answer = Result<(StatusCode, Json<Written>)>;
+
+impl UntilSaved {
+    async fn answer(self, space: &Joined, written: device::Written) -> Answer {
+        let unsaved = Written { id: written.id, change: written.change, saved: false };
+        let Some(timeout) = self.0 else { return Ok((StatusCode::OK, Json(unsaved))) };
+        let deadline = Instant::now() + timeout;
+        loop {
+            let slice = deadline.saturating_duration_since(Instant::now()).min(WAIT_SLICE);
+            let written = written.clone();
+            match space.wait(slice, move |space, left| space.wait_saved(&written, left)).await {
+                Ok(()) => return Ok((StatusCode::OK, Json(Written { saved: true, ..unsaved }))),
+                Err(error) if error.error == Code::TimedOut && Instant::now() < deadline => {}
+                Err(error) if error.error == Code::NotPermitted => return Err(error),
+                // The change is durable and stays queued, so any other failure must not read as "nothing was written".
+                Err(_) => return Ok((StatusCode::ACCEPTED, Json(unsaved))),
+            }
+        }
+    }
+}
+
+/// Accepts a request's body, of up to `limit` bytes.
+pub fn upload(headers: &HeaderMap, body: Body, limit: u64) -> Result<Upload> {
+    Upload::new(body, headers.typed_get().map(|ContentLength(length)| length), limit)
+}
+
+/// Streams a request's body into the write that `place` makes of it.
+async fn write_body(
+    space: &Joined,
+    headers: &HeaderMap,
+    body: Body,
+    place: impl FnOnce(Content<'_>) -> Write<'_> + Send + 'static,
+) -> Result<device::Written> {
+    let content_type = headers.get(CONTENT_TYPE).and_then(|header| header.to_str().ok()).unwrap_or_default();
+    let (kind, limit) = match content_type.split(';').next().unwrap_or_default().trim().to_ascii_lowercase().as_str() {
+        "application/json" | "application/merge-patch+json" => (Kind::Patch, PATCH_BYTES),
+        _ => (Kind::Opaque, PAYLOAD_BYTES),
+    };
+    let mut body = upload(headers, body, limit)?;
+    let write = move |space: device::Space| {
+        let written = space.write(place(Content::stream(kind, &mut body)));
+        written.map_err(|error| body.failure.take().unwrap_or(error.into()))
+    };
+    space.call(write).await
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct NewType {
+    /// The object's type, which must be selected.
+    #[serde(rename = "type")]
+    #[param(min_length = 1, max_length = 64)]
+    ty: String,
+}
+
+fn type_name(name: &str) -> Result<TypeName> {
+    TypeName::new(name).map_err(|error| Code::Invalid.because(error))
+}
+
+/// Starts an object. A JSON body is an RFC 7396 merge patch of up to 4 MiB; any other is up to 8 GiB of opaque bytes.
+#[utoipa::path(
+    post, path = "/v1/spaces/{space}/objects", tag = "objects", params(SpacePath, NewType, Wait, Patience),
+    request_body(content((Value = "application/json"), (Value = "application/merge-patch+json"), (Binary = "application/octet-stream"))),
+    responses(
+        (status = 200, description = "Fsynced, and saved if that was asked for", body = Written),
+        (status = 202, description = "Fsynced and queued, but not saved in time", body = Written),
+    ),
+)]
+pub async fn create_object(
+    space: Joined,
+    Query(new): Query<NewType>,
+    until: UntilSaved,
+    headers: HeaderMap,
+    body: Body,
+) -> Answer {
+    let ty = type_name(&new.ty)?;
+    let written = write_body(&space, &headers, body, |content| Write::create(ty, content)).await?;
+    until.answer(&space, written).await
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Parents {
+    /// Change ids, joined by commas: the heads that an editor showed. The default is the held heads.
+    #[param(pattern = "^[0-9a-f]{64}(,[0-9a-f]{64})*$")]
+    parents: Option<String>,
+}
+
+/// Changes an object. The body is read as for a new object.
+#[utoipa::path(
+    post, path = "/v1/spaces/{space}/objects/{object}/changes", tag = "changes",
+    params(SpacePath, ObjectPath, Parents, Wait, Patience),
+    request_body(content((Value = "application/json"), (Value = "application/merge-patch+json"), (Binary = "application/octet-stream"))),
+    responses(
+        (status = 200, description = "Fsynced, and saved if that was asked for", body = Written),
+        (status = 202, description = "Fsynced and queued, but not saved in time", body = Written),
+    ),
+)]
+pub async fn change_object(
+    space: Joined,
+    Path(ObjectPath { object }): Path<ObjectPath>,
+    Query(Parents { parents }): Query<Parents>,
+    until: UntilSaved,
+    headers: HeaderMap,
+    body: Body,
+) -> Answer {
+    let parents: Option<Heads> = parents
+        .filter(|list| !list.is_empty())
+        .map(|list| list.split(',').map(str::parse::<device::ChangeId>).collect())
+        .transpose()
+        .map_err(|error| Code::Invalid.because(format!("one of `parents` is {error}")))?;
+    let written = write_body(&space, &headers, body, move |content| match parents {
+        Some(parents) => Write::change_from(object, parents, content),
+        None => Write::change(object, content),
+    });
+    until.answer(&space, written.await?).await
+}
+
+/// Deletes an object, by writing a tombstone. Its history stays.
+#[utoipa::path(
+    delete, path = "/v1/spaces/{space}/objects/{object}", tag = "objects", params(SpacePath, ObjectPath, Wait, Patience),
+    responses(
+        (status = 200, description = "Fsynced, and saved if that was asked for", body = Written),
+        (status = 202, description = "Fsynced and queued, but not saved in time", body = Written),
+    ),
+)]
+pub async fn delete_object(space: Joined, Path(path): Path<ObjectPath>, until: UntilSaved) -> Answer {
+    let written = space.call(move |space| Ok(space.delete(path.object)?)).await?;
+    until.answer(&space, written).await
+}
+
+/// Makes up to 10,000 writes, or none of them, with one fsync. The cluster saves them one by one.
+#[utoipa::path(
+    post, path = "/v1/spaces/{space}/batch", tag = "objects", params(SpacePath), request_body = Batch,
+    responses((status = 200, description = "Fsynced", body = BatchWritten)),
+)]
+pub async fn write_batch(space: Joined, headers: HeaderMap, body: Body) -> Result<Json<BatchWritten>> {
+    let body = upload(&headers, body, limits::JSON_BODY_BYTES)?;
+    let write = move |space: device::Space| {
+        let Batch { writes } = body.json()?;
+        if writes.len() > limits::BATCH_WRITES {
+            return Err(Code::TooLarge.because(format!("a batch has at most {} writes", limits::BATCH_WRITES)));
+        }
+        let numbered = |(index, write)| {
+            batch_write(write).map_err(|error| error.error.because(format!("writes[{index}]: {error}")))
+        };
+        let writes = writes.into_iter().enumerate().map(numbered).collect::<Result<Vec<_>>>()?;
+        let written = space.batch(writes)?.into_iter();
+        let writes = written.map(|written| Written { id: written.id, change: written.change, saved: false }).collect();
+        Ok(Json(BatchWritten { writes }))
+    };
+    space.call(write).await
+}
+
+fn batch_write(write: BatchWrite) -> Result<Write<'static>> {
+    let patch = write.patch.map(|patch| Content::new(Kind::Patch, String::from(Box::<str>::from(patch))));
+    let mut contents = patch.into_iter().chain(write.bytes.map(|bytes| Content::bytes(bytes.0)));
+    let first = contents.next().ok_or_else(|| Code::Invalid.because("give `patch`, `bytes` or both"))?;
+    let write = match (write.ty, write.object) {
+        (Some(ty), None) => Write::create(type_name(&ty)?, first),
+        (None, Some(object)) => Write::change(object, first),
+        _ => return Err(Code::Invalid.because("give either `type` or `object`")),
+    };
+    Ok(contents.fold(write, Write::then))
+}
+
+/// Keeps one object of a skipped type, read-only, and keeps it current. Its content arrives in the background.
+#[utoipa::path(
+    put, path = "/v1/spaces/{space}/objects/{object}/pin", tag = "objects", params(SpacePath, ObjectPath),
+    responses((status = 200, description = "The object now", body = Entry)),
+)]
+pub async fn pin(space: Joined, Path(ObjectPath { object }): Path<ObjectPath>) -> Result<Json<Entry>> {
+    space.call(move |space| Ok(Json(space.pin(object).and_then(|()| space.entry(object))?.into()))).await
+}
+
+/// Stops keeping a pinned object.
+#[utoipa::path(
+    delete, path = "/v1/spaces/{space}/objects/{object}/pin", tag = "objects", params(SpacePath, ObjectPath),
+    responses((status = 200, description = "The object now", body = Entry)),
+)]
+pub async fn unpin(space: Joined, Path(ObjectPath { object }): Path<ObjectPath>) -> Result<Json<Entry>> {
+    space.call(move |space| Ok(Json(space.unpin(object).and_then(|()| space.entry(object))?.into()))).await
+}

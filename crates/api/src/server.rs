@@ -1,0 +1,101 @@
+//! Listens, checks the token, and stops without cutting off a write. The server has its own threads.
+
+use std::{io, net::TcpListener, sync::Arc, time::Duration};
+
+use axum::{
+    extract::{Request, State},
+    http::header::AUTHORIZATION,
+    middleware::{self, Next},
+    response::Response,
+    serve::ListenerExt,
+};
+use instep_device::Device;
+use subtle::ConstantTimeEq;
+use tokio::{runtime::Runtime, sync::Semaphore, task::JoinHandle};
+use tokio_util::sync::CancellationToken;
+
+use crate::{Code, error::Result, limits, routes, streams};
+
+/// How long requests in progress get to finish when the server stops.
+const STOP_GRACE: Duration = Duration::from_secs(2);
+/// The threads for reads and writes, beside those that waits and event streams can take.
+const WORKING_THREADS: usize = 256;
+
+/// What all requests share.
+#[derive(Clone)]
+pub struct Api {
+    pub device: Device,
+    pub stopping: CancellationToken,
+    pub waiters: Arc<Semaphore>,
+    pub event_streams: Arc<Semaphore>,
+}
+
+/// Runs a call of the blocking library away from the threads that serve connections.
+pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+    tokio::task::spawn_blocking(work).await.map_err(|error| Code::Internal.because(error))?
+}
+
+/// A running HTTP server for one device. Dropping it stops it, and leaves the device open.
+///
+/// Start and drop it outside any async runtime.
+pub struct Server {
+    stopping: CancellationToken,
+    running: Option<(Runtime, JoinHandle<io::Result<()>>)>,
+}
+
+impl Server {
+    /// Serves `device` on `listener`, to the requests that bear `token`.
+    pub fn start(device: Device, listener: TcpListener, token: &str) -> io::Result<Self> {
+        let token: Arc<str> = token.trim().into();
+        if token.is_empty() {
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, "the device's token is empty"));
+        }
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(2)
+            .max_blocking_threads(WORKING_THREADS + limits::WAITERS + limits::EVENT_STREAMS)
+            .thread_name("instep-api")
+            .enable_all()
+            .build()?;
+        let stopping = CancellationToken::new();
+        let api = Api {
+            device,
+            stopping: stopping.clone(),
+            waiters: Arc::new(Semaphore::new(limits::WAITERS)),
+            event_streams: Arc::new(Semaphore::new(limits::EVENT_STREAMS)),
+        };
+        let router = routes::router()
+            .layer(middleware::from_fn(streams::drain_unread_body))
+            .layer(middleware::from_fn_with_state(token, authorize))
+            .with_state(api);
+        listener.set_nonblocking(true)?;
+        let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
+        // A streamed answer leaves in several writes, which Nagle's algorithm would hold back.
+        let listener = listener.tap_io(|connection| drop(connection.set_nodelay(true)));
+        let serving = axum::serve(listener, router).with_graceful_shutdown(stopping.clone().cancelled_owned());
+        let serving = runtime.spawn(serving.into_future());
+        Ok(Self { stopping, running: Some((runtime, serving)) })
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        self.stopping.cancel();
+        if let Some((runtime, serving)) = self.running.take() {
+            if runtime.block_on(async { tokio::time::timeout(STOP_GRACE, serving).await }).is_err() {
+                tracing::debug!("cut off the requests that were still in progress");
+            }
+            // Threads that wait on the device end with their time-outs, or when it closes.
+            runtime.shutdown_background();
+        }
+    }
+}
+
+async fn authorize(State(token): State<Arc<str>>, request: Request, next: Next) -> Result<Response> {
+    let header = request.headers().get(AUTHORIZATION).and_then(|header| header.to_str().ok());
+    let (scheme, given) = header.and_then(|header| header.split_once(' ')).unwrap_or_default();
+    if scheme.eq_ignore_ascii_case("bearer") && given.trim().as_bytes().ct_eq(token.as_bytes()).into() {
+        Ok(next.run(request).await)
+    } else {
+        Err(Code::Unauthorized.because("send `Authorization: Bearer` with the text of the device's `token` file"))
+    }
+}
