@@ -15,7 +15,7 @@ enum Write {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Content {
     pub(super) visible: Vec<u8>,
-    durable: Vec<u8>,
+    pub(super) durable: Vec<u8>,
     unsynced: Vec<Write>,
 }
 

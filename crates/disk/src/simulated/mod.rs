@@ -152,6 +152,11 @@ impl SimDisk {
         locked(&self.0).names.iter().map(|(path, inode)| (path.clone(), locked(inode).visible.len() as u64)).collect()
     }
 
+    /// Whether `test` accepts the path and bytes of some file, as the worst power cut would leave them.
+    pub fn any_durable(&self, mut test: impl FnMut(&str, &[u8]) -> bool) -> bool {
+        locked(&self.0).durable_names.iter().any(|(path, inode)| test(path, &locked(inode).durable))
+    }
+
     /// Corrupts one byte, if the file has it.
     pub fn flip_byte(&self, path: &str, offset: u64) {
         let state = &mut *locked(&self.0);
