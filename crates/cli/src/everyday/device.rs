@@ -1,0 +1,98 @@
+//! `instep device`: makes a device's folder, and runs it.
+
+use std::{
+    net::TcpListener,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use clap::Subcommand;
+use instep_api::{ApiError, Code, bodies::DeviceInfo};
+use instep_device::{Device, Error};
+use serde_json::json;
+use ureq::http::Method;
+
+use super::space::with_device;
+use crate::{
+    link::{Link, Request},
+    output::{Format, print},
+    signals::Meaning,
+};
+
+/// The commands about a device as a whole.
+#[derive(Subcommand)]
+pub enum DeviceCommand {
+    /// Make a device's folder, with a new key, and print the device's id
+    #[command(after_help = "Example:\n  instep device init tablet --cluster cluster/cluster.toml")]
+    Init {
+        /// A new or empty folder
+        #[arg(env = "INSTEP_DEVICE")]
+        dir: PathBuf,
+        /// The cluster's public file
+        #[arg(long, value_name = "FILE", env = "INSTEP_CLUSTER")]
+        cluster: PathBuf,
+        #[command(flatten)]
+        format: Format,
+    },
+    /// Sync, and serve the device's HTTP API, until interrupted; prints the API's URL once it answers
+    #[command(after_help = "Example:\n  instep device run tablet --http 127.0.0.1:7480")]
+    Run {
+        /// The device's folder
+        #[arg(env = "INSTEP_DEVICE")]
+        dir: PathBuf,
+        /// Where to listen: HOST:PORT, or a port on loopback. Port 0 is any free one
+        #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:0")]
+        http: String,
+    },
+    /// Print the device's id, which an admin grants access to
+    #[command(after_help = "Example:\n  instep device id tablet --json    with the spaces that it has joined")]
+    Id {
+        /// The device's folder
+        #[arg(env = "INSTEP_DEVICE")]
+        dir: PathBuf,
+        #[command(flatten)]
+        format: Format,
+    },
+    /// Print the OpenAPI description of the device's HTTP API
+    Openapi,
+}
+
+impl DeviceCommand {
+    /// Runs the command.
+    pub fn run(self) -> Result<()> {
+        match self {
+            Self::Init { dir, cluster, format } => {
+                let id = Device::init(&dir, &cluster).map_err(|error| match error {
+                    Error::Exists(_) => Code::Invalid.because(error),
+                    _ => ApiError::from(error),
+                });
+                let id = id.with_context(|| format!("cannot make a device for {}", cluster.display()))?;
+                format.print(&json!({"id": id}), id)
+            }
+            Self::Run { dir, http } => run(&dir, &http),
+            Self::Id { dir, format } => with_device(&dir, Meaning::Interrupt, |client| {
+                let device: DeviceInfo = client.call(Request::new(Method::GET, "device"))?;
+                format.print(&device, device.id)
+            }),
+            Self::Openapi => print(instep_api::openapi()?),
+        }
+    }
+}
+
+fn run(dir: &Path, http: &str) -> Result<()> {
+    let link = Link::new(dir, Meaning::Stop)?;
+    let listener = match http.trim_start_matches(':').parse::<u16>() {
+        Ok(port) => TcpListener::bind(("127.0.0.1", port)),
+        Err(_) => TcpListener::bind(http),
+    };
+    let listener = listener.with_context(|| format!("cannot listen on {http}; give --http a free HOST:PORT"))?;
+    let address = listener.local_addr()?;
+    if !address.ip().is_loopback() {
+        tracing::warn!("{address} is not loopback: the API is plain HTTP, so the network can read the token and data");
+    }
+    link.run(listener, || {
+        tracing::info!("serving {} on http://{address}", dir.display());
+        // A service goes on whether or not anything reads its output.
+        drop(print(format_args!("http://{address}")));
+    })
+}

@@ -1,0 +1,120 @@
+//! `instep ls`, `log` and `refused`: lists of any length, printed a page at a time.
+
+use std::{
+    io::{self, BufWriter, StdoutLock, Write},
+    time::{Duration, UNIX_EPOCH},
+};
+
+use anyhow::Result;
+use clap::Args;
+use instep_api::{
+    bodies::{Changes, Entries, Refusals},
+    limits::PAGE_ITEMS,
+};
+use serde::Serialize;
+
+use super::{Action, Space};
+use crate::output::{Format, note, plain};
+
+/// The last millisecond of the year 9999. An author's clock can say anything.
+const LATEST_TIME_MS: u64 = 253_402_300_799_999;
+
+/// Prints a list as lines, or as one JSON document in the shape of the API's page.
+struct Listing {
+    out: BufWriter<StdoutLock<'static>>,
+    json_field: Option<&'static str>,
+    started: bool,
+}
+
+impl Listing {
+    fn new(format: Format, field: &'static str) -> Self {
+        let out = BufWriter::with_capacity(64 << 10, io::stdout().lock());
+        Self { out, json_field: format.json.then_some(field), started: false }
+    }
+
+    fn add<T: Serialize>(&mut self, items: &[T], line: impl Fn(&T) -> String) -> Result<()> {
+        for item in items {
+            match (self.json_field, std::mem::replace(&mut self.started, true)) {
+                (None, _) => writeln!(self.out, "{}", line(item))?,
+                (Some(field), false) => write!(self.out, "{{\"{field}\":[\n{}", serde_json::to_string(item)?)?,
+                (Some(_), true) => write!(self.out, ",\n{}", serde_json::to_string(item)?)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn finish(mut self) -> Result<()> {
+        match (self.json_field, self.started) {
+            (None, _) => {}
+            (Some(field), false) => writeln!(self.out, "{{\"{field}\":[]}}")?,
+            (Some(_), true) => writeln!(self.out, "\n]}}")?,
+        }
+        Ok(self.out.flush()?)
+    }
+}
+
+#[derive(Args)]
+pub struct List {
+    /// Only objects of this type
+    #[arg(long = "type", short, value_name = "TYPE")]
+    ty: Option<String>,
+    /// Only objects in this state
+    #[arg(long, value_parser = ["present", "pending", "skipped"])]
+    state: Option<String>,
+}
+
+impl Action for List {
+    fn run(self, space: &Space, format: Format) -> Result<()> {
+        if !space.status()?.index_complete {
+            note("the index is not complete, so there may be more objects; `instep sync` completes it");
+        }
+        let mut listing = Listing::new(format, "objects");
+        let request = space.get("/objects").query_if("type", self.ty).query_if("state", self.state);
+        space.each_page(request.query("limit", PAGE_ITEMS), |page: Entries| {
+            listing.add(&page.objects, |entry| format!("{}  {}  {}", entry.id, entry.state.as_str(), entry.ty))?;
+            Ok(page.next)
+        })?;
+        listing.finish()
+    }
+}
+
+#[derive(Args)]
+pub struct Log {
+    /// The object's id or id prefix
+    object: String,
+}
+
+impl Action for Log {
+    fn run(self, space: &Space, format: Format) -> Result<()> {
+        let request = space.get(&format!("/objects/{}/changes", space.object(&self.object)?));
+        let mut listing = Listing::new(format, "changes");
+        space.each_page(request.query("limit", PAGE_ITEMS), |page: Changes| {
+            listing.add(&page.changes, |change| {
+                let (id, kind, author) = (change.id, &change.kind, change.author);
+                if change.parents.is_empty() {
+                    return format!("{id}  {kind:9}  by {author:.8}");
+                }
+                let time = UNIX_EPOCH + Duration::from_millis(change.time_ms.min(LATEST_TIME_MS));
+                let time = humantime::format_rfc3339_seconds(time);
+                let parents: Vec<_> = change.parents.iter().map(|parent| format!("{parent:.8}")).collect();
+                format!("{id}  {kind:9}  by {author:.8}  {time}  after {}  {} B", parents.join(","), change.size)
+            })?;
+            Ok(page.next)
+        })?;
+        listing.finish()
+    }
+}
+
+#[derive(Args)]
+pub struct Refused {}
+
+impl Action for Refused {
+    fn run(self, space: &Space, format: Format) -> Result<()> {
+        let mut listing = Listing::new(format, "changes");
+        space.each_page(space.get("/refused"), |page: Refusals| {
+            listing.add(&page.changes, |change| format!("{}  {}  {}", change.object, change.id, plain(&change.reason)))?;
+            Ok(page.next)
+        })?;
+        listing.finish()
+    }
+}

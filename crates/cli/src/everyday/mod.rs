@@ -1,0 +1,115 @@
+//! The commands that work on a device. Each is a client of its HTTP API, whether or not `device run` is up.
+
+mod device;
+mod lists;
+mod read;
+mod select;
+mod space;
+mod sync;
+mod watch;
+mod write;
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+
+use self::space::Target;
+pub use self::{device::DeviceCommand, space::Space, sync::wait_until_synced};
+use crate::{output::Format, signals::Meaning, transfer};
+
+/// What one command does.
+pub trait Action {
+    /// What a signal means to it.
+    const SIGNAL: Meaning = Meaning::Interrupt;
+    /// Whether it works on a space that the device has not joined.
+    const JOINS: bool = false;
+
+    /// Does it.
+    fn run(self, space: &Space, format: Format) -> Result<()>;
+}
+
+// One command's own arguments, with those that all share. A doc comment here would become every command's help.
+#[derive(Args)]
+pub struct OnSpace<A: Args> {
+    #[command(flatten)]
+    action: A,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl<A: Args + Action> OnSpace<A> {
+    fn run(self) -> Result<()> {
+        self.target.with(A::SIGNAL, |space| {
+            if !A::JOINS {
+                space.ensure_joined()?;
+            }
+            self.action.run(space, self.format)
+        })
+    }
+}
+
+/// The commands that work on one space of one device.
+#[derive(Subcommand)]
+pub enum Command {
+    /// Join a space, or choose the types whose content this device keeps
+    #[command(after_help = select::EXAMPLES)]
+    Select(OnSpace<select::Select>),
+    /// Start an object, or change one, and print its id
+    #[command(after_help = write::PUT_EXAMPLES)]
+    Put(OnSpace<write::Put>),
+    /// Print an object's bytes if it has any, and otherwise its JSON value
+    #[command(after_help = read::GET_EXAMPLES)]
+    Get(OnSpace<read::Get>),
+    /// Print an object's history, oldest first
+    #[command(after_help = "Example:\n  instep log 3fa9")]
+    Log(OnSpace<lists::Log>),
+    /// Delete an object; its history stays
+    #[command(after_help = "Example:\n  instep rm 3fa9 --wait")]
+    Rm(OnSpace<write::Remove>),
+    /// List objects, skipped ones included
+    #[command(after_help = "Examples:\n  instep ls --type workorder\n  instep ls --state pending --json")]
+    Ls(OnSpace<lists::List>),
+    /// Print events as they happen, until interrupted
+    #[command(after_help = "Example:\n  instep watch --type workorder --json")]
+    Watch(OnSpace<watch::Watch>),
+    /// Show the digest, the selection and the counts
+    #[command(after_help = "Example:\n  instep status --json")]
+    Status(OnSpace<sync::ShowStatus>),
+    /// Wait until this device has all that was saved so far, and its own writes are saved
+    #[command(after_help = "Example:\n  instep sync --timeout 2m")]
+    Sync(OnSpace<sync::Sync>),
+    /// Keep one object of a skipped type, read-only, and wait for it
+    #[command(after_help = "Examples:\n  instep pin 3fa9\n  instep pin 3fa9 --remove")]
+    Pin(OnSpace<read::Pin>),
+    /// List the local writes that the cluster refused for good
+    #[command(after_help = "Example:\n  instep refused\n  instep get OBJECT --change CHANGE    read one's payload")]
+    Refused(OnSpace<lists::Refused>),
+    /// Make an object of each file in a folder, or of each line of a JSON Lines file
+    #[command(after_help = transfer::IMPORT_EXAMPLES)]
+    Import(OnSpace<transfer::Import>),
+    /// Write the objects that this device holds to a folder, or to a JSON Lines file
+    #[command(after_help = transfer::EXPORT_EXAMPLES)]
+    Export(OnSpace<transfer::Export>),
+}
+
+impl Command {
+    /// Runs the command.
+    pub fn run(self) -> Result<()> {
+        match self {
+            Self::Select(command) => command.run(),
+            Self::Put(command) => command.run(),
+            Self::Get(command) => command.run(),
+            Self::Log(command) => command.run(),
+            Self::Rm(command) => command.run(),
+            Self::Ls(command) => command.run(),
+            Self::Watch(command) => command.run(),
+            Self::Status(command) => command.run(),
+            Self::Sync(command) => command.run(),
+            Self::Pin(command) => command.run(),
+            Self::Refused(command) => command.run(),
+            Self::Import(command) => command.run(),
+            Self::Export(command) => command.run(),
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! `instep get` and `instep pin`.
+
+use std::{
+    io::{self, Write},
+    path::PathBuf,
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use clap::Args;
+use instep_api::{
+    Code,
+    bodies::{Changes, Content, Entry, Object, Opaque, State},
+};
+use instep_device::{ChangeId, TreeId};
+use ureq::http::Method;
+
+use super::{Action, Space, space::parse_timeout};
+use crate::{
+    exit::failure,
+    output::{Format, byte_bar, note},
+    transfer::write_output,
+};
+
+pub const GET_EXAMPLES: &str = "\
+Examples:
+  instep get 3fa9                      the value
+  instep get 3fa9 --json               the value with the type, state and heads; works on skipped objects too
+  instep get 77c1 --output axle.jpg    the bytes
+  instep get 3fa9 --change 90be        the payload of one change";
+
+#[derive(Args)]
+pub struct Get {
+    /// The object's id or id prefix
+    object: String,
+    /// Print the payload of the change with this id or id prefix
+    #[arg(long, short, conflicts_with = "json")]
+    change: Option<String>,
+    /// Write to this file in place of standard output
+    #[arg(long, short, value_name = "FILE", default_value = "-", hide_default_value = true)]
+    output: PathBuf,
+    /// How long to wait for a pending object of which nothing is here yet
+    #[arg(long, value_name = "TIME", default_value = "10s", value_parser = parse_timeout)]
+    timeout: Duration,
+}
+
+impl Action for Get {
+    fn run(self, space: &Space, format: Format) -> Result<()> {
+        let id = space.object(&self.object)?;
+        if let Some(change) = &self.change {
+            let payload = space.payload(id, find_change(space, id, change)?);
+            return write_output(&self.output, |mut out| space.client.download(payload, &mut out));
+        }
+        let object: Object = space.client.call(space.get(&format!("/objects/{id}")))?;
+        if format.json {
+            return write_output(&self.output, |out| Ok(writeln!(out, "{}", serde_json::to_string(&object)?)?));
+        }
+        let object = match object.entry.state {
+            State::Present => object,
+            _ if !object.held_heads.is_empty() => {
+                note("this is not the latest version; `instep sync` fetches the rest");
+                object
+            }
+            State::Pending => fetch(space, id, self.timeout)?,
+            State::Skipped => {
+                let message = format!("{id} is skipped: the type {:?} is not selected", object.entry.ty);
+                return Err(failure(Code::NotHeld, message));
+            }
+        };
+        if object.deleted {
+            return Err(failure(Code::NotFound, format!("{id} is deleted; `instep log` shows its history")));
+        }
+        let content: Content = space.client.call(space.get(&format!("/objects/{id}/content")))?;
+        write_output(&self.output, |out| match &content.bytes {
+            // A bar would garble bytes that go to the same terminal.
+            Some(bytes) if self.output.as_os_str() == "-" => space.copy_bytes(id, bytes, out),
+            Some(bytes) => space.copy_bytes(id, bytes, &mut byte_bar("reading", bytes.size).wrap_write(out)),
+            None => Ok(writeln!(out, "{:#}", object.value)?),
+        })
+    }
+}
+
+impl Space {
+    /// Copies an object's opaque payload to `out`.
+    pub fn copy_bytes(&self, object: TreeId, bytes: &Opaque, mut out: &mut dyn io::Write) -> Result<()> {
+        match &bytes.data {
+            Some(data) => Ok(out.write_all(&data.0)?),
+            None => self.client.download(self.payload(object, bytes.change), &mut out),
+        }
+    }
+}
+
+fn fetch(space: &Space, id: TreeId, timeout: Duration) -> Result<Object> {
+    let request = space.request(Method::POST, &format!("/objects/{id}/fetch")).query("timeout_ms", timeout.as_millis());
+    space.client.call(request).with_context(|| format!("{id} is still pending"))
+}
+
+/// The change of `object` whose id is, or starts with, `text`.
+fn find_change(space: &Space, object: TreeId, text: &str) -> Result<ChangeId> {
+    if let Ok(id) = text.parse() {
+        return Ok(id);
+    }
+    let (prefix, mut found) = (text.to_lowercase(), Vec::new());
+    space.each_page(space.get(&format!("/objects/{object}/changes")), |page: Changes| {
+        found.extend(page.changes.iter().map(|change| change.id).filter(|id| id.to_string().starts_with(&prefix)));
+        Ok(page.next)
+    })?;
+    match found[..] {
+        [only] => Ok(only),
+        [] => Err(failure(Code::NotFound, format!("no change of the object starts with {text}"))),
+        _ => Err(failure(Code::Invalid, format!("{} changes start with {text}; give more digits", found.len()))),
+    }
+}
+
+#[derive(Args)]
+pub struct Pin {
+    /// The object's id or id prefix
+    object: String,
+    /// Stop keeping it
+    #[arg(long)]
+    remove: bool,
+    /// How long to wait for its content. It stays pinned after that; 0 does not wait
+    #[arg(long, value_name = "TIME", default_value = "1m", value_parser = parse_timeout)]
+    timeout: Duration,
+}
+
+impl Action for Pin {
+    fn run(self, space: &Space, format: Format) -> Result<()> {
+        let id = space.object(&self.object)?;
+        let method = if self.remove { Method::DELETE } else { Method::PUT };
+        let mut entry: Entry = space.client.call(space.request(method, &format!("/objects/{id}/pin")))?;
+        if !self.remove && !self.timeout.is_zero() {
+            entry = fetch(space, id, self.timeout)?.entry;
+        }
+        format.print(&entry, format_args!("{id} {}", entry.state.as_str()))
+    }
+}

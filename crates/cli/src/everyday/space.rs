@@ -1,0 +1,166 @@
+//! Finds the device and the space that a command means, and wraps the requests that several commands make.
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::Result;
+use clap::Args;
+use instep_api::{
+    Code,
+    bodies::{Content, Contents, DeviceInfo, Resolved, Status},
+};
+use instep_device::{ChangeId, SpaceId, TreeId};
+use serde::de::DeserializeOwned;
+use ureq::http::Method;
+
+use crate::{
+    exit::failure,
+    link::{Client, Link, Request},
+    output::{note, plain},
+    signals::Meaning,
+};
+
+/// A name that is a short run of hex digits, such as `db`, is not taken for the start of an id.
+const SHORTEST_SPACE_PREFIX: usize = 4;
+
+/// The options that say what a command works on.
+#[derive(Args)]
+#[command(next_help_heading = "Where")]
+pub struct Target {
+    /// The device's folder
+    #[arg(long, short, env = "INSTEP_DEVICE", value_name = "DIR")]
+    device: PathBuf,
+    /// The space's name, id or id prefix [default: the one that the device has joined]
+    #[arg(long, short, env = "INSTEP_SPACE")]
+    space: Option<String>,
+}
+
+impl Target {
+    /// Does `work` on the space, and then closes the device if this process had it open.
+    pub fn with(&self, signal: Meaning, work: impl FnOnce(&Space) -> Result<()>) -> Result<()> {
+        with_device(&self.device, signal, |client| work(&self.find(client)?))
+    }
+
+    fn find(&self, client: &Client) -> Result<Space> {
+        let DeviceInfo { spaces, .. } = client.call(Request::new(Method::GET, "device"))?;
+        let space = |id| Space { client: client.clone(), id, joined: spaces.contains(&id), given: self.space.clone() };
+        let several = |among: &[SpaceId]| {
+            let names = among.iter().map(|&id| match space(id).status().ok().and_then(|status| status.name) {
+                Some(name) => plain(&name).into_owned(),
+                None => id.to_string(),
+            });
+            let names = names.collect::<Vec<_>>().join(", ");
+            failure(Code::Invalid, format!("say which space with --space or INSTEP_SPACE: {names}"))
+        };
+        let Some(given) = self.space.as_deref().filter(|given| !given.is_empty()) else {
+            return match spaces[..] {
+                [only] => Ok(space(only)),
+                [] => Err(failure(Code::Invalid, "the device has no space yet; `instep select --all --space NAME` joins one")),
+                _ => Err(several(&spaces)),
+            };
+        };
+        if let Ok(id) = given.parse() {
+            return Ok(space(id));
+        }
+        let named: Resolved = client.call(Request::new(Method::GET, "space-id").query("name", given))?;
+        let named = space(named.id.parse()?);
+        let prefixed: Vec<_> = spaces.iter().copied().filter(|id| id.to_string().starts_with(given)).collect();
+        match prefixed[..] {
+            _ if named.joined || given.len() < SHORTEST_SPACE_PREFIX => Ok(named),
+            [] => Ok(named),
+            [only] => Ok(space(only)),
+            _ => Err(several(&prefixed)),
+        }
+    }
+}
+
+/// Does `work` on the device in `dir`, and then closes it if this process had it open.
+pub fn with_device(dir: &std::path::Path, signal: Meaning, work: impl FnOnce(&Client) -> Result<()>) -> Result<()> {
+    let link = Link::new(dir, signal)?;
+    let outcome = work(&Client::new(link.clone()));
+    outcome.and(link.close())
+}
+
+/// One space on one device.
+#[derive(Clone)]
+pub struct Space {
+    /// Makes the requests.
+    pub client: Client,
+    /// Whether the device had joined the space when the command began.
+    pub joined: bool,
+    id: SpaceId,
+    given: Option<String>,
+}
+
+impl Space {
+    /// Fails unless the device has joined the space.
+    pub fn ensure_joined(&self) -> Result<()> {
+        let name = self.given.as_deref().unwrap_or_default();
+        let message = format!("the device has not joined the space {name}; `instep select --all --space {name}` does");
+        if self.joined { Ok(()) } else { Err(failure(Code::NotFound, message)) }
+    }
+
+    /// A request for a route of the space. `rest` is empty, or starts with a slash.
+    pub fn request(&self, method: Method, rest: &str) -> Request {
+        Request::new(method, &format!("spaces/{}{rest}", self.id))
+    }
+
+    /// A `GET` request for a route of the space.
+    pub fn get(&self, rest: &str) -> Request {
+        self.request(Method::GET, rest)
+    }
+
+    /// A request for a change's payload.
+    pub fn payload(&self, object: TreeId, change: ChangeId) -> Request {
+        self.get(&format!("/objects/{object}/changes/{change}"))
+    }
+
+    /// The digest, the counts and the progress.
+    pub fn status(&self) -> Result<Status> {
+        self.client.call(self.get(""))
+    }
+
+    /// The object whose id is, or starts with, `text`.
+    pub fn object(&self, text: &str) -> Result<TreeId> {
+        if let Ok(id) = text.parse() {
+            return Ok(id);
+        }
+        let resolved: Resolved = self.client.call(self.get("/object-id").query("prefix", text.to_lowercase()))?;
+        Ok(resolved.id.parse()?)
+    }
+
+    /// Shows `each` every page of a list. It returns the page's `next`.
+    pub fn each_page<P: DeserializeOwned, Id: ToString>(
+        &self,
+        request: Request,
+        mut each: impl FnMut(P) -> Result<Option<Id>>,
+    ) -> Result<()> {
+        let mut page = self.client.call(request.clone())?;
+        while let Some(next) = each(page)? {
+            page = self.client.call(request.clone().query("after", next))?;
+        }
+        Ok(())
+    }
+
+    /// Shows `each` the content of the objects of one type or all.
+    pub fn each_content(
+        &self,
+        ty: Option<&str>,
+        mut each: impl FnMut(Content) -> Result<()>,
+    ) -> Result<()> {
+        let request = self.get("/contents").query_if("type", ty);
+        self.each_page(request, |page: Contents| page.objects.into_iter().try_for_each(&mut each).map(|()| page.next))
+    }
+
+    /// Says what it takes for this command's writes to reach the cluster, if nothing is running that sends them.
+    pub fn note_if_queued(&self) {
+        if !self.client.link.is_run() {
+            note("stored on this device; `instep sync` sends it to the cluster");
+        }
+    }
+}
+
+/// Parses a `--timeout`: seconds, or a number with a unit.
+pub fn parse_timeout(text: &str) -> Result<Duration, String> {
+    let seconds = text.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
+    seconds.or_else(|| humantime::parse_duration(text).ok()).ok_or_else(|| "expected a time such as 30, 500ms or 2m".into())
+}

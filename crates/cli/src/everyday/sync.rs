@@ -1,0 +1,154 @@
+//! `instep status` and `instep sync`.
+
+use std::{
+    sync::mpsc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use clap::Args;
+use indicatif::{HumanBytes, HumanCount, HumanDuration};
+use instep_api::{
+    Code,
+    bodies::{Status, Types},
+    limits,
+};
+use ureq::http::Method;
+
+use super::{Action, Space, space::parse_timeout};
+use crate::{
+    exit::{code_of, failure},
+    output::{Format, count, note, object_bar, plain},
+};
+
+/// How long `status` gives a device that has only just been opened to reach the cluster.
+const SETTLING_TIME: Duration = Duration::from_secs(1);
+/// Without `--timeout`, `sync` gives up once it has had no connection for this long.
+const OFFLINE_LIMIT: Duration = Duration::from_secs(30);
+/// `sync` says why it is waiting once it has had no connection for this long.
+const OFFLINE_NOTICE: Duration = Duration::from_secs(3);
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(Args)]
+pub struct ShowStatus {}
+
+impl Action for ShowStatus {
+    fn run(self, space: &Space, format: Format) -> Result<()> {
+        let started = Instant::now();
+        let mut status = space.status()?;
+        while !space.client.link.is_run()
+            && !status.in_step
+            && status.problem.is_none()
+            && started.elapsed() < SETTLING_TIME
+        {
+            thread::sleep(Duration::from_millis(5));
+            status = space.status()?;
+        }
+        format.print(&status, describe(&status))
+    }
+}
+
+/// A selection in words.
+pub fn describe_types(types: &Types) -> String {
+    match types {
+        Types::All(_) => "all types".into(),
+        Types::Only(names) if names.is_empty() => "no type (heads only)".into(),
+        Types::Only(names) => names.join(", "),
+    }
+}
+
+fn why_offline(status: &Status) -> String {
+    status.problem.as_deref().map_or("not connected".into(), |problem| format!("not connected: {}", plain(problem)))
+}
+
+fn describe(status: &Status) -> String {
+    let state = match status {
+        Status { in_step: true, .. } => "in step".into(),
+        Status { connected: false, .. } => why_offline(status),
+        Status { problem: Some(problem), .. } => format!("held up: {}", plain(problem)),
+        _ => "catching up".into(),
+    };
+    let [present, pending, skipped, unsaved, refused] =
+        [status.present, status.pending, status.skipped, status.unsaved, status.refused].map(HumanCount);
+    let so_far = if status.index_complete { "" } else { ", so far: the index is not complete" };
+    let mut lines = vec![
+        format!("space     {}{}", status.name.as_deref().map_or(String::new(), |name| format!("{} ", plain(name))), status.id),
+        format!("state     {state}"),
+        format!("digest    {}", status.digest),
+        format!("selected  {}", describe_types(&status.types)),
+        format!("objects   {present} present, {pending} pending, {skipped} skipped{so_far}"),
+        format!("writes    {unsaved} unsaved, {refused} refused"),
+        format!("traffic   {} received, {} sent", HumanBytes(status.bytes_received), HumanBytes(status.bytes_sent)),
+    ];
+    if let Some(progress) = status.progress {
+        let left = progress.seconds_left.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
+        let left = left.map_or(String::new(), |left| format!(", about {} left", HumanDuration(left)));
+        lines.push(format!("fetched   {}, {}{left}", count(progress.done, "object"), HumanBytes(progress.bytes)));
+    }
+    lines.join("\n")
+}
+
+#[derive(Args)]
+pub struct Sync {
+    /// Give up after this long [default: after 30 s without a connection]
+    #[arg(long, value_name = "TIME", value_parser = parse_timeout)]
+    timeout: Option<Duration>,
+}
+
+impl Action for Sync {
+    fn run(self, space: &Space, format: Format) -> Result<()> {
+        let status = wait_until_synced(space, &space.status()?, self.timeout)?;
+        let (present, skipped) = (HumanCount(status.present), HumanCount(status.skipped));
+        format.print(&status, format_args!("synced: {present} present, {skipped} skipped, digest {}", status.digest))
+    }
+}
+
+/// Syncs, with a progress bar. Fails if the cluster has refused any write since the status was `before`.
+pub fn wait_until_synced(space: &Space, before: &Status, timeout: Option<Duration>) -> Result<Status> {
+    let (sender, outcome) = mpsc::channel();
+    let waiting = space.clone();
+    thread::spawn(move || {
+        loop {
+            let request = waiting.request(Method::POST, "/sync").query("timeout_ms", limits::WAIT.as_millis());
+            match waiting.client.call::<Status>(request) {
+                Err(error) if code_of(&error) == Some(Code::TimedOut) => {}
+                synced => return sender.send(synced),
+            }
+        }
+    });
+    let started = Instant::now();
+    let (mut last_connected, mut told, mut most_left) = (started, false, 0);
+    let bar = object_bar("syncing", 0);
+    let after = loop {
+        if let Ok(synced) = outcome.recv_timeout(PROGRESS_INTERVAL) {
+            break synced?;
+        }
+        let status = space.status()?;
+        let left = status.pending + status.unsaved;
+        most_left = left.max(most_left);
+        bar.set_length(most_left);
+        bar.set_position(most_left - left);
+        bar.set_message(format!("({} in, {} out)", HumanBytes(status.bytes_received), HumanBytes(status.bytes_sent)));
+        if status.connected {
+            last_connected = Instant::now();
+        }
+        if timeout.map_or(last_connected.elapsed() > OFFLINE_LIMIT, |timeout| started.elapsed() > timeout) {
+            let why = if status.connected { "out of time".into() } else { why_offline(&status) };
+            let left = format!("{} pending and {} unsaved", count(status.pending, "object"), count(status.unsaved, "change"));
+            return Err(failure(Code::TimedOut, format!("gave up with {left}: {why}")));
+        }
+        if last_connected.elapsed() > OFFLINE_NOTICE && !std::mem::replace(&mut told, true) {
+            bar.suspend(|| note(format_args!("{}; still trying", why_offline(&status))));
+        }
+    };
+    drop(bar);
+    let refusals = |number| format!("the cluster refused {}, which `instep refused` lists", count(number, "change"));
+    if after.refused > before.refused {
+        return Err(failure(Code::NotPermitted, refusals(after.refused - before.refused)));
+    }
+    if after.refused > 0 {
+        note(format_args!("earlier, {}", refusals(after.refused)));
+    }
+    Ok(after)
+}

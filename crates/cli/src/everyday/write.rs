@@ -1,0 +1,174 @@
+//! `instep put` and `instep rm`.
+
+use std::{
+    fs::File,
+    io::{self, BufReader, Read, Seek},
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use clap::{ArgGroup, Args, ValueEnum};
+use indicatif::ProgressBar;
+use instep_api::{Code, bodies::Written};
+use instep_model::limits::{PATCH_BYTES, PAYLOAD_BYTES};
+use serde::de::IgnoredAny;
+use ureq::{SendBody, http::Method};
+
+use super::{Action, Space, space::parse_timeout};
+use crate::{
+    exit::failure,
+    link::Request,
+    output::{Format, byte_bar},
+    transfer::{as_utf8, open_input},
+};
+
+pub const PUT_EXAMPLES: &str = "\
+Examples:
+  instep put order.json --type workorder                a new object, with a JSON value
+  echo '{\"done\": true}' | instep put - --object 3fa9    change one field
+  instep put axle.jpg --type photo --wait               opaque bytes, saved on return";
+
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
+enum Kind {
+    /// An RFC 7396 merge patch
+    Json,
+    /// Opaque bytes
+    Bytes,
+}
+
+#[derive(Args)]
+#[command(group = ArgGroup::new("place").required(true))]
+pub struct Put {
+    /// The payload, or - for standard input
+    file: PathBuf,
+    /// Start an object of this type
+    #[arg(long = "type", short, value_name = "TYPE", group = "place")]
+    ty: Option<String>,
+    /// Change the object with this id or id prefix
+    #[arg(long, short, group = "place")]
+    object: Option<String>,
+    /// The heads that the change follows [default: the held heads]
+    #[arg(long, value_name = "H,H", conflicts_with = "ty")]
+    parents: Option<String>,
+    /// How to read the payload [default: json for a .json file, or a JSON object with no extension; else bytes]
+    #[arg(long = "as", value_name = "KIND")]
+    kind: Option<Kind>,
+    #[command(flatten)]
+    waiting: Waiting,
+}
+
+#[derive(Args)]
+struct Waiting {
+    /// Return only once two nodes have the change
+    #[arg(long, short)]
+    wait: bool,
+    /// How long --wait waits
+    #[arg(long, value_name = "TIME", default_value = "10s", value_parser = parse_timeout, requires = "wait")]
+    timeout: Duration,
+}
+
+impl Waiting {
+    fn request(&self, request: Request) -> Request {
+        if self.wait { request.query("wait", "saved").query("timeout_ms", self.timeout.as_millis()) } else { request }
+    }
+
+    fn report(&self, space: &Space, written: &Written, format: Format) -> Result<()> {
+        let printed = format.print(written, written.id);
+        if !self.wait {
+            space.note_if_queued();
+        } else if !written.saved {
+            return Err(failure(Code::TimedOut, "not saved in time; the change is on this device, and stays queued"));
+        }
+        printed
+    }
+}
+
+impl Action for Put {
+    fn run(self, space: &Space, format: Format) -> Result<()> {
+        let request = match &self.object {
+            Some(object) => space.request(Method::POST, &format!("/objects/{}/changes", space.object(object)?)),
+            None => space.request(Method::POST, "/objects"),
+        };
+        let request = self.waiting.request(request.query_if("type", self.ty).query_if("parents", self.parents));
+        let name = self.file.display();
+        let mut file = seekable(open_input(&self.file)?, space).with_context(|| format!("cannot read {name}"))?;
+        let written = match self.kind.map_or_else(|| guess_kind(&self.file, &mut file), Ok)? {
+            Kind::Json => {
+                let mut text = Vec::new();
+                as_utf8(file).take(PATCH_BYTES + 1).read_to_end(&mut text)?;
+                space.client.write(request.header("content-type", "application/json"), text).with_context(|| {
+                    format!("cannot put {name} as JSON (--as bytes stores it as it is)")
+                })?
+            }
+            Kind::Bytes => {
+                let bar = byte_bar("storing", file.metadata()?.len());
+                space.upload(request, file, &bar).with_context(|| format!("cannot put {name}"))?
+            }
+        };
+        self.waiting.report(space, &written, format)
+    }
+}
+
+/// The input as a whole file of known length. A pipe is read to its end first, so that a write never waits for
+/// another program, which might itself be an instep command that waits for the write.
+fn seekable(mut input: File, space: &Space) -> io::Result<File> {
+    if input.metadata().is_ok_and(|about| about.is_file() && about.len() > 0) && input.stream_position()? == 0 {
+        return Ok(input);
+    }
+    let mut copy = tempfile::tempfile_in(space.client.link.dir())?;
+    io::copy(&mut input.take(PAYLOAD_BYTES + 1), &mut copy)?;
+    copy.rewind()?;
+    Ok(copy)
+}
+
+fn guess_kind(path: &Path, file: &mut File) -> io::Result<Kind> {
+    let is_json = match path.extension() {
+        Some(extension) => extension.eq_ignore_ascii_case("json"),
+        None => {
+            let text = BufReader::new(as_utf8(&*file).take(PATCH_BYTES));
+            serde_json::from_reader::<_, std::collections::HashMap<String, IgnoredAny>>(text).is_ok()
+        }
+    };
+    file.rewind()?;
+    Ok(if is_json { Kind::Json } else { Kind::Bytes })
+}
+
+impl Space {
+    /// Streams `file` as the opaque payload of the write that `request` asks for.
+    pub fn upload(&self, request: Request, file: File, bar: &ProgressBar) -> Result<Written> {
+        let size = file.metadata()?.len();
+        // With `expect`, a write that is refused for its size or place fails before the payload is sent.
+        let request = if size > 0 { request.header("expect", "100-continue") } else { request };
+        let request = request.header("content-type", "application/octet-stream").header("content-length", size);
+        self.client.write(request, SendBody::from_reader(&mut bar.wrap_read(Exactly(file.take(size)))))
+    }
+}
+
+/// Fails if a file ends early, which it does if it shrinks while it is read.
+struct Exactly(io::Take<File>);
+
+impl Read for Exactly {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        match self.0.read(buffer)? {
+            0 if self.0.limit() > 0 && !buffer.is_empty() => Err(io::Error::other("the file shrank as it was read")),
+            count => Ok(count),
+        }
+    }
+}
+
+#[derive(Args)]
+pub struct Remove {
+    /// The object's id or id prefix
+    object: String,
+    #[command(flatten)]
+    waiting: Waiting,
+}
+
+impl Action for Remove {
+    fn run(self, space: &Space, format: Format) -> Result<()> {
+        let request = space.request(Method::DELETE, &format!("/objects/{}", space.object(&self.object)?));
+        let written = space.client.write(self.waiting.request(request), ())?;
+        self.waiting.report(space, &written, format)
+    }
+}

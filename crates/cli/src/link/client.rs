@@ -1,0 +1,167 @@
+//! HTTP requests to whichever process is the host. Reads are repeated if the host goes away; writes never are.
+
+use std::{
+    io::{self, Read, Write},
+    net::SocketAddr,
+    sync::Arc,
+    thread,
+    time::Duration,
+};
+
+use anyhow::{Result, anyhow, bail};
+use instep_api::{ApiError, Code};
+use serde::{Serialize, de::DeserializeOwned};
+use ureq::{
+    Agent, AsSendBody, Body,
+    http::{self, Method},
+};
+
+use super::Link;
+use crate::signals;
+
+/// How often in a row a request is made again, and the pause before each.
+const RETRIES: u32 = 50;
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+const BUFFER_BYTES: usize = 256 << 10;
+
+/// A request, apart from its body.
+#[derive(Clone)]
+pub struct Request {
+    method: Method,
+    target: String,
+    headers: Vec<(&'static str, String)>,
+}
+
+impl Request {
+    /// A request for `path`, which follows `/v1/`.
+    pub fn new(method: Method, path: &str) -> Self {
+        Self { method, target: format!("/v1/{path}?"), headers: Vec::new() }
+    }
+
+    /// Adds a query parameter.
+    pub fn query(mut self, name: &str, value: impl ToString) -> Self {
+        let start = self.target.find('?').map_or(0, |mark| mark + 1);
+        form_urlencoded::Serializer::for_suffix(&mut self.target, start).append_pair(name, &value.to_string());
+        self
+    }
+
+    /// Adds a query parameter, if it has a value.
+    pub fn query_if(self, name: &str, value: Option<impl ToString>) -> Self {
+        value.into_iter().fold(self, |request, value| request.query(name, value))
+    }
+
+    /// Adds a header.
+    pub fn header(mut self, name: &'static str, value: impl ToString) -> Self {
+        self.headers.push((name, value.to_string()));
+        self
+    }
+}
+
+/// Why a request got no answer to pass on.
+enum Failure {
+    /// The host went away.
+    Lost(String),
+    /// Making the request again would not help.
+    Final(anyhow::Error),
+}
+
+/// Makes requests of one device.
+#[derive(Clone)]
+pub struct Client {
+    /// The device.
+    pub link: Arc<Link>,
+    agent: Agent,
+}
+
+impl Client {
+    /// A client that never uses a proxy, which would learn the token.
+    pub fn new(link: Arc<Link>) -> Self {
+        let config = Agent::config_builder().proxy(None).http_status_as_error(false).max_redirects(0);
+        let config = config.input_buffer_size(BUFFER_BYTES).output_buffer_size(BUFFER_BYTES);
+        Self { link, agent: config.build().new_agent() }
+    }
+
+    /// Makes a request that is safe to repeat.
+    pub fn call<T: DeserializeOwned>(&self, request: Request) -> Result<T> {
+        self.retry(|address| parse(self.send(address, &request, ())?))
+    }
+
+    /// Opens the answer to a request that is safe to repeat.
+    pub fn open(&self, request: Request) -> Result<impl Read + use<>> {
+        self.retry(|address| self.send(address, &request, ())).map(Body::into_reader)
+    }
+
+    /// Makes a request that must happen at most once.
+    pub fn write<T: DeserializeOwned>(&self, request: Request, body: impl AsSendBody) -> Result<T> {
+        let (address, _writing) = self.link.address_for_write()?;
+        self.send(address, &request, body).and_then(parse).map_err(|failure| match failure {
+            Failure::Final(error) => error,
+            Failure::Lost(why) => anyhow!("the write was cut off, and may or may not have been made ({why})"),
+        })
+    }
+
+    /// [`Client::write`], with a JSON body.
+    pub fn write_json<T: DeserializeOwned>(&self, request: Request, body: &impl Serialize) -> Result<T> {
+        self.write(request.header("content-type", "application/json"), serde_json::to_vec(body)?)
+    }
+
+    /// Copies a payload to `out`. If the host changes on the way, the rest comes from the next.
+    pub fn download(&self, request: Request, out: &mut impl Write) -> Result<()> {
+        let mut buffer = vec![0; BUFFER_BYTES];
+        let mut copied = 0;
+        self.retry(|address| {
+            let rest = request.clone();
+            let rest = if copied == 0 { rest } else { rest.header("range", format!("bytes={copied}-")) };
+            let mut payload = self.send(address, &rest, ())?.into_reader();
+            loop {
+                signals::check().map_err(Failure::Final)?;
+                let count = payload.read(&mut buffer).map_err(lost)?;
+                if count == 0 {
+                    return Ok(());
+                }
+                out.write_all(&buffer[..count]).map_err(|error| Failure::Final(error.into()))?;
+                copied += count as u64;
+            }
+        })
+    }
+
+    fn retry<T>(&self, mut attempt: impl FnMut(SocketAddr) -> Result<T, Failure>) -> Result<T> {
+        let (mut failures, mut last_host) = (0, None);
+        loop {
+            let address = self.link.address()?;
+            failures = if last_host.replace(address) == Some(address) { failures + 1 } else { 0 };
+            match attempt(address) {
+                Ok(answer) => return Ok(answer),
+                Err(Failure::Final(error)) => return Err(error),
+                Err(Failure::Lost(why)) if failures == RETRIES => bail!("no answer from the device at {address}: {why}"),
+                Err(Failure::Lost(_)) => thread::sleep(RETRY_PAUSE),
+            }
+        }
+    }
+
+    fn send(&self, address: SocketAddr, request: &Request, body: impl AsSendBody) -> Result<Body, Failure> {
+        let mut head = http::Request::builder()
+            .method(&request.method)
+            .uri(format!("http://{address}{}", request.target))
+            .header("authorization", format!("Bearer {}", self.link.folder.token));
+        for (name, value) in &request.headers {
+            head = head.header(*name, value);
+        }
+        let request = head.body(body).map_err(|error| Failure::Final(error.into()))?;
+        let response = self.agent.run(request).map_err(lost)?;
+        if response.status().is_success() {
+            return Ok(response.into_body());
+        }
+        let error: ApiError = parse(response.into_body())?;
+        Err(if error.error == Code::Unavailable { lost(error) } else { Failure::Final(error.into()) })
+    }
+}
+
+fn lost(why: impl ToString) -> Failure {
+    Failure::Lost(why.to_string())
+}
+
+fn parse<T: DeserializeOwned>(body: Body) -> Result<T, Failure> {
+    let text = io::read_to_string(body.into_reader()).map_err(lost)?;
+    serde_json::from_str(&text).map_err(|error| Failure::Final(anyhow!("the device's answer makes no sense: {error}")))
+}

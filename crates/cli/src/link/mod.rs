@@ -1,0 +1,173 @@
+//! The one way in which commands reach a device: its HTTP API.
+//!
+//! If no process serves the device, the command serves it for as long as it runs, to other commands too. When that
+//! process ends, or gives way to `device run`, its clients carry on with the next host, which may be one of them.
+
+mod client;
+mod folder;
+mod host;
+
+use std::{
+    net::{Ipv4Addr, SocketAddr, TcpListener},
+    path::Path,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Result, bail, ensure};
+
+pub use self::client::{Client, Request};
+use self::{
+    folder::{Folder, Lock},
+    host::Host,
+};
+use crate::{
+    output::note,
+    signals::{self, Meaning},
+};
+
+/// How often a lock that another process holds is tried.
+const POLL: Duration = Duration::from_millis(2);
+/// How often a command that is the host looks out for `device run`.
+const GIVE_WAY_POLL: Duration = Duration::from_millis(50);
+/// After this long without a host, the user is told what the command is waiting for.
+const QUIET_WAIT: Duration = Duration::from_secs(5);
+
+enum Role {
+    Client,
+    Host(Host),
+    Closed,
+}
+
+/// This process's tie to one device.
+pub struct Link {
+    folder: Folder,
+    role: Mutex<Role>,
+}
+
+impl Link {
+    /// Ties the process to the device in `dir`, so that a signal closes it.
+    pub fn new(dir: &Path, signal: Meaning) -> Result<Arc<Self>> {
+        let link = Arc::new(Self { folder: Folder::open(dir)?, role: Mutex::new(Role::Client) });
+        let closing = link.clone();
+        signals::handle(signal, move || {
+            if let Err(error) = closing.close() {
+                note(format_args!("error: {error:#}"));
+                std::process::exit(1);
+            }
+        })?;
+        Ok(link)
+    }
+
+    /// Serves the device on `listener` until a signal ends the process, and calls `ready` once it does.
+    pub fn run(&self, listener: TcpListener, ready: impl FnOnce()) -> Result<()> {
+        let started = Instant::now();
+        let _run = wait_for(|| {
+            // Commands take this lock for an instant, to see whether it is held.
+            ensure!(
+                started.elapsed() < Duration::from_secs(1),
+                "`instep device run` is up already for {}",
+                self.folder.path.display()
+            );
+            self.folder.try_run()
+        })?;
+        let hosting = wait_for(|| self.folder.try_host())?;
+        {
+            let mut role = self.role();
+            signals::check()?;
+            *role = Role::Host(Host::start(&self.folder, hosting, listener)?);
+        }
+        ready();
+        loop {
+            thread::park();
+        }
+    }
+
+    /// The device's folder.
+    pub fn dir(&self) -> &Path {
+        &self.folder.path
+    }
+
+    /// Whether `device run` is up, so that syncing goes on after this command.
+    pub fn is_run(&self) -> bool {
+        self.folder.is_run().unwrap_or(false)
+    }
+
+    /// Closes the device, if this process has it open.
+    pub fn close(&self) -> Result<()> {
+        self.stop_hosting(Role::Closed)
+    }
+
+    fn stop_hosting(&self, next: Role) -> Result<()> {
+        let mut role = self.role();
+        if matches!(*role, Role::Closed) {
+            return Ok(());
+        }
+        match std::mem::replace(&mut *role, next) {
+            Role::Host(host) => host.stop(&self.folder),
+            Role::Client | Role::Closed => Ok(()),
+        }
+    }
+
+    /// The host's address. This process becomes the host if there is none.
+    fn address(self: &Arc<Self>) -> Result<SocketAddr> {
+        wait_for(|| {
+            if let Some(address) = self.folder.address()? {
+                return Ok(Some(address));
+            }
+            self.try_to_host()?;
+            self.folder.address()
+        })
+    }
+
+    /// The address of a host that will not stop of its own accord until the lock is dropped.
+    fn address_for_write(self: &Arc<Self>) -> Result<(SocketAddr, Lock)> {
+        wait_for(|| {
+            self.address()?;
+            let Some(writing) = self.folder.try_begin_write()? else { return Ok(None) };
+            Ok(self.folder.address()?.map(|address| (address, writing)))
+        })
+    }
+
+    fn try_to_host(self: &Arc<Self>) -> Result<()> {
+        let mut role = self.role();
+        if matches!(*role, Role::Closed) {
+            bail!("the device is closed");
+        }
+        if self.folder.is_run()? {
+            return Ok(());
+        }
+        let Some(hosting) = self.folder.try_host()? else { return Ok(()) };
+        *role = Role::Host(Host::start(&self.folder, hosting, TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?)?);
+        let link = self.clone();
+        thread::spawn(move || {
+            while !link.is_run() {
+                thread::sleep(GIVE_WAY_POLL);
+            }
+            if let Err(error) = link.stop_hosting(Role::Client) {
+                note(format_args!("warning: {error:#}"));
+            }
+        });
+        Ok(())
+    }
+
+    fn role(&self) -> MutexGuard<'_, Role> {
+        self.role.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// Tries `attempt` until it gives something, fails, or a signal comes.
+fn wait_for<T>(mut attempt: impl FnMut() -> Result<Option<T>>) -> Result<T> {
+    let mut quiet_until = Some(Instant::now() + QUIET_WAIT);
+    loop {
+        signals::check()?;
+        if let Some(found) = attempt()? {
+            return Ok(found);
+        }
+        if quiet_until.take_if(|until| Instant::now() > *until).is_some() {
+            note("waiting for another instep command to open or close the device");
+        }
+        thread::sleep(POLL);
+    }
+}

@@ -1,0 +1,67 @@
+//! Results, notes and progress bars. Nothing here panics when a pipe is closed.
+
+use std::{
+    borrow::Cow,
+    fmt::Display,
+    io::{self, Write},
+};
+
+use anyhow::Result;
+use clap::Args;
+use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
+use serde::Serialize;
+
+/// The choice between text for people and JSON for programs.
+#[derive(Args, Clone, Copy)]
+pub struct Format {
+    /// Print JSON
+    #[arg(long)]
+    pub json: bool,
+}
+
+impl Format {
+    /// Prints a result as one line of JSON, or as `text`.
+    pub fn print(self, result: &impl Serialize, text: impl Display) -> Result<()> {
+        if self.json { print(serde_json::to_string(result)?) } else { print(text) }
+    }
+}
+
+/// Prints a line of results.
+pub fn print(line: impl Display) -> Result<()> {
+    Ok(writeln!(io::stdout(), "{line}")?)
+}
+
+/// Prints a line that is not a result. There is nowhere to report a failure to do so.
+pub fn note(line: impl Display) {
+    drop(writeln!(io::stderr(), "{line}"));
+}
+
+/// Text that others wrote, with control characters spelled out so that it cannot drive the terminal.
+pub fn plain(text: &str) -> Cow<'_, str> {
+    if text.contains(char::is_control) { text.escape_debug().to_string().into() } else { text.into() }
+}
+
+/// A number of things: `1 file`, `2,000 files`.
+pub fn count(number: u64, thing: &str) -> String {
+    format!("{} {thing}{}", HumanCount(number), if number == 1 { "" } else { "s" })
+}
+
+/// A progress bar that counts bytes. Like the next, it shows only on a terminal, and clears itself when dropped.
+pub fn byte_bar(doing: &'static str, total: u64) -> ProgressBar {
+    bar(doing, total, "{prefix} {wide_bar} {bytes}/{total_bytes}, {bytes_per_sec}, {eta} left")
+}
+
+/// A progress bar that counts objects, followed by its message.
+pub fn object_bar(doing: &'static str, total: u64) -> ProgressBar {
+    bar(doing, total, "{prefix} {wide_bar} {human_pos}/{human_len}, {eta} left {msg}")
+}
+
+/// A count of objects whose total is not known.
+pub fn counter(doing: &'static str) -> ProgressBar {
+    bar(doing, 0, "{spinner} {prefix}: {human_pos} objects")
+}
+
+fn bar(doing: &'static str, total: u64, template: &str) -> ProgressBar {
+    let style = ProgressStyle::with_template(template).expect("the templates are constants");
+    ProgressBar::new(total).with_style(style).with_prefix(doing).with_finish(ProgressFinish::AndClear)
+}

@@ -1,0 +1,142 @@
+//! `instep import --records`. The whole file is checked, and copied aside, before the first record is written.
+
+use std::{
+    io::{BufRead, BufReader, BufWriter, Read, Seek, Write},
+    path::Path,
+};
+
+use anyhow::{Context, Result};
+use instep_api::{
+    Code,
+    bodies::{BatchWrite, Status},
+};
+use instep_device::TypeName;
+use instep_model::limits::PATCH_BYTES;
+use serde_json::{Value, json, value::RawValue};
+
+use super::{Summary, as_utf8, batches::Batches, ensure_selected, open_input};
+use crate::{
+    everyday::Space,
+    exit::failure,
+    output::{count, object_bar},
+    signals,
+};
+
+/// Imports each line of `path` but the first `skip` records.
+pub fn import(space: &Space, status: &Status, path: &Path, ty: &TypeName, skip: u64) -> Result<Summary> {
+    ensure_selected(status, [ty])?;
+    let mut checked = BufWriter::new(tempfile::tempfile_in(space.client.link.dir())?);
+    let records = check(open_input(path)?, &mut checked);
+    let records = records.with_context(|| format!("nothing was imported from {}", path.display()))?;
+    let mut checked = checked.into_inner()?;
+    checked.rewind()?;
+
+    let _tidy = signals::tidy();
+    let bar = object_bar("importing", records.saturating_sub(skip));
+    let mut batches = Batches::new(space, &bar);
+    let stored = BufReader::new(checked).lines().skip(skip.try_into()?).try_for_each(|line| {
+        let patch = Some(RawValue::from_string(line?)?);
+        batches.add(BatchWrite { ty: Some(ty.to_string()), patch, ..BatchWrite::default() }, 1)
+    });
+    stored.and_then(|()| batches.flush()).with_context(|| match skip + batches.written {
+        0 => "no record was imported".into(),
+        done => format!("the first {} were imported; add --skip {done} to import the rest", count(done, "record")),
+    })?;
+    Ok((json!({"imported": batches.written}), format!("imported {}", count(batches.written, "record"))))
+}
+
+/// Copies the records of `input` to `checked`, one a line in UTF-8, and counts them. Blank lines are passed over.
+fn check(input: impl Read, checked: &mut impl Write) -> Result<u64> {
+    let mut input = BufReader::new(as_utf8(input));
+    let (mut line, mut records) = (Vec::new(), 0);
+    for number in 1u64.. {
+        line.clear();
+        if input.by_ref().take(PATCH_BYTES + 2).read_until(b'\n', &mut line)? == 0 {
+            break;
+        }
+        let record = record(&line).map_err(|problem| failure(Code::Invalid, format!("line {number} {problem}")))?;
+        if !record.is_empty() {
+            writeln!(checked, "{record}")?;
+            records += 1;
+        }
+    }
+    Ok(records)
+}
+
+/// The record on a line, which is empty if the line is blank, or what is wrong with the line.
+fn record(line: &[u8]) -> Result<&str, String> {
+    const ONE_A_LINE: &str = "JSON Lines has one whole object on each line";
+    if line.len() as u64 > PATCH_BYTES + 1 {
+        return Err(format!("is over the limit of {PATCH_BYTES} bytes; {ONE_A_LINE}"));
+    }
+    let text = str::from_utf8(line).ok().filter(|text| !text.contains('\0'));
+    // Files that were joined together can have a byte order mark on any line.
+    let text = text.ok_or("is not UTF-8; save the file as UTF-8")?.trim_start_matches('\u{feff}').trim_end();
+    match serde_json::from_str(text) {
+        _ if text.is_empty() => Ok(""),
+        Ok(Value::Object(_)) if text.trim_start().len() as u64 <= PATCH_BYTES => Ok(text.trim_start()),
+        Ok(Value::Object(_)) => Err(format!("is over the limit of {PATCH_BYTES} bytes")),
+        _ if text.trim_start().starts_with('[') => {
+            Err(format!("starts a JSON array, but {ONE_A_LINE}; `jq -c '.[]'` converts an array"))
+        }
+        Ok(_) => Err(format!("is not a JSON object; {ONE_A_LINE}")),
+        Err(error) if error.is_eof() => Err(format!("ends in mid-record, but {ONE_A_LINE}; `jq -c .` joins lines")),
+        Err(_) if text.contains('\r') => Err("has a lone carriage return; save the file with LF or CRLF endings".into()),
+        Err(error) => {
+            let cause = error.to_string();
+            let cause = cause.split(" at line ").next().unwrap_or_default();
+            Err(format!("is not a JSON object: {cause} at column {}", error.column()))
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CLEAN: &str = "{\"b\":null,\"a\":\"Größe\"}\n{\"n\":12345678901234567890123}\n";
+
+    fn checked(input: &[u8]) -> Result<String> {
+        let mut out = Vec::new();
+        check(input, &mut out)?;
+        Ok(String::from_utf8(out)?)
+    }
+
+    #[test]
+    fn files_as_people_save_them_give_the_same_records() {
+        let marked = format!("\u{feff}{}", CLEAN.replace('\n', "\r\n"));
+        let variants: [Vec<u8>; 7] = [
+            CLEAN.trim_end().into(),
+            CLEAN.replace('\n', " \t\n\n  ").into(),
+            CLEAN.replace('{', "\u{feff}{").into(),
+            CLEAN.replace('\n', "\r\r\n").into(),
+            marked.clone().into(),
+            marked.encode_utf16().flat_map(u16::to_le_bytes).collect(),
+            marked.encode_utf16().flat_map(u16::to_be_bytes).collect(),
+        ];
+        for variant in variants {
+            assert_eq!(checked(&variant).unwrap(), CLEAN, "{variant:?}");
+        }
+    }
+
+    #[test]
+    fn a_bad_line_is_named_with_its_cause() {
+        let deep = format!("{}1{}", "{\"a\":".repeat(200), "}".repeat(200));
+        let long = format!("{{\"a\":\"{}\"}}", "x".repeat(PATCH_BYTES as usize));
+        let cases: [(&[u8], &str); 9] = [
+            (b"{}\n\n{\"a\":1,}\n", "line 3 is not a JSON object: trailing comma at column 8"),
+            (b"{}\n{\"a\":\"Gr\xf6\xdfe\"}\n", "line 2 is not UTF-8"),
+            (b"[\n{\"a\":1}\n]\n", "line 1 starts a JSON array"),
+            (b"{\n  \"a\": 1\n}\n", "line 1 ends in mid-record"),
+            (b"{}\n7\n", "line 2 is not a JSON object"),
+            (b"{}\r{}\r", "line 1 has a lone carriage return"),
+            (b"{\"a\":\"\\ud800\"}", "line 1 is not a JSON object"),
+            (deep.as_bytes(), "line 1 is not a JSON object: recursion limit"),
+            (long.as_bytes(), "line 1 is over the limit"),
+        ];
+        for (input, expected) in cases {
+            let message = checked(input).unwrap_err().to_string();
+            assert!(message.starts_with(expected), "{message}");
+        }
+    }
+}

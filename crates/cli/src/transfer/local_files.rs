@@ -1,0 +1,54 @@
+//! The files named on a command line, where `-` stands for standard input or output.
+
+use std::{
+    fs::{self, File, Permissions},
+    io::{self, BufWriter, Read, Write},
+    os::{fd::AsFd, unix::fs::PermissionsExt},
+    path::Path,
+};
+
+use anyhow::{Context, Result};
+use encoding_rs_io::DecodeReaderBytesBuilder;
+use instep_api::Code;
+
+use crate::{exit::failure, signals};
+
+const BUFFER_BYTES: usize = 256 << 10;
+
+/// Opens a file to read.
+pub fn open_input(path: &Path) -> Result<File> {
+    if path.is_dir() {
+        let message = format!("{0} is a folder; `instep import {0}` takes the files in it", path.display());
+        return Err(failure(Code::Invalid, message));
+    }
+    let file = if path == "-" { io::stdin().as_fd().try_clone_to_owned().map(File::from) } else { File::open(path) };
+    file.map_err(|error| failure(Code::Invalid, format!("cannot read {}: {error}", path.display())))
+}
+
+/// Text as UTF-8 without a byte order mark. UTF-16 with a mark, as Windows saves it, is converted.
+pub fn as_utf8(text: impl Read) -> impl Read {
+    DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(text)
+}
+
+/// Lets `fill` write a file. A plain file appears, or replaces the old one, only once it is whole.
+pub fn write_output(path: &Path, fill: impl FnOnce(&mut dyn Write) -> Result<()>) -> Result<()> {
+    let write = |file: &File| {
+        let mut out = BufWriter::with_capacity(BUFFER_BYTES, file);
+        fill(&mut out)?;
+        Ok(out.flush()?)
+    };
+    if path == "-" {
+        return write(&io::stdout().as_fd().try_clone_to_owned()?.into());
+    }
+    let cannot = || format!("cannot write {}", path.display());
+    let old = fs::symlink_metadata(path).ok();
+    if old.as_ref().is_some_and(|old| !old.is_file()) {
+        return write(&File::create(path).with_context(cannot)?);
+    }
+    let _tidy = signals::tidy();
+    let permissions = old.map_or(Permissions::from_mode(0o666), |old| old.permissions());
+    let folder = path.parent().unwrap_or(path);
+    let draft = tempfile::Builder::new().permissions(permissions).tempfile_in(folder).with_context(cannot)?;
+    write(draft.as_file())?;
+    draft.persist(path).map(drop).with_context(cannot)
+}

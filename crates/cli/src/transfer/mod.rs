@@ -1,0 +1,91 @@
+//! `instep import` and `instep export`, and the files that commands read and write.
+
+mod batches;
+mod export;
+mod file_label;
+mod folder_writer;
+mod import_files;
+mod import_records;
+mod local_files;
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::{ArgGroup, Args};
+use instep_api::{Code, bodies::Status};
+use instep_device::TypeName;
+use serde_json::Value;
+
+pub use self::{
+    export::{EXPORT_EXAMPLES, Export},
+    local_files::{as_utf8, open_input, write_output},
+};
+use crate::{
+    everyday::{Action, Space, wait_until_synced},
+    exit::failure,
+    output::Format,
+};
+
+/// The examples in `instep import --help`.
+pub const IMPORT_EXAMPLES: &str = "\
+Examples:
+  instep import manuals                                  each file's type is its extension
+  instep import scans --type photo --wait                saved on return
+  instep import --records orders.jsonl --type workorder
+
+Importing a folder again adds its new files, and changes the objects of those that differ.";
+
+// The arguments of `instep import`.
+#[derive(Args)]
+#[command(group = ArgGroup::new("source").required(true))]
+pub struct Import {
+    /// Import every file below this folder. Links are not followed
+    #[arg(group = "source")]
+    folder: Option<PathBuf>,
+    /// Import each line of this JSON Lines file, or of standard input for -
+    #[arg(long, value_name = "FILE", group = "source", requires = "ty")]
+    records: Option<PathBuf>,
+    /// The objects' type [default for files: the lowercase extension, or `file`]
+    #[arg(long = "type", short, value_name = "TYPE")]
+    ty: Option<TypeName>,
+    /// Make a new object of each file, even if one with its type and path exists
+    #[arg(long, conflicts_with = "records")]
+    always_new: bool,
+    /// Leave out this many records, which an interrupted import has made already
+    #[arg(long, value_name = "COUNT", default_value_t = 0, hide_default_value = true, conflicts_with = "folder")]
+    skip: u64,
+    /// Return only once the cluster has saved everything
+    #[arg(long, short)]
+    wait: bool,
+}
+
+/// What an import or export did, for programs and for people.
+type Summary = (Value, String);
+
+impl Action for Import {
+    fn run(self, space: &Space, format: Format) -> Result<()> {
+        let status = space.status()?;
+        let (report, text) = match (&self.folder, &self.records, &self.ty) {
+            (Some(folder), _, ty) => import_files::import(space, &status, folder, ty.as_ref(), self.always_new)?,
+            (None, Some(file), Some(ty)) => import_records::import(space, &status, file, ty, self.skip)?,
+            _ => unreachable!("the parser requires a folder, or records and a type"),
+        };
+        if self.wait {
+            wait_until_synced(space, &status, None)?;
+        } else {
+            space.note_if_queued();
+        }
+        format.print(&report, text)
+    }
+}
+
+/// Fails unless every one of `types` can be written, so that an import does not stop half way for that reason.
+fn ensure_selected<'a>(status: &Status, types: impl IntoIterator<Item = &'a TypeName>) -> Result<()> {
+    let missing: Vec<_> = types.into_iter().map(TypeName::as_str).filter(|ty| !status.types.contains(ty)).collect();
+    if missing.is_empty() {
+        return Ok(());
+    }
+    let more = if missing.len() > 20 { ", ..." } else { "" };
+    let names = missing[..missing.len().min(20)].join(", ");
+    Err(failure(Code::TypeNotSelected, format!("nothing was imported, as these types are not selected: {names}{more}")))
+}

@@ -1,0 +1,70 @@
+//! `instep verify`: checks a stopped device's or node's folder.
+
+use std::{path::PathBuf, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use indicatif::{ProgressBar, ProgressFinish};
+use instep_api::Code;
+use instep_device::{Error, Verified};
+use instep_disk::RealDisk;
+use serde_json::json;
+
+use crate::{
+    exit::failure,
+    output::{Format, count, plain},
+};
+
+/// Check a stopped device's or node's store against its hashes, signatures and digests
+///
+/// Exits with 0 only if the store is sound. Whatever cannot be trusted is dropped, and the next sync fetches it again.
+#[derive(Args)]
+#[command(after_help = "Example:\n  instep verify tablet")]
+pub struct Verify {
+    /// A device's folder, or a node's data folder
+    #[arg(env = "INSTEP_DEVICE")]
+    dir: PathBuf,
+    #[command(flatten)]
+    format: Format,
+}
+
+impl Verify {
+    /// Runs the command.
+    pub fn run(self) -> Result<()> {
+        let spinner = ProgressBar::new_spinner().with_message("verifying").with_finish(ProgressFinish::AndClear);
+        spinner.enable_steady_tick(Duration::from_millis(100));
+        let Verified { objects, changes, problems } = self.check()?;
+        drop(spinner);
+        let sound = problems.is_empty();
+        let mut lines: Vec<_> = problems.iter().map(|problem| plain(problem).into_owned()).collect();
+        let verdict = if sound { "sound" } else { "damaged" };
+        lines.push(format!("{verdict}: {}, {}", count(objects, "object"), count(changes, "change")));
+        let report = json!({"sound": sound, "objects": objects, "changes": changes, "problems": problems});
+        let printed = self.format.print(&report, lines.join("\n"));
+        ensure!(sound, "{} is damaged; once it is started, it fetches what it lacks", self.dir.display());
+        printed
+    }
+
+    fn check(&self) -> Result<Verified> {
+        let dir = self.dir.display();
+        if !self.dir.is_dir() {
+            return Err(failure(Code::Invalid, format!("{dir} is not a folder")));
+        }
+        let disk = RealDisk::open(&self.dir).with_context(|| format!("cannot open {dir}"))?;
+        if instep_node::is_node_folder(&disk) {
+            let report = instep_node::verify(Arc::new(disk));
+            let report = report.with_context(|| format!("cannot verify {dir}; is its node stopped?"))?;
+            let unlisted = report.problem_count.saturating_sub(report.problems.len() as u64);
+            let more = (unlisted > 0).then(|| format!("and {}", count(unlisted, "more problem")));
+            let problems = report.problems.into_iter().chain(more).collect();
+            return Ok(Verified { objects: report.trees, changes: report.changes, problems });
+        }
+        match instep_device::verify(&self.dir) {
+            Err(Error::Locked(_)) => bail!("{dir} is in use; stop the device first"),
+            Err(Error::NotADevice(_)) => {
+                Err(failure(Code::Invalid, format!("{dir} is neither a device's folder nor a node's data folder")))
+            }
+            verified => verified.with_context(|| format!("cannot verify {dir}")),
+        }
+    }
+}
