@@ -37,7 +37,7 @@ async fn connected() -> (Connection, Connection) {
 fn spawn(connection: Connection) -> (Link, mpsc::UnboundedReceiver<LinkEvent>) {
     let (link, outgoing) = Link::new();
     let (events, reported) = mpsc::unbounded_channel();
-    tokio::spawn(connection.run(outgoing, move |event| std::future::ready(drop(events.send(event)))));
+    tokio::spawn(connection.run(outgoing, move |event| report_to(&events, event)));
     (link, reported)
 }
 
@@ -124,7 +124,7 @@ async fn plain_text_and_silence_are_refused() {
 async fn dropping_a_link_abandons_its_dial() {
     let (dialer, _silent) = pipe();
     let (events, mut reported) = mpsc::unbounded_channel();
-    let report = move |event| std::future::ready(drop(events.send(event)));
+    let report = move |event| report_to(&events, event);
     let (link, task) =
         Endpoint::new(&generate_key()).open(Arc::new(dialer), "node:1".into(), generate_key().id(), report);
     tokio::spawn(task);
@@ -158,4 +158,9 @@ async fn a_slowly_arriving_frame_gives_signs_of_life() {
             break assert!(started.elapsed() > Duration::from_secs(8));
         }
     }
+}
+
+fn report_to(events: &mpsc::UnboundedSender<LinkEvent>, event: LinkEvent) -> std::future::Ready<()> {
+    let _ = events.send(event);
+    std::future::ready(())
 }

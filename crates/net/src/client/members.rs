@@ -30,8 +30,9 @@ impl Client {
         Ok(self.membership(space).await?.0)
     }
 
-    /// Gives `devices` a role, or revokes them with `None`, and returns once that is saved.
-    pub async fn set_role(&self, space: SpaceId, devices: &[DeviceId], role: Option<Role>) -> Result<(), ClientError> {
+    /// Gives `devices` a role, or revokes them with `None`, and returns once that is saved, with the members as they
+    /// were before.
+    pub async fn set_role(&self, space: SpaceId, devices: &[DeviceId], role: Option<Role>) -> Result<Members, ClientError> {
         let (members, heads) = self.membership(space).await?;
         let root = Root::members(space, self.map().admin);
         let time_ms = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64);
@@ -43,7 +44,8 @@ impl Client {
             parents = Heads::one(change.id());
             records.push(Record { ty: root.ty.clone(), nonce: None, change });
         }
-        self.offer(space, &records).await
+        self.offer(space, &records).await?;
+        Ok(members)
     }
 
     fn sign_edit(&self, root: &Root, parents: Heads, time_ms: u64, edit: MemberEdit) -> Result<Change, ClientError> {

@@ -1,0 +1,99 @@
+//! Letting connections in, at a pace that a reconnect storm cannot raise.
+//!
+//! Handshakes share threads with the links that are already up. Unpaced, a whole fleet returning at once would starve
+//! those links, which would time out and join the storm. Callers beyond the pace wait in the kernel's backlog, where
+//! they cost nothing.
+
+use std::io;
+use std::net::{TcpListener, ToSocketAddrs};
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::time::Duration;
+
+use socket2::{Domain, Socket, Type};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::links::Links;
+
+/// The kernel caps this at `net.core.somaxconn`.
+const BACKLOG: i32 = 65_535;
+/// A handshake takes about 0.15 ms, so this leaves most of each thread to established links.
+const HANDSHAKES_PER_THREAD_PER_S: u32 = 1000;
+/// How far a burst may run ahead of the pace.
+const BURST: Duration = Duration::from_millis(20);
+/// Unfinished handshakes, each of which holds some memory until it times out.
+const HANDSHAKES_MAX: usize = 8192;
+const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(250);
+
+/// Binds `address` with a long backlog, and so that a restarted node can bind it again at once.
+pub fn listen(address: &str) -> io::Result<TcpListener> {
+    let mut failure = io::Error::new(io::ErrorKind::NotFound, "the host has no address");
+    for address in address.to_socket_addrs()? {
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+        socket.set_reuse_address(true)?;
+        match socket.bind(&address.into()).and_then(|()| socket.listen(BACKLOG)) {
+            Ok(()) => return Ok(socket.into()),
+            Err(error) => failure = error,
+        }
+    }
+    Err(failure)
+}
+
+pub(crate) fn in_runtime(listener: TcpListener) -> io::Result<tokio::net::TcpListener> {
+    listener.set_nonblocking(true)?;
+    tokio::net::TcpListener::from_std(listener)
+}
+
+pub(crate) async fn accept_all(listener: tokio::net::TcpListener, links: Arc<Links>, threads: NonZeroUsize) {
+    let handshakes = Arc::new(Semaphore::new(HANDSHAKES_MAX));
+    let mut pace = Pace::new(HANDSHAKES_PER_THREAD_PER_S.saturating_mul(threads.get() as u32));
+    while let Ok(handshake) = handshakes.clone().acquire_owned().await {
+        match listener.accept().await {
+            Ok((stream, from)) => drop(tokio::spawn(links.clone().answer(stream, from, handshake))),
+            Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection; check the limit on open files");
+                sleep(PAUSE_AFTER_ERROR).await;
+            }
+        }
+        pace.wait().await;
+    }
+}
+
+/// A leaky bucket.
+struct Pace {
+    step: Duration,
+    due: Instant,
+}
+
+impl Pace {
+    fn new(per_s: u32) -> Self {
+        Self { step: Duration::from_secs(1) / per_s, due: Instant::now() }
+    }
+
+    async fn wait(&mut self) {
+        let now = Instant::now();
+        self.due = self.due.max(now) + self.step;
+        if self.due > now + BURST {
+            sleep_until(self.due - BURST).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_few_callers_pass_at_once_and_a_storm_at_the_pace() {
+        let mut pace = Pace::new(2000);
+        sleep(Duration::from_secs(60)).await;
+        let began = Instant::now();
+        for caller in 0..10_000 {
+            pace.wait().await;
+            assert!(caller >= 40 || began.elapsed().is_zero());
+        }
+        assert!((4900..=5000).contains(&began.elapsed().as_millis()), "{:?}", began.elapsed());
+    }
+}

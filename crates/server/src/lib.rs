@@ -1,0 +1,169 @@
+//! Runs a sync node on real sockets, disks and threads.
+//!
+//! One thread, the *core*, owns the [`Node`] state machine and does nothing else. A tokio runtime around it does TLS,
+//! parses frames and checks their signatures, runs fsyncs and merges, and serves HTTP. They meet in the core's inbox.
+
+mod accept;
+mod changes_of_state;
+mod core;
+mod http;
+mod inbox;
+mod links;
+mod metrics;
+#[cfg(feature = "testing")]
+pub mod testing;
+
+use std::net::{SocketAddr, TcpListener};
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{io, thread};
+
+pub use accept::listen;
+pub use http::condition;
+use instep_disk::Disk;
+use instep_model::{ClusterMap, SecretKey};
+use instep_net::{Dialer, Endpoint, TcpDialer};
+pub use instep_node::Config;
+use instep_node::Node;
+use tokio::sync::watch;
+
+use crate::core::Core;
+use crate::inbox::{Inbox, Input, Lane};
+use crate::links::Links;
+use crate::metrics::Timings;
+
+/// TLS at this many threads already outruns what one core thread can feed.
+const DEFAULT_THREADS_MAX: NonZeroUsize = NonZeroUsize::new(8).expect("it is not zero");
+
+/// What a node runs with.
+pub struct Options {
+    /// Its key.
+    pub key: SecretKey,
+    /// Its settings.
+    pub config: Config,
+    /// Its data.
+    pub disk: Arc<dyn Disk>,
+    /// Where devices and peers connect, see [`listen`].
+    pub listener: TcpListener,
+    /// Where health, metrics and the status page are served, if anywhere.
+    pub http: Option<TcpListener>,
+    /// How it reaches its peers.
+    pub dialer: Arc<dyn Dialer>,
+    /// Threads for TLS, and as many again for signature checks.
+    pub threads: NonZeroUsize,
+}
+
+impl Options {
+    /// The usual settings, without HTTP.
+    pub fn new(key: SecretKey, map: ClusterMap, disk: Arc<dyn Disk>, listener: TcpListener) -> Self {
+        let threads = thread::available_parallelism().unwrap_or(NonZeroUsize::MIN).min(DEFAULT_THREADS_MAX);
+        let config = Config::new(key.id(), map);
+        Self { key, config, disk, listener, http: None, dialer: Arc::new(TcpDialer), threads }
+    }
+}
+
+/// Why a node could not start, or stopped.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// Its data cannot be used.
+    #[error(transparent)]
+    Node(#[from] instep_node::Error),
+    /// The system refused a thread or a socket.
+    #[error("cannot start the node: {0}")]
+    System(#[from] io::Error),
+    /// It hit a bug.
+    #[error("the node stopped on an internal error; starting it again is safe")]
+    Panicked,
+}
+
+/// A running node. Dropping it stops the node, and waits until its folder and ports are free.
+pub struct Server {
+    inbox: Inbox,
+    address: SocketAddr,
+    http_address: Option<SocketAddr>,
+    /// Its sender lives as long as the core runs.
+    running: watch::Receiver<()>,
+    core: Option<thread::JoinHandle<Result<(), Error>>>,
+}
+
+impl Server {
+    /// Opens the node's data and starts to serve. It returns before the node has caught up.
+    pub fn start(options: Options) -> Result<Self, Error> {
+        let Options { key, config, disk, listener, http, dialer, threads } = options;
+        let address = listener.local_addr()?;
+        let http_address = http.as_ref().map(TcpListener::local_addr).transpose()?;
+        let peers = config.map.nodes.iter().map(|node| node.id).collect();
+        let node = Node::open(disk, config, rand::random(), Duration::ZERO)?;
+        let span = tracing::info_span!("node", index = node.status().index);
+
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(threads.get())
+            .thread_name("instep-io")
+            .enable_all()
+            .build()?;
+        let (inbox, inputs) = inbox::new();
+        let endpoint = Endpoint::new(&key);
+        let timings = Timings::new();
+        let links = Arc::new(Links::new(endpoint.clone(), dialer, inbox.clone(), peers, threads));
+        {
+            let _in_runtime = runtime.enter();
+            runtime.spawn(accept::accept_all(accept::in_runtime(listener)?, links.clone(), threads));
+            if let Some(listener) = http {
+                let view =
+                    http::View { inbox: inbox.clone(), traffic: endpoint.traffic().clone(), timings: timings.clone() };
+                runtime.spawn(http::serve(accept::in_runtime(listener)?, view));
+            }
+        }
+        let (alive, running) = watch::channel(());
+        let core = Core::new(node, inputs, inbox.clone(), links, runtime.handle().clone(), timings);
+        let core = thread::Builder::new().name("instep-core".into()).spawn(move || {
+            let _in_span = span.enter();
+            tracing::info!(%address, http = http_address.map(tracing::field::display), "listening");
+            // The runtime goes before the node does: that waits for running jobs, which still use the node's folder.
+            let (mut core, _runtime, _alive) = (core, runtime, alive);
+            core.run()
+        })?;
+        Ok(Self { inbox, address, http_address, running, core: Some(core) })
+    }
+
+    /// Where it listens for devices and peers.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Where it serves HTTP.
+    pub fn http_address(&self) -> Option<SocketAddr> {
+        self.http_address
+    }
+
+    /// Looks at the node from its own thread, and blocks until then. `None` if it has stopped.
+    pub fn inspect<T: Send + 'static>(&self, look: impl FnOnce(&Node) -> T + Send + 'static) -> Option<T> {
+        let (answer, answered) = std::sync::mpsc::sync_channel(1);
+        self.inbox.post(Lane::Devices, Input::Inspect(Box::new(move |node| drop(answer.send(look(node))))));
+        answered.recv().ok()
+    }
+
+    /// Completes once the node has stopped by itself; [`Server::stop`] then says why.
+    pub async fn stopped(&self) {
+        let _ = self.running.clone().changed().await;
+    }
+
+    /// Stops the node. All that it acknowledged is on its disk already, so this is no different from a crash.
+    pub fn stop(mut self) -> Result<(), Error> {
+        self.join()
+    }
+
+    fn join(&mut self) -> Result<(), Error> {
+        self.inbox.post(Lane::Peers, Input::Stop);
+        self.core.take().map_or(Ok(()), |core| core.join().unwrap_or(Err(Error::Panicked)))
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        if let Err(error) = self.join() {
+            tracing::error!(%error, "the node had failed");
+        }
+    }
+}

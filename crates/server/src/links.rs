@@ -1,0 +1,177 @@
+//! Each connection's task: it parses and checks frames off the core thread, and posts them to the core in order.
+
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, PoisonError, RwLock};
+
+use bytes::Bytes;
+use foldhash::HashSet;
+use instep_model::{DeviceId, NodeInfo};
+use instep_net::{Connection, Dialer, Endpoint, Link, LinkEvent};
+use instep_node::DialId;
+use instep_wire::{ConnId, limits::DEVICE_FRAME_BYTES};
+use tokio::net::TcpStream;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::JoinHandle;
+use tracing::debug;
+
+use crate::inbox::{Inbox, Input, Lane, Room};
+
+/// A frame up to this long holds a few signatures at most, and is checked on the spot.
+const QUICK_FRAME_BYTES: usize = 2 << 10;
+/// What any frame costs while it waits, beyond its bytes.
+const FRAME_OVERHEAD_BYTES: usize = 256;
+/// Bytes read and not yet taken by the core: for one connection, and for a whole lane. Beyond them reading stops, and
+/// TCP pushes back. The first also bounds how much one busy writer can put ahead of everybody else's saves.
+const CONNECTION_BYTES: usize = 1 << 20;
+const LANE_BYTES: usize = 32 << 20;
+
+/// What all connections share.
+pub(crate) struct Links {
+    endpoint: Endpoint,
+    dialer: Arc<dyn Dialer>,
+    inbox: Inbox,
+    /// The keys of nodes. Every node dials every other, so dialling keeps this up to date with the map.
+    peers: RwLock<HashSet<DeviceId>>,
+    next_conn: AtomicU64,
+    budgets: [LaneBudget; 2],
+}
+
+struct LaneBudget {
+    bytes: Arc<Semaphore>,
+    decoders: Arc<Semaphore>,
+}
+
+impl Links {
+    pub(crate) fn new(
+        endpoint: Endpoint,
+        dialer: Arc<dyn Dialer>,
+        inbox: Inbox,
+        peers: HashSet<DeviceId>,
+        threads: NonZeroUsize,
+    ) -> Self {
+        let budget =
+            || LaneBudget { bytes: Semaphore::new(LANE_BYTES).into(), decoders: Semaphore::new(threads.get()).into() };
+        Self {
+            endpoint,
+            dialer,
+            inbox,
+            peers: peers.into(),
+            next_conn: AtomicU64::new(1),
+            budgets: [budget(), budget()],
+        }
+    }
+
+    pub(crate) async fn dial(self: Arc<Self>, dial: DialId, node: NodeInfo) {
+        self.peers.write().unwrap_or_else(PoisonError::into_inner).insert(node.id);
+        match self.endpoint.connect(&*self.dialer, &node.address, node.id).await {
+            Ok(connection) => self.run(connection, Lane::Peers, Some(dial)).await,
+            Err(error) => {
+                debug!(peer = node.index, address = node.address, %error, "cannot reach a peer");
+                self.inbox.post(Lane::Peers, Input::DialFailed(dial));
+            }
+        }
+    }
+
+    pub(crate) async fn answer(self: Arc<Self>, stream: TcpStream, from: SocketAddr, handshake: OwnedSemaphorePermit) {
+        if let Err(error) = instep_net::tune(&stream) {
+            return debug!(%from, %error, "a caller left at once");
+        }
+        let mut connection = match self.endpoint.accept(Box::new(stream)).await {
+            Ok(connection) => connection,
+            Err(error) => return debug!(%from, %error, "turned a caller away"),
+        };
+        drop(handshake);
+        let is_peer = self.peers.read().unwrap_or_else(PoisonError::into_inner).contains(&connection.peer());
+        if !is_peer {
+            connection.limit_frames(DEVICE_FRAME_BYTES);
+        }
+        self.run(connection, if is_peer { Lane::Peers } else { Lane::Devices }, None).await;
+    }
+
+    async fn run(&self, connection: Connection, lane: Lane, dial: Option<DialId>) {
+        let (conn, peer) = (ConnId(self.next_conn.fetch_add(1, Relaxed)), connection.peer());
+        let (link, outgoing) = Link::new();
+        self.inbox.post(lane, Input::Connected { conn, peer, dial, link });
+        let bytes = Semaphore::new(CONNECTION_BYTES).into();
+        let relay = &Relay { links: self, conn, lane, bytes, last_posting: Mutex::new(None) };
+        let report = |event| async move {
+            match event {
+                LinkEvent::Connected(_) => debug!(conn = conn.0, %peer, "connected"),
+                LinkEvent::Frame(frame) => relay.frame(frame).await,
+                LinkEvent::Flushed(0) => {}
+                LinkEvent::Flushed(bytes) => self.inbox.post(lane, Input::Sent(conn, bytes)),
+                LinkEvent::Closed(cause) => {
+                    debug!(conn = conn.0, %cause, "disconnected");
+                    relay.post(Input::Closed(conn));
+                }
+            }
+        };
+        connection.run(outgoing, report).await;
+    }
+}
+
+/// Takes one connection's frames to the core. Long ones are checked on several threads at once, and each is posted
+/// only after the one before it.
+struct Relay<'a> {
+    links: &'a Links,
+    conn: ConnId,
+    lane: Lane,
+    bytes: Arc<Semaphore>,
+    last_posting: Mutex<Option<JoinHandle<()>>>,
+}
+
+impl Relay<'_> {
+    async fn frame(&self, frame: Bytes) {
+        let budget = &self.links.budgets[self.lane as usize];
+        let cost = (frame.len() + FRAME_OVERHEAD_BYTES).min(CONNECTION_BYTES) as u32;
+        let lane_cost = (frame.len() + FRAME_OVERHEAD_BYTES).min(LANE_BYTES) as u32;
+        let room = [acquire(&self.bytes, cost).await, acquire(&budget.bytes, lane_cost).await];
+        let conn = self.conn;
+        if frame.len() <= QUICK_FRAME_BYTES {
+            return self.post(decode(conn, frame, room));
+        }
+        let decoder = acquire(&budget.decoders, 1).await;
+        let decoding = tokio::task::spawn_blocking(move || {
+            let _held = decoder;
+            decode(conn, frame, room)
+        });
+        self.post_later(async move { decoding.await.unwrap_or(Input::Closed(conn)) });
+    }
+
+    fn post(&self, input: Input) {
+        if self.last_posting.lock().unwrap_or_else(PoisonError::into_inner).as_ref().is_none_or(JoinHandle::is_finished)
+        {
+            self.links.inbox.post(self.lane, input);
+        } else {
+            self.post_later(std::future::ready(input));
+        }
+    }
+
+    fn post_later(&self, input: impl Future<Output = Input> + Send + 'static) {
+        let mut last_posting = self.last_posting.lock().unwrap_or_else(PoisonError::into_inner);
+        let (previous, inbox, lane) = (last_posting.take(), self.links.inbox.clone(), self.lane);
+        *last_posting = Some(tokio::spawn(async move {
+            if let Some(previous) = previous {
+                let _ = previous.await;
+            }
+            inbox.post(lane, input.await);
+        }));
+    }
+}
+
+async fn acquire(budget: &Arc<Semaphore>, amount: u32) -> OwnedSemaphorePermit {
+    budget.clone().acquire_many_owned(amount).await.expect("budgets are never closed")
+}
+
+/// A frame that does not parse ends its connection.
+fn decode(conn: ConnId, frame: Bytes, room: Room) -> Input {
+    match instep_node::decode(frame) {
+        Ok(incoming) => Input::Received(conn, incoming, room),
+        Err(error) => {
+            debug!(conn = conn.0, %error, "closing a connection after a bad frame");
+            Input::Closed(conn)
+        }
+    }
+}

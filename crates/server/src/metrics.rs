@@ -1,0 +1,113 @@
+//! The node's figures, in Prometheus's text format. No label holds text that a user chose.
+
+use std::time::Duration;
+
+use instep_net::Traffic;
+use instep_node::{PeerStatus, Status};
+use prometheus::{Histogram, HistogramOpts, HistogramVec, IntCounter, IntGaugeVec, Opts, Registry, TextEncoder};
+
+const BUCKETS_S: [f64; 12] = [0.0001, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.1, 0.25, 1.0, 5.0, 30.0];
+
+/// How long the driver's own work takes.
+#[derive(Clone)]
+pub(crate) struct Timings {
+    turns: Histogram,
+    jobs: HistogramVec,
+}
+
+impl Timings {
+    pub(crate) fn new() -> Self {
+        let options = |name, help| HistogramOpts::new(name, help).buckets(BUCKETS_S.into());
+        let turns = options("instep_core_turn_seconds", "Turns of the core thread. The sum is the time it was busy.");
+        let jobs = options("instep_job_seconds", "Disk work done off the core thread, such as fsyncs and merges.");
+        let valid = "the names and buckets are valid";
+        Self {
+            turns: Histogram::with_opts(turns).expect(valid),
+            jobs: HistogramVec::new(jobs, &["kind"]).expect(valid),
+        }
+    }
+
+    pub(crate) fn turn(&self, took: Duration) {
+        self.turns.observe(took.as_secs_f64());
+    }
+
+    pub(crate) fn job(&self, kind: &str, took: Duration) {
+        self.jobs.with_label_values(&[kind]).observe(took.as_secs_f64());
+    }
+
+    pub(crate) fn core_busy_s(&self) -> f64 {
+        self.turns.get_sample_sum()
+    }
+}
+
+pub(crate) fn render(status: &Status, traffic: &Traffic, timings: &Timings) -> prometheus::Result<String> {
+    let registry = Registry::new();
+    for (name, help, value) in gauges(status) {
+        let gauge = IntGaugeVec::new(Opts::new(name, help).namespace("instep"), &[])?;
+        gauge.with_label_values::<&str>(&[]).set(value as i64);
+        registry.register(Box::new(gauge))?;
+    }
+    for (name, help, value) in counters(status, traffic) {
+        let counter = IntCounter::with_opts(Opts::new(name, help).namespace("instep"))?;
+        counter.inc_by(value);
+        registry.register(Box::new(counter))?;
+    }
+    for (name, help, value) in PEER_GAUGES {
+        let gauge = IntGaugeVec::new(Opts::new(name, help).namespace("instep"), &["peer"])?;
+        for peer in &status.peers {
+            gauge.with_label_values(&[peer.index.to_string()]).set(value(peer) as i64);
+        }
+        registry.register(Box::new(gauge))?;
+    }
+    registry.register(Box::new(timings.turns.clone()))?;
+    registry.register(Box::new(timings.jobs.clone()))?;
+    #[cfg(target_os = "linux")]
+    registry.register(Box::new(prometheus::process_collector::ProcessCollector::for_self()))?;
+    TextEncoder::new().encode_to_string(&registry.gather())
+}
+
+/// A name, its help text, and its value or the way to get it.
+type Figure<T> = (&'static str, &'static str, T);
+
+fn gauges(status: &Status) -> Vec<Figure<u64>> {
+    vec![
+        ("ready", "1 if the node has caught up and can save to every space it has.", status.ready.into()),
+        ("recovering", "1 while the node reads back data that it lost.", status.recovering.into()),
+        ("storage_full", "1 while the disk is full or failing.", status.storage_full.into()),
+        ("map_version", "The version of the cluster map in force.", status.map.version),
+        ("map_changing", "1 while the cluster moves to a new map.", status.transition.is_some().into()),
+        ("spaces", "Spaces on this node.", status.spaces),
+        ("device_connections", "Connected devices.", status.devices),
+        ("log_bytes", "The length of the node's log.", status.log_bytes),
+        ("unsaved_changes", "Changes logged here and not yet known to be on a second owner.", status.unsaved),
+        ("missing_payloads", "Large payloads still to be fetched from a peer.", status.missing_payloads),
+        ("damaged_trees", "Trees still to be mended from a peer.", status.damaged_trees),
+    ]
+}
+
+fn counters(status: &Status, traffic: &Traffic) -> Vec<Figure<u64>> {
+    let counters = &status.counters;
+    vec![
+        ("offered_changes_total", "Changes that devices offered, repeats included.", counters.offered),
+        ("saved_changes_total", "Offers answered as saved.", counters.saved),
+        ("refused_changes_total", "Offers refused for good.", counters.refused),
+        ("deferred_changes_total", "Offers that have to be made again.", counters.deferred),
+        ("visible_changes_total", "Changes made visible, whichever owner took them in.", counters.visible),
+        ("shipped_bytes_total", "Bytes of changes sent to peers.", counters.shipped_bytes),
+        ("log_syncs_total", "Group commits.", counters.log_syncs),
+        ("repaired_trees_total", "Trees mended from a peer.", counters.repaired_trees),
+        ("scrub_passes_total", "Full passes of the background scrub.", counters.scrub_passes),
+        ("sent_bytes_total", "Bytes sent to devices and peers, TLS included.", traffic.bytes_sent()),
+        ("received_bytes_total", "Bytes received from devices and peers, TLS included.", traffic.bytes_received()),
+    ]
+}
+
+type OfPeer = fn(&PeerStatus) -> u64;
+
+const PEER_GAUGES: [Figure<OfPeer>; 3] = [
+    ("peer_connected", "1 if this node and the peer follow each other's logs.", |peer| peer.connected.into()),
+    ("peer_behind_bytes", "How much of the peer's log this node has yet to read.", |peer| peer.behind_bytes),
+    ("peer_unacknowledged_bytes", "How much of this node's log the peer has yet to acknowledge.", |peer| {
+        peer.unacknowledged_bytes
+    }),
+];
