@@ -1,0 +1,55 @@
+//! A device's content: adding changes to a type's files, and giving those files up.
+
+use instep_model::{Change, SpaceId, TreeId, TypeName};
+
+use crate::{Error, Result, Store, Stub, Tip, index::TypeState, log::put_record, record::Link};
+
+const DEVICES_ONLY: Error = Error::Invalid("a node keeps changes in its log");
+
+impl Store {
+    /// On a device: stores a change that is [`Fit::New`], and advances `tip`. Then pass the stub to [`Store::update`].
+    pub fn append(&mut self, space: SpaceId, ty: &TypeName, tip: &mut Tip, change: &Change) -> Result<()> {
+        if self.log.is_some() {
+            return Err(DEVICES_ONLY);
+        }
+        let (number, salt) = (self.index.add_type(space, ty), self.index.folder.salt);
+        let TypeState { content, .. } = self.index.edit(number).ok_or(DEVICES_ONLY)?;
+        let offset = content.end + content.uncommitted.len() as u64;
+        if tip.last.is_some_and(|last| !(content.start..offset).contains(&last)) {
+            return Err(Error::Invalid("the tip is not in this type's content"));
+        }
+        put_record(&mut content.uncommitted, salt, offset, offset, |out| Link::put(out, tip.last, change));
+        tip.last = Some(offset);
+        tip.heads.advance(change);
+        Ok(())
+    }
+
+    /// On a device: empties the held heads of all of a type's trees but `keep`, and frees the disk. Takes time for `keep` alone.
+    pub fn narrow(&mut self, space: SpaceId, ty: &TypeName, keep: &[TreeId]) -> Result<()> {
+        let Some(number) = self.index.catalog.number(space, ty) else { return Ok(()) };
+        let mut kept = Vec::new();
+        for &id in keep {
+            let Some(stub) = self.index.stub(number, id)? else { continue };
+            match self.history(space, ty, id, &stub.held).collect::<Result<Vec<_>>>() {
+                Err(Error::Damaged(_)) => {}
+                history => kept.push((stub, history?)),
+            }
+        }
+        let Some(TypeState { summary, content, files: Some(files), recount, .. }) = self.index.edit(number) else {
+            return Err(DEVICES_ONLY);
+        };
+        // Every stub now points before the start, which reads as holding nothing.
+        let start = files.boundary_from(content.end + std::mem::take(&mut content.uncommitted).len() as u64);
+        (content.start, content.end, summary.present) = (start, start, 0);
+        recount.iter_mut().for_each(|recount| recount.tally.summary.present = 0);
+        self.index.drop_content_before(number, start);
+        self.index.settle_next();
+        self.index.forget_recent();
+        for (stub, history) in kept {
+            let mut held = Tip::default();
+            history.iter().rev().try_for_each(|stored| self.append(space, ty, &mut held, &stored.change))?;
+            self.update(space, ty, &Stub { held, ..stub })?;
+        }
+        Ok(())
+    }
+}

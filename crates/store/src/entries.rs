@@ -1,0 +1,213 @@
+//! Reading and writing trees' entries, and the summaries that follow from them.
+
+use instep_model::{Digest, Heads, Prefix, Root, SetHash, SpaceId, TreeId, TypeName};
+
+use crate::{
+    Error, Result, Store, Stub, Summary,
+    index::TableId,
+    stub::{decode_root, encode_root, tree_key, tree_of},
+    table::Cursor,
+};
+
+/// The trees that share a prefix.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Found {
+    /// There is none.
+    None,
+    /// There is exactly one.
+    One(Stub),
+    /// There are several: scan from the prefix to see them.
+    Many,
+}
+
+fn prefix_key(number: u64, prefix: Prefix) -> [u8; 16] {
+    (u128::from(number) << 64 | u128::from(prefix.0)).to_be_bytes()
+}
+
+impl Store {
+    /// The spaces that have or had trees, in order.
+    pub fn spaces(&self) -> impl Iterator<Item = SpaceId> {
+        self.index.catalog.spaces()
+    }
+
+    /// A space's types that have or had trees, in order.
+    pub fn types(&self, space: SpaceId) -> impl Iterator<Item = (&TypeName, Summary)> {
+        self.index.catalog.types(space).map(|(_, state)| (&state.ty, state.summary))
+    }
+
+    /// A type's counts. All zero for an unknown type.
+    pub fn summary(&self, space: SpaceId, ty: &TypeName) -> Summary {
+        self.index.catalog.find(space, ty).map(|(_, state)| state.summary).unwrap_or_default()
+    }
+
+    /// The digest of a type's known heads. Cached between updates.
+    pub fn digest(&self, space: SpaceId, ty: &TypeName) -> Digest {
+        self.index.catalog.find(space, ty).map_or_else(|| SetHash::default().digest(), |(_, state)| state.digest())
+    }
+
+    /// The digest of all of a space's types.
+    pub fn space_digest(&self, space: SpaceId) -> Digest {
+        instep_model::space_digest(self.index.catalog.types(space).map(|(_, state)| (state.ty.clone(), state.digest())))
+    }
+
+    /// The full hash behind [`Store::digest`].
+    pub fn set_hash(&self, space: SpaceId, ty: &TypeName) -> Result<SetHash> {
+        self.index.catalog.number(space, ty).map_or_else(|| Ok(SetHash::default()), |number| self.index.hash(number))
+    }
+
+    /// A tree's stub.
+    pub fn stub(&self, space: SpaceId, ty: &TypeName, id: TreeId) -> Result<Option<Stub>> {
+        self.index.catalog.number(space, ty).map_or(Ok(None), |number| self.index.stub(number, id))
+    }
+
+    /// The stub with this prefix.
+    pub fn find_prefix(&self, space: SpaceId, ty: &TypeName, prefix: Prefix) -> Result<Found> {
+        let Some((number, state)) = self.index.catalog.find(space, ty) else { return Ok(Found::None) };
+        let entries = self.index.table(TableId::Stubs).lookup(&prefix_key(number, prefix))?;
+        let mut stubs = self.stubs(entries, number, state.content.start);
+        let Some(stub) = stubs.next().transpose()? else { return Ok(Found::None) };
+        if stubs.next().transpose()?.is_some() {
+            return Ok(Found::Many);
+        }
+        self.index.remember(number, stub.id, Some(&stub));
+        Ok(Found::One(stub))
+    }
+
+    /// A tree's type and stub, from its id alone.
+    pub fn find(&self, space: SpaceId, id: TreeId) -> Result<Option<(TypeName, Stub)>> {
+        for (number, state) in self.index.catalog.types(space) {
+            if let Some(stub) = self.index.stub(number, id)? {
+                // Only the root says that the tree has this type.
+                return Ok(self.root(space, &state.ty, id)?.map(|root| (root.ty, stub)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// A tree's skip record, checked against its id.
+    pub fn root(&self, space: SpaceId, ty: &TypeName, id: TreeId) -> Result<Option<Root>> {
+        let Some(number) = self.index.catalog.number(space, ty) else { return Ok(None) };
+        let decode = |bytes: &[u8]| decode_root(space, ty, id, bytes);
+        match self.index.table(TableId::Roots).get(&tree_key(number, id), decode)?.flatten() {
+            None => self.index.stub(number, id)?.map_or(Ok(None), |stub| self.lacks_root(number, &stub)),
+            root => Ok(root),
+        }
+    }
+
+    /// Deals with a stub that has no sound skip record. A node has the root in its log too.
+    fn lacks_root(&self, number: u64, stub: &Stub) -> Result<Option<Root>> {
+        self.suspect_type(number);
+        match self.logged_root(number, stub) {
+            Err(Error::Damaged(_)) => Ok(None),
+            other => other,
+        }
+    }
+
+    #[inline]
+    fn stubs<'a>(&'a self, entries: Cursor<'a>, number: u64, content_start: u64) -> impl Iterator<Item = Result<Stub>> {
+        entries.map(move |key, value| {
+            Stub::decode(tree_of(key), value, content_start).inspect_err(|_| self.suspect_type(number)).ok()
+        })
+    }
+
+    /// A type's number, and a cursor on its part of `table`.
+    fn scan_table(&self, table: TableId, space: SpaceId, ty: &TypeName, from: Prefix) -> (u64, Cursor<'_>) {
+        match self.index.catalog.number(space, ty) {
+            Some(number) => (number, self.index.table(table).scan(&number.to_be_bytes(), &prefix_key(number, from))),
+            None => (0, Cursor::new(&[], false)),
+        }
+    }
+
+    /// A type's stubs in id order, from the first whose prefix is not less than `from`.
+    pub fn scan<'a>(
+        &'a self,
+        space: SpaceId,
+        ty: &TypeName,
+        from: Prefix,
+    ) -> impl Iterator<Item = Result<Stub>> + use<'a> {
+        let (number, entries) = self.scan_table(TableId::Stubs, space, ty, from);
+        self.stubs(entries, number, self.index.catalog.get(number).map_or(0, |state| state.content.start))
+    }
+
+    /// [`Store::scan`] with roots. It passes over a stub whose root is lost.
+    pub fn scan_with_roots<'a>(
+        &'a self,
+        space: SpaceId,
+        ty: &TypeName,
+        from: Prefix,
+    ) -> impl Iterator<Item = Result<(Stub, Root)>> + use<'a> {
+        let (stubs, (number, mut roots)) =
+            (self.scan(space, ty, from), self.scan_table(TableId::Roots, space, ty, from));
+        let ty = ty.clone();
+        let mut join = move |stub: Stub| {
+            let key = tree_key(number, stub.id);
+            while roots.key() < &key[..] && roots.advance()? {}
+            let record = roots.value().filter(|_| roots.key() == key);
+            let root = match record.and_then(|bytes| decode_root(space, &ty, stub.id, bytes)) {
+                None => self.lacks_root(number, &stub)?,
+                root => root,
+            };
+            Ok(root.map(|root| (stub, root)))
+        };
+        stubs.filter_map(move |stub| stub.and_then(&mut join).transpose())
+    }
+
+    /// Stores a skip record and sets the tree's known heads, keeping the rest of its stub if it has one.
+    pub fn insert(&mut self, root: &Root, known: Heads) -> Result<TreeId> {
+        self.index.check_room()?;
+        let (number, id) = (self.index.add_type(root.space, &root.ty), root.id());
+        let old = self.index.stub(number, id)?;
+        self.put_root(number, id, root, old.is_some())?;
+        let new = Stub { id, known, ..old.clone().unwrap_or_default() };
+        if old.as_ref() != Some(&new) {
+            self.index.put_stub(number, id, old.as_ref(), Some(&new))?;
+        }
+        self.index.remember(number, id, Some(&new));
+        Ok(id)
+    }
+
+    /// Stores a skip record, unless it is `likely` to be there already and turns out to be.
+    pub(crate) fn put_root(&mut self, number: u64, id: TreeId, root: &Root, likely: bool) -> Result<()> {
+        let (key, record) = (tree_key(number, id), encode_root(root));
+        if !likely || self.index.table(TableId::Roots).get(&key, |stored| stored == record)? != Some(true) {
+            self.index.put(TableId::Roots, &key, Some(&record));
+        }
+        Ok(())
+    }
+
+    /// Replaces the stub of a tree that has an entry. The summary and digest follow. Cheapest right after looking it up.
+    pub fn update(&mut self, space: SpaceId, ty: &TypeName, stub: &Stub) -> Result<()> {
+        const NO_ENTRY: Error = Error::Invalid("the tree has no entry to update");
+        self.index.check_room()?;
+        let (number, state) = self.index.catalog.find(space, ty).ok_or(NO_ENTRY)?;
+        if stub.held.last.is_some() == stub.held.heads.is_empty() {
+            return Err(Error::Invalid("held heads and a last change go together"));
+        }
+        if stub.held.last.is_some_and(|last| last < state.content.start) {
+            return Err(Error::Invalid("the held changes have been narrowed away"));
+        }
+        let old = self.index.stub(number, stub.id)?.ok_or(NO_ENTRY)?;
+        if old == *stub { Ok(()) } else { self.index.put_stub(number, stub.id, Some(&old), Some(stub)) }
+    }
+
+    /// Removes both halves of a tree's entry, if it has one.
+    pub fn remove(&mut self, space: SpaceId, ty: &TypeName, id: TreeId) -> Result<()> {
+        self.index.check_room()?;
+        self.index.catalog.number(space, ty).map_or(Ok(()), |number| self.remove_entry(number, id))
+    }
+
+    pub(crate) fn remove_entry(&mut self, number: u64, id: TreeId) -> Result<()> {
+        let old = self.index.stub(number, id)?;
+        self.index.put_stub(number, id, old.as_ref(), None)?;
+        self.index.put(TableId::Roots, &tree_key(number, id), None);
+        Ok(())
+    }
+
+    /// Removes all of a space's entries, and on a device its content. Metadata stays.
+    pub fn remove_space(&mut self, space: SpaceId) -> Result<()> {
+        let numbers: Vec<_> = self.index.catalog.types(space).map(|(number, _)| number).collect();
+        numbers.into_iter().for_each(|number| self.index.remove_type(number));
+        self.chains = Default::default();
+        Ok(())
+    }
+}

@@ -1,0 +1,118 @@
+//! The store's folder: its settings, its lock, and the small files that say what it is.
+
+use std::{io::ErrorKind, sync::Arc};
+
+use instep_disk::{Disk, Lock};
+
+use crate::{
+    Error, Result,
+    table::{seal, unseal},
+};
+
+const FORMAT_PATH: &str = "store/format";
+const MAGIC: u64 = u64::from_le_bytes(*b"instep\0\0");
+const VERSION: u64 = 1;
+
+/// Where changes are kept.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Layout {
+    /// In one shared log, outside commits.
+    Node,
+    /// In a file for each type, inside commits.
+    Device,
+}
+
+/// How to open a store.
+#[derive(Debug, Clone)]
+pub struct Config {
+    /// Where changes are kept. Fixed when the store is made.
+    pub layout: Layout,
+    /// Random bits that salt a new store's checksums.
+    pub seed: u64,
+    /// How much the overlay holds before it is written out. Make it tiny in tests.
+    pub overlay_bytes: usize,
+}
+
+impl Config {
+    /// The settings for a node.
+    pub fn node(seed: u64) -> Self {
+        Self { layout: Layout::Node, seed, overlay_bytes: 64 << 20 }
+    }
+
+    /// The settings for a device.
+    pub fn device(seed: u64) -> Self {
+        Self { layout: Layout::Device, seed, overlay_bytes: 10 << 20 }
+    }
+}
+
+/// A locked folder. Jobs hold a clone, so that the lock outlasts their writes.
+#[derive(Debug, Clone)]
+pub struct Folder {
+    pub disk: Arc<dyn Disk>,
+    pub layout: Layout,
+    pub salt: u64,
+    pub overlay_bytes: usize,
+    _lock: Arc<Lock>,
+}
+
+impl Folder {
+    /// Also says whether the store is still to be made.
+    pub fn lock(disk: Arc<dyn Disk>, config: &Config) -> Result<(Self, bool)> {
+        let lock = match disk.lock() {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => return Err(Error::Locked),
+            other => Arc::new(other?),
+        };
+        let stored = read_format(&*disk)?;
+        let (layout, salt) = stored.unwrap_or((config.layout, config.seed));
+        if layout != config.layout {
+            return Err(Error::Format(format!("it holds the store of a {layout:?}").to_lowercase()));
+        }
+        // The format file is written before any data, so data without it must not be taken for a new store.
+        if stored.is_none() {
+            for dir in ["store/log", "store/index-1/commits", "store/content"] {
+                if !disk.list(dir)?.is_empty() {
+                    return Err(Error::Format(format!("it has data, but {FORMAT_PATH} is missing")));
+                }
+            }
+        }
+        Ok((Self { disk, layout, salt, overlay_bytes: config.overlay_bytes, _lock: lock }, stored.is_none()))
+    }
+
+    /// Marks the store as made.
+    pub fn write_format(&self) -> Result<()> {
+        write_numbers(&*self.disk, FORMAT_PATH, &[MAGIC, VERSION, self.layout as u64, self.salt])
+    }
+
+    pub fn is_node(&self) -> bool {
+        self.layout == Layout::Node
+    }
+}
+
+/// The layout and salt of the store, if there is one.
+pub fn read_format(disk: &dyn Disk) -> Result<Option<(Layout, u64)>> {
+    match read_numbers(disk, FORMAT_PATH)?.as_deref() {
+        None => Ok(None),
+        Some(&[MAGIC, VERSION, 0, salt]) => Ok(Some((Layout::Node, salt))),
+        Some(&[MAGIC, VERSION, 1, salt]) => Ok(Some((Layout::Device, salt))),
+        Some(&[MAGIC, version, ..]) if version != VERSION => {
+            Err(Error::Format(format!("it has format {version}, and this program reads format {VERSION}")))
+        }
+        Some(_) => Err(Error::Format(format!("{FORMAT_PATH} is not the file that instep writes"))),
+    }
+}
+
+/// Atomically and durably writes a few numbers, twice over, so that one bad byte loses nothing.
+pub fn write_numbers(disk: &dyn Disk, path: &str, numbers: &[u64]) -> Result<()> {
+    let mut bytes: Vec<u8> = numbers.iter().flat_map(|number| number.to_le_bytes()).collect();
+    seal(&mut bytes, 0, 0);
+    Ok(disk.replace(path, &bytes.repeat(2))?)
+}
+
+/// Reads what [`write_numbers`] wrote, or `None` if the file is missing.
+pub fn read_numbers(disk: &dyn Disk, path: &str) -> Result<Option<Vec<u64>>> {
+    let Some(bytes) = disk.read(path)? else { return Ok(None) };
+    let (first, second) = bytes.split_at(bytes.len() / 2);
+    let sound = unseal(first, 0).or_else(|| unseal(second, 0));
+    let sound = sound.ok_or(Error::Damaged("the format or checkpoint file fails its checksum"))?;
+    Ok(Some(sound.as_chunks().0.iter().map(|number| u64::from_le_bytes(*number)).collect()))
+}

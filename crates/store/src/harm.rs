@@ -1,0 +1,41 @@
+//! Damage on purpose, so that tests can show it being healed.
+
+use instep_model::{SpaceId, TreeId, TypeName};
+
+use crate::{Error, Result, Store, index::TableId, stub::tree_key};
+
+/// One half of a tree's entry.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Half {
+    /// The heads.
+    Stub,
+    /// The root.
+    SkipRecord,
+}
+
+/// What [`Store::harm`] does.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Harm {
+    /// Takes it away.
+    Remove,
+    /// Replaces it with wrong bytes.
+    Garble,
+}
+
+impl Store {
+    /// For tests: harms one half of these trees' entries behind the summary's back, as a bad disk would, and commits.
+    pub fn harm(&mut self, space: SpaceId, ty: &TypeName, trees: &[TreeId], half: Half, harm: Harm) -> Result<()> {
+        let number = self.index.catalog.number(space, ty).ok_or(Error::Invalid("there is no such type"))?;
+        let table = if half == Half::Stub { TableId::Stubs } else { TableId::Roots };
+        for &id in trees {
+            let key = tree_key(number, id);
+            let Some(mut bytes) = self.index.table(table).get(&key, <[u8]>::to_vec)? else { continue };
+            // In a stub this is part of the first head, and in a skip record part of the author.
+            bytes.iter_mut().skip(20).take(1).for_each(|byte| *byte ^= 0x55);
+            self.index.put(table, &key, (harm == Harm::Garble).then_some(&bytes));
+        }
+        // Otherwise opening would count these writes into the summary.
+        self.index.settle_next();
+        self.commit()
+    }
+}

@@ -1,0 +1,222 @@
+//! The types that have trees, each under a number that is never used again, with its summary and digest.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+};
+
+use instep_model::{
+    Digest, SetHash, SpaceId, TreeId, TypeName,
+    codec::{Reader, put_varint},
+};
+
+use crate::{
+    Offset, Result, Stub,
+    log::Segments,
+    record::{put_type, read_type},
+};
+
+/// What the store keeps up to date about a type. Always in memory.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Summary {
+    /// How many stubs there are.
+    pub trees: u64,
+    /// How many of them are present.
+    pub present: u64,
+    /// The largest [`Stub::changed`].
+    pub changed: Offset,
+}
+
+/// A summary and a hash of some stubs.
+#[derive(Debug, Clone, Default)]
+pub struct Tally {
+    pub summary: Summary,
+    pub hash: SetHash,
+}
+
+impl Tally {
+    pub fn count(&mut self, old: Option<&Stub>, new: Option<&Stub>) {
+        self.summary.count(old, new);
+        rehash(&mut self.hash, old, new);
+    }
+}
+
+impl Summary {
+    /// Follows the replacement of a stub. After damage the counts may be too low, until the scrub mends them.
+    pub(crate) fn count(&mut self, old: Option<&Stub>, new: Option<&Stub>) {
+        let present = |stub: Option<&Stub>| u64::from(stub.is_some_and(Stub::is_present));
+        self.trees = (self.trees + u64::from(new.is_some())).saturating_sub(old.is_some().into());
+        self.present = (self.present + present(new)).saturating_sub(present(old));
+        self.changed = self.changed.max(new.map_or(0, |stub| stub.changed));
+    }
+}
+
+/// Whether replacing a stub moves the digest.
+pub fn moves_digest(old: Option<&Stub>, new: Option<&Stub>) -> bool {
+    old.map(|stub| &stub.known) != new.map(|stub| &stub.known)
+}
+
+/// Follows the replacement of a stub.
+pub fn rehash(hash: &mut SetHash, old: Option<&Stub>, new: Option<&Stub>) {
+    if moves_digest(old, new) {
+        old.inspect(|stub| hash.remove(&stub.id, &stub.known));
+        new.inspect(|stub| hash.insert(&stub.id, &stub.known));
+    }
+}
+
+/// A scrub's tally of the stubs before `next`, which writes to those stubs keep true.
+#[derive(Debug, Clone, Default)]
+pub struct Recount {
+    pub next: TreeId,
+    pub tally: Tally,
+    /// Whether it has dropped any entry.
+    pub dropped: bool,
+}
+
+/// A device's stored changes of one type.
+#[derive(Debug, Clone, Default)]
+pub struct Content {
+    /// Whatever lay before this has been narrowed away.
+    pub start: Offset,
+    /// Where the committed records end.
+    pub end: Offset,
+    /// The uncommitted records, which follow them.
+    pub uncommitted: Vec<u8>,
+}
+
+#[derive(Debug, Clone)]
+pub struct TypeState {
+    pub space: SpaceId,
+    pub ty: TypeName,
+    pub summary: Summary,
+    /// In memory only while it differs from the stored one.
+    pub hash: Option<SetHash>,
+    /// Set whenever `hash` is not in memory.
+    pub digest: OnceLock<Digest>,
+    pub content: Content,
+    /// Where the content is. A node has none.
+    pub files: Option<Arc<Segments>>,
+    pub recount: Option<Box<Recount>>,
+}
+
+impl TypeState {
+    pub fn new(space: SpaceId, ty: TypeName) -> Self {
+        let (summary, digest, content) = Default::default();
+        Self { space, ty, summary, hash: Some(SetHash::default()), digest, content, files: None, recount: None }
+    }
+
+    pub fn digest(&self) -> Digest {
+        *self.digest.get_or_init(|| self.hash.as_ref().map(SetHash::digest).unwrap_or_default())
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let mut out = Vec::new();
+        put_type(&mut out, self.space, &self.ty);
+        out.extend_from_slice(&self.digest().0);
+        let Summary { trees, present, changed } = self.summary;
+        for number in [trees, present, changed, self.content.start, self.content.end] {
+            put_varint(&mut out, number);
+        }
+        out
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        let input = &mut Reader::new(bytes);
+        let (space, ty) = read_type(input)?;
+        let digest = Digest(input.array()?).into();
+        let summary = Summary { trees: input.varint()?, present: input.varint()?, changed: input.varint()? };
+        let content = Content { start: input.varint()?, end: input.varint()?, uncommitted: Vec::new() };
+        Ok(Self { space, ty, summary, hash: None, digest, content, files: None, recount: None })
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Catalog {
+    numbers: BTreeMap<SpaceId, BTreeMap<TypeName, u64>>,
+    states: BTreeMap<u64, Box<TypeState>>,
+    /// How each type that has uncommitted changes was before them.
+    undo: BTreeMap<u64, Option<Box<TypeState>>>,
+}
+
+impl Catalog {
+    pub fn number(&self, space: SpaceId, ty: &TypeName) -> Option<u64> {
+        self.numbers.get(&space)?.get(ty).copied()
+    }
+
+    pub fn get(&self, number: u64) -> Option<&TypeState> {
+        self.states.get(&number).map(|state| &**state)
+    }
+
+    pub fn find(&self, space: SpaceId, ty: &TypeName) -> Option<(u64, &TypeState)> {
+        self.number(space, ty).and_then(|number| Some((number, self.get(number)?)))
+    }
+
+    /// The state, for a change that a rollback undoes.
+    pub fn edit(&mut self, number: u64) -> Option<&mut TypeState> {
+        let state = self.states.get_mut(&number)?;
+        self.undo.entry(number).or_insert_with(|| Some(state.clone()));
+        Some(state)
+    }
+
+    /// Adds a type, or removes it.
+    pub fn set(&mut self, number: u64, state: Option<TypeState>) {
+        let before = self.replace(number, state.map(Box::new));
+        self.undo.entry(number).or_insert(before);
+    }
+
+    fn replace(&mut self, number: u64, state: Option<Box<TypeState>>) -> Option<Box<TypeState>> {
+        let before = self.states.remove(&number);
+        if let Some(before) = &before
+            && let Some(types) = self.numbers.get_mut(&before.space)
+            && types.get(&before.ty) == Some(&number)
+        {
+            types.remove(&before.ty);
+            if types.is_empty() {
+                self.numbers.remove(&before.space);
+            }
+        }
+        if let Some(state) = state {
+            self.numbers.entry(state.space).or_default().insert(state.ty.clone(), number);
+            self.states.insert(number, state);
+        }
+        before
+    }
+
+    pub fn spaces(&self) -> impl Iterator<Item = SpaceId> {
+        self.numbers.keys().copied()
+    }
+
+    /// A space's types, by name.
+    pub fn types(&self, space: SpaceId) -> impl Iterator<Item = (u64, &TypeState)> {
+        let numbers = self.numbers.get(&space).into_iter().flat_map(BTreeMap::values);
+        numbers.filter_map(|&number| Some((number, self.get(number)?)))
+    }
+
+    /// The types from number `first` on.
+    pub fn from(&self, first: u64) -> impl DoubleEndedIterator<Item = (u64, &TypeState)> {
+        self.states.range(first..).map(|(&number, state)| (number, &**state))
+    }
+
+    /// The types that have uncommitted changes.
+    pub fn edited(&self) -> Vec<u64> {
+        self.undo.keys().copied().collect()
+    }
+
+    /// Frees a hash that has been stored.
+    pub fn unload_hash(&mut self, number: u64) {
+        if let Some(state) = self.states.get_mut(&number) {
+            state.digest();
+            state.hash = None;
+        }
+    }
+
+    pub fn commit(&mut self) {
+        self.undo.clear();
+    }
+
+    pub fn rollback(&mut self) {
+        while let Some((number, before)) = self.undo.pop_last() {
+            self.replace(number, before);
+        }
+    }
+}

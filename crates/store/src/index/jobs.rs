@@ -1,0 +1,336 @@
+//! The index's background work: flushing overlays to runs, merging runs, syncing commits, and deleting files.
+
+use std::{collections::BTreeMap, io, ops::Range, sync::Arc, sync::atomic::Ordering};
+
+use instep_disk::{Job, Ticket};
+
+use super::{
+    Index, TableId,
+    open::{checkpoint_path, index_dir},
+    operation::{self, Operation},
+};
+use crate::{
+    Error, Offset, Result,
+    folder::{Folder, write_numbers},
+    log::{Log, Segments, View},
+    table::{LiveTypes, Remains, Rewrite, Run, Table},
+};
+
+/// Opening replays the commits since the last flush, so those too are limited, to this many overlays' worth.
+const COMMIT_BYTES_PER_OVERLAY_BYTE: usize = 3;
+/// Commits are refused once the overlay is this many times its size, and at least `OVERFLOW_BYTES`.
+const OVERFLOW_FACTOR: usize = 6;
+const OVERFLOW_BYTES: usize = 60 << 20;
+/// Commits that nobody asks to have synced are synced at this size, which frees their memory.
+const UNSYNCED_BYTES: u64 = 1 << 20;
+
+/// A job that makes a log durable, while it is out.
+pub type SyncJob = Option<Ticket<io::Result<()>>>;
+
+/// A job for `log`, unless it is durable or `slot` has one out.
+pub fn sync_job(label: &'static str, folder: &Folder, log: &Log, slot: &mut SyncJob) -> Option<Job> {
+    if slot.is_some() || log.synced() == log.end() {
+        return None;
+    }
+    let save = log.saver();
+    Some(start(label, folder, slot, save))
+}
+
+/// Makes a job that holds the folder's lock while it works, and puts its ticket in `slot`.
+fn start<T: Send + 'static>(
+    label: &'static str,
+    folder: &Folder,
+    slot: &mut Option<Ticket<T>>,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Job {
+    let folder = folder.clone();
+    let (job, ticket) = Job::new(label, move || (work(), drop(folder)).0);
+    *slot = Some(ticket);
+    job
+}
+
+/// The result of the job in `slot`, once it has one.
+fn finished<T>(slot: &mut Option<Ticket<T>>) -> Option<T> {
+    slot.as_ref()?.take().inspect(|_| *slot = None)
+}
+
+/// Spaces out the attempts at work that fails. With no clock here, it counts the times that a job is asked for.
+#[derive(Debug, Default)]
+struct Backoff {
+    failures: u32,
+    asks_left: u32,
+}
+
+impl Backoff {
+    fn is_over(&mut self) -> bool {
+        let over = self.asks_left == 0;
+        self.asks_left = self.asks_left.saturating_sub(1);
+        over
+    }
+
+    fn note<T>(&mut self, result: Result<T>, most_asks: u32, error: &mut Option<Error>) -> Option<T> {
+        self.failures = if result.is_ok() { 0 } else { (self.failures + 1).min(16) };
+        self.asks_left = most_asks.min((1 << self.failures) - 1);
+        result.map_err(|failure| *error = Some(failure)).ok()
+    }
+}
+
+/// Something to free off the caller's thread.
+#[derive(Debug)]
+pub enum Cleanup {
+    /// The content files before an offset.
+    Content(Arc<Segments>, Offset),
+    /// Replaced overlays and runs. Closing a deleted file is what frees its blocks.
+    Remains(#[expect(dead_code, reason = "held to be dropped")] Remains),
+}
+
+/// The content written since a flush, by type.
+type WrittenContent = BTreeMap<u64, (Arc<Segments>, Range<Offset>)>;
+
+/// Makes all commits up to a point unnecessary.
+#[derive(Debug, Clone)]
+struct Flush {
+    folder: Folder,
+    edition: u64,
+    generation: u64,
+    commit_files: Arc<Segments>,
+    commits: Range<Offset>,
+    content: WrittenContent,
+    /// Whether the content has to be copied from the commits again, because writes of it may have been lost.
+    recopy: bool,
+    rewrites: Vec<Rewrite>,
+    live: LiveTypes,
+}
+
+impl Flush {
+    fn run(&self) -> Result<Vec<Run>> {
+        let Folder { disk, salt, .. } = &self.folder;
+        if self.recopy {
+            let commits = View { segments: &self.commit_files, salt: *salt, tail_start: self.commits.end, tail: &[] };
+            copy_content(commits, self.commits.start, |number, offset, bytes| {
+                self.content.get(&number).map_or(Ok(()), |(files, _)| files.write(offset, bytes))
+            })?;
+        }
+        self.content.values().try_for_each(|(files, range)| files.sync(range.clone()))?;
+        let runs = self.rewrites.iter().map(Rewrite::run).collect::<Result<_>>()?;
+        disk.sync_dir(&index_dir(self.edition))?;
+        write_numbers(&**disk, &checkpoint_path(self.edition), &[self.generation, self.commits.end])?;
+        self.commit_files.drop_before(self.commits.end).ok();
+        Ok(runs)
+    }
+}
+
+/// Passes the content in the commits from `from` on to `write`, with its type's number and its offset.
+pub fn copy_content(
+    commits: View<'_>,
+    from: Offset,
+    mut write: impl FnMut(u64, Offset, &[u8]) -> io::Result<()>,
+) -> Result<()> {
+    let mut records = commits.records(from);
+    while let Some(record) = records.next()? {
+        let Some(body) = record.body else { continue };
+        operation::for_each(body, |operation| match operation {
+            Operation::Content(number, offset, bytes) => Ok(write(number, offset, bytes)?),
+            Operation::Put(..) => Ok(()),
+        })?;
+    }
+    Ok(())
+}
+
+#[derive(Debug, Default)]
+pub struct Jobs {
+    /// The last flush begun, and the end of the commits that it covers.
+    generation: u64,
+    flushed: Offset,
+    content: WrittenContent,
+    /// What [`Flush::recopy`] will be.
+    pub recopy: bool,
+    flush_wanted: bool,
+    /// The flush that has not yet succeeded.
+    flush: Option<Flush>,
+    flushing: Option<Ticket<Result<Vec<Run>>>>,
+    flush_backoff: Backoff,
+    /// The types at the last flush to succeed. Keys of any other type in a run are dead for good.
+    live: LiveTypes,
+    runs_changed: bool,
+    merging: Option<Ticket<Result<(TableId, Run)>>>,
+    merge_backoff: Backoff,
+    syncing: SyncJob,
+    cleanup: Vec<Cleanup>,
+    cleaning: Option<Ticket<(Result<()>, Vec<Cleanup>)>>,
+    /// For syncing and cleaning.
+    chore_backoff: Backoff,
+    error: Option<Error>,
+    /// Whether the overlay has hit its hard limit.
+    pub overflowing: bool,
+}
+
+impl Jobs {
+    pub fn new(generation: u64, flushed: Offset) -> Self {
+        Self { generation, flushed, runs_changed: true, ..Self::default() }
+    }
+
+    pub fn wrote_content(&mut self, number: u64, files: &Arc<Segments>, offset: Offset, len: usize) {
+        let (_, range) = self.content.entry(number).or_insert_with(|| (files.clone(), offset..offset));
+        *range = range.start.min(offset)..range.end.max(offset + len as u64);
+    }
+}
+
+impl Index {
+    /// How full the overlay is.
+    fn load_bytes(&self) -> usize {
+        let commit_bytes = (self.commits.end() - self.jobs.flushed) as usize + self.draft.bytes.len();
+        self.tables.iter().map(Table::overlay_bytes).sum::<usize>().max(commit_bytes / COMMIT_BYTES_PER_OVERLAY_BYTE)
+    }
+
+    pub(super) fn is_flush_due(&self, wanted: bool) -> bool {
+        let due = wanted || self.jobs.flush_wanted || self.load_bytes() >= self.folder.overlay_bytes;
+        due && self.jobs.flush.is_none()
+    }
+
+    /// Follows a commit. With `flush`, which needs it to have been settled, sets the overlays aside.
+    pub(super) fn committed(&mut self, flush: bool, flush_wanted: bool, cleanup: Vec<Cleanup>) {
+        self.jobs.cleanup.extend(cleanup);
+        self.jobs.flush_wanted = !flush && (flush_wanted || self.jobs.flush_wanted);
+        if flush {
+            let jobs = &mut self.jobs;
+            let live = Some(Arc::new(self.catalog.from(0).map(|(number, _)| number).collect()));
+            jobs.generation += 1;
+            let freeze = |table: TableId| {
+                self.tables[table as usize].freeze(jobs.generation, live.clone().filter(|_| table != TableId::Meta))
+            };
+            jobs.flush = Some(Flush {
+                rewrites: TableId::ALL.map(freeze).into(),
+                folder: self.folder.clone(),
+                edition: self.edition,
+                generation: jobs.generation,
+                commit_files: self.commits.segments().clone(),
+                commits: std::mem::replace(&mut jobs.flushed, self.commits.end())..self.commits.end(),
+                content: std::mem::take(&mut jobs.content),
+                recopy: std::mem::take(&mut jobs.recopy),
+                live,
+            });
+        }
+        let limit = OVERFLOW_BYTES.max(OVERFLOW_FACTOR * self.folder.overlay_bytes);
+        self.jobs.overflowing = self.jobs.flush.is_some() && self.load_bytes() >= limit;
+    }
+
+    /// Whether the overlay is full while the last one is still being written. Not while that is failing: then only a
+    /// writer's further attempts bring on the next try.
+    pub fn is_backlogged(&self) -> bool {
+        let writing = self.jobs.flush.is_some() && self.jobs.flush_backoff.asks_left == 0;
+        writing && self.load_bytes() >= self.folder.overlay_bytes
+    }
+
+    /// Takes in the results of the jobs that have run.
+    pub fn collect(&mut self) {
+        let jobs = &mut self.jobs;
+        let mut new_runs = Vec::new();
+        if let Some(result) = finished(&mut jobs.flushing) {
+            if let Some(runs) = jobs.flush_backoff.note(result, 16, &mut jobs.error) {
+                new_runs.extend(TableId::ALL.into_iter().zip(runs));
+                jobs.live = jobs.flush.take().and_then(|flush| flush.live);
+                (jobs.overflowing, jobs.runs_changed) = (false, true);
+            } else if let Some(flush) = &mut jobs.flush {
+                // A failed fsync may also have dropped content that belongs to the flush after this one.
+                (flush.recopy, jobs.recopy) = (true, true);
+            }
+        }
+        if let Some(result) = finished(&mut jobs.merging) {
+            jobs.runs_changed = true;
+            new_runs.extend(jobs.merge_backoff.note(result, 4096, &mut jobs.error));
+        }
+        for (table, run) in new_runs {
+            jobs.cleanup.push(Cleanup::Remains(self.tables[table as usize].install(run)));
+        }
+        if let Some(result) = finished(&mut jobs.syncing) {
+            jobs.chore_backoff.note(result.map_err(Error::from), 16, &mut jobs.error);
+            self.commits.trim();
+        }
+        if let Some((result, left)) = finished(&mut jobs.cleaning) {
+            jobs.chore_backoff.note(result, 16, &mut jobs.error);
+            jobs.cleanup.extend(left);
+        }
+    }
+
+    pub fn take_job_error(&mut self) -> Option<Error> {
+        self.collect();
+        self.jobs.error.take()
+    }
+
+    pub fn sync_job(&mut self) -> Option<Job> {
+        self.collect();
+        sync_job("sync commits", &self.folder, &self.commits, &mut self.jobs.syncing)
+    }
+
+    /// `mended` says whether the loss of every damaged block met so far has been counted.
+    pub fn next_job(&mut self, mended: bool) -> Option<Job> {
+        self.collect();
+        self.flush_job().or_else(|| self.chore_job()).or_else(|| self.merge_job(mended))
+    }
+
+    fn flush_job(&mut self) -> Option<Job> {
+        let jobs = &mut self.jobs;
+        if jobs.flushing.is_some() || !jobs.flush_backoff.is_over() {
+            return None;
+        }
+        let (flush, save) = (jobs.flush.clone()?, self.commits.saver());
+        Some(start("flush", &self.folder, &mut jobs.flushing, move || {
+            save().map_err(Error::from).and_then(|()| flush.run())
+        }))
+    }
+
+    fn chore_job(&mut self) -> Option<Job> {
+        let jobs = &mut self.jobs;
+        if !jobs.chore_backoff.is_over() {
+            return None;
+        }
+        if jobs.cleaning.is_none() && !jobs.cleanup.is_empty() {
+            let mut cleanup = std::mem::take(&mut jobs.cleanup);
+            let is_content = |item: &Cleanup| matches!(item, Cleanup::Content(..));
+            let save = cleanup.iter().any(is_content).then(|| self.commits.saver());
+            return Some(start("clean up", &self.folder, &mut jobs.cleaning, move || {
+                cleanup.retain(is_content);
+                let delete = |item: &Cleanup| match item {
+                    Cleanup::Content(files, offset) => files.drop_before(*offset),
+                    Cleanup::Remains(_) => Ok(()),
+                };
+                match save.map_or(Ok(()), |save| save()).and_then(|()| cleanup.iter().try_for_each(delete)) {
+                    Ok(()) => (Ok(()), Vec::new()),
+                    Err(error) => (Err(error.into()), cleanup),
+                }
+            }));
+        }
+        let due = self.commits.end() - self.commits.synced() >= UNSYNCED_BYTES && jobs.flushing.is_none();
+        due.then(|| sync_job("sync commits", &self.folder, &self.commits, &mut jobs.syncing))?
+    }
+
+    fn merge_job(&mut self, mended: bool) -> Option<Job> {
+        if self.jobs.merging.is_some() || !self.jobs.merge_backoff.is_over() {
+            return None;
+        }
+        let mended = mended && !self.folder.is_node() && !self.alarm.load(Ordering::Acquire);
+        // Jobs are asked for all the time, and the answer only changes with the runs.
+        if !(std::mem::take(&mut self.jobs.runs_changed) || (mended && self.holes() > 0)) {
+            return None;
+        }
+        let trees = self.catalog.from(0).map(|(_, state)| state.summary.trees).sum();
+        let (id, rewrite) = TableId::ALL.into_iter().find_map(|id| {
+            let table = Some(self.table(id)).filter(|table| mended || table.holes() == 0)?;
+            let of_trees = id != TableId::Meta;
+            let live = self.jobs.live.clone().filter(|_| of_trees);
+            Some((id, table.plan_merge(of_trees.then_some(trees), live)?))
+        })?;
+        // The merge removes the trace of any damage, so what was done about it has to be durable first.
+        let save = (self.table(id).holes() > 0).then(|| self.commits.saver());
+        let (disk, dir) = (self.folder.disk.clone(), index_dir(self.edition));
+        Some(start("merge", &self.folder, &mut self.jobs.merging, move || {
+            save.map_or(Ok(()), |save| save())?;
+            let run = rewrite.run()?;
+            disk.sync_dir(&dir)?;
+            // Opening deletes what this fails to.
+            rewrite.replaced().for_each(|path| drop(disk.remove(&path)));
+            Ok((id, run))
+        }))
+    }
+}

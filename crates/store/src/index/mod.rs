@@ -1,0 +1,338 @@
+//! The index: three tables and the catalog of types, changed together by commits in one log.
+//!
+//! A type's hash is 2 KiB, too much for every commit. So the catalog is stored only by *settled* commits, and opening
+//! works out the effect of the few commits after the last of those from the stubs that they replace.
+
+mod catalog;
+mod jobs;
+mod open;
+mod operation;
+
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, Mutex, OnceLock, atomic::AtomicBool},
+};
+
+use catalog::{Catalog, moves_digest, rehash};
+pub use catalog::{Recount, Summary, Tally, TypeState};
+use instep_model::{SetHash, SpaceId, TreeId, TypeName};
+use jobs::{Cleanup, Jobs};
+pub use jobs::{SyncJob, sync_job};
+use operation::{Draft, Operation};
+
+use crate::{
+    Error, Result, Stub,
+    folder::Folder,
+    locked,
+    log::{BODY_BYTES, Log, Segments},
+    stub::tree_key,
+    table::Table,
+};
+
+/// A commit settles once this many stubs have been written since the last that did,
+const SETTLE_STUBS: usize = 2048;
+/// provided that they are this many for each hash that it has to store,
+const SETTLE_STUBS_PER_TYPE: usize = 32;
+/// or once this many hashes are in memory.
+const SETTLE_TYPES: usize = 8192;
+const CONTENT_SEGMENT_BYTES: u64 = 256 << 20;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum TableId {
+    Stubs,
+    Roots,
+    Meta,
+}
+
+impl TableId {
+    const ALL: [Self; 3] = [Self::Stubs, Self::Roots, Self::Meta];
+}
+
+/// The first byte of a key in the metadata table.
+#[derive(Debug, Clone, Copy)]
+pub enum Section {
+    Type = 1,
+    Hash = 2,
+    LogMark = 3,
+    Patch = 4,
+    ScrubMark = 5,
+    Caller = 6,
+}
+
+impl Section {
+    pub fn key(self, number: u64) -> [u8; 9] {
+        let mut key = [self as u8; 9];
+        key[1..].copy_from_slice(&number.to_be_bytes());
+        key
+    }
+}
+
+/// The big-endian number that ends `bytes`.
+pub fn last_number(bytes: &[u8]) -> u64 {
+    u64::from_be_bytes(bytes.last_chunk().copied().unwrap_or_default())
+}
+
+/// What waits for the commit being made, apart from the tables and the catalog.
+#[derive(Debug, Default)]
+struct Uncommitted {
+    must_settle: bool,
+    must_flush: bool,
+    cleanup: Vec<Cleanup>,
+}
+
+#[derive(Debug)]
+pub struct Index {
+    pub folder: Folder,
+    /// Counts the times that the index has been started afresh, and names its folder.
+    edition: u64,
+    tables: [Table; 3],
+    pub commits: Log,
+    pub catalog: Catalog,
+    draft: Draft,
+    uncommitted: Uncommitted,
+    /// The types whose stored state is out of date, and the stubs written since it was not.
+    unsettled: BTreeSet<u64>,
+    unsettled_stubs: usize,
+    jobs: Jobs,
+    /// Raised when a damaged block or hash is first met.
+    pub alarm: Arc<AtomicBool>,
+    /// The last stub looked up, and its type's number: most writes follow a lookup.
+    recent: Mutex<Option<(u64, TreeId, Option<Stub>)>>,
+    scratch: Vec<u8>,
+    /// Whether anything has been committed since opening.
+    written: bool,
+}
+
+impl Index {
+    pub fn table(&self, table: TableId) -> &Table {
+        &self.tables[table as usize]
+    }
+
+    /// Sets or removes a key, with no effect on the catalog.
+    pub fn put(&mut self, table: TableId, key: &[u8], value: Option<&[u8]>) {
+        if table == TableId::Stubs {
+            self.forget_recent();
+        }
+        self.draft.push(Operation::Put(table, key, value));
+        self.tables[table as usize].put(key, value);
+    }
+
+    pub fn put_number(&mut self, section: Section, number: u64, value: u64) {
+        self.put(TableId::Meta, &section.key(number), Some(&value.to_be_bytes()));
+    }
+
+    pub fn number(&self, section: Section, number: u64) -> Result<Option<u64>> {
+        self.table(TableId::Meta).get(&section.key(number), last_number)
+    }
+
+    pub fn forget_recent(&mut self) {
+        self.recent = Mutex::default();
+    }
+
+    pub fn remember(&self, number: u64, id: TreeId, stub: Option<&Stub>) {
+        *locked(&self.recent) = Some((number, id, stub.cloned()));
+    }
+
+    /// A tree's stub. One that does not decode is absent.
+    pub fn stub(&self, number: u64, id: TreeId) -> Result<Option<Stub>> {
+        if let Some((_, _, stub)) = locked(&self.recent).as_ref().filter(|recent| (recent.0, recent.1) == (number, id))
+        {
+            return Ok(stub.clone());
+        }
+        let Some(state) = self.catalog.get(number) else { return Ok(None) };
+        let decode = |bytes: &[u8]| Stub::decode(id, bytes, state.content.start).ok();
+        let stub = self.table(TableId::Stubs).get(&tree_key(number, id), decode)?.flatten();
+        self.remember(number, id, stub.as_ref());
+        Ok(stub)
+    }
+
+    /// Replaces `old`, the stored stub of `id`, and keeps the catalog true.
+    pub fn put_stub(&mut self, number: u64, id: TreeId, old: Option<&Stub>, new: Option<&Stub>) -> Result<()> {
+        self.count(number, id, old, new)?;
+        let mut bytes = std::mem::take(&mut self.scratch);
+        bytes.clear();
+        new.inspect(|stub| stub.encode(&mut bytes));
+        self.put(TableId::Stubs, &tree_key(number, id), new.map(|_| &bytes[..]));
+        self.scratch = bytes;
+        Ok(())
+    }
+
+    fn count(&mut self, number: u64, id: TreeId, old: Option<&Stub>, new: Option<&Stub>) -> Result<()> {
+        let unloaded = moves_digest(old, new) && self.catalog.get(number).is_some_and(|state| state.hash.is_none());
+        let loaded = unloaded.then(|| self.hash(number)).transpose()?;
+        self.unsettled_stubs += 1;
+        let Some(state) = self.edit(number) else { return Ok(()) };
+        state.summary.count(old, new);
+        if moves_digest(old, new) {
+            rehash(state.hash.get_or_insert_with(|| loaded.unwrap_or_default()), old, new);
+            state.digest = OnceLock::new();
+        }
+        if let Some(recount) = state.recount.as_mut().filter(|recount| id < recount.next) {
+            recount.tally.count(old, new);
+        }
+        Ok(())
+    }
+
+    /// A type's hash. One that is lost raises the alarm, and on a device reads as empty until it is counted again.
+    pub fn hash(&self, number: u64) -> Result<SetHash> {
+        let Some(state) = self.catalog.get(number) else { return Ok(SetHash::default()) };
+        if let Some(hash) = &state.hash {
+            return Ok(hash.clone());
+        }
+        let decode = |bytes: &[u8]| bytes.try_into().ok().map(SetHash::from_bytes);
+        let stored = self.table(TableId::Meta).get(&Section::Hash.key(number), decode)?.flatten();
+        stored.filter(|hash| hash.digest() == state.digest()).map(Ok).unwrap_or_else(|| {
+            self.alarm.store(true, std::sync::atomic::Ordering::Release);
+            if self.folder.is_node() { Err(Error::Damaged("a type's hash is lost")) } else { Ok(SetHash::default()) }
+        })
+    }
+
+    /// A type's state, for a change that has to be stored.
+    pub fn edit(&mut self, number: u64) -> Option<&mut TypeState> {
+        self.unsettled.insert(number);
+        self.catalog.edit(number)
+    }
+
+    /// Makes the next commit store the catalog. Needed after any change to it that does not follow from the stubs.
+    pub fn settle_next(&mut self) {
+        self.uncommitted.must_settle = true;
+    }
+
+    /// The number of a type, which is added if it is new.
+    pub fn add_type(&mut self, space: SpaceId, ty: &TypeName) -> u64 {
+        self.catalog.number(space, ty).unwrap_or_else(|| {
+            // The log's end only grows, and by more than a byte for each type, so no stored key has this number.
+            let after_all = self.catalog.from(0).next_back().map_or(0, |(number, _)| number + 1);
+            let number = after_all.max(self.commits.end() + self.draft.bytes.len() as u64);
+            let state = TypeState { files: self.content_files(number), ..TypeState::new(space, ty.clone()) };
+            self.catalog.set(number, Some(state));
+            self.unsettled.insert(number);
+            self.settle_next();
+            number
+        })
+    }
+
+    fn content_files(&self, number: u64) -> Option<Arc<Segments>> {
+        let files =
+            || Segments::new(self.folder.disk.clone(), format!("store/content/{number}"), CONTENT_SEGMENT_BYTES);
+        (!self.folder.is_node()).then(files)
+    }
+
+    /// Removes a type at once. Its entries stay, out of reach, until merges drop them.
+    pub fn remove_type(&mut self, number: u64) {
+        self.drop_content_before(number, u64::MAX);
+        self.catalog.set(number, None);
+        for section in [Section::Type, Section::Hash] {
+            self.put(TableId::Meta, &section.key(number), None);
+        }
+        self.forget_recent();
+        self.settle_next();
+        self.uncommitted.must_flush = true;
+    }
+
+    /// Has content files deleted once the next commit is durable.
+    pub fn drop_content_before(&mut self, number: u64, offset: u64) {
+        let files = self.catalog.get(number).and_then(|state| state.files.clone());
+        self.uncommitted.cleanup.extend(files.map(|files| Cleanup::Content(files, offset)));
+    }
+
+    /// Refuses a write that would make the commit too large to hold.
+    pub fn check_room(&self) -> Result<()> {
+        if self.draft.bytes.len() < BODY_BYTES { Ok(()) } else { Err(Error::Invalid("a commit is limited to 1 GiB")) }
+    }
+
+    /// How many damaged blocks have been met and not yet merged away.
+    pub fn holes(&self) -> usize {
+        self.tables.iter().map(Table::holes).sum()
+    }
+
+    /// Whether a commit would have anything to store.
+    pub fn has_writes(&self) -> bool {
+        !self.draft.bytes.is_empty() || self.uncommitted.must_settle
+    }
+
+    pub fn commit(&mut self, durably: bool) -> Result<()> {
+        let result = self.try_commit(durably);
+        if result.is_err() {
+            self.rollback();
+        }
+        result
+    }
+
+    fn try_commit(&mut self, durably: bool) -> Result<()> {
+        if self.has_writes() && self.jobs.overflowing {
+            return Err(Error::Full);
+        }
+        self.write_content()?;
+        let flush = self.has_writes() && self.is_flush_due(self.uncommitted.must_flush);
+        let types = self.unsettled.len();
+        let due = self.unsettled_stubs >= SETTLE_STUBS.max(SETTLE_STUBS_PER_TYPE * types) || types >= SETTLE_TYPES;
+        let settle = self.has_writes() && (flush || due || self.uncommitted.must_settle);
+        if settle {
+            self.store_catalog();
+        }
+        self.check_room()?;
+        let end = self.commits.end();
+        if self.has_writes() {
+            self.commits.append(|out| {
+                out.push(if settle { operation::SETTLED } else { 0 });
+                out.extend_from_slice(&self.draft.bytes);
+            });
+            self.written = true;
+        }
+        if durably && let Err(error) = self.commits.sync() {
+            self.commits.take_back(end);
+            return Err(error.into());
+        }
+        self.tables.iter_mut().for_each(Table::commit);
+        self.catalog.commit();
+        self.draft.clear();
+        if settle {
+            std::mem::take(&mut self.unsettled).into_iter().for_each(|number| self.catalog.unload_hash(number));
+            self.unsettled_stubs = 0;
+        }
+        let Uncommitted { must_flush, cleanup, .. } = std::mem::take(&mut self.uncommitted);
+        self.committed(flush, must_flush, cleanup);
+        Ok(())
+    }
+
+    /// Writes new content to its files, unsynced, and copies it into the commit, whose one fsync then covers it.
+    fn write_content(&mut self) -> Result<()> {
+        for number in self.catalog.edited() {
+            let Some(TypeState { content, files: Some(files), .. }) = self.catalog.edit(number) else { continue };
+            let bytes = std::mem::take(&mut content.uncommitted);
+            if !bytes.is_empty() {
+                files.write(content.end, &bytes)?;
+                self.draft.push(Operation::Content(number, content.end, &bytes));
+                self.jobs.wrote_content(number, files, content.end, bytes.len());
+                content.end += bytes.len() as u64;
+            }
+        }
+        Ok(())
+    }
+
+    fn store_catalog(&mut self) {
+        for number in self.unsettled.clone() {
+            let Some(state) = self.catalog.get(number) else { continue };
+            let (encoded, hash) = (state.encode(), state.hash.as_ref().map(SetHash::to_bytes));
+            self.put(TableId::Meta, &Section::Type.key(number), Some(&encoded));
+            hash.inspect(|hash| self.put(TableId::Meta, &Section::Hash.key(number), Some(&hash[..])));
+        }
+    }
+
+    pub fn rollback(&mut self) {
+        self.tables.iter_mut().for_each(Table::rollback);
+        self.catalog.rollback();
+        self.draft.clear();
+        self.uncommitted = Uncommitted::default();
+        self.forget_recent();
+    }
+
+    /// Leaves a last record that says how much is durable, so that damage before it is not taken for a torn write.
+    pub fn close(&mut self) {
+        if self.written {
+            self.commits.append(|out| out.push(0));
+            self.commits.write_last().ok();
+        }
+    }
+}

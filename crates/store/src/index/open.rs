@@ -1,0 +1,160 @@
+//! Making an index, and bringing one back from its checkpoint and the commits after it.
+
+use std::sync::{Arc, atomic::AtomicBool};
+
+use super::{
+    Index, Section, TableId, TypeState,
+    jobs::{Jobs, copy_content},
+    last_number,
+    operation::{self, Operation},
+};
+use crate::{
+    Error, Offset, Result, Stub,
+    folder::{Folder, read_numbers, write_numbers},
+    log::{Log, Segments},
+    stub::tree_of,
+    table::{Shape, Table},
+};
+
+const COMMIT_SEGMENT_BYTES: u64 = 4 << 20;
+/// The filters of stubs and roots cover a type's number and a prefix.
+const FILTERED_TREE_KEY_BYTES: usize = 16;
+
+pub fn index_dir(edition: u64) -> String {
+    format!("store/index-{edition}")
+}
+
+pub fn checkpoint_path(edition: u64) -> String {
+    format!("{}/checkpoint", index_dir(edition))
+}
+
+fn editions(folder: &Folder) -> Result<Vec<u64>> {
+    let names = folder.disk.list("store")?;
+    Ok(names.iter().filter_map(|name| name.strip_prefix("index-")?.parse::<u32>().ok().map(u64::from)).collect())
+}
+
+impl Index {
+    /// Makes an empty index whose commits start at or after `from`. It replaces any other, whose jobs may still be
+    /// running: that is why it has a folder of its own.
+    pub fn create(folder: &Folder, from: Offset) -> Result<Self> {
+        let edition = editions(folder)?.into_iter().max().unwrap_or(0) + 1;
+        write_numbers(&*folder.disk, &checkpoint_path(edition), &[0, from.next_multiple_of(COMMIT_SEGMENT_BYTES)])?;
+        Ok(Self::open(folder)?.0)
+    }
+
+    /// Also says whether any commit was lost to damage.
+    pub fn open(folder: &Folder) -> Result<(Self, bool)> {
+        let (disk, editions) = (&folder.disk, editions(folder)?);
+        let edition = editions.iter().copied().max().unwrap_or(0);
+        let Some(&[generation, flushed]) = read_numbers(&**disk, &checkpoint_path(edition))?.as_deref() else {
+            return Err(Error::Damaged("the index has no checkpoint"));
+        };
+        let dir = index_dir(edition);
+        // The last process may have died between writing the checkpoint and syncing its name.
+        disk.sync_dir(&dir)?;
+        editions.iter().filter(|&&old| old < edition).for_each(|&old| drop(disk.remove_dir(&index_dir(old))));
+        let alarm = Arc::<AtomicBool>::default();
+        let table = |name, filtered_bytes| {
+            let (disk, dir, alarm) = (disk.clone(), dir.clone(), alarm.clone());
+            let shape = Shape { disk, dir, name, salt: folder.salt, filtered_bytes, strict: folder.is_node(), alarm };
+            Table::open(shape, generation)
+        };
+        let trees = FILTERED_TREE_KEY_BYTES;
+        let tables = [table("stubs", trees)?, table("roots", trees)?, table("meta", usize::MAX)?];
+
+        let files = Segments::new(disk.clone(), format!("{dir}/commits"), COMMIT_SEGMENT_BYTES);
+        files.drop_before(flushed)?;
+        let mut settled = Vec::new();
+        let commits = Log::open(files, folder.salt, flushed, 0, |offset, body| {
+            settled.extend((body[0] == operation::SETTLED).then_some(offset));
+        })?;
+        let last_settled = settled.into_iter().rfind(|&offset| offset < commits.end());
+        let (catalog, draft, uncommitted, unsettled, recent, scratch) = Default::default();
+        let (folder, jobs) = (folder.clone(), Jobs::new(generation, flushed));
+        #[rustfmt::skip]
+        let mut index = Self {
+            folder, edition, tables, commits, catalog, draft, uncommitted, unsettled, unsettled_stubs: 0, jobs, alarm,
+            recent, scratch, written: false,
+        };
+        let lost = index.replay(flushed, last_settled)?;
+        if !index.folder.is_node() {
+            index.restore_content(flushed)?;
+        }
+        index.catalog.commit();
+        Ok((index, lost))
+    }
+
+    fn replay(&mut self, from: Offset, last_settled: Option<Offset>) -> Result<bool> {
+        let commits = self.commits.snapshot();
+        let (mut records, mut lost, mut counting) = (commits.view().records(from), false, false);
+        while let Some(record) = records.next()? {
+            if !counting && Some(record.offset) > last_settled {
+                self.load_catalog()?;
+                counting = true;
+            }
+            let Some(body) = record.body else {
+                lost = true;
+                continue;
+            };
+            operation::for_each(body, |operation| {
+                let Operation::Put(table, key, value) = operation else { return Ok(()) };
+                if counting && table == TableId::Stubs {
+                    self.count_replayed(key, value)?;
+                }
+                self.tables[table as usize].put(key, value);
+                Ok(())
+            })?;
+            self.tables.iter_mut().for_each(Table::commit);
+        }
+        if !counting {
+            self.load_catalog()?;
+        }
+        Ok(lost)
+    }
+
+    fn count_replayed(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
+        let (number, id) = (last_number(key.get(..8).unwrap_or_default()), tree_of(key));
+        let content_start = self.catalog.get(number).map_or(0, |state| state.content.start);
+        let (old, new) = (self.stub(number, id)?, value.and_then(|bytes| Stub::decode(id, bytes, content_start).ok()));
+        self.forget_recent();
+        self.count(number, id, old.as_ref(), new.as_ref())
+    }
+
+    fn load_catalog(&mut self) -> Result<()> {
+        let stored = self.table(TableId::Meta).scan(&[Section::Type as u8], &[]);
+        let states: Vec<_> = stored.map(|key, value| Some((last_number(key), TypeState::decode(value)))).collect();
+        for state in states {
+            let (number, state) = state?;
+            let state = TypeState { files: self.content_files(number), ..state? };
+            // Two states for one type mean that the older one's removal was in a lost commit.
+            if let Some(older) = self.catalog.number(state.space, &state.ty) {
+                self.catalog.set(older, None);
+            }
+            self.catalog.set(number, Some(state));
+        }
+        Ok(())
+    }
+
+    /// Deletes the content that is no longer wanted, and writes again what only the commits hold durably.
+    fn restore_content(&mut self, from: Offset) -> Result<()> {
+        if self.commits.synced() == self.commits.end() {
+            for name in self.folder.disk.list("store/content")? {
+                match name.parse().ok().and_then(|number| self.catalog.get(number)) {
+                    Some(TypeState { files: Some(files), content, .. }) => files.drop_before(content.start)?,
+                    _ => self.folder.disk.remove_dir(&format!("store/content/{name}"))?,
+                }
+            }
+        }
+        copy_content(self.commits.view(), from, |number, offset, bytes| {
+            let Some(TypeState { files: Some(files), content, .. }) = self.catalog.edit(number) else { return Ok(()) };
+            if offset >= content.start {
+                content.end = content.end.max(offset + bytes.len() as u64);
+                self.unsettled.insert(number);
+                self.jobs.wrote_content(number, files, offset, bytes.len());
+                // With no room the store still opens: these trees read as damaged, and are pulled again.
+                self.jobs.recopy |= files.write(offset, bytes).is_err();
+            }
+            Ok(())
+        })
+    }
+}

@@ -1,0 +1,81 @@
+//! The body of a commit record: a flag, then operations.
+
+use instep_model::codec::{Malformed, Reader, put_varint};
+
+use super::TableId;
+use crate::{Offset, table::shared_len};
+
+/// The first byte of a record after which the stored catalog describes the stubs exactly.
+pub const SETTLED: u8 = 1;
+const CONTENT: u8 = 6;
+
+pub enum Operation<'a> {
+    /// Sets or removes a key.
+    Put(TableId, &'a [u8], Option<&'a [u8]>),
+    /// Bytes of a type's content.
+    Content(u64, Offset, &'a [u8]),
+}
+
+/// The operations of the commit being made.
+#[derive(Debug, Default)]
+pub struct Draft {
+    pub bytes: Vec<u8>,
+    last_key: Vec<u8>,
+}
+
+impl Draft {
+    pub fn push(&mut self, operation: Operation<'_>) {
+        let out = &mut self.bytes;
+        let bytes = match operation {
+            Operation::Put(table, key, value) => {
+                let shared = shared_len(&self.last_key, key);
+                out.push(2 * table as u8 + u8::from(value.is_none()));
+                put_varint(out, shared as u64);
+                put_counted(out, &key[shared..]);
+                key.clone_into(&mut self.last_key);
+                value
+            }
+            Operation::Content(number, offset, bytes) => {
+                out.push(CONTENT);
+                put_varint(out, number);
+                put_varint(out, offset);
+                Some(bytes)
+            }
+        };
+        bytes.inspect(|bytes| put_counted(out, bytes));
+    }
+
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        self.bytes.shrink_to(256 << 10);
+        self.last_key.clear();
+    }
+}
+
+fn put_counted(out: &mut Vec<u8>, bytes: &[u8]) {
+    put_varint(out, bytes.len() as u64);
+    out.extend_from_slice(bytes);
+}
+
+fn counted<'a>(input: &mut Reader<'a>) -> Result<&'a [u8], Malformed> {
+    let len = input.count(1)?;
+    input.slice(len)
+}
+
+/// Calls `each` with the operations in a record's body.
+pub fn for_each(body: &[u8], mut each: impl FnMut(Operation<'_>) -> crate::Result<()>) -> crate::Result<()> {
+    let (input, mut key) = (&mut Reader::new(body), Vec::new());
+    input.byte()?;
+    while !input.is_empty() {
+        let code = input.byte()?;
+        if code == CONTENT {
+            each(Operation::Content(input.varint()?, input.varint()?, counted(input)?))?;
+            continue;
+        }
+        let table = *TableId::ALL.get(usize::from(code / 2)).ok_or(Malformed("unknown operation in a commit"))?;
+        key.truncate(input.varint()? as usize);
+        key.extend_from_slice(counted(input)?);
+        each(Operation::Put(table, &key, (code % 2 == 0).then(|| counted(input)).transpose()?))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,159 @@
+//! Checksummed records: how they are sealed, read at an offset, and found again after damage.
+
+use std::io;
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::Segments;
+use crate::{Error, Offset, Result};
+
+/// Four little-endian `u32`s: the body's length, the distance back to the durable end, and two checksums.
+pub const HEADER_BYTES: usize = 16;
+/// The longest body.
+pub const BODY_BYTES: usize = 1 << 30;
+/// What a read of one record takes at first. Most changes fit.
+const GUESS_BYTES: u64 = 1024;
+const WINDOW_BYTES: std::ops::Range<usize> = 8 << 10..256 << 10;
+
+/// The salt keeps a payload from posing as a record, and the offset keeps a misplaced record from passing.
+fn check(bytes: &[u8], salt: u64, offset: Offset) -> u32 {
+    xxh3_64_with_seed(bytes, salt ^ offset) as u32
+}
+
+/// Appends a record that will lie at `offset`, in a log that is durable up to `synced`.
+pub fn put_record(out: &mut Vec<u8>, salt: u64, offset: Offset, synced: Offset, body: impl FnOnce(&mut Vec<u8>)) {
+    let start = out.len();
+    out.extend_from_slice(&[0; HEADER_BYTES]);
+    body(out);
+    let (header, body) = out[start..].split_at_mut(HEADER_BYTES);
+    header[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());
+    header[4..8].copy_from_slice(&u32::try_from(offset - synced).unwrap_or(u32::MAX).to_le_bytes());
+    header[8..12].copy_from_slice(&check(body, salt, offset).to_le_bytes());
+    let own = check(&header[..12], salt, offset);
+    header[12..].copy_from_slice(&own.to_le_bytes());
+}
+
+struct Header {
+    /// Of the whole record.
+    len: usize,
+    synced: Offset,
+    body_check: u32,
+}
+
+impl Header {
+    fn parse(bytes: &[u8], salt: u64, offset: Offset) -> Option<Self> {
+        let bytes: &[u8; HEADER_BYTES] = bytes.first_chunk()?;
+        let [len, lag, body_check, own] = std::array::from_fn(|at| u32::from_le_bytes(bytes.as_chunks().0[at]));
+        // No body is empty, so zeros are never a header.
+        ((1..=BODY_BYTES).contains(&(len as usize)) && own == check(&bytes[..12], salt, offset)).then(|| Self {
+            len: HEADER_BYTES + len as usize,
+            synced: if lag == u32::MAX { 0 } else { offset.saturating_sub(lag.into()) },
+            body_check,
+        })
+    }
+}
+
+/// Records in files, followed by some that are in memory.
+#[derive(Debug, Clone, Copy)]
+pub struct View<'a> {
+    pub segments: &'a Segments,
+    pub salt: u64,
+    pub tail_start: Offset,
+    pub tail: &'a [u8],
+}
+
+impl<'a> View<'a> {
+    pub fn end(&self) -> Offset {
+        self.tail_start + self.tail.len() as u64
+    }
+
+    /// Extends `bytes`, which start at `offset`, to `len` bytes or to the end.
+    fn extend(&self, bytes: &mut Vec<u8>, offset: Offset, len: usize) -> io::Result<()> {
+        let (from, to) = (offset + bytes.len() as u64, self.end().min(offset.saturating_add(len as u64)));
+        if from < to.min(self.tail_start) {
+            let had = bytes.len();
+            bytes.resize((to.min(self.tail_start) - offset) as usize, 0);
+            self.segments.read(from, &mut bytes[had..]).inspect_err(|_| bytes.truncate(had))?;
+        }
+        if to > from.max(self.tail_start) {
+            let in_tail = |at: Offset| at.saturating_sub(self.tail_start) as usize;
+            bytes.extend_from_slice(&self.tail[in_tail(from)..in_tail(to)]);
+        }
+        Ok(())
+    }
+
+    /// The whole record at `offset`, header included.
+    pub fn record(&self, offset: Offset) -> Result<Vec<u8>> {
+        let damaged = || Error::Damaged("a record fails its checksum");
+        let mut bytes = Vec::new();
+        self.extend(&mut bytes, offset, GUESS_BYTES as usize)?;
+        let header = Header::parse(&bytes, self.salt, offset).ok_or_else(damaged)?;
+        self.extend(&mut bytes, offset, header.len)?;
+        bytes.truncate(header.len);
+        let sound = bytes.len() == header.len && check(&bytes[HEADER_BYTES..], self.salt, offset) == header.body_check;
+        if sound { Ok(bytes) } else { Err(damaged()) }
+    }
+
+    /// The records from `from` on.
+    pub fn records(self, from: Offset) -> Records<'a> {
+        Records { view: self, window: Vec::new(), window_start: from, next: from, read_bytes: WINDOW_BYTES.start }
+    }
+}
+
+/// One step of a sequential read.
+pub struct Framed<'a> {
+    pub offset: Offset,
+    pub end: Offset,
+    /// How much of the log was durable when this was appended.
+    pub synced: Offset,
+    /// `None` for damaged bytes, which may cover many records.
+    pub body: Option<&'a [u8]>,
+}
+
+/// A sequential read, in windows that grow as it goes on.
+pub struct Records<'a> {
+    view: View<'a>,
+    window: Vec<u8>,
+    window_start: Offset,
+    next: Offset,
+    read_bytes: usize,
+}
+
+impl Records<'_> {
+    /// At least `len` bytes from `offset`, unless the end comes first. `offset` is in the window or just after it.
+    fn bytes(&mut self, offset: Offset, len: usize) -> io::Result<&[u8]> {
+        let skip = (offset - self.window_start) as usize;
+        if skip + len > self.window.len() {
+            self.window.drain(..skip);
+            self.window_start = offset;
+            self.view.extend(&mut self.window, offset, len.max(self.read_bytes))?;
+            self.read_bytes = WINDOW_BYTES.end.min(2 * self.read_bytes);
+        }
+        Ok(&self.window[(offset - self.window_start) as usize..])
+    }
+
+    fn header(&mut self, offset: Offset) -> io::Result<Option<Header>> {
+        let (salt, left) = (self.view.salt, self.view.end() - offset);
+        Ok(Header::parse(self.bytes(offset, HEADER_BYTES)?, salt, offset).filter(|header| header.len as u64 <= left))
+    }
+
+    pub fn next(&mut self) -> io::Result<Option<Framed<'_>>> {
+        let (offset, salt) = (self.next, self.view.salt);
+        if offset >= self.view.end() {
+            return Ok(None);
+        }
+        let Some(header) = self.header(offset)? else {
+            let mut end = offset + 1;
+            while end < self.view.end() && self.header(end)?.is_none() {
+                end += 1;
+            }
+            self.next = end;
+            return Ok(Some(Framed { offset, end, synced: 0, body: None }));
+        };
+        self.bytes(offset, header.len)?;
+        self.next += header.len as u64;
+        let body = &self.window[(offset - self.window_start) as usize..][HEADER_BYTES..header.len];
+        let body = (check(body, salt, offset) == header.body_check).then_some(body);
+        Ok(Some(Framed { offset, end: self.next, synced: header.synced, body }))
+    }
+}

@@ -1,0 +1,53 @@
+//! The caller's own ordered keys and values, committed together with the entries.
+
+use smallvec::SmallVec;
+
+use crate::{
+    Error, Result, Store,
+    index::{Section, TableId},
+};
+
+const KEY_BYTES: usize = 1 << 10;
+const VALUE_BYTES: usize = 16 << 20;
+
+fn stored_key(key: &[u8]) -> SmallVec<[u8; 128]> {
+    let mut stored = SmallVec::from_slice(&[Section::Caller as u8]);
+    stored.extend_from_slice(key);
+    stored
+}
+
+impl Store {
+    /// The value of a metadata key.
+    pub fn meta(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
+        self.index.table(TableId::Meta).get(&stored_key(key), <[u8]>::to_vec)
+    }
+
+    /// Sets a metadata key of at most 1 KiB to a value of at most 16 MiB.
+    pub fn put_meta(&mut self, key: &[u8], value: &[u8]) -> Result<()> {
+        self.write_meta(key, Some(value))
+    }
+
+    /// Removes a metadata key.
+    pub fn remove_meta(&mut self, key: &[u8]) -> Result<()> {
+        self.write_meta(key, None)
+    }
+
+    fn write_meta(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
+        if key.len() > KEY_BYTES || value.is_some_and(|value| value.len() > VALUE_BYTES) {
+            return Err(Error::Invalid("a metadata key is limited to 1 KiB, and a value to 16 MiB"));
+        }
+        self.index.check_room()?;
+        self.index.put(TableId::Meta, &stored_key(key), value);
+        Ok(())
+    }
+
+    /// The keys that start with `prefix` and are not less than `from`, in order, with their values.
+    pub fn scan_meta<'a>(
+        &'a self,
+        prefix: &[u8],
+        from: &[u8],
+    ) -> impl Iterator<Item = Result<(Vec<u8>, Vec<u8>)>> + use<'a> {
+        let entries = self.index.table(TableId::Meta).scan(&stored_key(prefix), &stored_key(from));
+        entries.map(|key, value| Some((key[1..].to_vec(), value.to_vec())))
+    }
+}

@@ -1,0 +1,301 @@
+//! A node's one log of changes: appending, reading, indexing, and patching a damaged history.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use instep_disk::Job;
+use instep_model::{Change, Root, SpaceId, TypeName, codec::Reader};
+
+use crate::{
+    Entry, Error, Logged, Offset, Record, Result, Store, Stub, Tip,
+    folder::Folder,
+    index::{Index, Section, SyncJob, TableId, last_number, sync_job},
+    log::{HEADER_BYTES, Log, Segments},
+    record::{Address, CHANGE, COPY, Link, NOTE},
+};
+
+const SEGMENT_BYTES: u64 = 1 << 30;
+/// Peers that are this close to the end are served from memory.
+const RECENT_BYTES: usize = 4 << 20;
+/// Appends are refused while this much is not durable.
+const UNSYNCED_BYTES: u64 = 256 << 20;
+const NOTE_BYTES: usize = 16 << 20;
+const NODES_ONLY: Error = Error::Invalid("a device has no log");
+
+#[derive(Debug)]
+pub struct NodeLog {
+    pub log: Log,
+    /// For each damaged record that has been repaired, the last of the copies that stand in for it and all before it.
+    patches: BTreeMap<Offset, Offset>,
+    /// The index knows that the log is durable up to here, and has the patches before it.
+    pub marked: Offset,
+    syncing: SyncJob,
+    /// The failure of the last sync, until it is taken.
+    error: Option<Error>,
+}
+
+/// Opens the log that goes with an index, and replaces an index that cannot be trusted. Also says whether it did.
+pub fn open(folder: &Folder, index: Result<(Index, bool)>) -> Result<(Index, NodeLog, bool)> {
+    let files = Segments::new(folder.disk.clone(), "store/log".into(), SEGMENT_BYTES);
+    let stored_end = files.stored_end()?;
+    let trusted = index.and_then(|(index, lost)| {
+        let marked = index.number(Section::LogMark, 0)?.unwrap_or(0);
+        let patches = index.table(TableId::Meta).scan(&[Section::Patch as u8], &[]);
+        let patches = patches.map(|key, value| Some((last_number(key), last_number(value)))).collect::<Result<_>>()?;
+        match () {
+            () if lost || index.holes() > 0 => Err(Error::Damaged("part of the index is lost")),
+            () if marked > stored_end => Err(Error::Damaged("the log is shorter than the index says")),
+            () => Ok((index, marked, patches, false)),
+        }
+    });
+    let (index, marked, mut patches, reset) = match trusted {
+        Err(error @ Error::Damaged(_)) => {
+            tracing::warn!(%error, "starting the index afresh, to be built from the log");
+            (Index::create(folder, 0)?, 0, BTreeMap::new(), true)
+        }
+        other => other?,
+    };
+    let mut copies = Vec::new();
+    let log = Log::open(files, folder.salt, marked, RECENT_BYTES, |offset, body| {
+        if body[0] == COPY
+            && let Ok(Address { tag: tag @ 1.., .. }) = Address::read(&mut Reader::new(body))
+        {
+            copies.push((tag - 1, offset));
+        }
+    })?;
+    patches.extend(copies.into_iter().filter(|&(_, copy)| copy < log.end()));
+    Ok((index, NodeLog { log, patches, marked, syncing: None, error: None }, reset))
+}
+
+impl NodeLog {
+    /// Where a history goes on instead of at `offset`. Always further on, so that no walk loops.
+    pub fn patch(&self, offset: Offset) -> Option<Offset> {
+        self.patches.get(&offset).copied().filter(|&copy| copy > offset)
+    }
+
+    /// Whether a repair stands in for any record in the range.
+    pub fn is_patched(&self, range: std::ops::Range<Offset>) -> bool {
+        self.patches.range(range).next().is_some()
+    }
+
+    /// Adds to the commit being made how far the log is durable, and returns that.
+    pub fn put_mark(&self, index: &mut Index) -> Offset {
+        let synced = self.log.synced();
+        if synced > self.marked {
+            index.put_number(Section::LogMark, 0, synced);
+            for (&damaged, &copy) in self.patches.iter().filter(|(_, copy)| (self.marked..synced).contains(copy)) {
+                index.put_number(Section::Patch, damaged, copy);
+            }
+        }
+        synced
+    }
+
+    fn collect(&mut self) {
+        if let Some(result) = self.syncing.as_ref().and_then(|ticket| ticket.take()) {
+            self.syncing = None;
+            self.error = result.err().map(Error::from).or(self.error.take());
+        }
+    }
+
+    pub fn take_error(&mut self) -> Option<Error> {
+        self.collect();
+        self.error.take()
+    }
+
+    fn append(&mut self, body: impl FnOnce(&mut Vec<u8>)) -> Result<Offset> {
+        if self.log.end() - self.log.synced() >= UNSYNCED_BYTES {
+            return Err(Error::Full);
+        }
+        self.log.append(body);
+        Ok(self.log.end())
+    }
+
+    /// Appends `change` after `tip`. `place` is its space and type.
+    fn append_change(
+        &mut self,
+        (kind, tag): (u8, u64),
+        place: (SpaceId, &TypeName),
+        root: Option<&Root>,
+        tip: &Tip,
+        change: &Change,
+    ) -> Result<Logged> {
+        let root = root.filter(|_| change.is_first());
+        if change.is_first()
+            && !root.is_some_and(|root| (root.space, &root.ty) == place && change.check_root(root).is_ok())
+        {
+            return Err(Error::Invalid("a first change needs its root"));
+        }
+        let mut logged = Logged {
+            space: place.0,
+            ty: place.1.clone(),
+            tree: change.tree(),
+            id: change.id(),
+            root: root.cloned(),
+            tip: Tip { last: Some(self.log.end()), heads: tip.heads.clone() },
+            end: 0,
+            tag,
+        };
+        logged.tip.heads.advance(change);
+        logged.end = self.append(|out| {
+            Address::put(out, kind, &logged);
+            Link::put(out, tip.last, change);
+        })?;
+        Ok(logged)
+    }
+}
+
+impl Store {
+    fn node_log(&mut self) -> Result<&mut NodeLog> {
+        self.log.as_mut().ok_or(NODES_ONLY)
+    }
+
+    /// On a node: logs a change that is [`Fit::New`] after `tip`. A first change needs `root`. Touches no file, and no index.
+    pub fn log_change(
+        &mut self,
+        space: SpaceId,
+        ty: &TypeName,
+        root: Option<&Root>,
+        tip: &Tip,
+        change: &Change,
+        tag: u64,
+    ) -> Result<Logged> {
+        self.node_log()?.append_change((CHANGE, tag), (space, ty), root, tip, change)
+    }
+
+    /// On a node: logs the caller's own bytes, and returns where they end.
+    pub fn log_note(&mut self, note: &[u8]) -> Result<Offset> {
+        if note.len() > NOTE_BYTES {
+            return Err(Error::Invalid("a note is limited to 16 MiB"));
+        }
+        self.node_log()?.append(|out| out.extend([NOTE].iter().chain(note)))
+    }
+
+    /// Where the log ends. 0 if it is empty.
+    pub fn log_end(&self) -> Offset {
+        self.log.as_ref().map_or(0, |log| log.log.end())
+    }
+
+    /// How much of the log is durable.
+    pub fn log_synced(&self) -> Offset {
+        self.log.as_ref().map_or(0, |log| log.log.synced())
+    }
+
+    /// A job that writes and fsyncs the log as it is now, or `None` if all is durable or such a job is out.
+    /// A failure shows in [`Store::take_job_error`] and loses nothing: pause, then ask for another.
+    pub fn log_sync_job(&mut self) -> Option<Job> {
+        let log = self.log.as_mut()?;
+        log.collect();
+        sync_job("sync log", &self.index.folder, &log.log, &mut log.syncing)
+    }
+
+    /// The log's records from `from`, where one starts, to the end, durable or not.
+    pub fn read_log(&self, from: Offset) -> impl Iterator<Item = Result<Record>> {
+        let mut records = self.log.as_ref().map(|log| log.log.view().records(from));
+        std::iter::from_fn(move || match records.as_mut()?.next() {
+            Ok(record) => record.map(|record| {
+                let entry = record.body.and_then(|body| Entry::decode(body, record.offset, record.end).ok());
+                Ok(Record { offset: record.offset, end: record.end, entry: entry.unwrap_or(Entry::Damaged) })
+            }),
+            Err(error) => {
+                records = None;
+                Some(Err(error.into()))
+            }
+        })
+    }
+
+    /// On a node: makes a logged, durable change visible in the index, as part of the next commit.
+    /// Does nothing if the tree's stub is already as new.
+    pub fn index_change(&mut self, logged: &Logged) -> Result<()> {
+        if logged.end > self.log_synced() {
+            return Err(Error::Invalid("a change has to be durable before it is indexed"));
+        }
+        self.index.check_room()?;
+        let (number, id) = (self.index.add_type(logged.space, &logged.ty), logged.tree);
+        let old = self.index.stub(number, id)?;
+        if old.as_ref().is_some_and(|old| old.changed >= logged.end) {
+            return Ok(());
+        }
+        let (created, pinned) = old.as_ref().map_or((logged.end, false), |old| (old.created, old.pinned));
+        let (known, held) = (logged.tip.heads.clone(), logged.tip.clone());
+        let new = Stub { id, known, held, pinned, created, changed: logged.end };
+        match (&logged.root, &old) {
+            (Some(root), _) => self.put_root(number, id, root, old.is_some())?,
+            // The first change was not indexed, so its record is damaged or has been patched.
+            (None, None) => self.restore_root(number, &new)?,
+            (None, Some(_)) => {}
+        }
+        self.index.put_stub(number, id, old.as_ref(), Some(&new))
+    }
+
+    /// The root that a node logged with a tree's first change.
+    pub(crate) fn logged_root(&self, number: u64, stub: &Stub) -> Result<Option<Root>> {
+        let Some(state) = self.index.catalog.get(number).filter(|_| self.log.is_some()) else { return Ok(None) };
+        let Some(first) = self.walk(state.space, &state.ty, stub.id, stub.held.last).last().transpose()? else {
+            return Ok(None);
+        };
+        Ok(match Entry::decode(&first.bytes[HEADER_BYTES..], 0, 0)? {
+            Entry::Change(logged, _) | Entry::Copy(logged, _) => logged.root.filter(|root| root.id() == stub.id),
+            Entry::Note(_) | Entry::Damaged => None,
+        })
+    }
+
+    /// Stores a skip record again from the log. If the history is damaged, its repair will.
+    pub(crate) fn restore_root(&mut self, number: u64, stub: &Stub) -> Result<()> {
+        match self.logged_root(number, stub) {
+            Ok(Some(root)) => self.put_root(number, stub.id, &root, false),
+            Ok(None) | Err(Error::Damaged(_)) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// On a node: mends the history that ends at `tip` with a peer's copy, parents first. Tips stay valid.
+    /// Changes nothing if the history is sound, or if the copy lacks any that is needed. Commit afterwards.
+    pub fn repair_history(&mut self, root: &Root, tip: &Tip, changes: &[Change]) -> Result<()> {
+        let tree = root.id();
+        let mut needed: BTreeSet<_> = tip.heads.iter().copied().collect();
+        let mut walk = self.walk(root.space, &root.ty, tree, tip.last);
+        let damaged = loop {
+            let Some(visited) = walk.next() else { break None };
+            let offset = visited.as_ref().map_or(walk.next, |visited| Some(visited.offset));
+            match visited.and_then(|visited| walk.load(&visited)) {
+                Ok(stored) => {
+                    needed.remove(&stored.change.id());
+                    needed.extend(stored.change.parents.iter());
+                }
+                Err(Error::Damaged(_)) => break offset,
+                Err(error) => return Err(error),
+            }
+        };
+        if let Some(damaged) = damaged {
+            let is_needed = |change: &&Change| {
+                let wanted = change.tree() == tree && needed.remove(&change.id());
+                needed.extend(change.parents.iter().filter(|_| wanted));
+                wanted
+            };
+            let copies: Vec<_> = changes.iter().rev().filter(is_needed).collect();
+            if copies.is_empty() || needed.iter().any(|id| *id != tree.as_change()) {
+                return Err(Error::Invalid("the copy lacks part of the history"));
+            }
+            let (log, mut copied) = (self.node_log()?, Tip::default());
+            for (left, change) in copies.into_iter().enumerate().rev() {
+                // Only the last copy names the damaged record, so a repair that a crash cuts short has no effect.
+                let tag = if left == 0 { damaged + 1 } else { 0 };
+                copied = log.append_change((COPY, tag), (root.space, &root.ty), Some(root), &copied, change)?.tip;
+            }
+            log.patches.extend(copied.last.map(|copy| (damaged, copy)));
+        }
+        self.acquit_history(root.space, &root.ty, tree);
+        match self.index.catalog.number(root.space, &root.ty) {
+            Some(number) if self.index.stub(number, tree)?.is_some() => self.put_root(number, tree, root, true),
+            _ => Ok(()),
+        }
+    }
+
+    /// On a node: empties the index and the metadata, and keeps the log.
+    pub fn reset_index(&mut self) -> Result<()> {
+        self.node_log()?;
+        self.index = Index::create(&self.index.folder, self.index.commits.end())?;
+        self.node_log()?.marked = 0;
+        (self.suspects, self.scrub) = Default::default();
+        Ok(())
+    }
+}

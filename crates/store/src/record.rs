@@ -1,0 +1,160 @@
+//! The stored form of a change, in a device's content and in a node's log.
+
+use instep_model::{
+    Body, Change, ChangeId, DeviceId, Heads, Nonce, Root, SpaceId, TreeId, TypeName,
+    codec::{Malformed, Reader, put_varint},
+};
+
+use crate::{Error, Offset, Result, Tip};
+
+/// The first byte of a record in a node's log.
+pub const NOTE: u8 = 0;
+pub const CHANGE: u8 = 1;
+pub const COPY: u8 = 2;
+
+/// What the index needs to know of a change in a node's log.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Logged {
+    /// The space.
+    pub space: SpaceId,
+    /// The tree's type.
+    pub ty: TypeName,
+    /// The tree.
+    pub tree: TreeId,
+    /// The change's id.
+    pub id: ChangeId,
+    /// The root, if the change's parent is the root.
+    pub root: Option<Root>,
+    /// The tree's tip with this change: `tip.last` is where the record starts.
+    pub tip: Tip,
+    /// Where the record ends.
+    pub end: Offset,
+    /// The caller's own number.
+    pub tag: u64,
+}
+
+/// One record of a node's log.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Record {
+    /// Where it starts.
+    pub offset: Offset,
+    /// Where it ends, and the next starts.
+    pub end: Offset,
+    /// What it holds.
+    pub entry: Entry,
+}
+
+/// What a record of a node's log holds.
+#[derive(Debug, Clone, PartialEq, Eq)]
+#[allow(clippy::large_enum_variant, reason = "nearly all records are changes")]
+pub enum Entry {
+    /// A change, checked against its checksum but not hashed again.
+    Change(Logged, Body),
+    /// Bytes given to [`Store::log_note`].
+    Note(bytes::Bytes),
+    /// Part of a repair: a copy of an earlier change, which is not to be indexed.
+    Copy(Logged, Body),
+    /// Bytes that failed their check. Whatever they held has to come from a peer.
+    Damaged,
+}
+
+pub fn put_type(out: &mut Vec<u8>, space: SpaceId, ty: &TypeName) {
+    out.extend_from_slice(&space.0);
+    out.push(ty.as_str().len() as u8);
+    out.extend_from_slice(ty.as_str().as_bytes());
+}
+
+fn read_raw_type<'a>(input: &mut Reader<'a>) -> Result<(SpaceId, &'a [u8]), Malformed> {
+    let (space, len) = (SpaceId(input.array()?), input.byte()?);
+    Ok((space, input.slice(len.into())?))
+}
+
+fn type_name(bytes: &[u8]) -> Result<TypeName, Malformed> {
+    str::from_utf8(bytes).ok().and_then(|name| TypeName::stored(name).ok()).ok_or(Malformed("not a type name"))
+}
+
+pub fn read_type(input: &mut Reader<'_>) -> Result<(SpaceId, TypeName), Malformed> {
+    let (space, name) = read_raw_type(input)?;
+    Ok((space, type_name(name)?))
+}
+
+/// What a node's log has before a change, so that the index can be built from the log alone.
+pub struct Address<'a> {
+    pub kind: u8,
+    pub tag: u64,
+    space: SpaceId,
+    ty: &'a [u8],
+    pub tree: TreeId,
+    nonce: Option<Nonce>,
+    /// The tree's heads with this change. Empty if they are the change alone.
+    heads: Heads,
+}
+
+impl<'a> Address<'a> {
+    pub fn put(out: &mut Vec<u8>, kind: u8, logged: &Logged) {
+        out.push(kind);
+        put_varint(out, logged.tag);
+        put_type(out, logged.space, &logged.ty);
+        out.extend_from_slice(&logged.tree.0);
+        out.push(logged.root.is_some().into());
+        logged.root.iter().for_each(|root| out.extend_from_slice(&root.nonce));
+        if logged.tip.heads.len() == 1 { out.push(0) } else { logged.tip.heads.encode(out) }
+    }
+
+    pub fn read(input: &mut Reader<'a>) -> Result<Self, Malformed> {
+        let kind = input.byte()?;
+        if !matches!(kind, CHANGE | COPY) {
+            return Err(Malformed("not a change"));
+        }
+        let (tag, (space, ty), tree) = (input.varint()?, read_raw_type(input)?, TreeId(input.array()?));
+        let nonce = (input.byte()? != 0).then(|| input.array()).transpose()?;
+        Ok(Self { kind, tag, space, ty, tree, nonce, heads: Heads::decode(input)? })
+    }
+}
+
+/// A stored change, without the fields that a walk of its history has no use for.
+#[derive(Debug)]
+pub struct Link {
+    /// Where the tree's previous stored change is.
+    pub previous: Option<Offset>,
+    pub id: ChangeId,
+    author: DeviceId,
+    pub parents: Heads,
+}
+
+impl Link {
+    pub fn put(out: &mut Vec<u8>, previous: Option<Offset>, change: &Change) {
+        put_varint(out, previous.map_or(0, |offset| offset + 1));
+        out.extend_from_slice(&change.id().0);
+        change.encode(out);
+    }
+
+    pub fn read(input: &mut Reader<'_>) -> Result<Self, Malformed> {
+        let (previous, id) = (input.varint()?.checked_sub(1), ChangeId(input.array()?));
+        Ok(Self { previous, id, author: DeviceId(input.array()?), parents: Heads::decode(input)? })
+    }
+
+    /// The change, from the bytes that [`Link::read`] left, if it hashes to its id as a change of `tree`.
+    pub fn change(&self, tree: TreeId, rest: &[u8]) -> Result<Change> {
+        let body = Body::decode_tail(&mut Reader::new(rest), self.author, self.parents.clone())?;
+        let change = Change::new(tree, body).ok().filter(|change| change.id() == self.id);
+        change.ok_or(Error::Damaged("a change does not hash to its id"))
+    }
+}
+
+impl Entry {
+    /// Reads the body of the record of a node's log that lies from `offset` to `end`.
+    pub(crate) fn decode(body: &[u8], offset: Offset, end: Offset) -> Result<Self, Malformed> {
+        if let [NOTE, note @ ..] = body {
+            return Ok(Self::Note(bytes::Bytes::copy_from_slice(note)));
+        }
+        let input = &mut Reader::new(body);
+        let Address { kind, tag, space, ty, tree, nonce, heads } = Address::read(input)?;
+        let (ty, Link { id, author, parents, .. }) = (type_name(ty)?, Link::read(input)?);
+        let root = nonce.map(|nonce| Root { space, ty: ty.clone(), author, nonce });
+        let tip = Tip { last: Some(offset), heads: if heads.is_empty() { Heads::one(id) } else { heads } };
+        let logged = Logged { space, ty, tree, id, root, tip, end, tag };
+        let body = Body::decode_tail(input, author, parents)?;
+        Ok(if kind == CHANGE { Self::Change(logged, body) } else { Self::Copy(logged, body) })
+    }
+}

@@ -1,0 +1,326 @@
+//! Finding and mending damage: what reads have met first, then a slow pass over everything.
+//!
+//! A device drops what it cannot trust and counts what is left, so that its digest differs from a node's and the
+//! comparison refills it. A node has its log, so it restores a skip record from there, and for worse rebuilds the index.
+
+use std::{collections::BTreeSet, sync::atomic::Ordering};
+
+use instep_model::{Change, SpaceId, TreeId, TypeName};
+
+use crate::{
+    Damage, Error, Result, Store, Stub, Tip,
+    index::{Index, Recount, Section, TableId, Tally},
+    locked,
+    stub::{decode_root, tree_key, tree_of},
+};
+
+/// More damaged histories than this are left for the slow pass to find again.
+const SUSPECT_HISTORIES: usize = 100_000;
+/// After a type of this many trees, the pass stores how far it is, so that restarts do not starve the later types.
+const MARKED_TREES: u64 = 10_000;
+
+/// What reads have met.
+#[derive(Debug, Default)]
+pub(crate) struct Suspects {
+    /// The types to count again.
+    types: BTreeSet<u64>,
+    /// The histories that a device has to check, and drop.
+    histories: BTreeSet<(u64, TreeId)>,
+    /// For the caller.
+    damage: BTreeSet<Damage>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Scrub {
+    /// The suspect type that is being counted again.
+    urgent: Option<u64>,
+    /// The slow pass is at the first type whose number is at least this.
+    next_type: u64,
+}
+
+impl Scrub {
+    pub fn resume(index: &Index) -> Self {
+        Self { urgent: None, next_type: index.number(Section::ScrubMark, 0).ok().flatten().unwrap_or(0) }
+    }
+}
+
+/// What is wrong with one tree, or with a type's summary.
+#[derive(Debug)]
+pub(crate) enum Flaw {
+    NoStub(TreeId),
+    NoRoot(Stub),
+    History(Stub, &'static str),
+    Summary,
+}
+
+/// Sees what a check of a type finds.
+pub(crate) trait Witness {
+    /// Whether histories are read too.
+    fn reads_content(&self) -> bool;
+    fn change(&mut self, _change: Change) {}
+    fn flaw(&mut self, _flaw: &Flaw) {}
+}
+
+/// A scrub step, which says nothing of what it finds but through [`Damage`].
+struct Quiet {
+    content: bool,
+}
+
+impl Witness for Quiet {
+    fn reads_content(&self) -> bool {
+        self.content
+    }
+}
+
+impl Store {
+    pub(crate) fn suspect_type(&self, number: u64) {
+        locked(&self.suspects).types.insert(number);
+    }
+
+    pub(crate) fn suspect_history(&self, space: SpaceId, ty: &TypeName, tree: TreeId) {
+        let mut suspects = locked(&self.suspects);
+        if suspects.histories.len().max(suspects.damage.len()) < SUSPECT_HISTORIES {
+            suspects.damage.insert(Damage::History { space, ty: ty.clone(), tree });
+            let number = self.index.catalog.number(space, ty).filter(|_| self.log.is_none());
+            suspects.histories.extend(number.map(|number| (number, tree)));
+        }
+    }
+
+    pub(crate) fn acquit_history(&self, space: SpaceId, ty: &TypeName, tree: TreeId) {
+        locked(&self.suspects).damage.remove(&Damage::History { space, ty: ty.clone(), tree });
+    }
+
+    /// After the loss of a block or a commit, which may have belonged to any type.
+    pub(crate) fn suspect_everything(&mut self, metadata: bool) {
+        self.index.forget_recent();
+        let mut suspects = locked(&self.suspects);
+        if self.log.is_some() {
+            suspects.damage.insert(Damage::Index);
+        } else {
+            suspects.types.extend(self.index.catalog.from(0).map(|(number, _)| number));
+            suspects.damage.extend(metadata.then_some(Damage::Metadata));
+        }
+    }
+
+    fn heed_alarm(&mut self) {
+        if self.index.alarm.swap(false, Ordering::AcqRel) {
+            self.suspect_everything(self.index.table(TableId::Meta).holes() > 0);
+        }
+    }
+
+    /// Whether damage is waiting for [`Store::scrub`], which should then be called without pause.
+    pub fn needs_scrub(&self) -> bool {
+        let suspects = locked(&self.suspects);
+        let waiting = !suspects.types.is_empty() || !suspects.histories.is_empty();
+        waiting || self.scrub.urgent.is_some() || self.index.alarm.load(Ordering::Acquire)
+    }
+
+    /// The damage met since the last call, at opening too.
+    pub fn take_damage(&mut self) -> Vec<Damage> {
+        self.heed_alarm();
+        std::mem::take(&mut locked(&self.suspects).damage).into_iter().collect()
+    }
+
+    /// Mends what reads have met, then checks about `trees` more entries and their content, and commits.
+    /// Returns whether that ended a pass over the whole store. Call it with nothing uncommitted.
+    pub fn scrub(&mut self, trees: usize) -> Result<bool> {
+        self.heed_alarm();
+        let urgent = self.scrub.urgent;
+        let ended = self.scrub_step(trees.max(1)).and_then(|ended| self.commit().map(|()| ended));
+        if ended.is_err() {
+            self.rollback();
+            // What was mended has been undone.
+            let again = urgent.into_iter().chain(self.scrub.urgent.take());
+            again.filter(|_| self.log.is_none()).for_each(|number| self.suspect_type(number));
+        }
+        match ended {
+            // A node's damaged block is for its caller to deal with, and must not stop the pass for good.
+            Err(Error::Damaged(_)) if self.log.is_some() => {
+                self.suspect_everything(true);
+                Ok(false)
+            }
+            other => other,
+        }
+    }
+
+    fn scrub_step(&mut self, mut budget: usize) -> Result<bool> {
+        let budget = &mut budget;
+        while *budget > 0
+            && let Some((number, tree)) = { locked(&self.suspects).histories.pop_first() }
+        {
+            *budget -= 1;
+            let Some(stub) = self.index.stub(number, tree)? else { continue };
+            if self.history_flaw(number, &stub, &mut |_| {})?.is_some() {
+                self.drop_history(number, &stub)?;
+            }
+        }
+        // A suspect type takes a whole step, so that a failed commit has only that type to try again.
+        if self.scrub.urgent.is_none()
+            && let Some(number) = { locked(&self.suspects).types.pop_first() }
+        {
+            self.scrub.urgent = Some(number);
+            self.restart_check(number);
+        }
+        if let Some(number) = self.scrub.urgent {
+            if self.check_type(number, budget, &mut Quiet { content: false })? {
+                self.store_type(number);
+                self.commit()?;
+                self.scrub.urgent = None;
+            }
+            return Ok(false);
+        }
+        while *budget > 0 {
+            let Some((number, trees)) = self.next_to_check(self.scrub.next_type) else {
+                self.check_metadata()?;
+                if self.index.number(Section::ScrubMark, 0)?.is_some_and(|mark| mark > 0) {
+                    self.index.put_number(Section::ScrubMark, 0, 0);
+                }
+                self.scrub.next_type = 0;
+                return Ok(true);
+            };
+            if self.check_type(number, budget, &mut Quiet { content: true })? {
+                self.scrub.next_type = number + 1;
+                if trees >= MARKED_TREES {
+                    self.index.put_number(Section::ScrubMark, 0, number + 1);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// The number and size of the first type from `first` on.
+    pub(crate) fn next_to_check(&self, first: u64) -> Option<(u64, u64)> {
+        self.index.catalog.from(first).next().map(|(number, state)| (number, state.summary.trees))
+    }
+
+    /// Reads the catalog's blocks, which nothing else does until a restart. A damaged one raises the alarm.
+    fn check_metadata(&self) -> Result<()> {
+        self.index.table(TableId::Meta).scan(&[Section::Type as u8], &[]).read_through()
+    }
+
+    pub(crate) fn restart_check(&mut self, number: u64) {
+        self.index.catalog.edit(number).into_iter().for_each(|state| state.recount = None);
+    }
+
+    /// Stores a type's state again, in case it was in a lost block.
+    fn store_type(&mut self, number: u64) {
+        self.index.edit(number);
+        self.index.settle_next();
+    }
+
+    fn history_flaw(&self, number: u64, stub: &Stub, each: &mut dyn FnMut(Change)) -> Result<Option<&'static str>> {
+        let Some(state) = self.index.catalog.get(number) else { return Ok(None) };
+        match self.check_history(state.space, &state.ty, stub.id, &stub.held, each) {
+            Err(Error::Damaged(why)) => Ok(Some(why)),
+            other => other.map(|()| None),
+        }
+    }
+
+    /// Makes a device's tree pending. A node's has been reported, and waits for a repair.
+    pub(crate) fn drop_history(&mut self, number: u64, stub: &Stub) -> Result<()> {
+        if self.log.is_none() {
+            locked(&self.suspects).histories.remove(&(number, stub.id));
+            self.index.put_stub(number, stub.id, Some(stub), Some(&Stub { held: Tip::default(), ..stub.clone() }))?;
+        }
+        Ok(())
+    }
+
+    /// Checks and mends a type's next entries, and returns whether they were its last.
+    pub(crate) fn check_type(&mut self, number: u64, budget: &mut usize, witness: &mut dyn Witness) -> Result<bool> {
+        let Some(state) = self.index.catalog.get(number) else { return Ok(true) };
+        let mut recount = state.recount.as_deref().cloned().unwrap_or_default();
+        let (flaws, ended) = self.inspect(number, &mut recount, budget, witness)?;
+        // These trees lie beyond the stored recount, so mending them does not touch it.
+        for flaw in &flaws {
+            witness.flaw(flaw);
+            match flaw {
+                Flaw::History(stub, _) => self.drop_history(number, stub)?,
+                Flaw::NoRoot(stub) if self.log.is_some() => self.restore_root(number, stub)?,
+                _ if self.log.is_some() => self.suspect_everything(true),
+                Flaw::NoStub(id) | Flaw::NoRoot(Stub { id, .. }) => {
+                    self.remove_entry(number, *id)?;
+                    recount.dropped = true;
+                }
+                Flaw::Summary => {}
+            }
+        }
+        if ended {
+            self.restart_check(number);
+            self.adopt(number, recount, witness)?;
+        } else if let Some(state) = self.index.catalog.edit(number) {
+            state.recount = Some(Box::new(recount));
+        }
+        Ok(ended)
+    }
+
+    /// Reads both halves of the entries from `recount.next` on, and tallies them as they will be once mended.
+    fn inspect(
+        &self,
+        number: u64,
+        recount: &mut Recount,
+        budget: &mut usize,
+        witness: &mut dyn Witness,
+    ) -> Result<(Vec<Flaw>, bool)> {
+        let Some(state) = self.index.catalog.get(number) else { return Ok((Vec::new(), true)) };
+        let scan = |table| self.index.table(table).scan(&number.to_be_bytes(), &tree_key(number, recount.next));
+        let mut halves = [scan(TableId::Stubs), scan(TableId::Roots)];
+        let mut more = [halves[0].advance()?, halves[1].advance()?];
+        let (mut flaws, is_node) = (Vec::new(), self.log.is_some());
+        *budget = budget.saturating_sub(usize::from(more == [false; 2]));
+        while let Some(id) = (0..2).filter(|&half| more[half]).map(|half| tree_of(halves[half].key())).min() {
+            if *budget == 0 {
+                recount.next = id;
+                return Ok((flaws, false));
+            }
+            let [stub, root] = halves.each_ref().map(|half| half.value().filter(|_| tree_of(half.key()) == id));
+            let found = [stub.is_some(), root.is_some()];
+            let rooted = root.and_then(|bytes| decode_root(state.space, &state.ty, id, bytes)).is_some();
+            let mut changes = 0;
+            match stub.and_then(|bytes| Stub::decode(id, bytes, state.content.start).ok()) {
+                None => flaws.push(Flaw::NoStub(id)),
+                Some(stub) if !rooted && !is_node => flaws.push(Flaw::NoRoot(stub)),
+                Some(mut stub) => {
+                    flaws.extend((!rooted).then(|| Flaw::NoRoot(stub.clone())));
+                    if witness.reads_content() && stub.held.last.is_some() {
+                        let mut each = |change| (changes += 1, witness.change(change)).0;
+                        if let Some(why) = self.history_flaw(number, &stub, &mut each)? {
+                            flaws.push(Flaw::History(stub.clone(), why));
+                            stub.held = if is_node { stub.held } else { Tip::default() };
+                        }
+                    }
+                    recount.tally.count(None, Some(&stub));
+                }
+            }
+            *budget = budget.saturating_sub(changes.max(1));
+            for half in (0..2).filter(|&half| found[half]) {
+                more[half] = halves[half].advance()?;
+            }
+        }
+        Ok((flaws, true))
+    }
+
+    /// Compares a type's summary with a finished recount, which a device then takes as the truth.
+    fn adopt(&mut self, number: u64, recount: Recount, witness: &mut dyn Witness) -> Result<()> {
+        let Recount { tally: Tally { summary, hash }, dropped, .. } = recount;
+        let stored_hash = self.index.hash(number)?;
+        let Some(state) = self.index.catalog.get(number) else { return Ok(()) };
+        let counts_agree = (summary.trees, summary.present) == (state.summary.trees, state.summary.present);
+        let agrees = counts_agree && hash == stored_hash && hash.digest() == state.digest();
+        let damage = Damage::Entries { space: state.space, ty: state.ty.clone() };
+        if !agrees {
+            witness.flaw(&Flaw::Summary);
+        }
+        if self.log.is_some() {
+            if !agrees {
+                self.suspect_everything(true);
+            }
+        } else if !agrees || dropped {
+            if let Some(state) = self.index.edit(number) {
+                (state.summary, state.hash, state.digest) = (summary, Some(hash), Default::default());
+            }
+            self.index.settle_next();
+            locked(&self.suspects).damage.insert(damage);
+        }
+        Ok(())
+    }
+}

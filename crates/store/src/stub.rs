@@ -1,0 +1,125 @@
+//! The two halves of a tree's entry, and their stored forms.
+
+use instep_model::{
+    ChangeId, DeviceId, Heads, Root, SpaceId, TreeId, TypeName,
+    codec::{Malformed, Reader, put_varint},
+};
+
+use crate::Offset;
+
+const PINNED: u8 = 1;
+const HELD: u8 = 2;
+const PRESENT: u8 = 4;
+const LOGGED: u8 = 8;
+const ONE_HEAD: u8 = 16;
+
+/// The end of a tree's stored history.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Tip {
+    /// Where its last stored change is. `None` if nothing is held.
+    pub last: Option<Offset>,
+    /// The held heads. Empty if nothing is held.
+    pub heads: Heads,
+}
+
+/// The hot half of a tree's entry.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Stub {
+    /// The tree.
+    pub id: TreeId,
+    /// The known heads, which the digest covers.
+    pub known: Heads,
+    /// What is held here.
+    pub held: Tip,
+    /// Whether the content is wanted whatever the selection.
+    pub pinned: bool,
+    /// On a node, the log offset just AFTER the tree's first change. 0 on a device.
+    pub created: Offset,
+    /// On a node, the log offset just AFTER its latest change. 0 on a device.
+    pub changed: Offset,
+}
+
+impl Stub {
+    /// Whether the held heads are the known heads.
+    pub fn is_present(&self) -> bool {
+        self.held.last.is_some() && self.held.heads == self.known
+    }
+
+    pub(crate) fn encode(&self, out: &mut Vec<u8>) {
+        let (present, logged) = (self.is_present(), self.created | self.changed != 0);
+        let flags = [
+            (PINNED, self.pinned),
+            (HELD, self.held.last.is_some()),
+            (PRESENT, present),
+            (LOGGED, logged),
+            (ONE_HEAD, self.known.len() == 1),
+        ];
+        out.push(flags.iter().map(|&(flag, set)| flag * u8::from(set)).sum());
+        match &self.known[..] {
+            [head] => out.extend_from_slice(&head.0),
+            _ => self.known.encode(out),
+        }
+        if let Some(last) = self.held.last {
+            put_varint(out, last);
+            if !present {
+                self.held.heads.encode(out);
+            }
+        }
+        if logged {
+            put_varint(out, self.created);
+            put_varint(out, self.changed);
+        }
+    }
+
+    /// What was held before `content_start` has been narrowed away.
+    #[inline]
+    pub(crate) fn decode(id: TreeId, bytes: &[u8], content_start: Offset) -> Result<Self, Malformed> {
+        let input = &mut Reader::new(bytes);
+        let flags = input.byte()?;
+        let known = if flags & ONE_HEAD != 0 { Heads::one(ChangeId(input.array()?)) } else { Heads::decode(input)? };
+        let mut held = Tip::default();
+        if flags & HELD != 0 {
+            let last = input.varint()?;
+            let heads = match &known[..] {
+                _ if flags & PRESENT == 0 => Heads::decode(input)?,
+                [head] => Heads::one(*head),
+                _ => known.clone(),
+            };
+            if last >= content_start {
+                held = Tip { last: Some(last), heads };
+            }
+        }
+        let (created, changed) = if flags & LOGGED != 0 { (input.varint()?, input.varint()?) } else { (0, 0) };
+        Ok(Self { id, known, held, pinned: flags & PINNED != 0, created, changed })
+    }
+}
+
+/// A skip record: what the key does not say of a root.
+pub fn encode_root(root: &Root) -> [u8; 48] {
+    let mut bytes = [0; 48];
+    bytes[..32].copy_from_slice(&root.author.0);
+    bytes[32..].copy_from_slice(&root.nonce);
+    bytes
+}
+
+/// The root in a skip record, if it hashes to `id`.
+pub fn decode_root(space: SpaceId, ty: &TypeName, id: TreeId, bytes: &[u8]) -> Option<Root> {
+    let (author, nonce) = bytes.split_first_chunk()?;
+    Some(Root { space, ty: ty.clone(), author: DeviceId(*author), nonce: nonce.try_into().ok()? })
+        .filter(|root| root.id() == id)
+}
+
+/// The key of both halves: the type's number, then the id.
+#[inline]
+pub fn tree_key(number: u64, id: TreeId) -> [u8; 40] {
+    let mut key = [0; 40];
+    key[..8].copy_from_slice(&number.to_be_bytes());
+    key[8..].copy_from_slice(&id.0);
+    key
+}
+
+/// The id in a [`tree_key`].
+#[inline]
+pub fn tree_of(key: &[u8]) -> TreeId {
+    TreeId(key.last_chunk().copied().unwrap_or_default())
+}

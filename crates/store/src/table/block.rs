@@ -1,0 +1,171 @@
+//! A block: sorted keys and values under one checksum. Runs keep both their entries and their indexes in blocks.
+
+use std::cmp::Ordering;
+
+use instep_model::codec::{Reader, put_varint};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::key::shared_len;
+
+const CHECK_BYTES: usize = 8;
+
+/// Appends the checksum of `out[start..]`.
+pub fn seal(out: &mut Vec<u8>, start: usize, seed: u64) {
+    let check = xxh3_64_with_seed(&out[start..], seed);
+    out.extend_from_slice(&check.to_le_bytes());
+}
+
+/// What [`seal`] covered, if it is intact.
+pub fn unseal(bytes: &[u8], seed: u64) -> Option<&[u8]> {
+    let (body, check) = bytes.split_last_chunk::<CHECK_BYTES>()?;
+    (xxh3_64_with_seed(body, seed).to_le_bytes() == *check).then_some(body)
+}
+
+#[derive(Debug, Default)]
+pub struct BlockBuilder {
+    /// Each entry's key, then its value.
+    bytes: Vec<u8>,
+    /// Each entry's start, key length, and whether it is a removal.
+    entries: Vec<(usize, usize, bool)>,
+}
+
+impl BlockBuilder {
+    /// Keys must ascend.
+    #[inline]
+    pub fn push(&mut self, key: &[u8], value: Option<&[u8]>) {
+        self.entries.push((self.bytes.len(), key.len(), value.is_none()));
+        self.bytes.extend_from_slice(key);
+        self.bytes.extend_from_slice(value.unwrap_or_default());
+    }
+
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
+    fn key(&self, entry: Option<&(usize, usize, bool)>) -> &[u8] {
+        entry.map_or(&[], |&(start, len, _)| &self.bytes[start..][..len])
+    }
+
+    pub fn first_key(&self) -> &[u8] {
+        self.key(self.entries.first())
+    }
+
+    pub fn last_key(&self) -> &[u8] {
+        self.key(self.entries.last())
+    }
+
+    /// Appends the block, with `extra` bytes that are no entry's, and starts afresh.
+    pub fn finish(&mut self, extra: &[u8], out: &mut Vec<u8>, seed: u64) {
+        let block_start = out.len();
+        let shared = shared_len(self.first_key(), self.last_key());
+        let width = if self.bytes.len() + 2 * self.entries.len() <= u16::MAX.into() { 2 } else { 4 };
+        for len in [shared, extra.len(), self.entries.len(), width] {
+            put_varint(out, len as u64);
+        }
+        out.extend_from_slice(&self.first_key()[..shared]);
+        out.extend_from_slice(extra);
+        let ends = out.len();
+        out.resize(ends + width * self.entries.len(), 0);
+        let first = out.len();
+        for (index, &(start, key_len, removed)) in self.entries.iter().enumerate() {
+            let next = self.entries.get(index + 1).map_or(self.bytes.len(), |entry| entry.0);
+            put_varint(out, ((key_len - shared) as u64) << 1 | u64::from(removed));
+            out.extend_from_slice(&self.bytes[start + shared..next]);
+            let end = ((out.len() - first) as u32).to_le_bytes();
+            let slot = &mut out[ends + index * width..];
+            if width == 2 { slot[..2].copy_from_slice(&end[..2]) } else { slot[..4].copy_from_slice(&end) }
+        }
+        seal(out, block_start, seed);
+        self.bytes.clear();
+        self.entries.clear();
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Block {
+    bytes: Vec<u8>,
+    /// Where the shared start of the keys, the extra bytes, the entries' ends and the entries begin.
+    shared: usize,
+    extra: usize,
+    ends: usize,
+    entries: usize,
+    len: usize,
+    wide: bool,
+}
+
+impl Block {
+    /// `None` if the bytes are damaged.
+    pub fn parse(bytes: Vec<u8>, seed: u64) -> Option<Self> {
+        let body = unseal(&bytes, seed)?;
+        let mut input = Reader::new(body);
+        let mut number = || input.varint().ok().filter(|&n| n <= body.len() as u64).map(|n| n as usize);
+        let (shared_len, extra_len, len, width) = (number()?, number()?, number()?, number()?);
+        let shared = body.len() - input.rest().len();
+        let (extra, ends) = (shared + shared_len, shared + shared_len + extra_len);
+        let entries = ends + len * width;
+        (matches!(width, 2 | 4) && entries <= body.len()).then_some(Self {
+            bytes,
+            shared,
+            extra,
+            ends,
+            entries,
+            len,
+            wide: width == 4,
+        })
+    }
+
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    /// The start that all the keys share.
+    #[inline]
+    pub fn shared(&self) -> &[u8] {
+        &self.bytes[self.shared..self.extra]
+    }
+
+    pub fn extra(&self) -> &[u8] {
+        &self.bytes[self.extra..self.ends]
+    }
+
+    #[inline]
+    fn end_of(&self, index: usize) -> usize {
+        let ends = &self.bytes[self.ends..self.entries];
+        let within = match self.wide {
+            true => u32::from_le_bytes(ends.as_chunks().0[index]) as usize,
+            false => u16::from_le_bytes(ends.as_chunks().0[index]).into(),
+        };
+        self.entries + within
+    }
+
+    /// The rest of an entry's key, and its value unless it is a removal. Nonsense reads as a removal.
+    #[inline]
+    pub fn entry(&self, index: usize) -> (&[u8], Option<&[u8]>) {
+        let start = index.checked_sub(1).map_or(self.entries, |before| self.end_of(before));
+        let mut input = Reader::new(self.bytes.get(start..self.end_of(index)).unwrap_or_default());
+        let tag = input.varint().unwrap_or(1);
+        let Ok(key) = input.slice((tag >> 1) as usize) else { return (&[], None) };
+        (key, (tag & 1 == 0).then(|| input.rest()))
+    }
+
+    /// The index of the first key that is not less than `key`, or with `beyond`, greater than it.
+    pub fn seek(&self, key: &[u8], beyond: bool) -> usize {
+        let Some(rest) = key.strip_prefix(self.shared()) else {
+            return if key < self.shared() { 0 } else { self.len };
+        };
+        let (mut low, mut high) = (0, self.len);
+        while low < high {
+            let middle = (low + high) / 2;
+            match self.entry(middle).0.cmp(rest) {
+                Ordering::Less => low = middle + 1,
+                Ordering::Equal => return middle + usize::from(beyond),
+                Ordering::Greater => high = middle,
+            }
+        }
+        low
+    }
+}

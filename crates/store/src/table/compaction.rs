@@ -1,0 +1,140 @@
+//! Turning an overlay into a run, and many runs into one: when, and how.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use super::{
+    Cursor, Shape, Table,
+    overlay::Overlay,
+    run::{Run, RunFile},
+    writer::RunWriter,
+};
+use crate::{Error, Result};
+
+/// More runs than this slow lookups and scans too much.
+const MOST_RUNS: usize = 24;
+/// A table is rewritten whole once it has this many entries for every two that count.
+const ENTRIES_PER_TWO_LIVE: u64 = 3;
+/// The fewest runs worth merging for their number alone.
+const FEWEST_MERGED: usize = 4;
+
+/// The numbers of the types that exist. A tree's key starts with its type's, and is dropped if that is not among them.
+pub type LiveTypes = Option<Arc<BTreeSet<u64>>>;
+
+/// What a new run has replaced.
+#[derive(Debug)]
+pub struct Remains {
+    _runs: Vec<Run>,
+    _overlay: Option<Arc<Overlay>>,
+}
+
+/// The writing of one run, which any thread can do.
+#[derive(Debug, Clone)]
+pub struct Rewrite {
+    shape: Shape,
+    overlay: Option<Arc<Overlay>>,
+    /// Newest first.
+    runs: Vec<((u64, u64), Arc<RunFile>)>,
+    generations: (u64, u64),
+    live: LiveTypes,
+    /// The damaged blocks among the inputs whose loss has been accounted for.
+    known_holes: usize,
+}
+
+impl Rewrite {
+    /// Writes the run under its final name. The folder is not synced.
+    pub fn run(&self) -> Result<Run> {
+        let (disk, path) = (&self.shape.disk, self.shape.path(self.generations));
+        let draft = format!("{path}.new");
+        let written = self.write(&draft).and_then(|()| Ok(disk.rename(&draft, &path)?));
+        if written.is_err() {
+            disk.remove(&draft).ok();
+        }
+        written?;
+        Ok(Run::new(self.generations, Arc::new(RunFile::open(&**disk, &path, &self.shape)?)))
+    }
+
+    fn write(&self, path: &str) -> Result<()> {
+        let oldest = self.generations.0 == 1;
+        // Nearly every lookup ends in the oldest run, so a filter there would only cost memory.
+        let mut writer = RunWriter::new(self.shape.disk.create(path)?, self.shape.clone(), !oldest);
+        let runs: Vec<_> = self.runs.iter().map(|(generations, file)| Run::new(*generations, file.clone())).collect();
+        let mut entries = Cursor::new(&[], self.shape.strict);
+        self.overlay.iter().for_each(|overlay| entries.add_overlay(overlay, &[]));
+        runs.iter().for_each(|run| entries.add_run(run, &[]));
+        let mut last_type = None;
+        while entries.advance_to_any()? {
+            let (key, value) = (entries.key(), entries.value());
+            if let Some((live, number)) = self.live.as_ref().zip(key.first_chunk()) {
+                let number = u64::from_be_bytes(*number);
+                if last_type != Some(number) && !live.contains(&number) {
+                    continue;
+                }
+                last_type = Some(number);
+            }
+            if value.is_some() || !oldest {
+                writer.push(key, value)?;
+            }
+        }
+        // The new run would hide the loss, and with it the need to count again.
+        if runs.iter().map(|run| run.file.holes()).sum::<usize>() > self.known_holes {
+            return Err(Error::Damaged("a merge met a damaged block"));
+        }
+        Ok(writer.finish()?)
+    }
+
+    /// The files that the new run replaces.
+    pub fn replaced(&self) -> impl Iterator<Item = String> {
+        self.runs.iter().filter(|run| run.0 != self.generations).map(|run| self.shape.path(run.0))
+    }
+}
+
+impl Table {
+    /// Sets the overlay aside, to become the run of `generation`. Nothing may be uncommitted or set aside already.
+    pub fn freeze(&mut self, generation: u64, live: LiveTypes) -> Rewrite {
+        self.frozen = Some(Arc::new(std::mem::take(&mut self.overlay)));
+        self.committed_arena = 0;
+        self.runs.iter_mut().for_each(Run::evict);
+        let (shape, overlay) = (self.shape.clone(), self.frozen.clone());
+        Rewrite { shape, overlay, runs: Vec::new(), generations: (generation, generation), live, known_holes: 0 }
+    }
+
+    /// Puts a new run in place of what it was made from, and returns that: freeing it can be slow.
+    pub fn install(&mut self, run: Run) -> Remains {
+        let (first, last) = run.generations;
+        let replaced: Vec<_> = self.runs.extract_if(.., |old| (first..=last).contains(&old.generations.0)).collect();
+        let frozen = self.frozen.take_if(|_| replaced.is_empty());
+        self.runs.insert(self.runs.partition_point(|other| other.generations.0 > last), run);
+        Remains { _runs: replaced, _overlay: frozen }
+    }
+
+    /// The merge that is due, if any. `live_entries` is how many keys have values, where that is known.
+    pub fn plan_merge(&self, live_entries: Option<u64>, live: LiveTypes) -> Option<Rewrite> {
+        let total = |of: fn(&RunFile) -> u64| self.runs.iter().map(|run| of(&run.file)).sum::<u64>();
+        let known_holes = self.holes();
+        let wasteful = match live_entries {
+            Some(live) => 2 * total(|run| run.entries) > ENTRIES_PER_TWO_LIVE * live,
+            None => {
+                let outgrown = 2 * total(|run| run.bytes) > ENTRIES_PER_TWO_LIVE * self.runs.last()?.file.bytes;
+                (outgrown && self.runs.len() >= FEWEST_MERGED)
+                    || 4 * total(|run| run.removals) > total(|run| run.entries)
+            }
+        };
+        let count = if known_holes > 0 || (wasteful && self.runs.len() > 1) {
+            self.runs.len()
+        } else if self.runs.len() > MOST_RUNS {
+            // The newest runs, up to one that is much larger than they are.
+            let mut bytes = 0;
+            let joins = |(index, run): &(usize, &Run)| {
+                let joins = *index < FEWEST_MERGED || 2 * run.file.bytes <= bytes;
+                bytes += run.file.bytes;
+                joins
+            };
+            self.runs.iter().enumerate().take_while(joins).count()
+        } else {
+            return None;
+        };
+        let runs: Vec<_> = self.runs[..count].iter().map(|run| (run.generations, run.file.clone())).collect();
+        let generations = (runs.last()?.0.0, runs.first()?.0.1);
+        Some(Rewrite { shape: self.shape.clone(), overlay: None, runs, generations, live, known_holes })
+    }
+}

@@ -1,0 +1,179 @@
+//! One ordered view of overlays and runs, in which the newest entry for a key wins.
+
+use std::{collections::btree_map, io};
+
+use smallvec::SmallVec;
+
+use super::{
+    key::{Key, rank},
+    overlay::{Overlay, Span},
+    run::{Hole, Run, RunCursor, Step},
+};
+use crate::{Error, Result};
+
+enum Layer<'a> {
+    Overlay(&'a Overlay, btree_map::Range<'a, Key, Span>, Option<&'a [u8]>),
+    Run(RunCursor<'a>),
+}
+
+struct Source<'a> {
+    layer: Layer<'a>,
+    key: Key,
+}
+
+/// Call [`Cursor::advance`] before the first read.
+pub struct Cursor<'a> {
+    /// The start of every key that it visits.
+    within: Key,
+    /// Newest first.
+    sources: Vec<Source<'a>>,
+    /// The sources that have an entry, as (its rank, source), greatest key first and among equal keys oldest first.
+    queue: SmallVec<[(u128, usize); 4]>,
+    /// The source whose entry is current. It is not in the queue.
+    current: Option<(u128, usize)>,
+    started: usize,
+    holes: Vec<(usize, Hole)>,
+    /// Whether a hole is an error. Otherwise its keys are absent.
+    strict: bool,
+}
+
+impl<'a> Cursor<'a> {
+    pub fn new(within: &[u8], strict: bool) -> Self {
+        let (sources, queue, holes) = Default::default();
+        Self { within: Key::new(within), sources, queue, current: None, started: 0, holes, strict }
+    }
+
+    /// Adds an overlay that is older than all added so far.
+    pub fn add_overlay(&mut self, overlay: &'a Overlay, from: &[u8]) {
+        let entries = overlay.from(from);
+        if entries.clone().next().is_some_and(|(key, _)| key.starts_with(&self.within)) {
+            self.sources.push(Source { layer: Layer::Overlay(overlay, entries, None), key: Key::default() });
+        }
+    }
+
+    /// Adds a run that is older than all added so far.
+    pub fn add_run(&mut self, run: &'a Run, from: &[u8]) {
+        self.sources.push(Source { layer: Layer::Run(RunCursor::new(run, from)), key: Key::default() });
+    }
+
+    #[inline]
+    pub fn key(&self) -> &[u8] {
+        self.current.map_or(&[], |(_, source)| &self.sources[source].key)
+    }
+
+    /// `None` for a removal.
+    #[inline]
+    pub fn value(&self) -> Option<&[u8]> {
+        match &self.sources[self.current?.1].layer {
+            Layer::Overlay(_, _, value) => *value,
+            Layer::Run(run) => run.value(),
+        }
+    }
+
+    /// Whether `key` is in a hole that the cursor has met.
+    pub fn has_lost(&self, key: &[u8]) -> bool {
+        self.holes.iter().any(|(_, hole)| hole.has(&Key::new(key)))
+    }
+
+    /// Moves a source to its next entry, and queues it.
+    #[inline]
+    fn step(&mut self, index: usize) -> io::Result<()> {
+        let Source { layer, key } = &mut self.sources[index];
+        match layer {
+            Layer::Overlay(overlay, entries, value) => {
+                let Some((next, span)) = entries.next() else { return Ok(()) };
+                key.clone_from(next);
+                *value = overlay.value(*span);
+            }
+            Layer::Run(run) => loop {
+                match run.step(key, &self.within)? {
+                    Step::Entry => break,
+                    Step::Hole(hole) => self.holes.push((index, hole)),
+                    Step::End => return Ok(()),
+                }
+            },
+        }
+        if key.starts_with(&self.within) {
+            let (own, key) = (rank(key), &self.sources[index].key);
+            let earlier = |&(rank, other): &(u128, usize)| {
+                rank < own || (rank == own && (&self.sources[other].key, other) < (key, index))
+            };
+            let mut at = self.queue.len();
+            self.queue.push((own, index));
+            let queue = &mut self.queue[..];
+            while at > 0 && earlier(&queue[at - 1]) {
+                queue[at] = queue[at - 1];
+                at -= 1;
+            }
+            queue[at] = (own, index);
+        }
+        Ok(())
+    }
+
+    /// Moves to the next key, which may be a removal. Returns false at the end.
+    #[inline]
+    pub fn advance_to_any(&mut self) -> Result<bool> {
+        while self.started < self.sources.len() {
+            self.started += 1;
+            self.step(self.started - 1)?;
+        }
+        loop {
+            if let Some((rank, source)) = self.current.take() {
+                while let Some(&(next_rank, older)) = self.queue.last()
+                    && next_rank == rank
+                    && self.sources[older].key == self.sources[source].key
+                {
+                    self.queue.pop();
+                    self.step(older)?;
+                }
+                self.step(source)?;
+            }
+            if self.strict && !self.holes.is_empty() {
+                return Err(Error::Damaged("a block of the index fails its checksum"));
+            }
+            self.current = self.queue.pop();
+            let Some((_, source)) = self.current else { return Ok(false) };
+            if !self.holes.iter().any(|(newer, hole)| *newer < source && hole.has(&self.sources[source].key)) {
+                return Ok(true);
+            }
+        }
+    }
+
+    /// Moves to the next key that has a value. Returns false at the end.
+    #[inline]
+    pub fn advance(&mut self) -> Result<bool> {
+        while self.advance_to_any()? {
+            if self.value().is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Reads every entry, for the sake of the checksums.
+    pub fn read_through(mut self) -> Result<()> {
+        while self.advance_to_any()? {}
+        Ok(())
+    }
+
+    /// The entries as an iterator that ends at its first error. `read` may pass over an entry.
+    pub fn map<T>(mut self, mut read: impl FnMut(&[u8], &[u8]) -> Option<T>) -> impl Iterator<Item = Result<T>> {
+        let mut failed = false;
+        std::iter::from_fn(move || {
+            while !failed {
+                match self.advance_to_any() {
+                    Ok(true) => match self.value().and_then(|value| read(self.key(), value)) {
+                        Some(item) => return Some(Ok(item)),
+                        None => continue,
+                    },
+                    Ok(false) => break,
+                    Err(error) => {
+                        failed = true;
+                        return Some(Err(error));
+                    }
+                }
+            }
+            None
+        })
+    }
+}

@@ -1,0 +1,163 @@
+//! The full check of a stopped store.
+
+use std::sync::Arc;
+
+use instep_disk::Disk;
+use instep_model::{Change, SpaceId, TreeId, TypeName, verify_changes};
+
+use crate::{
+    Config, Damage, Entry, Error, Layout, Result, Store,
+    folder::read_format,
+    index::TableId,
+    scrub::{Flaw, Witness},
+};
+
+/// How many changes or trees are checked between commits, and so how many signatures in one batch.
+const STEP: usize = 4096;
+const LISTED_PROBLEMS: usize = 100;
+
+/// What [`verify`] found.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Report {
+    /// How many trees were checked.
+    pub trees: u64,
+    /// How many changes were checked.
+    pub changes: u64,
+    /// How many problems there were. The store is sound if there were none.
+    pub problem_count: u64,
+    /// The first hundred, in words.
+    pub problems: Vec<String>,
+}
+
+impl Report {
+    fn add(&mut self, problem: String) {
+        self.problem_count += 1;
+        if self.problems.len() < LISTED_PROBLEMS {
+            self.problems.push(problem);
+        }
+    }
+}
+
+/// The caller's check of a sound change.
+type Check<'a> = &'a mut dyn FnMut(SpaceId, &TypeName, &Change) -> Option<String>;
+
+/// Checks the signatures of one type's changes, and writes down its flaws.
+struct Auditor<'a> {
+    report: &'a mut Report,
+    each: Check<'a>,
+    space: SpaceId,
+    ty: TypeName,
+    unchecked: Vec<Change>,
+    /// The trees that have a change which failed here.
+    failed: Vec<TreeId>,
+}
+
+impl Auditor<'_> {
+    fn add(&mut self, problem: impl std::fmt::Display) {
+        self.report.add(format!("space {}, type {:?}: {problem}", self.space, self.ty));
+    }
+
+    fn check_batch(&mut self) {
+        let changes = std::mem::take(&mut self.unchecked);
+        let all_signed = verify_changes(&changes);
+        for change in &changes {
+            let signed = all_signed || change.is_signed();
+            let problem = if signed { (self.each)(self.space, &self.ty, change) } else { Some("bad signature".into()) };
+            if let Some(problem) = problem {
+                self.add(format_args!("object {}, change {}: {problem}", change.tree(), change.id()));
+                self.failed.push(change.tree());
+            }
+        }
+        self.report.changes += changes.len() as u64;
+    }
+}
+
+impl Witness for Auditor<'_> {
+    fn reads_content(&self) -> bool {
+        true
+    }
+
+    fn change(&mut self, change: Change) {
+        self.unchecked.push(change);
+        if self.unchecked.len() == STEP {
+            self.check_batch();
+        }
+    }
+
+    fn flaw(&mut self, flaw: &Flaw) {
+        match flaw {
+            Flaw::NoStub(id) => self.add(format_args!("object {id} has no sound stub")),
+            Flaw::NoRoot(stub) => self.add(format_args!("object {} has no sound skip record", stub.id)),
+            Flaw::History(stub, why) => self.add(format_args!("object {}: {why}", stub.id)),
+            Flaw::Summary => self.add("the digest or the counts do not match the stubs"),
+        }
+    }
+}
+
+/// Checks a stopped node's or device's store in full, and drops what cannot be trusted so that the next sync refills it.
+/// `each` sees every sound change, so that the caller can check large payloads, and returns a problem if there is one.
+pub fn verify(disk: Arc<dyn Disk>, each: Check<'_>) -> Result<Report> {
+    let (layout, salt) = read_format(&*disk)?.ok_or_else(|| Error::Format("there is no store in it".into()))?;
+    let mut store = Store::open(disk, if layout == Layout::Node { Config::node(salt) } else { Config::device(salt) })?;
+    let mut report = Report::default();
+    if store.opened_damaged {
+        report.add("part of the index was unreadable, and will be made again".into());
+    }
+    let rebuild = match store.verify_index(&mut report, each) {
+        Err(Error::Damaged(why)) if layout == Layout::Node => {
+            report.add(why.into());
+            true
+        }
+        other => other.map(|()| store.take_damage().contains(&Damage::Index))?,
+    };
+    store.verify_log(&mut report)?;
+    if rebuild {
+        store.reset_index()?;
+    }
+    while store.needs_scrub() {
+        store.scrub(STEP)?;
+    }
+    store.commit_durably()?;
+    store.run_jobs();
+    store.take_job_error().map_or(Ok(report), Err)
+}
+
+impl Store {
+    fn verify_index(&mut self, report: &mut Report, each: Check<'_>) -> Result<()> {
+        let types = self.index.catalog.from(0).map(|(number, state)| (number, state.space, state.ty.clone()));
+        for (number, space, ty) in types.collect::<Vec<_>>() {
+            report.trees += self.summary(space, &ty).trees;
+            let mut auditor = Auditor { report, each, space, ty, unchecked: Vec::new(), failed: Vec::new() };
+            let mut ended = false;
+            while !ended {
+                ended = self.check_type(number, &mut { STEP }, &mut auditor)?;
+                auditor.check_batch();
+                for tree in auditor.failed.drain(..) {
+                    self.index.stub(number, tree)?.map_or(Ok(()), |stub| self.drop_history(number, &stub))?;
+                }
+                self.commit()?;
+                // No merge may hide a damaged block before it is reported.
+                while let Some(job) = self.index.next_job(false) {
+                    job.run();
+                }
+            }
+        }
+        self.index.table(TableId::Meta).scan(&[], &[]).read_through()?;
+        if let holes @ 1.. = self.index.holes() {
+            report.add(format!("{holes} blocks of the index fail their checksums"));
+        }
+        Ok(())
+    }
+
+    /// Looks for damage in the part of a node's log that no history reaches yet.
+    fn verify_log(&self, report: &mut Report) -> Result<()> {
+        let indexed = self.index.catalog.from(0).map(|(_, state)| state.summary.changed).max().unwrap_or(0);
+        for record in self.read_log(indexed) {
+            let record = record?;
+            if record.entry == Entry::Damaged && self.log.iter().all(|log| !log.is_patched(record.offset..record.end)) {
+                report.add(format!("bytes {} to {} of the log fail their checksum", record.offset, record.end));
+            }
+        }
+        Ok(())
+    }
+}
