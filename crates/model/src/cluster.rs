@@ -129,6 +129,13 @@ impl ClusterMap {
                 .is_ok_and(|signature| keys::verify_hash(admin, &self.hash().0, &Signature(signature)))
     }
 
+    /// Whether the map comes right after `earlier`, and is signed by the same admin.
+    pub fn succeeds(&self, earlier: &Self) -> bool {
+        self.version.checked_sub(1) == Some(earlier.version)
+            && self.previous == earlier.hash()
+            && self.is_signed_by(&earlier.admin)
+    }
+
     /// The node with this number.
     pub fn node(&self, index: NodeIndex) -> Option<&NodeInfo> {
         self.nodes.iter().find(|node| node.index == index)

@@ -26,6 +26,12 @@ pub struct Status {
     pub spaces: u64,
     /// How many device connections it has.
     pub devices: u64,
+    /// How many subscriptions they have.
+    pub subscriptions: u64,
+    /// How many of those are catching up.
+    pub catching_up: u64,
+    /// How many devices have fetched a page in the last few seconds, as those do that widen.
+    pub fetching: u64,
     /// The length of its log.
     pub log_bytes: u64,
     /// Changes that are logged and not yet known to be on a second owner.
@@ -74,6 +80,14 @@ pub struct Counters {
     pub repaired_trees: u64,
     /// Full passes of the scrub.
     pub scrub_passes: u64,
+    /// Bytes in frames to devices.
+    pub device_bytes: u64,
+    /// Steps of range comparisons answered.
+    pub comparison_steps: u64,
+    /// Trees sent in pages and pulls.
+    pub trees_served: u64,
+    /// Fetches told to come back later.
+    pub fetches_deferred: u64,
 }
 
 /// One space on one node.
@@ -81,6 +95,10 @@ pub struct Counters {
 pub struct SpaceStatus {
     /// The space.
     pub space: SpaceId,
+    /// Its name, unless that cannot be read.
+    pub name: Option<String>,
+    /// How many devices are subscribed to it here.
+    pub devices: u64,
     /// The digest of its saved heads.
     pub digest: Digest,
     /// Its number of objects, without the membership tree.

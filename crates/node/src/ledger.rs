@@ -1,0 +1,229 @@
+//! A node's small durable record of itself: its boots, its place in each peer's log, what it owes, and the map.
+//!
+//! It only ever describes the fsynced part of the log, so it can be written at any time, and mostly lazily. There are
+//! two copies, overwritten in place, so that neither a torn write nor a full disk can leave the node without one.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::{Arc, Mutex, PoisonError},
+};
+
+use instep_disk::{Disk, File, Job, Ticket};
+use instep_model::{DeviceId, NodeIndex, SpaceId, codec::Reader};
+use instep_store::Offset;
+use instep_wire::{BootId, Position};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{
+    agreement::Agreement,
+    layout::{Lane, Layout},
+};
+
+pub(crate) const COPIES: [&str; 2] = ["ledger-0", "ledger-1"];
+const FORMAT: u8 = 1;
+/// Files grow in steps of this size, so that most writes need no new disk space.
+const ROOM_BYTES: usize = 4096;
+/// A position from a boot older than this many is no longer understood, which costs its holder a fresh start.
+const BOOTS: usize = 256;
+/// How many of a peer's boots a cursor covers, so that it is still of use after that peer is rewound.
+const CURSOR_BOOTS: usize = 4;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Ledger {
+    pub id: DeviceId,
+    pub index: NodeIndex,
+    pub layout: Layout,
+    /// False while the layout is only a guess from a cluster file, which does not tell the phase.
+    pub confirmed: bool,
+    pub agreement: Agreement,
+    pub boots: Boots,
+    /// How much of the log was durable. A shorter log has lost data.
+    pub synced: Offset,
+    /// Every record before this is saved.
+    pub saved: Offset,
+    /// The large payload of every record before this is on this disk.
+    pub payloads_held: Offset,
+    /// How far each peer's log is in this one, newest boot first.
+    pub cursors: BTreeMap<(NodeIndex, Lane), Vec<Position>>,
+    /// How much of its log each peer has said is durable.
+    pub witnessed: BTreeMap<NodeIndex, Position>,
+    /// The peers not yet read since data was lost. A space shared with any of them is recovering.
+    pub owed: BTreeSet<NodeIndex>,
+    /// Spaces given up, and the log's length at the time. Their earlier records are dead.
+    pub dropped: BTreeMap<SpaceId, Offset>,
+    /// For each node copied from, how far the copy covers the logs of the old owners.
+    pub copied: BTreeMap<NodeIndex, Vec<Position>>,
+    /// The log's length at the seal. Earlier records of gained spaces are copies of saved ones.
+    pub sealed_at: Offset,
+    /// Whether this disk holds all that was saved under the sealed map.
+    pub settled: bool,
+}
+
+impl Ledger {
+    pub fn new(id: DeviceId, index: NodeIndex, layout: Layout) -> Self {
+        Self {
+            id,
+            index,
+            confirmed: layout.map.version == 1,
+            layout,
+            agreement: Agreement::default(),
+            boots: Boots::default(),
+            synced: 0,
+            saved: 0,
+            payloads_held: 0,
+            cursors: BTreeMap::new(),
+            witnessed: BTreeMap::new(),
+            owed: BTreeSet::new(),
+            dropped: BTreeMap::new(),
+            copied: BTreeMap::new(),
+            sealed_at: 0,
+            settled: false,
+        }
+    }
+
+    /// The other nodes of the layout.
+    pub fn peers(&self) -> impl Iterator<Item = NodeIndex> {
+        self.layout.nodes().map(|node| node.index).filter(|index| *index != self.index)
+    }
+
+    pub fn is_removed(&self) -> bool {
+        self.layout.nodes().all(|node| node.index != self.index)
+    }
+
+    /// Whether a record of `space` that ends at `end` has been given up.
+    pub fn is_dropped(&self, space: SpaceId, end: Offset) -> bool {
+        self.dropped.get(&space).is_some_and(|dropped| end <= *dropped)
+    }
+
+    pub fn advance_cursor(&mut self, lane: Lane, position: Position) {
+        let cursor = self.cursors.entry((position.node, lane)).or_default();
+        cursor.retain(|old| old.boot != position.boot);
+        cursor.insert(0, position);
+        cursor.truncate(CURSOR_BOOTS);
+    }
+
+    /// Trusts nothing that is known about what the log holds of the peers' logs.
+    pub fn start_over(&mut self) {
+        self.cursors.clear();
+        self.copied.clear();
+        self.settled = false;
+        self.owed = self.peers().collect();
+    }
+
+    /// Joins the two lanes of a sealed layout into one, which is as far as the slower of them.
+    pub fn merge_lanes(&mut self) {
+        let lanes = std::mem::take(&mut self.cursors);
+        for ((peer, _), kept) in lanes.iter().filter(|((_, lane), _)| *lane == Lane::Kept) {
+            let moving = lanes.get(&(*peer, Lane::Moving)).map_or(&[][..], Vec::as_slice);
+            let slower = |kept: &Position| {
+                let same_boot = moving.iter().find(|moving| moving.boot == kept.boot)?;
+                Some(Position { offset: kept.offset.min(same_boot.offset), ..*kept })
+            };
+            self.cursors.insert((*peer, Lane::Kept), kept.iter().filter_map(slower).collect());
+        }
+    }
+}
+
+/// The starts of this disk's node, oldest first, each with the length that the log had then.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Boots(Vec<(BootId, Offset)>);
+
+impl Boots {
+    pub fn begin(&mut self, boot: BootId, log_end: Offset) {
+        self.0.drain(..self.0.len().saturating_sub(BOOTS - 1));
+        self.0.push((boot, log_end));
+    }
+
+    pub fn current(&self) -> BootId {
+        self.0.last().map(|(boot, _)| *boot).unwrap_or_default()
+    }
+
+    /// How much of the log that `position` stands for is still the start of this log, if its boot is in the chain.
+    pub fn resolve(&self, position: &Position, log_end: Offset) -> Option<Offset> {
+        let later = &self.0[self.0.iter().rposition(|(boot, _)| *boot == position.boot)? + 1..];
+        Some(later.iter().fold(position.offset.min(log_end), |offset, (_, start)| offset.min(*start)))
+    }
+}
+
+/// The two copies on disk.
+#[derive(Debug)]
+pub(crate) struct LedgerFile {
+    copies: Arc<Mutex<Copies>>,
+    generation: u64,
+}
+
+#[derive(Debug)]
+struct Copies {
+    /// The one to overwrite next comes first.
+    files: [Arc<dyn File>; 2],
+    generation: u64,
+}
+
+impl LedgerFile {
+    /// Opens the files, and reads the newest sound copy.
+    pub fn open(disk: &dyn Disk) -> io::Result<(Self, Option<Ledger>)> {
+        let mut files = [disk.open_or_create(COPIES[0])?, disk.open_or_create(COPIES[1])?];
+        disk.sync_dir("")?;
+        let read = |path| parse(&disk.read(path)?.unwrap_or_default());
+        let found = [read(COPIES[0])?, read(COPIES[1])?];
+        let generations = found.each_ref().map(|copy| copy.as_ref().map_or(0, |(generation, _)| *generation));
+        if generations[0] > generations[1] {
+            files.swap(0, 1);
+        }
+        let newest = found.into_iter().flatten().max_by_key(|(generation, _)| *generation);
+        let generation = generations[0].max(generations[1]);
+        let copies = Arc::new(Mutex::new(Copies { files, generation }));
+        Ok((Self { copies, generation }, newest.map(|(_, ledger)| ledger)))
+    }
+
+    /// Makes both copies durable before it returns. For the rare facts that peers must not hear of any sooner.
+    pub fn save(&mut self, ledger: &Ledger) -> io::Result<()> {
+        self.writer(ledger)()?;
+        self.writer(ledger)()
+    }
+
+    /// A job that overwrites the older copy.
+    pub fn save_job(&mut self, ledger: &Ledger) -> (Job, Ticket<io::Result<()>>) {
+        Job::new("ledger", self.writer(ledger))
+    }
+
+    fn writer(&mut self, ledger: &Ledger) -> impl FnOnce() -> io::Result<()> + use<> {
+        self.generation += 1;
+        let (copies, generation) = (self.copies.clone(), self.generation);
+        let mut bytes = frame(generation, ledger);
+        move || {
+            let mut copies = copies.lock().unwrap_or_else(PoisonError::into_inner);
+            if generation < copies.generation {
+                return Ok(());
+            }
+            if copies.files[0].len()? < bytes.len() as u64 {
+                bytes.resize((2 * bytes.len()).next_multiple_of(ROOM_BYTES), 0);
+            }
+            copies.files[0].write_at(0, &bytes)?;
+            copies.files[0].sync()?;
+            copies.files.swap(0, 1);
+            copies.generation = generation;
+            Ok(())
+        }
+    }
+}
+
+/// A checksum and a length, then what they cover: the format, the generation and the ledger.
+fn frame(generation: u64, ledger: &Ledger) -> Vec<u8> {
+    let body = instep_wire::encode(&(FORMAT, generation, ledger));
+    [&xxh3_64(&body).to_le_bytes()[..], &(body.len() as u32).to_le_bytes(), &body].concat()
+}
+
+/// `None` for a copy that is missing, torn or damaged.
+fn parse(bytes: &[u8]) -> io::Result<Option<(u64, Ledger)>> {
+    let mut input = Reader::new(bytes);
+    let (Ok(checksum), Ok(len)) = (input.array(), input.array()) else { return Ok(None) };
+    let body = input.slice(u32::from_le_bytes(len) as usize).ok();
+    let Some(body) = body.filter(|body| xxh3_64(body) == u64::from_le_bytes(checksum)) else { return Ok(None) };
+    match instep_wire::decode(body) {
+        Ok((FORMAT, generation, ledger)) => Ok(Some((generation, ledger))),
+        _ => Err(io::Error::new(io::ErrorKind::InvalidData, "it was written by another version of instep")),
+    }
+}

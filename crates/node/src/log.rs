@@ -1,0 +1,390 @@
+//! The node's one log, and the changes in it that are not yet known to be saved.
+//!
+//! The store's index holds saved changes only. Those still waiting for a second owner are kept here, in log order for
+//! each space, and are read back from the log after a restart.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map};
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use instep_model::{Body, Change, ChangeId, DeviceId, Heads, Members, SpaceId, TreeId, TypeName, limits};
+use instep_store::{self as store, Entry, Fit, Logged, Offset, Result, Store, Tip};
+use instep_wire::{BootId, Position, Record};
+
+use crate::message::{Batch, TreeName};
+
+/// The metadata key of the offset before which the index has every record.
+const INDEXED: &[u8] = b"indexed";
+/// How many bytes of the newest records are kept ready to ship.
+const TAIL_BYTES: usize = 32 << 20;
+/// About how many bytes of changes go in one batch.
+pub(crate) const BATCH_BYTES: usize = 256 << 10;
+/// How many changes go into the index in one commit.
+pub(crate) const COMMIT_CHANGES: usize = 4096;
+/// What an unsaved change takes in memory, apart from its record.
+const UNSAVED_OVERHEAD_BYTES: u64 = 700;
+
+/// How a change relates to the log.
+pub(crate) enum Placed {
+    Held,
+    /// It can follow this tip.
+    New(Tip),
+    /// A parent is missing.
+    Orphan,
+}
+
+/// A run of the log that holds one space's changes, as it is shipped.
+pub(crate) struct Shipment {
+    pub start: Offset,
+    pub end: Offset,
+    pub batch: Batch,
+    /// The boot of the peer that it came from, which therefore has it.
+    pub via: Option<BootId>,
+}
+
+/// What one commit made visible.
+pub(crate) struct Revealed {
+    pub count: usize,
+    /// Whether there may be more to do at once.
+    pub more: bool,
+}
+
+#[derive(Default)]
+struct Unsaved {
+    changes: VecDeque<(Logged, Change)>,
+    /// Types that the index does not have yet.
+    new_types: BTreeSet<TypeName>,
+}
+
+/// A space's members, twice.
+pub(crate) struct Membership {
+    /// By the saved changes. It decides who reads.
+    pub saved: Members,
+    /// By all that is logged. It decides who writes.
+    pub logged: Members,
+}
+
+struct Newest {
+    space: SpaceId,
+    ty: TypeName,
+    tip: Tip,
+}
+
+pub(crate) struct Log {
+    pub store: Store,
+    admin: DeviceId,
+    unsaved: BTreeMap<SpaceId, Unsaved>,
+    unsaved_ids: HashMap<ChangeId, SpaceId>,
+    unsaved_bytes: u64,
+    /// The trees that have unsaved changes.
+    newest: HashMap<TreeId, Newest>,
+    /// Only for spaces in use.
+    members: BTreeMap<SpaceId, Membership>,
+    tail: VecDeque<Shipment>,
+    tail_bytes: usize,
+}
+
+pub(crate) fn start_of(logged: &Logged) -> Offset {
+    logged.tip.last.unwrap_or(0)
+}
+
+/// The record for a change read from the log.
+pub(crate) fn record_of(logged: &Logged, body: Body) -> Result<Record> {
+    let change = Change::new(logged.tree, body).ok().filter(|change| change.id() == logged.id);
+    let change = change.ok_or(store::Error::Damaged("a logged change does not hash to its id"))?;
+    Ok(Record { ty: logged.ty.clone(), nonce: logged.root.as_ref().map(|root| root.nonce), change })
+}
+
+impl Log {
+    pub fn new(store: Store, admin: DeviceId) -> Self {
+        Self {
+            store,
+            admin,
+            unsaved: BTreeMap::new(),
+            unsaved_ids: HashMap::default(),
+            unsaved_bytes: 0,
+            newest: HashMap::default(),
+            members: BTreeMap::new(),
+            tail: VecDeque::new(),
+            tail_bytes: 0,
+        }
+    }
+
+    pub fn end(&self) -> Offset {
+        self.store.log_end()
+    }
+
+    pub fn synced(&self) -> Offset {
+        self.store.log_synced()
+    }
+
+    /// Reads the records that the index lacks and that are `live`. Those before `saved` go straight into it.
+    /// Returns whether any were unreadable.
+    pub fn replay(&mut self, saved: Offset, mut live: impl FnMut(SpaceId, Offset) -> bool) -> Result<bool> {
+        let spaces: Vec<_> = self.unsaved.keys().copied().collect();
+        spaces.into_iter().for_each(|space| self.discard(space));
+        self.members.clear();
+        let indexed = self.store.meta(INDEXED)?.and_then(|bytes| bytes.try_into().ok());
+        let (mut from, mut holes) = (indexed.map_or(0, u64::from_le_bytes), false);
+        loop {
+            let records: Vec<_> = self.store.read_log(from).take(COMMIT_CHANGES).collect::<Result<_>>()?;
+            let Some(last) = records.last() else { return Ok(holes) };
+            from = last.end;
+            for record in records {
+                match record.entry {
+                    Entry::Damaged => holes = true,
+                    Entry::Change(logged, body) if live(logged.space, logged.end) => {
+                        let doubtful = holes && logged.end > saved;
+                        self.replay_change(logged, body, doubtful)?;
+                    }
+                    _ => {}
+                }
+            }
+            // On a full disk the changes just stay in memory, as unsaved ones do.
+            while self.reveal(|_| saved, from, |_, _| {}).is_ok_and(|revealed| revealed.count > 0) {
+                self.store.run_jobs();
+            }
+        }
+    }
+
+    fn replay_change(&mut self, logged: Logged, body: Body, doubtful: bool) -> Result<()> {
+        let stub = self.store.stub(logged.space, &logged.ty, logged.tree)?;
+        if stub.is_some_and(|stub| stub.changed >= logged.end) {
+            return Ok(());
+        }
+        let change = record_of(&logged, body)?.change;
+        if doubtful {
+            // No peer may have what this change's history lost in a hole. It is left out, and comes again if it was saved.
+            let mut heads = self.tip(logged.space, &logged.ty, logged.tree)?.heads;
+            let rooted = change.is_first() || !heads.is_empty();
+            heads.advance(&change);
+            if !rooted || heads != logged.tip.heads {
+                return Ok(());
+            }
+        }
+        self.track(logged, change);
+        Ok(())
+    }
+
+    /// The end of a tree's logged history.
+    pub fn tip(&self, space: SpaceId, ty: &TypeName, tree: TreeId) -> Result<Tip> {
+        match self.newest.get(&tree) {
+            Some(newest) if newest.space == space && newest.ty == *ty => Ok(newest.tip.clone()),
+            _ => Ok(self.store.stub(space, ty, tree)?.map(|stub| stub.held).unwrap_or_default()),
+        }
+    }
+
+    pub fn place(&self, space: SpaceId, record: &Record) -> Result<Placed> {
+        if self.unsaved_ids.get(&record.change.id()) == Some(&space) {
+            return Ok(Placed::Held);
+        }
+        let tip = self.tip(space, &record.ty, record.change.tree())?;
+        Ok(match self.store.fit(space, &record.ty, &tip, &record.change)? {
+            Fit::Held => Placed::Held,
+            Fit::New => Placed::New(tip),
+            Fit::MissingParents(_) => Placed::Orphan,
+        })
+    }
+
+    /// Logs a change that is [`Placed::New`]. Follow a run of these with [`Log::keep_for_shipping`].
+    pub fn append(&mut self, space: SpaceId, record: Record, tip: &Tip, via: Option<BootId>) -> Result<()> {
+        let (root, tag) = (record.root(space), via.map_or(0, |boot| boot.0));
+        let logged = self.store.log_change(space, &record.ty, root.as_ref(), tip, &record.change, tag)?;
+        if record.ty.is_members()
+            && let Some(members) = self.members.get_mut(&space)
+        {
+            members.logged.apply(&record.change);
+        }
+        self.track(logged, record.change);
+        Ok(())
+    }
+
+    fn track(&mut self, logged: Logged, change: Change) {
+        let unsaved = self.unsaved.entry(logged.space).or_default();
+        if logged.root.is_some() && self.store.summary(logged.space, &logged.ty).trees == 0 {
+            unsaved.new_types.insert(logged.ty.clone());
+        }
+        self.newest.insert(logged.tree, Newest { space: logged.space, ty: logged.ty.clone(), tip: logged.tip.clone() });
+        self.unsaved_ids.insert(logged.id, logged.space);
+        self.unsaved_bytes += logged.end - start_of(&logged);
+        unsaved.changes.push_back((logged, change));
+    }
+
+    fn untrack(&mut self, logged: &Logged) {
+        if self.newest.get(&logged.tree).is_some_and(|newest| newest.tip.last == logged.tip.last) {
+            self.newest.remove(&logged.tree);
+        }
+        self.unsaved_ids.remove(&logged.id);
+        self.unsaved_bytes -= logged.end - start_of(logged);
+    }
+
+    /// Remembers that `records` include all that was logged since `start`, to ship that without reading it back.
+    pub fn keep_for_shipping(
+        &mut self,
+        start: Offset,
+        space: SpaceId,
+        records: Bytes,
+        from: Option<(BootId, Position)>,
+    ) {
+        if start == self.end() {
+            return;
+        }
+        let cost = |batch: &Batch| batch.records.len() + size_of::<Shipment>();
+        let batch = Batch { space, origin: from.map(|(_, origin)| origin), records };
+        self.tail_bytes += cost(&batch);
+        self.tail.push_back(Shipment { start, end: self.end(), batch, via: from.map(|(via, _)| via) });
+        while self.tail_bytes > TAIL_BYTES
+            && let Some(oldest) = self.tail.pop_front()
+        {
+            self.tail_bytes -= cost(&oldest.batch);
+        }
+    }
+
+    /// The kept shipment that has the record at `offset`.
+    pub fn shipment(&self, offset: Offset) -> Option<&Shipment> {
+        self.tail.get(self.tail.partition_point(|kept| kept.end <= offset)).filter(|kept| kept.start <= offset)
+    }
+
+    /// Moves about one commit's worth of changes into the index, each space as far as its `frontier`, and counts them.
+    /// All of the log before `tracked` has been through [`Log::track`]. `showing` sees each change just before the
+    /// index does. On an error nothing has changed, whatever it saw.
+    pub fn reveal(
+        &mut self,
+        mut frontier: impl FnMut(SpaceId) -> Offset,
+        tracked: Offset,
+        mut showing: impl FnMut(&Store, &Logged),
+    ) -> Result<Revealed> {
+        let (mut counts, mut indexed) = (Vec::new(), tracked.min(self.synced()));
+        let share = (COMMIT_CHANGES / self.unsaved.len().max(1)).max(64);
+        for (space, Unsaved { changes, .. }) in &self.unsaved {
+            let frontier = frontier(*space);
+            let count = changes.partition_point(|(logged, _)| logged.end <= frontier).min(share);
+            indexed = changes.get(count).map_or(indexed, |(logged, _)| indexed.min(start_of(logged)));
+            counts.extend((count > 0).then_some((*space, count)));
+        }
+        if counts.is_empty() {
+            return Ok(Revealed { count: 0, more: false });
+        }
+        let more = counts.iter().any(|(_, count)| *count == share);
+        let mut due = counts.iter().flat_map(|(space, count)| self.unsaved[space].changes.range(..count));
+        let index = |(logged, _): &(Logged, Change)| {
+            showing(&self.store, logged);
+            self.store.index_change(logged)
+        };
+        due.try_for_each(index)
+            .and_then(|()| self.store.put_meta(INDEXED, &indexed.to_le_bytes()))
+            .and_then(|()| self.store.commit())
+            .inspect_err(|_| self.store.rollback())?;
+        let mut revealed = Vec::with_capacity(counts.iter().map(|(_, count)| count).sum());
+        for (space, count) in counts {
+            let Some(unsaved) = self.unsaved.get_mut(&space) else { continue };
+            revealed.extend(unsaved.changes.drain(..count));
+            unsaved.new_types.retain(|ty| self.store.summary(space, ty).trees == 0);
+            if unsaved.changes.is_empty() {
+                self.unsaved.remove(&space);
+            }
+        }
+        for (logged, change) in &revealed {
+            self.untrack(logged);
+            if logged.ty.is_members() {
+                self.members.entry(logged.space).and_modify(|members| members.saved.apply(change));
+            }
+        }
+        Ok(Revealed { count: revealed.len(), more })
+    }
+
+    /// Forgets a space's unsaved changes.
+    pub fn discard(&mut self, space: SpaceId) {
+        self.members.remove(&space);
+        let changes = self.unsaved.remove(&space).map(|unsaved| unsaved.changes);
+        changes.iter().flatten().for_each(|(logged, _)| self.untrack(logged));
+    }
+
+    /// The offset before which every record of the space is in the index.
+    pub fn visible_to(&self, space: SpaceId) -> Offset {
+        let first = self.unsaved.get(&space).and_then(|unsaved| unsaved.changes.front());
+        first.map_or(self.end(), |(logged, _)| start_of(logged))
+    }
+
+    /// The offset before which every record is durable and in the index.
+    pub fn all_visible_to(&self) -> Offset {
+        self.unsaved.keys().map(|space| self.visible_to(*space)).fold(self.synced(), Offset::min)
+    }
+
+    pub fn unsaved_count(&self) -> u64 {
+        self.unsaved_ids.len() as u64
+    }
+
+    /// About how much memory the unsaved changes take.
+    pub fn unsaved_bytes(&self) -> u64 {
+        self.unsaved_bytes + self.unsaved_count() * UNSAVED_OVERHEAD_BYTES
+    }
+
+    /// The spaces with saved or unsaved changes.
+    pub fn spaces(&self) -> BTreeSet<SpaceId> {
+        self.store.spaces().filter(|space| self.has_saved(*space)).chain(self.unsaved.keys().copied()).collect()
+    }
+
+    pub fn has_saved(&self, space: SpaceId) -> bool {
+        self.store.types(space).any(|(_, summary)| summary.trees > 0)
+    }
+
+    /// Whether a tree of `ty` would keep the space within its limit on types.
+    pub fn has_room_for(&self, space: SpaceId, ty: &TypeName) -> bool {
+        let new_types = self.unsaved.get(&space).map(|unsaved| &unsaved.new_types);
+        self.store.summary(space, ty).trees > 0
+            || new_types.is_some_and(|types| types.contains(ty))
+            || self.store.types(space).count() + new_types.map_or(0, BTreeSet::len) < limits::TYPES_PER_SPACE
+    }
+
+    /// The space's members.
+    pub fn members(&mut self, space: SpaceId) -> Result<&Membership> {
+        let entry = match self.members.entry(space) {
+            btree_map::Entry::Occupied(entry) => return Ok(entry.into_mut()),
+            btree_map::Entry::Vacant(entry) => entry,
+        };
+        let (mut saved, ty) = (Members::new(space, self.admin), TypeName::members());
+        let tip = self.store.stub(space, &ty, saved.tree())?.map(|stub| stub.held).unwrap_or_default();
+        for stored in self.store.history(space, &ty, saved.tree(), &tip) {
+            saved.apply(&stored?.change);
+        }
+        let mut logged = saved.clone();
+        let unsaved = self.unsaved.get(&space).into_iter().flat_map(|unsaved| &unsaved.changes);
+        unsaved.filter(|(it, _)| it.ty.is_members()).for_each(|(_, change)| logged.apply(change));
+        Ok(entry.insert(Membership { saved, logged }))
+    }
+
+    /// The space's name, read from its first change if its members are not in memory.
+    pub fn name(&self, space: SpaceId) -> Option<String> {
+        let (mut members, ty) = (Members::new(space, self.admin), TypeName::members());
+        if !self.members.contains_key(&space) {
+            let stub = self.store.stub(space, &ty, members.tree()).ok()??;
+            members.apply(&self.store.history(space, &ty, stub.id, &stub.held).last()?.ok()?.change);
+        }
+        self.members.get(&space).map_or(&members, |known| &known.saved).name().map(str::to_owned)
+    }
+
+    /// Frees the members of the spaces that are neither `busy` nor waiting for a change to be saved.
+    pub fn sweep(&mut self, busy: impl Fn(&SpaceId) -> bool) {
+        self.members.retain(|space, _| busy(space) || self.unsaved.contains_key(space));
+    }
+
+    /// The oldest logged changes of a tree that `held` does not cover, and whether there are more.
+    pub fn history(&self, tree: &TreeName, held: &Heads) -> Result<(Batch, bool)> {
+        let TreeName { space, ty, id } = tree;
+        let lacking = self.store.changes_after(*space, ty, *id, &self.tip(*space, ty, *id)?, held, BATCH_BYTES)?;
+        let mut records = Vec::new();
+        for stored in lacking.changes {
+            let nonce = stored.change.is_first().then(|| self.nonce(tree)).transpose()?;
+            Record { ty: ty.clone(), nonce, change: stored.change }.encode(&mut records);
+        }
+        Ok((Batch { space: *space, origin: None, records: records.into() }, !lacking.rest.is_empty()))
+    }
+
+    fn nonce(&self, tree: &TreeName) -> Result<instep_model::Nonce> {
+        let unsaved = self.unsaved.get(&tree.space).into_iter().flat_map(|unsaved| &unsaved.changes);
+        let mut roots = unsaved.filter(|(logged, _)| logged.tree == tree.id).map(|(logged, _)| logged.root.clone());
+        let root = self.store.root(tree.space, &tree.ty, tree.id)?.or_else(|| roots.find_map(|root| root));
+        root.map(|root| root.nonce).ok_or(store::Error::Damaged("a tree has lost its root"))
+    }
+}

@@ -1,0 +1,107 @@
+//! What nodes say to each other. `docs/replication.md` tells the story.
+//!
+//! The node that dials is the follower, and the one that answers ships its log. A frame is [`MARK`] and one message.
+
+use bytes::Bytes;
+use instep_model::{Heads, NodeIndex, SpaceId, TreeId, TypeName};
+use instep_store::Offset;
+use instep_wire::{BootId, PayloadKey, PayloadMessage, Position};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    agreement::Agreement,
+    layout::{Lane, Layout},
+    standing::Standing,
+};
+
+/// The first byte of a node's frame. No message from a device starts with it.
+pub(crate) const MARK: u8 = 0xff;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Message {
+    /// Follower, first: asks for a stream.
+    Follow(Box<Follow>),
+    /// Shipper, first: the stream goes on from `start`.
+    Welcome { boot: BootId, start: Offset, witnessed: Option<Position> },
+    /// Shipper, first and last: the two are not at the same stage.
+    Differ(Box<View>),
+    /// Shipper: with these, the follower has all that it needs of the log before `upto`.
+    Ship {
+        batches: Vec<Batch>,
+        upto: Offset,
+        log_end: Offset,
+        /// Part of the log could not be read, so the follower has to make up for it from the other owners.
+        hole: bool,
+    },
+    /// Follower: its log is durable as far as it was when it had taken in all before `upto`.
+    Ack { upto: Offset, synced: Offset },
+    /// Follower: asks for a `Pong`. A heartbeat also says how far it has `absorbed` other logs.
+    Ping { number: u64, synced: Offset, absorbed: Vec<Position> },
+    /// Shipper: the stream has passed all that was logged when the `Ping` arrived.
+    Pong(Pong),
+    /// Shipper: what it knows about the next change of map.
+    Agreement(Agreement),
+    /// Shipper: asks the follower to fetch a large payload, whose change is waiting for a second copy.
+    Hold(PayloadKey),
+    /// Follower: that payload is durable here.
+    Held(PayloadKey),
+    /// The follower asks for parts of a large payload, and the shipper answers.
+    Payload(PayloadMessage),
+    /// Follower: asks for the changes of a tree that `held` does not cover.
+    WantHistory { request: u64, tree: TreeName, held: Heads },
+    /// Shipper: the oldest of those changes, or `None` if it cannot read them.
+    History { request: u64, batch: Option<Batch>, more: bool },
+}
+
+impl Message {
+    pub fn frame(&self) -> Bytes {
+        instep_wire::encode(&(MARK, self))
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Follow {
+    pub view: View,
+    pub lane: Lane,
+    pub boot: BootId,
+    /// How far the follower has the shipper's log, in the shipper's last few boots.
+    pub cursor: Vec<Position>,
+    /// On [`Lane::Moving`]: how far the spaces copied from each source cover the shipper's log.
+    pub copied: Vec<(NodeIndex, Position)>,
+    /// How much of its log the shipper has said was durable. If it now has less, its disk was rewound.
+    pub witnessed: Option<Position>,
+}
+
+/// A node's layout, and whether it is more than a guess.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct View {
+    pub layout: Layout,
+    pub confirmed: bool,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Pong {
+    pub number: u64,
+    /// As it was when the `Ping` arrived.
+    pub standing: Standing,
+    /// On [`Lane::Copy`]: how far the stream covers each old owner's log.
+    pub covers: Vec<Position>,
+}
+
+/// Changes of one space, parents first.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Batch {
+    pub space: SpaceId,
+    /// Where the batch ends in the log of another node that the shipper had it from. Whoever has that much can skip it.
+    pub origin: Option<Position>,
+    /// Encoded [`instep_wire::Record`]s.
+    pub records: Bytes,
+}
+
+/// All that it takes to find a tree.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct TreeName {
+    pub space: SpaceId,
+    pub ty: TypeName,
+    pub id: TreeId,
+}

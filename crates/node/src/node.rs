@@ -1,0 +1,285 @@
+//! The node's inputs and outputs, and the routing of each message to the part that handles it.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use instep_disk::Disk;
+use instep_feed::Feed;
+use instep_model::DeviceId;
+use instep_payload::Files;
+use instep_store::Store;
+use instep_wire::{ConnId, End, Now, PayloadMessage, Record, ToNode};
+
+use crate::{
+    Config, DialId, Error, Incoming, Output,
+    incoming::Frame,
+    intake::Intake,
+    message::{Follow, Message},
+    payloads::Payloads,
+    peers::{LaneOf, Peers, STALL_REQUEST},
+    sessions::{Barriers, Served},
+    shared::Shared,
+    start,
+    turn::Timers,
+    upkeep::{Repairs, Scrub},
+};
+
+/// One sync node. It is `Send`.
+pub struct Node {
+    pub(crate) shared: Shared,
+    pub(crate) peers: Peers,
+    pub(crate) intake: Intake,
+    pub(crate) barriers: Barriers,
+    pub(crate) feed: Feed,
+    pub(crate) payloads: Payloads,
+    pub(crate) repairs: Repairs,
+    pub(crate) scrub: Scrub,
+    pub(crate) timers: Timers,
+    /// The key of each connection that others have opened, unless it has turned out to be a follower's.
+    pub(crate) devices: BTreeMap<ConnId, DeviceId>,
+    pub(crate) stage_began: Now,
+    /// An input has come since the last turn.
+    stirred: bool,
+    stopped: bool,
+}
+
+impl Node {
+    /// Opens or makes the node's data. `seed` must be fresh randomness at each start.
+    pub fn open(disk: Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result<Self, Error> {
+        let shared = start::open(&disk, config, seed, now)?;
+        let files = Files::open(disk).map_err(instep_store::Error::from)?;
+        Ok(Self {
+            peers: Peers::new(&shared),
+            intake: Intake::default(),
+            barriers: Barriers::default(),
+            feed: Feed::new(shared.config.feed.clone()),
+            payloads: Payloads::new(files, shared.ledger.payloads_held),
+            repairs: Repairs::default(),
+            scrub: Scrub::new(now),
+            timers: Timers::new(&shared),
+            devices: BTreeMap::new(),
+            stage_began: now,
+            stirred: true,
+            stopped: false,
+            shared,
+        })
+    }
+
+    /// A connection is up, and `peer` has proved its key. `dial` is `None` if the other end opened it.
+    pub fn connected(&mut self, conn: ConnId, peer: DeviceId, dial: Option<DialId>, now: Now) {
+        self.shared.now = now;
+        let layout = &self.shared.ledger.layout;
+        let always_welcome = || peer == layout.map.admin || layout.index_of(&peer).is_some();
+        if let Some(dial) = dial {
+            self.peers.dialled(&mut self.shared, conn, peer, dial);
+        } else if self.devices.len() < self.shared.config.max_devices || always_welcome() {
+            self.devices.insert(conn, peer);
+            self.feed.open(conn, peer, now);
+        } else {
+            self.shared.outputs.push_back(Output::Close { conn });
+        }
+    }
+
+    /// An attempt to connect has failed.
+    pub fn dial_failed(&mut self, dial: DialId, now: Now) {
+        self.shared.now = now;
+        self.peers.dial_failed(&self.shared, dial);
+    }
+
+    /// A frame has arrived. Those of one connection must come in order.
+    pub fn received(&mut self, conn: ConnId, incoming: Incoming, now: Now) {
+        self.shared.now = now;
+        let understood = if let Some(&id) = self.devices.get(&conn) {
+            self.feed.heard(conn, now);
+            self.hear_device(conn, id, incoming.0)
+        } else if let Some((lane, following)) = self.peers.heard(conn, now) {
+            self.stirred = true;
+            match incoming.0 {
+                Frame::Heartbeat => true,
+                Frame::Peer(message, records) if following => self.hear_shipper(conn, lane, message, records),
+                Frame::Peer(message, _) => self.hear_follower(conn, lane, message),
+                Frame::Offer(_) | Frame::Device(_) => false,
+            }
+        } else {
+            true
+        };
+        if !understood {
+            tracing::debug!(?conn, "closing a connection that has broken the protocol");
+            self.shared.outputs.push_back(Output::Close { conn });
+            self.closed(conn, now);
+        }
+    }
+
+    fn hear_device(&mut self, conn: ConnId, id: DeviceId, frame: Frame) -> bool {
+        let now = self.shared.now;
+        self.stirred |= !matches!(frame, Frame::Heartbeat | Frame::Device(ToNode::Fetch { .. }));
+        match frame {
+            Frame::Heartbeat => {}
+            Frame::Offer(offer) => self.intake.offer(&mut self.shared, &mut self.peers, conn, offer),
+            Frame::Device(ToNode::Admin(request)) => self.answer_operator(conn, id, &request),
+            Frame::Device(ToNode::Payload(answer @ (PayloadMessage::Part { .. } | PayloadMessage::Missing { .. }))) => {
+                self.payloads.fetcher.received(conn, answer, now);
+            }
+            Frame::Device(message) => {
+                self.timers.sessions_stirred |= matches!(message, ToNode::Subscribe { .. } | ToNode::Sync { .. });
+                let (feed, mut source) = self.feed_and_source();
+                feed.handle(&mut source, conn, message, now);
+            }
+            Frame::Peer(Message::Follow(follow), _) => return self.followed(conn, id, &follow),
+            Frame::Peer(..) => return false,
+        }
+        true
+    }
+
+    fn followed(&mut self, conn: ConnId, id: DeviceId, follow: &Follow) -> bool {
+        let is_node = self.compare_views(id, &follow.view);
+        if is_node {
+            self.forget_device(conn);
+            self.peers.followed(&mut self.shared, conn, id, follow);
+        }
+        is_node
+    }
+
+    fn hear_shipper(&mut self, conn: ConnId, lane: LaneOf, message: Message, mut records: Vec<Vec<Record>>) -> bool {
+        let (shared, peers) = (&mut self.shared, &mut self.peers);
+        let Some(follower) = peers.followers.get_mut(&lane) else { return false };
+        match message {
+            Message::Welcome { boot, start, witnessed } if follower.conn().is_none() => {
+                peers.welcomed(shared, lane, boot, start, witnessed);
+                self.payloads.relink(shared, peers);
+            }
+            Message::Differ(view) => {
+                peers.close(shared, conn);
+                let sender = shared.ledger.layout.nodes().find(|node| node.index == lane.0).map(|node| node.id);
+                sender.into_iter().for_each(|sender| _ = self.compare_views(sender, &view));
+            }
+            Message::Agreement(agreement) => self.hear(agreement),
+            Message::Hold(key) => self.payloads.hold(shared, conn, key),
+            Message::Payload(answer) => self.payloads.fetcher.received(conn, answer, shared.now),
+            Message::History { request: STALL_REQUEST, more, .. } => {
+                follower.history(shared, records.pop(), more, &mut peers.absorbed);
+            }
+            Message::History { request, more, .. } => self.repairs.answered(shared, request, records.pop(), more),
+            message => return follower.arrived(message, records),
+        }
+        true
+    }
+
+    fn hear_follower(&mut self, conn: ConnId, lane: LaneOf, message: Message) -> bool {
+        let (shared, peers) = (&mut self.shared, &mut self.peers);
+        match message {
+            Message::Ack { upto, synced } => {
+                peers.shippers.entry(lane).and_modify(|shipper| shipper.acknowledged(upto));
+                peers.witness(shared, lane, synced);
+            }
+            Message::Ping { number, synced, absorbed } => {
+                peers.pinged(shared, lane, number, absorbed);
+                peers.witness(shared, lane, synced);
+            }
+            Message::Held(key) => self.intake.held(shared, peers, &mut self.payloads, &key),
+            Message::Payload(PayloadMessage::Want { request, key, part }) => {
+                shared.send(conn, &Message::Payload(self.payloads.files.serve(request, &key, part)));
+            }
+            Message::WantHistory { request, tree, held } => {
+                let (batch, more) = shared.log.history(&tree, &held).ok().unzip();
+                shared.send(conn, &Message::History { request, batch, more: more == Some(true) });
+            }
+            _ => return false,
+        }
+        true
+    }
+
+    /// The socket has taken this many more bytes of frames.
+    pub fn sent(&mut self, conn: ConnId, bytes: usize, now: Now) {
+        self.shared.now = now;
+        self.feed.sent(conn, bytes);
+    }
+
+    /// A connection has ended.
+    pub fn closed(&mut self, conn: ConnId, now: Now) {
+        self.shared.now = now;
+        self.stirred = true;
+        self.peers.closed(&self.shared, conn);
+        self.forget_device(conn);
+    }
+
+    fn forget_device(&mut self, conn: ConnId) {
+        if self.devices.remove(&conn).is_some() {
+            self.feed.close(conn);
+            let keys = self.intake.closed(conn);
+            self.forget_source(conn, keys);
+        }
+    }
+
+    /// Time has passed, or a job has run.
+    pub fn tick(&mut self, now: Now) {
+        self.shared.now = now;
+        self.stirred = true;
+    }
+
+    /// When to call [`Node::tick`] at the latest. It may be now.
+    pub fn next_wake(&self) -> Now {
+        let now = self.shared.now;
+        if self.shared.busy || self.stirred {
+            return now;
+        }
+        let others = [self.feed.next_wake(), self.payloads.fetcher.next_wake(), Some(self.peers.next_wake(now))];
+        others.into_iter().flatten().fold(self.timers.next_wake(), Now::min).max(now)
+    }
+
+    /// The next thing to do. Call it until `None` after any input. Saves come before frames for devices.
+    pub fn poll(&mut self, now: Now) -> Option<Output> {
+        self.shared.now = now;
+        if std::mem::take(&mut self.stirred) && !self.stopped && self.shared.fatal.is_none() {
+            self.turn();
+        }
+        if let Some(error) = self.shared.fatal.take() {
+            self.stopped = true;
+            return Some(Output::Fatal(error));
+        }
+        if self.stopped {
+            return None;
+        }
+        self.shared.outputs.pop_front().or_else(|| {
+            let (feed, mut source) = self.feed_and_source();
+            Some(match feed.poll(&mut source, now)? {
+                instep_feed::Output::Send(conn, frame) => Output::Send { conn, frame },
+                instep_feed::Output::Close(conn, reason) => {
+                    tracing::debug!(?conn, reason, "closing a device's connection");
+                    self.forget_device(conn);
+                    Output::Close { conn }
+                }
+            })
+        })
+    }
+
+    /// The store, for checks. Its index holds the visible changes.
+    pub fn store(&self) -> &Store {
+        &self.shared.log.store
+    }
+
+    /// The figures of the devices' sessions.
+    pub fn feed_stats(&self) -> instep_feed::Stats {
+        self.feed.stats()
+    }
+
+    pub(crate) fn feed_and_source(&mut self) -> (&mut Feed, Served<'_>) {
+        let Self { feed, shared, peers, barriers, payloads, .. } = self;
+        (feed, Served { shared, peers, barriers, files: &payloads.files })
+    }
+
+    /// Turns away the devices and offers of the spaces that the node has ceased to own.
+    pub(crate) fn layout_changed(&mut self) {
+        let has_left = |shared: &Shared, space| !shared.peek_place(space).is_owner(shared.me());
+        self.intake.withdraw(&mut self.shared, has_left);
+        self.barriers.forget(|space| has_left(&self.shared, *space));
+        for space in self.feed.subscriptions().into_keys() {
+            if has_left(&self.shared, space) {
+                let why = End::Redirect(self.shared.place(space).owners().to_vec());
+                let (feed, source) = self.feed_and_source();
+                feed.reset(&source, space, &why);
+            }
+        }
+        self.payloads.relink(&mut self.shared, &self.peers);
+        self.repairs.retain_held(&mut self.shared);
+    }
+}

@@ -1,0 +1,160 @@
+//! Getting the large payloads that this node ought to have: those of its logged changes, and those that a peer wants
+//! a second copy of before it logs a change.
+//!
+//! Nothing here is stored but one log offset, before which every payload is held. The rest is found by reading on.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use instep_model::Payload;
+use instep_payload::{Fetcher, Files, Setback};
+use instep_store::{Entry, Offset};
+use instep_wire::{ConnId, PayloadKey};
+
+use crate::{log::start_of, message::Message, peers::Peers, shared::Shared};
+
+/// How many missing payloads are being fetched at once. Further ones are found by reading the log again.
+const MISSING: usize = 2048;
+/// How many requests for a second copy are open at once. A peer repeats those that are passed over.
+const HOLDS: usize = 4096;
+/// How many records one turn reads.
+const SCAN_RECORDS: usize = 2048;
+/// After this many refusals a payload no longer holds up a change of map. It is still asked for.
+const HOPELESS: u32 = 16;
+
+struct Missing {
+    /// Where its change is in the log, or 0 if that is not known.
+    start: Offset,
+    refusals: u32,
+}
+
+pub(crate) struct Payloads {
+    pub files: Files,
+    pub fetcher: Fetcher,
+    missing: BTreeMap<PayloadKey, Missing>,
+    /// The links on which a `Held` is owed.
+    holds: BTreeMap<PayloadKey, BTreeSet<ConnId>>,
+    /// Where in the log there may be missing payloads that are not listed.
+    unscanned: Option<Offset>,
+}
+
+/// The name of a logged change's payload, if it is large.
+pub(crate) fn large_payload(entry: &Entry) -> Option<(PayloadKey, Offset)> {
+    let Entry::Change(logged, body) = entry else { return None };
+    let Payload::Large { len, hash } = body.payload else { return None };
+    Some((PayloadKey { space: logged.space, ty: logged.ty.clone(), tree: logged.tree, hash, len }, start_of(logged)))
+}
+
+impl Payloads {
+    pub fn new(files: Files, held_before: Offset) -> Self {
+        let fetcher = Fetcher::new(files.clone());
+        Self { files, fetcher, missing: BTreeMap::new(), holds: BTreeMap::new(), unscanned: Some(held_before) }
+    }
+
+    /// Sees to it that the payload of the logged change at `start` gets here.
+    pub fn need(&mut self, shared: &mut Shared, peers: &Peers, key: PayloadKey, start: Offset) {
+        let place = shared.place(key.space);
+        if !place.is_holder(shared.me()) || self.missing.contains_key(&key) || self.files.has(&key) {
+            return;
+        }
+        if self.missing.len() >= MISSING {
+            self.unscanned = Some(self.unscanned.map_or(start, |from| from.min(start)));
+        } else {
+            ask_holders(&mut self.fetcher, shared, peers, &key);
+            self.missing.insert(key, Missing { start, refusals: 0 });
+        }
+    }
+
+    /// Takes a peer's `Hold`.
+    pub fn hold(&mut self, shared: &mut Shared, conn: ConnId, key: PayloadKey) {
+        if self.holds.len() < HOLDS
+            && shared.place(key.space).is_owner(shared.me())
+            && self.fetcher.want(&key, conn, true)
+        {
+            self.holds.entry(key).or_default().insert(conn);
+        }
+    }
+
+    /// Asks again for what is missing, since the links have changed.
+    pub fn relink(&mut self, shared: &mut Shared, peers: &Peers) {
+        self.missing.retain(|key, _| {
+            let wanted = shared.place(key.space).is_holder(shared.me());
+            if wanted {
+                ask_holders(&mut self.fetcher, shared, peers, key)
+            } else {
+                self.fetcher.cancel(key)
+            }
+            wanted
+        });
+    }
+
+    /// Forgets a connection. Returns the payloads that were wanted for its sake.
+    pub fn closed(&mut self, conn: ConnId) -> Vec<PayloadKey> {
+        self.fetcher.closed(conn);
+        let orphaned = self.holds.extract_if(.., |_, conns| conns.remove(&conn) && conns.is_empty());
+        orphaned.map(|(key, _)| key).collect()
+    }
+
+    /// Stops fetching a payload, unless a logged change or a peer still needs it.
+    pub fn release(&mut self, key: &PayloadKey) {
+        if !self.missing.contains_key(key) && !self.holds.contains_key(key) {
+            self.fetcher.cancel(key);
+        }
+    }
+
+    pub fn fetched(&mut self, shared: &mut Shared, key: &PayloadKey) {
+        self.missing.remove(key);
+        for conn in self.holds.remove(key).unwrap_or_default() {
+            shared.send(conn, &Message::Held(key.clone()));
+        }
+    }
+
+    pub fn set_back(&mut self, key: &PayloadKey, setback: &Setback) {
+        if let Setback::Missing(conn) | Setback::Wrong(conn) = setback {
+            self.missing.entry(key.clone()).and_modify(|missing| missing.refusals += 1);
+            if self.holds.get_mut(key).is_some_and(|conns| conns.remove(conn) && conns.is_empty()) {
+                self.holds.remove(key);
+            }
+        }
+    }
+
+    /// Takes up payloads found damaged, and reads on in the log while there is room for more.
+    pub fn find_missing(&mut self, shared: &mut Shared, peers: &Peers) {
+        for key in self.files.take_damaged() {
+            self.need(shared, peers, key, 0);
+        }
+        let Some(from) = self.unscanned.take_if(|_| self.missing.len() < MISSING / 2) else { return };
+        let records: Vec<_> = shared.log.store.read_log(from).take(SCAN_RECORDS).map_while(Result::ok).collect();
+        let next = records.last().map_or(from, |record| record.end);
+        self.unscanned = Some(next).filter(|next| *next < shared.log.end());
+        shared.busy |= self.unscanned.is_some() && next > from;
+        for (key, start) in records.iter().filter_map(|record| large_payload(&record.entry)) {
+            if !shared.ledger.is_dropped(key.space, start + 1) {
+                self.need(shared, peers, key, start);
+            }
+        }
+    }
+
+    /// The offset before which every record's payload is here, given that all before `limit` have been seen.
+    pub fn held_before(&self, limit: Offset) -> Offset {
+        self.missing.values().map(|missing| missing.start).chain(self.unscanned).fold(limit, Offset::min)
+    }
+
+    /// How many are known to be missing, and one more while the log has not been read through.
+    pub fn missing_count(&self) -> u64 {
+        self.missing.len() as u64 + u64::from(self.unscanned.is_some())
+    }
+
+    pub fn has_all_that_can_be_had(&self) -> bool {
+        self.unscanned.is_none() && self.missing.values().all(|missing| missing.refusals >= HOPELESS)
+    }
+}
+
+fn ask_holders(fetcher: &mut Fetcher, shared: &mut Shared, peers: &Peers, key: &PayloadKey) {
+    let mut conns: Vec<_> = peers.holders(&shared.place(key.space)).collect();
+    // Payloads are spread over the sources by their hashes.
+    let first = usize::from(key.hash.0[0]) % conns.len().max(1);
+    conns.rotate_left(first);
+    for conn in conns {
+        fetcher.want(key, conn, false);
+    }
+}

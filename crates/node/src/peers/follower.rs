@@ -1,0 +1,309 @@
+//! The receiving end of one lane: dials the peer, logs what is new, and acknowledges it once that is durable.
+
+use std::{collections::VecDeque, time::Duration};
+
+use instep_model::{Heads, NodeIndex, SpaceId};
+use instep_store::{Offset, Result};
+use instep_wire::{BootId, ConnId, Now, PayloadKey, Position, Record};
+
+use super::{
+    LULL,
+    marks::Marks,
+    shipper::{WINDOW_BYTES, WINDOW_FRAMES},
+};
+use crate::{
+    layout::Lane,
+    log::Placed,
+    message::{Batch, Message, Pong, TreeName},
+    shared::Shared,
+};
+
+/// The most frames that wait to be taken in. A shipper that keeps to its window stays well below.
+const INBOX_FRAMES: usize = 4 * WINDOW_FRAMES;
+const INBOX_BYTES: usize = 4 * WINDOW_BYTES;
+/// The number of every request for history that a stalled stream makes. Repairs use others.
+pub(crate) const STALL_REQUEST: u64 = 0;
+/// How long a stream that cannot go on waits before it tries again.
+const RETRY: Duration = Duration::from_millis(50);
+/// About how many changes one turn takes in.
+const TURN_CHANGES: usize = 4096;
+
+pub(crate) struct Follower {
+    pub peer: NodeIndex,
+    pub lane: Lane,
+    pub link: Option<Link>,
+    /// While there is no link: when to dial.
+    pub dial_at: Now,
+    /// The latest answer. It stays true when the link ends.
+    pub pong: Option<Pong>,
+    pub marks: Marks,
+    /// The length of the peer's log, as last heard.
+    pub peer_end: Offset,
+    /// Somebody is waiting for a `Pong` to a new `Ping`.
+    pub wants_ping: bool,
+}
+
+pub(crate) struct Link {
+    pub conn: ConnId,
+    pub heard: Now,
+    /// The peer's boot, once it has said `Welcome`.
+    pub boot: Option<BootId>,
+    inbox: VecDeque<Arrival>,
+    inbox_bytes: usize,
+    /// What takes effect once the own log is durable this far.
+    due: VecDeque<(Offset, Due)>,
+    stall: Option<Stall>,
+    /// The peer has sent all that it has of this tree. If the next change still lacks a parent, it is passed over.
+    lost: Option<TreeName>,
+    retry_at: Now,
+    /// `Pong`s to earlier `Ping`s do not count as having read the peer.
+    pub reads_from: u64,
+}
+
+enum Arrival {
+    Ship { runs: VecDeque<Run>, upto: Offset, hole: bool },
+    Pong(Pong),
+}
+
+struct Run {
+    batch: Batch,
+    records: VecDeque<Record>,
+}
+
+enum Due {
+    Ack(Position),
+    Read(Pong),
+}
+
+/// The stream waits for the earlier history of a tree.
+struct Stall {
+    tree: TreeName,
+    held: Heads,
+    /// Whether a request is out.
+    asked: bool,
+}
+
+/// What a turn did that concerns other parts.
+#[derive(Default)]
+pub(crate) struct Absorbed {
+    /// The large payloads of new changes, each with the start of its record.
+    pub payloads: Vec<(PayloadKey, Offset)>,
+    /// Answers behind which all is now durable.
+    pub reads: Vec<(NodeIndex, Lane, Pong)>,
+    pub hole: bool,
+}
+
+impl Follower {
+    pub fn new(shared: &Shared, peer: NodeIndex, lane: Lane) -> Self {
+        let mut marks = Marks::default();
+        if let Some(position) = shared.ledger.cursors.get(&(peer, lane)).and_then(|cursor| cursor.first()) {
+            marks.push(shared.log.end(), *position);
+        }
+        Self { peer, lane, link: None, dial_at: shared.now, pong: None, marks, peer_end: 0, wants_ping: false }
+    }
+
+    pub fn connected(&mut self, conn: ConnId, now: Now) {
+        self.link = Some(Link {
+            conn,
+            heard: now,
+            boot: None,
+            inbox: VecDeque::new(),
+            inbox_bytes: 0,
+            due: VecDeque::new(),
+            stall: None,
+            lost: None,
+            retry_at: now,
+            reads_from: 0,
+        });
+    }
+
+    /// The connection, if the stream has begun.
+    pub fn conn(&self) -> Option<ConnId> {
+        self.link.as_ref().filter(|link| link.boot.is_some()).map(|link| link.conn)
+    }
+
+    /// Whether the peer has spoken within a few heartbeats.
+    pub fn is_lively(&self, now: Now) -> bool {
+        self.link.as_ref().is_some_and(|link| link.boot.is_some() && now < link.heard + LULL)
+    }
+
+    /// How much of the peer's log is still to be taken in, as last heard.
+    pub fn behind_bytes(&self) -> u64 {
+        self.peer_end.saturating_sub(self.marks.latest().map_or(0, |position| position.offset))
+    }
+
+    pub fn welcomed(&mut self, boot: BootId, start: Offset) {
+        let Some(link) = &mut self.link else { return };
+        link.boot = Some(boot);
+        link.inbox.push_back(Arrival::Ship { runs: VecDeque::new(), upto: start, hole: false });
+        (self.peer_end, self.wants_ping) = (start, true);
+    }
+
+    /// Queues a `Ship` or a `Pong`. Returns false if the peer has broken the protocol.
+    pub fn arrived(&mut self, message: Message, records: Vec<Vec<Record>>) -> bool {
+        let Some(link) = self.link.as_mut().filter(|link| link.boot.is_some()) else { return false };
+        match message {
+            Message::Ship { batches, upto, log_end, hole } => {
+                link.inbox_bytes += batches.iter().map(|batch| batch.records.len()).sum::<usize>();
+                let runs = batches.into_iter().zip(records).map(|(batch, all)| Run { batch, records: all.into() });
+                link.inbox.push_back(Arrival::Ship { runs: runs.collect(), upto, hole });
+                self.peer_end = log_end;
+            }
+            Message::Pong(pong) => {
+                link.inbox.pop_back_if(|last| matches!(last, Arrival::Pong(_)));
+                link.inbox.push_back(Arrival::Pong(pong));
+            }
+            _ => return false,
+        }
+        link.inbox.len() <= INBOX_FRAMES && link.inbox_bytes <= INBOX_BYTES
+    }
+
+    /// Logs the history that a stalled stream asked for.
+    pub fn history(&mut self, shared: &mut Shared, answer: Option<Vec<Record>>, more: bool, done: &mut Absorbed) {
+        let Some(link) = &mut self.link else { return };
+        let Some(stall) = &mut link.stall else { return };
+        stall.asked = false;
+        let space = stall.tree.space;
+        let mut log = |record: &Record| {
+            let fitted = log_record(shared, space, record, None, done).unwrap_or(false);
+            fitted.then(|| stall.held.advance(&record.change)).is_some()
+        };
+        if !answer.is_some_and(|records| records.iter().all(&mut log)) {
+            link.retry_at = shared.now + RETRY;
+        } else if !more {
+            link.lost = link.stall.take().map(|stall| stall.tree);
+        }
+    }
+
+    pub fn next_wake(&self, now: Now) -> Option<Now> {
+        match &self.link {
+            None => Some(self.dial_at),
+            Some(link) => Some(link.retry_at).filter(|at| *at > now),
+        }
+    }
+
+    /// Logs what has arrived, in order. `covered` tells whether a batch is here already by way of its origin.
+    pub fn absorb(&mut self, shared: &mut Shared, covered: &dyn Fn(&Shared, &Batch) -> bool, done: &mut Absorbed) {
+        let Some(link) = self.link.as_mut().filter(|link| link.retry_at <= shared.now) else { return };
+        let Some(boot) = link.boot else { return };
+        let mut budget = TURN_CHANGES;
+        while link.stall.is_none()
+            && let Some(arrival) = link.inbox.pop_front()
+        {
+            let (mut runs, upto, hole) = match arrival {
+                Arrival::Ship { runs, upto, hole } => (runs, upto, hole),
+                Arrival::Pong(pong) => {
+                    link.due.pop_back_if(|(end, due)| *end == shared.log.end() && matches!(due, Due::Read(_)));
+                    link.due.push_back((shared.log.end(), Due::Read(pong.clone())));
+                    self.pong = Some(pong);
+                    continue;
+                }
+            };
+            let position = Position { node: self.peer, boot, offset: upto };
+            while budget > 0
+                && let Some(run) = runs.front_mut()
+            {
+                budget = budget.saturating_sub(run.records.len());
+                if !covered(shared, &run.batch) && !link.log_run(shared, run, position, done) {
+                    break;
+                }
+                link.inbox_bytes -= run.batch.records.len();
+                runs.pop_front();
+            }
+            if !runs.is_empty() || hole {
+                // After a hole, the other owners have to be owed before anything that lies behind it counts.
+                shared.busy |= budget == 0 || hole;
+                done.hole |= hole;
+                link.inbox.push_front(Arrival::Ship { runs, upto, hole: false });
+                break;
+            }
+            self.marks.push(shared.log.end(), position);
+            link.due.push_back((shared.log.end(), Due::Ack(position)));
+        }
+        if let Some(stall) = link.stall.as_mut().filter(|stall| !stall.asked) {
+            stall.asked = true;
+            shared.send(
+                link.conn,
+                &Message::WantHistory { request: STALL_REQUEST, tree: stall.tree.clone(), held: stall.held.clone() },
+            );
+        }
+    }
+
+    /// Acknowledges what has become durable.
+    pub fn acknowledge(&mut self, shared: &mut Shared, done: &mut Absorbed) {
+        let Some(link) = &mut self.link else { return };
+        let (synced, mut durable) = (shared.log.synced(), None);
+        while let Some((_, due)) = link.due.pop_front_if(|(end, _)| *end <= synced) {
+            match due {
+                Due::Ack(position) => durable = Some(position),
+                Due::Read(pong) if pong.number >= link.reads_from => done.reads.push((self.peer, self.lane, pong)),
+                Due::Read(_) => {}
+            }
+        }
+        if let Some(position) = durable {
+            shared.ledger.advance_cursor(self.lane, position);
+            shared.send(link.conn, &Message::Ack { upto: position.offset, synced });
+        }
+    }
+}
+
+impl Link {
+    /// Logs the new changes of a run, and returns whether it got through all of them.
+    fn log_run(&mut self, shared: &mut Shared, run: &mut Run, from: Position, done: &mut Absorbed) -> bool {
+        let (space, start) = (run.batch.space, shared.log.end());
+        if !shared.place(space).is_holder(shared.me()) {
+            return true;
+        }
+        if let Err(error) = self.log_records(shared, space, &mut run.records, from.boot, done) {
+            tracing::debug!(%space, %error, "a peer's changes have to wait");
+            self.retry_at = shared.now + RETRY;
+        }
+        // Only a run that is all here can be passed on as it came. For a part, shippers read the log.
+        if run.records.is_empty() {
+            let origin = run.batch.origin.unwrap_or(from);
+            shared.log.keep_for_shipping(start, space, run.batch.records.clone(), Some((from.boot, origin)));
+        }
+        run.records.is_empty()
+    }
+
+    fn log_records(
+        &mut self,
+        shared: &mut Shared,
+        space: SpaceId,
+        records: &mut VecDeque<Record>,
+        via: BootId,
+        done: &mut Absorbed,
+    ) -> Result<()> {
+        while let Some(record) = records.front() {
+            let lost = self.lost.take();
+            if !log_record(shared, space, record, Some(via), done)? {
+                let tree = TreeName { space, ty: record.ty.clone(), id: record.change.tree() };
+                if lost.as_ref() != Some(&tree) {
+                    let held = shared.log.tip(space, &tree.ty, tree.id)?.heads;
+                    self.stall = Some(Stall { tree, held, asked: false });
+                    return Ok(());
+                }
+                tracing::warn!(%space, tree = %tree.id, "passed over a change whose parents its sender has lost");
+            }
+            records.pop_front();
+        }
+        Ok(())
+    }
+}
+
+/// Logs a peer's change unless it is here already. Returns false if a parent is missing.
+fn log_record(
+    shared: &mut Shared,
+    space: SpaceId,
+    record: &Record,
+    via: Option<BootId>,
+    done: &mut Absorbed,
+) -> Result<bool> {
+    let placed = shared.log.place(space, record)?;
+    if let Placed::New(tip) = &placed {
+        let start = shared.log.end();
+        shared.log.append(space, record.clone(), tip, via)?;
+        done.payloads.extend(record.large_payload(space).map(|key| (key, start)));
+    }
+    Ok(!matches!(placed, Placed::Orphan))
+}

@@ -1,0 +1,130 @@
+//! How a link begins: dialling, agreeing on the stage, and checking that neither disk has gone back in time.
+
+use std::time::Duration;
+
+use instep_model::{DeviceId, NodeIndex};
+use instep_store::Offset;
+use instep_wire::{BootId, ConnId, Position};
+
+use super::{LaneOf, Peers, shipper::Shipper};
+use crate::{
+    DialId, Output,
+    layout::Lane,
+    message::{Follow, Message, View},
+    shared::Shared,
+};
+
+/// The pause after a link has ended or a dial has failed.
+pub(super) const REDIAL: Duration = Duration::from_millis(100);
+/// The pause after a dial that gets no answer, and between dials to a node that stays away.
+const DIAL_WAIT: Duration = Duration::from_secs(1);
+const LANES: [Lane; 3] = [Lane::Kept, Lane::Copy, Lane::Moving];
+
+/// A dial's number says what it is for, so a slow one still counts and nothing has to be remembered.
+fn dial_id(serial: u64, (peer, lane): LaneOf) -> DialId {
+    DialId(serial << 24 | u64::from(peer) << 8 | lane as u64)
+}
+
+fn lane_of(dial: DialId) -> Option<LaneOf> {
+    Some(((dial.0 >> 8) as NodeIndex, *LANES.get(usize::from(dial.0 as u8))?))
+}
+
+impl Peers {
+    pub(super) fn dial(&mut self, shared: &mut Shared) {
+        let due = self.followers.iter_mut().filter(|(_, it)| it.link.is_none() && it.dial_at <= shared.now);
+        for (lane, follower) in due {
+            follower.dial_at = shared.now + DIAL_WAIT;
+            let Some(node) = shared.ledger.layout.nodes().find(|node| node.index == lane.0) else { continue };
+            // An operator may have corrected an address in the cluster file.
+            let file = Some(&shared.config.map).filter(|map| map.version >= shared.ledger.layout.map.version);
+            let node = file.and_then(|map| map.node_with_id(&node.id)).unwrap_or(node).clone();
+            self.dials += 1;
+            shared.outputs.push_back(Output::Dial { dial: dial_id(self.dials, *lane), node });
+        }
+    }
+
+    /// A node that comes back dials this one, which then dials it at once. So there is no hurry, except at the start.
+    pub fn dial_failed(&mut self, shared: &Shared, dial: DialId) {
+        let follower = lane_of(dial).and_then(|lane| self.followers.get_mut(&lane));
+        if let Some(follower) = follower.filter(|follower| self.starting.contains(&follower.peer)) {
+            follower.dial_at = follower.dial_at.min(shared.now + REDIAL);
+        }
+    }
+
+    /// Asks for a stream on a connection that this node has opened.
+    pub fn dialled(&mut self, shared: &mut Shared, conn: ConnId, id: DeviceId, dial: DialId) {
+        let lane = lane_of(dial).filter(|(peer, _)| shared.ledger.layout.index_of(&id) == Some(*peer));
+        let Some(follower) = lane.and_then(|lane| self.followers.get_mut(&lane)).filter(|it| it.link.is_none()) else {
+            return shared.outputs.push_back(Output::Close { conn });
+        };
+        let (peer, lane) = (follower.peer, follower.lane);
+        follower.connected(conn, shared.now);
+        self.conns.insert(conn, ((peer, lane), true));
+        let copies = shared.ledger.copied.iter().filter(|_| lane == Lane::Moving);
+        let follow = Follow {
+            view: shared.view(),
+            lane,
+            boot: shared.boot(),
+            cursor: shared.ledger.cursors.get(&(peer, lane)).cloned().unwrap_or_default(),
+            copied: copies
+                .filter_map(|(source, covers)| Some((*source, *covers.iter().find(|upto| upto.node == peer)?)))
+                .collect(),
+            witnessed: shared.ledger.witnessed.get(&peer).copied(),
+        };
+        shared.send(conn, &Message::Follow(Box::new(follow)));
+    }
+
+    /// Starts shipping to a node that has asked, or tells it why not. Any newer layout of its has been adopted.
+    pub fn followed(&mut self, shared: &mut Shared, conn: ConnId, id: DeviceId, follow: &Follow) {
+        let (ledger, theirs) = (&shared.ledger, &follow.view);
+        let agreed = ledger.confirmed && theirs.confirmed && ledger.layout.stage() == theirs.layout.stage();
+        let lane = ledger.layout.index_of(&id).map(|peer| (peer, follow.lane));
+        let Some(lane) = lane.filter(|lane| agreed && self.followers.contains_key(lane)) else {
+            shared.send(conn, &Message::Differ(Box::new(shared.view())));
+            return shared.outputs.push_back(Output::Close { conn });
+        };
+        if let Some(earlier) = self.shippers.get(&lane).map(|shipper| shipper.conn) {
+            self.close(shared, earlier);
+        }
+        let link = self.followers.get(&lane).and_then(|follower| follower.link.as_ref());
+        if let Some(stale) = link.filter(|link| link.boot.is_some_and(|boot| boot != follow.boot)) {
+            self.close(shared, stale.conn);
+        }
+        self.followers.entry(lane).and_modify(|follower| follower.dial_at = shared.now);
+        self.check_witness(shared, follow.witnessed);
+        self.shippers.insert(lane, Shipper::start(shared, conn, lane.0, follow));
+        self.conns.insert(conn, (lane, false));
+        shared.send(conn, &Message::Agreement(shared.ledger.agreement.clone()));
+    }
+
+    pub fn welcomed(&mut self, shared: &mut Shared, lane: LaneOf, boot: BootId, start: Offset, seen: Option<Position>) {
+        self.check_witness(shared, seen);
+        self.followers.entry(lane).and_modify(|follower| follower.welcomed(boot, start));
+    }
+
+    /// Compares the log with what a peer was once told is durable.
+    fn check_witness(&mut self, shared: &mut Shared, witnessed: Option<Position>) {
+        if witnessed.is_some_and(|durable| shared.resolve(&durable) != Some(durable.offset)) {
+            self.suspect_loss(shared);
+        }
+    }
+
+    /// Remembers how much of its log a follower says is durable. It has been told what was remembered before.
+    pub fn witness(&self, shared: &mut Shared, lane: LaneOf, synced: Offset) {
+        let Some(shipper) = self.shippers.get(&lane) else { return };
+        let durable = Position { node: lane.0, boot: shipper.boot, offset: synced };
+        let known = shared.ledger.witnessed.entry(lane.0).or_insert(durable);
+        if known.boot != durable.boot || known.offset < durable.offset {
+            *known = durable;
+        }
+    }
+
+    /// Notes a peer's guess at the layout. Returns whether every node has nothing but the same guess, as after the
+    /// loss of all disks, which makes it true.
+    pub fn all_guess_alike(&mut self, shared: &Shared, peer: NodeIndex, theirs: &View) -> bool {
+        if !theirs.confirmed && theirs.layout.map.hash() == shared.ledger.layout.map.hash() {
+            self.guessing.insert(peer);
+        }
+        shared.ledger.peers().all(|peer| self.guessing.contains(&peer))
+    }
+}

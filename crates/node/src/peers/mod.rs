@@ -1,0 +1,348 @@
+//! The links to the other nodes, and what they prove: who has acknowledged what, and who has answered since when.
+//!
+//! Every node follows every other. One cursor and one heartbeat serve all the spaces that a pair shares.
+
+mod follower;
+mod handshake;
+mod marks;
+mod shipper;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+pub(crate) use follower::{Absorbed, Follower, STALL_REQUEST};
+use instep_model::{NodeIndex, SpaceId};
+use instep_store::Offset;
+use instep_wire::{ConnId, Cut, Now, Position};
+use shipper::Shipper;
+
+use crate::{
+    Output,
+    layout::{Lane, Placement},
+    message::{Batch, Message, Pong},
+    shared::Shared,
+    standing::Standing,
+};
+
+/// How often a follower pings, if nothing else makes it.
+pub(crate) const HEARTBEAT: Duration = Duration::from_millis(250);
+/// A peer that is silent for this long is not counted on, and devices are told to try another node.
+const LULL: Duration = Duration::from_secs(1);
+/// A link that is silent for this long is closed. Nothing waits for that: the first answer from either peer serves.
+pub(crate) const SILENCE: Duration = Duration::from_secs(3);
+/// How long a starting node with no sign of loss waits for a peer that it cannot reach.
+const START_WAIT: Duration = Duration::from_secs(2);
+
+/// Names one stream in either direction.
+pub(crate) type LaneOf = (NodeIndex, Lane);
+
+/// A ticket for a barrier or a membership check: the number of a `Ping` that is not yet sent.
+pub(crate) type Round = u64;
+
+pub(crate) struct Peers {
+    pub followers: BTreeMap<LaneOf, Follower>,
+    pub shippers: BTreeMap<LaneOf, Shipper>,
+    /// The connections of both, and whether this node is the follower.
+    conns: BTreeMap<ConnId, (LaneOf, bool)>,
+    /// Connections that have ended, for the other parts to forget.
+    pub ended: Vec<ConnId>,
+    pub standing: Standing,
+    /// What the followers have done in this turn.
+    pub absorbed: Absorbed,
+    /// The lanes read to the end in this boot and at this stage.
+    pub read: BTreeSet<LaneOf>,
+    /// Peers neither read nor given up on since the start. One of them may know that this disk was rewound.
+    starting: BTreeSet<NodeIndex>,
+    started: Now,
+    /// Peers that have the same guess at the layout, and nothing better.
+    guessing: BTreeSet<NodeIndex>,
+    pinged: Round,
+    heartbeat_at: Now,
+    dials: u64,
+}
+
+impl Peers {
+    pub fn new(shared: &Shared) -> Self {
+        let mut peers = Self {
+            followers: BTreeMap::new(),
+            shippers: BTreeMap::new(),
+            conns: BTreeMap::new(),
+            ended: Vec::new(),
+            standing: Standing::default(),
+            absorbed: Absorbed::default(),
+            read: BTreeSet::new(),
+            starting: shared.ledger.peers().collect(),
+            started: shared.now,
+            guessing: BTreeSet::new(),
+            pinged: 0,
+            heartbeat_at: shared.now,
+            dials: 0,
+        };
+        peers.restart(shared);
+        peers
+    }
+
+    /// Sets up the lanes of a new stage. No link may be open.
+    pub fn restart(&mut self, shared: &Shared) {
+        let lanes = || [Some(Lane::Kept), shared.ledger.layout.extra_lane()].into_iter().flatten();
+        let peers: BTreeSet<_> = shared.ledger.peers().filter(|_| !shared.ledger.is_removed()).collect();
+        let all = peers.iter().flat_map(|peer| lanes().map(move |lane| (*peer, lane)));
+        self.followers = all.map(|(peer, lane)| ((peer, lane), Follower::new(shared, peer, lane))).collect();
+        self.starting.retain(|peer| peers.contains(peer));
+        self.read.clear();
+        self.absorbed.reads.clear();
+        self.standing.sealed_reads.clear();
+        self.update_standing(shared);
+    }
+
+    fn update_standing(&mut self, shared: &Shared) {
+        self.standing.awaited = self.starting.union(&shared.ledger.owed).copied().collect();
+    }
+
+    fn has_read(&self, peer: NodeIndex) -> bool {
+        let mut lanes = self.followers.keys().filter(|(of, lane)| *of == peer && *lane != Lane::Copy);
+        lanes.all(|lane| self.read.contains(lane))
+    }
+
+    /// Marks the node as recovering, durably, until it has read every peer since it started.
+    pub fn suspect_loss(&mut self, shared: &mut Shared) {
+        let unread = shared.ledger.peers().filter(|peer| !self.has_read(*peer) && !shared.ledger.owed.contains(peer));
+        let unread: Vec<_> = unread.collect();
+        if !unread.is_empty() {
+            tracing::warn!(awaited = ?unread, "changes may be missing here; recovering them from the peers");
+            shared.ledger.owed.extend(unread);
+            shared.save_ledger();
+            self.update_standing(shared);
+        }
+    }
+
+    /// Forgets all reads so far, so that every peer has to be read anew.
+    pub fn recover_afresh(&mut self, shared: &mut Shared) {
+        self.read.clear();
+        self.absorbed.reads.clear();
+        for follower in self.followers.values_mut() {
+            follower.link.iter_mut().for_each(|link| link.reads_from = self.pinged + 1);
+            follower.wants_ping = true;
+        }
+        self.suspect_loss(shared);
+    }
+
+    pub fn is_clear(&self, shared: &Shared, place: &Placement) -> bool {
+        shared.ledger.confirmed && self.standing.is_clear(shared.me(), place)
+    }
+
+    /// The streams on which this node gets a space from its co-owners.
+    pub fn sources(&self, me: NodeIndex, place: &Placement) -> impl Iterator<Item = &Follower> {
+        place.co_owners(me).filter_map(move |peer| self.followers.get(&(peer, place.lane(me, peer)?)))
+    }
+
+    /// The streams on which the co-owners get a space from this node.
+    pub fn sinks(&self, me: NodeIndex, place: &Placement) -> impl Iterator<Item = &Shipper> {
+        place.co_owners(me).filter_map(move |peer| self.shippers.get(&(peer, place.lane(peer, me)?)))
+    }
+
+    /// The links on which to ask for content of a space.
+    pub fn holders(&self, place: &Placement) -> impl Iterator<Item = ConnId> {
+        place.holders().filter_map(|peer| self.followers.get(&(peer, Lane::Kept))?.conn())
+    }
+
+    /// Has the space's co-owners pinged at the end of this turn. All who ask in one turn share the `Ping`.
+    pub fn begin_round(&mut self, me: NodeIndex, place: &Placement) -> Round {
+        for lane in place.co_owners(me).filter_map(|peer| Some((peer, place.lane(me, peer)?))) {
+            self.followers.entry(lane).and_modify(|follower| follower.wants_ping = true);
+        }
+        self.pinged + 1
+    }
+
+    /// The last round in which the own log has been brought to hold all that two clear owners had logged.
+    pub fn passed_round(&self, shared: &Shared, place: &Placement) -> Round {
+        let answer = |follower: &Follower| {
+            let pong = follower.pong.as_ref()?;
+            pong.standing.is_clear(follower.peer, place).then_some(pong.number)
+        };
+        let best = self.sources(shared.me(), place).filter_map(answer).max();
+        best.filter(|_| self.is_clear(shared, place)).unwrap_or(0)
+    }
+
+    /// Whether a round begun now can be expected to pass.
+    pub fn has_quorum(&self, shared: &Shared, place: &Placement) -> bool {
+        let is_clear = |follower: &Follower| {
+            follower.is_lively(shared.now)
+                && follower.pong.as_ref().is_some_and(|pong| pong.standing.is_clear(follower.peer, place))
+        };
+        self.is_clear(shared, place) && self.sources(shared.me(), place).any(is_clear)
+    }
+
+    /// Whether a co-owner is there to acknowledge changes of the space.
+    pub fn has_sink(&self, shared: &Shared, place: &Placement) -> bool {
+        self.sinks(shared.me(), place).any(|shipper| shared.now < shipper.heard + LULL)
+    }
+
+    /// How far the records of a space are saved: durable here, and acknowledged by a co-owner on its current link.
+    pub fn frontier(&self, me: NodeIndex, synced: Offset, place: &Placement) -> Offset {
+        match place.is_owner(me) {
+            true => self.sinks(me, place).map(|shipper| shipper.acked.min(synced)).max().unwrap_or(0),
+            false if place.is_gained_by(me) => synced,
+            false => 0,
+        }
+    }
+
+    /// Where each owner would go on from, for a device that has the space as far as `offset` in this log.
+    pub fn cut(&self, shared: &Shared, space: SpaceId, offset: Offset) -> Cut {
+        let place = shared.peek_place(space);
+        let others = self.sources(shared.me(), &place).filter_map(|follower| follower.marks.at(offset));
+        Cut(std::iter::once(shared.position(offset)).chain(others).collect())
+    }
+
+    /// How far the log before `offset` covers each peer's.
+    fn covers(&self, offset: Offset) -> impl Iterator<Item = Position> {
+        let kept = self.followers.values().filter(|follower| follower.lane == Lane::Kept);
+        kept.filter_map(move |follower| follower.marks.at(offset))
+    }
+
+    /// Notes that a frame has come on a link, and tells its lane and whether this node is the follower.
+    pub fn heard(&mut self, conn: ConnId, now: Now) -> Option<(LaneOf, bool)> {
+        let (lane, following) = *self.conns.get(&conn)?;
+        *match following {
+            true => &mut self.followers.get_mut(&lane)?.link.as_mut()?.heard,
+            false => &mut self.shippers.get_mut(&lane)?.heard,
+        } = now;
+        Some((lane, following))
+    }
+
+    /// Takes a `Ping` from the follower on `lane`.
+    pub fn pinged(&mut self, shared: &Shared, lane: LaneOf, number: u64, absorbed: Vec<Position>) {
+        let Some(after) = self.shippers.get(&lane).map(|shipper| shipper.limit(shared)) else { return };
+        let covers = match lane.1 {
+            Lane::Copy => self.covers(after).chain([shared.position(after)]).collect(),
+            _ => Vec::new(),
+        };
+        let pong = Pong { number, standing: self.standing.clone(), covers };
+        self.shippers.entry(lane).and_modify(|shipper| shipper.pinged(after, pong, absorbed));
+    }
+
+    /// Logs what the peers have shipped, and acknowledges what has become durable.
+    pub fn take_in(&mut self, shared: &mut Shared) {
+        let kept = self.followers.values().filter(|follower| follower.lane == Lane::Kept);
+        let latest: Vec<_> = kept.filter_map(|follower| follower.marks.latest()).collect();
+        let covered = |shared: &Shared, batch: &Batch| {
+            batch.origin.is_some_and(|origin| {
+                latest.iter().any(|has| has.boot == origin.boot && has.offset >= origin.offset)
+                    && shared.peek_place(batch.space).lane(shared.me(), origin.node) == Some(Lane::Kept)
+            })
+        };
+        for (lane, follower) in &mut self.followers {
+            // Holding back only a peer that is not there to acknowledge bounds memory, and cannot deadlock.
+            let crowded = shared.has_too_much_unsaved() && !self.shippers.contains_key(lane);
+            if !crowded && !shared.log.store.is_backlogged() {
+                follower.absorb(shared, &covered, &mut self.absorbed);
+            }
+            follower.acknowledge(shared, &mut self.absorbed);
+        }
+        if std::mem::take(&mut self.absorbed.hole) {
+            self.recover_afresh(shared);
+        }
+        for (peer, lane, pong) in std::mem::take(&mut self.absorbed.reads) {
+            self.note_read(shared, (peer, lane), pong);
+        }
+    }
+
+    fn note_read(&mut self, shared: &mut Shared, lane: LaneOf, pong: Pong) {
+        let (layout, peer) = (&shared.ledger.layout, lane.0);
+        let is_old = |node: &NodeIndex| layout.origin().node(*node).is_some();
+        if layout.is_sealed()
+            && !pong.standing.awaited.iter().any(is_old)
+            && !self.standing.sealed_reads.contains(&lane)
+        {
+            self.standing.sealed_reads.push(lane);
+        }
+        if lane.1 == Lane::Copy {
+            shared.ledger.copied.insert(peer, pong.covers);
+        }
+        if self.read.insert(lane) && self.has_read(peer) {
+            self.starting.remove(&peer);
+            shared.ledger.owed.remove(&peer);
+            self.update_standing(shared);
+        }
+    }
+
+    /// Ships what has been logged, and sends the turn's `Ping`.
+    pub fn send_out(&mut self, shared: &mut Shared) {
+        let mut failed = Vec::new();
+        for shipper in self.shippers.values_mut() {
+            if let Err(error) = shipper.pump(shared) {
+                tracing::error!(peer = shipper.follower, %error, "cannot read the log to ship it");
+                failed.push(shipper.conn);
+            }
+        }
+        failed.into_iter().for_each(|conn| self.close(shared, conn));
+
+        let heartbeat = shared.now >= self.heartbeat_at;
+        if heartbeat || self.followers.values().any(|follower| follower.wants_ping) {
+            self.pinged += 1;
+            let absorbed = self.covers(shared.log.end()).take(if heartbeat { usize::MAX } else { 0 }).collect();
+            let ping = Message::Ping { number: self.pinged, synced: shared.log.synced(), absorbed }.frame();
+            for follower in self.followers.values_mut() {
+                if (std::mem::take(&mut follower.wants_ping) || heartbeat)
+                    && let Some(conn) = follower.conn()
+                {
+                    shared.send_frame(conn, ping.clone());
+                }
+            }
+        }
+        if heartbeat {
+            self.heartbeat_at = shared.now + HEARTBEAT;
+        }
+    }
+
+    /// Closes silent links, dials, and stops waiting for peers that are not coming.
+    pub fn keep_time(&mut self, shared: &mut Shared) {
+        let following = self.followers.values().filter_map(|follower| follower.link.as_ref());
+        let links = following.map(|link| (link.conn, link.heard));
+        let links = links.chain(self.shippers.values().map(|shipper| (shipper.conn, shipper.heard)));
+        let silent: Vec<_> = links.filter(|(_, heard)| shared.now >= *heard + SILENCE).collect();
+        silent.into_iter().for_each(|(conn, _)| self.close(shared, conn));
+        self.dial(shared);
+        if !self.starting.is_empty() && shared.now >= self.started + START_WAIT {
+            let is_linked = |follower: &Follower| follower.conn().is_some();
+            self.starting.retain(|peer| self.followers.get(&(*peer, Lane::Kept)).is_some_and(is_linked));
+            self.update_standing(shared);
+        }
+    }
+
+    pub fn next_wake(&self, now: Now) -> Now {
+        let followers = self.followers.values().filter_map(|follower| follower.next_wake(now));
+        let shippers = self.shippers.values().filter_map(|shipper| shipper.next_wake(now));
+        followers.chain(shippers).fold(self.heartbeat_at, Now::min)
+    }
+
+    /// Whether the peer is being heard from.
+    pub fn reaches(&self, peer: NodeIndex) -> bool {
+        self.followers.get(&(peer, Lane::Kept)).is_some_and(|follower| follower.conn().is_some())
+    }
+
+    pub fn close(&mut self, shared: &mut Shared, conn: ConnId) {
+        shared.outputs.push_back(Output::Close { conn });
+        self.closed(shared, conn);
+    }
+
+    pub fn close_all(&mut self, shared: &mut Shared) {
+        while let Some((&conn, _)) = self.conns.first_key_value() {
+            self.close(shared, conn);
+        }
+    }
+
+    /// Forgets a link. Its acknowledgements go with it, so none from a peer's earlier boot can count.
+    pub fn closed(&mut self, shared: &Shared, conn: ConnId) {
+        let Some((lane, following)) = self.conns.remove(&conn) else { return };
+        self.ended.push(conn);
+        if !following {
+            self.shippers.remove(&lane);
+        } else if let Some(follower) = self.followers.get_mut(&lane) {
+            follower.link = None;
+            follower.dial_at = shared.now + handshake::REDIAL;
+        }
+    }
+}

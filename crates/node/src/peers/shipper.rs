@@ -1,0 +1,250 @@
+//! The sending end of one lane: this node's log, less what the follower does not need, within a window.
+
+use std::{collections::VecDeque, time::Duration};
+
+use instep_model::{NodeIndex, SpaceId};
+use instep_store::{Entry, Offset, Result};
+use instep_wire::{BootId, ConnId, Now, Position};
+
+use super::HEARTBEAT;
+use crate::{
+    layout::Lane,
+    log::{BATCH_BYTES, record_of},
+    message::{Batch, Follow, Message, Pong},
+    shared::Shared,
+};
+
+/// The most that is sent and not yet acknowledged. It also bounds what the follower buffers if its disk stalls.
+pub(crate) const WINDOW_BYTES: usize = 4 << 20;
+/// The most frames that are sent and not yet acknowledged.
+pub(crate) const WINDOW_FRAMES: usize = 1024;
+/// How much of the log one turn reads back from the disk.
+const SCAN_BYTES: u64 = 1 << 20;
+/// Beyond this many waiting answers, each new one replaces the last, which it also answers.
+const PONGS: usize = 64;
+
+pub(crate) struct Shipper {
+    pub conn: ConnId,
+    pub follower: NodeIndex,
+    pub boot: BootId,
+    pub heard: Now,
+    /// The follower durably has all that it needs of the log before this.
+    pub acked: Offset,
+    lane: Lane,
+    spoke: Now,
+    /// The next record to look at.
+    next: Offset,
+    /// The last `upto` that was sent.
+    told: Offset,
+    in_flight: VecDeque<(Offset, usize)>,
+    in_flight_bytes: usize,
+    /// Each goes out once the stream has passed its offset.
+    pongs: VecDeque<(Offset, Pong)>,
+    /// How far the follower has other logs.
+    absorbed: Vec<Position>,
+    /// How far the spaces that it copied from each source cover this log.
+    copied: Vec<(NodeIndex, Offset)>,
+    /// A copy sends nothing before this time.
+    paced_until: Now,
+}
+
+/// One `Ship` in the making.
+#[derive(Default)]
+struct Load {
+    batches: Vec<Batch>,
+    bytes: usize,
+    /// Whether any record passed needs the follower's acknowledgement, sent or not.
+    matters: bool,
+    hole: bool,
+}
+
+impl Shipper {
+    /// Answers a `Follow`.
+    pub fn start(shared: &mut Shared, conn: ConnId, follower: NodeIndex, follow: &Follow) -> Self {
+        let copied = follow.copied.iter().filter_map(|(source, upto)| Some((*source, shared.resolve(upto)?)));
+        let mut shipper = Self {
+            conn,
+            follower,
+            boot: follow.boot,
+            heard: shared.now,
+            acked: 0,
+            lane: follow.lane,
+            spoke: shared.now,
+            next: 0,
+            told: 0,
+            in_flight: VecDeque::new(),
+            in_flight_bytes: 0,
+            pongs: VecDeque::new(),
+            absorbed: Vec::new(),
+            copied: copied.collect(),
+            paced_until: shared.now,
+        };
+        let cursor = follow.cursor.iter().filter_map(|position| shared.resolve(position)).max().unwrap_or(0);
+        let first_needed = shared.log.spaces().into_iter().filter_map(|space| shipper.floor(shared, space)).min();
+        let start = cursor.max(first_needed.unwrap_or(shared.log.end()));
+        (shipper.next, shipper.told) = (start, start);
+        let witnessed = shared.ledger.witnessed.get(&follower).copied();
+        shared.send(conn, &Message::Welcome { boot: shared.boot(), start, witnessed });
+        shipper
+    }
+
+    /// Where the follower's need of a space begins, if the space is on this lane.
+    fn floor(&self, shared: &mut Shared, space: SpaceId) -> Option<Offset> {
+        let (place, me) = (shared.place(space), shared.me());
+        if place.lane(self.follower, me) != Some(self.lane) {
+            return None;
+        }
+        let mut floor = shared.ledger.dropped.get(&space).copied().unwrap_or(0);
+        if self.lane == Lane::Moving && place.is_gained_by(me) {
+            floor = floor.max(shared.ledger.sealed_at);
+        }
+        if self.lane == Lane::Moving && place.is_gained_by(self.follower) {
+            let copied = self.copied.iter().find(|(source, _)| *source == place.source());
+            floor = floor.max(copied.map_or(0, |(_, upto)| *upto));
+        }
+        Some(floor)
+    }
+
+    /// How far the stream may go. A copy takes saved changes only, so the follower can index them at once.
+    pub fn limit(&self, shared: &Shared) -> Offset {
+        if self.lane == Lane::Copy { shared.log.all_visible_to() } else { shared.log.end() }
+    }
+
+    pub fn acknowledged(&mut self, upto: Offset) {
+        self.acked = self.acked.max(upto.min(self.told));
+        while let Some((_, bytes)) = self.in_flight.pop_front_if(|(end, _)| *end <= upto) {
+            self.in_flight_bytes -= bytes;
+        }
+    }
+
+    /// Queues the answer to a `Ping`, behind the log as far as `after`.
+    pub fn pinged(&mut self, after: Offset, pong: Pong, absorbed: Vec<Position>) {
+        if !absorbed.is_empty() {
+            self.absorbed = absorbed;
+        }
+        if self.pongs.len() == PONGS {
+            self.pongs.pop_back();
+        }
+        self.pongs.push_back((after, pong));
+    }
+
+    /// How much of the log is not yet looked at, or sent and not yet acknowledged.
+    pub fn unacknowledged_bytes(&self, shared: &Shared) -> u64 {
+        shared.log.end() - self.next + self.in_flight_bytes as u64
+    }
+
+    fn has_room(&self) -> bool {
+        self.in_flight_bytes < WINDOW_BYTES && self.in_flight.len() < WINDOW_FRAMES
+    }
+
+    /// When a paced copy can go on.
+    pub fn next_wake(&self, now: Now) -> Option<Now> {
+        Some(self.paced_until).filter(|until| *until > now)
+    }
+
+    /// Sends what it can, then the answers that are due.
+    pub fn pump(&mut self, shared: &mut Shared) -> Result<()> {
+        let (limit, mut scanned) = (self.limit(shared), 0);
+        while self.next < limit && self.has_room() && self.paced_until <= shared.now {
+            if scanned >= SCAN_BYTES {
+                shared.busy = true;
+                break;
+            }
+            let mut load = Load::default();
+            while self.next < limit && load.bytes < BATCH_BYTES && scanned < SCAN_BYTES {
+                if !self.load_kept(shared, limit, &mut load) {
+                    scanned += self.load_stored(shared, limit, &mut load)?;
+                }
+            }
+            if load.matters || scanned > 0 {
+                self.ship(shared, load);
+            }
+        }
+        if let Some((_, pong)) = std::iter::from_fn(|| self.pongs.pop_front_if(|(after, _)| *after <= self.next)).last()
+        {
+            if self.told < self.next {
+                self.ship(shared, Load::default());
+            }
+            shared.send(self.conn, &Message::Pong(pong));
+            self.spoke = shared.now;
+        } else if shared.now >= self.spoke + 2 * HEARTBEAT {
+            shared.send_frame(self.conn, bytes::Bytes::new());
+            self.spoke = shared.now;
+        }
+        Ok(())
+    }
+
+    /// Takes the next run of records from memory, if it is there.
+    fn load_kept(&mut self, shared: &mut Shared, limit: Offset, load: &mut Load) -> bool {
+        let Some(kept) = shared.log.shipment(self.next).filter(|kept| kept.end <= limit) else { return false };
+        let (batch, via) = (kept.batch.clone(), kept.via);
+        self.next = kept.end;
+        let Some(floor) = self.floor(shared, batch.space) else { return true };
+        load.matters = true;
+        let place = shared.place(batch.space);
+        let has_origin = batch.origin.is_some_and(|origin| {
+            origin.boot == self.boot
+                || place.lane(self.follower, origin.node) == Some(Lane::Kept)
+                    && self.absorbed.iter().any(|has| has.boot == origin.boot && has.offset >= origin.offset)
+        });
+        if self.next > floor && via != Some(self.boot) && !has_origin {
+            load.bytes += batch.records.len();
+            load.batches.push(batch);
+        }
+        true
+    }
+
+    /// Takes records from the disk until the load is full or memory has the rest. Returns how much it read.
+    fn load_stored(&mut self, shared: &mut Shared, limit: Offset, load: &mut Load) -> Result<u64> {
+        let start = self.next;
+        let stop = limit.min(start + (BATCH_BYTES - load.bytes) as u64);
+        let stored = shared.log.store.read_log(start).take_while(|read| !read.as_ref().is_ok_and(|r| r.offset >= stop));
+        let stored = stored.collect::<Result<Vec<_>>>()?;
+        let mut runs: Vec<(SpaceId, Vec<u8>)> = Vec::new();
+        for record in stored {
+            self.next = record.end;
+            let (logged, body) = match record.entry {
+                Entry::Change(logged, body) | Entry::Copy(logged, body) => (logged, body),
+                Entry::Note(_) => continue,
+                Entry::Damaged => {
+                    load.hole = true;
+                    continue;
+                }
+            };
+            if self.floor(shared, logged.space).is_none_or(|floor| record.end <= floor) || logged.tag == self.boot.0 {
+                continue;
+            }
+            let Ok(record) = record_of(&logged, body) else {
+                load.hole = true;
+                continue;
+            };
+            let run = runs.iter().position(|(space, _)| *space == logged.space).unwrap_or_else(|| {
+                runs.push((logged.space, Vec::new()));
+                runs.len() - 1
+            });
+            record.encode(&mut runs[run].1);
+        }
+        for (space, records) in runs {
+            load.bytes += records.len();
+            load.batches.push(Batch { space, origin: None, records: records.into() });
+        }
+        match self.next - start {
+            0 => Err(instep_store::Error::Damaged("the log has no record where a peer left off")),
+            read => Ok(read),
+        }
+    }
+
+    fn ship(&mut self, shared: &mut Shared, load: Load) {
+        let Load { batches, bytes, hole, .. } = load;
+        shared.send(self.conn, &Message::Ship { batches, upto: self.next, log_end: shared.log.end(), hole });
+        shared.counters.shipped_bytes += bytes as u64;
+        shared.hole_met |= hole;
+        (self.told, self.spoke) = (self.next, shared.now);
+        self.in_flight.push_back((self.next, bytes));
+        self.in_flight_bytes += bytes;
+        if self.lane == Lane::Copy {
+            let takes = Duration::from_secs_f64(bytes as f64 / shared.config.copy_bytes_per_s.max(1) as f64);
+            self.paced_until = self.paced_until.max(shared.now.saturating_sub(HEARTBEAT)) + takes;
+        }
+    }
+}

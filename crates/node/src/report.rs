@@ -1,0 +1,109 @@
+//! Telling operators how the node is, and taking their proposals for a new map.
+
+use std::collections::BTreeMap;
+
+use instep_model::{ClusterMap, DeviceId, SpaceId};
+use instep_wire::{ConnId, ToDevice};
+
+use crate::{AdminReply, AdminRequest, Counters, Node, PeerStatus, SpaceStatus, Status, layout::Lane};
+
+impl Node {
+    /// The node's state.
+    pub fn status(&self) -> Status {
+        let (shared, ledger, feed) = (&self.shared, &self.shared.ledger, self.feed.stats());
+        let kept = || self.peers.followers.values().filter(|follower| follower.lane == Lane::Kept);
+        let peer = |follower: &crate::peers::Follower| {
+            let shipper = self.peers.shippers.get(&(follower.peer, Lane::Kept));
+            PeerStatus {
+                index: follower.peer,
+                connected: follower.conn().is_some() && shipper.is_some(),
+                behind_bytes: follower.behind_bytes(),
+                unacknowledged_bytes: shipper.map_or(0, |shipper| shipper.unacknowledged_bytes(shared)),
+            }
+        };
+        let places = shared.log.spaces().into_iter().map(|space| shared.peek_place(space));
+        let places: Vec<_> = places.filter(|place| place.is_holder(ledger.index)).collect();
+        let serves_all = places.iter().all(|it| !it.is_owner(ledger.index) || self.peers.has_quorum(shared, it));
+        let hears_voter = kept().any(|follower| {
+            let awaits_me = |pong: &crate::message::Pong| pong.standing.awaited.contains(&ledger.index);
+            follower.is_lively(shared.now) && follower.pong.as_ref().is_some_and(|pong| !awaits_me(pong))
+        });
+        let awaited = self.peers.standing.awaited.clone();
+        Status {
+            index: ledger.index,
+            ready: awaited.is_empty() && serves_all && hears_voter,
+            recovering: !ledger.owed.is_empty(),
+            awaited,
+            storage_full: self.intake.paused,
+            map: ledger.layout.map.clone(),
+            transition: self.transition_status(),
+            removed: ledger.is_removed(),
+            spaces: places.len() as u64,
+            devices: feed.connections as u64,
+            subscriptions: feed.subscriptions as u64,
+            catching_up: feed.catching_up as u64,
+            fetching: feed.widening as u64,
+            log_bytes: shared.log.end(),
+            unsaved: shared.log.unsaved_count(),
+            missing_payloads: self.payloads.missing_count(),
+            damaged_trees: self.repairs.count(),
+            peers: kept().map(peer).collect(),
+            counters: Counters {
+                device_bytes: feed.totals.sent_bytes,
+                comparison_steps: feed.totals.comparison_steps,
+                trees_served: feed.totals.trees_served,
+                fetches_deferred: feed.totals.deferred,
+                ..shared.counters
+            },
+        }
+    }
+
+    /// One space, if the node has it.
+    pub fn space(&self, space: SpaceId) -> Option<SpaceStatus> {
+        self.space_status(space, &self.feed.subscriptions())
+    }
+
+    /// Every space that the node has.
+    pub fn spaces(&self) -> Vec<SpaceStatus> {
+        let subscriptions = self.feed.subscriptions();
+        self.store().spaces().filter_map(|space| self.space_status(space, &subscriptions)).collect()
+    }
+
+    fn space_status(&self, space: SpaceId, subscriptions: &BTreeMap<SpaceId, usize>) -> Option<SpaceStatus> {
+        let (shared, place) = (&self.shared, self.shared.peek_place(space));
+        let types = self.store().types(space).filter(|(ty, _)| !ty.is_members());
+        (shared.log.has_saved(space) && place.is_holder(shared.me())).then(|| SpaceStatus {
+            space,
+            name: shared.log.name(space),
+            devices: subscriptions.get(&space).map_or(0, |count| *count as u64),
+            digest: self.store().space_digest(space),
+            objects: types.map(|(_, summary)| summary.trees).sum(),
+            serving: self.peers.is_clear(shared, &place),
+        })
+    }
+
+    pub(crate) fn answer_operator(&mut self, conn: ConnId, id: DeviceId, request: &[u8]) {
+        let outcome = match instep_wire::decode(request) {
+            _ if id != self.shared.ledger.layout.map.admin => Err("this takes the cluster's admin key".into()),
+            Err(error) => Err(error.to_string()),
+            Ok(AdminRequest::Status) => Ok(AdminReply::Status(self.status().into())),
+            Ok(AdminRequest::Spaces) => Ok(AdminReply::Spaces(self.spaces())),
+            Ok(AdminRequest::Propose(map)) => self.propose(map).map(|()| AdminReply::Status(self.status().into())),
+        };
+        let reply = outcome.unwrap_or_else(AdminReply::Refused);
+        self.shared.to_devices.push((conn, ToDevice::Admin(instep_wire::encode(&reply))));
+    }
+
+    fn propose(&mut self, map: ClusterMap) -> Result<(), String> {
+        let ledger = &mut self.shared.ledger;
+        if !ledger.confirmed || ledger.is_removed() {
+            return Err("this node is not part of the running cluster; ask another".into());
+        }
+        if *ledger.layout.target() != map {
+            ledger.agreement.propose(ledger.layout.target(), map)?;
+            self.shared.save_ledger();
+            self.gossip();
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,157 @@
+//! Read barriers, and the node as the devices' sessions see it.
+//!
+//! A barrier has two steps. A `Pong` brings the own log to hold all that two owners had logged, which includes every
+//! saved change. Then the node waits until its log as of that moment is saved, and so visible.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use instep_feed::{Source, Standing};
+use instep_model::{ClusterMap, DeviceId, Role, SpaceId};
+use instep_payload::Files;
+use instep_store::{Offset, Store};
+use instep_wire::{Cut, End, Now, PayloadKey, PayloadMessage, PayloadPart};
+
+use crate::{
+    peers::{Peers, Round},
+    shared::Shared,
+};
+
+/// A node that has passed no barrier for a space in this long sheds its devices.
+const STALE: Duration = Duration::from_secs(5);
+/// How long a device waits for a barrier with no second owner in sight.
+const QUORUM_WAIT: Duration = Duration::from_secs(1);
+/// The most barriers of one space that wait for their second step. Later rounds take the place of the last.
+const SAVING: usize = 16;
+
+#[derive(Default)]
+struct Barrier {
+    /// The last round that a session waits for.
+    wanted: Round,
+    /// Since when sessions have waited with no barrier passing.
+    waiting_since: Now,
+    /// They have waited in vain, and are to try another owner.
+    hopeless: bool,
+    /// Rounds that have had their `Pong`, each with the log's length at the time.
+    saving: VecDeque<(Round, Offset)>,
+    passed: Round,
+    passed_at: Now,
+}
+
+/// The barriers of the spaces that have devices.
+#[derive(Default)]
+pub(crate) struct Barriers {
+    spaces: BTreeMap<SpaceId, Barrier>,
+    /// The spaces in which a session is waiting. The others only repeat theirs with the heartbeat.
+    awaited: BTreeSet<SpaceId>,
+}
+
+impl Barriers {
+    /// Moves on the barriers that sessions wait for, or `all` of them. Returns whether one of the former passed.
+    pub fn advance(&mut self, shared: &mut Shared, peers: &Peers, all: bool) -> bool {
+        let spaces: Vec<_> =
+            if all { self.spaces.keys().copied().collect() } else { self.awaited.iter().copied().collect() };
+        let mut news = false;
+        for space in spaces {
+            let (Some(barrier), place) = (self.spaces.get_mut(&space), shared.place(space)) else { continue };
+            let round = peers.passed_round(shared, &place);
+            if round > barrier.saving.back().map_or(barrier.passed, |(round, _)| *round) {
+                barrier.saving.truncate(SAVING - 1);
+                barrier.saving.push_back((round, shared.log.end()));
+            }
+            let visible = shared.log.visible_to(space);
+            while let Some((round, _)) = barrier.saving.pop_front_if(|(_, end)| *end <= visible) {
+                news |= barrier.passed < barrier.wanted;
+                (barrier.passed, barrier.passed_at, barrier.waiting_since) = (round, shared.now, shared.now);
+            }
+            let patience = || if peers.has_quorum(shared, &place) { STALE } else { QUORUM_WAIT };
+            let waited = shared.now.saturating_sub(barrier.waiting_since);
+            barrier.hopeless = barrier.passed < barrier.wanted && waited >= QUORUM_WAIT && waited >= patience();
+            if barrier.passed >= barrier.wanted {
+                self.awaited.remove(&space);
+            }
+        }
+        news
+    }
+
+    /// Forgets the chosen spaces. Their sessions, if they have any, end.
+    pub fn forget(&mut self, chosen: impl Fn(&SpaceId) -> bool) {
+        self.spaces.retain(|space, _| !chosen(space));
+        self.awaited.retain(|space| !chosen(space));
+    }
+}
+
+/// What the feed may see and ask of the node.
+pub(crate) struct Served<'a> {
+    pub shared: &'a mut Shared,
+    pub peers: &'a mut Peers,
+    pub barriers: &'a mut Barriers,
+    pub files: &'a Files,
+}
+
+impl Source for Served<'_> {
+    fn store(&self) -> &Store {
+        &self.shared.log.store
+    }
+
+    fn map(&self) -> &ClusterMap {
+        &self.shared.ledger.layout.map
+    }
+
+    fn barrier(&mut self, space: SpaceId) -> u64 {
+        let (place, me) = (self.shared.place(space), self.shared.me());
+        let round = self.peers.begin_round(me, &place);
+        if place.is_owner(me) {
+            let barrier = self.barriers.spaces.entry(space).or_default();
+            barrier.wanted = round;
+            if self.barriers.awaited.insert(space) {
+                (barrier.waiting_since, barrier.hopeless) = (self.shared.now, false);
+            }
+        }
+        round
+    }
+
+    fn standing(&mut self, space: SpaceId, round: Option<u64>) -> Standing {
+        let (place, now) = (self.shared.place(space), self.shared.now);
+        if !place.is_owner(self.shared.me()) {
+            return Standing::Ended(End::Redirect(place.owners().to_vec()));
+        }
+        let unavailable = Standing::Ended(End::Unavailable);
+        let Some(barrier) = self.barriers.spaces.get(&space) else { return unavailable };
+        if round.is_some_and(|round| round > barrier.passed) {
+            return if barrier.hopeless { unavailable } else { Standing::Waiting };
+        }
+        let recovering = place.owners().iter().any(|owner| self.shared.ledger.owed.contains(owner));
+        // Members that cannot be read must not pass for no members.
+        match now < barrier.passed_at + STALE && !recovering && self.shared.log.members(space).is_ok() {
+            true => Standing::Ready,
+            false => unavailable,
+        }
+    }
+
+    fn role(&mut self, space: SpaceId, device: &DeviceId) -> Option<Role> {
+        self.shared.log.members(space).ok()?.saved.role(device)
+    }
+
+    fn frontier(&self, space: SpaceId) -> Offset {
+        self.shared.log.visible_to(space)
+    }
+
+    fn cut(&self, space: SpaceId, offset: Offset) -> Cut {
+        self.peers.cut(self.shared, space, offset)
+    }
+
+    fn locate(&self, cursor: &Cut) -> Option<Offset> {
+        self.shared.resolve(&cursor.position(self.shared.me())?)
+    }
+
+    fn payload_part(&mut self, key: &PayloadKey, part: PayloadPart) -> Option<Bytes> {
+        match self.files.serve(0, key, part) {
+            PayloadMessage::Part { bytes, .. } => Some(bytes),
+            _ => None,
+        }
+    }
+}

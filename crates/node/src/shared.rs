@@ -1,0 +1,88 @@
+//! The state that all parts of a node work on.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use instep_model::{NodeIndex, SpaceId};
+use instep_store::Offset;
+use instep_wire::{BootId, ConnId, Now, Position, ToDevice};
+
+use crate::{
+    Config, Counters, Error, Output,
+    layout::{Placement, Placements},
+    ledger::{Ledger, LedgerFile},
+    log::Log,
+    message::{Message, View},
+};
+
+/// With this much unsaved, a node takes in nothing that no peer is there to acknowledge.
+const UNSAVED_BYTES: u64 = 256 << 20;
+
+pub(crate) struct Shared {
+    pub config: Config,
+    pub now: Now,
+    pub log: Log,
+    pub ledger: Ledger,
+    pub ledger_file: LedgerFile,
+    pub places: Placements,
+    pub counters: Counters,
+    pub outputs: VecDeque<Output>,
+    /// Messages for devices, which go out by way of their sessions.
+    pub to_devices: Vec<(ConnId, ToDevice)>,
+    /// Some part stopped short so as not to hold up the others, and wants another turn at once.
+    pub busy: bool,
+    /// A stream has met unreadable records, so the scrub should hurry to find whose they were.
+    pub hole_met: bool,
+    /// Why the node has to stop. Nothing is sent once this is set.
+    pub fatal: Option<Error>,
+}
+
+impl Shared {
+    pub fn me(&self) -> NodeIndex {
+        self.ledger.index
+    }
+
+    pub fn boot(&self) -> BootId {
+        self.ledger.boots.current()
+    }
+
+    pub fn position(&self, offset: Offset) -> Position {
+        Position { node: self.me(), boot: self.boot(), offset }
+    }
+
+    /// The offset in the log as it is now that a position of any boot stands for.
+    pub fn resolve(&self, position: &Position) -> Option<Offset> {
+        self.ledger.boots.resolve(position, self.log.end()).filter(|_| position.node == self.me())
+    }
+
+    pub fn place(&mut self, space: SpaceId) -> Placement {
+        self.places.of(&self.ledger.layout, space)
+    }
+
+    pub fn peek_place(&self, space: SpaceId) -> Placement {
+        self.places.peek(&self.ledger.layout, space)
+    }
+
+    pub fn view(&self) -> View {
+        View { layout: self.ledger.layout.clone(), confirmed: self.ledger.confirmed }
+    }
+
+    pub fn has_too_much_unsaved(&self) -> bool {
+        self.log.unsaved_bytes() > UNSAVED_BYTES
+    }
+
+    pub fn send(&mut self, conn: ConnId, message: &Message) {
+        self.send_frame(conn, message.frame());
+    }
+
+    pub fn send_frame(&mut self, conn: ConnId, frame: Bytes) {
+        self.outputs.push_back(Output::Send { conn, frame });
+    }
+
+    /// Makes the ledger durable now, for a fact that the node is about to act on. If that fails, the node stops.
+    pub fn save_ledger(&mut self) {
+        if let Err(error) = self.ledger_file.save(&self.ledger) {
+            self.fatal = Some(Error::Ledger(error));
+        }
+    }
+}

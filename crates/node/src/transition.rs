@@ -1,0 +1,222 @@
+//! Changing the map: choose, copy, seal, settle.
+//!
+//! Only the choice needs a majority. Each later step is safe whenever any one node takes it, and spreads from there,
+//! since two nodes exchange logs only at the same stage. The waits here are for availability, not for safety.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use instep_model::{DeviceId, NodeIndex, SpaceId};
+
+use crate::{
+    Node, Transition,
+    agreement::Agreement,
+    layout::{Lane, Layout, Phase},
+    message::{Message, View},
+};
+
+/// How long a step waits for one node that cannot be reached. That node later recovers as if it had lost its disk.
+const PATIENCE: Duration = Duration::from_secs(30);
+/// How long after a change of stage all links that can be up are taken to be up.
+const LINKS_UP: Duration = Duration::from_secs(2);
+
+impl Node {
+    /// Adopts a peer's layout if it is later. Returns false if the sender is no node of this cluster.
+    pub(crate) fn compare_views(&mut self, sender: DeviceId, theirs: &View) -> bool {
+        let ledger = &self.shared.ledger;
+        let is_later = match ledger.confirmed {
+            true => theirs.layout.stage() > ledger.layout.stage(),
+            false => theirs.layout.target().version >= ledger.layout.map.version,
+        };
+        let known = ledger.layout.index_of(&sender);
+        let is_genuine = || {
+            theirs.layout.is_signed_by(&ledger.layout.map.admin)
+                && (known.is_some() || theirs.layout.index_of(&sender).is_some())
+        };
+        if theirs.confirmed && is_later && is_genuine() {
+            self.adopt(theirs.layout.clone());
+            return true;
+        }
+        let is_node = known.is_some() || is_genuine();
+        if let Some(peer) = known.filter(|_| !ledger.confirmed)
+            && self.peers.all_guess_alike(&self.shared, peer, theirs)
+        {
+            self.adopt(self.shared.ledger.layout.clone());
+        }
+        is_node
+    }
+
+    /// Takes whatever step has become possible.
+    pub(crate) fn advance_transition(&mut self) {
+        let ledger = &mut self.shared.ledger;
+        if !ledger.confirmed || ledger.layout.extra_lane().is_none() && ledger.agreement.proposals.is_empty() {
+            return;
+        }
+        // A node that has lost its disk may have voted before. Its peers know, so it first hears from all of them.
+        let (me, voters) = (ledger.index, ledger.layout.target());
+        let may_vote = voters.node(me).is_some() && voters.nodes.iter().all(|node| !ledger.owed.contains(&node.index));
+        let mut news = may_vote && ledger.agreement.vote(me);
+        if !self.shared.ledger.settled && self.has_finished_step() {
+            let ledger = &mut self.shared.ledger;
+            ledger.settled = ledger.layout.is_sealed();
+            news |= ledger.agreement.done.insert(me) || ledger.settled;
+        }
+        if news {
+            self.shared.save_ledger();
+            self.gossip();
+        }
+        if let Some(layout) = self.next_layout() {
+            self.adopt(layout);
+        }
+    }
+
+    pub(crate) fn hear(&mut self, agreement: Agreement) {
+        if self.shared.ledger.agreement.merge(agreement) {
+            self.gossip();
+        }
+    }
+
+    pub(crate) fn gossip(&mut self) {
+        let frame = Message::Agreement(self.shared.ledger.agreement.clone()).frame();
+        for (_, shipper) in self.peers.shippers.iter().filter(|((_, lane), _)| *lane == Lane::Kept) {
+            self.shared.send_frame(shipper.conn, frame.clone());
+        }
+    }
+
+    /// Whether this node has read every old node but at most one that is out of reach, and has their payloads.
+    fn has_finished_step(&self) -> bool {
+        let (ledger, standing) = (&self.shared.ledger, &self.peers.standing);
+        let is_old = |node: &NodeIndex| ledger.layout.origin().node(*node).is_some();
+        let has_read = |node: NodeIndex| match ledger.layout.phase {
+            Phase::Steady { .. } => false,
+            Phase::Copying { .. } => node == ledger.index || self.peers.read.contains(&(node, Lane::Copy)),
+            Phase::Sealed { .. } if node == ledger.index => !standing.awaited.iter().any(is_old),
+            Phase::Sealed { .. } => {
+                [Lane::Kept, Lane::Moving].iter().all(|lane| standing.sealed_reads.contains(&(node, *lane)))
+            }
+        };
+        let old = ledger.layout.origin().nodes.iter().map(|node| node.index);
+        let read_enough = match old.filter(|node| !has_read(*node)).collect::<Vec<_>>()[..] {
+            [] => true,
+            [absent] => self.is_absent(absent, LINKS_UP),
+            _ => false,
+        };
+        read_enough && self.payloads.has_all_that_can_be_had()
+    }
+
+    fn is_absent(&self, node: NodeIndex, wait: Duration) -> bool {
+        node != self.shared.me() && !self.peers.reaches(node) && self.shared.now >= self.stage_began + wait
+    }
+
+    /// The nodes of the new map that have not finished the current step.
+    fn waiting_for(&self) -> Vec<NodeIndex> {
+        let ledger = &self.shared.ledger;
+        let nodes = ledger.layout.target().nodes.iter().map(|node| node.index);
+        nodes.filter(|node| !ledger.agreement.done.contains(node)).collect()
+    }
+
+    fn next_layout(&self) -> Option<Layout> {
+        let (layout, agreement) = (&self.shared.ledger.layout, &self.shared.ledger.agreement);
+        let waiting = self.waiting_for();
+        // A new node may simply not have been started yet. Only a further proposal says that it is not coming.
+        let can_spare = |node: NodeIndex| match agreement.proposals.is_empty() {
+            true => layout.origin().node(node).is_some() && self.is_absent(node, PATIENCE),
+            false => self.is_absent(node, LINKS_UP),
+        };
+        let may_go_on = waiting.len() <= 1 && waiting.iter().all(|node| can_spare(*node));
+        let map = layout.map.clone();
+        match &layout.phase {
+            Phase::Steady { .. } => {
+                agreement.chosen(&map).cloned().map(|next| Layout { map, phase: Phase::Copying { next } })
+            }
+            Phase::Copying { next } => {
+                may_go_on.then(|| Layout { map: next.clone(), phase: Phase::Sealed { previous: map } })
+            }
+            Phase::Sealed { .. } => may_go_on.then(|| Layout::steady(map, waiting.is_empty())),
+        }
+    }
+
+    /// Moves to a later layout, durably. No link outlives this, so nothing more is vouched for under the earlier one.
+    fn adopt(&mut self, layout: Layout) {
+        self.peers.close_all(&mut self.shared);
+        let (me, log_end) = (self.shared.me(), self.shared.log.end());
+        let shared = &mut self.shared;
+        let ledger = &mut shared.ledger;
+        let before = std::mem::replace(&mut ledger.layout, layout);
+        let layout = &ledger.layout;
+        tracing::info!(map = layout.map.version, lane = ?layout.extra_lane(), "entering a new stage of the map");
+
+        let finishes = before.is_sealed() && ledger.settled && layout.origin().version == before.map.version;
+        let continues = layout.origin().version == before.origin().version;
+        let may_drop = layout.phase == Phase::Steady { complete: true } && finishes && !ledger.is_removed();
+        let mut dropped = BTreeSet::new();
+        for space in shared.log.spaces() {
+            let (held, holds) = (before.place(&space).is_holder(me), layout.place(&space).is_holder(me));
+            if !holds {
+                shared.log.discard(space);
+            }
+            // What is left over from an earlier time as an owner cannot be part of a fresh copy.
+            if if holds { !held } else { may_drop } {
+                dropped.insert(space);
+            }
+        }
+        if layout.target().version != before.target().version {
+            ledger.agreement = Agreement::default();
+        }
+        ledger.agreement.done.clear();
+        if finishes {
+            ledger.merge_lanes();
+        }
+        let in_step = ledger.confirmed && (finishes || continues);
+        if !in_step {
+            ledger.start_over();
+        }
+        if !continues {
+            ledger.copied.clear();
+        }
+        ledger.cursors.retain(|(_, lane), _| *lane == Lane::Kept);
+        ledger.sealed_at = if in_step { shared.log.synced() } else { 0 };
+        (ledger.confirmed, ledger.settled) = (true, false);
+        let peers: BTreeSet<_> = ledger.peers().collect();
+        ledger.owed.retain(|peer| peers.contains(peer));
+        ledger.cursors.retain(|(peer, _), _| peers.contains(peer));
+        ledger.witnessed.retain(|peer, _| peers.contains(peer));
+        ledger.dropped.extend(dropped.iter().map(|space| (*space, log_end)));
+        shared.places = Default::default();
+        shared.save_ledger();
+
+        self.stage_began = self.shared.now;
+        self.peers.restart(&self.shared);
+        self.layout_changed();
+        dropped.into_iter().for_each(|space| self.drop_space(space));
+        self.shared.busy = true;
+    }
+
+    /// Frees a space's index entries and large payloads. Its records stay in the log, dead.
+    pub(crate) fn drop_space(&mut self, space: SpaceId) {
+        if self.shared.fatal.is_some() {
+            return;
+        }
+        self.shared.log.discard(space);
+        self.end_sessions(space);
+        let store = &mut self.shared.log.store;
+        if let Err(error) = store.remove_space(space).and_then(|()| store.commit()) {
+            // The next start tries again, before it takes in anything of the space.
+            self.shared.fatal = Some(error.into());
+        } else if let Err(error) = self.payloads.files.remove_space(space) {
+            tracing::warn!(%space, %error, "cannot remove the payloads of a space that has moved away");
+        }
+    }
+
+    pub(crate) fn transition_status(&self) -> Option<Transition> {
+        let layout = &self.shared.ledger.layout;
+        let lane = layout.extra_lane()?;
+        let followers = || self.peers.followers.values().filter(|follower| follower.lane == lane);
+        Some(Transition {
+            target: layout.target().clone(),
+            sealed: layout.is_sealed(),
+            waiting_for: self.waiting_for(),
+            done_bytes: followers().map(|follower| follower.peer_end - follower.behind_bytes()).sum(),
+            total_bytes: followers().map(|follower| follower.peer_end).sum(),
+        })
+    }
+}

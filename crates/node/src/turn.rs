@@ -1,0 +1,273 @@
+//! One turn of the node: all that follows from the inputs since the last, in the order of a change's path.
+
+use std::{collections::BTreeSet, io, time::Duration};
+
+use instep_disk::Ticket;
+use instep_model::SpaceId;
+use instep_payload::{Output as Fetch, Setback};
+use instep_store::Damage;
+use instep_wire::{ConnId, End, Now, PayloadKey, ToDevice};
+
+use crate::{
+    Node, Output,
+    ledger::Ledger,
+    log::Revealed,
+    message::{Message, TreeName},
+    peers::HEARTBEAT,
+    shared::Shared,
+    start,
+};
+
+/// How often the index and the ledger are made durable. Both can be made again from the log and the peers.
+const CHECKPOINT: Duration = Duration::from_secs(1);
+/// How often the memory of spaces that have gone idle is freed.
+const SWEEP: Duration = Duration::from_secs(10);
+/// The pause after the disk has refused a write.
+const DISK_RETRY: Duration = Duration::from_millis(200);
+
+pub(crate) struct Timers {
+    beat_at: Now,
+    checkpoint_at: Now,
+    sweep_at: Now,
+    /// Set while the log cannot be made durable: when to try again, and how much was durable.
+    log_trouble: Option<(Now, u64)>,
+    /// Set while the index cannot be written: when to try again.
+    index_trouble: Option<Now>,
+    /// The ledger as it was last written, and that write if it is under way.
+    written: Option<Ledger>,
+    writing: Option<Ticket<io::Result<()>>>,
+    /// A session has begun to wait for a barrier.
+    pub sessions_stirred: bool,
+}
+
+impl Timers {
+    pub fn new(shared: &Shared) -> Self {
+        Self {
+            beat_at: shared.now,
+            checkpoint_at: shared.now + CHECKPOINT,
+            sweep_at: shared.now + SWEEP,
+            log_trouble: None,
+            index_trouble: None,
+            written: Some(shared.ledger.clone()),
+            writing: None,
+            sessions_stirred: false,
+        }
+    }
+
+    /// All else that is timed here is checked on the beat.
+    pub fn next_wake(&self) -> Now {
+        self.beat_at
+    }
+}
+
+/// Whether a repeating timer has run out, in which case it starts again.
+fn is_due(at: &mut Now, now: Now, period: Duration) -> bool {
+    let due = now >= *at;
+    if due {
+        *at = now + period;
+    }
+    due
+}
+
+impl Node {
+    pub(crate) fn turn(&mut self) {
+        let now = self.shared.now;
+        self.shared.busy = false;
+        let beat = is_due(&mut self.timers.beat_at, now, HEARTBEAT);
+        self.collect_jobs();
+        self.peers.keep_time(&mut self.shared);
+        for conn in std::mem::take(&mut self.peers.ended) {
+            self.forget_source(conn, Vec::new());
+        }
+
+        self.peers.take_in(&mut self.shared);
+        self.intake.admit(&mut self.shared, &self.peers, &mut self.payloads);
+        self.sync_log();
+        self.peers.send_out(&mut self.shared);
+        self.reveal();
+        self.intake.conclude(&mut self.shared);
+
+        self.move_payloads();
+        if beat {
+            self.on_beat();
+        }
+        self.look_after_store();
+        self.advance_transition();
+
+        let passed = self.barriers.advance(&mut self.shared, &self.peers, beat);
+        for (conn, message) in std::mem::take(&mut self.shared.to_devices) {
+            self.feed.send(conn, &message);
+        }
+        let stirred = std::mem::take(&mut self.timers.sessions_stirred);
+        if passed || beat || stirred || self.feed.next_wake().is_some_and(|at| at <= now) {
+            let (feed, mut source) = self.feed_and_source();
+            feed.tick(&mut source, now);
+        }
+        self.start_jobs();
+    }
+
+    fn start_jobs(&mut self) {
+        while let Some(job) = self.shared.log.store.next_job() {
+            self.shared.outputs.push_back(Output::Job(job));
+        }
+    }
+
+    fn collect_jobs(&mut self) {
+        self.start_jobs();
+        let (log, now) = (&mut self.shared.log, self.shared.now);
+        if let Some(error) = log.store.take_job_error() {
+            if self.timers.log_trouble.is_none() {
+                tracing::error!(%error, "the disk has refused a write; trying again");
+            }
+            self.timers.log_trouble = Some((now + DISK_RETRY, log.synced()));
+        }
+        self.timers.log_trouble.take_if(|(_, synced)| log.synced() > *synced || log.synced() == log.end());
+        self.intake.paused = self.timers.log_trouble.is_some() || self.timers.index_trouble.is_some();
+        if let Some(result) = self.timers.writing.as_ref().and_then(Ticket::take) {
+            self.timers.writing = None;
+            self.timers.written.take_if(|_| result.is_err());
+        }
+    }
+
+    /// The group commit: one fsync at a time, for all that any space has logged since the last began.
+    fn sync_log(&mut self) {
+        if self.timers.log_trouble.is_none_or(|(retry_at, _)| self.shared.now >= retry_at)
+            && let Some(job) = self.shared.log.store.log_sync_job()
+        {
+            self.shared.counters.log_syncs += 1;
+            self.shared.outputs.push_back(Output::Job(job));
+        }
+    }
+
+    /// Makes the changes that have become saved visible.
+    fn reveal(&mut self) {
+        let Shared { log, ledger, places, now, .. } = &mut self.shared;
+        if self.timers.index_trouble.is_some_and(|retry_at| *now < retry_at) {
+            return;
+        }
+        let (synced, end, mut shown) = (log.synced(), log.end(), BTreeSet::new());
+        let frontier = |space| self.peers.frontier(ledger.index, synced, &places.of(&ledger.layout, space));
+        let revealed = log.reveal(frontier, end, |store, logged| {
+            shown.insert(logged.space);
+            self.feed.showing(store, logged);
+        });
+        match revealed {
+            Ok(Revealed { count, more }) => {
+                self.shared.counters.visible += count as u64;
+                self.shared.busy |= more;
+                self.timers.index_trouble = None;
+            }
+            Err(error) => {
+                if self.timers.index_trouble.replace(*now + DISK_RETRY).is_none() {
+                    tracing::error!(%error, "cannot write the index; trying again");
+                }
+                shown.into_iter().for_each(|space| self.end_sessions(space));
+            }
+        }
+    }
+
+    /// Sends a space's devices elsewhere, since its index is not what their feed has been told.
+    pub(crate) fn end_sessions(&mut self, space: SpaceId) {
+        let (feed, source) = self.feed_and_source();
+        feed.reset(&source, space, &End::Unavailable);
+    }
+
+    fn move_payloads(&mut self) {
+        let Self { shared, peers, payloads, intake, .. } = self;
+        for (key, start) in std::mem::take(&mut peers.absorbed.payloads) {
+            payloads.need(shared, peers, key, start);
+        }
+        payloads.find_missing(shared, peers);
+        while let Some(output) = payloads.fetcher.poll(shared.now) {
+            match output {
+                Fetch::Send { conn, message } if self.devices.contains_key(&conn) => {
+                    shared.to_devices.push((conn, ToDevice::Payload(message)));
+                }
+                Fetch::Send { conn, message } => shared.send(conn, &Message::Payload(message)),
+                Fetch::Job(job) => shared.outputs.push_back(Output::Job(job)),
+                Fetch::Fetched(key) => {
+                    payloads.fetched(shared, &key);
+                    intake.fetched(shared, peers, &key);
+                }
+                Fetch::Setback(key, setback) => {
+                    payloads.set_back(&key, &setback);
+                    intake.abandon(shared, &key, |conn| match setback {
+                        Setback::Missing(source) | Setback::Wrong(source) => conn == source,
+                        Setback::Disk(_) => true,
+                    });
+                    if !intake.is_uploading(&key) {
+                        payloads.release(&key);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Forgets a connection as a source of payloads, and those payloads that were wanted only for its sake.
+    pub(crate) fn forget_source(&mut self, conn: ConnId, uploads: Vec<PayloadKey>) {
+        for key in self.payloads.closed(conn).into_iter().chain(uploads) {
+            if !self.intake.is_uploading(&key) {
+                self.payloads.release(&key);
+            }
+        }
+    }
+
+    fn on_beat(&mut self) {
+        let Self { shared, peers, intake, timers, .. } = self;
+        intake.keep_time(shared, peers, &self.payloads);
+        // A device should not wait here for what this node cannot finish. A repeat elsewhere does no harm.
+        let paused = intake.paused;
+        intake.withdraw(shared, |shared, space| paused || !peers.has_sink(shared, &shared.peek_place(space)));
+        if is_due(&mut timers.sweep_at, shared.now, SWEEP) {
+            let (followed, offered) = (self.feed.subscriptions(), intake.take_offered());
+            self.barriers.forget(|space| !followed.contains_key(space));
+            shared.log.sweep(|space| followed.contains_key(space) || offered.contains(space));
+        }
+        if is_due(&mut timers.checkpoint_at, shared.now, CHECKPOINT) {
+            self.checkpoint();
+        }
+    }
+
+    fn checkpoint(&mut self) {
+        let Self { shared, timers, .. } = self;
+        shared.outputs.extend(shared.log.store.sync_job().map(Output::Job));
+        shared.ledger.synced = shared.log.synced();
+        shared.ledger.saved = shared.ledger.saved.max(shared.log.all_visible_to());
+        shared.ledger.payloads_held = self.payloads.held_before(shared.ledger.saved);
+        if timers.writing.is_none() && timers.written.as_ref() != Some(&shared.ledger) {
+            let (job, ticket) = shared.ledger_file.save_job(&shared.ledger);
+            (timers.written, timers.writing) = (Some(shared.ledger.clone()), Some(ticket));
+            shared.outputs.push_back(Output::Job(job));
+        }
+    }
+
+    /// Scrubs, and acts on whatever damage that or any read has met.
+    fn look_after_store(&mut self) {
+        self.scrub.step(&mut self.shared, &self.peers, &mut self.payloads);
+        let mut index_damaged = false;
+        for damage in self.shared.log.store.take_damage() {
+            match damage {
+                Damage::History { space, ty, tree } => self.repairs.add(TreeName { space, ty, id: tree }),
+                Damage::Index | Damage::Entries { .. } | Damage::Metadata => index_damaged = true,
+            }
+        }
+        if index_damaged {
+            self.rebuild_index();
+        }
+        self.repairs.ask(&mut self.shared, &self.peers);
+    }
+
+    fn rebuild_index(&mut self) {
+        self.peers.close_all(&mut self.shared);
+        self.intake.withdraw(&mut self.shared, |_, _| true);
+        self.barriers.forget(|_| true);
+        self.shared.log.spaces().into_iter().for_each(|space| self.end_sessions(space));
+        self.shared.ledger.saved = self.shared.ledger.saved.max(self.shared.log.all_visible_to());
+        match start::catch_up_index(&mut self.shared, true) {
+            Ok(false) => {}
+            Ok(true) => self.shared.save_ledger(),
+            Err(error) => self.shared.fatal = Some(error),
+        }
+        self.peers.restart(&self.shared);
+    }
+}
