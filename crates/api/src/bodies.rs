@@ -1,5 +1,7 @@
 //! The JSON that the API takes and gives. Rust clients can use these types too.
 
+use std::collections::BTreeMap;
+
 use base64::{Engine, prelude::BASE64_STANDARD};
 use instep_device as device;
 use instep_model::{ChangeId, DeviceId, Digest, Heads, Kind, Selection, SpaceId, TreeId, TypeName};
@@ -118,6 +120,8 @@ pub struct Status {
     pub pending: u64,
     /// Objects of which only the heads are kept.
     pub skipped: u64,
+    /// The three counts for each type.
+    pub by_type: BTreeMap<String, Counts>,
     /// Local changes not yet saved.
     pub unsaved: u64,
     /// Local changes refused for good.
@@ -135,11 +139,11 @@ pub struct Status {
 impl Status {
     pub(crate) fn of(space: &device::Space) -> device::Result<Self> {
         let status = space.status()?;
-        let progress = status.progress.map(|device::Progress { done, pending, bytes, seconds_left }| Progress {
-            done,
-            pending,
-            bytes,
-            seconds_left,
+        let progress = status.progress.map(|device::Progress { done, pending, bytes, bytes_left, seconds_left }| {
+            Progress { done, pending, bytes, bytes_left, seconds_left }
+        });
+        let by_type = status.by_type.into_iter().map(|(ty, counts)| {
+            (ty.to_string(), Counts { present: counts.present, pending: counts.pending, skipped: counts.skipped })
         });
         Ok(Self {
             id: space.id(),
@@ -152,6 +156,7 @@ impl Status {
             present: status.present,
             pending: status.pending,
             skipped: status.skipped,
+            by_type: by_type.collect(),
             unsaved: status.unsaved,
             refused: status.refused,
             bytes_received: status.bytes_received,
@@ -160,6 +165,17 @@ impl Status {
             problem: status.problem,
         })
     }
+}
+
+/// The objects of one type, by state.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize, ToSchema)]
+pub struct Counts {
+    /// Here in full.
+    pub present: u64,
+    /// On their way.
+    pub pending: u64,
+    /// Only their heads are kept.
+    pub skipped: u64,
 }
 
 /// How far the fetching of pending objects has come, since there last were none.
@@ -171,6 +187,8 @@ pub struct Progress {
     pub pending: u64,
     /// Bytes received.
     pub bytes: u64,
+    /// An estimate of the bytes to come.
+    pub bytes_left: u64,
     /// An estimate from the rate so far.
     pub seconds_left: Option<f64>,
 }

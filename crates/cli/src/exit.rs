@@ -32,9 +32,19 @@ pub fn report(outcome: anyhow::Result<()>) -> ExitCode {
     let (code, hint) = match code_of(&error) {
         Some(Code::Invalid | Code::TooLarge) => (2, None),
         Some(Code::NotFound) => (3, None),
-        Some(Code::NotHeld) => (4, Some("`instep sync` brings in the selected types, `instep select --add TYPE` selects one more, and `instep pin OBJECT` keeps one object")),
-        Some(Code::TypeNotSelected) => (5, Some("`instep select --add TYPE` selects one more type, and `instep select --all` every type")),
-        Some(Code::NotPermitted) => (5, Some("an admin can run `instep space grant SPACE DEVICE --role writer`; `instep device id` prints DEVICE")),
+        Some(Code::NotHeld) => (
+            4,
+            Some(
+                "`instep sync` brings in the selected types, `instep select --add TYPE` selects one more, and `instep pin OBJECT` keeps one object",
+            ),
+        ),
+        Some(Code::TypeNotSelected) => {
+            (5, Some("`instep select --add TYPE` selects one more type, and `instep select --all` every type"))
+        }
+        Some(Code::NotPermitted) => (
+            5,
+            Some("an admin can run `instep space grant SPACE DEVICE --role writer`; `instep device id` prints DEVICE"),
+        ),
         Some(Code::TimedOut) => (6, Some("`instep status` shows whether the device is connected")),
         Some(Code::StorageFull) => (1, Some("free some space, or keep fewer types with `instep select --remove TYPE`")),
         _ => (1, None),

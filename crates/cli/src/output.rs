@@ -56,11 +56,6 @@ pub fn object_bar(doing: &'static str, total: u64) -> ProgressBar {
     bar(doing, total, "{prefix} {wide_bar} {human_pos}/{human_len}, {eta} left {msg}")
 }
 
-/// A count of objects whose total is not known.
-pub fn counter(doing: &'static str) -> ProgressBar {
-    bar(doing, 0, "{spinner} {prefix}: {human_pos} objects")
-}
-
 fn bar(doing: &'static str, total: u64, template: &str) -> ProgressBar {
     let style = ProgressStyle::with_template(template).expect("the templates are constants");
     ProgressBar::new(total).with_style(style).with_prefix(doing).with_finish(ProgressFinish::AndClear)

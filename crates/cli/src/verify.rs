@@ -54,10 +54,7 @@ impl Verify {
         if instep_node::is_node_folder(&disk) {
             let report = instep_node::verify(Arc::new(disk));
             let report = report.with_context(|| format!("cannot verify {dir}; is its node stopped?"))?;
-            let unlisted = report.problem_count.saturating_sub(report.problems.len() as u64);
-            let more = (unlisted > 0).then(|| format!("and {}", count(unlisted, "more problem")));
-            let problems = report.problems.into_iter().chain(more).collect();
-            return Ok(Verified { objects: report.trees, changes: report.changes, problems });
+            return Ok(report.into());
         }
         match instep_device::verify(&self.dir) {
             Err(Error::Locked(_)) => bail!("{dir} is in use; stop the device first"),

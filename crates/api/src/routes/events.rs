@@ -32,7 +32,7 @@ pub struct Resume {
     after: Option<String>,
 }
 
-/// Server-sent events: `ready` first, then `changed`, `saved`, `refused`, `progress` and `in_step`.
+/// Server-sent events: `ready` first, then `changed`, `saved`, `refused`, `progress`, `connected` and `in_step`.
 ///
 /// Each event's `data` is a JSON object whose `event` field repeats its name. `missed` says that the stream could not
 /// be resumed, or that the client read too slowly, so the client must read the current state again.
@@ -64,7 +64,7 @@ pub async fn stream_events(space: Joined, Query(resume): Query<Resume>, headers:
 
 /// The events after `cursor`, if any come soon, and the cursor after them.
 fn next_events(space: &Space, cursor: EventCursor) -> Result<(Vec<Event>, EventCursor)> {
-    use instep_device::Event::{SelectedSynced, Synced};
+    use instep_device::Event::{SelectedSynced, SyncDenied, Synced};
     let events = match space.events(cursor, WAIT_SLICE) {
         Err(Error::EventsMissed) => {
             let now = space.event_cursor();
@@ -73,7 +73,8 @@ fn next_events(space: &Space, cursor: EventCursor) -> Result<(Vec<Event>, EventC
         events => events?,
     };
     // The ends of syncs concern only the requests that started them.
-    let shown = events.iter().filter(|(_, event)| !matches!(event, SelectedSynced { .. } | Synced { .. }));
+    let shown =
+        events.iter().filter(|(_, event)| !matches!(event, SelectedSynced { .. } | Synced { .. } | SyncDenied { .. }));
     let frames = shown.map(|(cursor, event)| frame(*cursor, &json!(event))).collect();
     Ok((frames, events.last().map_or(cursor, |(last, _)| *last)))
 }

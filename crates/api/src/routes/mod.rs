@@ -53,6 +53,7 @@ fn described() -> OpenApiRouter<Api> {
         .routes(routes!(reads::fetch_object))
         .routes(routes!(reads::resolve_object))
         .routes(routes!(reads::list_refused))
+        .routes(routes!(reads::discard_refused))
         .routes(routes!(contents::get_content))
         .routes(routes!(contents::list_contents))
         .routes(routes!(writes::write_batch))

@@ -123,8 +123,25 @@ pub async fn list_changes(
 )]
 pub async fn list_refused(space: Joined, Query(paging): Query<Paging>) -> Result<Json<Refusals>> {
     let page = space.call(move |space| Ok(space.refused(paging.after, paging.limit())?)).await?;
-    let refusal = |device::RefusedChange { id, object, reason }| Refusal { id, object, reason };
+    let refusal = |device::RefusedChange { id, object, reason, .. }| Refusal { id, object, reason };
     Ok(Json(Refusals { changes: page.items.into_iter().map(refusal).collect(), next: page.next }))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+pub struct RefusedPath {
+    /// The refused change's id.
+    #[param(value_type = bodies::Id)]
+    change: device::ChangeId,
+}
+
+/// Takes a change off the refused list, and frees its payload.
+#[utoipa::path(
+    delete, path = "/v1/spaces/{space}/refused/{change}", tag = "changes", params(SpacePath, RefusedPath),
+    responses((status = 204, description = "It is gone")),
+)]
+pub async fn discard_refused(space: Joined, Path(path): Path<RefusedPath>) -> Result<StatusCode> {
+    space.call(move |space| Ok(space.discard_refused(path.change)?)).await.map(|()| StatusCode::NO_CONTENT)
 }
 
 /// A change's payload, streamed and checked against its hash. A `Range` header with one range is honoured.

@@ -11,7 +11,9 @@ use instep_api::{
     bodies::{Changes, Entries, Refusals},
     limits::PAGE_ITEMS,
 };
+use instep_device::ChangeId;
 use serde::Serialize;
+use ureq::http::Method;
 
 use super::{Action, Space};
 use crate::output::{Format, note, plain};
@@ -106,13 +108,21 @@ impl Action for Log {
 }
 
 #[derive(Args)]
-pub struct Refused {}
+pub struct Refused {
+    /// Take this change off the list, and free its payload
+    #[arg(long, value_name = "CHANGE")]
+    discard: Option<ChangeId>,
+}
 
 impl Action for Refused {
     fn run(self, space: &Space, format: Format) -> Result<()> {
+        if let Some(change) = self.discard {
+            return space.client.open(space.request(Method::DELETE, &format!("/refused/{change}"))).map(drop);
+        }
         let mut listing = Listing::new(format, "changes");
         space.each_page(space.get("/refused"), |page: Refusals| {
-            listing.add(&page.changes, |change| format!("{}  {}  {}", change.object, change.id, plain(&change.reason)))?;
+            listing
+                .add(&page.changes, |change| format!("{}  {}  {}", change.object, change.id, plain(&change.reason)))?;
             Ok(page.next)
         })?;
         listing.finish()

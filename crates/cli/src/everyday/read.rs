@@ -1,10 +1,6 @@
 //! `instep get` and `instep pin`.
 
-use std::{
-    io::{self, Write},
-    path::PathBuf,
-    time::Duration,
-};
+use std::{io, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result};
 use clap::Args;

@@ -54,7 +54,10 @@ impl Target {
         let Some(given) = self.space.as_deref().filter(|given| !given.is_empty()) else {
             return match spaces[..] {
                 [only] => Ok(space(only)),
-                [] => Err(failure(Code::Invalid, "the device has no space yet; `instep select --all --space NAME` joins one")),
+                [] => Err(failure(
+                    Code::Invalid,
+                    "the device has no space yet; `instep select --all --space NAME` joins one",
+                )),
                 _ => Err(several(&spaces)),
             };
         };
@@ -141,13 +144,9 @@ impl Space {
         Ok(())
     }
 
-    /// Shows `each` the content of the objects of one type or all.
-    pub fn each_content(
-        &self,
-        ty: Option<&str>,
-        mut each: impl FnMut(Content) -> Result<()>,
-    ) -> Result<()> {
-        let request = self.get("/contents").query_if("type", ty);
+    /// Shows `each` the content of the objects of one type.
+    pub fn each_content(&self, ty: &str, mut each: impl FnMut(Content) -> Result<()>) -> Result<()> {
+        let request = self.get("/contents").query("type", ty);
         self.each_page(request, |page: Contents| page.objects.into_iter().try_for_each(&mut each).map(|()| page.next))
     }
 
@@ -162,5 +161,7 @@ impl Space {
 /// Parses a `--timeout`: seconds, or a number with a unit.
 pub fn parse_timeout(text: &str) -> Result<Duration, String> {
     let seconds = text.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
-    seconds.or_else(|| humantime::parse_duration(text).ok()).ok_or_else(|| "expected a time such as 30, 500ms or 2m".into())
+    seconds
+        .or_else(|| humantime::parse_duration(text).ok())
+        .ok_or_else(|| "expected a time such as 30, 500ms or 2m".into())
 }

@@ -73,7 +73,11 @@ fn describe(status: &Status) -> String {
         [status.present, status.pending, status.skipped, status.unsaved, status.refused].map(HumanCount);
     let so_far = if status.index_complete { "" } else { ", so far: the index is not complete" };
     let mut lines = vec![
-        format!("space     {}{}", status.name.as_deref().map_or(String::new(), |name| format!("{} ", plain(name))), status.id),
+        format!(
+            "space     {}{}",
+            status.name.as_deref().map_or(String::new(), |name| format!("{} ", plain(name))),
+            status.id
+        ),
         format!("state     {state}"),
         format!("digest    {}", status.digest),
         format!("selected  {}", describe_types(&status.types)),
@@ -113,7 +117,7 @@ pub fn wait_until_synced(space: &Space, before: &Status, timeout: Option<Duratio
             let request = waiting.request(Method::POST, "/sync").query("timeout_ms", limits::WAIT.as_millis());
             match waiting.client.call::<Status>(request) {
                 Err(error) if code_of(&error) == Some(Code::TimedOut) => {}
-                synced => return sender.send(synced),
+                synced => return drop(sender.send(synced)),
             }
         }
     });
@@ -135,7 +139,8 @@ pub fn wait_until_synced(space: &Space, before: &Status, timeout: Option<Duratio
         }
         if timeout.map_or(last_connected.elapsed() > OFFLINE_LIMIT, |timeout| started.elapsed() > timeout) {
             let why = if status.connected { "out of time".into() } else { why_offline(&status) };
-            let left = format!("{} pending and {} unsaved", count(status.pending, "object"), count(status.unsaved, "change"));
+            let left =
+                format!("{} pending and {} unsaved", count(status.pending, "object"), count(status.unsaved, "change"));
             return Err(failure(Code::TimedOut, format!("gave up with {left}: {why}")));
         }
         if last_connected.elapsed() > OFFLINE_NOTICE && !std::mem::replace(&mut told, true) {

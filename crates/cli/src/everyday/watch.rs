@@ -61,6 +61,8 @@ fn describe(name: &str, event: &Value) -> String {
             format!("refused   {}  {}  {}", text(&event["object"]), text(&event["change"]), text(&event["reason"]))
         }
         "progress" => format!("fetched   {} objects, {} pending", event["done"], event["pending"]),
+        "connected" if event["connected"] == true => "connected".into(),
+        "connected" => "not connected".into(),
         "in_step" if event["in_step"] == true => "in step".into(),
         "in_step" => "not in step".into(),
         "missed" => "missed    some events, perhaps; `instep ls` shows the current state".into(),

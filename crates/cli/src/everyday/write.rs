@@ -97,9 +97,10 @@ impl Action for Put {
             Kind::Json => {
                 let mut text = Vec::new();
                 as_utf8(file).take(PATCH_BYTES + 1).read_to_end(&mut text)?;
-                space.client.write(request.header("content-type", "application/json"), text).with_context(|| {
-                    format!("cannot put {name} as JSON (--as bytes stores it as it is)")
-                })?
+                space
+                    .client
+                    .write(request.header("content-type", "application/json"), text)
+                    .with_context(|| format!("cannot put {name} as JSON (--as bytes stores it as it is)"))?
             }
             Kind::Bytes => {
                 let bar = byte_bar("storing", file.metadata()?.len());

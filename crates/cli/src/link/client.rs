@@ -133,7 +133,9 @@ impl Client {
             match attempt(address) {
                 Ok(answer) => return Ok(answer),
                 Err(Failure::Final(error)) => return Err(error),
-                Err(Failure::Lost(why)) if failures == RETRIES => bail!("no answer from the device at {address}: {why}"),
+                Err(Failure::Lost(why)) if failures == RETRIES => {
+                    bail!("no answer from the device at {address}: {why}")
+                }
                 Err(Failure::Lost(_)) => thread::sleep(RETRY_PAUSE),
             }
         }

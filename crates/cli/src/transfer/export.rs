@@ -1,22 +1,25 @@
 //! `instep export`. It writes everything that was asked for, or fails and says what is missing.
 
-use std::{io::Write, path::{Path, PathBuf}};
+use std::{
+    io::Write,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result};
 use clap::{ArgGroup, Args};
 use indicatif::HumanBytes;
 use instep_api::{
     Code,
-    bodies::{Content, Entries, State, Status, Types},
+    bodies::{Content, State, Status},
 };
-use instep_device::{TreeId, TypeName};
+use instep_device::TypeName;
 use serde_json::json;
 
 use super::{Summary, file_label::FileLabel, folder_writer::FolderWriter, write_output};
 use crate::{
     everyday::{Action, Space},
     exit::failure,
-    output::{Format, count, counter, note},
+    output::{Format, count, note, object_bar},
     signals,
 };
 
@@ -67,18 +70,13 @@ impl Action for Export {
 /// The objects that an export was asked for.
 struct Wanted<'a> {
     space: &'a Space,
-    /// Their types, where `None` stands for all.
-    types: Vec<Option<String>>,
+    types: Vec<&'a str>,
+    objects: u64,
 }
 
 impl<'a> Wanted<'a> {
     /// Fails unless all of them are present.
-    fn new(space: &'a Space, status: &Status, ty: Option<&TypeName>) -> Result<Self> {
-        let types = match (ty, &status.types) {
-            (Some(ty), _) => vec![Some(ty.to_string())],
-            (None, Types::All(_)) => vec![None],
-            (None, Types::Only(names)) => names.iter().cloned().map(Some).collect(),
-        };
+    fn new(space: &'a Space, status: &'a Status, only: Option<&TypeName>) -> Result<Self> {
         if !status.index_complete {
             // A device that has only ever worked offline can still give back what was put into it.
             if status.unsaved == 0 || status.present + status.pending + status.skipped > status.unsaved {
@@ -86,36 +84,34 @@ impl<'a> Wanted<'a> {
             }
             note("the device has not synced this space yet, so it holds only its own writes");
         }
-        for ty in &types {
-            let selected = ty.as_ref().is_none_or(|ty| status.types.contains(ty));
-            let (state, in_space) = if selected { (State::Pending, status.pending) } else { (State::Skipped, 1) };
-            if in_space > 0 {
-                let request = space.get("/objects").query_if("type", ty.as_ref()).query("state", state.as_str());
-                let missing: Entries = space.client.call(request.query("limit", 1))?;
-                missing.objects.iter().try_for_each(|entry| ensure_present(entry.id, &entry.ty, entry.state))?;
+        let is_wanted = |ty: &str| only.map_or(status.types.contains(ty), |only| only.as_str() == ty);
+        let mut wanted = Self { space, types: Vec::new(), objects: 0 };
+        for (ty, counts) in status.by_type.iter().filter(|(ty, _)| is_wanted(ty)) {
+            for (missing, state) in [(counts.skipped, "skipped"), (counts.pending, "pending")] {
+                if missing > 0 {
+                    return Err(failure(Code::NotHeld, format!("{} of type {ty:?} {state}", count(missing, "object"))));
+                }
             }
+            wanted.types.push(ty);
+            wanted.objects += counts.present;
         }
-        Ok(Self { space, types })
+        Ok(wanted)
     }
 
     /// Shows `each` those that are not deleted. Fails at one that has stopped being present.
     fn each(&self, mut each: impl FnMut(&Content) -> Result<()>) -> Result<()> {
-        let counter = counter("exporting");
+        let bar = object_bar("exporting", self.objects);
         self.types.iter().try_for_each(|ty| {
-            self.space.each_content(ty.as_deref(), |content| {
+            self.space.each_content(ty, |content| {
                 signals::check()?;
-                ensure_present(content.id, &content.ty, content.state)?;
-                counter.inc(1);
+                if content.state != State::Present {
+                    let message = format!("{} became {} during the export", content.id, content.state.as_str());
+                    return Err(failure(Code::NotHeld, message));
+                }
+                bar.inc(1);
                 if content.deleted { Ok(()) } else { each(&content) }
             })
         })
-    }
-}
-
-fn ensure_present(id: TreeId, ty: &TypeName, state: State) -> Result<()> {
-    match state {
-        State::Present => Ok(()),
-        _ => Err(failure(Code::NotHeld, format!("objects of type {ty:?} are {}, such as {id}", state.as_str()))),
     }
 }
 
@@ -152,7 +148,10 @@ fn to_folder(wanted: &Wanted, folder: &Path) -> Result<Summary> {
         let message = format!("the bytes of {lacking}, such as {path:?} ({id}), have yet to come from their importer");
         return Err(failure(Code::NotHeld, message));
     }
-    Ok((json!({"exported": files, "bytes": bytes}), format!("exported {}, {}", count(files, "file"), HumanBytes(bytes))))
+    Ok((
+        json!({"exported": files, "bytes": bytes}),
+        format!("exported {}, {}", count(files, "file"), HumanBytes(bytes)),
+    ))
 }
 
 fn to_records(wanted: &Wanted, file: &Path) -> Result<Summary> {

@@ -52,7 +52,12 @@ impl FolderWriter {
 
     /// Lets `fill` write the file of object `id`, as near to `wanted` as is safe and free, and returns its path.
     /// The file appears only once it is whole. It replaces an old file or link, and never writes through one.
-    pub fn write(&mut self, id: TreeId, wanted: &Path, fill: impl FnOnce(&mut dyn Write) -> Result<()>) -> Result<PathBuf> {
+    pub fn write(
+        &mut self,
+        id: TreeId,
+        wanted: &Path,
+        fill: impl FnOnce(&mut dyn Write) -> Result<()>,
+    ) -> Result<PathBuf> {
         let path = self.place(id, wanted)?;
         let draft = path.with_file_name(format!(".instep-{}-{id:.16}", std::process::id()));
         let mut file = self.root.open_with(&draft, OpenOptions::new().write(true).create_new(true))?;
@@ -66,15 +71,18 @@ impl FolderWriter {
     /// Picks the path, and makes its folders. A name that another object has taken gets this one's id added.
     fn place(&mut self, id: TreeId, wanted: &Path) -> Result<PathBuf> {
         let wanted = wanted.as_os_str().as_bytes();
-        let mut names: Vec<_> = wanted.split(|&byte| byte == b'/').filter(|name| !name.is_empty()).map(ordinary).collect();
+        let mut names: Vec<_> =
+            wanted.split(|&byte| byte == b'/').filter(|name| !name.is_empty()).map(ordinary).collect();
         if names.is_empty() || wanted.len() > PATH_BYTES {
             names = vec![id.to_string().into()];
         }
         let (mut path, last) = (PathBuf::new(), names.len() - 1);
         for (index, name) in names.into_iter().enumerate() {
             let kind = if index == last { Taken::File } else { Taken::Folder };
-            let is_free = |path: &Path| self.taken.get(path).is_none_or(|&taken| taken == kind && kind == Taken::Folder);
-            let suffixes = [String::new(), format!("~{id:.8}")].into_iter().chain((0u64..).map(|n| format!("~{id}-{n}")));
+            let is_free =
+                |path: &Path| self.taken.get(path).is_none_or(|&taken| taken == kind && kind == Taken::Folder);
+            let suffixes =
+                [String::new(), format!("~{id:.8}")].into_iter().chain((0u64..).map(|n| format!("~{id}-{n}")));
             let mut candidates = suffixes.map(|suffix| {
                 let kept = &name[..name.len().min(NAME_BYTES - suffix.len())];
                 path.join(OsString::from_vec([kept, suffix.as_bytes()].concat()))
@@ -90,7 +98,9 @@ impl FolderWriter {
     fn make_folder(&self, path: &Path) -> Result<()> {
         match self.root.symlink_metadata(path) {
             Ok(old) if old.is_dir() => Ok(()),
-            Ok(_) => Err(failure(Code::Invalid, format!("{path:?} is in the way: it is a link or a file, not a folder"))),
+            Ok(_) => {
+                Err(failure(Code::Invalid, format!("{path:?} is in the way: it is a link or a file, not a folder")))
+            }
             Err(_) => Ok(self.root.create_dir(path)?),
         }
     }

@@ -61,7 +61,8 @@ pub fn import(space: &Space, status: &Status, folder: &Path, ty: Option<&TypeNam
         return Err(failure(Code::Invalid, message));
     }
     if !all_new {
-        match_earlier(space, folder, &types, &mut files)?;
+        let known = types.iter().filter(|ty| status.by_type.contains_key(ty.as_str()));
+        match_earlier(space, folder, known, &mut files)?;
     }
     let unchanged = files.extract_if(.., |file| file.earlier == Earlier::Same).count() as u64;
     let new = files.iter().filter(|file| file.earlier == Earlier::Nothing).count() as u64;
@@ -78,7 +79,12 @@ pub fn import(space: &Space, status: &Status, folder: &Path, ty: Option<&TypeNam
     let report = json!({"imported": new + changed, "new": new, "changed": changed, "unchanged": unchanged, "left_out": left_out, "bytes": bytes});
     let mut text = format!("imported {}, {}", count(new + changed, "file"), HumanBytes(bytes));
     if changed + unchanged > 0 {
-        text += &format!(" ({} new, {} changed); {} unchanged", HumanCount(new), HumanCount(changed), HumanCount(unchanged));
+        text += &format!(
+            " ({} new, {} changed); {} unchanged",
+            HumanCount(new),
+            HumanCount(changed),
+            HumanCount(unchanged)
+        );
     }
     Ok((report, text))
 }
@@ -117,10 +123,15 @@ fn find(folder: &Path, device: &Path, ty: Option<&TypeName>) -> Result<(Vec<Foun
 }
 
 /// Finds the objects that have the same type and path as one of `files`.
-fn match_earlier(space: &Space, folder: &Path, types: &BTreeSet<TypeName>, files: &mut [Found]) -> Result<()> {
+fn match_earlier<'a>(
+    space: &Space,
+    folder: &Path,
+    types: impl Iterator<Item = &'a TypeName>,
+    files: &mut [Found],
+) -> Result<()> {
     let places: HashMap<_, _> = files.iter().enumerate().map(|(index, file)| (file.path.clone(), index)).collect();
     for ty in types {
-        space.each_content(Some(ty.as_str()), |content| {
+        space.each_content(ty.as_str(), |content| {
             let Some(&index) = FileLabel::path_of(&content).and_then(|path| places.get(&path)) else { return Ok(()) };
             let file = &mut files[index];
             if file.ty == *ty && file.earlier != Earlier::Same {

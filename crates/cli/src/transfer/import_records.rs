@@ -81,7 +81,9 @@ fn record(line: &[u8]) -> Result<&str, String> {
         }
         Ok(_) => Err(format!("is not a JSON object; {ONE_A_LINE}")),
         Err(error) if error.is_eof() => Err(format!("ends in mid-record, but {ONE_A_LINE}; `jq -c .` joins lines")),
-        Err(_) if text.contains('\r') => Err("has a lone carriage return; save the file with LF or CRLF endings".into()),
+        Err(_) if text.contains('\r') => {
+            Err("has a lone carriage return; save the file with LF or CRLF endings".into())
+        }
         Err(error) => {
             let cause = error.to_string();
             let cause = cause.split(" at line ").next().unwrap_or_default();
