@@ -36,11 +36,17 @@ pub(crate) struct Scrub {
     urgent: Option<u64>,
     /// The slow pass is at the first type whose number is at least this.
     next_type: u64,
+    /// Whether the commit log has a damaged record, which every opening would meet until a flush retires it.
+    pub lost_commit: bool,
 }
 
 impl Scrub {
     pub fn resume(index: &Index) -> Self {
-        Self { urgent: None, next_type: index.number(Section::ScrubMark, 0).ok().flatten().unwrap_or(0) }
+        Self {
+            urgent: None,
+            lost_commit: false,
+            next_type: index.number(Section::ScrubMark, 0).ok().flatten().unwrap_or(0),
+        }
     }
 }
 
@@ -112,7 +118,7 @@ impl Store {
     pub fn needs_scrub(&self) -> bool {
         let suspects = locked(&self.suspects);
         let waiting = !suspects.types.is_empty() || !suspects.histories.is_empty();
-        waiting || self.scrub.urgent.is_some() || self.index.alarm.load(Ordering::Acquire)
+        waiting || self.scrub.lost_commit || self.scrub.urgent.is_some() || self.index.alarm.load(Ordering::Acquire)
     }
 
     /// The damage met since the last call, at opening too.
@@ -168,6 +174,11 @@ impl Store {
                 self.scrub.urgent = None;
             }
             return Ok(false);
+        }
+        if self.scrub.lost_commit {
+            self.index.flush_next();
+            self.commit()?;
+            self.scrub.lost_commit = false;
         }
         while *budget > 0 {
             let Some((number, trees)) = self.next_to_check(self.scrub.next_type) else {

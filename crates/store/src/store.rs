@@ -47,6 +47,7 @@ impl Store {
         let mut store = Self { index, log, chains, suspects, scrub, opened_damaged: damaged, is_new };
         if damaged && !folder.is_node() {
             store.suspect_everything(true);
+            store.scrub.lost_commit = true;
         }
         Ok(store)
     }

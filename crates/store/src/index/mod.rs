@@ -226,6 +226,11 @@ impl Index {
             self.put(TableId::Meta, &section.key(number), None);
         }
         self.forget_recent();
+        self.flush_next();
+    }
+
+    /// Makes the next commit start a flush, or the first one that can.
+    pub fn flush_next(&mut self) {
         self.settle_next();
         self.uncommitted.must_flush = true;
     }

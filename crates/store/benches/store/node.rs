@@ -1,0 +1,68 @@
+//! A node that logs and indexes changes, ships its log and restarts.
+
+use std::{collections::BTreeMap, path::Path, sync::Arc};
+
+use instep_disk::RealDisk;
+use instep_model::{Body, Change, Heads, Kind, Payload, Signature, TreeId};
+use instep_store::{Config, Entry, Fit, Store, Tip};
+
+use crate::{
+    meter::{folder_mb, measure, resident_mb},
+    trees::Trees,
+};
+
+/// The changes under one fsync.
+const GROUP: usize = 1000;
+const PAYLOAD: [u8; 150] = [7; 150];
+
+fn open(dir: &Path) -> Store {
+    Store::open(Arc::new(RealDisk::open(dir).unwrap()), Config::node(1)).unwrap()
+}
+
+/// Makes, logs, syncs and indexes one change of each of the trees that `pick` gives. Nothing is signed.
+fn save(store: &mut Store, trees: &mut Trees, count: u64, mut pick: impl FnMut(&mut Trees, u64) -> u64) {
+    let (mut tips, mut group) = (BTreeMap::<TreeId, Tip>::new(), Vec::new());
+    for done in 0..count {
+        let number = pick(trees, done);
+        let root = trees.root(number);
+        let (id, indexed) = (root.id(), |id| store.stub(root.space, &root.ty, id).unwrap().unwrap_or_default().held);
+        let tip = tips.entry(id).or_insert_with(|| indexed(id));
+        let parents = if tip.last.is_some() { tip.heads.clone() } else { Heads::one(id.as_change()) };
+        let (payload, signature) = (Payload::Inline(PAYLOAD.as_slice().into()), Signature([0; 64]));
+        let body = Body { parents, author: root.author, time_ms: done, kind: Kind::Opaque, payload, signature };
+        let change = Change::new(id, body).unwrap();
+        assert_eq!(store.fit(root.space, &root.ty, tip, &change).unwrap(), Fit::New);
+        let logged = store.log_change(root.space, &root.ty, Some(&root), tip, &change, 0).unwrap();
+        *tip = logged.tip.clone();
+        group.push(logged);
+        if group.len() == GROUP || done + 1 == count {
+            store.log_sync_job().unwrap().run();
+            group.drain(..).for_each(|logged| store.index_change(&logged).unwrap());
+            tips.clear();
+            store.commit().unwrap();
+            store.run_jobs();
+        }
+    }
+}
+
+pub fn run(dir: &Path, spaces: u64, count: u64) {
+    let (mut store, mut trees) = (open(dir), Trees::new(count, spaces));
+    measure("save first changes", count, || save(&mut store, &mut trees, count, |_, done| done));
+    measure("save later changes", count, || save(&mut store, &mut trees, count, |trees, _| trees.pick()));
+    println!("on disk: {:.0} MB, of which the log is {} MB", folder_mb(dir), store.log_end() / 1_000_000);
+    measure("read the log", 2 * count, || {
+        let changes = store.read_log(0).filter(|record| matches!(record.as_ref().unwrap().entry, Entry::Change(..)));
+        assert_eq!(changes.count() as u64, 2 * count);
+    });
+    let (space, ty) = (trees.root(0).space, trees.root(0).ty);
+    measure("read a type's histories", store.summary(space, &ty).trees, || {
+        for stub in store.scan(space, &ty, Default::default()).map(Result::unwrap) {
+            assert!(!store.changes_after(space, &ty, stub.id, &stub.held, &[], usize::MAX).unwrap().changes.is_empty());
+        }
+    });
+    let digest = store.space_digest(space);
+    drop(store);
+    let store = measure("restart", 1, || open(dir));
+    assert_eq!((store.space_digest(space), store.spaces().count() as u64), (digest, spaces));
+    println!("resident: {:.0} MB", resident_mb());
+}

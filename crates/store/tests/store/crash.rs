@@ -1,0 +1,122 @@
+//! A device's store under crashes, failed fsyncs and a full disk.
+
+use instep_disk::SimDisk;
+use instep_store::{Config, Error, Result, Store};
+use rand::Rng;
+
+use crate::world::*;
+
+const OVERLAY_BYTES: usize = 3 << 10;
+
+/// A store's states since the last that is known to be durable.
+struct Commits(Vec<Model>);
+
+impl Commits {
+    /// Makes one commit, durable or not, and runs the jobs.
+    fn step(&mut self, store: &mut Store, workload: &mut Workload) -> Result<()> {
+        let mut model = self.0.last().unwrap().clone();
+        workload.write(store, &mut model)?;
+        self.0.push(model);
+        if workload.random.random_ratio(1, 3) {
+            store.commit_durably()?;
+            self.0.drain(..self.0.len() - 1);
+        } else {
+            store.commit()?;
+        }
+        store.run_jobs();
+        Ok(())
+    }
+
+    /// Opens the store after a crash, which must have kept one of the states whole.
+    fn recover(&mut self, disk: &SimDisk, context: &str) -> Store {
+        let mut store = device(disk, OVERLAY_BYTES);
+        let found = Model::read(&store);
+        assert!(self.0.contains(&found), "{context}: not the state after any commit that could have survived");
+        scrub_all(&mut store);
+        assert_eq!(store.take_damage(), [], "{context}");
+        self.0 = vec![found];
+        store
+    }
+
+    fn run_until_crash(&mut self, disk: &SimDisk, workload: &mut Workload, steps: usize) {
+        let config = Config { overlay_bytes: OVERLAY_BYTES, ..Config::device(1) };
+        if let Ok(mut store) = Store::open(disk.shared(), config) {
+            (0..steps).try_for_each(|_| self.step(&mut store, workload)).ok();
+        }
+    }
+}
+
+#[test]
+fn a_crash_at_each_write_in_turn_keeps_a_prefix_of_the_commits() {
+    for seed in 0..2 {
+        for writes in 0.. {
+            let (disk, mut workload) = (SimDisk::new(writes), Workload::new(seed, 10));
+            let mut commits = Commits(vec![Model::default()]);
+            disk.crash_after(writes);
+            commits.run_until_crash(&disk, &mut workload, 40);
+            if !disk.has_crashed() {
+                assert!(has_merged(&disk), "the workload must reach a merge");
+                break;
+            }
+            // Half the time the process dies alone first, and the power goes while it opens the store again.
+            if writes % 2 == seed {
+                disk.kill();
+                disk.crash_after(writes / 2 % 12);
+                commits.run_until_crash(&disk, &mut workload, 0);
+            }
+            disk.power_loss();
+            let context = format!("seed {seed}, crash after {writes} writes");
+            let mut store = commits.recover(&disk, &context);
+            (0..3).try_for_each(|_| commits.step(&mut store, &mut workload)).unwrap();
+            disk.power_loss();
+            commits.recover(&disk, &context);
+        }
+    }
+}
+
+#[test]
+fn failed_fsyncs_and_a_full_disk_lose_nothing_confirmed_and_need_no_restart() {
+    let mut failures = 0;
+    for seed in 0..150 {
+        let (disk, mut workload) = (SimDisk::new(seed), Workload::new(seed, 10));
+        let (mut store, mut commits) = (device(&disk, OVERLAY_BYTES), Commits(vec![Model::default()]));
+        for _ in 0..40 {
+            match workload.random.random_range(0..10) {
+                0 => disk.fail_syncs(workload.random.random_range(1..4)),
+                1 => disk.set_capacity(Some(disk.used_bytes() + workload.random.random_range(0..9000))),
+                2 | 3 => disk.set_capacity(None),
+                _ => {}
+            }
+            if let Err(error) = commits.step(&mut store, &mut workload) {
+                assert!(matches!(error, Error::Full | Error::Io(_)), "{error}");
+                failures += 1;
+                commits.0.pop();
+                assert_eq!(Model::read(&store), *commits.0.last().unwrap(), "seed {seed}: a failed commit is undone");
+            }
+        }
+        disk.fail_syncs(0);
+        disk.set_capacity(None);
+        (0..20).for_each(|_| store.run_jobs());
+        store.sync().unwrap();
+        commits.0.drain(..commits.0.len() - 1);
+        disk.power_loss();
+        commits.recover(&disk, &format!("seed {seed}"));
+    }
+    assert!(failures > 300, "{failures}");
+}
+
+#[test]
+fn a_sync_job_makes_the_commits_before_it_durable() {
+    let disk = SimDisk::new(0);
+    let mut store = device(&disk, 1 << 20);
+    store.put_meta(b"early", b"").unwrap();
+    store.commit().unwrap();
+    let (mark, job) = (store.committed(), store.sync_job().unwrap());
+    store.put_meta(b"late", b"").unwrap();
+    store.commit().unwrap();
+    assert!(store.sync_job().is_none() && store.synced() < mark);
+    job.run();
+    assert_eq!(store.synced(), mark);
+    disk.lose_unsynced();
+    assert_eq!(Model::read(&device(&disk, 1 << 20)).meta.into_keys().collect::<Vec<_>>(), [b"early"]);
+}

@@ -1,0 +1,166 @@
+//! Entries, metadata, commits and jobs on a sound disk.
+
+use instep_disk::{Job, SimDisk};
+use instep_model::{Prefix, SetHash};
+use instep_store::{Error, Found, Result, Store, Stub, Summary, Tip};
+use rand::Rng;
+
+use crate::world::*;
+
+#[test]
+fn random_writes_match_plain_maps_whenever_jobs_run() {
+    for seed in 0..12 {
+        let (disk, overlay_bytes) = (SimDisk::new(seed), [1 << 10, 20 << 10, 1 << 20][seed as usize % 3]);
+        let (mut store, mut model) = (device(&disk, overlay_bytes), Model::default());
+        let (mut workload, mut jobs) = (Workload::new(seed, 150), Vec::<Job>::new());
+        for step in 0..400 {
+            let before = model.clone();
+            workload.write(&mut store, &mut model).unwrap();
+            if step % 40 == 0 {
+                assert_eq!(Model::read(&store), model, "uncommitted writes are readable");
+            }
+            jobs.extend(std::iter::from_fn(|| store.next_job()));
+            if !jobs.is_empty() && workload.random.random() {
+                jobs.swap_remove(workload.random.random_range(0..jobs.len())).run();
+            }
+            if workload.random.random_ratio(1, 10) {
+                store.rollback();
+                model = before;
+            }
+            store.commit().unwrap();
+            store.scrub(7).unwrap();
+            assert_eq!(store.take_damage(), [], "seed {seed}, step {step}");
+            assert!(store.take_job_error().is_none());
+            if workload.random.random_ratio(1, 60) {
+                store.sync().unwrap();
+                jobs.clear();
+                drop(store);
+                store = device(&disk, overlay_bytes);
+                assert_eq!(Model::read(&store), model, "seed {seed}, step {step}");
+            }
+        }
+        assert_eq!(Model::read(&store), model, "seed {seed}");
+    }
+}
+
+#[test]
+fn many_trees_scan_from_any_prefix_and_merges_bound_the_disk() {
+    let (disk, photo) = (SimDisk::new(0), ty("photo"));
+    let mut store = device(&disk, 200 << 10);
+    let mut ids = Vec::new();
+    for round in 0..4 {
+        ids.clear();
+        for number in 0..40_000 {
+            ids.push(store.insert(&root(&photo, number), head(round)).unwrap());
+            if number % 500 == 499 {
+                store.commit().unwrap();
+                store.run_jobs();
+            }
+        }
+    }
+    ids.sort();
+    for at in [0, 1, 17_000, 39_999] {
+        let scanned = store.scan(SPACE, &photo, ids[at].prefix()).map(|stub| stub.unwrap());
+        assert!(scanned.map(|stub| (stub.id, stub.known)).eq(ids[at..].iter().map(|&id| (id, head(3)))));
+    }
+    for id in &ids {
+        assert!(matches!(store.find_prefix(SPACE, &photo, id.prefix()).unwrap(), Found::One(stub) if stub.id == *id));
+        assert_eq!(store.find_prefix(SPACE, &photo, Prefix(id.prefix().0 - 1)).unwrap(), Found::None);
+    }
+    assert_eq!(store.scan(SPACE, &photo, Prefix::MAX).count(), 0);
+    let bytes = |table| disk.files().iter().filter(|(path, _)| path.contains(table)).map(|file| file.1).sum::<u64>();
+    assert!(bytes("stubs") < 40_000 * 70 * 3 / 2, "{:?}", disk.files());
+
+    store.remove_space(SPACE).unwrap();
+    store.commit().unwrap();
+    store.run_jobs();
+    assert!(bytes("stubs") + bytes("roots") < 1000, "{:?}", disk.files());
+}
+
+#[test]
+fn an_unknown_type_is_empty() {
+    let (store, photo) = (device(&SimDisk::new(0), 1 << 20), ty("photo"));
+    assert_eq!(store.summary(SPACE, &photo), Summary::default());
+    assert_eq!(store.digest(SPACE, &photo), SetHash::default().digest());
+    assert_eq!(store.scan_with_roots(SPACE, &photo, Prefix::MIN).count(), 0);
+    assert_eq!(store.find(SPACE, root(&photo, 0).id()).unwrap(), None);
+}
+
+#[test]
+fn writes_that_do_not_fit_are_refused() {
+    let (mut store, photo) = (device(&SimDisk::new(0), 1 << 20), ty("photo"));
+    hold(&mut store, &root(&photo, 0), "a").unwrap();
+    let before = Model::read(&store);
+    let stub = store.stub(SPACE, &photo, root(&photo, 0).id()).unwrap().unwrap();
+    for stub in
+        [Stub { id: root(&photo, 1).id(), ..stub.clone() }, Stub { held: Tip { last: None, heads: head(1) }, ..stub }]
+    {
+        assert!(matches!(store.update(SPACE, &photo, &stub), Err(Error::Invalid(_))));
+    }
+    assert!(matches!(store.put_meta(&[0; 1025], b""), Err(Error::Invalid(_))));
+    assert!(matches!(store.log_note(b"note"), Err(Error::Invalid(_))));
+    assert_eq!(Model::read(&store), before);
+}
+
+#[test]
+fn metadata_scans_keep_to_their_prefix() {
+    let mut store = device(&SimDisk::new(0), 1);
+    for (key, len) in [("a", 1), ("b", 0), ("b/1", 100_000), ("b/2", 3), ("c", 1)] {
+        store.put_meta(key.as_bytes(), &vec![9; len]).unwrap();
+        store.commit().unwrap();
+        store.run_jobs();
+    }
+    let lengths = |store: &Store, from: &str| -> Result<Vec<_>> {
+        store.scan_meta(b"b", from.as_bytes()).map(|entry| Ok(entry?.1.len())).collect()
+    };
+    assert_eq!(lengths(&store, "").unwrap(), [0, 100_000, 3]);
+    assert_eq!(lengths(&store, "b/10").unwrap(), [3]);
+    assert_eq!(store.meta(b"b/").unwrap(), None);
+}
+
+#[test]
+fn a_durable_commit_takes_one_fsync_however_many_types_it_has_content_for() {
+    let disk = SimDisk::new(0);
+    let mut store = device(&disk, 1 << 20);
+    store.put_meta(b"first", b"").unwrap();
+    store.commit_durably().unwrap();
+    let syncs = disk.syncs();
+    for name in ["order", "photo", "plan"] {
+        hold(&mut store, &root(&ty(name), 0), name).unwrap();
+    }
+    store.commit_durably().unwrap();
+    assert_eq!(disk.syncs(), syncs + 1);
+    let model = Model::read(&store);
+    disk.lose_unsynced();
+    assert_eq!(Model::read(&device(&disk, 1 << 20)), model);
+}
+
+#[test]
+fn narrowing_writes_little_and_frees_the_content() {
+    let (disk, photo) = (SimDisk::new(0), ty("photo"));
+    let mut store = device(&disk, 1 << 20);
+    for number in 0..1000 {
+        hold(&mut store, &root(&photo, number), &"x".repeat(1000)).unwrap();
+    }
+    store.commit().unwrap();
+    let (digest, committed) = (store.digest(SPACE, &photo), store.committed());
+    store.narrow(SPACE, &photo, &[root(&photo, 5).id()]).unwrap();
+    store.commit().unwrap();
+    store.run_jobs();
+    assert!(store.committed() - committed < 2000);
+    assert_eq!(store.summary(SPACE, &photo), Summary { trees: 1000, present: 1, changed: 0 });
+    assert_eq!(store.digest(SPACE, &photo), digest);
+    assert!(disk.files().iter().filter(|(path, _)| path.contains("content")).map(|file| file.1).sum::<u64>() < 2000);
+    assert_eq!(Model::read(&store).trees.values().map(|tree| tree.held.len()).sum::<usize>(), 1);
+}
+
+#[test]
+fn a_store_whose_jobs_never_run_refuses_commits_before_it_fills_memory() {
+    let mut store = device(&SimDisk::new(0), 1 << 20);
+    let put = |store: &mut Store, key: u8| store.put_meta(&[key], &[0; 1 << 20]).and_then(|()| store.commit());
+    let refused = (0..100).find(|&key| matches!(put(&mut store, key), Err(Error::Full))).expect("no limit");
+    assert!(store.is_backlogged());
+    assert_eq!(store.meta(&[refused]).unwrap(), None);
+    store.run_jobs();
+    put(&mut store, refused).unwrap();
+}

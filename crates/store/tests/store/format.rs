@@ -1,0 +1,102 @@
+//! Stores written by earlier builds, other formats, and the lock.
+
+use std::{fs, path::Path, sync::Arc};
+
+use instep_disk::{RealDisk, SimDisk};
+use instep_model::Heads;
+use instep_store::{Config, Error, Store, verify};
+
+use crate::{node::fill, world::*};
+
+/// Writes what the fixture of `layout` holds.
+fn write_sample(layout: &str, disk: &SimDisk) -> Model {
+    let mut store = if layout == "node" { node(disk, 4 << 10) } else { device(disk, 4 << 10) };
+    if layout == "node" {
+        fill(&mut store, 12, 3);
+    } else {
+        for number in 0..20 {
+            hold(&mut store, &root(&ty("order"), number % 6), &format!("step {number}")).unwrap();
+            store.insert(&root(&ty("photo"), number), Heads::from_iter([head(number)[0], head(7)[0]])).unwrap();
+            store.put_meta(&[number as u8 % 3], b"cursor").unwrap();
+            store.commit_durably().unwrap();
+            store.run_jobs();
+        }
+    }
+    Model::read(&store)
+}
+
+fn fixture_dir(layout: &str) -> std::path::PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/format-1").join(layout)
+}
+
+fn load(from: &Path, path: &str, disk: &SimDisk) {
+    if from.is_file() {
+        return disk.shared().replace(path, &fs::read(from).unwrap()).unwrap();
+    }
+    for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        load(&entry.path(), &format!("{path}/{}", entry.file_name().display()), disk);
+    }
+}
+
+#[test]
+fn stores_of_format_1_open() {
+    for layout in ["node", "device"] {
+        let disk = SimDisk::new(0);
+        load(&fixture_dir(layout), "store", &disk);
+        let store = if layout == "node" { node(&disk, 4 << 10) } else { device(&disk, 4 << 10) };
+        assert_eq!(Model::read(&store), write_sample(layout, &SimDisk::new(0)));
+        drop(store);
+        assert_eq!(verify(disk.shared(), &mut |_, _, _| None).unwrap().problems, [""; 0]);
+    }
+}
+
+#[test]
+#[ignore = "writes the fixtures; run it once for each new format"]
+fn write_fixtures() {
+    for layout in ["node", "device"] {
+        let disk = SimDisk::new(0);
+        write_sample(layout, &disk);
+        for (path, _) in disk.files() {
+            let to = fixture_dir(layout).join(path.strip_prefix("store/").unwrap());
+            fs::create_dir_all(to.parent().unwrap()).unwrap();
+            fs::write(to, disk.shared().read(&path).unwrap().unwrap()).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_folder_of_another_kind_is_refused_and_left_alone() {
+    let disk = SimDisk::new(0);
+    assert!(matches!(verify(disk.shared(), &mut |_, _, _| None), Err(Error::Format(_))));
+    write_sample("device", &disk);
+    let refusal = |config| {
+        let writes = disk.writes();
+        let error = Store::open(disk.shared(), config).unwrap_err().to_string();
+        assert_eq!(disk.writes(), writes);
+        error
+    };
+    assert!(refusal(Config::node(1)).ends_with("it holds the store of a device"));
+
+    let mut format = disk.shared().read("store/format").unwrap().unwrap()[..32].to_vec();
+    format[8] = 2;
+    format.extend(xxhash_rust::xxh3::xxh3_64(&format).to_le_bytes());
+    disk.shared().replace("store/format", &format.repeat(2)).unwrap();
+    assert!(refusal(Config::device(1)).ends_with("it has format 2, and this program reads format 1"));
+
+    disk.shared().remove("store/format").unwrap();
+    assert!(refusal(Config::device(1)).ends_with("store/format is missing"));
+}
+
+#[test]
+fn a_real_folder_is_open_in_one_place_at_a_time() {
+    let dir = tempfile::tempdir().unwrap();
+    let open = || Store::open(Arc::new(RealDisk::open(dir.path()).unwrap()), Config::device(1));
+    let mut first = open().unwrap();
+    hold(&mut first, &root(&ty("order"), 0), "a").unwrap();
+    first.commit_durably().unwrap();
+    assert!(first.is_new() && matches!(open(), Err(Error::Locked)));
+    let model = Model::read(&first);
+    drop(first);
+    let second = open().unwrap();
+    assert!(!second.is_new() && Model::read(&second) == model);
+}

@@ -1,0 +1,111 @@
+//! Questions about histories, checked against the definitions on random graphs.
+
+use std::collections::BTreeSet;
+
+use instep_disk::SimDisk;
+use instep_model::{Change, ChangeId};
+use instep_store::{Fit, Tip};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+
+use crate::world::*;
+
+fn ancestry(changes: &[Change], heads: &[ChangeId]) -> BTreeSet<ChangeId> {
+    let mut ids: BTreeSet<_> = heads.iter().copied().collect();
+    for change in changes.iter().rev() {
+        if ids.contains(&change.id()) {
+            ids.extend(change.parents.iter());
+        }
+    }
+    ids
+}
+
+#[test]
+fn answers_match_the_definitions_at_every_tip() {
+    for seed in 0..16 {
+        let (disk, random) = (SimDisk::new(0), &mut SmallRng::seed_from_u64(seed));
+        let is_node = seed % 2 == 0;
+        let mut store = if is_node { node(&disk, 1 << 20) } else { device(&disk, 1 << 20) };
+        let (root, order) = (root(&ty("order"), seed), ty("order"));
+        let (tree, mut changes, mut tips) = (root.id(), Vec::<Change>::new(), vec![Tip::default()]);
+        for number in 0..[8usize, 120][seed as usize / 8] {
+            let reach = if random.random_ratio(1, 8) { number } else { 3 };
+            let count = if number == 0 || random.random_ratio(1, 30) { 0 } else { random.random_range(1..3) };
+            let parents: Vec<_> =
+                (0..count).map(|_| changes[random.random_range(number.saturating_sub(reach)..number)].id()).collect();
+            let (change, mut tip) = (change(tree, &parents, &format!("{number:100}")), tips[number].clone());
+            assert_eq!(store.fit(SPACE, &order, &tip, &change).unwrap(), Fit::New);
+            if is_node {
+                tip = store.log_change(SPACE, &order, Some(&root), &tip, &change, 0).unwrap().tip;
+            } else {
+                store.append(SPACE, &order, &mut tip, &change).unwrap();
+            }
+            if random.random() {
+                sync_log(&mut store);
+                store.commit().unwrap();
+            }
+            changes.push(change);
+            tips.push(tip);
+        }
+        for _ in 0..300 {
+            let stored = random.random_range(0..tips.len());
+            let (tip, has) = (&tips[stored], |id: &ChangeId| changes[..stored].iter().any(|change| change.id() == *id));
+            let absent = |ids: &[ChangeId]| -> Vec<_> {
+                ids.iter().copied().filter(|id| !has(id) && *id != tree.as_change()).collect()
+            };
+            let probe = &changes[random.random_range(0..changes.len())];
+            let expected = match absent(&probe.parents) {
+                _ if has(&probe.id()) => Fit::Held,
+                missing if missing.is_empty() => Fit::New,
+                missing => Fit::MissingParents(missing),
+            };
+            assert_eq!(store.fit(SPACE, &order, tip, probe).unwrap(), expected);
+
+            let held: BTreeSet<_> =
+                (0..random.random_range(0..3)).map(|_| changes[random.random_range(0..changes.len())].id()).collect();
+            let held: Vec<_> = held.into_iter().collect();
+            assert_eq!(store.missing(SPACE, &order, tree, tip, &held).unwrap(), absent(&held));
+            let covered = ancestry(&changes[..stored], &held);
+            let expected: Vec<_> =
+                changes[..stored].iter().filter(|change| !covered.contains(&change.id())).cloned().collect();
+            let max_bytes = [0, 2000, usize::MAX][random.random_range(0..3)];
+            let lacking = store.changes_after(SPACE, &order, tree, tip, &held, max_bytes).unwrap();
+            assert_eq!(lacking.unknown, absent(&held));
+            assert_eq!(lacking.changes.is_empty(), expected.is_empty());
+            assert!(
+                lacking.changes.len() <= 1 + max_bytes / 200 && (max_bytes < usize::MAX || lacking.rest.is_empty())
+            );
+            let rest = lacking.rest.iter().map(|&offset| store.read_change(SPACE, &order, tree, offset).unwrap());
+            let all: Vec<_> = lacking.changes.iter().cloned().chain(rest).map(|stored| stored.change).collect();
+            assert_eq!(all, expected);
+        }
+    }
+}
+
+#[test]
+fn the_usual_questions_read_no_old_change() {
+    let (disk, root) = (SimDisk::new(0), root(&ty("order"), 0));
+    let mut store = device(&disk, 1 << 20);
+    let changes: Vec<_> = (0..5).map(|number| hold(&mut store, &root, &format!("step {number}")).unwrap()).collect();
+    store.commit().unwrap();
+    assert_eq!(flip(&disk, "store/content", b"step 3"), 1);
+    let tip = store.stub(SPACE, &root.ty, root.id()).unwrap().unwrap().held;
+    assert_eq!(store.fit(SPACE, &root.ty, &tip, &changes[4]).unwrap(), Fit::Held);
+    assert_eq!(store.fit(SPACE, &root.ty, &tip, &change(root.id(), &tip.heads, "next")).unwrap(), Fit::New);
+    let lacking = store.changes_after(SPACE, &root.ty, root.id(), &tip, &[changes[3].id()], usize::MAX).unwrap();
+    assert_eq!(lacking.changes.len(), 1);
+    assert!(store.fit(SPACE, &root.ty, &tip, &changes[1]).is_err());
+}
+
+#[test]
+fn a_rolled_back_history_is_forgotten() {
+    let (mut store, root) = (device(&SimDisk::new(0), 1 << 20), root(&ty("order"), 0));
+    let grow = |store: &mut instep_store::Store, text: &str| {
+        let changes: Vec<_> = (0..50).map(|_| hold(store, &root, text).unwrap()).collect();
+        (changes, store.stub(SPACE, &root.ty, root.id()).unwrap().unwrap().held)
+    };
+    let (undone, tip) = grow(&mut store, "one");
+    assert_eq!(store.fit(SPACE, &root.ty, &tip, &undone[0]).unwrap(), Fit::Held);
+    store.rollback();
+    let (_, tip) = grow(&mut store, "two");
+    assert_eq!(store.fit(SPACE, &root.ty, &tip, &undone[0]).unwrap(), Fit::New);
+}

@@ -1,0 +1,9 @@
+//! The store through its public interface, on the simulated disk.
+
+mod crash;
+mod damage;
+mod entries;
+mod format;
+mod history;
+mod node;
+mod world;

@@ -1,0 +1,239 @@
+//! A node's log, and the index that follows it.
+
+use std::collections::BTreeMap;
+
+use instep_disk::SimDisk;
+use instep_model::{Change, Prefix, Root};
+use instep_store::{Config, Damage, Entry, Error, Half, Harm, Result, Store, Tip, verify};
+
+use crate::world::*;
+
+/// Indexes what is durable and not yet indexed, as a node does.
+pub fn catch_up(store: &mut Store) -> Result<()> {
+    let from = store.meta(b"indexed")?.map_or(0, |bytes| u64::from_le_bytes(bytes.try_into().unwrap()));
+    let synced = store.log_synced();
+    for record in store.read_log(from).collect::<Result<Vec<_>>>()? {
+        if let Entry::Change(logged, _) = &record.entry
+            && record.end <= synced
+        {
+            store.index_change(logged)?;
+        }
+    }
+    store.put_meta(b"indexed", &synced.to_le_bytes())?;
+    store.commit()?;
+    store.run_jobs();
+    Ok(())
+}
+
+fn logged_changes(store: &Store) -> Vec<Change> {
+    let change = |record: Result<instep_store::Record>| match record.unwrap().entry {
+        Entry::Change(logged, body) => Change::new(logged.tree, body).unwrap(),
+        other => panic!("{other:?}"),
+    };
+    store.read_log(0).map(change).collect()
+}
+
+/// Logs and indexes `count` changes of each of `trees` trees.
+pub fn fill(store: &mut Store, trees: u64, count: usize) -> Vec<(Root, Tip, Vec<Change>)> {
+    let mut trees: Vec<_> = (0..trees).map(|number| (root(&ty("order"), number), Tip::default(), Vec::new())).collect();
+    for step in 0..count {
+        for (number, (root, tip, changes)) in trees.iter_mut().enumerate() {
+            let (logged, change) = log(store, root, tip, &format!("<tree {number} step {step}>"));
+            *tip = logged.tip;
+            changes.push(change);
+        }
+        sync_log(store);
+        catch_up(store).unwrap();
+    }
+    store.sync().unwrap();
+    trees
+}
+
+fn problems(disk: &SimDisk) -> u64 {
+    verify(disk.shared(), &mut |_, _, _| None).unwrap().problem_count
+}
+
+#[test]
+fn the_log_is_readable_before_it_is_written_and_indexed_only_after() {
+    let (disk, root) = (SimDisk::new(0), root(&ty("order"), 0));
+    let mut store = node(&disk, 1 << 20);
+    let writes = disk.writes();
+    let (first, change) = log(&mut store, &root, &Tip::default(), "a");
+    let note_end = store.log_note(b"").unwrap();
+    let (second, _) = log(&mut store, &root, &first.tip, "b");
+    let entries: Vec<_> = store.read_log(0).map(|record| record.unwrap().entry).collect();
+    assert_eq!(
+        entries[..2],
+        [Entry::Change(first.clone(), change.clone().into_body()), Entry::Note(Default::default())]
+    );
+    assert_eq!(store.read_log(note_end).next().unwrap().unwrap().end, second.end);
+    assert_eq!((first.root.as_ref(), &second.root, first.tag), (Some(&root), &None, 3));
+    assert_eq!(history(&store, &root, &second.tip).unwrap().len(), 2);
+    assert!(matches!(store.index_change(&first), Err(Error::Invalid(_))));
+    assert!(matches!(store.log_change(SPACE, &root.ty, None, &Tip::default(), &change, 0), Err(Error::Invalid(_))));
+    assert_eq!(disk.writes(), writes);
+
+    sync_log(&mut store);
+    for logged in [&first, &second, &first] {
+        store.index_change(logged).unwrap();
+    }
+    let stub = store.stub(SPACE, &root.ty, root.id()).unwrap().unwrap();
+    assert_eq!((stub.created, stub.changed, stub.held), (first.end, second.end, second.tip));
+    assert_eq!(store.summary(SPACE, &root.ty).changed, second.end);
+}
+
+#[test]
+fn a_crash_at_each_write_in_turn_keeps_what_was_synced() {
+    for writes in 0.. {
+        let (disk, mut offered, mut synced) = (SimDisk::new(writes), Vec::new(), 0);
+        disk.crash_after(writes);
+        if let Ok(mut store) = Store::open(disk.shared(), Config { overlay_bytes: 3 << 10, ..Config::node(1) }) {
+            let mut tips = BTreeMap::<u64, Tip>::new();
+            for number in 0..150 {
+                let tip = tips.entry(number % 37).or_default();
+                let (logged, change) = log(&mut store, &root(&ty("order"), number % 37), tip, &"x".repeat(400));
+                *tip = logged.tip;
+                offered.push(change);
+                if number % 3 == 2 {
+                    sync_log(&mut store);
+                    if store.take_job_error().is_some() || catch_up(&mut store).is_err() {
+                        break;
+                    }
+                    synced = offered.len();
+                }
+            }
+        }
+        if !disk.has_crashed() {
+            assert!(has_merged(&disk), "the workload must reach a merge");
+            break;
+        }
+        disk.power_loss();
+        let mut store = node(&disk, 3 << 10);
+        let found = logged_changes(&store);
+        assert!(found.len() >= synced && found[..] == offered[..found.len()], "crash after {writes} writes");
+        catch_up(&mut store).unwrap();
+        assert_eq!(Model::read(&store).trees.values().map(|tree| tree.held.len()).sum::<usize>(), found.len());
+        drop(store);
+        assert_eq!(problems(&disk), 0);
+    }
+}
+
+#[test]
+fn a_failed_sync_of_the_log_is_tried_again_in_full() {
+    for seed in 0..20 {
+        let (disk, root) = (SimDisk::new(seed), root(&ty("order"), 0));
+        let mut store = node(&disk, 1 << 20);
+        let (first, _) = log(&mut store, &root, &Tip::default(), &"a".repeat(3000));
+        if seed % 2 == 0 {
+            disk.fail_syncs(1)
+        } else {
+            disk.set_capacity(Some(disk.used_bytes() + 1000))
+        }
+        sync_log(&mut store);
+        assert!(store.take_job_error().is_some() && store.log_synced() == 0);
+        disk.set_capacity(None);
+        let (second, _) = log(&mut store, &root, &first.tip, "b");
+        sync_log(&mut store);
+        assert_eq!(store.log_synced(), second.end);
+        disk.power_loss();
+        assert_eq!(logged_changes(&node(&disk, 1 << 20)).len(), 2);
+    }
+}
+
+#[test]
+fn a_damaged_change_is_skipped_never_served_and_repaired_for_good() {
+    for step in 0..3 {
+        let disk = SimDisk::new(0);
+        let trees = fill(&mut node(&disk, 1 << 20), 5, 3);
+        let (root, tip, changes) = &trees[2];
+        assert_eq!(flip(&disk, "store/log", format!("<tree 2 step {step}>").as_bytes()), 1);
+        assert_eq!(problems(&disk), 1);
+
+        let mut store = node(&disk, 1 << 20);
+        let damaged: Vec<_> = store.read_log(0).map(|record| record.unwrap().entry == Entry::Damaged).collect();
+        assert_eq!(damaged, (0..15).map(|at| at == 5 * step + 2).collect::<Vec<_>>());
+        assert!(matches!(history(&store, root, tip), Err(Error::Damaged(_))));
+        assert_eq!(store.take_damage(), [Damage::History { space: SPACE, ty: root.ty.clone(), tree: root.id() }]);
+        assert_eq!(history(&store, &trees[3].0, &trees[3].1).unwrap(), trees[3].2);
+
+        let end = store.log_end();
+        assert!(store.repair_history(root, tip, &changes[1..]).is_err() && store.log_end() == end);
+        store.repair_history(root, tip, changes).unwrap();
+        let (next, change) = log(&mut store, root, tip, "after the repair");
+        let changes = [&changes[..], &[change]].concat();
+        sync_log(&mut store);
+        // With the patch in the log alone, in the index too, and with the index made again.
+        for lose_index in [false, false, true] {
+            disk.lose_unsynced();
+            if lose_index {
+                disk.shared().remove_dir("store/index-1").unwrap();
+            }
+            store = node(&disk, 1 << 20);
+            catch_up(&mut store).unwrap();
+            store.sync().unwrap();
+            assert_eq!(history(&store, root, &next.tip).unwrap(), changes);
+            assert_eq!(Model::read(&store).trees.len(), 5);
+        }
+        drop(store);
+        assert_eq!(problems(&disk), 0);
+    }
+}
+
+#[test]
+fn a_log_with_a_run_of_bad_bytes_is_read_on_from_the_next_sound_record() {
+    let disk = SimDisk::new(0);
+    fill(&mut node(&disk, 1 << 20), 10, 3);
+    disk.shared().open("store/log/00000000").unwrap().write_at(700, &[0; 600]).unwrap();
+    disk.shared().remove_dir("store/index-1").unwrap();
+    let entries: Vec<_> = node(&disk, 1 << 20).read_log(0).map(|record| record.unwrap().entry).collect();
+    let changes = entries.iter().filter(|entry| matches!(entry, Entry::Change(..))).count();
+    assert!((26..30).contains(&changes) && entries.contains(&Entry::Damaged), "{changes}");
+}
+
+#[test]
+fn an_index_that_is_ahead_of_its_log_starts_afresh() {
+    let disk = SimDisk::new(0);
+    let trees = fill(&mut node(&disk, 1 << 10), 4, 2);
+    disk.shared().open("store/log/00000000").unwrap().truncate(trees[0].1.last.unwrap() + 5).unwrap();
+    let mut store = node(&disk, 1 << 10);
+    assert_eq!((Model::read(&store), Some(store.log_end())), (Model::default(), trees[0].1.last));
+    catch_up(&mut store).unwrap();
+    assert!(Model::read(&store).trees.values().map(|tree| tree.held.len()).eq([1; 4]));
+}
+
+#[test]
+fn a_harmed_index_is_mended_from_the_log() {
+    for half in [Half::Stub, Half::SkipRecord] {
+        for harm in [Harm::Remove, Harm::Garble] {
+            let mut store = node(&SimDisk::new(0), 8 << 10);
+            let trees = fill(&mut store, 100, 2);
+            let sound = Model::read(&store);
+            store.harm(SPACE, &ty("order"), &[trees[3].0.id(), trees[50].0.id()], half, harm).unwrap();
+            scrub_all(&mut store);
+            assert_eq!(store.take_damage().contains(&Damage::Index), half == Half::Stub);
+            if half == Half::Stub {
+                store.reset_index().unwrap();
+                catch_up(&mut store).unwrap();
+            }
+            assert_eq!(Model::read(&store), sound);
+            assert!(!store.needs_scrub());
+        }
+    }
+}
+
+#[test]
+fn a_damaged_block_on_a_node_is_an_error_and_never_an_absence() {
+    let disk = SimDisk::new(0);
+    let mut store = node(&disk, 8 << 10);
+    let trees = fill(&mut store, 300, 1);
+    let (sound, id) = (Model::read(&store), trees[7].0.id());
+    drop(store);
+    assert_eq!(flip(&disk, "store/index-1/stubs", &id.0[8..]), 1);
+    let mut store = node(&disk, 8 << 10);
+    assert!(matches!(store.stub(SPACE, &ty("order"), id), Err(Error::Damaged(_))));
+    assert!(store.scan(SPACE, &ty("order"), Prefix::MIN).last().unwrap().is_err());
+    assert_eq!(store.take_damage(), [Damage::Index]);
+    store.reset_index().unwrap();
+    catch_up(&mut store).unwrap();
+    assert_eq!(Model::read(&store), sound);
+}

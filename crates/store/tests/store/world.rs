@@ -1,0 +1,190 @@
+//! Trees to test with, and a random workload checked against plain maps.
+
+use std::{collections::BTreeMap, sync::LazyLock};
+
+use instep_disk::SimDisk;
+use instep_model::{
+    Change, ChangeId, Heads, Kind, Payload, Prefix, Root, SecretKey, SetHash, SpaceId, TreeId, TypeName,
+};
+use instep_store::{Config, Fit, Found, Logged, Result, Store, Tip};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+
+pub const SPACE: SpaceId = SpaceId([7; 32]);
+pub static KEY: LazyLock<SecretKey> = LazyLock::new(|| SecretKey::from_seed([1; 32]));
+
+pub fn ty(name: &str) -> TypeName {
+    TypeName::new(name).unwrap()
+}
+
+pub fn root(ty: &TypeName, number: u64) -> Root {
+    Root { space: SPACE, ty: ty.clone(), author: KEY.id(), nonce: u128::from(number).to_le_bytes() }
+}
+
+pub fn head(number: u64) -> Heads {
+    Heads::one(ChangeId(std::array::from_fn(|at| number.to_le_bytes()[at % 8])))
+}
+
+/// A change on `parents`, or on the root if there are none.
+pub fn change(tree: TreeId, parents: &[ChangeId], text: &str) -> Change {
+    let parents = if parents.is_empty() { Heads::one(tree.as_change()) } else { parents.iter().copied().collect() };
+    Change::sign(&KEY, tree, parents, 0, Kind::Opaque, Payload::Inline(text.to_owned().into())).unwrap()
+}
+
+pub fn device(disk: &SimDisk, overlay_bytes: usize) -> Store {
+    Store::open(disk.shared(), Config { overlay_bytes, ..Config::device(1) }).unwrap()
+}
+
+pub fn node(disk: &SimDisk, overlay_bytes: usize) -> Store {
+    Store::open(disk.shared(), Config { overlay_bytes, ..Config::node(1) }).unwrap()
+}
+
+/// Gives a device one more change of a tree, as its held and known head.
+pub fn hold(store: &mut Store, root: &Root, text: &str) -> Result<Change> {
+    let mut tip = store.stub(SPACE, &root.ty, root.id())?.map(|stub| stub.held).unwrap_or_default();
+    let change = change(root.id(), &tip.heads, text);
+    assert_eq!(store.fit(SPACE, &root.ty, &tip, &change)?, Fit::New);
+    store.append(SPACE, &root.ty, &mut tip, &change)?;
+    store.insert(root, tip.heads.clone())?;
+    let stub = store.stub(SPACE, &root.ty, root.id())?.unwrap();
+    store.update(SPACE, &root.ty, &instep_store::Stub { held: tip, ..stub })?;
+    Ok(change)
+}
+
+/// Logs one more change of a tree on a node.
+pub fn log(store: &mut Store, root: &Root, tip: &Tip, text: &str) -> (Logged, Change) {
+    let change = change(root.id(), &tip.heads, text);
+    (store.log_change(SPACE, &root.ty, Some(root), tip, &change, 3).unwrap(), change)
+}
+
+pub fn sync_log(store: &mut Store) {
+    if let Some(job) = store.log_sync_job() {
+        job.run();
+    }
+}
+
+pub fn scrub_all(store: &mut Store) {
+    while !store.scrub(500).unwrap() || store.needs_scrub() {
+        store.run_jobs();
+    }
+}
+
+/// A history, first change first.
+pub fn history(store: &Store, root: &Root, tip: &Tip) -> Result<Vec<Change>> {
+    let newest_first = store.history(SPACE, &root.ty, root.id(), tip).collect::<Result<Vec<_>>>()?;
+    Ok(newest_first.into_iter().rev().map(|stored| stored.change).collect())
+}
+
+/// Whether the first run of stubs has been merged with later ones.
+pub fn has_merged(disk: &SimDisk) -> bool {
+    disk.files().iter().any(|(path, _)| path.contains("/stubs-1-") && !path.ends_with("-1-1"))
+}
+
+/// Flips a byte of `needle` in the files under `dir`, and says in how many.
+pub fn flip(disk: &SimDisk, dir: &str, needle: &[u8]) -> usize {
+    let flip = |path: &String| {
+        let bytes = disk.shared().read(path).unwrap()?;
+        bytes.windows(needle.len()).position(|window| window == needle).map(|at| disk.flip_byte(path, at as u64))
+    };
+    disk.files().iter().filter(|(path, _)| path.starts_with(dir)).filter_map(|(path, _)| flip(path)).count()
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Tree {
+    pub root: Root,
+    pub known: Heads,
+    pub held: Vec<Change>,
+}
+
+/// All that a store holds.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Model {
+    pub trees: BTreeMap<(TypeName, TreeId), Tree>,
+    pub meta: BTreeMap<Vec<u8>, Vec<u8>>,
+}
+
+impl Model {
+    /// Reads a store by scans, and checks that its summaries, digests and lookups agree with them.
+    pub fn read(store: &Store) -> Self {
+        let mut trees = BTreeMap::new();
+        for (ty, summary) in store.types(SPACE) {
+            let (mut hash, mut count, mut present) = (SetHash::default(), 0, 0);
+            for entry in store.scan_with_roots(SPACE, ty, Prefix::MIN) {
+                let (stub, root) = entry.unwrap();
+                hash.insert(&stub.id, &stub.known);
+                (count, present) = (count + 1, present + u64::from(stub.is_present()));
+                assert_eq!(store.find(SPACE, stub.id).unwrap(), Some((ty.clone(), stub.clone())));
+                assert_eq!(store.find_prefix(SPACE, ty, stub.id.prefix()).unwrap(), Found::One(stub.clone()));
+                let held = history(store, &root, &stub.held).unwrap();
+                assert!(trees.insert((ty.clone(), stub.id), Tree { root, known: stub.known, held }).is_none());
+            }
+            assert_eq!((summary.trees, summary.present), (count, present), "counts of {ty}");
+            assert_eq!(store.digest(SPACE, ty), hash.digest(), "digest of {ty}");
+            assert_eq!(store.set_hash(SPACE, ty).unwrap(), hash);
+        }
+        Self { trees, meta: store.scan_meta(b"", b"").collect::<Result<_>>().unwrap() }
+    }
+}
+
+/// Random writes to a device.
+pub struct Workload {
+    pub random: SmallRng,
+    trees_per_type: u64,
+}
+
+impl Workload {
+    pub fn new(seed: u64, trees_per_type: u64) -> Self {
+        Self { random: SmallRng::seed_from_u64(seed), trees_per_type }
+    }
+
+    /// Makes a few writes to both, and commits nothing.
+    pub fn write(&mut self, store: &mut Store, model: &mut Model) -> Result<()> {
+        (0..self.random.random_range(1..12)).try_for_each(|_| self.write_one(store, model))
+    }
+
+    fn write_one(&mut self, store: &mut Store, model: &mut Model) -> Result<()> {
+        let random = &mut self.random;
+        let ty = ty(["order", "photo", "plan"][random.random_range(0..3)]);
+        let root = root(&ty, random.random_range(0..self.trees_per_type));
+        let (key, number) = ((ty.clone(), root.id()), random.random::<u64>());
+        let blank = || Tree { root: root.clone(), known: Heads::default(), held: Vec::new() };
+        let meta_key =
+            vec![b'k'; 1 + number as usize % 3].into_iter().chain((number % 4 > 0).then_some((number >> 8) as u8 % 20));
+        match random.random_range(0..1000) {
+            0..400 => {
+                let known: Heads = (0..=number % 3).map(|more| head(number ^ more)[0]).collect();
+                store.insert(&root, known.clone())?;
+                model.trees.entry(key).or_insert_with(blank).known = known;
+            }
+            400..700 => {
+                let change = hold(store, &root, &"text ".repeat(number as usize % 300))?;
+                let tree = model.trees.entry(key).or_insert_with(blank);
+                tree.known = Heads::one(change.id());
+                tree.held.push(change);
+            }
+            700..770 => {
+                store.remove(SPACE, &ty, root.id())?;
+                model.trees.remove(&key);
+            }
+            770..900 => {
+                let (key, value): (Vec<_>, _) = (meta_key.collect(), vec![number as u8; number as usize % 700]);
+                store.put_meta(&key, &value)?;
+                model.meta.insert(key, value);
+            }
+            900..985 => {
+                let key: Vec<_> = meta_key.collect();
+                store.remove_meta(&key)?;
+                model.meta.remove(&key);
+            }
+            985..999 => {
+                store.narrow(SPACE, &ty, &[root.id()])?;
+                let narrowed = model.trees.iter_mut().filter(|(other, _)| other.0 == ty && **other != key);
+                narrowed.for_each(|(_, tree)| tree.held.clear());
+            }
+            _ => {
+                store.remove_space(SPACE)?;
+                model.trees.clear();
+            }
+        }
+        Ok(())
+    }
+}
