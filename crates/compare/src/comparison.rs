@@ -18,7 +18,11 @@ use crate::{
 };
 
 /// The most asks in flight.
-const WINDOW: usize = 8;
+const WINDOW_ASKS: usize = 64;
+/// No further ask goes out while answers of about this size are awaited.
+const WINDOW_BYTES: usize = 768 << 10;
+/// About what an entry takes in an answer.
+const ENTRY_BYTES: usize = 50;
 /// Listing is asked for in pieces of at most about this many entries, which fit one answer.
 const LISTING_ENTRIES: u64 = 2048;
 /// From this pass on, fingerprints are not trusted at all.
@@ -78,7 +82,8 @@ impl Comparison {
 
     /// The next ask to send, if there is one and the window has room.
     pub fn next_ask(&mut self, index: &impl Index) -> Result<Option<(AskId, Bytes)>, Error> {
-        if self.in_flight.len() >= WINDOW {
+        let awaited_bytes: usize = self.in_flight.values().map(|ask| self.answer_bytes(ask)).sum();
+        if self.in_flight.len() >= WINDOW_ASKS || awaited_bytes >= WINDOW_BYTES {
             return Ok(None);
         }
         if self.queued.is_empty() && self.next_slice >> self.slice_depth == 0 {
@@ -132,6 +137,18 @@ impl Comparison {
             self.queued.push_front(rest);
         }
         Ok(repairs)
+    }
+
+    /// A guess at the size of the answer to `ask`.
+    fn answer_bytes(&self, ask: &Ask) -> usize {
+        match ask {
+            Ask::Sums { split, .. } => (ask.ranges() << split) * self.hashing.width,
+            Ask::Missing { .. } => ask.ranges() * ENTRY_BYTES,
+            Ask::List(spans) => {
+                let prefixes: f64 = spans.iter().map(|span| (span.last - span.first) as f64).sum();
+                (prefixes * self.entries_at(64)).min(2.0 * LISTING_ENTRIES as f64) as usize * ENTRY_BYTES
+            }
+        }
     }
 
     /// How many entries the node has in a bucket at `depth`, on average.

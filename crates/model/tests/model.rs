@@ -1,0 +1,154 @@
+//! The rules that every replica must apply alike.
+
+use bytes::Bytes;
+use instep_model::{
+    Change, ChangeId, ClusterMap, DeviceId, Heads, InvalidChange, Kind, MemberEdit, Members, NodeInfo, Payload,
+    PayloadHash, Role, Root, SecretKey, SetHash, SpaceId, TreeId, TypeName, limits, merge_patch, replay_order,
+    space_digest, verify_changes,
+};
+use proptest::prelude::*;
+use serde_json::json;
+
+fn key(seed: u8) -> SecretKey {
+    SecretKey::from_seed([seed; 32])
+}
+
+fn root() -> Root {
+    Root { space: SpaceId([1; 32]), ty: TypeName::new("photo").unwrap(), author: key(1).id(), nonce: [2; 16] }
+}
+
+fn first(author: u8, kind: Kind, payload: Payload) -> Result<Change, InvalidChange> {
+    Change::sign(&key(author), root().id(), Heads::one(root().id().as_change()), 5, kind, payload)
+}
+
+fn inline(bytes: &'static [u8]) -> Payload {
+    Payload::Inline(Bytes::from_static(bytes))
+}
+
+#[test]
+fn ids_and_digests_are_those_of_format_1() {
+    let change = first(1, Kind::Opaque, inline(b"x")).unwrap();
+    let mut set = SetHash::default();
+    set.insert(&change.tree(), &Heads::one(change.id()));
+    let digest = space_digest([(root().ty, set.digest())]);
+    assert_eq!(format!("{:?} {:?} {digest:?}", change.tree(), change.id()), "5d53aeee627e 2c0af8a3ef77 18f90118efcc");
+}
+
+#[test]
+fn a_root_cannot_change_its_type_and_only_its_author_begins_the_tree() {
+    let renamed = Root { ty: TypeName::new("sign_off").unwrap(), ..root() };
+    assert_eq!(first(1, Kind::Opaque, inline(b"")).unwrap().check_root(&root()), Ok(()));
+    assert_eq!(first(1, Kind::Opaque, inline(b"")).unwrap().check_root(&renamed), Err(InvalidChange::WrongRoot));
+    assert_eq!(first(2, Kind::Opaque, inline(b"")).unwrap().check_root(&root()), Err(InvalidChange::NotFirstChange));
+}
+
+#[test]
+fn ill_formed_payloads_are_refused() {
+    let large = |len| Payload::Large { len, hash: PayloadHash::default() };
+    assert_eq!(first(1, Kind::Tombstone, inline(b"x")), Err(InvalidChange::PayloadForm));
+    assert_eq!(first(1, Kind::Opaque, large(10)), Err(InvalidChange::PayloadForm));
+    assert_eq!(first(1, Kind::Patch, large(limits::PATCH_BYTES + 1)), Err(InvalidChange::TooLarge));
+    assert_eq!(first(1, Kind::Opaque, large(limits::PAYLOAD_BYTES + 1)), Err(InvalidChange::TooLarge));
+    assert!(first(1, Kind::Opaque, large(limits::PAYLOAD_BYTES)).is_ok());
+}
+
+#[test]
+fn one_altered_change_fails_alone_and_in_a_batch() {
+    let good = first(1, Kind::Opaque, inline(b"x")).unwrap();
+    let mut body = good.clone().into_body();
+    body.payload = inline(b"y");
+    let altered = Change::new(good.tree(), body).unwrap();
+    assert!(good.is_signed() && verify_changes([&good, &good]));
+    assert!(!altered.is_signed() && !verify_changes([&good, &altered]));
+}
+
+#[test]
+fn merge_patches_replace_remove_and_nest() {
+    let mut value = json!({"crew": {"lead": "A", "size": 3}, "parts": [1, 2], "note": "x"});
+    merge_patch(
+        &mut value,
+        json!({"crew": {"size": null, "van": {"id": 7, "gone": null}}, "parts": [3], "note": null}),
+    );
+    assert_eq!(value, json!({"crew": {"lead": "A", "van": {"id": 7}}, "parts": [3]}));
+    merge_patch(&mut value, json!("done"));
+    assert_eq!(value, json!("done"));
+}
+
+#[test]
+fn type_names_are_short_text_and_never_reserved() {
+    assert!(["work_order", "Foto <b>", "../x"].iter().all(|name| TypeName::new(name).is_ok()));
+    assert!(["", "$members", "a\nb", &"x".repeat(65)].iter().all(|name| TypeName::new(name).is_err()));
+}
+
+#[test]
+fn a_cluster_file_survives_a_windows_editor_and_an_edit_breaks_its_signature() {
+    let node = |index: u16| NodeInfo {
+        index,
+        id: key(index as u8).id(),
+        address: format!("host:{index}"),
+        zone: format!("z{}", index % 3),
+    };
+    let map = ClusterMap::new(&key(99), (0..9).map(node).collect()).unwrap();
+    let saved = format!("\u{feff}\r\n{}", map.to_toml().replace('\n', "\r\n"));
+    assert_eq!(ClusterMap::from_toml(&saved).unwrap(), map);
+    assert!(map.is_signed_by(&key(99).id()));
+    assert!(!ClusterMap::from_toml(&saved.replace("host:1", "other:1")).unwrap().is_signed_by(&key(99).id()));
+    for space in 0..50 {
+        let mut zones = map.owners(&SpaceId([space; 32])).map(|index| index % 3);
+        zones.sort_unstable();
+        assert_eq!(zones, [0, 1, 2]);
+    }
+}
+
+fn id(number: usize) -> ChangeId {
+    ChangeId([(number * 37 % 251) as u8; 32])
+}
+
+proptest! {
+    #[test]
+    fn replay_order_follows_parents_and_not_arrival(picks in prop::collection::vec(any::<[usize; 2]>(), 1..30), turn: usize) {
+        let parents = |at: usize| picks[at].iter().filter_map(|pick| pick.checked_rem(at)).map(id).collect::<Heads>();
+        let mut changes: Vec<_> = (0..picks.len()).map(|at| (id(at), parents(at))).collect();
+        let order = |changes: &[(ChangeId, Heads)]| -> Vec<_> {
+            replay_order(changes.iter().map(|(id, parents)| (*id, parents))).into_iter().map(|at| changes[at].clone()).collect()
+        };
+        let replayed = order(&changes);
+        prop_assert_eq!(replayed.len(), changes.len());
+        for (at, (_, parents)) in replayed.iter().enumerate() {
+            prop_assert!(parents.iter().all(|parent| replayed[..at].iter().any(|(id, _)| id == parent)));
+        }
+        changes.reverse();
+        changes.rotate_left(turn % picks.len());
+        prop_assert_eq!(order(&changes), replayed);
+    }
+
+    #[test]
+    fn a_digest_depends_on_the_set_alone(trees in prop::collection::btree_set(any::<[u8; 32]>(), 1..20)) {
+        let (old, new) = (Heads::one(id(1)), Heads::one(id(2)));
+        let (mut direct, mut updated) = (SetHash::default(), SetHash::default());
+        trees.iter().for_each(|tree| direct.insert(&TreeId(*tree), &new));
+        for tree in trees.iter().rev().map(|tree| TreeId(*tree)) {
+            updated.insert(&tree, &old);
+            prop_assert_ne!(updated.digest(), direct.digest());
+            updated.remove(&tree, &old);
+            updated.insert(&tree, &new);
+        }
+        prop_assert_eq!(SetHash::from_bytes(&updated.to_bytes()), direct);
+    }
+
+    #[test]
+    fn membership_is_the_same_in_any_order_and_a_revoked_writer_was_once_allowed(edits in prop::collection::vec((1..4u64, 0..4usize), 0..8)) {
+        let device = DeviceId([7; 32]);
+        let roles = [None, Some(Role::Reader), Some(Role::Writer), Some(Role::Admin)];
+        let all = edits.iter().copied().chain([(1, 2), (3, 0)]);
+        let changes: Vec<_> = all
+            .map(|(generation, role)| MemberEdit::Set { generation, role: roles[role], devices: vec![device] })
+            .map(|edit| first(1, Kind::Opaque, edit.payload()).unwrap())
+            .collect();
+        let (mut forward, mut backward) = (Members::new(root().space, key(1).id()), Members::new(root().space, key(1).id()));
+        changes.iter().for_each(|change| forward.apply(change));
+        changes.iter().rev().for_each(|change| backward.apply(change));
+        prop_assert_eq!(&forward, &backward);
+        prop_assert!(!forward.may_write(&device, &root().ty) && forward.ever_allowed(&device, &root().ty));
+    }
+}
