@@ -1,0 +1,81 @@
+// The jar against a real three-node cluster, run by the `instep` program on PATH. It throws at the first failure.
+
+import instep.*
+import java.io.File
+import java.time.Duration
+import kotlin.io.path.createTempDirectory
+import kotlin.random.Random
+
+val WAIT: Duration = Duration.ofSeconds(30)
+
+class Site(val scratch: File) {
+    fun admin(vararg arguments: String) {
+        val keys = arrayOf("--cluster=$scratch/cluster/cluster.toml", "--admin=$scratch/cluster/admin.key")
+        check(ProcessBuilder("instep", "space", *arguments, *keys).inheritIO().start().waitFor() == 0)
+    }
+
+    fun enrol(name: String): String {
+        admin("grant", "north", initDevice("$scratch/$name", "$scratch/cluster/cluster.toml"), "--role=writer")
+        return "$scratch/$name"
+    }
+}
+
+inline fun <reified E : InstepException> fails(call: () -> Unit) {
+    val thrown = runCatching(call).exceptionOrNull()
+    check(thrown is E) { "expected ${E::class.simpleName}, got $thrown" }
+}
+
+fun same(actual: Any?, expected: Any?) = check(actual == expected) { "expected $expected, got $actual" }
+
+fun aTabletWorksOfflineSkipsAPhotoAndFetchesIt(site: Site) {
+    val pixels = Random(1).nextBytes(1_000_000)
+    val officeDevice = Device(site.enrol("office"))
+    val north = officeDevice.spaceId("north")
+    val office = officeDevice.join(north, null)
+    val photo = office.create("photo", Content.Bytes(pixels))
+    office.waitSaved(photo, WAIT)
+
+    val folder = site.enrol("tablet")
+    val offline = Device(folder, offline = true)
+    val order = offline.join(north, listOf("work_order")).create("work_order", Content.Json("""{"title":"Gleis 🚧"}"""))
+    fails<InstepException.TimedOut> { offline.space(north).waitSaved(order, Duration.ZERO) }
+    fails<InstepException.TypeNotSelected> { offline.space(north).create("photo", Content.Bytes(pixels)) }
+    fails<InstepException.Locked> { Device(folder) }
+    offline.shutdown()
+
+    var cursor = office.eventCursor()
+    val tabletDevice = Device(folder)
+    val tablet = tabletDevice.space(north)
+    tablet.sync(WAIT)
+    do {
+        val page = office.events(cursor, WAIT)
+        check(page.cursor != cursor) { "the office heard nothing of the order" }
+        cursor = page.cursor
+    } while (page.events.none { it is Event.Changed && order.id in it.ids })
+    office.sync(WAIT)
+    same(office.get(order.id).json, """{"title":"Gleis 🚧"}""")
+    same(tablet.status().digest, office.status().digest)
+    same(tablet.listObjects(state = State.SKIPPED).items.map { it.heads }, listOf(listOf(photo.change)))
+    fails<InstepException.NotHeld> { tablet.payload(photo.id, photo.change) }
+
+    same(tablet.fetch(photo.id, WAIT).entry.state, State.PRESENT)
+    check(tablet.openBytes(photo.id)!!.use { it.read(0u, 2_000_000u) } contentEquals pixels)
+    listOf(officeDevice, tabletDevice).forEach { it.shutdown() }
+    same(verifyDevice(folder), emptyList<String>())
+}
+
+fun main() {
+    val site = Site(createTempDirectory("instep").toFile())
+    val nodes = ProcessBuilder("instep", "cluster", "up", "${site.scratch}/cluster")
+        .redirectError(ProcessBuilder.Redirect.INHERIT).start()
+    try {
+        check(nodes.inputStream.bufferedReader().lineSequence().any { it.startsWith("ready") })
+        site.admin("create", "north")
+        aTabletWorksOfflineSkipsAPhotoAndFetchesIt(site)
+        println("the Kotlin test passed")
+    } finally {
+        nodes.destroy()
+        nodes.waitFor()
+        site.scratch.deleteRecursively()
+    }
+}

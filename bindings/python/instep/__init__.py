@@ -1,0 +1,111 @@
+"""An offline-first, selective replica of shared spaces.
+
+All of it is generated from crates/ffi. This file adds names that type checkers can follow for the generated errors
+and events, and `patch`.
+"""
+
+import json
+from typing import Any
+
+from ._native import instep as _native
+from ._native.instep import (
+    ChangeInfo,
+    ChangePage,
+    Content,
+    Device,
+    Entry,
+    EntryPage,
+    Event,
+    EventPage,
+    InstepError,
+    Kind,
+    ObjectView,
+    PayloadReader,
+    Progress,
+    RefusedChange,
+    RefusedPage,
+    Space,
+    State,
+    Status,
+    Write,
+    Written,
+    init_device,
+    verify_device,
+)
+
+
+def patch(value: Any) -> Content:
+    """Returns `value` as a JSON merge patch, in which `None` removes a field."""
+    return _native.UniffiEnumVariantContentJson(json.dumps(value, ensure_ascii=False, separators=(",", ":")))
+
+
+def _error(name: str) -> type[InstepError]:
+    error: type[InstepError] = getattr(InstepError, name)
+    return error
+
+
+Closed = _error("Closed")
+EventsMissed = _error("EventsMissed")
+Invalid = _error("Invalid")
+Io = _error("Io")
+Locked = _error("Locked")
+NotFound = _error("NotFound")
+NotHeld = _error("NotHeld")
+NotPermitted = _error("NotPermitted")
+Refused = _error("Refused")
+StorageFull = _error("StorageFull")
+TimedOut = _error("TimedOut")
+TooLarge = _error("TooLarge")
+TypeNotSelected = _error("TypeNotSelected")
+
+ChangedEvent = _native.UniffiEnumVariantEventChanged
+ConnectedEvent = _native.UniffiEnumVariantEventConnected
+FetchingEvent = _native.UniffiEnumVariantEventFetching
+InStepEvent = _native.UniffiEnumVariantEventInStep
+RefusedEvent = _native.UniffiEnumVariantEventRefused
+SavedEvent = _native.UniffiEnumVariantEventSaved
+
+__all__ = [
+    "ChangeInfo",
+    "ChangePage",
+    "ChangedEvent",
+    "Closed",
+    "ConnectedEvent",
+    "Content",
+    "Device",
+    "Entry",
+    "EntryPage",
+    "Event",
+    "EventPage",
+    "EventsMissed",
+    "FetchingEvent",
+    "InStepEvent",
+    "InstepError",
+    "Invalid",
+    "Io",
+    "Kind",
+    "Locked",
+    "NotFound",
+    "NotHeld",
+    "NotPermitted",
+    "ObjectView",
+    "PayloadReader",
+    "Progress",
+    "Refused",
+    "RefusedChange",
+    "RefusedEvent",
+    "RefusedPage",
+    "SavedEvent",
+    "Space",
+    "State",
+    "Status",
+    "StorageFull",
+    "TimedOut",
+    "TooLarge",
+    "TypeNotSelected",
+    "Write",
+    "Written",
+    "init_device",
+    "patch",
+    "verify_device",
+]

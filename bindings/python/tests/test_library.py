@@ -1,0 +1,87 @@
+"""The installed wheel against a real cluster."""
+
+import json
+import random
+from concurrent.futures import ThreadPoolExecutor
+from datetime import timedelta
+from pathlib import Path
+
+import pytest
+from conftest import Site
+
+import instep
+from instep import Content, State, Write
+
+WAIT = timedelta(seconds=30)
+
+
+def test_a_tablet_agrees_on_a_photo_that_it_skips_and_then_fetches_it(site: Site, tmp_path: Path) -> None:
+    pixels = random.Random(1).randbytes(1_000_000)
+    (tmp_path / "in.jpg").write_bytes(pixels)
+    office = site.join(site.enrol("office"), None)
+    photo = office.create("photo", Content.FILE(str(tmp_path / "in.jpg")))
+    order = office.create("work_order", instep.patch({"title": "Weiche prüfen 🚧"}))
+    office.sync(WAIT)
+
+    tablet = site.join(site.enrol("tablet"), ["work_order"])
+    tablet.sync(WAIT)
+    status = tablet.status()
+    assert (status.digest, status.present, status.skipped) == (office.status().digest, 1, 1)
+    assert json.loads(tablet.get(order.id).json) == {"title": "Weiche prüfen 🚧"}
+    assert [entry.heads for entry in tablet.list_objects(state=State.SKIPPED).items] == [[photo.change]]
+    with pytest.raises(instep.NotHeld):
+        tablet.payload(photo.id, photo.change)
+
+    assert tablet.fetch(photo.id, WAIT).entry.state == State.PRESENT
+    reader = tablet.open_bytes(photo.id)
+    assert reader and reader.size() == len(pixels) and reader.read(999_990, 100) == pixels[999_990:]
+    reader.save_to(str(tmp_path / "out.jpg"))
+    assert (tmp_path / "out.jpg").read_bytes() == pixels
+
+
+def test_writes_made_offline_are_saved_after_a_restart(site: Site) -> None:
+    folder = site.enrol("tablet")
+    space = site.join(folder, ["note"], offline=True)
+    first, second = space.batch([Write.CREATE("note", instep.patch({"n": n})) for n in (1, 2)])
+    gone = space.delete(second.id)
+    with pytest.raises(instep.TimedOut):
+        space.wait_saved(first, timedelta(0))
+    with pytest.raises(instep.Locked):
+        instep.Device(folder)
+    site.devices[0].shutdown()
+    assert instep.verify_device(folder) == []
+
+    space = site.join(folder, ["note"])
+    space.wait_saved(gone, WAIT)
+    assert space.get(second.id).deleted
+    assert [change.id for change in space.history(second.id).items] == [second.id, second.change, gone.change]
+
+
+def test_a_thread_that_waits_for_events_sees_another_devices_change(site: Site) -> None:
+    writer, watcher = (site.join(site.enrol(name), ["note"]) for name in ("writer", "watcher"))
+
+    def first_changed(cursor: str) -> list[str]:
+        while (page := watcher.events(cursor, WAIT)).cursor != cursor:
+            cursor = page.cursor
+            for event in page.events:
+                if isinstance(event, instep.ChangedEvent):
+                    return event.ids
+        return []
+
+    with ThreadPoolExecutor() as threads:
+        changed = threads.submit(first_changed, watcher.event_cursor())
+        note = writer.create("note", Content.BYTES(b"\x00\xff"))
+        assert set(changed.result()) == {note.id}
+
+
+def test_bad_input_names_its_cause_and_changes_nothing(site: Site) -> None:
+    space = site.join(site.enrol("tablet"), ["note"], offline=True)
+    with pytest.raises(instep.TypeNotSelected, match="photo"):
+        space.batch([Write.CREATE("note", instep.patch({})), Write.CREATE("photo", Content.BYTES(b""))])
+    with pytest.raises(instep.Invalid, match="JSON"):
+        space.create("note", Content.JSON("{"))
+    with pytest.raises(instep.Invalid, match="hex"):
+        space.get("work order 7")
+    with pytest.raises(instep.Io, match="missing-file"):
+        space.create("note", Content.FILE("missing-file"))
+    assert space.status().unsaved == 0

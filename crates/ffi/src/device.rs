@@ -1,0 +1,71 @@
+//! Making, opening and stopping a device.
+
+use std::time::Duration;
+
+use instep_device::Options;
+
+use crate::{
+    Space,
+    error::Result,
+    records::{selection, texts},
+};
+
+/// Makes a device folder with a new key, and returns the device's id.
+#[uniffi::export]
+pub fn init_device(folder: &str, cluster_file: &str) -> Result<String> {
+    Ok(instep_device::Device::init(folder, cluster_file)?.to_string())
+}
+
+/// Checks a stopped device's folder, and returns what is wrong with it: nothing, if it is sound.
+#[uniffi::export]
+pub fn verify_device(folder: &str) -> Result<Vec<String>> {
+    Ok(instep_device::verify(folder)?.problems)
+}
+
+/// An open device folder, which syncs in the background. Calls block, and may come from any thread.
+#[derive(uniffi::Object)]
+pub struct Device(instep_device::Device);
+
+#[uniffi::export]
+impl Device {
+    /// Opens a device folder. `beat` is how often the heads of skipped types are brought up to date.
+    #[uniffi::constructor(default(offline = false, beat = None))]
+    pub fn new(folder: &str, offline: bool, beat: Option<Duration>) -> Result<Self> {
+        Ok(Self(instep_device::Device::open_with(folder, Options { offline, beat, ..Options::default() })?))
+    }
+
+    /// The public key, which a space's admin grants access to.
+    pub fn id(&self) -> String {
+        self.0.id().to_string()
+    }
+
+    /// The id of the space with this name in the device's cluster.
+    pub fn space_id(&self, name: &str) -> String {
+        self.0.space_id(name).to_string()
+    }
+
+    /// Joins a space, or changes its selection. Null selects all types, and an empty list none.
+    pub fn join(&self, space_id: &str, types: Option<Vec<String>>) -> Result<Space> {
+        Ok(Space(self.0.join(space_id.parse()?, selection(types)?)?))
+    }
+
+    /// A space that the device has joined.
+    pub fn space(&self, space_id: &str) -> Result<Space> {
+        Ok(Space(self.0.space(space_id.parse()?)?))
+    }
+
+    /// The ids of the spaces that the device has joined.
+    pub fn spaces(&self) -> Result<Vec<String>> {
+        Ok(texts(&self.0.spaces()?))
+    }
+
+    /// The network is back: reconnect now.
+    pub fn wake(&self) {
+        self.0.wake();
+    }
+
+    /// Stops syncing, ends all waits and unlocks the folder.
+    pub fn shutdown(&self) -> Result<()> {
+        Ok(self.0.close()?)
+    }
+}

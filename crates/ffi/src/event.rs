@@ -1,0 +1,83 @@
+//! What a device tells its app.
+
+use instep_device as device;
+
+use crate::{Progress, records::texts};
+
+/// Something that has happened in a space, and is durable.
+#[derive(uniffi::Enum)]
+pub enum Event {
+    /// The heads or the held content of these objects changed. Skipped objects are reported too.
+    Changed {
+        /// Their type.
+        type_name: String,
+        /// The objects.
+        ids: Vec<String>,
+    },
+    /// A local change is now on two nodes.
+    Saved {
+        /// Its object.
+        id: String,
+        /// The change.
+        change: String,
+    },
+    /// The cluster refused a local change for good.
+    Refused {
+        /// Its object.
+        id: String,
+        /// The change.
+        change: String,
+        /// Why.
+        reason: String,
+    },
+    /// Fetching has moved on. The last of a run has nothing pending.
+    Fetching {
+        /// How far it has come.
+        progress: Progress,
+    },
+    /// The device gained or lost its node.
+    Connected {
+        /// Whether it has one now.
+        connected: bool,
+    },
+    /// The device came into step, or fell out of it.
+    InStep {
+        /// Whether it is in step now.
+        in_step: bool,
+    },
+}
+
+impl Event {
+    /// `None` for the events of a sync in progress, since the bindings offer only the sync that waits.
+    fn from_device(event: device::Event) -> Option<Self> {
+        Some(match event {
+            device::Event::Changed { ty, objects } => Self::Changed { type_name: ty.to_string(), ids: texts(&objects) },
+            device::Event::Saved { object, change } => {
+                Self::Saved { id: object.to_string(), change: change.to_string() }
+            }
+            device::Event::Refused { object, change, reason } => {
+                Self::Refused { id: object.to_string(), change: change.to_string(), reason }
+            }
+            device::Event::Progress(progress) => Self::Fetching { progress: progress.into() },
+            device::Event::Connected { connected } => Self::Connected { connected },
+            device::Event::InStep { in_step } => Self::InStep { in_step },
+            _ => return None,
+        })
+    }
+}
+
+/// The events after a cursor.
+#[derive(uniffi::Record)]
+pub struct EventPage {
+    /// The events, in order. There may be none.
+    pub events: Vec<Event>,
+    /// The cursor for the next call.
+    pub cursor: String,
+}
+
+impl EventPage {
+    pub(crate) fn new(after: device::EventCursor, events: Vec<(device::EventCursor, device::Event)>) -> Self {
+        let cursor = events.last().map_or(after, |(cursor, _)| *cursor).to_string();
+        Self { events: events.into_iter().filter_map(|(_, event)| Event::from_device(event)).collect(), cursor }
+    }
+}

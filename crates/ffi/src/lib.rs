@@ -1,0 +1,18 @@
+//! The one definition from which UniFFI generates the Kotlin, Swift and Python bindings.
+//!
+//! It only translates `instep-device`: ids are lowercase hex, JSON is text, and a selection is a list of type names,
+//! or null for all types. Its names avoid those languages' keywords and built-ins, such as `object`, `type` and `close`.
+
+mod device;
+mod error;
+mod event;
+mod records;
+mod space;
+
+pub use device::{Device, init_device, verify_device};
+pub use error::InstepError;
+pub use event::{Event, EventPage};
+pub use records::*;
+pub use space::{PayloadReader, Space};
+
+uniffi::setup_scaffolding!("instep");

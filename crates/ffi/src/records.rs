@@ -1,0 +1,341 @@
+//! The plain values that cross into other languages, and their translations.
+
+use std::{fs::File, io};
+
+use instep_device::{self as device, Heads, Selection};
+
+use crate::error::Result;
+
+pub(crate) fn texts<T: ToString>(values: &[T]) -> Vec<String> {
+    values.iter().map(T::to_string).collect()
+}
+
+pub(crate) fn selection(types: Option<Vec<String>>) -> Result<Selection> {
+    Ok(types.map_or(Ok(Selection::All), device::types)?)
+}
+
+/// The content of one change.
+#[derive(uniffi::Enum)]
+pub enum Content {
+    /// An RFC 7396 merge patch.
+    Json {
+        /// Its text.
+        text: String,
+    },
+    /// Opaque bytes.
+    Bytes {
+        /// The bytes.
+        data: Vec<u8>,
+    },
+    /// Opaque bytes, copied from a file without being whole in memory.
+    File {
+        /// The file.
+        path: String,
+    },
+    /// The mark that deletes an object.
+    Tombstone,
+}
+
+impl Content {
+    fn into_device(self) -> device::Content<'static> {
+        match self {
+            Self::Json { text } => device::Content::new(device::Kind::Patch, text),
+            Self::Bytes { data } => device::Content::bytes(data),
+            Self::File { path } => device::Content::stream(device::Kind::Opaque, LazyFile { path, file: None }),
+            Self::Tombstone => device::Content::tombstone(),
+        }
+    }
+}
+
+/// Opens at the first read, so that a batch of many files has one open at a time.
+struct LazyFile {
+    path: String,
+    file: Option<File>,
+}
+
+impl io::Read for LazyFile {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let file = self.file.take().map_or_else(|| File::open(&self.path), Ok);
+        let read = file.and_then(|file| self.file.insert(file).read(buffer));
+        read.map_err(|error| io::Error::new(error.kind(), format!("cannot read {}: {error}", self.path)))
+    }
+}
+
+/// One write in a batch.
+#[derive(uniffi::Enum)]
+pub enum Write {
+    /// Starts an object.
+    Create {
+        /// Its type.
+        type_name: String,
+        /// Its first content.
+        content: Content,
+    },
+    /// Changes an object.
+    Change {
+        /// The object.
+        id: String,
+        /// The change's content.
+        content: Content,
+        /// The changes to follow: an editor passes the heads that it showed. By default, the held heads.
+        #[uniffi(default = None)]
+        parents: Option<Vec<String>>,
+    },
+}
+
+impl Write {
+    pub(crate) fn into_device(self) -> Result<device::Write<'static>> {
+        Ok(match self {
+            Self::Create { type_name, content } => device::Write::create(type_name.parse()?, content.into_device()),
+            Self::Change { id, content, parents: None } => device::Write::change(id.parse()?, content.into_device()),
+            Self::Change { id, content, parents: Some(parents) } => {
+                device::Write::change_from(id.parse()?, heads(&parents)?, content.into_device())
+            }
+        })
+    }
+}
+
+fn heads(ids: &[String]) -> Result<Heads> {
+    ids.iter().map(|id| Ok(id.parse()?)).collect()
+}
+
+/// A change that is fsynced on this device.
+#[derive(uniffi::Record)]
+pub struct Written {
+    /// The object.
+    pub id: String,
+    /// The change.
+    pub change: String,
+    /// The changes that it follows.
+    pub parents: Vec<String>,
+}
+
+impl From<device::Written> for Written {
+    fn from(written: device::Written) -> Self {
+        Self { id: written.id.to_string(), change: written.change.to_string(), parents: texts(&written.parents) }
+    }
+}
+
+impl Written {
+    pub(crate) fn into_device(self) -> Result<device::Written> {
+        Ok(device::Written { id: self.id.parse()?, change: self.change.parse()?, parents: heads(&self.parents)? })
+    }
+}
+
+pub(crate) type State = device::State;
+
+/// How much of an object a device has.
+#[uniffi::remote(Enum)]
+pub enum State {
+    /// Its whole history.
+    Present,
+    /// Some content has yet to arrive. An older complete version may be readable.
+    Pending,
+    /// Its heads alone.
+    Skipped,
+}
+
+type Kind = device::Kind;
+
+/// How a change's payload is read.
+#[uniffi::remote(Enum)]
+pub enum Kind {
+    /// As a JSON merge patch.
+    Patch,
+    /// As bytes.
+    Opaque,
+    /// It has none, and deletes the object.
+    Tombstone,
+}
+
+/// An object's place in the index, without content.
+#[derive(uniffi::Record)]
+pub struct Entry {
+    /// The object.
+    pub id: String,
+    /// Its type.
+    pub type_name: String,
+    /// How much of it is here.
+    pub state: State,
+    /// Its current heads.
+    pub heads: Vec<String>,
+    /// The heads up to which its content is here.
+    pub held_heads: Vec<String>,
+    /// Whether it is kept although its type may be skipped.
+    pub pinned: bool,
+}
+
+impl From<device::Entry> for Entry {
+    fn from(entry: device::Entry) -> Self {
+        Self {
+            id: entry.id.to_string(),
+            type_name: entry.ty.to_string(),
+            state: entry.state,
+            heads: texts(&entry.heads),
+            held_heads: texts(&entry.held_heads),
+            pinned: entry.pinned,
+        }
+    }
+}
+
+/// An object with its value.
+#[derive(uniffi::Record)]
+pub struct ObjectView {
+    /// Its id, type, state and heads.
+    pub entry: Entry,
+    /// Whether a tombstone is held.
+    pub deleted: bool,
+    /// The text of the merged JSON at the held heads, which is `null` if there is none.
+    pub json: String,
+}
+
+impl From<device::Object> for ObjectView {
+    fn from(object: device::Object) -> Self {
+        Self { entry: object.entry.into(), deleted: object.deleted, json: object.value.to_string() }
+    }
+}
+
+/// One step of an object's history. The root comes first, with the object's id, no parents and no kind.
+#[derive(uniffi::Record)]
+pub struct ChangeInfo {
+    /// The change.
+    pub id: String,
+    /// The changes that it follows.
+    pub parents: Vec<String>,
+    /// The device that signed it.
+    pub author: String,
+    /// Milliseconds since 1970 on the author's clock, which may be wrong.
+    pub time_ms: u64,
+    /// How its payload is read.
+    pub kind: Option<Kind>,
+    /// Its payload's length.
+    pub size: u64,
+    /// False while it waits to be saved.
+    pub saved: bool,
+}
+
+impl From<device::ChangeInfo> for ChangeInfo {
+    fn from(device::ChangeInfo { id, parents, author, time_ms, kind, size, saved, .. }: device::ChangeInfo) -> Self {
+        Self { id: id.to_string(), parents: texts(&parents), author: author.to_string(), time_ms, kind, size, saved }
+    }
+}
+
+/// A local write that the cluster refused for good.
+#[derive(uniffi::Record)]
+pub struct RefusedChange {
+    /// Its object.
+    pub id: String,
+    /// The change.
+    pub change: String,
+    /// Why it was refused.
+    pub reason: String,
+}
+
+impl From<device::RefusedChange> for RefusedChange {
+    fn from(refused: device::RefusedChange) -> Self {
+        Self { id: refused.object.to_string(), change: refused.id.to_string(), reason: refused.reason }
+    }
+}
+
+/// UniFFI has no generics, so each list has a page type of its own.
+macro_rules! page {
+    ($name:ident, $item:ident) => {
+        /// Part of a list.
+        #[derive(uniffi::Record)]
+        pub struct $name {
+            /// The items.
+            pub items: Vec<$item>,
+            /// What to pass as `after` for the rest, or null at the end.
+            pub next: Option<String>,
+        }
+
+        impl<Id: ToString> From<device::Page<device::$item, Id>> for $name {
+            fn from(page: device::Page<device::$item, Id>) -> Self {
+                let items = page.items.into_iter().map($item::from).collect();
+                Self { items, next: page.next.map(|id| id.to_string()) }
+            }
+        }
+    };
+}
+
+page!(EntryPage, Entry);
+page!(ChangePage, ChangeInfo);
+page!(RefusedPage, RefusedChange);
+
+/// How far the fetching of pending objects has come, since there last were none.
+#[derive(uniffi::Record)]
+pub struct Progress {
+    /// Objects that have arrived.
+    pub done: u64,
+    /// Objects still pending.
+    pub pending: u64,
+    /// Content bytes received.
+    pub bytes_done: u64,
+    /// An estimate of the content bytes to come.
+    pub bytes_left: u64,
+    /// An estimate from the rate so far.
+    pub seconds_left: Option<f64>,
+}
+
+impl From<device::Progress> for Progress {
+    fn from(device::Progress { done, pending, bytes, bytes_left, seconds_left }: device::Progress) -> Self {
+        Self { done, pending, bytes_done: bytes, bytes_left, seconds_left }
+    }
+}
+
+/// Where a device stands in a space.
+#[derive(uniffi::Record)]
+pub struct Status {
+    /// The digest of every object's heads, unsaved changes included.
+    pub digest: String,
+    /// A node is serving the space to this device.
+    pub connected: bool,
+    /// Connected, with the digest verified against a recent beat, and nothing pending or unsaved.
+    pub in_step: bool,
+    /// Every object of the space is in the index.
+    pub index_complete: bool,
+    /// The selected types, or null for all.
+    pub types: Option<Vec<String>>,
+    /// Objects that are here in full.
+    pub present: u64,
+    /// Objects whose content is on its way.
+    pub pending: u64,
+    /// Objects of which only the heads are kept.
+    pub skipped: u64,
+    /// Local changes not yet saved.
+    pub unsaved: u64,
+    /// Local changes refused for good.
+    pub refused: u64,
+    /// Bytes from the network since the device was opened.
+    pub bytes_received: u64,
+    /// Bytes to the network, likewise.
+    pub bytes_sent: u64,
+    /// How far fetching has come, while anything is pending.
+    pub progress: Option<Progress>,
+    /// Why the space is not syncing, if that is known.
+    pub problem: Option<String>,
+}
+
+impl From<device::Status> for Status {
+    fn from(status: device::Status) -> Self {
+        Self {
+            digest: status.digest.to_string(),
+            connected: status.connected,
+            in_step: status.in_step,
+            index_complete: status.index_complete,
+            types: match status.types {
+                Selection::All => None,
+                Selection::Only(types) => Some(types.iter().map(ToString::to_string).collect()),
+            },
+            present: status.present,
+            pending: status.pending,
+            skipped: status.skipped,
+            unsaved: status.unsaved,
+            refused: status.refused,
+            bytes_received: status.bytes_received,
+            bytes_sent: status.bytes_sent,
+            progress: status.progress.map(Progress::from),
+            problem: status.problem,
+        }
+    }
+}

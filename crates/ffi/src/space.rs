@@ -1,0 +1,191 @@
+//! Reading and writing one space.
+
+use std::{
+    io::{self, Read, Seek},
+    path::Path,
+    str::FromStr,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    time::Duration,
+};
+
+use instep_device::Query;
+
+use crate::{
+    ChangePage, Content, Entry, EntryPage, EventPage, ObjectView, RefusedPage, Status, Write, Written,
+    error::Result,
+    records::{State, selection},
+};
+
+/// A space that a device has joined.
+#[derive(uniffi::Object)]
+pub struct Space(pub(crate) instep_device::Space);
+
+#[uniffi::export]
+impl Space {
+    /// The space's id.
+    pub fn id(&self) -> String {
+        self.0.id().to_string()
+    }
+
+    /// Changes the selection. Null selects all types, and an empty list none. Works offline.
+    pub fn select(&self, types: Option<Vec<String>>) -> Result<()> {
+        Ok(self.0.select(selection(types)?)?)
+    }
+
+    /// Starts an object. Like every write, it is fsynced on return, and saved in the background.
+    pub fn create(&self, type_name: String, content: Content) -> Result<Written> {
+        Ok(self.0.write(Write::Create { type_name, content }.into_device()?)?.into())
+    }
+
+    /// Changes an object, on top of `parents` or else of the heads that the device holds.
+    #[uniffi::method(default(parents = None))]
+    pub fn change(&self, id: String, content: Content, parents: Option<Vec<String>>) -> Result<Written> {
+        Ok(self.0.write(Write::Change { id, content, parents }.into_device()?)?.into())
+    }
+
+    /// Deletes an object, by writing a tombstone.
+    pub fn delete(&self, id: &str) -> Result<Written> {
+        Ok(self.0.delete(id.parse()?)?.into())
+    }
+
+    /// Makes all of the writes or none, with one fsync.
+    pub fn batch(&self, writes: Vec<Write>) -> Result<Vec<Written>> {
+        let writes = writes.into_iter().map(Write::into_device).collect::<Result<Vec<_>>>()?;
+        Ok(self.0.batch(writes)?.into_iter().map(Written::from).collect())
+    }
+
+    /// Waits until a change is on two nodes. After a time-out the change stays queued.
+    pub fn wait_saved(&self, written: Written, timeout: Duration) -> Result<()> {
+        Ok(self.0.wait_saved(&written.into_device()?, timeout)?)
+    }
+
+    /// Waits until the device has all that was saved before the call, and its own earlier writes are saved or refused.
+    pub fn sync(&self, timeout: Duration) -> Result<()> {
+        Ok(self.0.sync(timeout)?)
+    }
+
+    /// An object and its value.
+    pub fn get(&self, id: &str) -> Result<ObjectView> {
+        Ok(self.0.get(id.parse()?)?.into())
+    }
+
+    /// An object's type, state and heads, without reading its content.
+    pub fn entry(&self, id: &str) -> Result<Entry> {
+        Ok(self.0.entry(id.parse()?)?.into())
+    }
+
+    /// Lists objects, in order of type and id.
+    #[uniffi::method(default(type_name = None, state = None, after = None, limit = 1000))]
+    pub fn list_objects(
+        &self,
+        type_name: Option<String>,
+        state: Option<State>,
+        after: Option<String>,
+        limit: u32,
+    ) -> Result<EntryPage> {
+        Ok(self.0.list(&Query { ty: parse(type_name)?, state, after: parse(after)?, limit: limit as usize })?.into())
+    }
+
+    /// An object's held changes: the root first, and parents before children.
+    #[uniffi::method(default(after = None, limit = 1000))]
+    pub fn history(&self, id: &str, after: Option<String>, limit: u32) -> Result<ChangePage> {
+        Ok(self.0.history(id.parse()?, parse(after)?, limit as usize)?.into())
+    }
+
+    /// The payload of a held or refused change.
+    pub fn payload(&self, id: &str, change: &str) -> Result<Arc<PayloadReader>> {
+        Ok(PayloadReader::new(self.0.payload(id.parse()?, change.parse()?)?))
+    }
+
+    /// The payload of the object's last opaque change, if it has one: the bytes of a photo or a file.
+    pub fn open_bytes(&self, id: &str) -> Result<Option<Arc<PayloadReader>>> {
+        Ok(self.0.bytes(id.parse()?)?.map(PayloadReader::new))
+    }
+
+    /// Keeps one object of a skipped type, read-only, and keeps it current.
+    pub fn pin(&self, id: &str) -> Result<()> {
+        Ok(self.0.pin(id.parse()?)?)
+    }
+
+    /// Stops keeping a pinned object.
+    pub fn unpin(&self, id: &str) -> Result<()> {
+        Ok(self.0.unpin(id.parse()?)?)
+    }
+
+    /// Gets an object ahead of all other content, and waits until it is present. One of a skipped type is pinned.
+    pub fn fetch(&self, id: &str, timeout: Duration) -> Result<ObjectView> {
+        Ok(self.0.fetch(id.parse()?, timeout)?.into())
+    }
+
+    /// Local changes that the cluster refused for good.
+    #[uniffi::method(default(after = None, limit = 1000))]
+    pub fn refused(&self, after: Option<String>, limit: u32) -> Result<RefusedPage> {
+        Ok(self.0.refused(parse(after)?, limit as usize)?.into())
+    }
+
+    /// Takes a change off the refused list, and frees its payload.
+    pub fn discard_refused(&self, change: &str) -> Result<()> {
+        Ok(self.0.discard_refused(change.parse()?)?)
+    }
+
+    /// The digest, the counts and the progress.
+    pub fn status(&self) -> Result<Status> {
+        Ok(self.0.status()?.into())
+    }
+
+    /// The cursor of the latest event. Take it before reading the state that events are to keep fresh.
+    pub fn event_cursor(&self) -> String {
+        self.0.event_cursor().to_string()
+    }
+
+    /// The events after `cursor`, waiting for one if need be.
+    pub fn events(&self, cursor: &str, timeout: Duration) -> Result<EventPage> {
+        let cursor = cursor.parse()?;
+        Ok(EventPage::new(cursor, self.0.events(cursor, timeout)?))
+    }
+}
+
+fn parse<T: FromStr>(text: Option<String>) -> std::result::Result<Option<T>, T::Err> {
+    text.map(|text| text.parse()).transpose()
+}
+
+/// A payload's bytes, checked against its hash as they are read.
+#[derive(uniffi::Object)]
+pub struct PayloadReader(Mutex<instep_device::PayloadReader>);
+
+impl PayloadReader {
+    fn new(reader: instep_device::PayloadReader) -> Arc<Self> {
+        Arc::new(Self(Mutex::new(reader)))
+    }
+
+    fn reader_at(&self, offset: u64) -> io::Result<MutexGuard<'_, instep_device::PayloadReader>> {
+        let mut reader = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        reader.seek(io::SeekFrom::Start(offset))?;
+        Ok(reader)
+    }
+}
+
+#[uniffi::export]
+impl PayloadReader {
+    /// The payload's length.
+    pub fn size(&self) -> u64 {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).size()
+    }
+
+    /// `length` bytes from `offset`, or fewer at the end.
+    pub fn read(&self, offset: u64, length: u32) -> Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        self.reader_at(offset)?.by_ref().take(length.into()).read_to_end(&mut bytes)?;
+        Ok(bytes)
+    }
+
+    /// Copies the payload to a file, which appears only once it is whole.
+    pub fn save_to(&self, path: &str) -> Result<()> {
+        let copy = || {
+            let mut draft = tempfile::NamedTempFile::new_in(Path::new(path).parent().unwrap_or(Path::new(path)))?;
+            io::copy(&mut *self.reader_at(0)?, &mut draft)?;
+            draft.persist(path).map(drop).map_err(io::Error::from)
+        };
+        Ok(copy().map_err(|error| io::Error::new(error.kind(), format!("cannot write {path}: {error}")))?)
+    }
+}
