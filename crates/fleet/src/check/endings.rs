@@ -1,0 +1,130 @@
+//! What replicas showed at the end: every tree against the ledger, and how long the digests took to agree.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use foldhash::HashSet;
+use instep_model::OWNERS;
+use rayon::prelude::*;
+
+use super::ledger::{Ledger, Tree};
+use super::{Findings, Merged, seconds};
+use crate::record::{Broken, Difference, Fingerprint, Replica, View};
+
+/// How long digests may take to agree once writes have stopped.
+pub const SETTLE_LIMIT: Duration = Duration::from_secs(60);
+
+/// Checks every view, and that there is one of each type for each real device and each owner.
+pub(super) fn check_views(run: &Merged, ledger: &Ledger, findings: &Findings) {
+    let mut alike = BTreeMap::<_, Vec<Replica>>::new();
+    let mut viewers = BTreeMap::<_, BTreeSet<Replica>>::new();
+    for view in &run.views {
+        alike.entry((view.space, view.kind, view.with_content, view.listing)).or_default().push(view.replica);
+        viewers.entry((view.space, view.kind)).or_default().insert(view.replica);
+    }
+    alike.into_par_iter().for_each(|((space, kind, with_content, listing), replicas)| {
+        let mut who = run.replica_name(replicas[0]);
+        if replicas.len() > 1 {
+            who += &format!(" and {} more", replicas.len() - 1);
+        }
+        match run.listings.get(&listing) {
+            Some(differences) => {
+                let view = View { replica: replicas[0], space, kind, with_content, listing };
+                check_listing(ledger, view, &who, differences, findings);
+            }
+            None => findings.add(Broken::Unchecked, || format!("a listing of {who} is not on record")),
+        }
+    });
+    for (index, space) in run.plan.spaces.iter().enumerate() {
+        for (kind, ty) in run.plan.types.iter().enumerate() {
+            let viewers = viewers.remove(&(index, kind)).unwrap_or_default();
+            let nodes = viewers.iter().filter(|replica| matches!(replica, Replica::Node(_))).count();
+            if nodes < OWNERS {
+                findings.add(Broken::Unchecked, || format!("only {nodes} nodes were read for {ty} in {}", space.name));
+            }
+            for &device in space.devices.iter().filter(|&&device| !run.plan.devices[device].light) {
+                if !viewers.contains(&Replica::Device(device)) {
+                    findings
+                        .add(Broken::Unchecked, || format!("{} was not read for {ty}", run.plan.device_name(device)));
+                }
+            }
+        }
+    }
+}
+
+fn check_listing(ledger: &Ledger, view: View, who: &str, differences: &[Difference], findings: &Findings) {
+    let mut listed = HashSet::default();
+    for shown in differences {
+        listed.insert(shown.tree);
+        match ledger.tree(view.space, view.kind, shown.tree) {
+            Some(tree) => check_tree(ledger, &tree, shown, view.with_content, who, findings),
+            None => findings.add(Broken::NeverWritten, || format!("{who} lists the tree {:016x}", shown.tree.0)),
+        }
+    }
+    // What a listing leaves out is as it was preloaded, or absent if it never was.
+    let written = ledger.spaces[view.space].iter().filter(|(_, tree)| tree.kind == view.kind);
+    for (&prefix, tree) in written.filter(|(prefix, _)| !listed.contains(prefix)) {
+        let stub = Fingerprint::of_stub(tree.id);
+        let content = tree.preloaded.filter(|_| view.with_content).map_or(stub, |(_, content)| content);
+        let shown = Difference { tree: prefix, heads: tree.preloaded.iter().map(|(head, _)| *head).collect(), content };
+        check_tree(ledger, tree, &shown, view.with_content, who, findings);
+    }
+}
+
+fn check_tree<'a>(
+    ledger: &Ledger<'a>,
+    tree: &Tree<'a>,
+    shown: &Difference,
+    with_content: bool,
+    who: &str,
+    findings: &Findings,
+) {
+    let heads = tree.heads();
+    if shown.heads == heads {
+        let content = if with_content { tree.content() } else { Fingerprint::of_stub(tree.id) };
+        if shown.content != content && !heads.is_empty() {
+            findings.add(Broken::WrongContent, || {
+                format!("{who} has the right heads for {}, with another history or payload", ledger.name(tree))
+            });
+        }
+        return;
+    }
+    let gap = ledger.gap(tree, &shown.heads, |change| change.exists);
+    let promise = match (shown.heads.is_empty(), ledger.stranger(tree, &shown.heads), &gap) {
+        (true, ..) => Broken::MissingTree,
+        (_, Some(_), _) => Broken::NeverWritten,
+        (_, _, Some(_)) => Broken::LostChange,
+        _ => Broken::WrongHeads,
+    };
+    findings.add(promise, || {
+        let [shown, due] = [&shown.heads, &heads].map(|heads| ledger.show(tree, heads));
+        let gap = gap.map_or(String::new(), |gap| format!(", so it lacks {gap}"));
+        format!("{who} ends with {shown} for {} in place of {due}{gap}", ledger.name(tree))
+    });
+}
+
+/// The time from the end of play until all digests were identical.
+pub(super) fn check_digests(run: &Merged, findings: &Findings) -> Duration {
+    let play_ended = run.plan.duration();
+    // A write that is still being uploaded has not stopped.
+    let writes_stopped = run.saved.values().copied().fold(play_ended, Ord::max);
+    let mut settled = play_ended;
+    for (&space, digests) in &run.digests {
+        let space = &run.plan.spaces[space].name;
+        let Some((&last, &(at, digest))) = digests.iter().max_by_key(|(_, (at, _))| *at) else { continue };
+        let last = run.replica_name(last);
+        if let Some((&other, (_, differs))) = digests.iter().find(|(_, seen)| seen.1 != digest) {
+            settled = run.ended;
+            let other = run.replica_name(other);
+            findings.add(Broken::DigestsDiffer, || {
+                format!("in {space}, {last} ends with {digest} and {other} with {differs}")
+            });
+        } else if at > writes_stopped + SETTLE_LIMIT {
+            let late = seconds(at - writes_stopped);
+            findings
+                .add(Broken::DigestsDiffer, || format!("in {space}, {last} agreed only {late} after the last write"));
+        }
+        settled = settled.max(at);
+    }
+    settled - play_ended
+}

@@ -1,0 +1,174 @@
+//! The records of all parts, sorted into tables.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use foldhash::{HashMap, HashSet};
+use instep_model::Digest;
+
+use super::Findings;
+use crate::plan::workload::Workload;
+use crate::plan::{Part, Plan};
+use crate::record::{
+    self, Broken, Difference, Entry, Happening, Mark, Probe, Replica, Sighting, Time, Turn, Usage, View, Violation,
+    Wrote,
+};
+
+/// Everything that the parts of one run wrote down.
+pub struct Merged {
+    /// What they played.
+    pub plan: Arc<Plan>,
+    /// When the last part stopped waiting.
+    pub ended: Time,
+    /// Faults, as they began and ended.
+    pub faults: Vec<(Time, String)>,
+    /// What each node used, if a part ran it.
+    pub usage: BTreeMap<usize, Usage>,
+    /// Writes that no device could make.
+    pub unwritten: u64,
+    pub(super) writes: Vec<Wrote>,
+    pub(super) durable: HashSet<Mark>,
+    pub(super) saved: HashMap<Mark, Time>,
+    pub(super) turns: Vec<Vec<Turn>>,
+    pub(super) sightings: Vec<Vec<(Time, Sighting)>>,
+    pub(super) probes: Vec<Probe>,
+    pub(super) digests: BTreeMap<usize, BTreeMap<Replica, (Time, Digest)>>,
+    pub(super) listings: HashMap<Mark, Vec<Difference>>,
+    pub(super) views: Vec<View>,
+    pub(super) violations: Vec<Violation>,
+    /// For each part, whether its record reaches its end.
+    parts: BTreeMap<usize, bool>,
+    part: Part,
+    part_alive: Time,
+}
+
+impl Merged {
+    /// Reads the records of one run. `plan` saves working it out again, where the caller has it.
+    pub fn read(records: &[PathBuf], plan: Option<Arc<Plan>>) -> Result<Self> {
+        let mut merged = plan.map(Self::new);
+        for path in records {
+            let mut begun = false;
+            record::read(path, |entry| {
+                if let (Entry::Begin { workload, .. }, None) = (&entry, &merged) {
+                    merged = Some(Self::new(Arc::new(Plan::new(Workload::from_json(workload)?)?)));
+                }
+                begun |= matches!(entry, Entry::Begin { .. });
+                merged.as_mut().filter(|_| begun).context("the record has no beginning")?.add(entry)
+            })?;
+        }
+        merged.context("no record holds anything")
+    }
+
+    pub(super) fn new(plan: Arc<Plan>) -> Self {
+        Self {
+            ended: plan.duration(),
+            faults: Vec::new(),
+            usage: BTreeMap::new(),
+            unwritten: 0,
+            writes: Vec::new(),
+            durable: HashSet::default(),
+            saved: HashMap::default(),
+            turns: vec![Vec::new(); plan.devices.len()],
+            sightings: vec![Vec::new(); plan.devices.len()],
+            probes: Vec::new(),
+            digests: BTreeMap::new(),
+            listings: HashMap::default(),
+            views: Vec::new(),
+            violations: Vec::new(),
+            parts: BTreeMap::new(),
+            part: Part::WHOLE,
+            part_alive: Time::ZERO,
+            plan,
+        }
+    }
+
+    pub(super) fn add(&mut self, entry: Entry) -> Result<()> {
+        ensure!(self.fits(&entry), "an entry names a device, space or type that the workload does not have");
+        match entry {
+            Entry::Begin { workload, part } => {
+                ensure!(workload == self.plan.workload.to_json(), "it is of another workload or seed");
+                ensure!(self.parts.is_empty() || part.count == self.part.count, "it has another number of parts");
+                if self.parts.insert(part.index, false).is_some() {
+                    bail!("part {} is given twice", part.index);
+                }
+                (self.part, self.part_alive) = (part, Time::ZERO);
+            }
+            Entry::Alive { at } => self.part_alive = at,
+            Entry::Resumed => self.crash_part(),
+            Entry::Wrote(wrote) => self.writes.push(wrote),
+            Entry::Durable { change } => drop(self.durable.insert(change)),
+            Entry::Saved { change, at } => drop(self.saved.entry(change).or_insert(at)),
+            Entry::Unwritten { writes } => self.unwritten += writes,
+            Entry::Turn(turn) => self.turns[turn.device].push(turn),
+            Entry::Sighting { device, at, sighting } => self.sightings[device].push((at, sighting)),
+            Entry::Probe(probe) => self.probes.push(probe),
+            Entry::Digest { replica, space, at, digest } => {
+                let known = self.digests.entry(space).or_default().entry(replica).or_insert((at, digest));
+                // Several parts may watch one node: keep the first reading of its last value.
+                if (known.1 == digest) == (at < known.0) {
+                    *known = (at, digest);
+                }
+            }
+            Entry::Listing { key, differences } => drop(self.listings.insert(key, differences)),
+            Entry::View(view) => self.views.push(view),
+            Entry::Fault { at, what } => self.faults.push((at, what)),
+            Entry::Usage { node, usage } => drop(self.usage.insert(node, usage)),
+            Entry::Violation(violation) => self.violations.push(violation),
+            Entry::End { at } => {
+                self.parts.insert(self.part.index, true);
+                self.ended = self.ended.max(at);
+            }
+        }
+        Ok(())
+    }
+
+    fn fits(&self, entry: &Entry) -> bool {
+        let (devices, spaces, kinds) = (self.plan.devices.len(), self.plan.spaces.len(), self.plan.types.len());
+        let seen = |sighting: &Sighting| usize::from(sighting.kind) < kinds;
+        let known = |replica: &Replica| !matches!(replica, Replica::Device(device) if *device >= devices);
+        match entry {
+            Entry::Begin { part, .. } => part.count > 0,
+            Entry::Wrote(wrote) => wrote.device < devices && wrote.kind < kinds,
+            Entry::Turn(turn) => turn.device < devices,
+            Entry::Sighting { device, sighting, .. } => *device < devices && seen(sighting),
+            Entry::Probe(probe) => probe.device < devices && probe.sightings.iter().all(seen),
+            Entry::Digest { replica, space, .. } => known(replica) && *space < spaces,
+            Entry::View(view) => known(&view.replica) && view.space < spaces && view.kind < kinds,
+            _ => true,
+        }
+    }
+
+    /// The devices of a part that died crashed with it.
+    fn crash_part(&mut self) {
+        self.faults.push((self.part_alive, format!("part {} dies", self.part.index)));
+        for (device, turns) in self.turns.iter_mut().enumerate().filter(|(device, _)| self.part.has(*device)) {
+            let at = turns.last().map_or(self.part_alive, |last| last.at.max(self.part_alive));
+            turns.push(Turn { device, at, bytes: 0, what: Happening::Crashed });
+        }
+    }
+
+    pub(super) fn check_complete(&self, findings: &Findings) {
+        for index in 0..self.part.count {
+            match self.parts.get(&index) {
+                Some(true) => {}
+                Some(false) => findings.add(Broken::Unchecked, || format!("the record of part {index} is cut short")),
+                None => findings.add(Broken::Unchecked, || format!("there is no record of part {index}")),
+            }
+        }
+    }
+
+    /// How many reads of a device tested a claim to be in step, followed a watched tree, and how many views there are.
+    pub fn evidence(&self) -> [usize; 3] {
+        let probed = self.probes.iter().map(|probe| probe.sightings.len()).sum();
+        [probed, self.sightings.iter().map(Vec::len).sum(), self.views.len()]
+    }
+
+    pub(super) fn replica_name(&self, replica: Replica) -> String {
+        match replica {
+            Replica::Device(device) => self.plan.device_name(device),
+            Replica::Node(node) => format!("node {node}"),
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! The checker: merges the records of all parts, tests every promise against them, and works out the report.
+//!
+//! It knows what was written from the record and the seed alone. The product's digests only time the settling.
+
+mod endings;
+mod ledger;
+mod merged;
+mod sightings;
+mod traffic;
+mod waits;
+
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+use std::time::Duration;
+
+pub use self::{endings::SETTLE_LIMIT, merged::Merged};
+use self::{ledger::Ledger, waits::Life};
+use crate::record::{Broken, Time, Violation};
+use crate::report::{Report, Tally};
+
+/// How many violations of one kind are listed; the rest are counted.
+const LISTED_PER_KIND: usize = 20;
+
+/// Violations, gathered from several threads.
+#[derive(Default)]
+struct Findings(Mutex<BTreeMap<Broken, (usize, Vec<String>)>>);
+
+impl Findings {
+    fn add(&self, promise: Broken, evidence: impl FnOnce() -> String) {
+        let mut kinds = self.0.lock().expect("no panic while adding");
+        let (count, listed) = kinds.entry(promise).or_default();
+        *count += 1;
+        if listed.len() < LISTED_PER_KIND {
+            listed.push(evidence());
+        }
+    }
+
+    fn into_list(self) -> Vec<Violation> {
+        let mut list = Vec::new();
+        for (promise, (count, listed)) in self.0.into_inner().expect("no panic while adding") {
+            let more = (count > listed.len()).then(|| format!("and {} more", count - listed.len()));
+            list.extend(listed.into_iter().chain(more).map(|evidence| Violation { promise, evidence }));
+        }
+        list
+    }
+}
+
+/// Checks a run. `skew` is how far the clocks of two parts may differ.
+pub fn check(run: &Merged, skew: Duration) -> Report {
+    let findings = Findings::default();
+    for violation in &run.violations {
+        findings.add(violation.promise, || violation.evidence.clone());
+    }
+    run.check_complete(&findings);
+    let lives: Vec<Life> = (0..run.plan.devices.len()).map(|device| Life::of(run, device)).collect();
+    let ledger = Ledger::new(run, &lives);
+    let mut tally = Tally::new(run);
+
+    waits::tally(run, &lives, &mut tally, &findings);
+    waits::tally_saves(run, &ledger, &lives, &mut tally, &findings);
+    traffic::tally(run, &ledger, &lives, &mut tally);
+    sightings::check_probes(run, &ledger, skew, &findings);
+    sightings::follow(run, &ledger, &lives, &mut tally, &findings);
+    endings::check_views(run, &ledger, &findings);
+    let settle = endings::check_digests(run, &findings);
+    tally.into_report(run, settle, findings.into_list())
+}
+
+/// A time, as evidence gives it.
+fn seconds(time: Time) -> String {
+    format!("{:.3} s", time.as_secs_f64())
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,151 @@
+//! What devices showed during play: probes test each claim to be in step, and watched trees give lag and order.
+
+use std::borrow::Cow;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use instep_model::Prefix;
+use rayon::prelude::*;
+
+use super::ledger::{Change, Cover, Ledger, Tree};
+use super::waits::Life;
+use super::{Findings, Merged, seconds};
+use crate::plan::DevicePlan;
+use crate::record::{Broken, Marks, Sighting, Time};
+use crate::report::{Measure, Tally};
+
+/// Checks that each probed tree covered all that was saved before the device came back.
+pub(super) fn check_probes(run: &Merged, ledger: &Ledger, skew: Duration, findings: &Findings) {
+    run.probes.par_iter().for_each(|probe| {
+        let due = |change: &Change| change.saved.is_some_and(|saved| saved + skew < probe.as_of);
+        for sighting in &probe.sightings {
+            let Some(tree) = identify(run, ledger, probe.device, sighting, findings) else { continue };
+            let held = (probe.content.has(tree.kind) && sighting.held != sighting.known).then_some(("held", &sighting.held));
+            for (which, heads) in [("known", &sighting.known)].into_iter().chain(held) {
+                if let Some(gap) = ledger.gap(&tree, heads, due) {
+                    findings.add(Broken::FalseStep, || {
+                        let (device, heads) = (run.plan.device_name(probe.device), ledger.show(&tree, heads));
+                        let (as_of, tree) = (seconds(probe.as_of), ledger.name(&tree));
+                        format!("{device} claimed all saved before {as_of}, but its {which} heads {heads} of {tree} lack {gap}")
+                    });
+                }
+            }
+        }
+    });
+}
+
+/// The tree that was seen, unless it or one of its known heads was never written.
+fn identify<'l, 'a>(
+    run: &Merged,
+    ledger: &'l Ledger<'a>,
+    device: usize,
+    sighting: &Sighting,
+    findings: &Findings,
+) -> Option<Cow<'l, Tree<'a>>> {
+    let kind = usize::from(sighting.kind);
+    let tree = ledger.tree(run.plan.devices[device].space, kind, sighting.tree);
+    let stranger = tree.as_ref().map_or(sighting.known.first().copied(), |tree| ledger.stranger(tree, &sighting.known));
+    if let Some(head) = stranger {
+        findings.add(Broken::NeverWritten, || {
+            let (device, ty) = (run.plan.device_name(device), &run.plan.types[kind]);
+            format!("{device} showed the head {head:?} for {ty} {:016x}", sighting.tree.0)
+        });
+        return None;
+    }
+    tree
+}
+
+/// Follows the watched trees on every real device: heads may only advance, and each change gives a sample of lag.
+pub(super) fn follow(run: &Merged, ledger: &Ledger, lives: &[Life], tally: &mut Tally, findings: &Findings) {
+    let real = run.plan.devices.par_iter().filter(|device| !device.light);
+    let followers = real.map(|device| {
+        let life = &lives[device.index];
+        let mut follower = Follower { run, ledger, device, life, seen: HashMap::default(), lags: Vec::new() };
+        for (at, sighting) in &run.sightings[device.index] {
+            follower.see(*at, sighting, findings);
+        }
+        (device, follower.finish())
+    });
+    for (device, lags) in followers.collect::<Vec<_>>() {
+        lags.into_iter().for_each(|(measure, saved, lag)| tally.sample(device, measure, saved, lag));
+    }
+}
+
+/// What a device has shown of one tree so far.
+struct Seen {
+    at: Time,
+    heads: Marks,
+    known: Cover,
+    held: Cover,
+}
+
+struct Follower<'l, 'a> {
+    run: &'l Merged,
+    ledger: &'l Ledger<'a>,
+    device: &'l DevicePlan,
+    life: &'l Life,
+    seen: HashMap<Prefix, Seen>,
+    lags: Vec<(Measure, Time, Duration)>,
+}
+
+impl Follower<'_, '_> {
+    fn see(&mut self, at: Time, sighting: &Sighting, findings: &Findings) {
+        let ledger = self.ledger;
+        let Some(tree) = identify(self.run, ledger, self.device.index, sighting, findings) else { return };
+        let mut seen = self.seen.remove(&sighting.tree).unwrap_or_else(|| unseen(&tree));
+        // Only heads that are gone need a second look, and most are parents of what is new.
+        let mut gone: Marks = seen.heads.iter().copied().filter(|head| !sighting.known.contains(head)).collect();
+        ledger.extend(&tree, &mut seen.known, &sighting.known, |change| {
+            gone.retain(|head| !change.wrote.parents.contains(head));
+            self.time(Measure::StubLag, change, at);
+        });
+        ledger.extend(&tree, &mut seen.held, &sighting.held, |change| self.time(Measure::ContentLag, change, at));
+        // A crash may undo what was readable and not yet fsynced; the probe after the restart holds it to its claims.
+        let crashed = || self.life.crashes.iter().any(|crash| (seen.at..=at).contains(crash));
+        if !gone.is_empty()
+            && !crashed()
+            && let Some(gap) = ledger.gap(&tree, &sighting.known, |change| gone.contains(&change.mark))
+        {
+            findings.add(Broken::MovedBackwards, || {
+                let (device, name) = (self.run.plan.device_name(self.device.index), ledger.name(&tree));
+                let [before, after] = [&seen.heads, &sighting.known].map(|heads| ledger.show(&tree, heads));
+                format!(
+                    "{device} showed {before} for {name} at {}, and {after} at {}, which lack {gap}",
+                    seconds(seen.at),
+                    seconds(at)
+                )
+            });
+        }
+        (seen.at, seen.heads) = (at, sighting.known.clone());
+        self.seen.insert(sighting.tree, seen);
+    }
+
+    /// Takes a sample if the device was in step when another's change was saved, counting until it no longer was.
+    fn time(&mut self, measure: Measure, change: &Change, seen: Time) {
+        let Some(saved) = change.saved.filter(|_| change.wrote.device != self.device.index) else { return };
+        let Some(stretch) = self.life.in_step_at(saved) else { return };
+        if stretch.types.has(change.wrote.kind) == (measure == Measure::ContentLag) {
+            let sequel = self.life.in_step_at(stretch.time.end).filter(|next| next.types == stretch.types);
+            let until = sequel.unwrap_or(stretch).time.end;
+            self.lags.push((measure, saved, seen.min(until).saturating_sub(saved)));
+        }
+    }
+
+    /// Counts the changes that the device never showed, with the time waited.
+    fn finish(mut self) -> Vec<(Measure, Time, Duration)> {
+        let space = &self.run.plan.spaces[self.device.space];
+        for (prefix, tree) in self.ledger.spaces[self.device.space].iter().filter(|(tree, _)| space.watches(**tree)) {
+            let seen = self.seen.remove(prefix).unwrap_or_else(|| unseen(tree));
+            for (measure, cover) in [(Measure::StubLag, seen.known), (Measure::ContentLag, seen.held)] {
+                for (change, _) in tree.changes.iter().zip(cover.changes).filter(|(_, covered)| !covered) {
+                    self.time(measure, change, self.run.ended);
+                }
+            }
+        }
+        self.lags
+    }
+}
+
+fn unseen(tree: &Tree) -> Seen {
+    Seen { at: Time::ZERO, heads: Marks::new(), known: tree.empty_cover(), held: tree.empty_cover() }
+}

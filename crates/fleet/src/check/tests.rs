@@ -1,0 +1,297 @@
+//! The checker against a small record: it passes as written, and each way of spoiling it is caught.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use instep_model::{ChangeId, Digest, TreeId};
+use smallvec::smallvec;
+
+use super::*;
+use crate::plan::workload::{TypeSet, Workload};
+use crate::plan::{Part, Plan};
+use crate::record::{
+    Difference, Entry, Fingerprint, Happening, Mark, Marks, Probe, Replica, Sighting, Turn, View, Wrote,
+};
+
+const WORKLOAD: &str = r#"
+duration_s = 10
+nodes = 3
+type = [{ name = "photo", objects = 1, bytes = [10, 10] }]
+space = [{ name = "yard", objects = 2 }]
+devices = [
+    { name = "office", space = "yard", count = 1, types = "all", writes = true },
+    { name = "crew", space = "yard", count = 1, types = [] },
+]
+"#;
+const OFFICE: usize = 0;
+const CREW: usize = 1;
+const NEW_TREE: TreeId = TreeId([9; 32]);
+const WITH_CONTENT: Mark = Mark(1);
+const STUBS: Mark = Mark(2);
+
+fn at(ms: u64) -> Time {
+    Time::from_millis(ms)
+}
+
+fn change(number: u8) -> ChangeId {
+    ChangeId([number; 32])
+}
+
+fn heads(numbers: &[u8]) -> Marks {
+    Mark::all(&numbers.iter().map(|&number| change(number)).collect::<Vec<_>>())
+}
+
+fn turn(device: usize, ms: u64, what: Happening) -> Entry {
+    Entry::Turn(Turn { device, at: at(ms), bytes: 100, what })
+}
+
+/// The office changes a preloaded tree at 1 s and 3 s and starts one at 4 s. The crew is away from 2 s to 5 s.
+struct Story {
+    plan: Arc<Plan>,
+    entries: Vec<Entry>,
+}
+
+impl Story {
+    fn honest() -> Self {
+        let plan = Arc::new(Plan::new(Workload::parse(WORKLOAD, |_| unreachable!()).unwrap()).unwrap());
+        let old = plan.preloaded(0, 0)[0];
+        let mut entries = vec![Entry::Begin { workload: plan.workload.to_json(), part: Part::WHOLE }];
+        let mut contents = [old.content, Fingerprint::of_stub(NEW_TREE)];
+        for (number, ms, tree, parent) in [
+            (1, 1_000, old.id, old.head),
+            (2, 3_000, old.id, change(1).into()),
+            (3, 4_000, NEW_TREE, NEW_TREE.as_change().into()),
+        ] {
+            let (change, parents, payload) = (change(number), smallvec![parent], Mark(number.into()));
+            contents[usize::from(tree == NEW_TREE)].add(change.into(), &[parent], payload);
+            let (planned, made) = (Some(at(ms)), at(ms));
+            entries.extend([
+                Entry::Wrote(Wrote {
+                    device: OFFICE,
+                    kind: 0,
+                    tree,
+                    change,
+                    parents,
+                    payload,
+                    bytes: 10,
+                    planned,
+                    made,
+                    online: true,
+                }),
+                Entry::Durable { change: change.into() },
+                Entry::Saved { change: change.into(), at: at(ms + 20) },
+            ]);
+        }
+        let seen = |tree: TreeId, number| Sighting {
+            kind: 0,
+            tree: tree.prefix(),
+            known: heads(&[number]),
+            held: Marks::new(),
+        };
+        entries.extend([
+            Entry::Sighting { device: CREW, at: at(1_500), sighting: seen(old.id, 1) },
+            turn(CREW, 2_000, Happening::Left),
+            turn(CREW, 5_000, Happening::Back),
+            turn(CREW, 5_100, Happening::ContentCurrent),
+            Entry::Sighting { device: CREW, at: at(5_200), sighting: seen(old.id, 2) },
+            turn(CREW, 5_300, Happening::InStep),
+            Entry::Probe(Probe {
+                device: CREW,
+                as_of: at(5_000),
+                content: TypeSet::NONE,
+                sightings: vec![seen(old.id, 2), seen(NEW_TREE, 3)],
+            }),
+        ]);
+        for (key, contents) in [(WITH_CONTENT, contents), (STUBS, [old.id, NEW_TREE].map(Fingerprint::of_stub))] {
+            let trees = [(old.id, 2), (NEW_TREE, 3)].into_iter().zip(contents);
+            let differences =
+                trees.map(|((tree, head), content)| Difference { tree: tree.prefix(), heads: heads(&[head]), content });
+            entries.push(Entry::Listing { key, differences: differences.collect() });
+        }
+        for replica in (0..3).map(Replica::Node).chain([OFFICE, CREW].map(Replica::Device)) {
+            let listing = if replica == Replica::Device(CREW) { STUBS } else { WITH_CONTENT };
+            entries.push(Entry::View(View { replica, space: 0, kind: 0, with_content: listing != STUBS, listing }));
+            entries.push(Entry::Digest { replica, space: 0, at: at(10_250), digest: Digest([7; 32]) });
+        }
+        entries.push(Entry::End { at: at(11_000) });
+        Self { plan, entries }
+    }
+
+    fn listing(&mut self, wanted: Mark) -> &mut Vec<Difference> {
+        let found = self.entries.iter_mut().find_map(|entry| match entry {
+            Entry::Listing { key, differences } if *key == wanted => Some(differences),
+            _ => None,
+        });
+        found.unwrap()
+    }
+
+    fn probe(&mut self) -> &mut Probe {
+        self.entries
+            .iter_mut()
+            .find_map(|entry| if let Entry::Probe(probe) = entry { Some(probe) } else { None })
+            .unwrap()
+    }
+
+    fn report(self) -> Report {
+        let mut run = Merged::new(self.plan);
+        self.entries.into_iter().try_for_each(|entry| run.add(entry)).unwrap();
+        check(&run, Duration::ZERO)
+    }
+}
+
+#[track_caller]
+fn assert_caught(promises: &[Broken], spoil: impl FnOnce(&mut Story)) {
+    let mut story = Story::honest();
+    spoil(&mut story);
+    let violations = story.report().violations;
+    let found: BTreeSet<_> = violations.iter().map(|violation| violation.promise).collect();
+    assert_eq!(found, promises.iter().copied().collect(), "{violations:#?}");
+}
+
+#[test]
+fn an_honest_record_passes_and_is_measured() {
+    let report = Story::honest().report();
+    assert!(report.violations.is_empty(), "{:#?}", report.violations);
+    let crew = &report.by_group["crew"];
+    assert_eq!((crew.step_ms.n, crew.step_ms.max, crew.content_step_ms.max), (1, 300.0, 100.0));
+    assert_eq!((crew.stub_lag_ms.n, crew.stub_lag_ms.max), (1, 480.0));
+    assert_eq!((crew.traffic.step_bytes, crew.traffic.step_floor_bytes), (300, 36 + 36 + 64));
+    assert_eq!(report.by_group["office"].traffic.live_floor_bytes, 3 * 160 + 64);
+    assert_eq!((report.measures.save_ms.n, report.measures.save_ms.p99, report.settle_ms), (3, 20.0, 250.0));
+    assert_eq!([1, 3, 6].map(|second| report.timeline[second].in_step), [2, 1, 2]);
+}
+
+#[test]
+fn a_wrong_stub_is_caught_although_the_digests_agree() {
+    assert_caught(&[Broken::LostChange], |story| story.listing(STUBS)[0].heads = heads(&[1]));
+    assert_caught(&[Broken::WrongHeads], |story| story.listing(STUBS)[0].heads = heads(&[1, 2]));
+    assert_caught(&[Broken::NeverWritten], |story| story.listing(STUBS)[0].heads = heads(&[77]));
+    assert_caught(&[Broken::NeverWritten], |story| story.listing(STUBS)[0].heads = heads(&[3]));
+}
+
+#[test]
+fn a_saved_change_that_every_replica_lacks_is_caught() {
+    for (tree, promise) in [(0, Broken::LostChange), (1, Broken::MissingTree)] {
+        assert_caught(&[promise], |story| {
+            story.listing(STUBS).remove(tree);
+            story.listing(WITH_CONTENT).remove(tree);
+        });
+    }
+}
+
+#[test]
+fn trees_that_nobody_touched_are_checked_too() {
+    for (known, heads, promise) in [(true, heads(&[]), Broken::MissingTree), (false, heads(&[1]), Broken::NeverWritten)]
+    {
+        assert_caught(&[promise], |story| {
+            let id = if known { story.plan.preloaded(0, 0)[1].id } else { TreeId([5; 32]) };
+            story.listing(STUBS).push(Difference { tree: id.prefix(), heads, content: Fingerprint::of_stub(id) });
+        });
+    }
+}
+
+#[test]
+fn another_history_under_the_right_heads_is_caught() {
+    assert_caught(&[Broken::WrongContent], |story| story.listing(WITH_CONTENT)[0].content.add(Mark(5), &[], Mark(6)));
+}
+
+#[test]
+fn a_claim_to_be_in_step_must_cover_what_was_saved_before() {
+    assert_caught(&[Broken::FalseStep], |story| story.probe().sightings[0].known = heads(&[1]));
+    assert_caught(&[Broken::FalseStep], |story| story.probe().sightings[1].known.clear());
+    assert_caught(&[Broken::FalseStep], |story| story.probe().content = TypeSet::ALL);
+    assert_caught(&[], |story| {
+        story.probe().as_of = at(3_010);
+        story.probe().sightings[0].known = heads(&[1]);
+    });
+}
+
+#[test]
+fn a_claim_to_be_in_step_must_follow_the_saving_of_earlier_writes() {
+    assert_caught(&[Broken::FalseStep], |story| {
+        let turns = [(1_001, Happening::Left), (1_002, Happening::Back), (1_010, Happening::InStep)];
+        story.entries.extend(turns.map(|(ms, what)| turn(OFFICE, ms, what)));
+    });
+}
+
+#[test]
+fn heads_may_not_move_backwards() {
+    for known in [heads(&[1]), heads(&[])] {
+        assert_caught(&[Broken::MovedBackwards], |story| {
+            let sighting = Sighting { known, ..story.probe().sightings[0].clone() };
+            story.entries.push(Entry::Sighting { device: CREW, at: at(6_000), sighting });
+        });
+    }
+}
+
+#[test]
+fn only_a_write_that_was_never_fsynced_may_vanish() {
+    let vanish = |story: &mut Story, durable: bool| {
+        let third = Mark::from(change(3));
+        story.entries.retain(|entry| match entry {
+            Entry::Saved { change, .. } => *change != third,
+            Entry::Durable { change } => durable || *change != third,
+            _ => true,
+        });
+        story.probe().sightings.pop();
+        story.listing(STUBS).pop();
+        story.listing(WITH_CONTENT).pop();
+    };
+    assert_caught(&[], |story| vanish(story, false));
+    assert_caught(&[Broken::MissingTree, Broken::TimedOut], |story| vanish(story, true));
+}
+
+#[test]
+fn digests_must_agree_within_a_minute() {
+    let late = |seconds, digest| Entry::Digest {
+        replica: Replica::Node(0),
+        space: 0,
+        at: Time::from_secs(seconds),
+        digest: Digest([digest; 32]),
+    };
+    assert_caught(&[Broken::DigestsDiffer], |story| story.entries.push(late(11, 8)));
+    assert_caught(&[], |story| story.entries.extend([late(11, 8), late(69, 7)]));
+    assert_caught(&[Broken::DigestsDiffer], |story| story.entries.extend([late(11, 8), late(71, 7)]));
+}
+
+#[test]
+fn what_was_not_read_does_not_pass() {
+    for replica in [Replica::Node(1), Replica::Device(CREW)] {
+        assert_caught(&[Broken::Unchecked], |story| {
+            story.entries.retain(|entry| !matches!(entry, Entry::View(view) if view.replica == replica));
+        });
+    }
+    assert_caught(&[Broken::Unchecked], |story| drop(story.entries.pop()));
+}
+
+#[test]
+fn an_interrupted_wait_goes_on_and_a_withdrawn_one_gives_no_sample() {
+    let mut story = Story::honest();
+    let turns = [
+        (6_000, Happening::Selected(TypeSet::ALL)),
+        (6_100, Happening::Selected(TypeSet::NONE)),
+        (6_200, Happening::Selected(TypeSet::ALL)),
+        (7_000, Happening::Crashed),
+        (8_000, Happening::Back),
+        (8_500, Happening::Left),
+        (9_500, Happening::Back),
+    ];
+    story.entries.extend(turns.map(|(ms, what)| turn(CREW, ms, what)));
+    let report = story.report();
+    assert_eq!(report.measures.samples["step_ms"], [300.0, 1_500.0, 2_000.0]);
+    assert_eq!(report.measures.samples["widen_ms"], [4_800.0]);
+    assert_eq!(report.violations[0].promise, Broken::TimedOut);
+}
+
+#[test]
+fn reports_pool_and_plot() {
+    let json = serde_json::to_string(&Story::honest().report()).unwrap();
+    let mut reports: [Report; 2] = [(); 2].map(|()| serde_json::from_str(&json).unwrap());
+    let pooled = crate::report::pool::pool(&reports, Some("crew")).unwrap();
+    assert_eq!((pooled.waits["step_ms"].n, pooled.traffic.step_bytes), (2, 600));
+    assert!(crate::report::plot::waits(&pooled).unwrap().contains("in step: median 0.3 s"));
+    reports[0].timeline[2].faults.push("node <0> killed".into());
+    assert!(crate::report::plot::timeline(&reports[0]).unwrap().contains("node &lt;0&gt; killed"));
+    reports[0].saved_per_s *= 0.9;
+    assert!(crate::report::pool::ensure_counts(&reports[0]).is_err());
+}

@@ -1,0 +1,184 @@
+//! Each device's life, rebuilt from its turns: when it was away, what it waited for, and when it was in step.
+
+use std::ops::Range;
+
+use super::ledger::Ledger;
+use super::{Findings, Merged, seconds};
+use crate::plan::workload::TypeSet;
+use crate::record::{Broken, Happening, Time, Turn};
+use crate::report::{Measure, Tally};
+
+/// What a device was doing for a while.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Doing {
+    InStep,
+    /// Away, or back and not yet in step.
+    CatchingUp,
+    /// Joining or widening, whatever else happened meanwhile.
+    Filling,
+}
+
+/// A time in which a device did one thing with one selection.
+#[derive(Clone, Debug)]
+pub(super) struct Stretch {
+    pub doing: Doing,
+    pub time: Range<Time>,
+    pub types: TypeSet,
+    pub bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Wait {
+    measure: Measure,
+    began: Time,
+    /// For a widening, the types that it added and that are still selected.
+    added: TypeSet,
+    ended: Option<Time>,
+}
+
+/// What one device went through.
+#[derive(Debug, Default)]
+pub(super) struct Life {
+    pub stretches: Vec<Stretch>,
+    pub crashes: Vec<Time>,
+    away: Vec<Range<Time>>,
+    waits: Vec<Wait>,
+}
+
+impl Life {
+    pub fn of(run: &Merged, device: usize) -> Self {
+        let mut life = Self::default();
+        let types = run.plan.devices[device].types;
+        let mut stretch = Stretch { doing: Doing::InStep, time: Time::ZERO..run.ended, types, bytes: 0 };
+        let mut left = None;
+        for &Turn { at, bytes, what, .. } in &run.turns[device] {
+            stretch.bytes += bytes;
+            let (mut doing, mut types) = (stretch.doing, stretch.types);
+            match what {
+                Happening::Joined => {
+                    life.begin(Measure::Join, at, TypeSet::NONE);
+                    doing = Doing::Filling;
+                }
+                Happening::Left | Happening::Crashed => {
+                    life.crashes.extend((what == Happening::Crashed).then_some(at));
+                    left.get_or_insert(at);
+                    doing = if doing == Doing::InStep { Doing::CatchingUp } else { doing };
+                }
+                Happening::Back => {
+                    life.away.extend(left.take().map(|left| left..at));
+                    life.begin(Measure::Step, at, TypeSet::NONE);
+                    life.begin(Measure::ContentStep, at, TypeSet::NONE);
+                }
+                Happening::Selected(selected) => {
+                    life.withdraw_all_but(selected);
+                    let added = selected.without(types);
+                    if added.iter(run.plan.types.len()).next().is_some() {
+                        life.begin(Measure::Widen, at, added);
+                        doing = Doing::Filling;
+                    }
+                    types = selected;
+                }
+                Happening::ContentCurrent => life.end(at, |wait| wait.measure == Measure::ContentStep),
+                Happening::InStep => {
+                    life.end(at, |_| true);
+                    doing = Doing::InStep;
+                }
+                Happening::PlayEnded => {}
+            }
+            if doing != stretch.doing
+                || (doing == Doing::InStep && (types != stretch.types || what == Happening::PlayEnded))
+            {
+                life.stretches.push(Stretch { time: stretch.time.start..at, ..stretch });
+                stretch = Stretch { doing, time: at..run.ended, types, bytes: 0 };
+            }
+            stretch.types = types;
+        }
+        life.away.extend(left.map(|left| left..run.ended));
+        life.stretches.push(stretch);
+        life
+    }
+
+    fn begin(&mut self, measure: Measure, began: Time, added: TypeSet) {
+        self.waits.push(Wait { measure, began, added, ended: None });
+    }
+
+    fn end(&mut self, at: Time, which: impl Fn(&Wait) -> bool) {
+        for wait in self.waits.iter_mut().filter(|wait| which(wait)) {
+            wait.ended.get_or_insert(at);
+        }
+    }
+
+    fn withdraw_all_but(&mut self, selected: TypeSet) {
+        self.waits.retain_mut(|wait| {
+            wait.added = wait.added.and(selected);
+            wait.measure != Measure::Widen || wait.ended.is_some() || wait.added != TypeSet::NONE
+        });
+    }
+
+    /// The length of `time`, less what the device spent offline or dead.
+    fn present_in(&self, time: Range<Time>) -> Time {
+        let away = self.away.iter().map(|away| away.end.min(time.end).saturating_sub(away.start.max(time.start)));
+        time.end.saturating_sub(time.start).saturating_sub(away.sum())
+    }
+
+    /// The stretch in step that includes `at`.
+    pub fn in_step_at(&self, at: Time) -> Option<&Stretch> {
+        let stretch = self.stretches.get(self.stretches.partition_point(|stretch| stretch.time.end <= at))?;
+        (stretch.doing == Doing::InStep).then_some(stretch)
+    }
+
+    /// When the device first claimed that all its writes from before `at` were saved.
+    fn current_after(&self, at: Time) -> Option<Time> {
+        self.waits.iter().filter(|wait| wait.began > at).find_map(|wait| wait.ended)
+    }
+
+    /// The same, counted from its first crash after `at`.
+    pub fn current_after_crash(&self, at: Time) -> Option<Time> {
+        self.current_after(*self.crashes.iter().find(|&&crash| crash >= at)?)
+    }
+}
+
+/// Takes a sample from every wait, and counts the devices in step.
+pub(super) fn tally(run: &Merged, lives: &[Life], tally: &mut Tally, findings: &Findings) {
+    for (device, life) in run.plan.devices.iter().zip(lives) {
+        for wait in &life.waits {
+            let time = wait.began..wait.ended.unwrap_or(run.ended);
+            let waited = match wait.measure {
+                Measure::Join | Measure::Widen => time.end.saturating_sub(time.start),
+                _ => life.present_in(time),
+            };
+            tally.sample(device, wait.measure, wait.began, waited);
+        }
+        if let Some(wait) = life.waits.iter().find(|wait| wait.ended.is_none()) {
+            let name = run.plan.device_name(device.index);
+            findings.add(Broken::TimedOut, || format!("{name} was never in step after {}", seconds(wait.began)));
+        }
+        tally.count_in_step(device, |at| life.in_step_at(at).is_some());
+    }
+}
+
+/// Times every save, and checks that no device claimed to be in step before its earlier writes were saved.
+pub(super) fn tally_saves(run: &Merged, ledger: &Ledger, lives: &[Life], tally: &mut Tally, findings: &Findings) {
+    for change in ledger.spaces.iter().flat_map(|trees| trees.values()).flat_map(|tree| &tree.changes) {
+        let (author, Some(planned)) = (change.wrote.device, change.wrote.planned) else { continue };
+        let life = &lives[author];
+        tally.count_write(change.acknowledged);
+        if !change.exists {
+            continue;
+        }
+        let acknowledged = change.acknowledged.unwrap_or(run.ended);
+        let lost_in_crash = change.acknowledged.is_none() && !run.durable.contains(&change.mark);
+        if change.wrote.online && !lost_in_crash {
+            tally.sample(&run.plan.devices[author], Measure::Save, planned, life.present_in(planned..acknowledged));
+        }
+        if change.acknowledged.is_none() && !lost_in_crash {
+            findings.add(Broken::TimedOut, || format!("{} was fsynced and never saved", ledger.describe(change)));
+        } else if let Some(claim) =
+            life.current_after(change.wrote.made).filter(|&at| at < acknowledged && !lost_in_crash)
+        {
+            findings.add(Broken::FalseStep, || {
+                format!("its author claimed to be in step at {} before {}", seconds(claim), ledger.describe(change))
+            });
+        }
+    }
+}

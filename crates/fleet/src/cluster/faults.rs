@@ -1,0 +1,203 @@
+//! Strikes nodes and changes the map, as the schedule says.
+//!
+//! Every part keeps the same account of which node suffers what. Each acts on its own links and on the nodes it runs.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use instep_model::{ClusterMap, NodeIndex};
+use instep_node::AdminRequest;
+use rand::seq::IndexedRandom;
+use tokio::task::JoinHandle;
+
+use crate::plan::Stream;
+use crate::plan::event::{CutFrom, NodePick, NodeRule};
+use crate::plan::schedule::{NodeAction, NodeFault};
+use crate::play::Stage;
+use crate::record::Entry;
+
+/// The faults in force, and the map that the cluster has or is moving to.
+pub struct Faults {
+    stage: Arc<Stage>,
+    struck: BTreeMap<usize, (usize, NodeFault)>,
+    map: ClusterMap,
+    /// The map with which each node joined.
+    joined_with: Vec<ClusterMap>,
+    /// Ends once the last map is in force.
+    transition: Option<JoinHandle<()>>,
+    /// While set, actions change only the account: they happened before the part died.
+    pub replaying: bool,
+}
+
+impl Faults {
+    pub fn new(stage: &Arc<Stage>) -> Self {
+        let map = stage.cluster.map_in_force();
+        let joined_with = vec![map.clone(); map.nodes.len()];
+        Self { stage: stage.clone(), struck: BTreeMap::new(), map, joined_with, transition: None, replaying: false }
+    }
+
+    pub fn apply(&mut self, action: NodeAction) -> Result<()> {
+        match action {
+            NodeAction::Strike { id, pick, fault } => {
+                let Some(node) = self.pick(id, pick) else { return Ok(()) };
+                self.struck.insert(id, (node, fault));
+                self.strike(node, fault, true)
+            }
+            NodeAction::Lift(id) => {
+                self.struck.remove(&id).map_or(Ok(()), |(node, fault)| self.strike(node, fault, false))
+            }
+            NodeAction::Add => {
+                let node = self.joined_with.len();
+                let mut nodes = self.map.nodes.clone();
+                nodes.push(self.stage.cluster.nodes[node].info.clone());
+                self.change_map(nodes, None)?;
+                self.joined_with.push(self.map.clone());
+                self.note(node, "added");
+                self.bring_in_line(node)
+            }
+            NodeAction::Remove { id, pick } => {
+                let Some(node) = self.pick(id, pick) else { return Ok(()) };
+                let nodes = self.map.nodes.iter().filter(|info| usize::from(info.index) != node).cloned().collect();
+                self.note(node, "removed");
+                self.change_map(nodes, Some(node))
+            }
+        }
+    }
+
+    /// Starts, and freezes, the nodes of this part as the account says.
+    pub fn bring_all_in_line(&self) -> Result<()> {
+        (0..self.joined_with.len()).try_for_each(|node| self.bring_in_line(node))
+    }
+
+    /// The task that ends once the last change of map is complete.
+    pub fn into_transition(self) -> Option<JoinHandle<()>> {
+        self.transition
+    }
+
+    /// A rule passes over nodes that are already struck, unless all are. An index that has left the map strikes nothing.
+    fn pick(&self, id: usize, pick: NodePick) -> Option<usize> {
+        let stage = &self.stage;
+        let mut nodes: Vec<usize> = self.map.nodes.iter().map(|node| node.index.into()).collect();
+        let rule = match pick {
+            NodePick::Index(node) => return nodes.contains(&node).then_some(node),
+            NodePick::Rule(rule) => rule,
+        };
+        let sound = |node: &usize| self.struck.values().all(|(struck, _)| struck != node);
+        if nodes.iter().any(sound) {
+            nodes.retain(sound);
+        }
+        if rule == NodeRule::Any {
+            return nodes.choose(&mut stage.plan.rng(Stream::NodePick, id as u64)).copied();
+        }
+        let mut devices = BTreeMap::<NodeIndex, u64>::new();
+        if stage.alone {
+            let statuses = stage.runtime.block_on(stage.cluster.statuses());
+            devices.extend(statuses.into_iter().map(|(node, status)| (node, status.devices)));
+        } else {
+            // Parts that each looked for themselves could disagree, so they go by the plan.
+            for space in &stage.plan.spaces {
+                for owner in self.map.owners(&space.id) {
+                    *devices.entry(owner).or_default() += space.devices.len() as u64;
+                }
+            }
+        }
+        nodes.into_iter().max_by_key(|&node| devices.get(&(node as NodeIndex)))
+    }
+
+    fn strike(&self, index: usize, fault: NodeFault, begins: bool) -> Result<()> {
+        let node = &self.stage.cluster.nodes[index];
+        if let NodeFault::Isolate(from) = fault {
+            let gates = [(&node.from_nodes, CutFrom::Devices), (&node.from_devices, CutFrom::Nodes)];
+            for (gate, _) in gates.into_iter().filter(|(_, spared)| from != *spared) {
+                if begins { gate.cut() } else { gate.mend() }
+            }
+        }
+        self.bring_in_line(index)?;
+        let what = match fault {
+            _ if !begins => "back",
+            NodeFault::Kill => "killed",
+            NodeFault::Pause => "paused",
+            NodeFault::Wipe => "wiped",
+            NodeFault::Rewind => "rewound",
+            NodeFault::Isolate(CutFrom::Nodes) => "cut from nodes",
+            NodeFault::Isolate(CutFrom::Devices) => "cut from devices",
+            NodeFault::Isolate(CutFrom::All) => "cut from all",
+        };
+        self.note(index, what);
+        match (node.process.as_ref().filter(|_| begins && !self.replaying), fault) {
+            (Some(process), NodeFault::Wipe) => Ok(process.wipe()?),
+            (Some(process), NodeFault::Rewind) => Ok(process.rewind()?),
+            _ => Ok(()),
+        }
+    }
+
+    fn bring_in_line(&self, index: usize) -> Result<()> {
+        let cluster = &self.stage.cluster;
+        let Some(process) = cluster.nodes[index].process.as_ref().filter(|_| !self.replaying) else { return Ok(()) };
+        let suffers =
+            |faults: &[NodeFault]| self.struck.values().any(|(node, fault)| *node == index && faults.contains(fault));
+        if suffers(&[NodeFault::Kill, NodeFault::Wipe, NodeFault::Rewind]) {
+            process.measure(Duration::from_millis(50));
+            process.kill();
+            return Ok(());
+        }
+        let (in_force, joined_with) = (cluster.map_in_force(), &self.joined_with[index]);
+        let newer = in_force.version > joined_with.version && in_force.node(index as NodeIndex).is_some();
+        process.start(&cluster.map_file(if newer { &in_force } else { joined_with })?)?;
+        Ok(process.set_paused(suffers(&[NodeFault::Pause]))?)
+    }
+
+    fn note(&self, node: usize, what: &str) {
+        if self.stage.cluster.nodes[node].process.is_some() && !self.replaying {
+            self.stage
+                .recorder
+                .note(&Entry::Fault { at: self.stage.recorder.now(), what: format!("node {node} {what}") });
+        }
+    }
+
+    fn change_map(&mut self, nodes: Vec<instep_model::NodeInfo>, leaver: Option<usize>) -> Result<()> {
+        self.map = self.map.successor(&self.stage.plan.admin, nodes)?;
+        let (stage, map, earlier) = (self.stage.clone(), self.map.clone(), self.transition.take());
+        self.transition = Some(self.stage.runtime.spawn(async move {
+            if let Some(earlier) = earlier {
+                earlier.await.expect("changing the map does not panic");
+            }
+            move_to(&stage, map, leaver).await;
+        }));
+        Ok(())
+    }
+}
+
+/// Proposes `map` if this is the first part, waits until it is in force, and switches off the node that left.
+async fn move_to(stage: &Stage, map: ClusterMap, leaver: Option<usize>) {
+    let cluster = &stage.cluster;
+    loop {
+        let statuses = cluster.statuses().await;
+        let in_force = |status: &instep_node::Status| {
+            status.map.version > map.version || (status.map.version == map.version && status.transition.is_none())
+        };
+        let old_nodes = cluster.map_in_force().nodes;
+        let has_left = |node: usize| statuses.get(&(node as NodeIndex)).is_none_or(|status| status.removed);
+        if map.nodes.iter().all(|node| statuses.get(&node.index).is_some_and(in_force)) && leaver.is_none_or(has_left) {
+            break;
+        }
+        let unaware = |status: &&instep_node::Status| status.map.version < map.version && status.transition.is_none();
+        if let Some(node) = old_nodes.iter().find(|node| statuses.get(&node.index).filter(unaware).is_some())
+            && stage.part.index == 0
+        {
+            cluster.ask(node, &AdminRequest::Propose(map.clone())).await;
+        }
+        tokio::time::sleep(Duration::from_millis(500) * stage.part.count.min(10) as u32).await;
+    }
+    cluster.admin.learn(&map);
+    if let Some(process) = leaver.and_then(|node| cluster.nodes[node].process.as_ref()) {
+        process.retire();
+    }
+    if stage.part.index == 0 {
+        stage
+            .recorder
+            .note(&Entry::Fault { at: stage.recorder.now(), what: format!("node map {} in force", map.version) });
+    }
+}

@@ -1,0 +1,214 @@
+//! The cluster under test: its maps, the nodes that this part runs, the cuts between them, and asking them how they are.
+
+mod faults;
+mod process;
+
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::join_all;
+use instep_model::{ClusterMap, NodeIndex, NodeInfo, SpaceId};
+use instep_net::{Client, ClusterFolder, tune, write_cluster, write_key};
+use instep_node::{AdminReply, AdminRequest, SpaceStatus, Status};
+use instep_wire::{ToDevice, ToNode};
+use tokio::net::TcpStream;
+use tokio::time::Instant;
+
+pub(crate) use self::faults::Faults;
+pub use self::process::{NodeProcess, remove_folder};
+use crate::link::{Gate, Link, Shape, passable};
+use crate::plan::Plan;
+use crate::plan::event::{CutFrom, Verb};
+
+/// How long a node may take to answer an operator.
+const ANSWER: Duration = Duration::from_secs(2);
+/// Ports are taken below the range that Linux gives to outgoing connections, so none takes that of a dead node.
+const PORTS: std::ops::Range<u16> = 12_000..32_000;
+
+/// Where the nodes are, and which of them this part runs.
+#[derive(Clone, Debug)]
+pub struct Placement {
+    /// `HOST:PORT` of each node, those added during play included.
+    pub addresses: Vec<String>,
+    /// The nodes that this part runs.
+    pub hosted: Vec<usize>,
+    /// The `instep` program.
+    pub program: PathBuf,
+}
+
+impl Placement {
+    /// All nodes on this machine, on free loopback ports.
+    pub fn local(plan: &Plan, program: PathBuf) -> Result<Self> {
+        Ok(Self { addresses: free_addresses(plan.all_nodes(), &[])?, hosted: (0..plan.all_nodes()).collect(), program })
+    }
+}
+
+/// One node, whoever runs it.
+struct Node {
+    info: NodeInfo,
+    from_devices: Arc<Gate>,
+    from_nodes: Arc<Gate>,
+    process: Option<NodeProcess>,
+}
+
+/// The nodes of a run.
+pub struct Cluster {
+    /// Speaks with the admin key, and remembers the newest map known to be in force.
+    pub admin: Client,
+    folder: ClusterFolder,
+    nodes: Vec<Node>,
+}
+
+impl Cluster {
+    /// Writes the cluster's files into `folder`, and prepares the nodes that this part runs. It needs a runtime.
+    pub fn new(plan: &Plan, placement: &Placement, folder: &Path) -> Result<Self> {
+        let infos = node_infos(plan, &placement.addresses)?;
+        if let Some(node) = placement.hosted.iter().find(|&&node| node >= infos.len()) {
+            bail!("there is no node {node} to run: the nodes are 0 to {}", infos.len() - 1);
+        }
+        let files = ClusterFolder(folder.join("cluster"));
+        remove_folder(&files.0)?;
+        let map = write_files(plan, &placement.addresses, &files)?;
+        let node = |info| Node { info, from_devices: Arc::default(), from_nodes: Arc::default(), process: None };
+        let mut nodes: Vec<Node> = infos.into_iter().map(node).collect();
+        let isolations = plan.workload.events.iter().filter(|event| event.verb == Verb::IsolateNode);
+        let cuts_nodes = isolations.into_iter().any(|event| event.from != Some(CutFrom::Devices));
+        for (&index, http) in placement.hosted.iter().zip(free_addresses(placement.hosted.len(), &placement.addresses)?)
+        {
+            let peers = nodes.iter().filter(|peer| cuts_nodes && usize::from(peer.info.index) != index);
+            let routes: Vec<_> = peers.map(|peer| proxy(&nodes[index], peer)).collect::<Result<_>>()?;
+            let (key, data) = (files.node_key(index as NodeIndex), folder.join(format!("node-{index}")));
+            nodes[index].process = Some(NodeProcess::new(&placement.program, &key, data, http, &routes));
+        }
+        let mut admin = Client::new(plan.admin.clone(), map);
+        admin.patience = Duration::from_secs(120);
+        Ok(Self { admin, folder: files, nodes })
+    }
+
+    /// The newest map that is known to be in force.
+    pub fn map_in_force(&self) -> ClusterMap {
+        self.admin.map()
+    }
+
+    /// The nodes that this part runs, with their indexes.
+    pub fn processes(&self) -> impl Iterator<Item = (usize, &NodeProcess)> {
+        self.nodes.iter().enumerate().filter_map(|(index, node)| Some((index, node.process.as_ref()?)))
+    }
+
+    /// What cuts devices from the node at `address`.
+    pub fn device_gate(&self, address: &str) -> Option<Arc<Gate>> {
+        self.nodes.iter().find(|node| node.info.address == address).map(|node| node.from_devices.clone())
+    }
+
+    /// The path of a file with `map`, for a node to start from.
+    fn map_file(&self, map: &ClusterMap) -> Result<PathBuf> {
+        let path = self.folder.0.join(format!("cluster-{}.toml", map.version));
+        if !path.exists() {
+            write_cluster(&path, map)?;
+        }
+        Ok(path)
+    }
+
+    async fn ask(&self, node: &NodeInfo, request: &AdminRequest) -> Option<AdminReply> {
+        let mut session = self.admin.session(node);
+        session.send(&ToNode::Admin(instep_wire::encode(request)));
+        match session.receive_by(Instant::now() + ANSWER).await {
+            Ok(ToDevice::Admin(reply)) => instep_wire::decode(&reply).ok(),
+            _ => None,
+        }
+    }
+
+    async fn ask_all(&self, request: AdminRequest) -> impl Iterator<Item = (NodeIndex, AdminReply)> {
+        let replies = join_all(self.nodes.iter().map(|node| self.ask(&node.info, &request))).await;
+        (0..).zip(replies).filter_map(|(node, reply)| Some((node, reply?)))
+    }
+
+    /// The state of each node that answers.
+    pub async fn statuses(&self) -> BTreeMap<NodeIndex, Status> {
+        let mut statuses = BTreeMap::new();
+        for (node, reply) in self.ask_all(AdminRequest::Status).await {
+            if let AdminReply::Status(status) = reply {
+                statuses.insert(node, *status);
+            }
+        }
+        statuses
+    }
+
+    /// The spaces that each node serves.
+    pub async fn spaces(&self) -> BTreeMap<(NodeIndex, SpaceId), SpaceStatus> {
+        let mut spaces = BTreeMap::new();
+        for (node, reply) in self.ask_all(AdminRequest::Spaces).await {
+            if let AdminReply::Spaces(list) = reply {
+                spaces.extend(list.into_iter().filter(|space| space.serving).map(|space| ((node, space.space), space)));
+            }
+        }
+        spaces
+    }
+
+    /// Waits until all nodes of the first map are ready.
+    pub async fn await_ready(&self) {
+        let nodes = self.map_in_force().nodes.len();
+        while self.statuses().await.values().filter(|status| status.ready).count() < nodes {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    }
+}
+
+/// Writes the cluster file and all keys, those of nodes added during play included.
+pub fn write_files(plan: &Plan, addresses: &[String], folder: &ClusterFolder) -> Result<ClusterMap> {
+    let infos = node_infos(plan, addresses)?;
+    let map = ClusterMap::new(&plan.admin, infos[..plan.workload.nodes].to_vec())?;
+    folder.create(&map, &plan.admin, &[])?;
+    infos.iter().try_for_each(|node| write_key(&folder.node_key(node.index), &plan.node_key(node.index.into())))?;
+    Ok(map)
+}
+
+fn node_infos(plan: &Plan, addresses: &[String]) -> Result<Vec<NodeInfo>> {
+    let (needed, given) = (plan.all_nodes(), addresses.len());
+    ensure!(
+        given == needed,
+        "the workload has {needed} nodes, counting those it adds, and {given} addresses were given"
+    );
+    let info = |(index, address): (usize, &String)| NodeInfo {
+        index: index as NodeIndex,
+        id: plan.node_key(index).id(),
+        address: address.clone(),
+        zone: String::new(),
+    };
+    Ok(addresses.iter().enumerate().map(info).collect())
+}
+
+fn free_addresses(count: usize, taken: &[String]) -> Result<Vec<String>> {
+    let ports = PORTS.cycle().skip(rand::random_range(0..PORTS.len())).take(PORTS.len());
+    let free = ports.filter(|&port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok());
+    let free = free.filter(|port| !taken.iter().any(|address| address.ends_with(&format!(":{port}"))));
+    let addresses: Vec<_> = free.take(count).map(|port| format!("127.0.0.1:{port}")).collect();
+    ensure!(addresses.len() == count, "there are not enough free ports");
+    Ok(addresses)
+}
+
+/// Starts a proxy for the connections that `node` makes to `peer`. Returns the peer's address and the proxy's.
+fn proxy(node: &Node, peer: &Node) -> Result<(String, String)> {
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).context("cannot start a proxy")?;
+    listener.set_nonblocking(true)?;
+    let listener = tokio::net::TcpListener::from_std(listener)?;
+    let route = (peer.info.address.clone(), listener.local_addr()?.to_string());
+    let (address, gates) = (route.0.clone(), [node.from_nodes.clone(), peer.from_nodes.clone()]);
+    tokio::spawn(async move {
+        while let Ok((near, _)) = listener.accept().await {
+            let (address, gates) = (address.clone(), gates.clone());
+            tokio::spawn(async move {
+                passable(&gates).await;
+                let far = TcpStream::connect(&address).await?;
+                tune(&near).and(tune(&far))?;
+                Link::new(Shape::default()).carry(near, far, &gates).await;
+                std::io::Result::Ok(())
+            });
+        }
+    });
+    Ok(route)
+}

@@ -1,0 +1,207 @@
+//! One node as a child process: starting, killing and freezing it, its disk, and what it has used.
+
+use std::fs;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::sync::Mutex;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::record::Usage;
+
+/// Linux reports a process's CPU time in hundredths of a second.
+const TICKS_PER_S: f64 = 100.0;
+const SENT_BYTES_METRIC: &str = "instep_sent_bytes_total";
+const LOG_TAIL_LINES: usize = 8;
+
+/// How to run one node.
+pub struct NodeProcess {
+    program: PathBuf,
+    data: PathBuf,
+    http: String,
+    /// Its arguments, apart from the cluster file.
+    arguments: Vec<String>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    child: Option<Child>,
+    paused: bool,
+    /// The run is over: nothing may start it again.
+    retired: bool,
+    /// The running process's own totals, when last read.
+    last: Usage,
+    total: Usage,
+}
+
+impl NodeProcess {
+    /// `routes` are pairs of a peer's address and the address to dial in its place.
+    pub fn new(program: &Path, key: &Path, data: PathBuf, http: String, routes: &[(String, String)]) -> Self {
+        let mut arguments = vec![format!("--key={}", key.display()), format!("--data={}", data.display())];
+        arguments.push(format!("--http={http}"));
+        arguments.extend(routes.iter().map(|(peer, via)| format!("--route={peer}={via}")));
+        Self { program: program.into(), data, http, arguments, state: Mutex::default() }
+    }
+
+    fn state(&self) -> std::sync::MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
+    }
+
+    /// Starts it, unless it runs.
+    pub fn start(&self, cluster_file: &Path) -> Result<()> {
+        let mut state = self.state();
+        if state.child.is_none() && !state.retired {
+            let log = fs::File::options().create(true).append(true).open(self.data.with_extension("log"))?;
+            let mut command = Command::new(&self.program);
+            command.args(["node", "run", "--cluster"]).arg(cluster_file).args(&self.arguments);
+            let child = command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn();
+            state.child = Some(child.with_context(|| format!("cannot start {}", self.program.display()))?);
+            (state.paused, state.last) = (false, Usage::default());
+        }
+        Ok(())
+    }
+
+    /// Sends SIGKILL, and waits until it is gone.
+    pub fn kill(&self) {
+        let mut state = self.state();
+        if let Some(mut child) = state.child.take() {
+            // Both fail only if it has ended already.
+            let _ = child.kill();
+            let _ = child.wait();
+        }
+    }
+
+    /// Kills it for good.
+    pub fn retire(&self) {
+        self.state().retired = true;
+        self.kill();
+    }
+
+    /// Sends SIGSTOP or SIGCONT.
+    pub fn set_paused(&self, paused: bool) -> io::Result<()> {
+        let state = &mut *self.state();
+        match &state.child {
+            Some(child) if std::mem::replace(&mut state.paused, paused) != paused => {
+                Ok(kill_process(Pid::from_child(child), if paused { Signal::STOP } else { Signal::CONT })?)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// If it has ended by itself: how, and the end of its log.
+    pub fn unexpected_end(&self) -> Option<String> {
+        let mut state = self.state();
+        let status = state.child.as_mut()?.try_wait().ok()??;
+        state.child = None;
+        let log = fs::read(self.data.with_extension("log")).unwrap_or_default();
+        let log = String::from_utf8_lossy(&log);
+        let lines: Vec<_> = log.lines().collect();
+        Some(format!("{status}; its log ends:\n{}", lines[lines.len().saturating_sub(LOG_TAIL_LINES)..].join("\n")))
+    }
+
+    /// Keeps a copy of its disk, frozen meanwhile so that the copy is of one instant.
+    pub fn snapshot(&self) -> io::Result<()> {
+        self.set_paused(true)?;
+        // A stopped process finishes the system calls that it is in.
+        std::thread::sleep(Duration::from_millis(200));
+        remove_folder(&self.snapshot_folder())?;
+        copy_folder(&self.data, &self.snapshot_folder())?;
+        self.set_paused(false)
+    }
+
+    fn snapshot_folder(&self) -> PathBuf {
+        self.data.with_extension("at-start")
+    }
+
+    /// Empties its disk. It must not be running.
+    pub fn wipe(&self) -> io::Result<()> {
+        remove_folder(&self.data)
+    }
+
+    /// Puts the snapshot back. A node added during play had no disk then.
+    pub fn rewind(&self) -> io::Result<()> {
+        self.wipe()?;
+        if self.snapshot_folder().exists() { copy_folder(&self.snapshot_folder(), &self.data) } else { Ok(()) }
+    }
+
+    /// Adds what it has used since the last call to its totals. Reading its bytes sent takes up to `patience`.
+    pub fn measure(&self, patience: Duration) {
+        let Some((pid, paused)) = ({
+            let state = self.state();
+            state.child.as_ref().map(|child| (child.id(), state.paused))
+        }) else {
+            return;
+        };
+        let sent_bytes = if paused { None } else { self.sent_bytes(patience) };
+        let state = &mut *self.state();
+        if state.child.as_ref().is_some_and(|child| child.id() == pid) {
+            let cpu_s = cpu_s(pid).unwrap_or(0.0).max(state.last.cpu_s);
+            let sent_bytes = sent_bytes.unwrap_or(0).max(state.last.sent_bytes);
+            state.total.cpu_s += cpu_s - state.last.cpu_s;
+            state.total.sent_bytes += sent_bytes - state.last.sent_bytes;
+            state.total.peak_rss_mb = state.total.peak_rss_mb.max(peak_rss_mb(pid).unwrap_or(0.0));
+            state.last = Usage { cpu_s, sent_bytes, ..Usage::default() };
+        }
+    }
+
+    /// Starts its totals, peak memory included, from now.
+    pub fn reset_usage(&self) {
+        self.measure(Duration::from_secs(1));
+        let mut state = self.state();
+        state.total = Usage::default();
+        if let Some(child) = &state.child {
+            // Where this is not allowed, the peak includes loading, which errs on the high side.
+            let _ = fs::write(format!("/proc/{}/clear_refs", child.id()), "5");
+        }
+    }
+
+    /// Its totals, and the size of its disk.
+    pub fn usage(&self) -> Usage {
+        self.measure(Duration::from_secs(1));
+        let files = walkdir::WalkDir::new(&self.data).into_iter().filter_map(|entry| entry.ok()?.metadata().ok());
+        Usage { disk_bytes: files.filter(fs::Metadata::is_file).map(|file| file.len()).sum(), ..self.state().total }
+    }
+
+    fn sent_bytes(&self, patience: Duration) -> Option<u64> {
+        let request =
+            ureq::get(format!("http://{}/metrics", self.http)).config().proxy(None).timeout_global(Some(patience));
+        let text = request.build().call().ok()?.body_mut().read_to_string().ok()?;
+        let value = text.lines().find_map(|line| line.strip_prefix(SENT_BYTES_METRIC))?;
+        Some(value.trim().parse::<f64>().ok()? as u64)
+    }
+}
+
+fn cpu_s(pid: u32) -> Option<f64> {
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    // User and system time are the 12th and 13th fields after the program's name.
+    let ticks = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
+    Some(ticks.map(|ticks| ticks.parse::<f64>().ok()).sum::<Option<f64>>()? / TICKS_PER_S)
+}
+
+fn peak_rss_mb(pid: u32) -> Option<f64> {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    let kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?.split_whitespace().next()?;
+    Some(kib.parse::<f64>().ok()? * 1024.0 / 1e6)
+}
+
+/// Removes a folder, if it is there.
+pub fn remove_folder(path: &Path) -> io::Result<()> {
+    fs::remove_dir_all(path).or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+fn copy_folder(from: &Path, to: &Path) -> io::Result<()> {
+    for entry in walkdir::WalkDir::new(from) {
+        let entry = entry?;
+        let target = to.join(entry.path().strip_prefix(from).map_err(io::Error::other)?);
+        if entry.file_type().is_dir() {
+            fs::create_dir_all(target)?;
+        } else {
+            fs::copy(entry.path(), target)?;
+        }
+    }
+    Ok(())
+}

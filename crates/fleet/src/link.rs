@@ -1,0 +1,268 @@
+//! Shaped, cuttable links: a rate and a delay each way, a bounded queue, and silence while cut.
+//!
+//! A connection is a real TCP socket with an in-memory pipe in front. Bytes are charged to the link in its own time,
+//! not the timer's, so a late wake-up shifts a few milliseconds of data and never lowers the rate.
+
+use std::io;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use bytes::{BufMut, Bytes, BytesMut};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::time::{Instant, sleep, sleep_until};
+
+/// How much link time is moved in one piece.
+const PIECE: Duration = Duration::from_millis(10);
+/// How far the link may be booked ahead: enough to keep it busy over a late wake-up.
+const BOOK_AHEAD: Duration = Duration::from_millis(20);
+/// The queue in front of the link, as a router or a modem would have.
+const QUEUE: Duration = Duration::from_millis(50);
+const LEAST_PIECE_BYTES: usize = 1_460;
+const MOST_PIECE_BYTES: usize = 64 << 10;
+const LEAST_QUEUE_BYTES: usize = 16 << 10;
+const MOST_QUEUE_BYTES: usize = 1 << 20;
+/// The receive window of a link with no rate of its own: Linux's largest by default.
+const MOST_WINDOW_BYTES: usize = 6 << 20;
+
+/// A switch that silences whatever passes through it. Cuts nest.
+#[derive(Debug, Default)]
+pub struct Gate {
+    cuts: watch::Sender<u32>,
+}
+
+impl Gate {
+    /// Adds one cut.
+    pub fn cut(&self) {
+        self.cuts.send_modify(|cuts| *cuts += 1);
+    }
+
+    /// Takes one cut away.
+    pub fn mend(&self) {
+        self.cuts.send_modify(|cuts| *cuts = cuts.saturating_sub(1));
+    }
+
+    fn is_open(&self) -> bool {
+        *self.cuts.borrow() == 0
+    }
+}
+
+/// Waits until all `gates` are open at once.
+pub async fn passable(gates: &[Arc<Gate>]) {
+    while let Some(shut) = gates.iter().find(|gate| !gate.is_open()) {
+        // The sender lives in `shut`, so this cannot fail.
+        let _ = shut.cuts.subscribe().wait_for(|&cuts| cuts == 0).await;
+    }
+}
+
+/// A link's delay and rate.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Shape {
+    /// Half the round trip.
+    pub one_way: Duration,
+    /// The rate each way, if it is limited.
+    pub bytes_per_s: Option<f64>,
+}
+
+impl Shape {
+    fn bytes_in(&self, time: Duration, least: usize, most: usize) -> usize {
+        self.bytes_per_s.map_or(most, |rate| ((rate * time.as_secs_f64()) as usize).clamp(least, most))
+    }
+
+    /// The bytes that may wait in front of the link.
+    pub fn queue_bytes(&self) -> usize {
+        self.bytes_in(QUEUE, LEAST_QUEUE_BYTES, MOST_QUEUE_BYTES)
+    }
+}
+
+/// One device's link, shared by all its connections.
+#[derive(Debug)]
+pub struct Link {
+    shape: Shape,
+    shaping: AtomicBool,
+    down: Lane,
+    up: Lane,
+}
+
+/// One direction of a link.
+#[derive(Debug)]
+struct Lane {
+    booked_until: Mutex<Instant>,
+    delivered: AtomicU64,
+}
+
+impl Lane {
+    fn new() -> Self {
+        Self { booked_until: Mutex::new(Instant::now()), delivered: AtomicU64::new(0) }
+    }
+
+    /// Books `bytes`, and says when the last of them has left.
+    fn book(&self, bytes: usize, bytes_per_s: Option<f64>) -> Instant {
+        let now = Instant::now();
+        let Some(rate) = bytes_per_s else { return now };
+        let mut booked_until = self.booked_until.lock().expect("no panic while booking");
+        *booked_until = now.max(*booked_until) + Duration::from_secs_f64(bytes as f64 / rate);
+        *booked_until
+    }
+}
+
+impl Link {
+    /// A link that passes everything at once until [`Link::start_shaping`].
+    pub fn new(shape: Shape) -> Self {
+        Self { shape, shaping: AtomicBool::new(false), down: Lane::new(), up: Lane::new() }
+    }
+
+    /// Applies the rate and the delay from now on, to open connections too.
+    pub fn start_shaping(&self) {
+        self.shaping.store(true, Relaxed);
+    }
+
+    /// The rate and the delay that it has once shaping has started.
+    pub fn shape(&self) -> Shape {
+        self.shape
+    }
+
+    /// The bytes delivered so far, both ways.
+    pub fn bytes(&self) -> u64 {
+        self.down.delivered.load(Relaxed) + self.up.delivered.load(Relaxed)
+    }
+
+    /// Takes the time of a TCP handshake through `gates`.
+    pub async fn handshake(&self, gates: &[Arc<Gate>]) {
+        passable(gates).await;
+        sleep(self.present_shape().one_way * 2).await;
+        passable(gates).await;
+    }
+
+    /// Carries one connection until both directions have ended, or the near end is gone.
+    pub async fn carry(
+        &self,
+        near: impl AsyncRead + AsyncWrite,
+        far: impl AsyncRead + AsyncWrite,
+        gates: &[Arc<Gate>],
+    ) {
+        let (from_near, to_near) = tokio::io::split(near);
+        let (from_far, to_far) = tokio::io::split(far);
+        let down = self.pipe(from_far, to_near, &self.down, gates);
+        let up = async {
+            // When the far end stops reading, what it has already sent must still arrive, and then its end.
+            let _ = self.pipe(from_near, to_far, &self.up, gates).await;
+            Ok(())
+        };
+        // A broken connection is an ordinary end.
+        let _ = tokio::try_join!(down, up);
+    }
+
+    fn present_shape(&self) -> Shape {
+        if self.shaping.load(Relaxed) { self.shape } else { Shape::default() }
+    }
+
+    async fn pipe(
+        &self,
+        mut from: impl AsyncRead + Unpin,
+        mut to: impl AsyncWrite + Unpin,
+        lane: &Lane,
+        gates: &[Arc<Gate>],
+    ) -> io::Result<()> {
+        let window =
+            self.shape.bytes_in(4 * (self.shape.one_way + BOOK_AHEAD), 4 * MOST_PIECE_BYTES, MOST_WINDOW_BYTES);
+        let window = Semaphore::new(window);
+        // Bounded by `window`.
+        let (send, mut in_flight) = mpsc::unbounded_channel::<(Instant, Bytes, _)>();
+        let take = async {
+            let send = send;
+            let mut buffer = BytesMut::new();
+            loop {
+                let piece_bytes = self.present_shape().bytes_in(PIECE, LEAST_PIECE_BYTES, MOST_PIECE_BYTES);
+                if buffer.capacity() < piece_bytes / 2 {
+                    buffer = BytesMut::with_capacity(piece_bytes);
+                }
+                // A reset travels like an end of stream.
+                let read = from.read_buf(&mut (&mut buffer).limit(piece_bytes)).await.unwrap_or(0);
+                passable(gates).await;
+                let room = window.acquire_many(read as u32).await;
+                let shape = self.present_shape();
+                let left = lane.book(read, shape.bytes_per_s);
+                if send.send((left + shape.one_way, buffer.split().freeze(), room)).is_err() || read == 0 {
+                    return Ok(());
+                }
+                if left > Instant::now() + BOOK_AHEAD {
+                    sleep_until(left - BOOK_AHEAD).await;
+                }
+            }
+        };
+        let give = async {
+            while let Some((arrival, piece, _room)) = in_flight.recv().await {
+                if arrival > Instant::now() {
+                    sleep_until(arrival).await;
+                }
+                passable(gates).await;
+                to.write_all(&piece).await?;
+                lane.delivered.fetch_add(piece.len() as u64, Relaxed);
+            }
+            to.shutdown().await
+        };
+        tokio::try_join!(take, give).map(drop)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{DuplexStream, duplex};
+    use tokio::time::timeout;
+
+    use super::*;
+
+    const SHAPE: Shape = Shape { one_way: Duration::from_millis(30), bytes_per_s: Some(2_500_000.0) };
+
+    fn shaped() -> Arc<Link> {
+        let link = Arc::new(Link::new(SHAPE));
+        link.start_shaping();
+        link
+    }
+
+    fn connect(link: &Arc<Link>, gate: &Arc<Gate>) -> (DuplexStream, DuplexStream) {
+        let ((device, near), (far, node)) = (duplex(SHAPE.queue_bytes()), duplex(SHAPE.queue_bytes()));
+        let (link, gates) = (link.clone(), [gate.clone()]);
+        tokio::spawn(async move { link.carry(near, far, &gates).await });
+        (device, node)
+    }
+
+    async fn transfer(mut from: DuplexStream, mut to: DuplexStream, bytes: usize) {
+        let (sent, mut received) = (vec![7; bytes], vec![0; bytes]);
+        tokio::try_join!(from.write_all(&sent), to.read_exact(&mut received)).unwrap();
+        assert_eq!(sent, received);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn connections_share_the_rate_and_directions_do_not() {
+        let (link, gate) = (shaped(), Arc::default());
+        let [a, b, c] = [(); 3].map(|()| connect(&link, &gate));
+        let began = Instant::now();
+        tokio::join!(transfer(a.1, a.0, 2_500_000), transfer(b.1, b.0, 2_500_000), transfer(c.0, c.1, 5_000_000));
+        assert!((2_030..2_035).contains(&began.elapsed().as_millis()), "{:?}", began.elapsed());
+        assert_eq!(link.bytes(), 10_000_000);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_cut_link_is_silent_even_about_a_close_and_then_delivers() {
+        let gate = Arc::new(Gate::default());
+        let (mut device, mut node) = connect(&shaped(), &gate);
+        gate.cut();
+        node.write_all(b"late").await.unwrap();
+        drop(node);
+        let mut received = Vec::new();
+        assert!(timeout(Duration::from_secs(60), device.read_to_end(&mut received)).await.is_err());
+        assert!(received.is_empty());
+        gate.mend();
+        device.read_to_end(&mut received).await.unwrap();
+        assert_eq!(received, b"late");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_sender_is_held_back_when_nobody_reads() {
+        let (_device, mut node) = connect(&shaped(), &Arc::default());
+        assert!(timeout(Duration::from_secs(60), node.write_all(&vec![0; 1 << 20])).await.is_err());
+    }
+}

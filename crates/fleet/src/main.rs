@@ -1,0 +1,245 @@
+//! The `instep-fleet` command.
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Parser, Subcommand};
+use instep_fleet::check::{Merged, check};
+use instep_fleet::cluster::{Placement, write_files};
+use instep_fleet::plan::workload::Workload;
+use instep_fleet::plan::{Part, Plan};
+use instep_fleet::play::{Role, Scratch, play};
+use instep_fleet::report::{Report, plot, pool};
+use instep_net::ClusterFolder;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+/// Plays a workload against an instep cluster, checks every promise, and reports times and bytes.
+#[derive(Parser)]
+#[command(version)]
+enum Command {
+    /// Play a workload on this machine. Exits 0 only if no promise was broken and nothing timed out
+    Run {
+        #[command(flatten)]
+        workload: WorkloadArgs,
+        #[command(flatten)]
+        scratch: ScratchArgs,
+        /// Write the report here, as JSON
+        #[arg(long, value_name = "FILE")]
+        report: Option<PathBuf>,
+    },
+    /// Play one part of a run that is split over machines, and write its record. Repeat the command if the part dies
+    Part(PartArgs),
+    /// Write the cluster file and the keys of a split run, for nodes that are started separately
+    ClusterFiles {
+        #[command(flatten)]
+        workload: WorkloadArgs,
+        /// The address of every node, in order
+        #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]
+        nodes: Vec<String>,
+        /// The folder to write
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+    },
+    /// Merge and check the records of a split run. Exits as `run` does
+    Merge {
+        /// One record for each part
+        #[arg(required = true)]
+        records: Vec<PathBuf>,
+        /// Write the report here, as JSON
+        #[arg(long, value_name = "FILE")]
+        report: Option<PathBuf>,
+        /// How far the machines' clocks may differ
+        #[arg(long, default_value_t = 0)]
+        skew_ms: u64,
+    },
+    /// Print the waits of several runs taken together, as JSON
+    Pool(PoolArgs),
+    /// Print a plot, as SVG
+    #[command(subcommand)]
+    Plot(Plot),
+}
+
+#[derive(Subcommand)]
+enum Plot {
+    /// Time to step, and the other waits, over one or more runs
+    Waits(PoolArgs),
+    /// One run, second by second
+    Timeline {
+        /// Its report
+        report: PathBuf,
+    },
+}
+
+#[derive(Args)]
+struct WorkloadArgs {
+    /// The workload file
+    workload: PathBuf,
+    /// Use this seed in place of the file's
+    #[arg(long)]
+    seed: Option<u64>,
+}
+
+#[derive(Args)]
+struct ScratchArgs {
+    /// Where nodes and devices keep their data, in a folder that is removed afterwards [default: the temporary folder]
+    #[arg(long, value_name = "SCRATCH")]
+    dir: Option<PathBuf>,
+    /// Keep the data and the nodes' logs
+    #[arg(long)]
+    keep: bool,
+    /// The program to run nodes with [default: the `instep` beside this program]
+    #[arg(long, value_name = "FILE")]
+    instep: Option<PathBuf>,
+}
+
+#[derive(Args)]
+struct PartArgs {
+    #[command(flatten)]
+    workload: WorkloadArgs,
+    #[command(flatten)]
+    scratch: ScratchArgs,
+    /// How many parts share the devices
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    parts: u32,
+    /// Which of them this is, from 0. Without it, this process only runs nodes
+    #[arg(long, required_unless_present = "host")]
+    index: Option<usize>,
+    /// When play begins, in seconds since 1970: the same for all parts, and late enough for loading
+    #[arg(long, value_name = "SECONDS")]
+    start_at: u64,
+    /// The address of every node, in order, those that the workload adds included
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]
+    nodes: Vec<String>,
+    /// Run these nodes here, and strike them as the workload says
+    #[arg(long, value_name = "INDEX,...", value_delimiter = ',')]
+    host: Vec<usize>,
+    /// Write the record here
+    #[arg(long, value_name = "FILE")]
+    record: PathBuf,
+}
+
+#[derive(Args)]
+struct PoolArgs {
+    /// Reports of runs that broke no promise
+    #[arg(required = true)]
+    reports: Vec<PathBuf>,
+    /// Only this group of devices
+    #[arg(long, value_name = "NAME")]
+    group: Option<String>,
+}
+
+fn main() -> ExitCode {
+    // Each device takes a socket and a real one takes files too. If the limit cannot be raised, a large run says so.
+    let files = getrlimit(Resource::Nofile);
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
+    let filter = tracing_subscriber::EnvFilter::try_from_env("INSTEP_LOG").unwrap_or_else(|_| "error".into());
+    tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).init();
+    match Command::parse().execute() {
+        Ok(true) => ExitCode::SUCCESS,
+        Ok(false) => ExitCode::FAILURE,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::from(2)
+        }
+    }
+}
+
+impl Command {
+    /// Returns whether every promise held.
+    fn execute(self) -> Result<bool> {
+        let output = match self {
+            Self::Run { workload, scratch, report } => return run(workload.plan()?, &scratch, report.as_deref()),
+            Self::Merge { records, report, skew_ms } => {
+                return publish(
+                    &check(&Merged::read(&records, None)?, Duration::from_millis(skew_ms)),
+                    report.as_deref(),
+                );
+            }
+            Self::Part(part) => return part.play().map(|()| true),
+            Self::ClusterFiles { workload, nodes, out } => {
+                return write_files(&*workload.plan()?, &nodes, &ClusterFolder(out)).map(|_| true);
+            }
+            Self::Pool(reports) => serde_json::to_string_pretty(&reports.pool()?)?,
+            Self::Plot(Plot::Waits(reports)) => plot::waits(&reports.pool()?)?,
+            Self::Plot(Plot::Timeline { report }) => plot::timeline(&Report::read(&report)?)?,
+        };
+        writeln!(std::io::stdout(), "{}", output.trim_end())?;
+        Ok(true)
+    }
+}
+
+fn run(plan: Arc<Plan>, scratch: &ScratchArgs, report: Option<&Path>) -> Result<bool> {
+    if let Some(folder) = report.and_then(Path::parent).filter(|folder| !folder.as_os_str().is_empty()) {
+        std::fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))?;
+    }
+    let placement = Placement::local(&plan, scratch.program()?)?;
+    let (runtime, scratch) =
+        scratch.open(&format!("instep-fleet-{}-{:04x}", std::process::id(), rand::random::<u16>()))?;
+    let record = scratch.path().join("record");
+    play(Role { plan: plan.clone(), part: Part::WHOLE, placement, start: None, record: &record }, &scratch, runtime)?;
+    scratch.stop_nodes();
+    publish(&check(&Merged::read(&[record], Some(plan))?, Duration::ZERO), report)
+}
+
+fn publish(report: &Report, path: Option<&Path>) -> Result<bool> {
+    let written = path.map_or(Ok(()), |path| {
+        std::fs::write(path, serde_json::to_string_pretty(report)? + "\n")
+            .with_context(|| format!("cannot write {}", path.display()))
+    });
+    write!(std::io::stdout(), "{report}")?;
+    written.map(|()| report.violations.is_empty())
+}
+
+impl WorkloadArgs {
+    fn plan(&self) -> Result<Arc<Plan>> {
+        let mut workload = Workload::read(&self.workload)?;
+        workload.seed = self.seed.unwrap_or(workload.seed);
+        Plan::new(workload)
+            .map(Arc::new)
+            .with_context(|| format!("{} is not a valid workload", self.workload.display()))
+    }
+}
+
+impl ScratchArgs {
+    fn program(&self) -> Result<PathBuf> {
+        let program =
+            self.instep.clone().map_or_else(|| std::env::current_exe().map(|own| own.with_file_name("instep")), Ok)?;
+        ensure!(program.is_file(), "there is no {}: build it, or name it with --instep", program.display());
+        Ok(std::path::absolute(program)?)
+    }
+
+    /// The runtime lives until the process ends, so that devices never outlive it.
+    fn open(&self, name: &str) -> Result<(&'static tokio::runtime::Handle, Scratch)> {
+        let runtime = Box::leak(Box::new(tokio::runtime::Runtime::new()?)).handle();
+        Ok((runtime, Scratch::new(&self.dir.clone().unwrap_or_else(std::env::temp_dir), name, self.keep, runtime)?))
+    }
+}
+
+impl PartArgs {
+    fn play(self) -> Result<()> {
+        let (plan, count) = (self.workload.plan()?, self.parts as usize);
+        ensure!(self.index.is_none_or(|index| index < count), "--index must be less than --parts");
+        let part = Part { index: self.index.unwrap_or_else(|| count.saturating_add(self.host[0])), count };
+        let program = if self.host.is_empty() { PathBuf::new() } else { self.scratch.program()? };
+        let placement = Placement { addresses: self.nodes, hosted: self.host, program };
+        let start = SystemTime::UNIX_EPOCH
+            .checked_add(Duration::from_secs(self.start_at))
+            .context("--start-at is too large")?;
+        let (runtime, scratch) = self.scratch.open(&format!("instep-fleet-{}-part-{}", self.start_at, part.index))?;
+        play(Role { plan, part, placement, start: Some(start), record: &self.record }, &scratch, runtime)
+    }
+}
+
+impl PoolArgs {
+    fn pool(&self) -> Result<pool::Pooled> {
+        let read = |path: &PathBuf| {
+            let report = Report::read(path)?;
+            pool::ensure_counts(&report).with_context(|| format!("in {}", path.display())).map(|()| report)
+        };
+        pool::pool(&self.reports.iter().map(read).collect::<Result<Vec<_>>>()?, self.group.as_deref())
+    }
+}

@@ -1,0 +1,246 @@
+//! What a run will do, worked out from the workload and its seed: spaces, devices, keys, objects and moments.
+//!
+//! Every part of a split run, and the checker, derives the same plan on its own.
+
+pub mod event;
+pub mod objects;
+pub mod schedule;
+pub mod workload;
+
+use std::sync::OnceLock;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use instep_model::{Prefix, SecretKey, Selection, SpaceId, TypeName};
+use rand::SeedableRng;
+use rand_xoshiro::Xoshiro256PlusPlus;
+
+use self::objects::Preloaded;
+use self::workload::{GroupTable, TypeSet, Workload};
+use crate::link::Shape;
+
+/// The seeded generator behind every draw.
+pub type Rng = Xoshiro256PlusPlus;
+
+/// What a sequence of random numbers is for.
+#[derive(Clone, Copy)]
+pub(crate) enum Stream {
+    Event,
+    NodePick,
+    Object,
+    Writes,
+    Local,
+    Payloads,
+    AdminKey,
+    NodeKey,
+    DeviceKey,
+}
+
+/// One of the processes that share a run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Deserialize, serde::Serialize)]
+pub struct Part {
+    /// From 0. A part that only hosts nodes has an index of `count` or more.
+    pub index: usize,
+    /// How many parts there are.
+    pub count: usize,
+}
+
+impl Part {
+    /// A run in one process.
+    pub const WHOLE: Self = Self { index: 0, count: 1 };
+
+    /// Whether the `item`-th of some things dealt out in turn falls to this part.
+    pub fn has(self, item: usize) -> bool {
+        item % self.count == self.index
+    }
+}
+
+/// One space.
+pub struct SpacePlan {
+    /// Its name in the cluster.
+    pub name: String,
+    /// Its id.
+    pub id: SpaceId,
+    /// Its `[[space]]` table.
+    pub table: usize,
+    /// What the table's objects and rate are multiplied by.
+    pub scale: f64,
+    /// Preloaded objects of each type.
+    pub objects: Vec<u64>,
+    /// The indexes of its devices.
+    pub devices: Vec<usize>,
+    watched_one_in: u64,
+    preloaded: OnceLock<Vec<Vec<Preloaded>>>,
+}
+
+impl SpacePlan {
+    /// Whether every change to this tree is followed to every device.
+    pub fn watches(&self, tree: Prefix) -> bool {
+        tree.0.is_multiple_of(self.watched_one_in)
+    }
+}
+
+/// One device.
+#[derive(Clone, Copy, Debug)]
+pub struct DevicePlan {
+    /// Its place in [`Plan::devices`]; real devices come first.
+    pub index: usize,
+    /// Its `[[devices]]` table.
+    pub group: usize,
+    /// Its space.
+    pub space: usize,
+    /// Whether it is load only.
+    pub light: bool,
+    /// What it selects at first.
+    pub types: TypeSet,
+}
+
+/// A workload, spelled out.
+pub struct Plan {
+    /// The file's content.
+    pub workload: Workload,
+    /// The names of the types, by the index of their table, which the runner calls a `kind`.
+    pub types: Vec<TypeName>,
+    /// All spaces.
+    pub spaces: Vec<SpacePlan>,
+    /// All devices.
+    pub devices: Vec<DevicePlan>,
+    /// The cluster's admin key, which also signs the preloaded objects.
+    pub admin: SecretKey,
+}
+
+impl Plan {
+    /// Spells out a validated workload.
+    pub fn new(workload: Workload) -> Result<Self> {
+        let types = workload.types.iter().map(|t| TypeName::new(&t.name)).collect::<Result<_, _>>()?;
+        let admin = SecretKey::from_seed(derive(workload.seed, Stream::AdminKey, 0));
+        let mut plan = Self { workload, types, spaces: Vec::new(), devices: Vec::new(), admin };
+        plan.add_spaces()?;
+        for light in [false, true] {
+            for group in 0..plan.workload.groups.len() {
+                plan.add_devices(group, light)?;
+            }
+        }
+        Ok(plan)
+    }
+
+    fn add_spaces(&mut self) -> Result<()> {
+        let weights: Vec<f64> = self.workload.types.iter().map(|t| t.objects).collect();
+        for (table, spec) in self.workload.spaces.iter().enumerate() {
+            let rates = self.workload.events.iter().filter(|event| event.space.as_ref() == Some(&spec.name));
+            let top_rate = rates.filter_map(|event| event.changes_per_s).fold(spec.changes_per_s, f64::max);
+            for k in 0..spec.count {
+                let name = if spec.count == 1 { spec.name.clone() } else { format!("{}-{}", spec.name, k + 1) };
+                let scale = spec.scale(k);
+                self.spaces.push(SpacePlan {
+                    id: SpaceId::named(&self.admin.id(), &name),
+                    name,
+                    table,
+                    scale,
+                    objects: deal((spec.objects as f64 * scale).round() as u64, &weights),
+                    devices: Vec::new(),
+                    watched_one_in: ((top_rate * scale / self.workload.watched_per_s).ceil() as u64).max(1),
+                    preloaded: OnceLock::new(),
+                });
+            }
+        }
+        let mut names = std::collections::BTreeSet::new();
+        for space in &self.spaces {
+            ensure!(names.insert(&space.name), "two spaces would be called {:?}", space.name);
+        }
+        Ok(())
+    }
+
+    fn add_devices(&mut self, group: usize, light: bool) -> Result<()> {
+        let spec = &self.workload.groups[group];
+        let table = self.workload.space_table(&spec.space)?;
+        let types = self.workload.selection(&spec.types)?;
+        let first = self.spaces.iter().position(|space| space.table == table).context("a table has no space")?;
+        let scales: Vec<f64> = self.spaces.iter().filter(|s| s.table == table).map(|s| s.scale).collect();
+        let total = if light { spec.light } else { spec.count };
+        for (space, count) in (first..).zip(deal(total as u64, &scales)) {
+            for _ in 0..count {
+                let index = self.devices.len();
+                self.devices.push(DevicePlan { index, group, space, light, types });
+                self.spaces[space].devices.push(index);
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn rng(&self, stream: Stream, index: u64) -> Rng {
+        Rng::from_seed(derive(self.workload.seed, stream, index))
+    }
+
+    /// The key of a node. Anyone with the seed can derive it, so it suits test clusters alone.
+    pub fn node_key(&self, node: usize) -> SecretKey {
+        SecretKey::from_seed(derive(self.workload.seed, Stream::NodeKey, node as u64))
+    }
+
+    /// The key of a device.
+    pub fn device_key(&self, device: usize) -> SecretKey {
+        SecretKey::from_seed(derive(self.workload.seed, Stream::DeviceKey, device as u64))
+    }
+
+    /// How long play lasts.
+    pub fn duration(&self) -> Duration {
+        Duration::from_secs_f64(self.workload.duration_s)
+    }
+
+    /// The nodes at the start and all that are added later.
+    pub fn all_nodes(&self) -> usize {
+        self.workload.nodes + self.workload.nodes_added_by(f64::INFINITY)
+    }
+
+    /// The table of a device's group.
+    pub fn group_of(&self, device: usize) -> &GroupTable {
+        &self.workload.groups[self.devices[device].group]
+    }
+
+    /// A device's link.
+    pub fn shape_of(&self, device: usize) -> Shape {
+        let group = self.group_of(device);
+        Shape {
+            one_way: Duration::from_secs_f64(group.rtt_ms / 2_000.0),
+            bytes_per_s: group.mbit_s.map(|mbit_s| mbit_s * 125_000.0),
+        }
+    }
+
+    /// How evidence names a device.
+    pub fn device_name(&self, device: usize) -> String {
+        let light = if self.devices[device].light { "light " } else { "" };
+        format!("{light}device {device} ({})", self.group_of(device).name)
+    }
+
+    /// The index of a type's table.
+    pub fn kind_of(&self, ty: &TypeName) -> Option<usize> {
+        self.types.iter().position(|name| name == ty)
+    }
+
+    /// A set of types as the product takes it.
+    pub fn selection(&self, types: TypeSet) -> Selection {
+        match types {
+            TypeSet::ALL => Selection::All,
+            _ => types.iter(self.types.len()).map(|kind| self.types[kind].clone()).collect(),
+        }
+    }
+}
+
+fn derive(seed: u64, stream: Stream, index: u64) -> [u8; 32] {
+    blake3::hash([seed.to_le_bytes(), (stream as u64).to_le_bytes(), index.to_le_bytes()].as_flattened()).into()
+}
+
+/// Splits `total` in proportion to `weights`, by largest remainder.
+fn deal(total: u64, weights: &[f64]) -> Vec<u64> {
+    let sum = weights.iter().sum::<f64>().max(f64::MIN_POSITIVE);
+    let exact: Vec<f64> = weights.iter().map(|weight| total as f64 * weight / sum).collect();
+    let mut shares: Vec<u64> = exact.iter().map(|&share| share as u64).collect();
+    let mut order: Vec<usize> = (0..weights.len()).collect();
+    order.sort_by(|&a, &b| exact[b].fract().total_cmp(&exact[a].fract()));
+    let left = total.saturating_sub(shares.iter().sum());
+    order.into_iter().take(left as usize).for_each(|index| shares[index] += 1);
+    shares
+}
+
+#[cfg(test)]
+mod tests;

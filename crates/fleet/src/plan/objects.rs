@@ -1,0 +1,114 @@
+//! The preloaded objects. Each follows from the seed, so that it can be made again wherever it has to be checked.
+
+use bytes::Bytes;
+use instep_model::limits::{CHUNK_BYTES, INLINE_PAYLOAD_BYTES};
+use instep_model::{
+    Body, Change, Heads, Kind, Payload, Prefix, Root, Signature, TreeId, chunk_hash, large_payload_hash,
+};
+use rand::Rng;
+use rayon::prelude::*;
+
+use super::{Plan, Stream};
+use crate::record::{Fingerprint, Mark};
+
+/// The informational time of every preloaded change: the start of 2026.
+const TIME_MS: u64 = 1_767_225_600_000;
+
+/// What the runner remembers of a preloaded object.
+#[derive(Clone, Copy, Debug)]
+pub struct Preloaded {
+    /// Its id.
+    pub id: TreeId,
+    /// Its one head.
+    pub head: Mark,
+    /// Its id, history and payloads.
+    pub content: Fingerprint,
+}
+
+/// A preloaded object in full.
+pub struct Object {
+    /// Its root.
+    pub root: Root,
+    /// A chain of changes, each with its payload's bytes.
+    pub changes: Vec<(Change, Bytes)>,
+}
+
+impl Plan {
+    /// Makes the `index`-th object of a type. Signing takes most of the time and changes no id, so it is optional.
+    pub fn object(&self, space: usize, kind: usize, index: u64, signed: bool) -> Object {
+        let spec = &self.workload.types[kind];
+        let mut rng = self.rng(Stream::Object, (space as u64) << 40 | (kind as u64) << 32 | index);
+        let author = self.admin.id();
+        let root = Root { space: self.spaces[space].id, ty: self.types[kind].clone(), author, nonce: rng.random() };
+        let tree = root.id();
+        let mut head = tree.as_change();
+        let changes = (0..log_uniform(spec.history, &mut rng)).map(|_| {
+            let bytes = random_payload(spec.bytes, &mut rng);
+            let (parents, payload, kind) = (Heads::one(head), payload_of(&bytes), Kind::Opaque);
+            let change = if signed {
+                Change::sign(&self.admin, tree, parents, TIME_MS, kind, payload)
+            } else {
+                let signature = Signature([0; 64]);
+                Change::new(tree, Body { parents, author, time_ms: TIME_MS, kind, payload, signature })
+            };
+            let change = change.expect("a workload's limits are within the model's");
+            head = change.id();
+            (change, bytes)
+        });
+        Object { changes: changes.collect(), root }
+    }
+
+    /// A space's preloaded objects of one type, in order of id. The first call for a space works them all out.
+    pub fn preloaded(&self, space: usize, kind: usize) -> &[Preloaded] {
+        let cell = &self.spaces[space].preloaded;
+        if cell.get().is_none() {
+            // Not `get_or_init`: a pool thread that waits inside it may pick up work that calls it again.
+            let _ = cell.set((0..self.types.len()).map(|kind| self.summarise(space, kind)).collect());
+        }
+        &cell.wait()[kind]
+    }
+
+    /// The preloaded object with this prefix.
+    pub fn find_preloaded(&self, space: usize, kind: usize, tree: Prefix) -> Option<&Preloaded> {
+        let objects = self.preloaded(space, kind);
+        objects.binary_search_by_key(&tree, |object| object.id.prefix()).ok().map(|at| &objects[at])
+    }
+
+    fn summarise(&self, space: usize, kind: usize) -> Vec<Preloaded> {
+        let summarise = |index| {
+            let object = self.object(space, kind, index, false);
+            let id = object.root.id();
+            let mut summary = Preloaded { id, head: Mark::of(&id.0), content: Fingerprint::of_stub(id) };
+            for (change, bytes) in &object.changes {
+                summary.head = change.id().into();
+                summary.content.add(summary.head, &Mark::all(&change.parents), Mark::of(bytes));
+            }
+            summary
+        };
+        let mut objects: Vec<_> = (0..self.spaces[space].objects[kind]).into_par_iter().map(summarise).collect();
+        objects.par_sort_unstable_by_key(|object| object.id);
+        objects
+    }
+}
+
+/// Incompressible bytes, of a length that is log-uniform in `range`.
+pub fn random_payload(range: [u64; 2], rng: &mut impl Rng) -> Bytes {
+    let mut bytes = vec![0; log_uniform(range, rng) as usize];
+    rng.fill_bytes(&mut bytes);
+    bytes.into()
+}
+
+/// A log-uniform number, rounded up or down at random so that the mean is kept.
+pub(super) fn log_uniform([low, high]: [u64; 2], rng: &mut impl Rng) -> u64 {
+    let least = (low as f64).max(0.5);
+    let exact = least * (high as f64 / least).powf(rng.random());
+    ((exact + rng.random::<f64>()) as u64).clamp(low, high)
+}
+
+fn payload_of(bytes: &Bytes) -> Payload {
+    if bytes.len() <= INLINE_PAYLOAD_BYTES {
+        return Payload::Inline(bytes.clone());
+    }
+    let chunks: Vec<_> = bytes.chunks(CHUNK_BYTES).map(chunk_hash).collect();
+    Payload::Large { len: bytes.len() as u64, hash: large_payload_hash(bytes.len() as u64, &chunks) }
+}

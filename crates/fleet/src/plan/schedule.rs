@@ -1,0 +1,245 @@
+//! Unrolls a workload's events into one list of moments. It depends on the seed alone, so every part has the same.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use instep_model::{OWNERS, limits::NODES};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use super::event::{CutFrom, Event, NodePick, Verb};
+use super::workload::TypeSet;
+use super::{Plan, Stream};
+
+const MAX_MOMENTS: usize = 20_000_000;
+
+/// Something that happens at a time of play.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Moment {
+    /// Time since play began. Faults that outlast play end at its end.
+    pub at: Duration,
+    /// What happens.
+    pub action: Action,
+}
+
+/// What a moment does.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Action {
+    /// Acts on the device with this index.
+    Device(usize, DeviceAction),
+    /// Sets the rate of the space with this index.
+    Rate(usize, f64),
+    /// Acts on the cluster.
+    Node(NodeAction),
+}
+
+/// What happens to one device. Faults may overlap, and each beginning has its own end.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum DeviceAction {
+    /// Its link goes silent.
+    Offline,
+    /// One `Offline` ends.
+    Online,
+    /// It dies.
+    Crash,
+    /// One `Crash` ends.
+    Restart,
+    /// It loses its cursors.
+    Forget,
+    /// It selects these types.
+    Select(TypeSet),
+}
+
+impl std::fmt::Display for DeviceAction {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(match self {
+            Self::Offline => "go offline",
+            Self::Online => "come back",
+            Self::Crash => "crash",
+            Self::Restart => "restart",
+            Self::Forget => "forget",
+            Self::Select(_) => "select",
+        })
+    }
+}
+
+/// What happens to the cluster.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum NodeAction {
+    /// A fault begins.
+    Strike {
+        /// Names the fault for its `Lift`, and seeds a random pick.
+        id: usize,
+        /// Its victim.
+        pick: NodePick,
+        /// Its kind.
+        fault: NodeFault,
+    },
+    /// The fault with this id ends.
+    Lift(usize),
+    /// A node joins.
+    Add,
+    /// A node leaves.
+    Remove {
+        /// Seeds a random pick.
+        id: usize,
+        /// Which.
+        pick: NodePick,
+    },
+}
+
+/// A fault of a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NodeFault {
+    /// Killed, keeping its disk.
+    Kill,
+    /// Frozen.
+    Pause,
+    /// Killed, losing its disk.
+    Wipe,
+    /// Killed, and its disk put back to the start of play.
+    Rewind,
+    /// Silently cut off.
+    Isolate(CutFrom),
+}
+
+/// Lists all moments of `plan` in order of time.
+pub fn unroll(plan: &Plan) -> Result<Vec<Moment>> {
+    let mut list = List { plan, moments: Vec::new() };
+    for (index, event) in plan.workload.events.iter().enumerate() {
+        let mut rng = plan.rng(Stream::Event, index as u64);
+        for at_s in event.occurrences(plan.workload.duration_s) {
+            list.add(event, at_s, &mut rng)?;
+            ensure!(list.moments.len() <= MAX_MOMENTS, "the events add up to more than {MAX_MOMENTS} moments");
+        }
+    }
+    list.moments.sort_by_key(|moment| moment.at);
+    let mut nodes = plan.workload.nodes;
+    for moment in &list.moments {
+        match moment.action {
+            Action::Node(NodeAction::Add) => nodes += 1,
+            Action::Node(NodeAction::Remove { .. }) => nodes -= 1,
+            _ => {}
+        }
+        ensure!(
+            (OWNERS..=NODES).contains(&nodes),
+            "at {:?} the cluster would have {nodes} nodes: it needs {OWNERS} to {NODES}",
+            moment.at
+        );
+    }
+    Ok(list.moments)
+}
+
+struct List<'a> {
+    plan: &'a Plan,
+    moments: Vec<Moment>,
+}
+
+impl List<'_> {
+    fn push(&mut self, at_s: f64, action: Action) {
+        let at = Duration::from_secs_f64(at_s.min(self.plan.workload.duration_s));
+        self.moments.push(Moment { at, action });
+    }
+
+    fn add(&mut self, event: &Event, at_s: f64, rng: &mut impl Rng) -> Result<()> {
+        let workload = &self.plan.workload;
+        let lasts_s = event.for_s.unwrap_or(f64::INFINITY);
+        let id = self.moments.len();
+        if let Some(group) = &event.devices {
+            let (begin, end) = match (event.verb, &event.types) {
+                (Verb::Offline, _) => (DeviceAction::Offline, Some(DeviceAction::Online)),
+                (Verb::Crash, _) => (DeviceAction::Crash, Some(DeviceAction::Restart)),
+                (_, Some(types)) => (DeviceAction::Select(workload.selection(types)?), None),
+                (_, None) => (DeviceAction::Forget, None),
+            };
+            for device in self.pick(workload.group(group)?, event.share.unwrap_or(1.0), rng) {
+                let at_s = at_s + rng.random::<f64>() * event.spread_s.unwrap_or(0.0);
+                if at_s < workload.duration_s {
+                    self.push(at_s, Action::Device(device, begin));
+                    if let Some(end) = end {
+                        self.push(at_s + lasts_s, Action::Device(device, end));
+                    }
+                }
+            }
+        } else if let (Some(name), Some(changes_per_s)) = (&event.space, event.changes_per_s) {
+            let table = workload.space_table(name)?;
+            for (index, space) in self.plan.spaces.iter().enumerate().filter(|(_, space)| space.table == table) {
+                self.push(at_s, Action::Rate(index, changes_per_s * space.scale));
+            }
+        } else if let Some(pick) = event.node {
+            let fault = match event.verb {
+                Verb::KillNode => NodeFault::Kill,
+                Verb::PauseNode => NodeFault::Pause,
+                Verb::WipeNode => NodeFault::Wipe,
+                Verb::RewindNode => NodeFault::Rewind,
+                Verb::IsolateNode => NodeFault::Isolate(event.from.unwrap_or_default()),
+                _ => {
+                    self.push(at_s, Action::Node(NodeAction::Remove { id, pick }));
+                    return Ok(());
+                }
+            };
+            self.push(at_s, Action::Node(NodeAction::Strike { id, pick, fault }));
+            self.push(at_s + lasts_s, Action::Node(NodeAction::Lift(id)));
+        } else {
+            self.push(at_s, Action::Node(NodeAction::Add));
+        }
+        Ok(())
+    }
+
+    /// Draws `share` of a group's real devices and of its light ones, each rounded up.
+    fn pick(&self, group: usize, share: f64, rng: &mut impl Rng) -> Vec<usize> {
+        // Keeps 0.07 × 100 = 7.000000000000001 from rounding up to 8.
+        const ROUNDING_SLACK: f64 = 1e-9;
+        let mut picked = Vec::new();
+        for light in [false, true] {
+            let devices = self.plan.devices.iter();
+            let pool: Vec<usize> = devices.filter(|d| d.group == group && d.light == light).map(|d| d.index).collect();
+            let count = (pool.len() as f64 * share - ROUNDING_SLACK).ceil() as usize;
+            picked.extend(pool.choose_multiple(rng, count));
+        }
+        picked
+    }
+}
+
+/// Which faults are upon a device, and what it selects.
+#[derive(Clone, Copy, Debug)]
+pub struct Condition {
+    offline: u32,
+    crashed: u32,
+    /// Its present selection.
+    pub types: TypeSet,
+}
+
+impl Condition {
+    /// A healthy device that selects `types`.
+    pub fn new(types: TypeSet) -> Self {
+        Self { offline: 0, crashed: 0, types }
+    }
+
+    /// Takes `action` into account.
+    pub fn apply(&mut self, action: DeviceAction) {
+        match action {
+            DeviceAction::Offline => self.offline += 1,
+            DeviceAction::Online => self.offline -= 1,
+            DeviceAction::Crash => self.crashed += 1,
+            DeviceAction::Restart => self.crashed -= 1,
+            DeviceAction::Select(types) => self.types = types,
+            DeviceAction::Forget => {}
+        }
+    }
+
+    /// Whether its process runs.
+    pub fn is_alive(&self) -> bool {
+        self.crashed == 0
+    }
+
+    /// Whether its link carries anything.
+    pub fn is_linked(&self) -> bool {
+        self.offline == 0
+    }
+
+    /// Whether it runs and has its link.
+    pub fn is_online(&self) -> bool {
+        self.is_alive() && self.is_linked()
+    }
+}

@@ -1,0 +1,108 @@
+//! Workload files, and what follows from them.
+
+use std::path::Path;
+
+use proptest::prelude::*;
+
+use super::objects::log_uniform;
+use super::schedule::{Action, DeviceAction, unroll};
+use super::*;
+
+const SMOKE: &str = include_str!("../../../../workloads/smoke.toml");
+const TYPES: &str = include_str!("../../../../workloads/types.toml");
+
+fn plan_of(text: &str) -> Result<Plan> {
+    Plan::new(Workload::parse(text, |_| Ok(TYPES.into()))?)
+}
+
+fn refusal(text: &str) -> String {
+    format!("{:#}", plan_of(text).and_then(|plan| unroll(&plan)).expect_err("it should be refused"))
+}
+
+#[test]
+fn every_shipped_workload_unrolls_and_survives_its_record_form() {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
+    for name in ["smoke", "headline", "faults", "widen", "larkspur"] {
+        let workload = Workload::read(&folder.join(name).with_extension("toml")).unwrap();
+        assert_eq!(Workload::from_json(&workload.to_json()).unwrap().to_json(), workload.to_json());
+        assert!(!unroll(&Plan::new(workload).unwrap()).unwrap().is_empty());
+    }
+}
+
+#[test]
+fn a_mistake_is_named() {
+    for (from, to, named) in [
+        ("zipf =", "zipff =", "zipff"),
+        ("do = \"forget\"", "do = \"explode\"", "explode"),
+        ("do = \"forget\"", "do = \"forget\"\nfor_s = 1", "does not take the key `for_s`"),
+        ("node = \"busiest\"", "", "needs the key `node`"),
+        ("node = \"busiest\"", "node = 3", "no node 3"),
+        ("node = \"busiest\"", "node = \"idlest\"", "an index, \"any\" or \"busiest\""),
+        ("types = \"all\"", "types = [\"poem\"]", "no type \"poem\""),
+        ("types = \"all\"", "types = \"photo\"", "not \"photo\""),
+        ("share = 0.7", "share = 7", "`share` must be from 0 to 1"),
+        ("duration_s = 20", "duration_s = nan", "`duration_s`"),
+        ("name = \"spare\"", "name = \"crew\"", "are called \"crew\""),
+        ("do = \"kill_node\"\nnode = \"busiest\"\nfor_s = 5", "do = \"remove_node\"\nnode = 0", "would have 2 nodes"),
+    ] {
+        let refusal = refusal(&SMOKE.replacen(from, to, 1));
+        assert!(refusal.contains(named), "{refusal}");
+    }
+}
+
+#[test]
+fn things_are_dealt_out_by_falloff_and_largest_remainder() {
+    let plan = plan_of(&SMOKE.replace("zipf = 0.8", "count = 3\nfalloff = 1")).unwrap();
+    let objects: Vec<u64> = plan.spaces.iter().map(|space| space.objects.iter().sum()).collect();
+    assert_eq!(objects, [20_000, 10_000, 6_667]);
+    let crew = |space, light| plan.devices.iter().filter(|d| (d.group, d.space, d.light) == (1, space, light)).count();
+    assert_eq!([0, 1, 2].map(|space| crew(space, false)), [3, 2, 1]);
+    assert_eq!([0, 1, 2].map(|space| crew(space, true)), [11, 5, 4]);
+}
+
+#[test]
+fn a_share_is_rounded_up_for_real_and_light_apart_and_faults_end_with_play() {
+    let plan = plan_of(&SMOKE.replace("for_s = 6", "for_s = 600")).unwrap();
+    let moments = unroll(&plan).unwrap();
+    assert_eq!(moments, unroll(&plan).unwrap());
+    let returns = moments.iter().filter_map(|moment| match moment.action {
+        Action::Device(device, DeviceAction::Online) => Some((moment.at, plan.devices[device].light)),
+        _ => None,
+    });
+    let returns: Vec<_> = returns.collect();
+    assert!(returns.iter().all(|(at, _)| *at == plan.duration()));
+    assert_eq!([false, true].map(|light| returns.iter().filter(|(_, is)| *is == light).count()), [5, 14]);
+}
+
+#[test]
+fn rounding_keeps_the_mean_of_a_log_uniform_draw() {
+    let mut rng = super::Rng::seed_from_u64(1);
+    let mean = (0..100_000).map(|_| log_uniform([1, 4], &mut rng)).sum::<u64>() as f64 / 100_000.0;
+    assert!((mean - 3.0 / 4f64.ln()).abs() < 0.01, "{mean}");
+}
+
+#[test]
+fn an_object_has_the_same_ids_signed_or_not() {
+    let plan = plan_of(SMOKE).unwrap();
+    for kind in 0..plan.types.len() {
+        let [signed, unsigned] = [true, false].map(|signed| plan.object(0, kind, 0, signed).changes);
+        assert!(signed.iter().all(|(change, _)| change.is_signed()));
+        assert!(signed.iter().map(|(change, _)| change.id()).eq(unsigned.iter().map(|(change, _)| change.id())));
+    }
+}
+
+proptest! {
+    #[test]
+    fn no_value_makes_planning_panic(
+        line in any::<prop::sample::Index>(),
+        value in prop::sample::select(&["0", "-1", "0.5", "1e-300", "1e300", "inf", "nan", "9223372036854775807", "\"\"", "[]", "[0, 0]"][..]),
+    ) {
+        let text = SMOKE.replace("types_from = \"types.toml\"", "") + TYPES;
+        let mut lines: Vec<String> = text.lines().filter(|line| !line.starts_with('#')).map(str::to_owned).collect();
+        let line = line.get_mut(&mut lines);
+        if let Some((key, _)) = line.split_once('=') {
+            *line = format!("{key}= {value}");
+        }
+        let _ = plan_of(&lines.join("\n")).and_then(|plan| unroll(&plan));
+    }
+}

@@ -1,0 +1,271 @@
+//! A light device: its own key, link and connection, and the real protocol, but no store.
+//!
+//! It asks for what a real device with cursors would, and reads it all. It looks inside a batch only as far as it must
+//! to know what else a real device would go on to fetch.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use bytes::Bytes;
+use instep_model::limits::INLINE_PAYLOAD_BYTES;
+use instep_model::{NodeIndex, OWNERS, SpaceId, TypeName};
+use instep_net::{Client, Session};
+use instep_wire::limits::DEFAULT_BEAT;
+use instep_wire::{BatchReader, Channel, Cut, End, ToDevice, ToNode};
+use rand::seq::IndexedRandom;
+use tokio::sync::{mpsc, watch};
+use tokio::time::Instant;
+
+use super::downloads::{Downloads, Got, large_payload, until};
+use super::station::{Cue, Duties, Station};
+use crate::plan::workload::{Start, TypeSet};
+
+const CHANNEL: Channel = 1;
+const FIRST_BACK_OFF: Duration = Duration::from_millis(100);
+const LONGEST_BACK_OFF: Duration = Duration::from_secs(10);
+/// About how many trees a standard page holds.
+const TREES_PER_PAGE: u64 = 384;
+
+/// The run's hold on a light device. Dropping it stops the device.
+pub struct Light {
+    pub in_step: watch::Receiver<bool>,
+    cues: mpsc::UnboundedSender<Cue>,
+}
+
+impl Light {
+    pub fn spawn(station: Station) -> Self {
+        let (cues, inbox) = mpsc::unbounded_channel();
+        let (stage, device, in_step) = (station.stage.clone(), station.device, station.watch());
+        let mut client = Client::new(stage.plan.device_key(device.index), stage.cluster.map_in_force());
+        client.dialer = station.dialer();
+        let (space, empty) =
+            (stage.plan.spaces[device.space].id, stage.plan.group_of(device.index).start == Start::Empty);
+        let actor = Actor {
+            client,
+            space,
+            connection: None,
+            dial_at: None,
+            failures: 0,
+            redirected: Vec::new(),
+            last_node: None,
+            cursors: BTreeMap::new(),
+            trees: BTreeMap::new(),
+            unlisted: empty,
+            filled: if empty { TypeSet::NONE } else { device.types },
+            owed_trees: BTreeMap::new(),
+            downloads: Downloads::new(space),
+            catching_up: false,
+            station,
+        };
+        stage.runtime.clone().spawn(async move {
+            if let Err(error) = actor.run(inbox).await {
+                stage.fail(format!("{} failed: {error:#}", stage.plan.device_name(device.index)));
+            }
+        });
+        Self { in_step, cues }
+    }
+
+    pub fn cue(&self, cue: Cue) {
+        // A device that has failed is on record as such.
+        let _ = self.cues.send(cue);
+    }
+}
+
+struct Connection {
+    session: Session,
+    started: bool,
+    /// The token of the last barrier asked for, and whether a beat has covered it.
+    token: u64,
+    covered: bool,
+}
+
+struct Actor {
+    station: Station,
+    client: Client,
+    space: SpaceId,
+    connection: Option<Connection>,
+    dial_at: Option<Instant>,
+    failures: u32,
+    redirected: Vec<NodeIndex>,
+    last_node: Option<NodeIndex>,
+    cursors: BTreeMap<TypeName, Cut>,
+    /// How many trees of each type the node has.
+    trees: BTreeMap<TypeName, u64>,
+    /// Whether it has yet to ask for the index.
+    unlisted: bool,
+    /// The types whose content it has, or has asked for.
+    filled: TypeSet,
+    /// Selected trees for which it got heads alone. It knows no ids to pull, so it fetches pages of as many trees.
+    owed_trees: BTreeMap<TypeName, u64>,
+    downloads: Downloads,
+    catching_up: bool,
+}
+
+impl Actor {
+    async fn run(mut self, mut cues: mpsc::UnboundedReceiver<Cue>) -> Result<()> {
+        if self.station.starts_early() {
+            self.perform(Duties { start: true, sync: Some(Duration::ZERO), ..Duties::default() });
+        }
+        loop {
+            let (connection, paused_until) = (&mut self.connection, self.downloads.paused_until);
+            let paused_until = paused_until.filter(|_| connection.as_ref().is_some_and(|open| open.started));
+            let message = async {
+                match connection {
+                    Some(connection) => connection.session.receive().await,
+                    None => std::future::pending().await,
+                }
+            };
+            tokio::select! {
+                cue = cues.recv() => {
+                    let Some(cue) = cue else { return Ok(()) };
+                    let duties = self.station.take(cue);
+                    self.perform(duties);
+                }
+                message = message => match message {
+                    Ok(message) => self.receive(message)?,
+                    Err(_) => self.redial(),
+                },
+                () = until(self.dial_at) => self.dial(),
+                () = until(paused_until) => {}
+            }
+            self.advance()?;
+        }
+    }
+
+    fn perform(&mut self, duties: Duties) {
+        let (stage, types) = (self.station.stage.clone(), self.station.types());
+        if duties.die {
+            self.hang_up();
+            self.dial_at = None;
+        }
+        if duties.select {
+            self.filled = self.filled.and(types);
+            self.downloads.narrow(|ty| stage.plan.kind_of(ty).is_none_or(|kind| types.has(kind)));
+            if let Some(connection) = &mut self.connection {
+                connection.session.send(&ToNode::Select { channel: CHANNEL, selection: stage.plan.selection(types) });
+            }
+        }
+        self.station.relink();
+        self.catching_up = duties.sync.is_some() || (self.catching_up && self.station.condition.is_online());
+        if duties.start || (duties.wake && !self.connection.as_ref().is_some_and(|open| open.started)) {
+            self.failures = 0;
+            self.dial();
+        } else if let Some(connection) = self.connection.as_mut().filter(|_| duties.sync.is_some()) {
+            (connection.token, connection.covered) = (connection.token + 1, false);
+            connection.session.send(&ToNode::Sync { channel: CHANNEL, token: connection.token });
+        }
+    }
+
+    fn hang_up(&mut self) {
+        self.connection = None;
+        self.downloads.lost();
+    }
+
+    /// Tries each owner without delay, and then backs off.
+    fn redial(&mut self) {
+        self.hang_up();
+        self.failures += 1;
+        let back_off = match self.failures.checked_sub(OWNERS as u32) {
+            Some(rounds) => LONGEST_BACK_OFF.min(FIRST_BACK_OFF * (1 << rounds.min(16))),
+            None => Duration::ZERO,
+        };
+        self.dial_at = Some(Instant::now() + back_off.mul_f64(rand::random_range(0.5..1.0)));
+    }
+
+    fn dial(&mut self) {
+        self.hang_up();
+        let map = self.client.map();
+        let mut nodes = std::mem::take(&mut self.redirected);
+        nodes.retain(|&node| map.node(node).is_some());
+        if nodes.is_empty() {
+            nodes.extend(
+                map.owners(&self.space).into_iter().filter(|&node| self.failures == 0 || Some(node) != self.last_node),
+            );
+        }
+        let node = nodes.choose(&mut rand::rng()).and_then(|&node| map.node(node)).expect("owners are in the map");
+        let mut session = self.client.session(node);
+        session.send(&ToNode::Subscribe {
+            channel: CHANNEL,
+            space: self.space,
+            selection: self.station.stage.plan.selection(self.station.types()),
+            beat_ms: DEFAULT_BEAT.as_millis() as u32,
+            cursors: self.cursors.clone().into_iter().collect(),
+        });
+        self.connection = Some(Connection { session, started: false, token: 0, covered: false });
+        (self.last_node, self.dial_at) = (Some(node.index), None);
+    }
+
+    fn receive(&mut self, message: ToDevice) -> Result<()> {
+        let Some(connection) = &mut self.connection else { return Ok(()) };
+        match message {
+            ToDevice::Started { types, .. } => (connection.started, self.trees) = (true, types.into_iter().collect()),
+            ToDevice::Feed { ty, batch, cursor, state, .. } => {
+                self.look_into(&ty, &batch)?;
+                self.trees.extend(state.map(|state| (ty.clone(), state.trees)));
+                self.cursors.entry(ty).or_default().advance(&cursor);
+            }
+            ToDevice::Beat { token, .. } => {
+                (connection.covered, self.failures) = (token >= connection.token, 0);
+                for (ty, owed) in self.owed_trees.iter_mut().filter(|(_, owed)| **owed >= TREES_PER_PAGE) {
+                    self.downloads.page(ty, self.trees.get(ty).copied().unwrap_or(0), Some(*owed / TREES_PER_PAGE));
+                    *owed %= TREES_PER_PAGE;
+                }
+            }
+            ToDevice::Ended { why: End::NotAMember, .. } => bail!("a node says that it is not a member"),
+            ToDevice::Ended { why, .. } => {
+                if let End::Redirect(nodes) = why {
+                    self.redirected = nodes;
+                }
+                self.redial();
+            }
+            answer => {
+                if let Some(Got::Page(ty, batch)) = self.downloads.answered(answer)? {
+                    self.look_into(&ty, &batch)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Notes the large payloads, and the heads without content, in a batch of a selected type.
+    fn look_into(&mut self, ty: &TypeName, batch: &Bytes) -> Result<()> {
+        let plan = &self.station.stage.plan;
+        let Some(kind) = plan.kind_of(ty).filter(|&kind| self.station.types().has(kind)) else { return Ok(()) };
+        let may_be_large = plan.workload.types[kind].bytes[1] > INLINE_PAYLOAD_BYTES as u64;
+        let (mut items, mut has_content) = (0, false);
+        for item in BatchReader::new(batch, self.space, ty)? {
+            let item = item?;
+            items += 1;
+            has_content |= item.body().is_some();
+            large_payload(&item, self.space, ty).inspect(|key| self.downloads.payload(key));
+            if has_content && !may_be_large {
+                break;
+            }
+        }
+        if !has_content && items > 0 {
+            *self.owed_trees.entry(ty.clone()).or_default() += items;
+        }
+        Ok(())
+    }
+
+    /// Asks for whatever is missing, and notices when nothing is.
+    fn advance(&mut self) -> Result<()> {
+        let Some(connection) = self.connection.as_mut().filter(|open| open.started) else { return Ok(()) };
+        let (plan, types) = (&self.station.stage.plan, self.station.types());
+        if std::mem::take(&mut self.unlisted) {
+            self.trees.iter().for_each(|(ty, &trees)| self.downloads.list(ty, trees));
+        }
+        for kind in types.without(std::mem::replace(&mut self.filled, types)).iter(plan.types.len()) {
+            let ty = &plan.types[kind];
+            self.trees.get(ty).inspect(|&&trees| self.downloads.page(ty, trees, None));
+        }
+        while let Some(request) = self.downloads.next_request(CHANNEL)? {
+            connection.session.send(&request);
+        }
+        if connection.covered && self.downloads.is_done() && std::mem::take(&mut self.catching_up) {
+            self.station.claim(self.station.stage.recorder.now(), true);
+        }
+        Ok(())
+    }
+}

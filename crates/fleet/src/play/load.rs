@@ -1,0 +1,114 @@
+//! The load phase: creating the spaces, granting the devices, and saving the preloaded objects.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use foldhash::HashMap;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use instep_model::Role;
+use instep_wire::Record;
+
+use super::Stage;
+use crate::plan::Plan;
+
+/// Objects are made and offered in lots of about this many bytes.
+const LOT_BYTES: f64 = 8e6;
+/// What a change takes besides its payload.
+const CHANGE_BYTES: f64 = 200.0;
+const MOST_LOTS_AT_ONCE: usize = 12;
+const SPACES_AT_ONCE: usize = 32;
+
+/// Some objects of one type.
+struct Lot {
+    space: usize,
+    kind: usize,
+    objects: std::ops::Range<u64>,
+}
+
+/// Loads the spaces that fall to this part.
+pub async fn fill(stage: &Stage) -> Result<()> {
+    let plan = &stage.plan;
+    let spaces = || (0..plan.spaces.len()).filter(|&space| stage.part.has(space));
+    stream::iter(spaces()).map(Ok).try_for_each_concurrent(SPACES_AT_ONCE, |space| create(stage, space)).await?;
+    let at_once = std::thread::available_parallelism().map_or(1, usize::from).clamp(3, MOST_LOTS_AT_ONCE);
+    let offers = spaces().flat_map(|space| lots(plan, space)).map(|lot| {
+        let (plan, admin) = (plan.clone(), stage.cluster.admin.clone());
+        tokio::spawn(async move {
+            let (records, large) = tokio::task::block_in_place(|| lot.sign(&plan));
+            let offer =
+                admin.offer_with_payloads(plan.spaces[lot.space].id, &records, |key| large.get(&key.hash).cloned());
+            offer.await.with_context(|| format!("cannot load {}", plan.spaces[lot.space].name))
+        })
+    });
+    stream::iter(offers).buffer_unordered(at_once).map(|offered| offered?).try_collect().await
+}
+
+async fn create(stage: &Stage, space: usize) -> Result<()> {
+    let (plan, admin) = (&stage.plan, &stage.cluster.admin);
+    let space = &plan.spaces[space];
+    admin.create_space(&space.name).await.with_context(|| format!("cannot create {}", space.name))?;
+    for (role, writes) in [(Role::Writer, true), (Role::Reader, false)] {
+        let devices = space.devices.iter().filter(|&&device| plan.group_of(device).writes == writes);
+        let ids: Vec<_> = devices.map(|&device| plan.device_key(device).id()).collect();
+        if !ids.is_empty() {
+            admin.set_role(space.id, &ids, Some(role)).await.with_context(|| format!("cannot grant {}", space.name))?;
+        }
+    }
+    Ok(())
+}
+
+fn lots(plan: &Plan, space: usize) -> impl Iterator<Item = Lot> {
+    plan.workload.types.iter().enumerate().flat_map(move |(kind, spec)| {
+        let middle = |[low, high]: [u64; 2]| (low + high) as f64 / 2.0;
+        let size = ((LOT_BYTES / (middle(spec.history) * (middle(spec.bytes) + CHANGE_BYTES))) as u64).max(1);
+        let count = plan.spaces[space].objects[kind];
+        (0..count).step_by(size as usize).map(move |first| Lot { space, kind, objects: first..count.min(first + size) })
+    })
+}
+
+impl Lot {
+    /// The lot's changes, and the bytes of its large payloads.
+    fn sign(&self, plan: &Plan) -> (Vec<Record>, HashMap<instep_model::PayloadHash, bytes::Bytes>) {
+        let (mut records, mut large) = (Vec::new(), HashMap::default());
+        for index in self.objects.clone() {
+            let object = plan.object(self.space, self.kind, index, true);
+            for (change, bytes) in object.changes {
+                let nonce = change.is_first().then_some(object.root.nonce);
+                let record = Record { ty: object.root.ty.clone(), nonce, change };
+                large.extend(record.large_payload(object.root.space).map(|key| (key.hash, bytes)));
+                records.push(record);
+            }
+        }
+        (records, large)
+    }
+}
+
+/// Waits until all owners of each of `spaces` have its members and its objects, whichever part loads them.
+pub async fn await_filled(stage: &Stage, spaces: &[usize]) -> Result<()> {
+    let (plan, cluster) = (&stage.plan, &stage.cluster);
+    let map = cluster.map_in_force();
+    let mut waiting: Vec<_> = spaces.iter().map(|&space| &plan.spaces[space]).collect();
+    loop {
+        let (held, statuses) = tokio::join!(cluster.spaces(), cluster.statuses());
+        let has_payloads = |node| statuses.get(&node).is_some_and(|status| status.missing_payloads == 0);
+        waiting.retain(|space| {
+            let objects: u64 = space.objects.iter().sum();
+            let has_all =
+                |node| held.get(&(node, space.id)).is_some_and(|held| held.objects >= objects) && has_payloads(node);
+            !map.owners(&space.id).into_iter().all(has_all)
+        });
+        if waiting.is_empty() {
+            break;
+        }
+        tokio::time::sleep(Duration::from_millis(200) * stage.part.count.min(10) as u32).await;
+    }
+    // Objects follow the grants, so only a space without objects can be there before its members are.
+    for space in
+        spaces.iter().map(|&space| &plan.spaces[space]).filter(|space| space.objects.iter().all(|&count| count == 0))
+    {
+        while cluster.admin.members(space.id).await?.iter().count() < space.devices.len() {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,451 @@
+//! Playing one part of a run: load, play, settle, and the last reading of its replicas. It leaves a record, and no verdict.
+
+mod audit;
+mod downloads;
+mod light;
+mod load;
+mod reads;
+mod real;
+mod scratch;
+mod settle;
+mod station;
+mod writes;
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use foldhash::{HashMap, HashSet};
+use instep_model::ChangeId;
+use rayon::prelude::*;
+use tokio::sync::watch;
+
+pub use self::scratch::Scratch;
+use self::station::{Cue, Station};
+use self::{audit::Audit, light::Light, reads::Trail, real::Real, writes::Job, writes::Writes};
+use crate::cluster::{Cluster, Faults, Placement};
+use crate::plan::event::{NodePick, Verb};
+use crate::plan::schedule::{self, Action, Condition, DeviceAction, Moment};
+use crate::plan::{Part, Plan};
+use crate::record::{Broken, Entry, Recorder, Time};
+
+/// The longest that loading may take when no start time is set.
+const LOAD_LIMIT: Duration = Duration::from_secs(3_600);
+/// The longest that a part keeps its nodes up for other parts to read them.
+const LINGER_LIMIT: Duration = Duration::from_secs(900);
+const NODES_READ_AT_ONCE: usize = 12;
+
+/// What one process is to play.
+pub struct Role<'a> {
+    /// The run.
+    pub plan: Arc<Plan>,
+    /// Its share of the devices and spaces.
+    pub part: Part,
+    /// The nodes.
+    pub placement: Placement,
+    /// When play begins in a split run. A run in one process begins once it has loaded.
+    pub start: Option<SystemTime>,
+    /// Where its record goes. If that holds the start of a record, the part died, and goes on from there.
+    pub record: &'a Path,
+}
+
+/// What all threads of a part share.
+pub struct Stage {
+    pub(crate) plan: Arc<Plan>,
+    pub(crate) part: Part,
+    /// Whether this process is the whole run.
+    pub(crate) alone: bool,
+    pub(crate) cluster: Arc<Cluster>,
+    pub(crate) recorder: Arc<Recorder>,
+    pub(crate) runtime: tokio::runtime::Handle,
+    folder: PathBuf,
+    trails: Vec<Trail>,
+    playing: AtomicBool,
+    /// The first failure of a node or a device.
+    failure: watch::Sender<Option<String>>,
+}
+
+impl Stage {
+    fn is_playing(&self) -> bool {
+        self.playing.load(SeqCst)
+    }
+
+    /// Records that a node or a device failed by itself. During the load that ends the run.
+    fn fail(&self, what: String) {
+        eprintln!("{what}");
+        if self.is_playing() {
+            self.recorder.violation(Broken::ReplicaFailed, &what);
+        }
+        self.failure.send_modify(|first| *first = first.take().or(Some(what)));
+    }
+
+    /// The spaces in which this part has devices, or whose nodes it reads.
+    fn spaces(&self) -> Vec<usize> {
+        let own = self.plan.devices.iter().filter(|device| self.part.has(device.index)).map(|device| device.space);
+        let spaces: BTreeSet<_> =
+            (0..self.plan.spaces.len()).filter(|&space| self.part.has(space)).chain(own).collect();
+        spaces.into_iter().collect()
+    }
+
+    /// Runs one step of the load, which must end by `deadline`.
+    fn step(&self, what: &str, deadline: Instant, work: impl Future<Output = Result<()>>) -> Result<()> {
+        let (began, mut failure) = (Instant::now(), self.failure.subscribe());
+        self.runtime
+            .block_on(async {
+                tokio::select! {
+                    done = work => done,
+                    failed = failure.wait_for(Option::is_some) => Err(anyhow!(failed?.clone().unwrap_or_default())),
+                    () = tokio::time::sleep_until(deadline.into()) => Err(anyhow!("it was not done in time for play")),
+                }
+            })
+            .with_context(|| format!("{what} failed"))?;
+        eprintln!("{what}: {:.1} s", began.elapsed().as_secs_f64());
+        Ok(())
+    }
+}
+
+/// This part's devices.
+struct Fleet {
+    real: Vec<Real>,
+    light: HashMap<usize, Light>,
+    /// Writes that a device could not make.
+    returned: mpsc::Receiver<Job>,
+    /// Keeps that channel open in a part without real devices.
+    _returning: mpsc::Sender<Job>,
+}
+
+impl Fleet {
+    fn spawn(stage: &Arc<Stage>, conditions: &[Condition]) -> Result<Self> {
+        let (returning, returned) = mpsc::channel();
+        let (mut real, mut light) = (Vec::new(), HashMap::default());
+        for &device in stage.plan.devices.iter().filter(|device| stage.part.has(device.index)) {
+            let station = Station::new(stage, device, conditions[device.index]);
+            if device.light {
+                light.insert(device.index, Light::spawn(station));
+            } else {
+                real.push(Real::spawn(station, returning.clone())?);
+            }
+        }
+        Ok(Self { real, light, returned, _returning: returning })
+    }
+
+    fn real(&self, device: usize) -> Option<&Real> {
+        self.real.binary_search_by_key(&device, |real| real.index).ok().map(|at| &self.real[at])
+    }
+
+    fn cue(&self, device: usize, cue: Cue) {
+        self.real(device).inspect(|real| real.cue(cue));
+        self.light.get(&device).inspect(|light| light.cue(cue));
+    }
+
+    fn cue_all(&self, cue: Cue) {
+        self.real.iter().for_each(|real| real.cue(cue));
+        self.light.values().for_each(|light| light.cue(cue));
+    }
+
+    fn write(&self, job: Option<Job>) {
+        job.inspect(|job| self.real(job.device).into_iter().for_each(|real| real.write(*job)));
+    }
+
+    fn in_step(&self) -> impl Iterator<Item = &watch::Receiver<bool>> {
+        self.real.iter().map(|real| &real.in_step).chain(self.light.values().map(|light| &light.in_step))
+    }
+}
+
+/// What the record of a part that died says.
+#[derive(Default)]
+struct Past {
+    begun: bool,
+    ended: bool,
+    alive: Time,
+    changes: HashSet<ChangeId>,
+}
+
+/// Plays a part, and leaves its record complete and durable.
+pub fn play(role: Role<'_>, scratch: &Scratch, runtime: &tokio::runtime::Handle) -> Result<()> {
+    let _in_runtime = runtime.enter();
+    let moments = schedule::unroll(&role.plan)?;
+    let (recorder, past) = open_record(&role)?;
+    let cluster = Arc::new(Cluster::new(&role.plan, &role.placement, scratch.path())?);
+    scratch.guard(&cluster);
+    let stage = Arc::new(Stage {
+        trails: (0..role.plan.spaces.len()).map(|space| Trail::new(space, &role.plan)).collect(),
+        plan: role.plan,
+        part: role.part,
+        alone: role.start.is_none(),
+        cluster,
+        recorder,
+        runtime: runtime.clone(),
+        folder: scratch.path().into(),
+        playing: AtomicBool::new(false),
+        failure: watch::Sender::default(),
+    });
+    let start = role.start.map(instant_of).transpose()?;
+    start.inspect(|&start| stage.recorder.begin_play(start));
+    watch_nodes(&stage);
+    // Worked out once, ahead of the threads that need it.
+    for space in stage.spaces() {
+        stage.plan.preloaded(space, 0);
+    }
+
+    let mut faults = Faults::new(&stage);
+    let mut writes = Writes::new(&stage);
+    let mut moments = &moments[..];
+    let fleet = match &past {
+        Some(past) => resume(&stage, past, &mut moments, &mut faults, &mut writes)?,
+        None => load(&stage, &faults, start)?,
+    };
+    let faults = conduct(&stage, &fleet, moments, faults, &mut writes)?;
+    eprintln!("play is over");
+    let transition = faults.into_transition();
+    settle::wait(&stage, &fleet, || transition.as_ref().is_none_or(tokio::task::JoinHandle::is_finished))?;
+    let ended = stage.recorder.now();
+    for (node, process) in stage.cluster.processes() {
+        stage.recorder.note(&Entry::Usage { node, usage: process.usage() });
+    }
+    read_replicas(&stage, fleet, &writes, past.map(|past| past.changes));
+    eprintln!("reading every replica: {:.1} s", (stage.recorder.now() - ended).as_secs_f64());
+    stage.recorder.note(&Entry::End { at: ended });
+    stage.recorder.flush()?;
+    if !stage.alone && stage.cluster.processes().next().is_some() {
+        linger(&stage);
+    }
+    Ok(())
+}
+
+fn open_record(role: &Role<'_>) -> Result<(Arc<Recorder>, Option<Past>)> {
+    if !role.record.exists() {
+        return Ok((Recorder::create(role.record)?, None));
+    }
+    let mut past = Past::default();
+    let recorder = Recorder::resume(role.record, |entry| {
+        match entry {
+            Entry::Begin { workload, part } => {
+                ensure!(workload == role.plan.workload.to_json() && part == role.part, "it is of another run or part");
+                past.begun = true;
+            }
+            Entry::Alive { at } => past.alive = at,
+            Entry::Wrote(wrote) => drop(past.changes.insert(wrote.change)),
+            Entry::End { .. } => past.ended = true,
+            _ => {}
+        }
+        Ok(())
+    })?;
+    ensure!(!past.ended, "{} is the record of a finished part: choose another file", role.record.display());
+    Ok((recorder, past.begun.then_some(past)))
+}
+
+fn instant_of(time: SystemTime) -> Result<Instant> {
+    let instant = match time.duration_since(SystemTime::now()) {
+        Ok(ahead) => Instant::now().checked_add(ahead),
+        Err(behind) => Instant::now().checked_sub(behind.duration()),
+    };
+    instant.context("the start time is too far from now")
+}
+
+/// Notices nodes that end by themselves, measures the others, and keeps a sign of life on record.
+fn watch_nodes(stage: &Arc<Stage>) {
+    let stage = Arc::downgrade(stage);
+    std::thread::spawn(move || {
+        while let Some(stage) = stage.upgrade() {
+            for (node, process) in stage.cluster.processes() {
+                match process.unexpected_end() {
+                    Some(how) => stage.fail(format!("node {node} ended by itself with {how}")),
+                    None => process.measure(Duration::from_millis(100)),
+                }
+            }
+            if stage.is_playing() {
+                stage.recorder.note(&Entry::Alive { at: stage.recorder.now() });
+            }
+            std::thread::sleep(Duration::from_millis(500));
+        }
+    });
+}
+
+/// Starts the nodes, fills the spaces, brings devices into step, and begins play at `start`.
+fn load(stage: &Arc<Stage>, faults: &Faults, start: Option<Instant>) -> Result<Fleet> {
+    let (plan, deadline) = (&stage.plan, start.unwrap_or(Instant::now() + LOAD_LIMIT));
+    ensure!(deadline > Instant::now(), "the start time has passed");
+    faults.bring_all_in_line()?;
+    stage.step("starting the nodes", deadline, async {
+        stage.cluster.await_ready().await;
+        Ok(())
+    })?;
+    stage.step("filling the spaces", deadline, async {
+        load::fill(stage).await?;
+        let hosts = stage.cluster.processes().next().is_some();
+        load::await_filled(stage, &if hosts { (0..plan.spaces.len()).collect() } else { stage.spaces() }).await
+    })?;
+    let rewinds: Vec<_> = plan.workload.events.iter().filter(|event| event.verb == Verb::RewindNode).collect();
+    for (node, process) in stage.cluster.processes().filter(|(node, _)| *node < plan.workload.nodes) {
+        if rewinds.iter().any(|event| !matches!(event.node, Some(NodePick::Index(other)) if other != node)) {
+            process.snapshot().with_context(|| format!("cannot copy the disk of node {node}"))?;
+        }
+    }
+    let conditions: Vec<_> = plan.devices.iter().map(|device| Condition::new(device.types)).collect();
+    let fleet = Fleet::spawn(stage, &conditions)?;
+    stage.step("bringing devices into step", deadline, async {
+        let real = fleet.real.iter().map(|real| (real.index, &real.in_step));
+        for (device, in_step) in real.chain(fleet.light.iter().map(|(device, light)| (*device, &light.in_step))) {
+            // A device that is gone has reported why, which ends the step.
+            if station::starts_in_step(plan, device) && in_step.clone().wait_for(|in_step| *in_step).await.is_err() {
+                std::future::pending::<()>().await;
+            }
+        }
+        Ok(())
+    })?;
+    start.inspect(|start| std::thread::sleep(start.saturating_duration_since(Instant::now() + Duration::from_secs(1))));
+    stage.cluster.processes().for_each(|(_, process)| process.reset_usage());
+    start.inspect(|start| std::thread::sleep(start.saturating_duration_since(Instant::now())));
+    stage.recorder.begin_play(Instant::now());
+    stage.recorder.note(&Entry::Begin { workload: plan.workload.to_json(), part: stage.part });
+    stage.playing.store(true, SeqCst);
+    fleet.cue_all(Cue::Play);
+    eprintln!("playing for {} s", plan.workload.duration_s);
+    Ok(fleet)
+}
+
+/// Takes up a part that died: its devices crashed with it, and missed whatever was due meanwhile.
+fn resume(
+    stage: &Arc<Stage>,
+    past: &Past,
+    moments: &mut &[Moment],
+    faults: &mut Faults,
+    writes: &mut Writes,
+) -> Result<Fleet> {
+    let (plan, now) = (&stage.plan, stage.recorder.now());
+    eprintln!("resuming at {:.1} s, after dying at about {:.1} s", now.as_secs_f64(), past.alive.as_secs_f64());
+    stage.recorder.note(&Entry::Resumed);
+    stage.playing.store(true, SeqCst);
+    let (done, rest) = moments.split_at(moments.partition_point(|moment| moment.at <= past.alive));
+    *moments = rest;
+    let mut conditions: Vec<_> = plan.devices.iter().map(|device| Condition::new(device.types)).collect();
+    faults.replaying = true;
+    for moment in done {
+        while writes.next_at().is_some_and(|at| at < moment.at) {
+            writes.draw();
+        }
+        match moment.action {
+            Action::Device(device, action) => {
+                conditions[device].apply(action);
+                writes.apply(moment.at, device, action);
+            }
+            Action::Rate(space, per_s) => writes.set_rate(moment.at, space, per_s),
+            Action::Node(action) => faults.apply(action)?,
+        }
+    }
+    faults.replaying = false;
+    faults.bring_all_in_line()?;
+    writes.skip_before(now);
+    conditions.iter_mut().for_each(|condition| condition.apply(DeviceAction::Crash));
+    let fleet = Fleet::spawn(stage, &conditions)?;
+    fleet.cue_all(Cue::Play);
+    fleet.cue_all(Cue::Act(DeviceAction::Restart));
+    Ok(fleet)
+}
+
+/// Hands out the moments and the writes, each at its time. Nodes are struck from another thread, since that can be slow.
+fn conduct(
+    stage: &Stage,
+    fleet: &Fleet,
+    moments: &[Moment],
+    mut faults: Faults,
+    writes: &mut Writes,
+) -> Result<Faults> {
+    let (recorder, end) = (&stage.recorder, stage.plan.duration());
+    let (strike, strikes) = mpsc::channel();
+    let striker =
+        std::thread::spawn(move || strikes.iter().try_for_each(|action| faults.apply(action)).map(|()| faults));
+    let mut moments = moments.iter().peekable();
+    let mut noted = BTreeSet::new();
+    loop {
+        let write_at = writes.next_at().filter(|&at| at < end);
+        let at = write_at.into_iter().chain(moments.peek().map(|moment| moment.at)).min().unwrap_or(end);
+        if let Ok(job) = fleet.returned.recv_timeout(at.saturating_sub(recorder.now())) {
+            fleet.write(writes.retry(job));
+        } else if let Some(moment) = moments.next_if(|moment| moment.at == at) {
+            match moment.action {
+                Action::Device(device, action) => {
+                    writes.apply(at, device, action);
+                    fleet.cue(device, Cue::Act(action));
+                    let what = format!("{} {action}", stage.plan.group_of(device).name);
+                    if stage.part.index == 0 && noted.insert((at.as_secs(), what.clone())) {
+                        recorder.note(&Entry::Fault { at, what: format!("devices {what}") });
+                    }
+                }
+                Action::Rate(space, per_s) => writes.set_rate(at, space, per_s),
+                Action::Node(action) if strike.send(action).is_err() => break,
+                Action::Node(_) => {}
+            }
+        } else if write_at.is_some() {
+            fleet.write(writes.draw());
+        } else {
+            break;
+        }
+    }
+    fleet.cue_all(Cue::PlayEnded);
+    drop(strike);
+    // Once every device has been through its queue and given nothing back, all writes have been made.
+    loop {
+        fleet.real.iter().for_each(|real| drop(real.space()));
+        let returned: Vec<_> = fleet.returned.try_iter().collect();
+        if returned.is_empty() {
+            break;
+        }
+        returned.into_iter().for_each(|job| fleet.write(writes.retry(job)));
+    }
+    let Ok(faults) = striker.join() else { bail!("striking a node panicked") };
+    faults.context("cannot strike a node")
+}
+
+/// Reads this part's real devices, and the owners of the spaces that fall to it. Then it stops the devices.
+fn read_replicas(stage: &Stage, fleet: Fleet, writes: &Writes, recorded: Option<HashSet<ChangeId>>) {
+    let (plan, audit) = (&stage.plan, Audit::new(stage, recorded));
+    let devices: Vec<_> =
+        fleet.real.iter().filter_map(|real| Some((real.index, real.space()?, writes.types_of(real.index)))).collect();
+    drop(fleet.light);
+    let map = stage.cluster.map_in_force();
+    let spaces = (0..plan.spaces.len()).filter(|&space| stage.part.has(space));
+    let owners = spaces.flat_map(|space| map.owners(&plan.spaces[space].id).map(|node| (map.node(node), space)));
+    let owners = std::sync::Mutex::new(owners.filter_map(|(node, space)| Some((node?, space))));
+    std::thread::scope(|scope| {
+        for _ in 0..NODES_READ_AT_ONCE {
+            scope.spawn(|| {
+                for (node, space) in std::iter::from_fn(|| owners.lock().ok()?.next()) {
+                    if let Err(error) = stage.runtime.block_on(audit.node(node, space)) {
+                        stage.fail(format!(
+                            "cannot read {} from node {}: {error:#}",
+                            plan.spaces[space].name, node.index
+                        ));
+                    }
+                }
+            });
+        }
+        devices.into_par_iter().for_each(|(device, space, types)| {
+            if let Err(error) = audit.device(device, &space, types) {
+                stage.fail(format!("cannot read {}: {error:#}", plan.device_name(device)));
+            }
+        });
+    });
+    let closing: Vec<_> = fleet.real.into_iter().map(|real| (real.index, real.close())).collect();
+    for (device, thread) in closing {
+        if thread.join().is_err() {
+            stage.fail(format!("{} panicked", plan.device_name(device)));
+        }
+    }
+}
+
+/// Keeps this part's nodes up until no node has had a device for a while.
+fn linger(stage: &Stage) {
+    const IDLE_POLLS: usize = 5;
+    eprintln!("keeping the nodes up for the other parts");
+    let (began, mut idle) = (Instant::now(), 0);
+    while idle < IDLE_POLLS && began.elapsed() < LINGER_LIMIT {
+        let spaces = stage.runtime.block_on(stage.cluster.spaces());
+        idle = if spaces.values().all(|space| space.devices == 0) { idle + 1 } else { 0 };
+        std::thread::sleep(Duration::from_secs(1));
+    }
+}

@@ -1,0 +1,81 @@
+//! The settle phase: watches digests until this part's replicas agree with the owners and have nothing left to do.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::Result;
+use instep_model::Digest;
+
+use super::{Fleet, Stage};
+use crate::check::SETTLE_LIMIT;
+use crate::record::{Broken, Entry, Replica};
+
+const POLL: Duration = Duration::from_millis(50);
+/// A part of a split run cannot see other parts' writes on their way, so it goes on until nothing has changed for this
+/// long. A device's longest back-off fits twice.
+const QUIET: Duration = Duration::from_secs(25);
+
+/// Waits for the end, or records what it waited for in vain.
+pub fn wait(stage: &Stage, fleet: &Fleet, map_is_final: impl Fn() -> bool) -> Result<()> {
+    let (plan, recorder) = (&stage.plan, &stage.recorder);
+    let devices: Vec<_> = fleet.real.iter().filter_map(|real| Some((real.index, real.space()?))).collect();
+    let (spaces, began) = (stage.spaces(), recorder.now());
+    let drained_by = began + Duration::from_secs_f64(plan.workload.drain_s).max(SETTLE_LIMIT);
+    let mut digests = BTreeMap::<(usize, Replica), Digest>::new();
+    let (mut last_change, mut last_write, mut unsaved_before) = (began, began, 0);
+    loop {
+        let mut see = |space, replica, digest| {
+            if digests.insert((space, replica), digest) != Some(digest) {
+                last_change = recorder.now();
+                recorder.note(&Entry::Digest { replica, space, at: last_change, digest });
+            }
+        };
+        let mut open = Vec::new();
+        if map_is_final() {
+            let (served, map) = (stage.runtime.block_on(stage.cluster.spaces()), stage.cluster.map_in_force());
+            for &space in &spaces {
+                for node in map.owners(&plan.spaces[space].id) {
+                    match served.get(&(node, plan.spaces[space].id)) {
+                        Some(status) => see(space, Replica::Node(node.into()), status.digest),
+                        None => open.push(format!("node {node} does not serve {}", plan.spaces[space].name)),
+                    }
+                }
+            }
+        } else {
+            open.push("the last change of map is not complete".to_owned());
+        }
+        let mut unsaved = 0;
+        for (device, space) in &devices {
+            let status = space.status()?;
+            see(plan.devices[*device].space, Replica::Device(*device), status.digest);
+            unsaved += status.unsaved;
+            if status.unsaved + status.pending > 0 {
+                open.push(format!(
+                    "{} has {} unsaved and {} pending",
+                    plan.device_name(*device),
+                    status.unsaved,
+                    status.pending
+                ));
+            }
+        }
+        let behind = fleet.in_step().filter(|in_step| !*in_step.borrow()).count();
+        open.extend((behind > 0).then(|| format!("{behind} devices are not in step")));
+        let now = recorder.now();
+        if std::mem::replace(&mut unsaved_before, unsaved) != unsaved {
+            last_write = now;
+        }
+        let listed: Vec<_> = digests.iter().collect();
+        let agree = listed.windows(2).all(|pair| pair[0].0.0 != pair[1].0.0 || pair[0].1 == pair[1].1);
+        let quiet = stage.alone || now > last_change + QUIET;
+        // Digests that still differ are for the checker to report.
+        let gave_up = now > last_write + SETTLE_LIMIT && quiet;
+        if open.is_empty() && ((agree && quiet) || gave_up) {
+            return Ok(());
+        }
+        if now > drained_by.max(last_write + SETTLE_LIMIT) + if stage.alone { Duration::ZERO } else { QUIET } {
+            open.into_iter().for_each(|what| recorder.violation(Broken::TimedOut, what));
+            return Ok(());
+        }
+        std::thread::sleep(POLL * stage.part.count.min(40) as u32);
+    }
+}

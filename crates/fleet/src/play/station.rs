@@ -1,0 +1,201 @@
+//! What real and light devices have in common: a link of their own, the faults upon them, and their record of turns.
+
+use std::sync::Arc;
+
+use instep_net::{Dialer, Dialing, Stream, tune};
+use socket2::SockRef;
+use tokio::net::TcpStream;
+use tokio::sync::watch;
+
+use super::Stage;
+use crate::link::{Gate, Link};
+use crate::plan::schedule::{Condition, DeviceAction};
+use crate::plan::workload::{Start, TypeSet};
+use crate::plan::{DevicePlan, Plan};
+use crate::record::{Entry, Happening, Time, Turn};
+
+/// What the rest of the run tells a device.
+#[derive(Clone, Copy, Debug)]
+pub enum Cue {
+    /// Play begins.
+    Play,
+    /// An event reaches it.
+    Act(DeviceAction),
+    /// Play is over.
+    PlayEnded,
+}
+
+/// What a device has to do about a cue, in this order.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Duties {
+    pub die: bool,
+    pub start: bool,
+    pub select: bool,
+    pub forget: bool,
+    /// Its link has returned, and its system says so.
+    pub wake: bool,
+    /// It has to get in step, as of this time.
+    pub sync: Option<Time>,
+}
+
+/// One device's surroundings.
+pub struct Station {
+    pub stage: Arc<Stage>,
+    pub device: DevicePlan,
+    pub condition: Condition,
+    /// When it last stopped being in step.
+    pub behind_since: Time,
+    dialer: Arc<ShapedDialer>,
+    /// Whether its link is held silent. It returns only in [`Station::relink`], once the device is ready for it.
+    silenced: bool,
+    in_step: watch::Sender<bool>,
+    last_turn: (Time, u64),
+}
+
+impl Station {
+    pub fn new(stage: &Arc<Stage>, device: DevicePlan, condition: Condition) -> Self {
+        let link = Arc::new(Link::new(stage.plan.shape_of(device.index)));
+        Self {
+            stage: stage.clone(),
+            device,
+            condition,
+            behind_since: Time::ZERO,
+            dialer: Arc::new(ShapedDialer { stage: stage.clone(), link, gate: Arc::default() }),
+            silenced: false,
+            in_step: watch::Sender::new(false),
+            last_turn: (Time::ZERO, 0),
+        }
+    }
+
+    pub fn dialer(&self) -> Arc<dyn Dialer> {
+        self.dialer.clone()
+    }
+
+    /// Follows whether the device is in step.
+    pub fn watch(&self) -> watch::Receiver<bool> {
+        self.in_step.subscribe()
+    }
+
+    /// Whether the device gets in step before play.
+    pub fn starts_early(&self) -> bool {
+        starts_in_step(&self.stage.plan, self.device.index) && self.condition.is_alive()
+    }
+
+    /// Records a cue, and says what it asks of the device.
+    pub fn take(&mut self, cue: Cue) -> Duties {
+        let now = self.stage.recorder.now();
+        match cue {
+            Cue::Play => {
+                self.dialer.link.start_shaping();
+                self.last_turn.1 = self.dialer.link.bytes();
+                if self.starts_early() || !self.condition.is_alive() {
+                    return Duties::default();
+                }
+                self.turn(now, Happening::Joined);
+                Duties { start: true, sync: Some(now), ..Duties::default() }
+            }
+            Cue::Act(action) => self.act(action, now),
+            Cue::PlayEnded => {
+                self.turn(now, Happening::PlayEnded);
+                Duties::default()
+            }
+        }
+    }
+
+    fn act(&mut self, action: DeviceAction, now: Time) -> Duties {
+        let before = self.condition;
+        self.condition.apply(action);
+        let after = self.condition;
+        let mut duties = Duties {
+            die: before.is_alive() && !after.is_alive(),
+            start: !before.is_alive() && after.is_alive(),
+            select: before.types != after.types,
+            forget: action == DeviceAction::Forget,
+            ..Duties::default()
+        };
+        self.unlink();
+        let widened = after.types.without(before.types).iter(self.stage.plan.types.len()).next().is_some();
+        let came_back = !before.is_online() && after.is_online();
+        if duties.die {
+            self.turn(now, Happening::Crashed);
+        } else if before.is_online() && !after.is_online() {
+            self.turn(now, Happening::Left);
+        } else if came_back {
+            self.turn(now, Happening::Back);
+            duties.wake = self.stage.plan.group_of(self.device.index).wake;
+        } else if duties.select {
+            self.turn(now, Happening::Selected(after.types));
+        }
+        if (widened || !after.is_online()) && self.in_step.send_replace(false) {
+            self.behind_since = now;
+        }
+        duties.sync = (came_back || (widened && after.is_online())).then_some(now);
+        duties
+    }
+
+    fn unlink(&mut self) {
+        if !self.condition.is_linked() && !std::mem::replace(&mut self.silenced, true) {
+            self.dialer.gate.cut();
+        }
+    }
+
+    /// Lets the link carry again, if no fault holds it.
+    pub fn relink(&mut self) {
+        if self.condition.is_linked() && std::mem::take(&mut self.silenced) {
+            self.dialer.gate.mend();
+        }
+    }
+
+    /// Records the device's claim that its selected types, or all, are current.
+    pub fn claim(&mut self, at: Time, in_step: bool) {
+        if self.stage.is_playing() {
+            self.turn(at, if in_step { Happening::InStep } else { Happening::ContentCurrent });
+        }
+        self.in_step.send_replace(in_step);
+    }
+
+    /// The types that it selects now.
+    pub fn types(&self) -> TypeSet {
+        self.condition.types
+    }
+
+    fn turn(&mut self, at: Time, what: Happening) {
+        let (at, total) = (at.max(self.last_turn.0), self.dialer.link.bytes());
+        let turn = Turn { device: self.device.index, at, bytes: total - self.last_turn.1, what };
+        self.last_turn = (at, total);
+        self.stage.recorder.note(&Entry::Turn(turn));
+    }
+}
+
+/// Whether a device is to be in step when play begins.
+pub fn starts_in_step(plan: &Plan, device: usize) -> bool {
+    plan.group_of(device).start == Start::InStep
+}
+
+/// Dials TCP, and puts the device's link in front of the socket.
+struct ShapedDialer {
+    stage: Arc<Stage>,
+    link: Arc<Link>,
+    gate: Arc<Gate>,
+}
+
+impl Dialer for ShapedDialer {
+    fn dial<'a>(&'a self, address: &'a str) -> Dialing<'a> {
+        Box::pin(async move {
+            let gates: Vec<_> =
+                [self.gate.clone()].into_iter().chain(self.stage.cluster.device_gate(address)).collect();
+            self.link.handshake(&gates).await;
+            let socket = TcpStream::connect(address).await?;
+            tune(&socket)?;
+            let shape = self.link.shape();
+            if shape.bytes_per_s.is_some() {
+                // The socket's buffer is the queue in front of the link. Below two loopback segments TCP stalls.
+                SockRef::from(&socket).set_recv_buffer_size(shape.queue_bytes().max(96 << 10))?;
+            }
+            let (device_end, link_end) = tokio::io::duplex(shape.queue_bytes());
+            let link = self.link.clone();
+            self.stage.runtime.spawn(async move { link.carry(link_end, socket, &gates).await });
+            Ok(Box::new(device_end) as Stream)
+        })
+    }
+}

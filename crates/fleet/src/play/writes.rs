@@ -1,0 +1,232 @@
+//! Decides when each write falls due, what it changes, and which device makes it.
+//!
+//! A space's stream of writes follows from the seed and the schedule. Every part draws all of it, and keeps the writes
+//! that fall to its own devices.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use instep_model::TreeId;
+use rand::Rng as _;
+use rand::seq::IndexedRandom;
+use rand_distr::{Exp1, Zipf};
+
+use super::Stage;
+use crate::plan::schedule::{Condition, DeviceAction};
+use crate::plan::workload::TypeSet;
+use crate::plan::{Plan, Rng, Stream};
+use crate::record::{Entry, Time};
+
+/// After this many devices lacked its object a write takes another object, and after twice as many it starts one.
+const TRIES_PER_OBJECT: u32 = 4;
+
+/// One write.
+#[derive(Clone, Copy, Debug)]
+pub struct Job {
+    pub device: usize,
+    pub kind: usize,
+    /// The object to change, or `None` to start one.
+    pub tree: Option<TreeId>,
+    pub planned: Time,
+    /// Whether the device was online at that time.
+    pub online: bool,
+    /// It is one of the writes that a device adds while offline, so no other can make it.
+    own: bool,
+    tries: u32,
+}
+
+/// Where writes come from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Source {
+    Space(usize),
+    Offline(usize),
+}
+
+struct SpaceStream {
+    rng: Rng,
+    per_s: f64,
+    writers: Vec<usize>,
+    /// Objects of each type: those preloaded, and those that the stream has started.
+    objects: Vec<u64>,
+}
+
+/// The writes of the spaces in which this part has real devices.
+pub struct Writes<'a> {
+    stage: &'a Stage,
+    conditions: Vec<Condition>,
+    streams: Vec<Option<SpaceStream>>,
+    /// For the draws that other parts cannot foresee.
+    rng: Rng,
+    due: BTreeSet<(Time, Source)>,
+    /// Writes due before this are drawn and not made: the part was dead.
+    first: Time,
+}
+
+impl<'a> Writes<'a> {
+    pub fn new(stage: &'a Stage) -> Self {
+        let plan = &*stage.plan;
+        let streams = plan.spaces.iter().enumerate().map(|(index, space)| {
+            let real = || space.devices.iter().copied().filter(|&device| !plan.devices[device].light);
+            let writers: Vec<_> = real().filter(|&device| plan.group_of(device).writes).collect();
+            let rng = plan.rng(Stream::Writes, index as u64);
+            let stream = SpaceStream { rng, per_s: 0.0, writers, objects: space.objects.clone() };
+            (real().any(|device| stage.part.has(device)) && !stream.writers.is_empty()).then_some(stream)
+        });
+        let mut writes = Self {
+            stage,
+            conditions: plan.devices.iter().map(|device| Condition::new(device.types)).collect(),
+            streams: streams.collect(),
+            rng: plan.rng(Stream::Local, stage.part.index as u64),
+            due: BTreeSet::new(),
+            first: Time::ZERO,
+        };
+        for (index, space) in plan.spaces.iter().enumerate() {
+            writes.set_rate(Time::ZERO, index, plan.workload.spaces[space.table].changes_per_s * space.scale);
+        }
+        writes
+    }
+
+    pub fn set_rate(&mut self, at: Time, space: usize, per_s: f64) {
+        self.due.retain(|(_, source)| *source != Source::Space(space));
+        if let Some(stream) = &mut self.streams[space] {
+            stream.per_s = per_s;
+            self.due.extend(arrival(at, per_s, &mut stream.rng).map(|at| (at, Source::Space(space))));
+        }
+    }
+
+    pub fn apply(&mut self, at: Time, device: usize, action: DeviceAction) {
+        let was_linked = self.conditions[device].is_linked();
+        self.conditions[device].apply(action);
+        let plan = &self.stage.plan;
+        if self.stage.part.has(device) && !plan.devices[device].light && plan.group_of(device).writes {
+            match (was_linked, self.conditions[device].is_linked()) {
+                (true, false) => self.plan_offline(at, device),
+                (false, true) => self.due.retain(|(_, source)| *source != Source::Offline(device)),
+                _ => {}
+            }
+        }
+    }
+
+    /// What a device selects, by the schedule.
+    pub fn types_of(&self, device: usize) -> TypeSet {
+        self.conditions[device].types
+    }
+
+    /// When the next write falls due.
+    pub fn next_at(&self) -> Option<Time> {
+        self.due.first().map(|(at, _)| *at)
+    }
+
+    /// Draws the next write, and returns it if a device of this part is to make it.
+    pub fn draw(&mut self) -> Option<Job> {
+        let job = match self.due.pop_first()? {
+            (at, Source::Space(space)) => self.draw_for_space(at, space),
+            (at, Source::Offline(device)) => self.draw_offline(at, device),
+        };
+        job.filter(|job| job.planned >= self.first)
+    }
+
+    pub fn skip_before(&mut self, first: Time) {
+        self.first = first;
+    }
+
+    fn draw_for_space(&mut self, at: Time, space: usize) -> Option<Job> {
+        let stage = self.stage;
+        let stream = self.streams[space].as_mut()?;
+        self.due.extend(arrival(at, stream.per_s, &mut stream.rng).map(|at| (at, Source::Space(space))));
+        let kind = pick_kind(&stage.plan, TypeSet::ALL, &mut stream.rng)?;
+        let Some(device) = pick_writer(&self.conditions, stream.writers.iter().copied(), kind, &mut stream.rng) else {
+            if stage.part.has(stream.writers[0]) {
+                stage.recorder.note(&Entry::Unwritten { writes: 1 });
+            }
+            return None;
+        };
+        let rank = pick_rank(&stage.plan, space, kind, stream.objects[kind], &mut stream.rng);
+        stream.objects[kind] += u64::from(rank.is_none());
+        let tree = rank.and_then(|rank| self.tree(space, kind, rank));
+        if !stage.part.has(device) {
+            tree.inspect(|&tree| stage.trails[space].touch(at, kind, tree));
+            return None;
+        }
+        Some(Job { device, kind, tree, planned: at, online: self.conditions[device].is_online(), own: false, tries: 0 })
+    }
+
+    fn plan_offline(&mut self, after: Time, device: usize) {
+        let per_s = self.stage.plan.group_of(device).offline_writes_per_s;
+        self.due.extend(arrival(after, per_s, &mut self.rng).map(|at| (at, Source::Offline(device))));
+    }
+
+    fn draw_offline(&mut self, at: Time, device: usize) -> Option<Job> {
+        self.plan_offline(at, device);
+        let condition = Some(self.conditions[device]).filter(Condition::is_alive)?;
+        let kind = pick_kind(&self.stage.plan, condition.types, &mut self.rng)?;
+        let tree = self.any_tree(self.stage.plan.devices[device].space, kind);
+        Some(Job { device, kind, tree, planned: at, online: false, own: true, tries: 0 })
+    }
+
+    /// Finds another device, or another object, for a write whose device did not hold its object.
+    pub fn retry(&mut self, mut job: Job) -> Option<Job> {
+        let (stage, space) = (self.stage, self.stage.plan.devices[job.device].space);
+        let writers = self.streams[space].as_ref()?.writers.iter().copied();
+        let writers = writers.filter(|&device| if job.own { device == job.device } else { stage.part.has(device) });
+        let Some(device) = pick_writer(&self.conditions, writers, job.kind, &mut self.rng) else {
+            stage.recorder.note(&Entry::Unwritten { writes: 1 });
+            return None;
+        };
+        job.tries += 1;
+        if job.tries >= TRIES_PER_OBJECT {
+            job.tree = self.any_tree(space, job.kind).filter(|_| job.tries < 2 * TRIES_PER_OBJECT);
+        }
+        Some(Job { device, online: job.online && self.conditions[device].is_online(), ..job })
+    }
+
+    fn any_tree(&mut self, space: usize, kind: usize) -> Option<TreeId> {
+        let objects = self.streams[space].as_ref()?.objects[kind];
+        let rank = pick_rank(&self.stage.plan, space, kind, objects, &mut self.rng)?;
+        self.tree(space, kind, rank)
+    }
+
+    /// The object of a given popularity: the preloaded ones first, then those created, oldest first.
+    fn tree(&self, space: usize, kind: usize, rank: usize) -> Option<TreeId> {
+        let preloaded = self.stage.plan.preloaded(space, kind);
+        // Stepping by a prime spreads the popular objects over the ids, so that they share no page or range.
+        const STRIDE: u64 = 2_147_483_647;
+        match rank.checked_sub(preloaded.len()) {
+            Some(nth) => self.stage.trails[space].created(kind, nth),
+            None => Some(preloaded[((rank as u64 + 1) * STRIDE % preloaded.len() as u64) as usize].id),
+        }
+    }
+}
+
+/// The next arrival of a Poisson process, unless there is none.
+fn arrival(after: Time, per_s: f64, rng: &mut Rng) -> Option<Time> {
+    after.checked_add(Duration::try_from_secs_f64(rng.sample::<f64, _>(Exp1) / per_s).ok()?)
+}
+
+fn pick_kind(plan: &Plan, among: TypeSet, rng: &mut Rng) -> Option<usize> {
+    let kinds: Vec<usize> = among.iter(plan.types.len()).collect();
+    kinds.choose_weighted(rng, |&kind| plan.workload.types[kind].writes).ok().copied()
+}
+
+/// An online writer that selects the type; failing that an offline one; failing that a dead one, for when it restarts.
+fn pick_writer(
+    conditions: &[Condition],
+    writers: impl Iterator<Item = usize> + Clone,
+    kind: usize,
+    rng: &mut Rng,
+) -> Option<usize> {
+    let tiers: [fn(&Condition) -> bool; 3] = [Condition::is_online, Condition::is_alive, |_| true];
+    tiers.into_iter().find_map(|fit| {
+        let able = writers.clone().filter(|&device| conditions[device].types.has(kind) && fit(&conditions[device]));
+        able.collect::<Vec<_>>().choose(rng).copied()
+    })
+}
+
+/// Which of `objects` a write changes, from 0 for the most popular; `None` if it starts one.
+fn pick_rank(plan: &Plan, space: usize, kind: usize, objects: u64, rng: &mut Rng) -> Option<usize> {
+    if rng.random_bool(plan.workload.types[kind].creates) {
+        return None;
+    }
+    let zipf = Zipf::new(objects as f64, plan.workload.spaces[plan.spaces[space].table].zipf).ok()?;
+    Some(rng.sample::<f64, _>(zipf) as usize - 1)
+}

@@ -1,0 +1,180 @@
+//! The report of a run: its JSON form, the tally that builds it, pooling over runs, and plots.
+
+pub mod plot;
+pub mod pool;
+mod tally;
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::tally::{Measure, Tally};
+use crate::record::Violation;
+
+/// What a run measured, and which promises it broke. docs/workloads.md explains each key.
+#[derive(Debug, Deserialize, Serialize)]
+#[allow(missing_docs, reason = "the manual has the table")]
+pub struct Report {
+    pub seed: u64,
+    pub violations: Vec<Violation>,
+    #[serde(flatten)]
+    pub measures: Measures,
+    pub settle_ms: f64,
+    pub offered_per_s: f64,
+    pub saved_per_s: f64,
+    pub unwritten: u64,
+    pub devices: usize,
+    pub light_devices: usize,
+    pub node_cpu_s: Vec<f64>,
+    pub node_peak_rss_mb: Vec<f64>,
+    pub node_sent_bytes: Vec<u64>,
+    pub node_disk_bytes: Vec<u64>,
+    pub checked: Checked,
+    pub by_group: BTreeMap<String, Measures>,
+    pub timeline: Vec<Second>,
+}
+
+/// The distributions and byte totals of some devices.
+#[derive(Debug, Deserialize, Serialize)]
+#[allow(missing_docs, reason = "the manual has the table")]
+pub struct Measures {
+    pub step_ms: Distribution,
+    pub content_step_ms: Distribution,
+    pub join_ms: Distribution,
+    pub widen_ms: Distribution,
+    pub save_ms: Distribution,
+    pub content_lag_ms: Distribution,
+    pub stub_lag_ms: Distribution,
+    pub light_step_ms: Distribution,
+    pub light_widen_ms: Distribution,
+    #[serde(flatten)]
+    pub traffic: Traffic,
+    /// Every sample of the waits of real devices, by the key of their distribution, for pooling and plotting.
+    pub samples: BTreeMap<String, Vec<f64>>,
+}
+
+/// Bytes on the wire, both ways, and their floors.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
+#[allow(missing_docs, reason = "the manual has the table")]
+pub struct Traffic {
+    pub step_bytes: u64,
+    pub step_floor_bytes: u64,
+    pub live_bytes: u64,
+    pub live_floor_bytes: u64,
+}
+
+/// How much evidence the verdict rests on.
+#[derive(Debug, Deserialize, Serialize)]
+pub struct Checked {
+    /// Trees read from devices to test their claims to be in step.
+    pub probed_trees: usize,
+    /// Reads of watched trees as they changed.
+    pub sightings: usize,
+    /// Complete final listings, one for each replica and type.
+    pub listings: usize,
+}
+
+/// One second of a run.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub struct Second {
+    /// Seconds since play began.
+    pub second: usize,
+    /// Changes whose authors heard in this second that they were saved.
+    pub saved: u64,
+    /// The slowest save of those due in this second.
+    pub worst_save_ms: f64,
+    /// The longest content lag of the changes saved in this second.
+    pub worst_lag_ms: f64,
+    /// The same for stubs.
+    pub worst_stub_lag_ms: f64,
+    /// Real devices in step as it began.
+    pub in_step: usize,
+    /// Light ones.
+    pub light_in_step: usize,
+    /// Faults that began or ended.
+    pub faults: Vec<String>,
+}
+
+/// A summary of samples; all zero if there are none.
+#[derive(Clone, Copy, Debug, Default, Deserialize, PartialEq, Serialize)]
+pub struct Distribution {
+    /// How many.
+    pub n: usize,
+    /// The median.
+    pub p50: f64,
+    /// The 99th percentile by nearest rank, which is the maximum below 100 samples.
+    pub p99: f64,
+    /// The largest.
+    pub max: f64,
+}
+
+impl Distribution {
+    /// Sorts `samples` and sums them up.
+    pub fn of(samples: &mut [f64]) -> Self {
+        samples.sort_unstable_by(f64::total_cmp);
+        let n = samples.len();
+        let rank = |percent: usize| (n * percent).div_ceil(100).checked_sub(1).map_or(0.0, |at| samples[at]);
+        Self { n, p50: rank(50), p99: rank(99), max: rank(100) }
+    }
+}
+
+impl fmt::Display for Distribution {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "n {:>8}  p50 {:>9.1}  p99 {:>9.1}  max {:>9.1}", self.n, self.p50, self.p99, self.max)
+    }
+}
+
+impl std::ops::AddAssign for Traffic {
+    fn add_assign(&mut self, more: Self) {
+        self.step_bytes += more.step_bytes;
+        self.step_floor_bytes += more.step_floor_bytes;
+        self.live_bytes += more.live_bytes;
+        self.live_floor_bytes += more.live_floor_bytes;
+    }
+}
+
+impl Report {
+    /// Reads a report's JSON.
+    pub fn read(path: &Path) -> Result<Self> {
+        let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+        serde_json::from_slice(&bytes).with_context(|| format!("{} is not a report", path.display()))
+    }
+}
+
+impl fmt::Display for Report {
+    /// The main figures and the violations, for a terminal.
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let all = &self.measures;
+        let rows = [
+            ("step_ms", all.step_ms),
+            ("content_step_ms", all.content_step_ms),
+            ("join_ms", all.join_ms),
+            ("widen_ms", all.widen_ms),
+            ("save_ms", all.save_ms),
+            ("content_lag_ms", all.content_lag_ms),
+            ("stub_lag_ms", all.stub_lag_ms),
+            ("light_step_ms", all.light_step_ms),
+            ("light_widen_ms", all.light_widen_ms),
+        ];
+        for (key, distribution) in rows.iter().filter(|(_, distribution)| distribution.n > 0) {
+            writeln!(f, "{key:<16} {distribution}")?;
+        }
+        let Traffic { step_bytes, step_floor_bytes, live_bytes, live_floor_bytes } = all.traffic;
+        for (key, bytes, floor) in
+            [("step_bytes", step_bytes, step_floor_bytes), ("live_bytes", live_bytes, live_floor_bytes)]
+        {
+            if floor > 0 {
+                writeln!(f, "{key:<16} {bytes}, {:.2} times the floor", bytes as f64 / floor as f64)?;
+            }
+        }
+        let (offered, saved) = (self.offered_per_s, self.saved_per_s);
+        writeln!(f, "offered {offered:.1}/s, saved {saved:.1}/s, settled in {:.0} ms", self.settle_ms)?;
+        for Violation { promise, evidence } in &self.violations {
+            writeln!(f, "VIOLATION {promise:?}: {evidence}")?;
+        }
+        if self.violations.is_empty() { writeln!(f, "no promise was broken") } else { Ok(()) }
+    }
+}

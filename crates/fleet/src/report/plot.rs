@@ -1,0 +1,123 @@
+//! SVG plots: how long devices waited, and a run second by second.
+
+use anyhow::{Result, ensure};
+use plotters::coord::Shift;
+use plotters::prelude::*;
+
+use super::pool::Pooled;
+use super::{Report, Second};
+
+const WIDTH: u32 = 900;
+const PANEL_HEIGHT: u32 = 190;
+const FONT: (&str, u32) = ("sans-serif", 16);
+/// Colours that stay apart for colour-blind readers.
+const PALETTE: [RGBColor; 4] =
+    [RGBColor(0, 114, 178), RGBColor(230, 159, 0), RGBColor(0, 158, 115), RGBColor(204, 121, 167)];
+const FAULT: RGBColor = RGBColor(213, 94, 0);
+
+type Curve<'a> = (&'a str, Vec<(f64, f64)>);
+
+/// The share of waits that were over by each time.
+pub fn waits(pooled: &Pooled) -> Result<String> {
+    let labels = [
+        ("step_ms", "in step"),
+        ("content_step_ms", "selected types current"),
+        ("join_ms", "joined"),
+        ("widen_ms", "widened"),
+    ];
+    let labels = labels.into_iter().filter_map(|(key, label)| {
+        let all = pooled.waits.get(key)?;
+        let tail = format!("median {:.1} s, p99 {:.1} s, {} samples", all.p50 / 1e3, all.p99 / 1e3, all.n);
+        Some((format!("{label}: {tail}"), &pooled.samples[key]))
+    });
+    let labels: Vec<_> = labels.collect();
+    ensure!(!labels.is_empty(), "no device waited for anything, so there is nothing to plot");
+    let curves = labels.iter().map(|(label, ms)| {
+        let percent = |done: usize| 100.0 * done as f64 / ms.len() as f64;
+        let steps = ms.iter().enumerate().flat_map(|(at, ms)| [(ms / 1e3, percent(at)), (ms / 1e3, percent(at + 1))]);
+        (label.as_str(), steps.collect())
+    });
+    draw(2, |area| panel(area, "seconds waited", "% of waits over", curves.collect(), &[]))
+}
+
+/// Saves, their latency, and the devices in step, with a line at each fault of a node.
+pub fn timeline(report: &Report) -> Result<String> {
+    let curve = |label, value: &dyn Fn(&Second) -> f64| -> Curve {
+        (label, report.timeline.iter().map(|second| (second.second as f64, value(second))).collect())
+    };
+    let node_faults = report.timeline.iter().flat_map(|second| {
+        second.faults.iter().filter(|what| what.starts_with("node")).map(|what| (second.second as f64, what.as_str()))
+    });
+    let named: Vec<_> = node_faults.collect();
+    let unnamed: Vec<_> = named.iter().map(|&(at, _)| (at, "")).collect();
+    let percent = |count: usize, of: usize| 100.0 * count as f64 / of as f64;
+    let mut in_step = vec![curve("real", &|second| percent(second.in_step, report.devices.max(1)))];
+    if report.light_devices > 0 {
+        in_step.push(curve("light", &|second| percent(second.light_in_step, report.light_devices)));
+    }
+    let worst =
+        vec![curve("save", &|second| second.worst_save_ms), curve("content lag", &|second| second.worst_lag_ms)];
+    draw(3, |area| {
+        let panels = area.split_evenly((3, 1));
+        panel(&panels[0], "", "changes saved", vec![curve("per second", &|second| second.saved as f64)], &named)?;
+        panel(&panels[1], "", "worst, ms", worst, &unnamed)?;
+        panel(&panels[2], "seconds", "% in step", in_step, &unnamed)
+    })
+}
+
+fn draw(panels: u32, fill: impl FnOnce(&DrawingArea<SVGBackend, Shift>) -> Result<()>) -> Result<String> {
+    let mut svg = String::new();
+    {
+        let area = SVGBackend::with_string(&mut svg, (WIDTH, panels * PANEL_HEIGHT)).into_drawing_area();
+        area.fill(&WHITE)?;
+        fill(&area)?;
+        area.present()?;
+    }
+    Ok(svg)
+}
+
+fn panel(
+    area: &DrawingArea<SVGBackend, Shift>,
+    x: &str,
+    y: &str,
+    curves: Vec<Curve>,
+    faults: &[(f64, &str)],
+) -> Result<()> {
+    let points = || curves.iter().flat_map(|(_, points)| points);
+    let (right, top) = points().fold((1.0, 1.0), |(right, top): (f64, f64), &(x, y)| (right.max(x), top.max(y)));
+    let (right, top) = (right * 1.03, top * 1.15);
+    let mut chart = ChartBuilder::on(area)
+        .margin(8)
+        .x_label_area_size(if x.is_empty() { 22 } else { 42 })
+        .y_label_area_size(72)
+        .build_cartesian_2d(0.0..right, 0.0..top)?;
+    let short = |value: &f64| ((value * 100.0).round() / 100.0).to_string();
+    chart
+        .configure_mesh()
+        .x_desc(x)
+        .y_desc(y)
+        .y_labels(6)
+        .max_light_lines(0)
+        .bold_line_style(BLACK.mix(0.08))
+        .label_style(FONT)
+        .x_label_formatter(&short)
+        .y_label_formatter(&short)
+        .draw()?;
+    for (row, &(at, what)) in faults.iter().enumerate() {
+        chart.draw_series(LineSeries::new([(at, 0.0), (at, top)], FAULT.mix(0.5)))?;
+        let style = ("sans-serif", 13).into_font().color(&FAULT);
+        chart.draw_series([Text::new(
+            what.to_owned(),
+            (at + right / 300.0, top * (1.0 - 0.08 * (row % 3) as f64)),
+            style,
+        )])?;
+    }
+    for ((label, points), colour) in curves.into_iter().zip(PALETTE) {
+        let style = colour.stroke_width(2);
+        let series = chart.draw_series(LineSeries::new(points, style))?;
+        series.label(label).legend(move |(x, y)| PathElement::new([(x, y), (x + 18, y)], style));
+    }
+    let mut legend = chart.configure_series_labels();
+    legend.position(SeriesLabelPosition::MiddleLeft).background_style(WHITE.mix(0.8)).label_font(FONT).draw()?;
+    Ok(())
+}

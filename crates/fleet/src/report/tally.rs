@@ -1,0 +1,149 @@
+//! Gathers samples and counts, by group and by second, and turns them into a report.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::{Checked, Distribution, Measures, Report, Second, Traffic};
+use crate::check::Merged;
+use crate::plan::DevicePlan;
+use crate::record::{Time, Usage, Violation};
+
+/// What a sample is of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Measure {
+    Step,
+    ContentStep,
+    Join,
+    Widen,
+    Save,
+    ContentLag,
+    StubLag,
+}
+
+/// Milliseconds, by measure and by whether the device is light.
+#[derive(Clone, Default)]
+struct Samples {
+    ms: BTreeMap<(Measure, bool), Vec<f64>>,
+    traffic: Traffic,
+}
+
+pub(crate) struct Tally {
+    groups: Vec<Samples>,
+    timeline: Vec<Second>,
+    written: u64,
+    saved: u64,
+}
+
+impl Tally {
+    pub fn new(run: &Merged) -> Self {
+        let seconds = 0..=run.ended.as_secs() as usize;
+        Self {
+            groups: vec![Samples::default(); run.plan.workload.groups.len()],
+            timeline: seconds.map(|second| Second { second, ..Second::default() }).collect(),
+            written: 0,
+            saved: 0,
+        }
+    }
+
+    fn second(&mut self, at: Time) -> &mut Second {
+        let last = self.timeline.len() - 1;
+        &mut self.timeline[last.min(at.as_secs() as usize)]
+    }
+
+    /// Adds a wait that began at `at`.
+    pub fn sample(&mut self, device: &DevicePlan, measure: Measure, at: Time, waited: Duration) {
+        let ms = milliseconds(waited);
+        self.groups[device.group].ms.entry((measure, device.light)).or_default().push(ms);
+        let second = self.second(at);
+        let worst = match measure {
+            Measure::Save => &mut second.worst_save_ms,
+            Measure::ContentLag => &mut second.worst_lag_ms,
+            Measure::StubLag => &mut second.worst_stub_lag_ms,
+            _ => return,
+        };
+        *worst = worst.max(ms);
+    }
+
+    pub fn count_write(&mut self, saved: Option<Time>) {
+        self.written += 1;
+        if let Some(at) = saved {
+            self.saved += 1;
+            self.second(at).saved += 1;
+        }
+    }
+
+    pub fn count_traffic(&mut self, device: &DevicePlan, traffic: Traffic) {
+        self.groups[device.group].traffic += traffic;
+    }
+
+    pub fn count_in_step(&mut self, device: &DevicePlan, was_in_step: impl Fn(Time) -> bool) {
+        for second in self.timeline.iter_mut().filter(|second| was_in_step(Time::from_secs(second.second as u64))) {
+            *if device.light { &mut second.light_in_step } else { &mut second.in_step } += 1;
+        }
+    }
+
+    pub fn into_report(mut self, run: &Merged, settle: Duration, violations: Vec<Violation>) -> Report {
+        let plan = &run.plan;
+        for (at, what) in &run.faults {
+            self.second(*at).faults.push(what.clone());
+        }
+        let mut all = Samples::default();
+        for group in &self.groups {
+            all.traffic += group.traffic;
+            group.ms.iter().for_each(|(key, ms)| all.ms.entry(*key).or_default().extend(ms));
+        }
+        let usage: Vec<Usage> =
+            (0..plan.all_nodes()).map(|node| run.usage.get(&node).copied().unwrap_or_default()).collect();
+        let per_s = |count: u64| if count == 0 { 0.0 } else { count as f64 / plan.workload.duration_s };
+        let light_devices = plan.devices.iter().filter(|device| device.light).count();
+        let [probed_trees, sightings, listings] = run.evidence();
+        let names = plan.workload.groups.iter().map(|group| group.name.clone());
+        Report {
+            seed: plan.workload.seed,
+            violations,
+            measures: all.into_measures(),
+            settle_ms: milliseconds(settle),
+            offered_per_s: per_s(self.written),
+            saved_per_s: per_s(self.saved),
+            unwritten: run.unwritten,
+            devices: plan.devices.len() - light_devices,
+            light_devices,
+            node_cpu_s: usage.iter().map(|node| node.cpu_s).collect(),
+            node_peak_rss_mb: usage.iter().map(|node| node.peak_rss_mb).collect(),
+            node_sent_bytes: usage.iter().map(|node| node.sent_bytes).collect(),
+            node_disk_bytes: usage.iter().map(|node| node.disk_bytes).collect(),
+            checked: Checked { probed_trees, sightings, listings },
+            by_group: names.zip(self.groups.into_iter().map(Samples::into_measures)).collect(),
+            timeline: self.timeline,
+        }
+    }
+}
+
+impl Samples {
+    fn into_measures(mut self) -> Measures {
+        let mut samples = BTreeMap::new();
+        let mut sum_up = |measure, light, keep_as: Option<&str>| {
+            let mut ms = self.ms.remove(&(measure, light)).unwrap_or_default();
+            let distribution = Distribution::of(&mut ms);
+            samples.extend(keep_as.map(|key| (key.to_owned(), ms)));
+            distribution
+        };
+        Measures {
+            step_ms: sum_up(Measure::Step, false, Some("step_ms")),
+            content_step_ms: sum_up(Measure::ContentStep, false, Some("content_step_ms")),
+            join_ms: sum_up(Measure::Join, false, Some("join_ms")),
+            widen_ms: sum_up(Measure::Widen, false, Some("widen_ms")),
+            save_ms: sum_up(Measure::Save, false, None),
+            content_lag_ms: sum_up(Measure::ContentLag, false, None),
+            stub_lag_ms: sum_up(Measure::StubLag, false, None),
+            light_step_ms: sum_up(Measure::Step, true, None),
+            light_widen_ms: sum_up(Measure::Widen, true, None),
+            traffic: self.traffic,
+            samples,
+        }
+    }
+}
+
+fn milliseconds(time: Duration) -> f64 {
+    time.as_micros() as f64 / 1_000.0
+}
