@@ -73,7 +73,7 @@ pub fn run(dir: &Path, count: u64) {
     measure("scan stubs", count, || {
         let stubs = base.begin_read().unwrap().open_table(STUBS).unwrap();
         assert_eq!(
-            stubs.iter().unwrap().map(|entry| std::hint::black_box(entry.unwrap().0.value())).count() as u64,
+            stubs.iter().unwrap().map(|entry| entry.unwrap().0.value()).map(std::hint::black_box).count() as u64,
             count
         );
     });

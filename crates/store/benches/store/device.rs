@@ -60,7 +60,7 @@ pub fn run(dir: &Path, count: u64) {
     }
     measure("scan stubs", count, || {
         let stubs =
-            types.iter().map(|ty| store.scan(space, ty, Prefix::MIN).map(|stub| black_box(stub.unwrap())).count());
+            types.iter().map(|ty| store.scan(space, ty, Prefix::MIN).map(Result::unwrap).map(black_box).count());
         assert_eq!(stubs.sum::<usize>() as u64, count);
     });
     measure("scan stubs with roots", count, || {
