@@ -15,11 +15,19 @@ pub struct Config {
     pub beat: Duration,
     /// The pause between two steps of the background scrub. `None` turns it off.
     pub scrub_pause: Option<Duration>,
+    /// How much of the index is kept in memory before it is written out. `None` leaves that to the store.
+    pub overlay_bytes: Option<usize>,
 }
 
 impl Config {
     /// The default settings for a device with this key in this cluster.
     pub fn new(key: SecretKey, map: ClusterMap) -> Self {
-        Self { key, map, beat: Duration::from_secs(1), scrub_pause: Some(Duration::from_millis(250)) }
+        Self {
+            key,
+            map,
+            beat: Duration::from_secs(1),
+            scrub_pause: Some(Duration::from_millis(250)),
+            overlay_bytes: None,
+        }
     }
 }

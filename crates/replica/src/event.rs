@@ -41,7 +41,8 @@ pub struct Commit(pub u64);
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SyncToken(pub u64);
 
-/// Something that happened. Each is given once, in order, and only when what it tells of is durable.
+/// Something that happened. Each is given once. What came from the cluster is told as soon as it can be read, and
+/// what happened here once it is durable.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Event {
     /// Every commit up to this one is fsynced.

@@ -50,11 +50,12 @@ impl FromStr for State {
 }
 
 /// An object's entry in the index, with unsaved local changes laid over it.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 pub struct Entry {
     /// The object.
     pub id: TreeId,
     /// Its type.
+    #[serde(rename = "type")]
     pub ty: TypeName,
     /// How much of it is here.
     pub state: State,
@@ -67,9 +68,10 @@ pub struct Entry {
 }
 
 /// An object with its value.
-#[derive(Debug, Clone, PartialEq)]
+#[derive(Debug, Clone, PartialEq, Serialize)]
 pub struct Object {
     /// Its heads and state.
+    #[serde(flatten)]
     pub entry: Entry,
     /// Whether the held history has a tombstone.
     pub deleted: bool,
@@ -78,7 +80,7 @@ pub struct Object {
 }
 
 /// One step of an object's history. The root is listed as a step with no parents, kind or payload.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 pub struct ChangeInfo {
     /// The change; for the root, the object's id.
     pub id: ChangeId,
@@ -99,13 +101,14 @@ pub struct ChangeInfo {
 }
 
 /// A local change that the cluster refused for good. Its payload stays readable.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 pub struct Refused {
     /// The change.
     pub id: ChangeId,
     /// Its object.
     pub object: TreeId,
     /// The object's type.
+    #[serde(rename = "type")]
     pub ty: TypeName,
     /// Why, for a person to read.
     pub reason: String,
@@ -152,7 +155,7 @@ pub enum Link {
 }
 
 /// Objects by state, unsaved ones included and the membership tree left out.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
 pub struct Counts {
     /// Objects that are present.
     pub present: u64,
@@ -160,6 +163,17 @@ pub struct Counts {
     pub pending: u64,
     /// Objects that are skipped.
     pub skipped: u64,
+}
+
+impl Counts {
+    /// The count for one state.
+    pub fn of(&self, state: State) -> u64 {
+        match state {
+            State::Present => self.present,
+            State::Pending => self.pending,
+            State::Skipped => self.skipped,
+        }
+    }
 }
 
 /// How far the current download has come. All zero while nothing is pending.

@@ -1,0 +1,114 @@
+//! Payloads on their way in and out. All of this blocks on the disk, and none of it needs the replica.
+
+use std::io::{self, Read, Seek};
+
+use bytes::Bytes;
+use instep_model::{
+    InvalidChange, Kind, Payload,
+    limits::{INLINE_PAYLOAD_BYTES, PATCH_BYTES},
+    parse_patch,
+};
+use instep_payload::{Draft, Files, Reader};
+
+use crate::Result;
+
+/// What a new change carries: checked, and on disk already if it is large. Make one with a [`Stager`].
+#[derive(Debug)]
+pub struct Content {
+    pub(crate) kind: Kind,
+    pub(crate) payload: Payload,
+    pub(crate) draft: Option<Draft>,
+}
+
+impl Content {
+    /// Deletes the object.
+    pub fn tombstone() -> Self {
+        Self::inline(Kind::Tombstone, Bytes::new())
+    }
+
+    fn inline(kind: Kind, bytes: Bytes) -> Self {
+        Self { kind, payload: Payload::Inline(bytes), draft: None }
+    }
+}
+
+/// Prepares content for [`crate::Replica::write`]. It needs no access to the replica, so it can block on any thread.
+#[derive(Debug, Clone)]
+pub struct Stager(pub(crate) Files);
+
+impl Stager {
+    /// A JSON merge patch. It must parse.
+    pub fn patch(&self, json: Bytes) -> Result<Content> {
+        if json.len() as u64 > PATCH_BYTES {
+            return Err(InvalidChange::TooLarge.into());
+        }
+        parse_patch(&json)?;
+        Ok(Content { kind: Kind::Patch, ..self.bytes(json)? })
+    }
+
+    /// Opaque bytes.
+    pub fn bytes(&self, bytes: Bytes) -> Result<Content> {
+        if bytes.len() <= INLINE_PAYLOAD_BYTES { Ok(Content::inline(Kind::Opaque, bytes)) } else { self.large(&*bytes) }
+    }
+
+    /// Opaque bytes of any length, never whole in memory.
+    pub fn stream(&self, input: &mut dyn Read) -> Result<Content> {
+        let mut start = Vec::new();
+        input.take(INLINE_PAYLOAD_BYTES as u64 + 1).read_to_end(&mut start)?;
+        if start.len() <= INLINE_PAYLOAD_BYTES {
+            start.shrink_to_fit();
+            return self.bytes(start.into());
+        }
+        self.large(start.as_slice().chain(input))
+    }
+
+    fn large(&self, mut input: impl Read) -> Result<Content> {
+        let mut writer = self.0.writer()?;
+        io::copy(&mut input, &mut writer)?;
+        let draft = writer.finish()?;
+        Ok(Content { kind: Kind::Opaque, payload: draft.payload(), draft: Some(draft) })
+    }
+}
+
+/// A payload's bytes, checked as they are read. It needs no access to the replica.
+#[derive(Debug)]
+pub struct PayloadReader {
+    pub(crate) kind: Kind,
+    pub(crate) size: u64,
+    pub(crate) source: Source,
+}
+
+#[derive(Debug)]
+pub(crate) enum Source {
+    Inline(io::Cursor<Bytes>),
+    Large(Reader),
+}
+
+impl PayloadReader {
+    /// The payload's length.
+    pub fn size(&self) -> u64 {
+        self.size
+    }
+
+    /// How the payload is read.
+    pub fn kind(&self) -> Kind {
+        self.kind
+    }
+}
+
+impl Read for PayloadReader {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        match &mut self.source {
+            Source::Inline(bytes) => bytes.read(buffer),
+            Source::Large(file) => file.read(buffer),
+        }
+    }
+}
+
+impl Seek for PayloadReader {
+    fn seek(&mut self, to: io::SeekFrom) -> io::Result<u64> {
+        match &mut self.source {
+            Source::Inline(bytes) => bytes.seek(to),
+            Source::Large(file) => file.seek(to),
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! What all of a replica's spaces share: the store, the connections, the clock's last reading and the output queue.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Mutex,
+    time::Duration,
+};
+
+use instep_disk::{Job, Ticket};
+use instep_model::SpaceId;
+use instep_payload::{Fetcher, Files};
+use instep_store::Store;
+use instep_wire::{Channel, ConnId, Now, PayloadKey, ToNode};
+use rand::rngs::StdRng;
+
+use crate::{Commit, Config, Error, Event, Output, Result, links::Links};
+
+/// How long received data may go without an fsync. It can be fetched again, so a slow pace costs little and saves flash.
+const LAZY_SYNC: Duration = Duration::from_secs(1);
+/// The pause after the disk has failed.
+pub(crate) const STORAGE_PAUSE: Duration = Duration::from_millis(500);
+
+/// The time, and the earliest moment at which something has asked to be looked at again.
+#[derive(Debug)]
+pub(crate) struct Clock {
+    pub now: Now,
+    pub wake_at: Option<Now>,
+}
+
+impl Clock {
+    /// Whether `at` has come. If not, the replica wakes then.
+    pub fn due(&mut self, at: Now) -> bool {
+        if at > self.now {
+            self.wake(at);
+        }
+        at <= self.now
+    }
+
+    pub fn wake(&mut self, at: Now) {
+        self.wake_at = Some(self.wake_at.map_or(at, |earlier| earlier.min(at)));
+    }
+
+    /// Asks for another turn at once.
+    pub fn again(&mut self) {
+        self.wake(self.now);
+    }
+}
+
+/// Who waits for which fsync.
+#[derive(Debug, Default)]
+pub(crate) struct Durability {
+    /// The last commit that somebody waits for.
+    awaited: u64,
+    /// The last commit told of in an event.
+    told: u64,
+    unsynced_since: Option<Now>,
+    events: VecDeque<(u64, Event)>,
+    failure: Option<Failure>,
+}
+
+#[derive(Debug)]
+struct Failure {
+    full: bool,
+    reason: String,
+    retry_at: Now,
+}
+
+#[derive(Debug)]
+pub(crate) struct Core {
+    pub config: Config,
+    pub store: Store,
+    pub files: Files,
+    pub fetcher: Fetcher,
+    /// Large payloads that reads have found missing or damaged.
+    pub lost_payloads: Mutex<BTreeSet<PayloadKey>>,
+    pub links: Links,
+    pub clock: Clock,
+    pub rng: StdRng,
+    /// Orders a space's owners for this device alone, which spreads devices over nodes.
+    pub salt: u64,
+    pub channels: BTreeMap<Channel, SpaceId>,
+    pub last_channel: Channel,
+    pub durability: Durability,
+    pub outputs: VecDeque<Output>,
+}
+
+impl Core {
+    pub fn tell(&mut self, event: Event) {
+        self.outputs.push_back(Output::Event(event));
+    }
+
+    /// Sends a message, and says how many bytes it took.
+    pub fn send(&mut self, conn: ConnId, message: &ToNode) -> u64 {
+        let frame = instep_wire::encode(message);
+        let bytes = frame.len() as u64;
+        self.send_frame(conn, frame);
+        bytes
+    }
+
+    pub fn spawn<T: Send + 'static>(
+        &mut self,
+        label: &'static str,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Ticket<T> {
+        let (job, ticket) = Job::new(label, work);
+        self.outputs.push_back(Output::Job(job));
+        ticket
+    }
+
+    /// Runs `writes` as one commit, which is fsynced without delay. If anything fails, the store is as before.
+    pub fn transact<T>(&mut self, writes: impl FnOnce(&mut Self) -> Result<T>) -> Result<(Commit, T)> {
+        let result = writes(self).and_then(|value| Ok(self.store.commit().map(|()| value)?));
+        let value = result.inspect_err(|_| self.store.rollback())?;
+        Ok((self.hurry(), value))
+    }
+
+    /// Asks for all commits so far to be fsynced without delay.
+    pub fn hurry(&mut self) -> Commit {
+        self.durability.awaited = self.store.committed();
+        self.clock.again();
+        Commit(self.durability.awaited)
+    }
+
+    /// Tells `event` once all commits so far are durable.
+    pub fn tell_durably(&mut self, event: Event) {
+        let Commit(commit) = self.hurry();
+        self.durability.events.push_back((commit, event));
+    }
+
+    /// Fails while fsyncs do, so that writes which cannot be confirmed do not pile up.
+    pub fn check_disk(&self) -> Result<()> {
+        match &self.durability.failure {
+            None => Ok(()),
+            Some(Failure { full: true, .. }) => Err(Error::StorageFull),
+            Some(Failure { reason, .. }) => Err(Error::Storage(std::io::Error::other(reason.clone()))),
+        }
+    }
+
+    /// Takes in the store's finished jobs, hands out new ones, and tells what has become durable.
+    pub fn collect_store_jobs(&mut self) {
+        while let Some(job) = self.store.next_job() {
+            self.outputs.push_back(Output::Job(job));
+        }
+        let synced = self.store.synced();
+        if synced > self.durability.told {
+            self.durability.told = synced;
+            self.tell(Event::Durable(Commit(synced)));
+            self.durability.failure = None;
+        }
+        while let Some((_, event)) = self.durability.events.pop_front_if(|(commit, _)| *commit <= synced) {
+            self.tell(event);
+        }
+        if let Some(error) = self.store.take_job_error() {
+            tracing::warn!(%error, "the store's background work failed");
+            let (full, reason) = (matches!(error, instep_store::Error::Full), error.to_string());
+            if synced < self.store.committed() && !matches!(error, instep_store::Error::Damaged(_)) {
+                self.tell(Event::StorageFailed { full, reason: reason.clone() });
+                self.durability.failure = Some(Failure { full, reason, retry_at: self.clock.now + STORAGE_PAUSE });
+            }
+        }
+    }
+
+    /// Starts an fsync if one is due. Whatever is committed while it runs shares the next.
+    pub fn start_sync(&mut self) {
+        let durability = &mut self.durability;
+        if self.store.synced() >= self.store.committed() {
+            durability.unsynced_since = None;
+            return;
+        }
+        let since = *durability.unsynced_since.get_or_insert(self.clock.now);
+        let at = match &durability.failure {
+            Some(failure) => failure.retry_at,
+            None if durability.awaited > self.store.synced() => since,
+            None => since + LAZY_SYNC,
+        };
+        if self.clock.due(at)
+            && let Some(job) = self.store.sync_job()
+        {
+            durability.unsynced_since = None;
+            self.outputs.push_back(Output::Job(job));
+        }
+    }
+}

@@ -1,0 +1,260 @@
+//! The driver's side: connections, frames and time come in, and outputs go out.
+
+use bytes::Bytes;
+use instep_model::ClusterMap;
+use instep_payload::Setback;
+use instep_wire::{ConnId, Now, PayloadMessage, ToDevice, ToNode, limits::OPEN_REQUESTS};
+
+use crate::{Output, Replica, links::Upload, meta, stream::Session};
+
+/// The driver is asked to stop reading while this much waits to be applied.
+const INBOX_BYTES: usize = 2 << 20;
+/// A connection is dropped if its driver reads on regardless until this much waits.
+const INBOX_LIMIT_BYTES: usize = 64 << 20;
+/// A chunk is uploaded only while less than this waits for the socket, so that small writes do not queue behind chunks.
+const UPLOAD_UNSENT_BYTES: usize = 32 << 10;
+
+impl Replica {
+    /// The dial of `conn` succeeded.
+    pub fn connected(&mut self, conn: ConnId, now: Now) {
+        self.stir(now);
+        if let Some(link) = self.core.links.open.get_mut(&conn) {
+            (link.up, link.heard) = (true, self.core.clock.now);
+        }
+    }
+
+    /// A frame arrived. Most are only queued; `tick` does the work.
+    pub fn received(&mut self, conn: ConnId, frame: Bytes, now: Now) {
+        let Some(link) = self.core.links.open.get_mut(&conn).filter(|link| link.up) else { return };
+        link.heard = link.heard.max(now);
+        if frame.is_empty() {
+            return;
+        }
+        self.stir(now);
+        let bytes = frame.len();
+        match instep_wire::decode(&frame) {
+            Ok(ToDevice::Verdicts { space, verdicts }) => {
+                let Some(space) = self.spaces.get_mut(&space) else { return };
+                space.meter.received += bytes as u64;
+                space.hear_appeal(&verdicts);
+                space.guarded(&mut self.core, |space, core| space.take_verdicts(core, conn, &verdicts));
+            }
+            Ok(ToDevice::Map(map)) => self.learn_map(map),
+            Ok(ToDevice::Payload(message)) => self.payload_message(conn, message, bytes),
+            Ok(message) => self.queue(conn, message, bytes),
+            Err(malformed) => self.core.close(conn, malformed.0),
+        }
+    }
+
+    /// Whether the driver should read from its sockets. While false, silence is not held against a node.
+    pub fn wants_input(&self) -> bool {
+        self.inbox_bytes() < INBOX_BYTES
+    }
+
+    /// The socket took frames with this many bytes in all, not counting lengths.
+    pub fn sent(&mut self, conn: ConnId, bytes: usize, now: Now) {
+        let Some(link) = self.core.links.open.get_mut(&conn) else { return };
+        let was_waiting = link.unsent >= UPLOAD_UNSENT_BYTES;
+        link.unsent = link.unsent.saturating_sub(bytes);
+        if was_waiting {
+            self.stir(now);
+        }
+    }
+
+    /// The connection broke, or its dial failed.
+    pub fn closed(&mut self, conn: ConnId, now: Now) {
+        self.stir(now);
+        self.core.forget_link(conn);
+    }
+
+    /// The network is back: forget all back-off, and replace connections that have gone quiet.
+    pub fn wake(&mut self, now: Now) {
+        self.stir(now);
+        let core = &mut self.core;
+        let quiet: Vec<_> =
+            core.links.open.iter().filter(|(_, link)| link.is_quiet(now)).map(|(conn, _)| *conn).collect();
+        quiet.into_iter().for_each(|conn| core.close(conn, "it was quiet while the network was away"));
+        core.links.dial_timeouts = 0;
+        for space in self.spaces.values_mut() {
+            if space.session.as_ref().is_none_or(|session| !core.links.open.contains_key(&session.conn)) {
+                space.end_session(core);
+                space.route.remap(core, space.id, None);
+            }
+            space.ask_again();
+        }
+    }
+
+    /// Looks at timers and finished jobs, and does one slice of work.
+    pub fn tick(&mut self, now: Now) {
+        self.stir(now);
+        self.core.clock.wake_at = None;
+        self.core.collect_store_jobs();
+        self.heal();
+        self.apply_inboxes();
+        self.take_turns();
+    }
+
+    /// When to call `tick`. A time that has passed means that work is waiting: let readers in, then call it.
+    pub fn next_wake(&self) -> Option<Now> {
+        let clock = &self.core.clock;
+        let stirred = self.stirred.then_some(clock.now);
+        [stirred, clock.wake_at, self.core.fetcher.next_wake(), self.next_scrub()].into_iter().flatten().min()
+    }
+
+    /// The next thing for the driver to do.
+    pub fn poll(&mut self, now: Now) -> Option<Output> {
+        if self.stirred && self.core.outputs.is_empty() {
+            self.stir(now);
+            self.take_turns();
+        }
+        self.core.outputs.pop_front()
+    }
+
+    fn inbox_bytes(&self) -> usize {
+        self.spaces.values().filter_map(|space| space.session.as_ref()).map(|session| session.inbox.bytes).sum()
+    }
+
+    /// Gives one slice to the next space that has something to apply.
+    fn apply_inboxes(&mut self) {
+        // The end of the store's job brings the next tick.
+        if self.core.store.is_backlogged() {
+            return;
+        }
+        let waiting: Vec<_> = (self.spaces.iter_mut())
+            .filter_map(|(id, space)| space.session.as_mut()?.inbox.has_work().then_some(*id))
+            .collect();
+        let Some(&id) = waiting.iter().find(|id| **id > self.last_served).or(waiting.first()) else { return };
+        if waiting.len() > 1 {
+            self.core.clock.again();
+        }
+        self.last_served = id;
+        if let Some(space) = self.spaces.get_mut(&id) {
+            space.guarded(&mut self.core, |space, core| space.apply_inbox(core));
+        }
+    }
+
+    fn take_turns(&mut self) {
+        self.stirred = false;
+        self.spaces.values_mut().for_each(|space| space.take_turn(&mut self.core));
+        self.download();
+        self.upload();
+        let reading = self.wants_input();
+        self.core.tend_links(reading);
+        self.core.collect_store_jobs();
+        self.core.start_sync();
+    }
+
+    fn queue(&mut self, conn: ConnId, message: ToDevice, bytes: usize) {
+        let channel = match &message {
+            ToDevice::Started { channel, .. }
+            | ToDevice::Feed { channel, .. }
+            | ToDevice::Beat { channel, .. }
+            | ToDevice::Ended { channel, .. } => *channel,
+            ToDevice::Compared { request, .. }
+            | ToDevice::Page { request, .. }
+            | ToDevice::Pulled { request, .. }
+            | ToDevice::Later { request, .. } => Session::channel_of(*request),
+            _ => return,
+        };
+        let Some(space) = self.core.channels.get(&channel).and_then(|space| self.spaces.get_mut(space)) else { return };
+        let Some(session) = space.session.as_mut().filter(|session| session.conn == conn) else { return };
+        space.meter.received += bytes as u64;
+        if session.receive(message, bytes, self.core.clock.now) {
+            space.meter.content_bytes += bytes as u64;
+        }
+        self.core.clock.again();
+        if session.inbox.bytes > INBOX_LIMIT_BYTES {
+            self.core.close(conn, "too much has arrived that is not yet applied");
+        }
+    }
+
+    fn learn_map(&mut self, map: ClusterMap) {
+        let core = &mut self.core;
+        if map.version <= core.config.map.version || !map.is_signed_by(&core.config.map.admin) {
+            return;
+        }
+        if let Err(error) = core.transact(|core| Ok(core.store.put_meta(meta::MAP_KEY, &instep_wire::encode(&map))?)) {
+            tracing::warn!(%error, "cannot store the cluster's new map");
+        }
+        core.config.map = map;
+        for space in self.spaces.values_mut() {
+            space.route.remap(core, space.id, space.session.as_ref().map(|session| session.node));
+        }
+    }
+
+    fn payload_message(&mut self, conn: ConnId, message: PayloadMessage, bytes: usize) {
+        let now = self.core.clock.now;
+        let Some(link) = self.core.links.open.get_mut(&conn) else { return };
+        match message {
+            PayloadMessage::Want { request, .. } if link.uploads.len() >= OPEN_REQUESTS => {
+                self.core.send(conn, &ToNode::Payload(PayloadMessage::Missing { request }));
+            }
+            PayloadMessage::Want { request, key, part } => {
+                link.uploaded = now;
+                link.uploads.push_back(Upload { request, key, part });
+            }
+            PayloadMessage::Part { request, .. } | PayloadMessage::Missing { request } => {
+                if let Some(space) = link.downloads.remove(&request).and_then(|space| self.spaces.get_mut(&space)) {
+                    space.meter.received += bytes as u64;
+                    space.meter.content_bytes += bytes as u64;
+                    space.meter.moved = true;
+                }
+                self.core.fetcher.received(conn, message, now);
+            }
+        }
+    }
+
+    /// Answers nodes' requests for parts of payloads, as fast as the sockets take them.
+    fn upload(&mut self) {
+        let core = &mut self.core;
+        let conns: Vec<_> = core.links.open.iter().filter(|(_, l)| !l.uploads.is_empty()).map(|(c, _)| *c).collect();
+        for conn in conns {
+            while let Some(link) = core.links.open.get_mut(&conn).filter(|link| link.unsent < UPLOAD_UNSENT_BYTES)
+                && let Some(Upload { request, key, part }) = link.uploads.pop_front()
+            {
+                let answer = core.files.serve(request, &key, part);
+                let is_missing = matches!(answer, PayloadMessage::Missing { .. });
+                let bytes = core.send(conn, &ToNode::Payload(answer));
+                let Some(space) = self.spaces.get_mut(&key.space) else { continue };
+                space.meter.sent += bytes;
+                if is_missing {
+                    space.guarded(core, |space, core| space.payload_lost(core, &key));
+                }
+            }
+        }
+    }
+
+    fn download(&mut self) {
+        let core = &mut self.core;
+        while let Some(output) = core.fetcher.poll(core.clock.now) {
+            match output {
+                instep_payload::Output::Job(job) => core.outputs.push_back(Output::Job(job)),
+                instep_payload::Output::Send { conn, message } => {
+                    let PayloadMessage::Want { request, key, .. } = &message else { continue };
+                    let (request, id) = (*request, key.space);
+                    let bytes = core.send(conn, &ToNode::Payload(message));
+                    if let Some((link, space)) = core.links.open.get_mut(&conn).zip(self.spaces.get_mut(&id)) {
+                        link.downloads.insert(request, id);
+                        space.meter.sent += bytes;
+                    }
+                }
+                instep_payload::Output::Fetched(key) => {
+                    if let Some(space) = self.spaces.get_mut(&key.space) {
+                        space.guarded(core, |space, core| space.payload_arrived(core, &key));
+                        core.clock.again();
+                    }
+                }
+                instep_payload::Output::Setback(key, setback) => {
+                    let Some(space) = self.spaces.get_mut(&key.space) else { continue };
+                    match setback {
+                        Setback::Disk(error) => {
+                            space.meter.storage_full = error.kind() == std::io::ErrorKind::StorageFull
+                        }
+                        Setback::Wrong(conn) => core.close(conn, "a payload failed its hash"),
+                        Setback::Missing(_) => {}
+                    }
+                }
+            }
+        }
+    }
+}

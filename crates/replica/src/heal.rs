@@ -1,0 +1,180 @@
+//! Finding damage, by a paced scrub and from failed reads, and arranging for what was lost to be fetched again.
+
+use std::{collections::VecDeque, sync::PoisonError, time::Duration};
+
+use instep_model::{Prefix, SpaceId, TypeName, chunk_count};
+use instep_store::{Damage, Tip};
+use instep_wire::{Now, PayloadKey, TreeRef};
+
+use crate::{
+    Replica, Result,
+    core::{Core, STORAGE_PAUSE},
+    meta::{Table, undamaged},
+    outbox::Reason,
+    space::Space,
+};
+
+/// The entries that the store checks in one step.
+const SCRUB_TREES: usize = 128;
+/// The same, once damage has been met.
+const REPAIR_TREES: usize = 1024;
+/// In one step, the trees searched for large payloads and the chunks of those that are checked.
+const PAYLOAD_TREES: usize = 32;
+const PAYLOAD_CHUNKS: usize = 2;
+/// The rest between two passes, in steps. It keeps an idle device with a small store from reading it without end.
+const REST_STEPS: u32 = 240;
+
+#[derive(Debug, Default)]
+pub(crate) struct Scrub {
+    store_at: Now,
+    payloads_at: Now,
+    /// Repairs have failed, and are not tried again before this time.
+    repair_at: Now,
+    /// Where the search for large payloads goes on.
+    position: Option<(SpaceId, TypeName, Prefix)>,
+    /// Payloads to check, each with its next chunk.
+    payloads: VecDeque<(PayloadKey, u32)>,
+}
+
+impl Scrub {
+    pub fn new(now: Now, pause: Option<Duration>) -> Self {
+        let first = now + pause.unwrap_or_default();
+        Self { store_at: first, payloads_at: first, ..Self::default() }
+    }
+}
+
+impl Replica {
+    /// Takes the scrub's next step if it is due, and acts on all damage met.
+    pub(crate) fn heal(&mut self) {
+        let (core, scrub) = (&mut self.core, &mut self.scrub);
+        let (now, pause) = (core.clock.now, core.config.scrub_pause);
+        let repairing = core.store.needs_scrub();
+        if (repairing || pause.is_some()) && now >= if repairing { scrub.repair_at } else { scrub.store_at } {
+            let result = core.store.scrub(if repairing { REPAIR_TREES } else { SCRUB_TREES });
+            if let Err(error) = &result {
+                tracing::warn!(%error, "the scrub has to pause");
+                core.store.rollback();
+                scrub.repair_at = now + STORAGE_PAUSE;
+            }
+            scrub.store_at = now + pause.unwrap_or_default() * if matches!(result, Ok(true)) { REST_STEPS } else { 1 };
+        }
+        if let Some(pause) = pause.filter(|_| now >= scrub.payloads_at) {
+            let pass_ended = self.scrub_payloads().unwrap_or(false);
+            self.scrub.payloads_at = now + pause * if pass_ended { REST_STEPS } else { 1 };
+        }
+        for damage in self.core.store.take_damage() {
+            self.act_on(damage);
+        }
+        let mut lost = self.core.files.take_damaged();
+        lost.append(self.core.lost_payloads.get_mut().unwrap_or_else(PoisonError::into_inner));
+        for key in lost {
+            if let Some(space) = self.spaces.get_mut(&key.space) {
+                space.guarded(&mut self.core, |space, core| space.payload_lost(core, &key));
+            }
+        }
+    }
+
+    /// When [`Replica::heal`] is next needed.
+    pub(crate) fn next_scrub(&self) -> Option<Now> {
+        let paced = self.core.config.scrub_pause.map(|_| self.scrub.store_at.min(self.scrub.payloads_at));
+        if self.core.store.needs_scrub() { Some(self.scrub.repair_at) } else { paced }
+    }
+
+    fn act_on(&mut self, damage: Damage) {
+        tracing::warn!(?damage, "stored data is damaged, and will be fetched again");
+        for space in self.spaces.values_mut() {
+            space.guarded(&mut self.core, |space, core| match &damage {
+                Damage::Entries { space: id, ty } if *id == space.id => {
+                    space.set_index_complete(core, false)?;
+                    space.distrust(ty);
+                    space.content_lost(core, ty)
+                }
+                Damage::History { space: id, ty, .. } if *id == space.id => space.content_lost(core, ty),
+                Damage::Metadata => space.metadata_lost(core),
+                _ => Ok(()),
+            });
+        }
+        self.core.clock.again();
+    }
+
+    /// Checks a few chunks of large payloads, or looks for more of those. Returns whether that ended a pass.
+    fn scrub_payloads(&mut self) -> Result<bool> {
+        let (core, scrub) = (&mut self.core, &mut self.scrub);
+        for _ in 0..PAYLOAD_CHUNKS {
+            let Some((key, chunk)) = scrub.payloads.pop_front() else { break };
+            match core.files.verify_chunk(&key, chunk) {
+                Ok(()) if u64::from(chunk) + 1 < chunk_count(key.len) => scrub.payloads.push_front((key, chunk + 1)),
+                Ok(()) => {}
+                Err(_) => drop(core.lost_payloads.get_mut().unwrap_or_else(PoisonError::into_inner).insert(key)),
+            }
+        }
+        if !scrub.payloads.is_empty() {
+            return Ok(false);
+        }
+        let from = scrub.position.take();
+        let spaces = self.spaces.keys().filter(|id| from.as_ref().is_none_or(|(space, ..)| *id >= space));
+        let mut types = spaces.flat_map(|id| {
+            core.store.types(*id).filter(|(_, summary)| summary.present > 0).map(|(ty, _)| (*id, ty.clone()))
+        });
+        let is_ahead = |(id, ty): &(SpaceId, TypeName)| from.as_ref().is_none_or(|from| (id, ty) >= (&from.0, &from.1));
+        let Some((id, ty)) = types.find(is_ahead) else { return Ok(true) };
+        let first = from.as_ref().filter(|from| (from.0, &from.1) == (id, &ty)).map_or(Prefix::MIN, |from| from.2);
+        // Damage below must not make the pass start over.
+        scrub.position = types.next().map(|(id, ty)| (id, ty, Prefix::MIN));
+        let mut stubs = core.store.scan(id, &ty, first);
+        for stub in stubs.by_ref().take(PAYLOAD_TREES) {
+            let records = self.spaces[&id].held_records(core, &ty, &stub?)?;
+            scrub.payloads.extend(records.iter().filter_map(|record| Some((record.large_payload(id)?, 0))));
+        }
+        if let Some(next) = stubs.next() {
+            scrub.position = Some((id, ty.clone(), next?.id.prefix()));
+        }
+        Ok(scrub.position.is_none() && scrub.payloads.is_empty())
+    }
+}
+
+impl Space {
+    /// Follows the store's dropping some of a type's entries or content behind the space's back.
+    fn content_lost(&mut self, core: &mut Core, ty: &TypeName) -> Result<()> {
+        for (tree, pin) in self.pins.iter_mut().filter(|(_, pin)| pin.ty == *ty) {
+            pin.present = undamaged(core.store.stub(self.id, ty, *tree))?.flatten().map(|stub| stub.is_present());
+        }
+        self.outbox.disturb_type(ty);
+        self.search_for_pending(ty);
+        self.owe_again(ty);
+        self.meter.moved = true;
+        Ok(())
+    }
+
+    /// Writes again what memory still knows, and forgets what cannot be trusted.
+    fn metadata_lost(&mut self, core: &mut Core) -> Result<()> {
+        self.joined.index_complete = false;
+        Table::Spaces.put(&mut core.store, self.id, &[], &self.joined)?;
+        self.pins.iter().try_for_each(|(tree, pin)| Table::Pins.put(&mut core.store, self.id, &tree.0, &pin.ty))?;
+        self.forget_cursors(core)?;
+        self.load(core)
+    }
+
+    /// Deals with a large payload that is damaged or missing. Its tree turns pending until it has come again.
+    pub fn payload_lost(&mut self, core: &mut Core, key: &PayloadKey) -> Result<()> {
+        if core.files.has(key) {
+            return Ok(());
+        }
+        let queued = self.outbox.of_tree(key.tree).filter(|(_, queued)| queued.large.as_deref() == Some(key));
+        let unsaved = queued.map(|(seq, _)| seq).find(|seq| self.outbox.unsaved.contains(seq));
+        if let Some(seq) = unsaved {
+            self.refuse(core, seq, Reason::PayloadLost)?;
+        }
+        let Some(mut stub) = self.look_up(core, &key.ty, TreeRef::Id(key.tree))? else { return Ok(()) };
+        let records = self.held_records(core, &key.ty, &stub)?;
+        if records.iter().any(|record| record.large_payload(self.id).as_ref() == Some(key)) {
+            tracing::warn!(tree = ?key.tree, "a payload is damaged or missing, and will be fetched again");
+            stub.held = Tip::default();
+            self.update(core, &key.ty, &stub)?;
+            self.note_pending(&key.ty, key.tree);
+            self.owe_again(&key.ty);
+            core.clock.again();
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,77 @@
+//! The replica's records in the store's metadata. A key is one letter, then mostly a space id, then a name in that space.
+
+use instep_model::{Selection, SpaceId};
+use instep_store::Store;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::{Error, Result};
+
+/// The version of these records.
+pub(crate) const FORMAT: u32 = 1;
+pub(crate) const FORMAT_KEY: &[u8] = b"f";
+/// The newest cluster map learnt from a node.
+pub(crate) const MAP_KEY: &[u8] = b"m";
+
+/// A family of keys.
+#[derive(Debug, Clone, Copy)]
+#[repr(u8)]
+pub(crate) enum Table {
+    /// No name; a [`Joined`].
+    Spaces = b's',
+    /// A type's name; its `Cut`.
+    Cursors = b'c',
+    /// A tree id; its type.
+    Pins = b'p',
+    /// A big-endian sequence number; an encoded `Record`.
+    Outbox = b'o',
+    /// A change id; one byte for the reason, then an encoded `Record`.
+    Refused = b'r',
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Joined {
+    pub selection: Selection,
+    pub index_complete: bool,
+}
+
+impl Table {
+    pub fn key(self, space: SpaceId, name: &[u8]) -> Vec<u8> {
+        [&[self as u8][..], &space.0, name].concat()
+    }
+
+    pub fn space_of(key: &[u8]) -> Option<SpaceId> {
+        key.get(1..)?.first_chunk().copied().map(SpaceId)
+    }
+
+    pub fn put(self, store: &mut Store, space: SpaceId, name: &[u8], value: &impl Serialize) -> Result<()> {
+        Ok(store.put_meta(&self.key(space, name), &instep_wire::encode(value))?)
+    }
+
+    pub fn remove(self, store: &mut Store, space: SpaceId, name: &[u8]) -> Result<()> {
+        Ok(store.remove_meta(&self.key(space, name))?)
+    }
+
+    /// The value of a key that is known to be there.
+    pub fn get(self, store: &Store, space: SpaceId, name: &[u8]) -> Result<Vec<u8>> {
+        store.meta(&self.key(space, name))?.ok_or(Error::Damaged)
+    }
+
+    /// A space's names and values, in order. Damaged entries, which the store reports by itself, are left out.
+    pub fn scan(self, store: &Store, space: SpaceId) -> impl Iterator<Item = Result<(Vec<u8>, Vec<u8>)>> {
+        let prefix = self.key(space, &[]);
+        let entries = store.scan_meta(&prefix, &prefix).filter_map(|entry| undamaged(entry).transpose());
+        entries.map(move |entry| entry.map(|(mut key, value)| (key.split_off(prefix.len()), value)))
+    }
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(value: &[u8]) -> Result<T> {
+    instep_wire::decode(value).map_err(|_| Error::Damaged)
+}
+
+/// The result of a read, or `None` if it met damage. The store has then noted it, and healing follows.
+pub(crate) fn undamaged<T>(result: Result<T, impl Into<Error>>) -> Result<Option<T>> {
+    match result.map_err(Into::into) {
+        Err(Error::Damaged) => Ok(None),
+        other => other.map(Some),
+    }
+}

@@ -1,0 +1,277 @@
+//! Changes that this device has and the cluster may not: local writes, and content that the cluster lost.
+//!
+//! The records are in the store's metadata. Memory holds what orders them, and what they do to each tree's heads.
+
+mod offers;
+mod refused;
+mod settle;
+mod write;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use foldhash::HashMap;
+use instep_model::{ChangeId, Heads, SetHash, SpaceId, TreeId, TypeName, codec::Reader};
+use instep_store::{Store, Stub};
+use instep_wire::{PayloadKey, Record};
+pub(crate) use offers::Offers;
+pub(crate) use refused::{Reason, RefusedList};
+pub use write::{Edit, Target, Written};
+
+use crate::{Error, Result, meta::Table};
+
+/// A change's place in the outbox. Parents come before their children, and changes are offered in this order.
+pub(crate) type Seq = u64;
+
+/// The three runs of sequence numbers: lost membership goes first, then other lost content, then local writes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Lane {
+    LostMembers,
+    Lost,
+    Local,
+}
+
+const LANE_BITS: u32 = 60;
+
+impl Lane {
+    fn start(self) -> Seq {
+        (self as Seq) << LANE_BITS
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Queued {
+    pub id: ChangeId,
+    pub tree: TreeId,
+    parents: Heads,
+    pub large: Option<Box<PayloadKey>>,
+    /// It is not offered until this commit is durable.
+    commit: u64,
+    /// Whether it extends the held content: its parents are readable here, and it is not stored itself.
+    pub overlaid: bool,
+    /// Whether a beat has shown that the index covers it.
+    covered: bool,
+}
+
+impl Queued {
+    fn new(space: SpaceId, record: &Record, commit: u64) -> Self {
+        let Record { change, .. } = record;
+        let large = record.large_payload(space).map(Box::new);
+        Self {
+            id: change.id(),
+            tree: change.tree(),
+            parents: change.parents.clone(),
+            large,
+            commit,
+            overlaid: false,
+            covered: false,
+        }
+    }
+}
+
+/// A tree's heads in the index, and with the outbox laid over them.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Overlay {
+    /// Empty if the index lacks the tree.
+    indexed: Heads,
+    indexed_present: bool,
+    pub heads: Heads,
+    pub held: Heads,
+}
+
+impl Overlay {
+    fn of(stub: Option<&Stub>) -> Self {
+        stub.map_or_else(Self::default, |stub| Self {
+            indexed: stub.known.clone(),
+            indexed_present: stub.is_present(),
+            heads: stub.known.clone(),
+            held: stub.held.heads.clone(),
+        })
+    }
+
+    fn add(&mut self, queued: &Queued) {
+        self.heads.replace(&queued.parents, queued.id);
+        if queued.overlaid {
+            self.held.replace(&queued.parents, queued.id);
+        }
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Edited {
+    pub ty: TypeName,
+    /// In order.
+    pub seqs: Vec<Seq>,
+    pub overlay: Overlay,
+}
+
+/// What the outbox adds to one type's summary.
+#[derive(Debug, Default)]
+pub(crate) struct TypeOverlay {
+    pub trees: BTreeSet<TreeId>,
+    pub hash: SetHash,
+    pub created: i64,
+    pub present: i64,
+}
+
+impl TypeOverlay {
+    fn replace(&mut self, tree: &TreeId, old: &Overlay, new: &Overlay) {
+        for (before, after) in [(&old.heads, &new.heads), (&new.indexed, &old.indexed)] {
+            if before != after && !before.is_empty() {
+                self.hash.remove(tree, before);
+            }
+            if before != after && !after.is_empty() {
+                self.hash.insert(tree, after);
+            }
+        }
+        for (overlay, sign) in [(old, -1), (new, 1)].into_iter().filter(|(overlay, _)| !overlay.heads.is_empty()) {
+            self.created += sign * i64::from(overlay.indexed.is_empty());
+            self.present += sign * (i64::from(overlay.heads == overlay.held) - i64::from(overlay.indexed_present));
+        }
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Outbox {
+    pub changes: BTreeMap<Seq, Queued>,
+    /// For look-ups only, as is `trees`.
+    pub seqs: HashMap<ChangeId, Seq>,
+    pub trees: HashMap<TreeId, Edited>,
+    pub types: BTreeMap<TypeName, TypeOverlay>,
+    /// The changes that no node has reported saved.
+    pub unsaved: BTreeSet<Seq>,
+    /// Those of them with large payloads.
+    uploads: BTreeSet<(TreeId, Seq)>,
+    /// Trees whose entry or queued changes have moved since their overlay was made.
+    pub stale: BTreeSet<TreeId>,
+    /// How many numbers each lane has given out.
+    taken: [u64; 3],
+}
+
+impl Outbox {
+    /// The most changes in one space's outbox.
+    const CAPACITY: usize = 4_000_000;
+
+    /// Reads a space's outbox, whose overlays are then all stale. Numbers that `earlier` gave out are not used again.
+    pub fn load(store: &Store, space: SpaceId, earlier: &Self) -> Result<Self> {
+        let mut outbox = Self { taken: earlier.taken, ..Self::default() };
+        for entry in Table::Outbox.scan(store, space) {
+            let (name, value) = entry?;
+            let (Ok(seq), Ok(record)) = (name.try_into().map(Seq::from_be_bytes), decode_record(&value, space)) else {
+                continue;
+            };
+            if let Some(taken) = outbox.taken.get_mut((seq >> LANE_BITS) as usize) {
+                *taken = (*taken).max(seq % (1 << LANE_BITS) + 1);
+            }
+            outbox.stale.insert(record.change.tree());
+            outbox.insert(seq, &record.ty, Queued::new(space, &record, store.committed()));
+        }
+        Ok(outbox)
+    }
+
+    /// The number that the next change in `lane` will get.
+    pub fn next_seq(&self, lane: Lane) -> Seq {
+        lane.start() + self.taken[lane as usize]
+    }
+
+    fn take_seq(&mut self, lane: Lane) -> Seq {
+        self.taken[lane as usize] += 1;
+        self.next_seq(lane) - 1
+    }
+
+    /// Adds a change whose record is stored. Its tree's overlay is left to the caller.
+    fn insert(&mut self, seq: Seq, ty: &TypeName, queued: Queued) {
+        let edited = self.trees.entry(queued.tree).or_insert_with(|| {
+            self.types.entry(ty.clone()).or_default().trees.insert(queued.tree);
+            Edited { ty: ty.clone(), seqs: Vec::with_capacity(1), overlay: Overlay::default() }
+        });
+        edited.seqs.insert(edited.seqs.partition_point(|earlier| *earlier < seq), seq);
+        if queued.large.is_some() {
+            self.uploads.insert((queued.tree, seq));
+        }
+        self.unsaved.insert(seq);
+        self.seqs.insert(queued.id, seq);
+        self.changes.insert(seq, queued);
+    }
+
+    /// Notes that a change is saved, and says whether that is news.
+    fn mark_saved(&mut self, seq: Seq) -> bool {
+        if let Some(queued) = self.changes.get(&seq) {
+            self.uploads.remove(&(queued.tree, seq));
+        }
+        self.unsaved.remove(&seq)
+    }
+
+    /// Takes out some of one tree's changes, given in order, and their records.
+    fn remove(&mut self, store: &mut Store, space: SpaceId, tree: TreeId, seqs: &[Seq]) -> Result<()> {
+        for seq in seqs {
+            Table::Outbox.remove(store, space, &seq.to_be_bytes())?;
+            self.mark_saved(*seq);
+            if let Some(queued) = self.changes.remove(seq) {
+                self.seqs.remove(&queued.id);
+            }
+        }
+        if let Some(edited) = self.trees.get_mut(&tree) {
+            edited.seqs.retain(|seq| seqs.binary_search(seq).is_err());
+        }
+        self.stale.insert(tree);
+        Ok(())
+    }
+
+    /// Replaces a tree's overlay, or forgets the tree if none of its changes is left.
+    fn set_overlay(&mut self, tree: TreeId, overlay: Overlay) {
+        let Some(edited) = self.trees.get_mut(&tree) else { return };
+        let Some(totals) = self.types.get_mut(&edited.ty) else { return };
+        if !edited.seqs.is_empty() {
+            totals.replace(&tree, &edited.overlay, &overlay);
+            edited.overlay = overlay;
+            return;
+        }
+        totals.trees.remove(&tree);
+        if totals.trees.is_empty() {
+            self.types.remove(&edited.ty);
+        } else {
+            totals.replace(&tree, &edited.overlay, &Overlay::default());
+        }
+        self.trees.remove(&tree);
+        if self.trees.is_empty() {
+            self.trees.shrink_to(1024);
+            self.seqs.shrink_to(1024);
+        }
+    }
+
+    /// Marks the overlays of a type as stale.
+    pub fn disturb_type(&mut self, ty: &TypeName) {
+        self.stale.extend(self.types.get(ty).into_iter().flat_map(|totals| &totals.trees));
+    }
+
+    /// A tree's queued changes, parents first.
+    pub fn of_tree(&self, tree: TreeId) -> impl DoubleEndedIterator<Item = (Seq, &Queued)> {
+        let seqs = self.trees.get(&tree).into_iter().flat_map(|edited| &edited.seqs);
+        seqs.filter_map(|seq| Some((*seq, self.changes.get(seq)?)))
+    }
+
+    /// The queued change with this id.
+    pub fn find(&self, id: &ChangeId) -> Option<(Seq, &Queued)> {
+        let seq = *self.seqs.get(id)?;
+        Some((seq, self.changes.get(&seq)?))
+    }
+
+    /// Whether the change is queued, and no node has reported it saved.
+    pub fn is_unsaved(&self, id: &ChangeId) -> bool {
+        self.seqs.get(id).is_some_and(|seq| self.unsaved.contains(seq))
+    }
+}
+
+pub(crate) fn decode_record(bytes: &[u8], space: SpaceId) -> Result<Record> {
+    Record::decode(&mut Reader::new(bytes), space).map_err(|_| Error::Damaged)
+}
+
+pub(crate) fn read_record(store: &Store, space: SpaceId, seq: Seq) -> Result<Record> {
+    decode_record(&Table::Outbox.get(store, space, &seq.to_be_bytes())?, space)
+}
+
+fn put_record(store: &mut Store, space: SpaceId, seq: Seq, record: &Record) -> Result<()> {
+    let mut bytes = Vec::new();
+    record.encode(&mut bytes);
+    Ok(store.put_meta(&Table::Outbox.key(space, &seq.to_be_bytes()), &bytes)?)
+}

@@ -1,0 +1,290 @@
+//! Offering the outbox to an owner, turning to another when that is slow, and acting on the verdicts.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use instep_model::{ChangeId, OWNERS, TreeId};
+use instep_wire::{ConnId, Now, Refusal, ToNode, Verdict};
+
+use super::Seq;
+use crate::{Result, core::Core, meta::Table, route::Backoff, space::Space};
+
+const FRAME_BYTES: usize = 64 << 10;
+/// No offer is made while the driver has this much to send, so that a new node can take over what is left.
+const UNSENT_BYTES: usize = 256 << 10;
+const FRAMES_PER_TURN: usize = 4;
+const WINDOW_CHANGES: usize = 4096;
+const WINDOW_BYTES: usize = 4 << 20;
+const WINDOW_UPLOADS: usize = 64;
+/// With no verdict for this long plus twice the usual wait, small changes go to the next owner too.
+const HEDGE_AFTER: Duration = Duration::from_millis(400);
+const LONGEST_HEDGE: Duration = Duration::from_secs(10);
+/// Offers go back to the node that serves the space once it has been left alone for this long, and is heard.
+const HEDGE_LINGER: Duration = Duration::from_secs(2);
+/// A change with no verdict, and no request for a payload, in this time is offered again.
+const FORGOTTEN_AFTER: Duration = Duration::from_secs(15);
+
+#[derive(Debug)]
+struct Sent {
+    conn: ConnId,
+    at: Now,
+    bytes: usize,
+    large: bool,
+    /// Whether the cluster was known to have all the membership held here. If not, a refusal may come of a lost grant.
+    membership_agreed: bool,
+}
+
+/// Where each queued change stands. A number whose change has left the outbox is dropped when it is next met.
+#[derive(Debug, Default)]
+pub(crate) struct Offers {
+    /// The first change not yet considered.
+    fresh: Seq,
+    again: BTreeSet<Seq>,
+    /// Changes that wait for `rest`.
+    resting: Vec<Seq>,
+    rest: Backoff,
+    /// Large changes that wait for room among the uploads.
+    large: BTreeSet<Seq>,
+    /// Changes that wait for an earlier upload to the same tree.
+    blocked: BTreeMap<TreeId, Vec<Seq>>,
+    sent: BTreeMap<Seq, Sent>,
+    sent_bytes: usize,
+    uploads: usize,
+    /// The connections that `sent` may name.
+    conns: BTreeSet<ConnId>,
+    /// The connection that offers go to.
+    saver: Option<ConnId>,
+    /// How many owners past the route's own that one is.
+    hedges: usize,
+    hedged_at: Now,
+    /// Hedges since the last verdict.
+    stalls: u32,
+    /// The last verdict, or the first offer after a lull.
+    progress_at: Now,
+    usual_wait: Duration,
+    audited_at: Now,
+    redial: Backoff,
+}
+
+impl Offers {
+    /// Starts over with the first change, for a new connection. What is on its way over a live one stays there.
+    pub fn restart(&mut self) {
+        (self.fresh, self.hedges, self.saver, self.stalls) = (0, 0, None, 0);
+        (self.rest, self.redial) = Default::default();
+        self.again.clear();
+        self.resting.clear();
+        self.large.clear();
+        self.blocked.clear();
+    }
+
+    pub fn offer_again(&mut self, seq: Seq) {
+        self.again.insert(seq);
+    }
+
+    /// Stops waiting for a change's verdict.
+    pub(super) fn forget(&mut self, seq: Seq) {
+        if let Some(sent) = self.sent.remove(&seq) {
+            self.sent_bytes -= sent.bytes;
+            self.uploads -= usize::from(sent.large);
+        }
+    }
+
+    pub(super) fn unblock(&mut self, tree: TreeId) {
+        self.again.extend(self.blocked.remove(&tree).into_iter().flatten());
+    }
+
+    fn recall(&mut self, which: impl Fn(&Sent) -> bool) {
+        let seqs: Vec<_> = self.sent.iter().filter(|(_, sent)| which(sent)).map(|(seq, _)| *seq).collect();
+        for seq in seqs {
+            self.forget(seq);
+            self.again.insert(seq);
+        }
+    }
+
+    fn hedge(&mut self, core: &mut Core) {
+        (self.hedges, self.saver, self.hedged_at) = (self.hedges + 1, None, core.clock.now);
+        if self.hedges.is_multiple_of(OWNERS) {
+            self.redial.pause(core);
+        }
+    }
+
+    /// Takes back what waits on a connection that is gone, a node that is slow, or a verdict that never came.
+    fn recall_overdue(&mut self, core: &mut Core) {
+        let now = core.clock.now;
+        for conn in self.conns.clone() {
+            if core.using(conn).is_none() {
+                self.conns.remove(&conn);
+                self.recall(|sent| sent.conn == conn);
+            }
+        }
+        let patience = ((HEDGE_AFTER + 2 * self.usual_wait) * (1 << self.stalls.min(5))).min(LONGEST_HEDGE);
+        if self.sent.len() > self.uploads && core.clock.due(self.progress_at + patience) {
+            self.stalls += 1;
+            self.recall(|sent| !sent.large);
+            self.hedge(core);
+        }
+        if self.sent.is_empty() {
+            self.conns.clear();
+        } else if core.clock.due(self.audited_at + FORGOTTEN_AFTER / 3) {
+            self.audited_at = now;
+            let uploaded = |sent: &Sent| core.links.open.get(&sent.conn).filter(|_| sent.large).map(|l| l.uploaded);
+            self.recall(|sent| sent.at.max(uploaded(sent).unwrap_or_default()) + FORGOTTEN_AFTER < now);
+            self.conns = self.sent.values().map(|sent| sent.conn).collect();
+        }
+    }
+}
+
+impl Space {
+    /// Offers what is durable and not yet on its way.
+    pub fn offer(&mut self, core: &mut Core) -> Result<()> {
+        self.offers.recall_overdue(core);
+        if !self.offers.resting.is_empty() && core.clock.due(self.offers.rest.until) {
+            self.offers.again.extend(self.offers.resting.drain(..));
+        }
+        let Some(conn) = self.saver(core) else { return Ok(()) };
+        for _ in 0..FRAMES_PER_TURN {
+            if core.links.open.get(&conn).is_none_or(|link| link.unsent >= UNSENT_BYTES) {
+                return Ok(());
+            }
+            let records = self.next_offer(core, conn)?;
+            if records.is_empty() {
+                return Ok(());
+            }
+            self.meter.sent += core.send(conn, &ToNode::Offer { space: self.id, records: records.into() });
+            core.clock.again();
+        }
+        Ok(())
+    }
+
+    /// The connection to offer on, if there is something to offer and it is up.
+    fn saver(&mut self, core: &mut Core) -> Option<ConnId> {
+        let offers = &mut self.offers;
+        let now = core.clock.now;
+        if offers.again.is_empty()
+            && offers.large.is_empty()
+            && self.outbox.changes.range(offers.fresh..).next().is_none()
+        {
+            offers.saver = None;
+            return None;
+        }
+        let home_is_heard = core.links.to(self.route.owner(0)).is_some_and(|(_, link)| !link.is_quiet(now));
+        if offers.hedges > 0 && home_is_heard && offers.stalls == 0 && now > offers.hedged_at + HEDGE_LINGER {
+            (offers.hedges, offers.saver) = (0, None);
+        }
+        // While no node can be reached, the subscription's attempts are the only ones.
+        if self.denied.is_none() && !self.session.as_ref().is_some_and(|session| session.subscribed) {
+            return None;
+        }
+        if offers.saver.is_some_and(|conn| core.using(conn).is_none()) {
+            offers.hedge(core);
+        }
+        if offers.saver.is_none() && core.clock.due(offers.redial.until) {
+            offers.saver = core.dial(self.route.owner(offers.hedges));
+        }
+        offers.saver.filter(|conn| core.using(*conn) == Some(true))
+    }
+
+    fn next_offer(&mut self, core: &mut Core, conn: ConnId) -> Result<Vec<u8>> {
+        let membership_agreed = self.membership_agreed(core);
+        let now = core.clock.now;
+        let mut records = Vec::new();
+        while records.len() < FRAME_BYTES
+            && self.offers.sent.len() < WINDOW_CHANGES
+            && self.offers.sent_bytes < WINDOW_BYTES
+            && let Some((seq, large)) = self.next_to_offer(core.store.synced())
+        {
+            let record = Table::Outbox.get(&core.store, self.id, &seq.to_be_bytes())?;
+            let offers = &mut self.offers;
+            if offers.sent.len() == offers.uploads {
+                offers.progress_at = now;
+            }
+            offers.sent.insert(seq, Sent { conn, at: now, bytes: record.len(), large, membership_agreed });
+            offers.sent_bytes += record.len();
+            offers.uploads += usize::from(large);
+            offers.conns.insert(conn);
+            records.extend_from_slice(&record);
+        }
+        Ok(records)
+    }
+
+    /// The next change that can go now, and whether it is large.
+    fn next_to_offer(&mut self, durable: u64) -> Option<(Seq, bool)> {
+        let (offers, outbox) = (&mut self.offers, &self.outbox);
+        loop {
+            let may_upload = offers.uploads < WINDOW_UPLOADS;
+            let waiting = if may_upload { offers.large.pop_first() } else { None };
+            let seq = waiting.or_else(|| offers.again.pop_first()).or_else(|| {
+                let (seq, _) = outbox.changes.range(offers.fresh..).next().filter(|(_, q)| q.commit <= durable)?;
+                offers.fresh = seq + 1;
+                Some(*seq)
+            })?;
+            let Some(queued) = outbox.changes.get(&seq).filter(|_| !offers.sent.contains_key(&seq)) else { continue };
+            if queued.commit > durable {
+                offers.fresh = offers.fresh.min(seq);
+            } else if outbox.uploads.range((queued.tree, 0)..(queued.tree, seq)).next().is_some() {
+                offers.blocked.entry(queued.tree).or_default().push(seq);
+            } else if queued.large.is_some() && !may_upload {
+                offers.large.insert(seq);
+            } else {
+                return Some((seq, queued.large.is_some()));
+            }
+        }
+    }
+
+    pub fn take_verdicts(&mut self, core: &mut Core, conn: ConnId, verdicts: &[(ChangeId, Verdict)]) -> Result<()> {
+        let now = core.clock.now;
+        let mut unavailable = false;
+        for &(id, verdict) in verdicts {
+            let Some((seq, _)) = self.outbox.find(&id) else {
+                if verdict == Verdict::Saved {
+                    self.pardon(core, id)?;
+                }
+                continue;
+            };
+            let offers = &mut self.offers;
+            let sent = offers.sent.get(&seq).filter(|sent| sent.conn == conn);
+            if let Some(sent) = sent.filter(|sent| !sent.large) {
+                offers.usual_wait = (7 * offers.usual_wait + now.saturating_sub(sent.at.max(offers.progress_at))) / 8;
+            }
+            match (verdict, sent.map(|sent| sent.membership_agreed)) {
+                (Verdict::Saved, _) => {
+                    offers.forget(seq);
+                    offers.again.remove(&seq);
+                    offers.redial = Backoff::default();
+                    if offers.resting.is_empty() {
+                        offers.rest = Backoff::default();
+                    }
+                    self.note_saved(core, seq);
+                    self.await_cover(seq, now);
+                }
+                // It has gone to another owner since, whose answer will do.
+                (_, None) => {}
+                (Verdict::Unavailable, _) => {
+                    offers.forget(seq);
+                    offers.again.insert(seq);
+                    unavailable = true;
+                }
+                (Verdict::ParentMissing, _) | (Verdict::Refused(Refusal::NotPermitted), Some(false)) => {
+                    offers.forget(seq);
+                    if offers.resting.is_empty() {
+                        offers.rest.pause(core);
+                    }
+                    offers.resting.push(seq);
+                }
+                (Verdict::Refused(refusal), _) => self.refuse(core, seq, refusal.into())?,
+            }
+        }
+        (self.offers.progress_at, self.offers.stalls) = (now, 0);
+        if unavailable && self.offers.saver.is_none_or(|saver| saver == conn) {
+            self.offers.hedge(core);
+        }
+        Ok(())
+    }
+
+    /// Offers the resting changes at once, because what they waited for may have come.
+    pub fn end_rest(&mut self) {
+        self.offers.rest = Backoff::default();
+    }
+}

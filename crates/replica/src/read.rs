@@ -1,0 +1,290 @@
+//! Reads: the index and the held content, with the outbox laid over both.
+
+use std::{
+    io::{self, Read},
+    ops::Bound,
+    sync::PoisonError,
+};
+
+use instep_model::{
+    Change, ChangeId, DeviceId, Digest, Heads, Kind, Members, Payload, Prefix, SpaceId, TreeId, TypeName, merge_patch,
+    parse_patch, replay_order,
+};
+use instep_store::Stub;
+use instep_wire::{Now, PayloadKey};
+use serde_json::Value;
+
+use crate::{
+    ChangeInfo, Entry, Error, Filter, Object, Page, PayloadReader, Refused, Replica, Result, SaveState, State, Status,
+    content::Source,
+    core::Core,
+    outbox::{RefusedList, read_record},
+    space::Space,
+};
+
+/// The most entries that one call of `list` looks at beyond those it returns.
+const LIST_SCAN: usize = 8192;
+/// The most missing payloads that reads note before healing takes them.
+const LOST_PAYLOADS: usize = 1024;
+
+impl Space {
+    /// A tree's type, and its stub unless it is only in the outbox.
+    pub fn locate(&self, core: &Core, tree: TreeId) -> Result<(TypeName, Option<Stub>)> {
+        if let Some(edited) = self.outbox.trees.get(&tree) {
+            return Ok((edited.ty.clone(), core.store.stub(self.id, &edited.ty, tree)?));
+        }
+        match core.store.find(self.id, tree)? {
+            Some((ty, stub)) => Ok((ty, Some(stub))),
+            None if self.joined.index_complete && !core.store.needs_scrub() => Err(Error::NotFound("object")),
+            None => Err(Error::NotHeld("the object is not here, and the index is not complete yet")),
+        }
+    }
+
+    fn entry(&self, ty: TypeName, id: TreeId, stub: Option<Stub>) -> Entry {
+        let (heads, held_heads) = match self.outbox.trees.get(&id) {
+            Some(edited) => (edited.overlay.heads.clone(), edited.overlay.held.clone()),
+            None => stub.map(|stub| (stub.known, stub.held.heads)).unwrap_or_default(),
+        };
+        let state = self.state_of(&ty, id, &heads, &held_heads);
+        Entry { id, ty, state, heads, held_heads, pinned: self.pins.contains_key(&id) }
+    }
+
+    /// A tree's readable changes, newest first.
+    fn changes<'a>(
+        &'a self,
+        core: &'a Core,
+        ty: &TypeName,
+        tree: TreeId,
+        stub: Option<&Stub>,
+    ) -> impl Iterator<Item = Result<Change>> + use<'a> {
+        let queued = self.outbox.of_tree(tree).rev().filter(|(_, queued)| queued.overlaid);
+        let queued = queued.map(|(seq, _)| Ok(read_record(&core.store, self.id, seq)?.change));
+        let held = stub.map(|stub| core.store.history(self.id, ty, tree, &stub.held));
+        queued.chain(held.into_iter().flatten().map(|stored| Ok(stored?.change)))
+    }
+
+    fn open_payload(&self, core: &Core, ty: &TypeName, change: &Change) -> Result<PayloadReader> {
+        let source = match &change.payload {
+            Payload::Inline(bytes) => Source::Inline(io::Cursor::new(bytes.clone())),
+            &Payload::Large { len, hash } => {
+                let key = PayloadKey { space: self.id, ty: ty.clone(), tree: change.tree(), hash, len };
+                Source::Large(core.files.reader(&key).map_err(|error| payload_error(core, key, error))?)
+            }
+        };
+        Ok(PayloadReader { kind: change.kind, size: change.payload.len(), source })
+    }
+
+    fn value(&self, core: &Core, ty: &TypeName, changes: &[Change]) -> Result<Value> {
+        let (mut value, mut bytes) = (Value::Null, Vec::new());
+        let order = replay_order(changes.iter().map(|change| (change.id(), &change.parents)));
+        for change in order.into_iter().map(|at| &changes[at]).filter(|change| change.kind == Kind::Patch) {
+            bytes.clear();
+            self.open_payload(core, ty, change)?.read_to_end(&mut bytes).map_err(|error| match error.kind() {
+                io::ErrorKind::InvalidData => Error::Damaged,
+                _ => error.into(),
+            })?;
+            if let Ok(patch) = parse_patch(&bytes) {
+                merge_patch(&mut value, patch);
+            }
+        }
+        Ok(value)
+    }
+
+    /// The entries of one type after `after`, in order.
+    fn entries<'a>(
+        &'a self,
+        core: &'a Core,
+        ty: &'a TypeName,
+        after: Option<TreeId>,
+    ) -> impl Iterator<Item = Result<Entry>> + 'a {
+        let stubs = core.store.scan(self.id, ty, after.map_or(Prefix::MIN, |after| after.prefix()));
+        let mut stubs = stubs.skip_while(move |stub| stub.as_ref().is_ok_and(|stub| Some(stub.id) <= after)).peekable();
+        let range = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
+        let queued = self.outbox.types.get(ty).into_iter().flat_map(move |overlay| overlay.trees.range(range));
+        let mut queued = queued.copied().peekable();
+        std::iter::from_fn(move || {
+            let next_queued = queued.peek().copied();
+            let is_next = |stub: &Result<Stub, _>| !matches!((stub, next_queued), (Ok(stub), Some(id)) if id < stub.id);
+            Some(match stubs.next_if(is_next) {
+                Some(Ok(stub)) => {
+                    queued.next_if_eq(&stub.id);
+                    Ok(self.entry(ty.clone(), stub.id, Some(stub)))
+                }
+                Some(Err(error)) => Err(error.into()),
+                None => Ok(self.entry(ty.clone(), queued.next()?, None)),
+            })
+        })
+    }
+}
+
+fn payload_error(core: &Core, key: PayloadKey, error: io::Error) -> Error {
+    if !matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidData) {
+        return error.into();
+    }
+    let mut lost = core.lost_payloads.lock().unwrap_or_else(PoisonError::into_inner);
+    if lost.len() < LOST_PAYLOADS {
+        lost.insert(key);
+    }
+    Error::Damaged
+}
+
+/// The first `limit` of `items`, with the key of the last if there are more.
+fn page<T, K>(items: impl Iterator<Item = T>, limit: usize, key: impl Fn(&T) -> K) -> Page<T, K> {
+    let mut items = items.peekable();
+    let taken: Vec<_> = items.by_ref().take(limit.max(1)).collect();
+    Page { next: items.peek().and(taken.last()).map(key), items: taken }
+}
+
+impl Replica {
+    /// The device's id.
+    pub fn id(&self) -> DeviceId {
+        self.core.config.key.id()
+    }
+
+    /// The joined spaces, in order.
+    pub fn spaces(&self) -> Vec<SpaceId> {
+        self.spaces.keys().copied().collect()
+    }
+
+    /// A space's state.
+    pub fn status(&self, space: SpaceId, now: Now) -> Result<Status> {
+        self.space(space)?.status(&self.core, now)
+    }
+
+    /// [`Status::digest`] alone.
+    pub fn digest(&self, space: SpaceId) -> Result<Digest> {
+        self.space(space)?.digest(&self.core)
+    }
+
+    /// A space's members, as far as the device knows them.
+    pub fn members(&self, space: SpaceId) -> Result<&Members> {
+        Ok(&self.space(space)?.members)
+    }
+
+    /// An object's heads and state. Reads no content.
+    pub fn entry(&self, space: SpaceId, object: TreeId) -> Result<Entry> {
+        let space = self.space(space)?;
+        let (ty, stub) = space.locate(&self.core, object)?;
+        Ok(space.entry(ty, object, stub))
+    }
+
+    /// An object with its value.
+    pub fn object(&self, space: SpaceId, object: TreeId) -> Result<Object> {
+        let (core, space) = (&self.core, self.space(space)?);
+        let (ty, stub) = space.locate(core, object)?;
+        let changes = space.changes(core, &ty, object, stub.as_ref()).collect::<Result<Vec<_>>>()?;
+        let deleted = changes.iter().any(|change| change.kind == Kind::Tombstone);
+        let value = if deleted { Value::Null } else { space.value(core, &ty, &changes)? };
+        Ok(Object { entry: space.entry(ty, object, stub), deleted, value })
+    }
+
+    /// Up to `limit` steps of an object's held history in replay order, root first, from just after `after`.
+    pub fn history(
+        &self,
+        space: SpaceId,
+        object: TreeId,
+        after: Option<ChangeId>,
+        limit: usize,
+    ) -> Result<Page<ChangeInfo, ChangeId>> {
+        let (core, space) = (&self.core, self.space(space)?);
+        let (ty, stub) = space.locate(core, object)?;
+        let describe = |change: Change| ChangeInfo {
+            id: change.id(),
+            parents: change.parents.clone(),
+            author: change.author,
+            time_ms: change.time_ms,
+            kind: Some(change.kind),
+            size: change.payload.len(),
+            payload_hash: Some(change.payload.hash()),
+            saved: !space.outbox.is_unsaved(&change.id()),
+        };
+        let changes = space.changes(core, &ty, object, stub.as_ref()).map(|change| change.map(describe));
+        let mut steps = changes.collect::<Result<Vec<_>>>()?;
+        let first = steps.last().ok_or(Error::NotHeld("the object's content is not here"))?;
+        let (id, parents) = (object.as_change(), Heads::default());
+        steps.push(ChangeInfo { id, parents, time_ms: 0, kind: None, size: 0, payload_hash: None, ..*first });
+        let order = replay_order(steps.iter().map(|step| (step.id, &step.parents)));
+        let start = match after {
+            Some(after) => 1 + order.iter().position(|at| steps[*at].id == after).ok_or(Error::NotFound("change"))?,
+            None => 0,
+        };
+        Ok(page(order[start..].iter().map(|at| steps[*at].clone()), limit, |step| step.id))
+    }
+
+    /// The payload of a held, unsaved or refused change. The root's is empty.
+    pub fn payload(&self, space: SpaceId, object: TreeId, change: ChangeId) -> Result<PayloadReader> {
+        let (core, space) = (&self.core, self.space(space)?);
+        let record = match (space.outbox.find(&change), space.refused.0.get(&change)) {
+            (Some((seq, queued)), _) if queued.tree == object => Some(read_record(&core.store, space.id, seq)?),
+            (_, Some(refused)) if refused.tree == object => Some(RefusedList::read(&core.store, space.id, change)?),
+            _ => None,
+        };
+        if let Some(record) = record {
+            return space.open_payload(core, &record.ty, &record.change);
+        }
+        let (ty, stub) = space.locate(core, object)?;
+        let entry = space.entry(ty.clone(), object, stub.clone());
+        if change == object.as_change() && !entry.held_heads.is_empty() {
+            return Ok(PayloadReader { kind: Kind::Opaque, size: 0, source: Source::Inline(io::Cursor::default()) });
+        }
+        for stored in stub.iter().flat_map(|stub| core.store.history(space.id, &ty, object, &stub.held)) {
+            let stored = stored?.change;
+            if stored.id() == change {
+                return space.open_payload(core, &ty, &stored);
+            }
+        }
+        Err(match entry.state {
+            State::Present => Error::NotFound("change"),
+            State::Pending | State::Skipped => Error::NotHeld("the change is not here"),
+        })
+    }
+
+    /// Up to `limit` objects, from just after `after`. With `filter.ty` set, `after` need not exist.
+    pub fn list(
+        &self,
+        space: SpaceId,
+        filter: &Filter,
+        after: Option<TreeId>,
+        limit: usize,
+    ) -> Result<Page<Entry, TreeId>> {
+        let (core, space) = (&self.core, self.space(space)?);
+        let first_type = match (&filter.ty, after) {
+            (None, Some(after)) => Some(space.locate(core, after)?.0),
+            (ty, _) => ty.clone(),
+        };
+        let (mut items, mut passed, mut last) = (Vec::new(), 0, None);
+        for (ty, counts) in space.counts(core) {
+            let has_any = filter.state.is_none_or(|state| counts.of(state) > 0);
+            if !has_any || first_type.as_ref().is_some_and(|first| ty < *first || filter.ty.is_some() && ty != *first) {
+                continue;
+            }
+            for entry in space.entries(core, &ty, after.filter(|_| first_type.as_ref() == Some(&ty))) {
+                let entry = entry?;
+                let is_listed = filter.state.is_none_or(|state| state == entry.state);
+                if passed >= LIST_SCAN || is_listed && items.len() >= limit.max(1) {
+                    return Ok(Page { items, next: last });
+                }
+                last = Some(entry.id);
+                if is_listed { items.push(entry) } else { passed += 1 }
+            }
+        }
+        Ok(Page { items, next: None })
+    }
+
+    /// Up to `limit` refused changes in order of id, from just after `after`.
+    pub fn refused(&self, space: SpaceId, after: Option<ChangeId>, limit: usize) -> Result<Page<Refused, ChangeId>> {
+        let range = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
+        let refused = self.space(space)?.refused.0.range(range).map(|(id, rejection)| rejection.view(*id));
+        Ok(page(refused, limit, |refused| refused.id))
+    }
+
+    /// What became of a change that this device wrote.
+    pub fn save_state(&self, space: SpaceId, change: ChangeId) -> Result<SaveState> {
+        let space = self.space(space)?;
+        Ok(match space.refused.0.get(&change) {
+            Some(rejection) => SaveState::Refused(rejection.view(change).reason),
+            None if space.outbox.is_unsaved(&change) => SaveState::Unsaved,
+            None => SaveState::Saved,
+        })
+    }
+}

@@ -1,0 +1,220 @@
+//! The replica itself: opening it, and the calls with which an application changes it.
+
+use std::{collections::BTreeMap, io, sync::Arc};
+
+use instep_disk::Disk;
+use instep_model::{ChangeId, ClusterMap, Selection, SpaceId, TreeId, limits::TYPES_PER_SPACE};
+use instep_payload::{Fetcher, Files};
+use instep_store::Store;
+use instep_wire::{Now, limits::CHANNELS};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+use crate::{
+    Commit, Config, Edit, Error, Result, Stager, SyncToken, Written,
+    core::{Clock, Core},
+    heal::Scrub,
+    meta::{self, Joined, Table, undamaged},
+    space::Space,
+};
+
+/// One device. It is `Send` and `Sync`, and reads take `&self`.
+#[derive(Debug)]
+pub struct Replica {
+    pub(crate) core: Core,
+    pub(crate) spaces: BTreeMap<SpaceId, Space>,
+    pub(crate) scrub: Scrub,
+    /// Whether there has been input since the spaces last took their turn.
+    pub(crate) stirred: bool,
+    /// The last space whose inbox had a slice.
+    pub(crate) last_served: SpaceId,
+}
+
+impl Replica {
+    /// Opens or makes the replica on `disk`, and takes its lock. `seed` must be fresh and random for each call.
+    pub fn open(disk: Arc<dyn Disk>, mut config: Config, seed: u64, now: Now) -> Result<Self> {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let mut store_config = instep_store::Config::device(rng.random());
+        store_config.overlay_bytes = config.overlay_bytes.unwrap_or(store_config.overlay_bytes);
+        let store = Store::open(disk.clone(), store_config)?;
+        let stored = |key| Ok::<_, Error>(undamaged(store.meta(key))?.flatten());
+        if let Some(format) = stored(meta::FORMAT_KEY)?.filter(|format| meta::decode(format).ok() != Some(meta::FORMAT))
+        {
+            return Err(Error::Storage(io::Error::other(format!("the folder has the unknown format {format:?}"))));
+        }
+        if let Some(map) = stored(meta::MAP_KEY)?.and_then(|map| meta::decode::<ClusterMap>(&map).ok())
+            && map.version > config.map.version
+            && map.is_signed_by(&config.map.admin)
+        {
+            config.map = map;
+        }
+        let files = Files::open(disk)?;
+        let scrub = Scrub::new(now, config.scrub_pause);
+        let mut core = Core {
+            config,
+            store,
+            fetcher: Fetcher::new(files.clone()),
+            files,
+            lost_payloads: Default::default(),
+            links: Default::default(),
+            clock: Clock { now, wake_at: Some(now) },
+            salt: rng.random(),
+            rng,
+            channels: BTreeMap::new(),
+            last_channel: 0,
+            durability: Default::default(),
+            outputs: Default::default(),
+        };
+        let mut spaces = BTreeMap::new();
+        for (id, joined) in joined_spaces(&core.store)? {
+            let mut space = Space::new(&core, id, joined);
+            space.load(&mut core)?;
+            spaces.insert(id, space);
+        }
+        let mut replica = Self { core, spaces, scrub, stirred: true, last_served: SpaceId::default() };
+        replica.heal();
+        Ok(replica)
+    }
+
+    /// Makes every commit durable, blocking. For a clean shutdown; dropping the replica without it is a crash.
+    pub fn flush(&mut self) -> Result<()> {
+        self.stirred = true;
+        Ok(self.core.store.sync()?)
+    }
+
+    /// Joins a space or changes its selection.
+    pub fn select(&mut self, space: SpaceId, selection: Selection, now: Now) -> Result<Commit> {
+        self.stir(now);
+        if matches!(&selection, Selection::Only(types) if types.len() > TYPES_PER_SPACE) {
+            return Err(Error::TooLarge(format!("at most {TYPES_PER_SPACE} types can be selected")));
+        }
+        if let Some(space) = self.spaces.get_mut(&space) {
+            return space.select(&mut self.core, selection);
+        }
+        if self.spaces.len() >= CHANNELS {
+            return Err(Error::TooLarge(format!("a device can join at most {CHANNELS} spaces")));
+        }
+        let joined = Joined { selection, index_complete: false };
+        let (commit, ()) = self.core.transact(|core| {
+            core.store.put_meta(meta::FORMAT_KEY, &instep_wire::encode(&meta::FORMAT))?;
+            Table::Spaces.put(&mut core.store, space, &[], &joined)
+        })?;
+        let mut joined = Space::new(&self.core, space, joined);
+        // If damage took the space's record, its outbox may still be there.
+        joined.must_reload = joined.load(&mut self.core).is_err();
+        self.spaces.insert(space, joined);
+        Ok(commit)
+    }
+
+    /// Makes all of these changes, or none. They are readable at once, and offered once the commit is durable.
+    /// `time_ms` is the wall clock, which is recorded and decides nothing.
+    pub fn write(
+        &mut self,
+        space: SpaceId,
+        edits: Vec<Edit>,
+        time_ms: u64,
+        now: Now,
+    ) -> Result<(Commit, Vec<Written>)> {
+        let (space, core) = self.enter(space, now)?;
+        space.write(core, edits, time_ms)
+    }
+
+    /// Keeps, or stops keeping, one object whatever the selection.
+    pub fn pin(&mut self, space: SpaceId, object: TreeId, pinned: bool, now: Now) -> Result<Commit> {
+        let (space, core) = self.enter(space, now)?;
+        space.pin(core, object, pinned)
+    }
+
+    /// Moves a pending object to the front of the queue; [`crate::Event::Changed`] tells when it has come. A skipped
+    /// object has to be pinned, which does this too.
+    pub fn want(&mut self, space: SpaceId, object: TreeId, now: Now) -> Result<()> {
+        let (space, core) = self.enter(space, now)?;
+        let (ty, stub) = space.locate(core, object)?;
+        if !space.wants(&ty, object) {
+            return Err(Error::NotHeld("the object's type is not selected: select the type, or pin the object"));
+        }
+        if stub.is_some_and(|stub| !stub.is_present()) {
+            space.want(core, &ty, object);
+        }
+        Ok(())
+    }
+
+    /// Asks for [`crate::Event::ContentSynced`] and [`crate::Event::Synced`]. It outlasts reconnections, and ends while
+    /// writes go on.
+    pub fn sync(&mut self, space: SpaceId, now: Now) -> Result<SyncToken> {
+        let (space, core) = self.enter(space, now)?;
+        space.sync(core)
+    }
+
+    /// Forgets a `sync` that nobody waits for any more.
+    pub fn cancel_sync(&mut self, space: SpaceId, token: SyncToken) {
+        if let Some(space) = self.spaces.get_mut(&space) {
+            space.syncs.cancel(token);
+        }
+    }
+
+    /// Drops every cursor and subscribes anew, so that the index is compared with a node's.
+    pub fn forget_cursors(&mut self, now: Now) -> Result<Commit> {
+        self.stir(now);
+        let forget = |core: &mut Core| self.spaces.values_mut().try_for_each(|space| space.forget_cursors(core));
+        Ok(self.core.transact(forget)?.0)
+    }
+
+    /// Takes a refused change off the list, and frees its payload.
+    pub fn discard_refused(&mut self, space: SpaceId, change: ChangeId) -> Result<Commit> {
+        let (space, core) = self.enter(space, self.core.clock.now)?;
+        space.discard_refused(core, change)
+    }
+
+    /// What prepares content for `write`.
+    pub fn stager(&self) -> Stager {
+        Stager(self.core.files.clone())
+    }
+
+    /// The newest cluster map that the replica knows.
+    pub fn map(&self) -> &ClusterMap {
+        &self.core.config.map
+    }
+
+    /// The last commit that is durable.
+    pub fn durable(&self) -> Commit {
+        Commit(self.core.store.synced())
+    }
+
+    /// The store, for tests that harm it on purpose.
+    #[doc(hidden)]
+    pub fn store_mut(&mut self) -> &mut Store {
+        self.stirred = true;
+        &mut self.core.store
+    }
+
+    pub(crate) fn stir(&mut self, now: Now) {
+        self.core.clock.now = self.core.clock.now.max(now);
+        self.stirred = true;
+    }
+
+    pub(crate) fn space(&self, id: SpaceId) -> Result<&Space> {
+        self.spaces.get(&id).ok_or(Error::NotJoined(id))
+    }
+
+    fn enter(&mut self, id: SpaceId, now: Now) -> Result<(&mut Space, &mut Core)> {
+        self.stir(now);
+        Ok((self.spaces.get_mut(&id).ok_or(Error::NotJoined(id))?, &mut self.core))
+    }
+}
+
+/// The joined spaces. One whose record is lost to damage goes on with the types that it holds content of.
+fn joined_spaces(store: &Store) -> Result<BTreeMap<SpaceId, Joined>> {
+    let mut spaces = BTreeMap::new();
+    let prefix = [Table::Spaces as u8];
+    for entry in store.scan_meta(&prefix, &prefix) {
+        if let Some((key, value)) = undamaged(entry)? {
+            spaces.extend(Table::space_of(&key).zip(meta::decode(&value).ok()));
+        }
+    }
+    for id in store.spaces() {
+        let held = store.types(id).filter(|(ty, summary)| summary.present > 0 && !ty.is_members());
+        let selection = held.map(|(ty, _)| ty.clone()).collect();
+        spaces.entry(id).or_insert(Joined { selection, index_complete: false });
+    }
+    Ok(spaces)
+}

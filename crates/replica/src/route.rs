@@ -1,0 +1,102 @@
+//! Which node a space turns to next, and how long it waits when none will do.
+
+use std::time::Duration;
+
+use instep_model::{NodeIndex, OWNERS, SpaceId};
+use instep_wire::Now;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+use crate::core::Core;
+
+const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
+const LONGEST_PAUSE: Duration = Duration::from_secs(10);
+/// The most nodes kept from one redirect.
+const DETOURS: usize = 8;
+
+/// A jittered pause that grows with the time since things last worked, so that it adds at most a quarter to an outage.
+#[derive(Debug, Default)]
+pub(crate) struct Backoff {
+    failing_since: Option<Now>,
+    pub until: Now,
+}
+
+impl Backoff {
+    pub fn pause(&mut self, core: &mut Core) {
+        let now = core.clock.now;
+        let outage = now.saturating_sub(*self.failing_since.get_or_insert(now));
+        let longest = (SHORTEST_PAUSE + outage / 4).min(LONGEST_PAUSE);
+        self.until = now + longest.mul_f64(core.rng.random_range(0.5..=1.0));
+        core.clock.wake(self.until);
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Route {
+    /// The space's owners, in this device's own order.
+    owners: [NodeIndex; OWNERS],
+    turn: usize,
+    /// Nodes that an owner has pointed to. The last is tried first.
+    detour: Vec<NodeIndex>,
+    /// Attempts since the last that worked. Each owner gets one before there is any pause.
+    attempts: usize,
+    pub backoff: Backoff,
+}
+
+impl Route {
+    pub fn new(core: &Core, space: SpaceId) -> Self {
+        let mut owners = core.config.map.owners(&space);
+        owners.sort_by_cached_key(|node| StdRng::seed_from_u64(core.salt ^ u64::from(*node)).random::<u64>());
+        Self { owners, turn: 0, detour: Vec::new(), attempts: 0, backoff: Backoff::default() }
+    }
+
+    /// Where to subscribe.
+    pub fn node(&self) -> NodeIndex {
+        self.detour.last().copied().unwrap_or(self.owner(0))
+    }
+
+    /// The owner whose turn it is, or the one `ahead` of it.
+    pub fn owner(&self, ahead: usize) -> NodeIndex {
+        self.owners[(self.turn + ahead) % OWNERS]
+    }
+
+    /// Takes the owners from a new map, staying with `current` if it is still one of them.
+    pub fn remap(&mut self, core: &Core, space: SpaceId, current: Option<NodeIndex>) {
+        *self = Self::new(core, space);
+        self.turn = self.owners.iter().position(|node| Some(*node) == current).unwrap_or(0);
+    }
+
+    /// Forgets past failures.
+    pub fn worked(&mut self) {
+        (self.attempts, self.backoff) = (0, Backoff::default());
+    }
+
+    /// Moves on from `node`, unless the route has moved on already.
+    pub fn failed(&mut self, core: &mut Core, node: NodeIndex) {
+        if node == self.node() && self.detour.pop().is_none() {
+            self.turn += 1;
+        }
+        self.count_attempt(core);
+    }
+
+    pub fn redirected(&mut self, core: &mut Core, from: NodeIndex, to: &[NodeIndex]) {
+        let known = to.iter().filter(|node| **node != from && core.config.map.node(**node).is_some());
+        let mut detour: Vec<_> = known.take(DETOURS).copied().collect();
+        if detour.is_empty() {
+            return self.failed(core, from);
+        }
+        let first = core.rng.random_range(0..detour.len());
+        detour.rotate_left(first);
+        match self.owners.iter().position(|owner| detour.last() == Some(owner)) {
+            Some(turn) => (self.turn, self.detour) = (turn, Vec::new()),
+            None => self.detour = detour,
+        }
+        self.count_attempt(core);
+    }
+
+    fn count_attempt(&mut self, core: &mut Core) {
+        self.attempts += 1;
+        if self.attempts.is_multiple_of(OWNERS) {
+            self.backoff.pause(core);
+        }
+    }
+}

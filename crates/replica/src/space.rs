@@ -1,0 +1,339 @@
+//! One joined space: what is kept of it in memory, and the order in which its parts take their turn.
+//!
+//! Sync code changes memory and the store together. If anything fails before the commit, both go back to the last commit.
+
+use std::collections::BTreeMap;
+
+use instep_model::{Change, Heads, Members, Selection, SpaceId, TreeId, TypeName};
+use instep_store::Stub;
+use instep_wire::{Cut, Now};
+
+use crate::{
+    Commit, Error, Event, Result, State,
+    core::{Core, STORAGE_PAUSE},
+    meta::{self, Joined, Table, undamaged},
+    outbox::{Offers, Outbox, RefusedList},
+    reclaim::Reclaim,
+    route::Route,
+    status::Meter,
+    stream::{Denial, Session, Stash},
+    syncs::Syncs,
+};
+
+const PINS: usize = 65_536;
+const WANTED: usize = 1024;
+
+#[derive(Debug)]
+pub(crate) struct Pin {
+    pub ty: TypeName,
+    /// `None` while the index lacks the tree.
+    pub present: Option<bool>,
+}
+
+/// What is to be told once the store's open writes are committed.
+#[derive(Debug, Default)]
+pub(crate) struct Uncommitted {
+    changed: BTreeMap<TypeName, Vec<TreeId>>,
+    /// These also wait for the fsync.
+    pub events: Vec<Event>,
+}
+
+impl Uncommitted {
+    pub fn changed(&mut self, ty: &TypeName, tree: TreeId) {
+        match self.changed.get_mut(ty) {
+            Some(trees) if trees.last() == Some(&tree) => {}
+            Some(trees) => trees.push(tree),
+            None => drop(self.changed.insert(ty.clone(), vec![tree])),
+        }
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Space {
+    pub id: SpaceId,
+    pub joined: Joined,
+    pub cursors: BTreeMap<TypeName, Cut>,
+    pub pins: BTreeMap<TreeId, Pin>,
+    pub members: Members,
+    pub outbox: Outbox,
+    pub refused: RefusedList,
+
+    pub route: Route,
+    pub session: Option<Session>,
+    pub denied: Option<Denial>,
+    pub offers: Offers,
+    pub stash: Stash,
+    /// Pending trees that the application is waiting for.
+    pub wanted: BTreeMap<TreeId, TypeName>,
+    pub syncs: Syncs,
+    pub reclaim: Reclaim,
+    pub meter: Meter,
+    pub uncommitted: Uncommitted,
+    /// Syncing rests until then, after the store has failed.
+    paused_until: Now,
+    /// Memory does not match the store, and reading it again has failed.
+    pub must_reload: bool,
+}
+
+impl Space {
+    pub fn new(core: &Core, id: SpaceId, joined: Joined) -> Self {
+        Self {
+            id,
+            joined,
+            cursors: BTreeMap::new(),
+            pins: BTreeMap::new(),
+            members: Members::new(id, core.config.map.admin),
+            outbox: Outbox::default(),
+            refused: RefusedList::default(),
+            route: Route::new(core, id),
+            session: None,
+            denied: None,
+            offers: Offers::default(),
+            stash: Stash::default(),
+            wanted: BTreeMap::new(),
+            syncs: Syncs::default(),
+            reclaim: Reclaim::default(),
+            meter: Meter::default(),
+            uncommitted: Uncommitted::default(),
+            paused_until: Now::ZERO,
+            must_reload: false,
+        }
+    }
+
+    /// Reads from the store all that memory mirrors. It writes nothing that has to last, so it works on a full disk.
+    pub fn load(&mut self, core: &mut Core) -> Result<()> {
+        let (store, id) = (&core.store, self.id);
+        if let Some(value) = undamaged(Table::Spaces.get(store, id, &[]))? {
+            self.joined = meta::decode(&value)?;
+        }
+        self.cursors.clear();
+        for entry in Table::Cursors.scan(store, id) {
+            let (name, value) = entry?;
+            let ty = str::from_utf8(&name).ok().and_then(|name| TypeName::stored(name).ok());
+            self.cursors.extend(ty.zip(meta::decode(&value).ok()));
+        }
+        self.pins.clear();
+        for entry in Table::Pins.scan(store, id) {
+            let (name, value) = entry?;
+            let (Ok(tree), Ok(ty)) = (name.try_into().map(TreeId), meta::decode(&value)) else { continue };
+            let present = undamaged(store.stub(id, &ty, tree))?.flatten().map(|stub| stub.is_present());
+            self.pins.insert(tree, Pin { ty, present });
+        }
+        let members = TypeName::members();
+        if let Some(stub) = undamaged(store.stub(id, &members, self.members.tree()))?.flatten() {
+            self.held_records(core, &members, &stub)?.iter().for_each(|record| self.members.apply(&record.change));
+        }
+        self.refused = RefusedList::load(store, id)?;
+        self.outbox = Outbox::load(store, id, &self.outbox)?;
+        self.offers = Offers::default();
+        store.types(id).for_each(|(ty, _)| self.reclaim.note(ty, !self.joined.selection.contains(ty)));
+        self.meter.moved = true;
+        self.refresh_overlays(core, false)
+    }
+
+    /// Does all that is due, and commits.
+    pub fn take_turn(&mut self, core: &mut Core) {
+        if core.clock.due(self.paused_until) {
+            if self.must_reload {
+                self.reload(core);
+            }
+            self.guarded(core, |space, core| {
+                space.keep_session(core);
+                space.fetch(core)?;
+                space.offer(core)?;
+                space.advance_syncs(core)
+            });
+        }
+        self.reclaim_payloads(core);
+        self.report_progress(core);
+    }
+
+    /// Runs `work` and commits. If that fails the space goes back to its last commit, and subscribes anew after a pause.
+    pub fn guarded(&mut self, core: &mut Core, work: impl FnOnce(&mut Self, &mut Core) -> Result<()>) {
+        if self.must_reload {
+            return;
+        }
+        let Err(error) = work(self, core).and_then(|()| self.commit(core)) else { return };
+        tracing::warn!(space = ?self.id, %error, "syncing has to pause");
+        core.store.rollback();
+        self.meter.storage_full = matches!(error, Error::StorageFull);
+        self.reload(core);
+    }
+
+    pub fn reload(&mut self, core: &mut Core) {
+        self.uncommitted = Uncommitted::default();
+        self.end_session(core);
+        self.drop_stashed(core, |_, _| true);
+        self.must_reload = self.load(core).is_err();
+        self.paused_until = core.clock.now + STORAGE_PAUSE;
+        core.clock.wake(self.paused_until);
+    }
+
+    fn commit(&mut self, core: &mut Core) -> Result<()> {
+        self.refresh_overlays(core, true)?;
+        let before = core.store.committed();
+        core.store.commit()?;
+        if core.store.committed() > before {
+            (self.meter.moved, self.meter.storage_full) = (true, false);
+        }
+        let Uncommitted { changed, events } = std::mem::take(&mut self.uncommitted);
+        changed.into_iter().for_each(|(ty, objects)| core.tell(Event::Changed { space: self.id, ty, objects }));
+        events.into_iter().for_each(|event| core.tell_durably(event));
+        Ok(())
+    }
+
+    /// Whether the tree's content is kept.
+    pub fn wants(&self, ty: &TypeName, tree: TreeId) -> bool {
+        self.joined.selection.contains(ty) || self.pins.contains_key(&tree)
+    }
+
+    pub fn state_of(&self, ty: &TypeName, tree: TreeId, heads: &Heads, held: &Heads) -> State {
+        match self.wants(ty, tree) {
+            false => State::Skipped,
+            true if heads == held => State::Present,
+            true => State::Pending,
+        }
+    }
+
+    /// How many of a type's trees in the index are pending.
+    pub fn pending(&self, core: &Core, ty: &TypeName) -> u64 {
+        if !self.joined.selection.contains(ty) {
+            return self.pending_pins(ty).count() as u64;
+        }
+        let summary = core.store.summary(self.id, ty);
+        summary.trees.saturating_sub(summary.present)
+    }
+
+    pub fn pending_pins<'a>(&'a self, ty: &'a TypeName) -> impl Iterator<Item = TreeId> + 'a {
+        self.pins.iter().filter(move |(_, pin)| pin.present == Some(false) && pin.ty == *ty).map(|(tree, _)| *tree)
+    }
+
+    /// Whether the membership tree is held up to its known heads.
+    pub fn has_members(&self, core: &Core) -> bool {
+        core.store.summary(self.id, &TypeName::members()).present > 0
+    }
+
+    /// Adds a change that fits to a tree's held content. Store the stub afterwards.
+    pub fn store_change(&mut self, core: &mut Core, ty: &TypeName, stub: &mut Stub, change: &Change) -> Result<()> {
+        core.store.append(self.id, ty, &mut stub.held, change)?;
+        if ty.is_members() {
+            self.members.apply(change);
+        }
+        self.pardon(core, change.id())
+    }
+
+    /// Stores a stub that has changed.
+    pub fn update(&mut self, core: &mut Core, ty: &TypeName, stub: &Stub) -> Result<()> {
+        core.store.update(self.id, ty, stub)?;
+        self.note_entry(core, ty, stub.id, Some(stub))
+    }
+
+    /// Brings all that depends on a tree's entry up to date with it. `None` means that it is gone.
+    pub fn note_entry(&mut self, core: &mut Core, ty: &TypeName, tree: TreeId, stub: Option<&Stub>) -> Result<()> {
+        self.uncommitted.changed(ty, tree);
+        if self.outbox.trees.contains_key(&tree) {
+            self.outbox.stale.insert(tree);
+        }
+        if let Some(pin) = self.pins.get_mut(&tree) {
+            pin.present = stub.map(Stub::is_present);
+        }
+        if stub.is_none_or(Stub::is_present) {
+            self.wanted.remove(&tree);
+            self.needs_nothing(core, ty, tree, stub.is_none());
+        }
+        stub.into_iter().flat_map(|stub| stub.known.iter()).try_for_each(|head| self.pardon(core, *head))
+    }
+
+    pub fn set_index_complete(&mut self, core: &mut Core, complete: bool) -> Result<()> {
+        if std::mem::replace(&mut self.joined.index_complete, complete) != complete {
+            Table::Spaces.put(&mut core.store, self.id, &[], &self.joined)?;
+        }
+        Ok(())
+    }
+
+    /// The trees of a type whose content is kept although the type is not.
+    pub fn pinned_in(&self, ty: &TypeName) -> Vec<TreeId> {
+        self.pins.iter().filter(|(_, pin)| pin.ty == *ty).map(|(tree, _)| *tree).collect()
+    }
+
+    pub fn select(&mut self, core: &mut Core, selection: Selection) -> Result<Commit> {
+        let types = core.store.types(self.id).map(|(ty, _)| ty).chain(self.outbox.types.keys());
+        let moved = types.filter(|ty| self.joined.selection.contains(ty) != selection.contains(ty)).cloned();
+        let moved: std::collections::BTreeSet<_> = moved.collect();
+        let joined = Joined { selection, ..self.joined };
+        let (commit, ()) = core.transact(|core| {
+            for ty in moved.iter().filter(|ty| !joined.selection.contains(ty)) {
+                core.store.narrow(self.id, ty, &self.pinned_in(ty))?;
+            }
+            Table::Spaces.put(&mut core.store, self.id, &[], &joined)
+        })?;
+        self.joined = joined;
+        moved.iter().for_each(|ty| self.reconsider(core, ty));
+        Ok(commit)
+    }
+
+    pub fn pin(&mut self, core: &mut Core, tree: TreeId, pinned: bool) -> Result<Commit> {
+        let (ty, stub) = match self.pins.get(&tree) {
+            Some(_) if pinned => return Ok(core.hurry()),
+            Some(pin) => (pin.ty.clone(), None),
+            None => self.locate(core, tree)?,
+        };
+        if pinned && self.pins.len() >= PINS {
+            return Err(Error::TooLarge(format!("at most {PINS} objects of a space can be pinned")));
+        }
+        let (commit, ()) = core.transact(|core| {
+            if pinned {
+                return Table::Pins.put(&mut core.store, self.id, &tree.0, &ty);
+            }
+            if !self.joined.selection.contains(&ty) && self.pins.contains_key(&tree) {
+                let mut keep = self.pinned_in(&ty);
+                keep.retain(|other| *other != tree);
+                core.store.narrow(self.id, &ty, &keep)?;
+            }
+            Table::Pins.remove(&mut core.store, self.id, &tree.0)
+        })?;
+        match pinned {
+            true => self.pins.insert(tree, Pin { ty: ty.clone(), present: stub.as_ref().map(Stub::is_present) }),
+            false => self.pins.remove(&tree),
+        };
+        if !self.joined.selection.contains(&ty) {
+            self.reconsider(core, &ty);
+        }
+        if stub.is_some_and(|stub| pinned && !stub.is_present()) {
+            self.want(core, &ty, tree);
+        }
+        core.tell_durably(Event::Changed { space: self.id, ty, objects: vec![tree] });
+        Ok(commit)
+    }
+
+    /// Follows a change in which of a type's trees are wanted.
+    fn reconsider(&mut self, core: &mut Core, ty: &TypeName) {
+        let (selected, pinned) = (self.joined.selection.contains(ty), self.pinned_in(ty));
+        let unwanted =
+            |other: &TypeName, tree: TreeId| other == ty && !selected && pinned.binary_search(&tree).is_err();
+        self.drop_stashed(core, unwanted);
+        self.wanted.retain(|tree, other| !unwanted(other, *tree));
+        self.reclaim.interrupt();
+        self.reclaim.note(ty, !selected);
+        self.search_for_pending(ty);
+        self.owe_again(ty);
+        self.outbox.disturb_type(ty);
+        self.meter.moved = true;
+        self.guarded(core, |_, _| Ok(()));
+    }
+
+    /// Moves a pending tree to the front of the queue.
+    pub fn want(&mut self, core: &mut Core, ty: &TypeName, tree: TreeId) {
+        if self.wanted.len() >= WANTED {
+            self.wanted.pop_last();
+        }
+        self.wanted.insert(tree, ty.clone());
+        self.hurry_tree(core, ty, tree);
+    }
+
+    pub fn forget_cursors(&mut self, core: &mut Core) -> Result<()> {
+        self.end_session(core);
+        let cursors = std::mem::take(&mut self.cursors);
+        cursors.keys().try_for_each(|ty| Table::Cursors.remove(&mut core.store, self.id, ty.as_str().as_bytes()))
+    }
+}

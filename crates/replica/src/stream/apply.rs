@@ -1,0 +1,218 @@
+//! Applying the inbox to the store, in order and a slice at a time.
+//!
+//! A frame's cursor is written with its last item, so the cursor never describes data that is not there. A frame that is
+//! cut off halfway comes again, and applying an item twice changes nothing.
+
+use instep_model::{Change, Heads, Root, TypeName};
+use instep_store::{Found, Stub};
+use instep_wire::{ToDevice, TreeRef};
+
+use super::{
+    Asked,
+    inbox::{Arrival, Step, Steps},
+};
+use crate::{
+    Result,
+    core::Core,
+    meta::{Table, undamaged},
+    space::Space,
+};
+
+/// The work in one slice, in units of one stub.
+const SLICE: usize = 400;
+const CHANGE_COST: usize = 3;
+/// A signature that is checked alone.
+const SIGNATURE_COST: usize = 20;
+const MESSAGE_COST: usize = 8;
+
+impl Space {
+    /// Applies about a millisecond's worth of what has arrived.
+    pub fn apply_inbox(&mut self, core: &mut Core) -> Result<()> {
+        let mut spent = 0;
+        while let Some(session) = self.session.as_mut().filter(|session| !session.inbox.is_empty()) {
+            if spent >= SLICE {
+                core.clock.again();
+                break;
+            }
+            spent += session.inbox.read_ahead(core, self.id)? / 4;
+            let Some(mut arrival) = session.inbox.pop() else { break };
+            let is_done = self.apply_arrival(core, &mut arrival, &mut spent)?;
+            if is_done {
+                spent += MESSAGE_COST;
+                self.finish(core, arrival)?;
+            } else if let Some(session) = &mut self.session {
+                let is_checking = matches!(arrival.steps, Steps::Checking(_));
+                session.inbox.put_back(arrival);
+                if is_checking {
+                    break;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Applies an arrival's steps while the slice lasts, and says whether none is left.
+    fn apply_arrival(&mut self, core: &mut Core, arrival: &mut Arrival, spent: &mut usize) -> Result<bool> {
+        let Some(session) = &self.session else { return Ok(false) };
+        let ty = match &arrival.message {
+            ToDevice::Feed { ty, .. } => Some(ty),
+            ToDevice::Page { request, .. } | ToDevice::Pulled { request, .. } | ToDevice::Compared { request, .. } => {
+                session.requests.get(request).map(|request| &request.ty)
+            }
+            _ => None,
+        };
+        let Some(ty) = ty.cloned() else { return Ok(true) };
+        if !session.started {
+            arrival.steps = Steps::Bad("a frame came before the stream began");
+        } else if let ToDevice::Compared { request, answer } = &arrival.message
+            && let Some(steps) = self.take_answer(core, *request, answer)?
+        {
+            arrival.steps = steps;
+            *spent += SLICE;
+        }
+        let steps = match &mut arrival.steps {
+            Steps::Ready(steps) => steps,
+            Steps::Bad(why) => {
+                tracing::warn!(space = ?self.id, why, "a node sent something invalid");
+                self.fail_session(core, why);
+                return Ok(false);
+            }
+            Steps::Unread(..) | Steps::Checking(_) => return Ok(false),
+        };
+        let live = matches!(arrival.message, ToDevice::Feed { .. });
+        while *spent < SLICE
+            && let Some(step) = steps.next()
+        {
+            arrival.had_changes |= step.change().is_some();
+            *spent += self.apply_step(core, &ty, step, live)?;
+        }
+        Ok(steps.len() == 0)
+    }
+
+    /// Applies one step, and gives its cost. Trees that the `live` feed leaves pending are noted for pulling.
+    fn apply_step(&mut self, core: &mut Core, ty: &TypeName, step: Step, live: bool) -> Result<usize> {
+        match step {
+            Step::Ready { tree, root, change, heads } => {
+                let cost = if change.is_some() { CHANGE_COST } else { 1 };
+                self.apply_item(core, ty, tree, (root.as_deref(), change.map(|change| *change), heads), live)?;
+                Ok(cost)
+            }
+            Step::Unresolved(item) => {
+                let Some(stub) = self.look_up(core, ty, item.tree)? else { return Ok(1) };
+                if let Ok(step) = Step::open(*item, Some(stub.id))
+                    && step.change().is_none_or(Change::is_signed)
+                {
+                    self.apply_step(core, ty, step, live)?;
+                }
+                Ok(SIGNATURE_COST)
+            }
+            Step::Remove(tree) => {
+                if let Some(mut stub) = self.look_up(core, ty, TreeRef::Id(tree))? {
+                    self.rescue(core, ty, &mut stub)?;
+                }
+                core.store.remove(self.id, ty, tree)?;
+                self.note_entry(core, ty, tree, None)?;
+                Ok(SIGNATURE_COST)
+            }
+        }
+    }
+
+    pub fn look_up(&self, core: &Core, ty: &TypeName, tree: TreeRef) -> Result<Option<Stub>> {
+        Ok(match tree {
+            TreeRef::Id(id) => undamaged(core.store.stub(self.id, ty, id))?.flatten(),
+            TreeRef::Prefix(prefix) => match undamaged(core.store.find_prefix(self.id, ty, prefix))? {
+                Some(Found::One(stub)) => Some(stub),
+                _ => None,
+            },
+        })
+    }
+
+    fn apply_item(
+        &mut self,
+        core: &mut Core,
+        ty: &TypeName,
+        tree: TreeRef,
+        (root, change, heads): (Option<&Root>, Option<Change>, Option<Heads>),
+        live: bool,
+    ) -> Result<()> {
+        let (mut stub, is_new) = match (self.look_up(core, ty, tree)?, root, &heads) {
+            (Some(stub), ..) => (stub, false),
+            // A space has one membership tree, whose root is fixed.
+            (None, Some(root), Some(heads)) if !ty.is_members() || root.id() == self.members.tree() => {
+                let id = core.store.insert(root, heads.clone())?;
+                (Stub { id, known: heads.clone(), ..Stub::default() }, true)
+            }
+            _ => return Ok(()),
+        };
+        let before = (stub.known.clone(), stub.held.last);
+        let wanted = self.wants(ty, stub.id);
+        if let Some(change) = change.filter(|_| wanted) {
+            self.take_change(core, ty, &mut stub, change)?;
+        }
+        if let Some(heads) = heads {
+            stub.known = heads;
+        }
+        if stub.known != before.0 || stub.held.last != before.1 {
+            self.update(core, ty, &stub)?;
+        } else if is_new {
+            self.note_entry(core, ty, stub.id, Some(&stub))?;
+        }
+        if live && wanted && !stub.is_present() {
+            self.note_pending(ty, stub.id);
+        }
+        Ok(())
+    }
+
+    /// Acts on a message whose steps have all been applied.
+    fn finish(&mut self, core: &mut Core, arrival: Arrival) -> Result<()> {
+        let Some(session) = &mut self.session else { return Ok(()) };
+        match arrival.message {
+            ToDevice::Started { types, .. } => self.start(core, types),
+            ToDevice::Feed { ty, cursor, state, .. } => {
+                session.types.entry(ty.clone()).or_default().content_flowing = state.is_none() && arrival.had_changes;
+                let stored = self.cursors.entry(ty.clone()).or_default();
+                let before = stored.clone();
+                stored.advance(&cursor);
+                if *stored != before {
+                    Table::Cursors.put(&mut core.store, self.id, ty.as_str().as_bytes(), stored)?;
+                }
+                if let Some(state) = state {
+                    self.check_state(core, &ty, state);
+                }
+            }
+            ToDevice::Beat { token, .. } if session.started => {
+                let covered = session.beat.map_or(0, |(covered, _)| covered).max(token.min(session.token));
+                session.beat = Some((covered, core.clock.now));
+            }
+            ToDevice::Ended { why, .. } => self.ended(core, why)?,
+            ToDevice::Compared { request, .. } => {
+                if let Some(request) = session.requests.remove(&request) {
+                    self.end_pass_if_done(core, &request.ty);
+                }
+            }
+            ToDevice::Page { request, batch, rest } => {
+                if let Some(request) = session.requests.remove(&request) {
+                    self.page_applied(core, &request.ty, request.asked, batch.len(), rest)?;
+                }
+            }
+            ToDevice::Pulled { request, batch, answered, diverged } => {
+                if let Some(request) = session.requests.remove(&request) {
+                    let outcome = (answered as usize, batch.len(), diverged);
+                    self.pull_applied(core, &request.ty, request.asked, outcome)?;
+                }
+            }
+            ToDevice::Later { request, after_ms } => {
+                let Some(request) = session.requests.remove(&request) else { return Ok(()) };
+                request.flight.into_iter().for_each(|flight| session.window.lost(flight));
+                session.fetch_at = core.clock.now + std::time::Duration::from_millis(after_ms.clamp(10, 30_000).into());
+                let followed = session.types.entry(request.ty).or_default();
+                match request.asked {
+                    Asked::Compare(ask) => followed.comparing.retry(ask),
+                    asked => followed.filler.put_back(asked),
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}

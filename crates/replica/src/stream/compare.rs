@@ -1,0 +1,149 @@
+//! Checking a type's digest against the node's, and comparing ranges while they differ.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use instep_compare::{AskId, Comparison, Error as CompareError, Repairs, StoredType};
+use instep_model::TypeName;
+use instep_wire::{Fetch, Now, RequestId, TreeRef, TypeState};
+use rand::Rng;
+
+use super::{
+    Asked, Request,
+    inbox::{Step, Steps},
+};
+use crate::{Result, core::Core, space::Space};
+
+/// The most asks in flight, over all types.
+const ASKS: usize = 48;
+/// By this pass every entry has been listed, so a digest that still differs is a fault and more passes must be paced.
+const LAST_PASS: u32 = 3;
+const FAULT_PAUSE: Duration = Duration::from_secs(5);
+
+#[derive(Debug, Default)]
+pub(super) struct Comparing {
+    comparison: Option<Comparison>,
+    /// The passes finished since the digest last matched.
+    passes: u32,
+    /// Whether the digest has ever matched in this session, or a pass has ended.
+    settled: bool,
+    not_before: Now,
+    /// The request whose answer is being applied.
+    applying: Option<RequestId>,
+}
+
+impl Comparing {
+    /// Whether nothing vouches for the heads yet.
+    pub fn is_first_pass(&self) -> bool {
+        !self.settled
+    }
+
+    pub fn retry(&mut self, ask: AskId) {
+        if let Some(comparison) = &mut self.comparison {
+            comparison.retry(ask);
+        }
+    }
+}
+
+impl Space {
+    /// Compares the index with the node's `state`, which describes this very point of the stream.
+    pub(super) fn check_state(&mut self, core: &Core, ty: &TypeName, state: TypeState) {
+        let Some(session) = &mut self.session else { return };
+        let followed = session.types.entry(ty.clone()).or_default();
+        followed.state = Some(state);
+        followed.matched = core.store.digest(self.id, ty) == state.digest;
+        if followed.matched {
+            if followed.comparing.comparison.is_some() {
+                session.requests.retain(|_, request| request.ty != *ty || !matches!(request.asked, Asked::Compare(_)));
+                followed.filler.search();
+            }
+            followed.comparing = Comparing { settled: true, ..Comparing::default() };
+        }
+    }
+
+    /// Starts over with a type whose entries have been damaged.
+    pub fn distrust(&mut self, ty: &TypeName) {
+        let Some(session) = self.session.as_mut().filter(|session| session.started) else { return };
+        session.requests.retain(|_, request| request.ty != *ty || !matches!(request.asked, Asked::Compare(_)));
+        if let Some(followed) = session.types.get_mut(ty) {
+            followed.matched = false;
+            followed.comparing = Comparing { settled: followed.comparing.settled, ..Comparing::default() };
+        }
+    }
+
+    /// Sends asks for the types whose digests differ, selected types first.
+    pub(super) fn compare(&mut self, core: &mut Core) -> Result<()> {
+        let Some(session) = &mut self.session else { return Ok(()) };
+        let differing = session.types.iter().filter(|(_, followed)| !followed.matched && followed.state.is_some());
+        let mut types: Vec<_> = differing.map(|(ty, _)| ty.clone()).collect();
+        if types.is_empty() {
+            return Ok(());
+        }
+        types.sort_by_key(|ty| !self.joined.selection.contains(ty));
+        let mut asks = session.requests.values().filter(|request| matches!(request.asked, Asked::Compare(_))).count();
+        for ty in types {
+            while asks < ASKS
+                && let Some(followed) = session.types.get_mut(&ty)
+                && core.clock.due(followed.comparing.not_before)
+            {
+                let (trees, comparing) = (followed.state.map_or(0, |state| state.trees), &mut followed.comparing);
+                let comparison = (comparing.comparison)
+                    .get_or_insert_with(|| Comparison::new(trees, comparing.passes, core.rng.random()));
+                let index = StoredType { store: &core.store, space: self.id, ty: &ty };
+                let (ask, bytes) = match comparison.next_ask(&index) {
+                    Ok(Some(next)) => next,
+                    Err(CompareError::Store(error)) => return Err(error.into()),
+                    Ok(None) | Err(CompareError::Malformed(_)) => break,
+                };
+                let request = Request { ty: ty.clone(), asked: Asked::Compare(ask), flight: None };
+                self.meter.sent += session.ask(core, request, Fetch::Compare(bytes));
+                asks += 1;
+            }
+        }
+        Ok(())
+    }
+
+    /// The steps that an answer calls for, or `None` if they have been given already.
+    pub(super) fn take_answer(&mut self, core: &Core, id: RequestId, answer: &Bytes) -> Result<Option<Steps>> {
+        let Some(session) = &mut self.session else { return Ok(None) };
+        let Some(Request { ty, asked: Asked::Compare(ask), .. }) = session.requests.get(&id) else {
+            return Ok(Some(Steps::Bad("an answer of the wrong kind")));
+        };
+        let comparing = &mut session.types.entry(ty.clone()).or_default().comparing;
+        let is_new = comparing.applying.replace(id) != Some(id);
+        let Some(comparison) = comparing.comparison.as_mut().filter(|_| is_new) else { return Ok(None) };
+        let index = StoredType { store: &core.store, space: self.id, ty };
+        let Repairs { items, remove } = match comparison.answered(&index, *ask, answer) {
+            Ok(repairs) => repairs,
+            Err(CompareError::Store(error)) => return Err(error.into()),
+            Err(CompareError::Malformed(malformed)) => return Ok(Some(Steps::Bad(malformed.0))),
+        };
+        let mut steps: Vec<_> = remove.into_iter().map(Step::Remove).collect();
+        steps.reserve(items.len());
+        for item in items {
+            let id = if let TreeRef::Id(id) = item.tree { Some(id) } else { None };
+            match Step::open(item, id) {
+                Ok(step) if step.change().is_none() => steps.push(step),
+                _ => return Ok(Some(Steps::Bad("a comparison carried a change"))),
+            }
+        }
+        Ok(Some(Steps::Ready(steps.into_iter())))
+    }
+
+    /// After an answer: the feed is at its end, so the last state still holds, and the digest says whether to go on.
+    pub(super) fn end_pass_if_done(&mut self, core: &mut Core, ty: &TypeName) {
+        let Some(followed) = self.session.as_mut().and_then(|session| session.types.get_mut(ty)) else { return };
+        let comparing = &mut followed.comparing;
+        if comparing.comparison.take_if(|comparison| comparison.is_done()).is_none() {
+            return;
+        }
+        if comparing.passes >= LAST_PASS {
+            comparing.not_before = core.clock.now + FAULT_PAUSE;
+        }
+        (comparing.passes, comparing.settled) = (comparing.passes + 1, true);
+        followed.filler.search();
+        if let Some(state) = followed.state {
+            self.check_state(core, ty, state);
+        }
+    }
+}

@@ -1,0 +1,330 @@
+//! A space's subscription: one ordered stream from one node, and all that the device asks for on it.
+//!
+//! `inbox` queues frames and checks their signatures, `apply` writes them to the store, `compare` mends heads that
+//! differ, `fill` fetches pending content, and `stash` keeps changes that cannot be stored yet.
+
+mod apply;
+mod compare;
+mod fill;
+mod inbox;
+mod stash;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use instep_compare::AskId;
+use instep_model::{ChangeId, NodeIndex, Prefix, Selection, TreeId, TypeName};
+use instep_payload::{Flight, Window};
+use instep_wire::{Channel, ConnId, End, Fetch, Now, RequestId, ToNode, TypeState, Verdict};
+pub(crate) use stash::Stash;
+
+use self::{compare::Comparing, fill::Filler, inbox::Inbox};
+use crate::{Result, core::Core, outbox::Lane, route::Backoff, space::Space};
+
+/// A node that has not begun the stream in this time is passed over.
+const START_PATIENCE: Duration = Duration::from_secs(8);
+/// A stream that lasts this long has worked, whatever ends it.
+const PROVEN_AFTER: Duration = Duration::from_secs(2);
+/// The most content that is asked for at once.
+const WINDOW_BYTES: u64 = 4 << 20;
+/// The longest wait for a node to take in the membership that it was offered after a denial.
+const APPEAL_PATIENCE: Duration = Duration::from_secs(2);
+const APPEAL_FRAME_BYTES: usize = 256 << 10;
+
+/// The cluster has said that this device is not a member.
+#[derive(Debug, Default)]
+pub(crate) struct Denial {
+    /// False while the answer may be due to a grant that the cluster lost and this device still holds.
+    pub is_final: bool,
+    /// The heads of the membership that was offered in answer, until each has a verdict.
+    appealed: Vec<ChangeId>,
+    backoff: Backoff,
+}
+
+/// Where the stream is in one type.
+#[derive(Debug, Default)]
+pub(crate) struct Followed {
+    /// The node's last state.
+    state: Option<TypeState>,
+    /// Whether the index had the node's digest at that state.
+    pub matched: bool,
+    /// Whether the feed is partway through changes, which must not be fetched as well.
+    content_flowing: bool,
+    comparing: Comparing,
+    pub filler: Filler,
+}
+
+impl Followed {
+    /// Whether the heads are recent enough to fetch content by.
+    fn has_heads(&self) -> bool {
+        self.state.is_some() && !self.comparing.is_first_pass()
+    }
+}
+
+#[derive(Debug)]
+enum Asked {
+    Compare(AskId),
+    Page { first: Prefix, last: Prefix },
+    Pull(Vec<TreeId>),
+}
+
+#[derive(Debug)]
+struct Request {
+    ty: TypeName,
+    asked: Asked,
+    /// Its place in the window, until the answer arrives.
+    flight: Option<Flight>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Session {
+    pub node: NodeIndex,
+    pub conn: ConnId,
+    pub channel: Channel,
+    pub subscribed: bool,
+    /// When the subscription was sent, and then when it started.
+    since: Now,
+    pub started: bool,
+    /// The selection that the node has been told.
+    selection: Selection,
+    pub types: BTreeMap<TypeName, Followed>,
+    /// The highest token that a beat has covered, and the time of the last beat.
+    pub beat: Option<(u64, Now)>,
+    /// The highest token asked for.
+    pub token: u64,
+    pub inbox: Inbox,
+    requests: BTreeMap<RequestId, Request>,
+    last_request: u32,
+    window: Window,
+    /// The node has asked for no fetch before this time.
+    fetch_at: Now,
+}
+
+impl Session {
+    /// The subscription that a request was made on.
+    pub fn channel_of(request: RequestId) -> Channel {
+        (request >> 32) as Channel
+    }
+
+    /// Sends a fetch, and says how many bytes it took.
+    fn ask(&mut self, core: &mut Core, request: Request, what: Fetch) -> u64 {
+        self.last_request = self.last_request.wrapping_add(1);
+        let id = u64::from(self.channel) << 32 | u64::from(self.last_request);
+        let message = ToNode::Fetch { channel: self.channel, request: id, ty: request.ty.clone(), what };
+        self.requests.insert(id, request);
+        core.send(self.conn, &message)
+    }
+
+    /// Whether the index has the heads of all that was saved before the barrier for `token`.
+    pub fn covers(&self, token: u64) -> bool {
+        self.beat.is_some_and(|(covered, _)| covered >= token) && self.types.values().all(|followed| followed.matched)
+    }
+}
+
+impl Space {
+    /// Dials, subscribes, and moves on to another node when this one fails.
+    pub fn keep_session(&mut self, core: &mut Core) {
+        if self.session.as_ref().is_some_and(|session| core.using(session.conn).is_none()) {
+            self.fail_session(core, "the connection ended");
+        }
+        if self.session.is_none() {
+            self.begin_session(core);
+        }
+        let Some(session) = &self.session else { return };
+        if core.using(session.conn) != Some(true) {
+            return;
+        }
+        if !session.subscribed {
+            self.subscribe(core);
+        } else if !session.started && session.inbox.is_empty() && core.clock.due(session.since + START_PATIENCE) {
+            self.fail_session(core, "the stream did not start");
+        } else {
+            self.tell_selection(core);
+        }
+    }
+
+    fn begin_session(&mut self, core: &mut Core) {
+        let denied_until = self.denied.as_ref().map_or(Now::ZERO, |denial| denial.backoff.until);
+        if !core.clock.due(self.route.backoff.until.max(denied_until)) {
+            if let Some((conn, _)) = core.links.to(self.route.node()) {
+                core.using(conn);
+            }
+            return;
+        }
+        let node = self.route.node();
+        let Some(conn) = core.dial(node) else { return self.route.remap(core, self.id, None) };
+        core.last_channel = core.last_channel.wrapping_add(1);
+        core.channels.insert(core.last_channel, self.id);
+        self.session = Some(Session {
+            node,
+            conn,
+            channel: core.last_channel,
+            subscribed: false,
+            since: core.clock.now,
+            started: false,
+            selection: Selection::from_iter([]),
+            types: BTreeMap::new(),
+            beat: None,
+            token: 0,
+            inbox: Inbox::default(),
+            requests: BTreeMap::new(),
+            last_request: 0,
+            window: Window::new(WINDOW_BYTES),
+            fetch_at: Now::ZERO,
+        });
+    }
+
+    fn subscribe(&mut self, core: &mut Core) {
+        let Some(session) = &mut self.session else { return };
+        // Changes to trees that are not listed yet would be thrown away, so a new device begins with heads alone.
+        if self.joined.index_complete || self.members.name().is_some() {
+            session.selection = self.joined.selection.clone();
+        }
+        (session.subscribed, session.since) = (true, core.clock.now);
+        core.clock.wake(session.since + START_PATIENCE);
+        let subscribe = ToNode::Subscribe {
+            channel: session.channel,
+            space: self.id,
+            selection: session.selection.clone(),
+            beat_ms: core.config.beat.as_millis().try_into().unwrap_or(u32::MAX),
+            cursors: self.cursors.iter().map(|(ty, cursor)| (ty.clone(), cursor.clone())).collect(),
+        };
+        self.meter.sent += core.send(session.conn, &subscribe);
+        self.syncs.subscribed();
+        self.offers.restart();
+    }
+
+    fn tell_selection(&mut self, core: &mut Core) {
+        let Some(session) = &mut self.session else { return };
+        let selection = &self.joined.selection;
+        let listed = |(ty, followed): (&TypeName, &Followed)| followed.has_heads() || !selection.contains(ty);
+        if session.selection != *selection
+            && (self.joined.index_complete || session.started && session.types.iter().all(listed))
+        {
+            session.selection = selection.clone();
+            let select = ToNode::Select { channel: session.channel, selection: selection.clone() };
+            self.meter.sent += core.send(session.conn, &select);
+        }
+    }
+
+    fn start(&mut self, core: &mut Core, listed: Vec<(TypeName, u64)>) {
+        let Some(session) = self.session.as_mut().filter(|session| !session.started) else { return };
+        (session.started, session.since) = (true, core.clock.now);
+        session.types.extend(listed.into_iter().map(|(ty, _)| (ty, Followed::default())));
+        let local = core.store.types(self.id).map(|(ty, _)| ty.clone());
+        let unlisted: Vec<_> = local.filter(|ty| !session.types.contains_key(ty)).collect();
+        let conn = session.conn;
+        let nothing = TypeState { digest: instep_model::SetHash::default().digest(), trees: 0 };
+        unlisted.iter().for_each(|ty| self.check_state(core, ty, nothing));
+        self.denied = None;
+        self.resume_downloads(core, conn);
+        self.wanted.clone().iter().for_each(|(tree, ty)| self.hurry_tree(core, ty, *tree));
+    }
+
+    /// Closes the subscription. What has arrived and is not yet applied is dropped; the cursors do not cover it.
+    pub fn end_session(&mut self, core: &mut Core) -> Option<NodeIndex> {
+        let session = self.session.take()?;
+        core.channels.remove(&session.channel);
+        if session.subscribed {
+            core.send(session.conn, &ToNode::Unsubscribe { channel: session.channel });
+        }
+        if session.started && core.clock.now > session.since + PROVEN_AFTER {
+            self.route.worked();
+        }
+        core.clock.again();
+        Some(session.node)
+    }
+
+    pub fn fail_session(&mut self, core: &mut Core, why: &str) {
+        if let Some(node) = self.end_session(core) {
+            tracing::debug!(space = ?self.id, node, why, "turning to another node");
+            self.route.failed(core, node);
+        }
+    }
+
+    fn ended(&mut self, core: &mut Core, why: End) -> Result<()> {
+        let Some(conn) = self.session.as_ref().map(|session| session.conn) else { return Ok(()) };
+        match why {
+            End::Unavailable => self.fail_session(core, "the node cannot serve the space"),
+            End::Redirect(nodes) => {
+                if let Some(node) = self.end_session(core) {
+                    self.route.redirected(core, node, &nodes);
+                }
+            }
+            End::NotAMember => {
+                self.end_session(core);
+                self.route.worked();
+                let appealed = self.denied.is_none() && self.appeal(core, conn)?;
+                let denial = self.denied.get_or_insert_default();
+                denial.is_final = !appealed;
+                denial.backoff.pause(core);
+                if appealed {
+                    denial.backoff.until = core.clock.now + APPEAL_PATIENCE;
+                } else {
+                    self.syncs.deny();
+                    self.end_rest();
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Offers the held membership, if by that this device is a member: a cluster restored from a backup may lack it.
+    fn appeal(&mut self, core: &mut Core, conn: ConnId) -> Result<bool> {
+        let ty = TypeName::members();
+        let stub = core.store.stub(self.id, &ty, self.members.tree())?;
+        let Some(stub) = stub.filter(|_| self.members.role(&core.config.key.id()).is_some()) else { return Ok(false) };
+        let (mut frames, mut frame) = (Vec::new(), Vec::new());
+        for record in self.held_records(core, &ty, &stub)? {
+            record.encode(&mut frame);
+            if frame.len() >= APPEAL_FRAME_BYTES {
+                frames.push(std::mem::take(&mut frame));
+            }
+        }
+        frames.extend(Some(frame).filter(|frame| !frame.is_empty()));
+        self.denied = Some(Denial { appealed: stub.held.heads.to_vec(), ..Denial::default() });
+        for records in &frames {
+            self.meter.sent += core.send(conn, &ToNode::Offer { space: self.id, records: records.clone().into() });
+        }
+        Ok(!frames.is_empty())
+    }
+
+    /// Subscribes again once the node has decided on all the membership that it was offered.
+    pub fn hear_appeal(&mut self, verdicts: &[(ChangeId, Verdict)]) {
+        let Some(denial) = self.denied.as_mut().filter(|denial| !denial.appealed.is_empty()) else { return };
+        denial.appealed.retain(|head| verdicts.iter().all(|(id, _)| id != head));
+        if denial.appealed.is_empty() {
+            self.ask_again();
+        }
+    }
+
+    /// Ends the pause after a denial.
+    pub fn ask_again(&mut self) {
+        if let Some(denial) = &mut self.denied {
+            denial.backoff.until = Now::ZERO;
+        }
+    }
+
+    pub fn is_denied(&self) -> bool {
+        self.denied.as_ref().is_some_and(|denial| denial.is_final)
+    }
+
+    /// Whether the cluster is known to have all the membership that is held here.
+    pub fn membership_agreed(&self, core: &Core) -> bool {
+        let members = self.session.as_ref().and_then(|session| session.types.get(&TypeName::members()));
+        let rescued = self.outbox.unsaved.first().is_some_and(|seq| *seq < self.outbox.next_seq(Lane::LostMembers));
+        !rescued && (self.is_denied() || members.is_some_and(|followed| followed.matched) && self.has_members(core))
+    }
+
+    /// Asks for heads and content, as far as the node and the inbox allow.
+    pub fn fetch(&mut self, core: &mut Core) -> Result<()> {
+        let Some(session) = self.session.as_ref().filter(|session| session.started) else { return Ok(()) };
+        if session.covers(0) {
+            self.set_index_complete(core, true)?;
+        }
+        if self.session.as_ref().is_some_and(|session| core.clock.due(session.fetch_at)) {
+            self.fill(core)?;
+            self.compare(core)?;
+        }
+        Ok(())
+    }
+}

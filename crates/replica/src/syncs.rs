@@ -1,0 +1,245 @@
+//! Whatever waits for a read barrier: calls of `sync`, and saved changes that the index has not been seen to cover.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use instep_model::{Heads, TreeId, TypeName};
+use instep_wire::{Now, ToNode, TreeRef};
+
+use crate::{
+    Error, Event, Result, SyncToken,
+    core::Core,
+    meta::undamaged,
+    outbox::{Lane, Seq},
+    space::Space,
+};
+
+pub(crate) const DENIED: &str = "this device is not a member of the space, or there is no such space";
+const WAITERS: usize = 4096;
+/// The feed mostly brings a saved change back within this time, and then no barrier is needed.
+const ECHO_PATIENCE: Duration = Duration::from_millis(300);
+/// Under load some tree may always be pending. Once this few are, a sync notes which, and waits for those alone.
+const OWED_TREES: usize = 4096;
+const OWED_PAUSE: Duration = Duration::from_millis(100);
+
+/// The content of one type that a sync still waits for.
+#[derive(Debug, Default)]
+enum Owed {
+    #[default]
+    Unlisted,
+    /// These trees, up to these heads.
+    Trees(Vec<(TreeId, Heads)>),
+    Nothing,
+}
+
+#[derive(Debug)]
+struct Waiter {
+    /// The barrier that it needs in this session, once that is asked for.
+    barrier: Option<u64>,
+    /// Its own earlier writes are numbered below this.
+    writes: Seq,
+    owed: BTreeMap<TypeName, Owed>,
+    looked_at: Now,
+    content_told: bool,
+    denied: bool,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Syncs {
+    waiters: BTreeMap<SyncToken, Waiter>,
+    last: u64,
+    /// Saved changes that are still queued, and when the first of them was saved.
+    saved: Vec<Seq>,
+    saved_at: Now,
+    /// A barrier, and the changes that were saved before it.
+    covering: Option<(u64, Vec<Seq>)>,
+}
+
+impl Syncs {
+    /// A new subscription's own barrier serves all that waits. Saved changes are offered again, and so come back here.
+    pub fn subscribed(&mut self) {
+        self.waiters.values_mut().for_each(|waiter| (waiter.barrier, waiter.denied) = (Some(0), false));
+        self.saved.clear();
+        self.covering = None;
+    }
+
+    pub fn deny(&mut self) {
+        self.waiters.values_mut().for_each(|waiter| waiter.denied = waiter.barrier.is_some());
+    }
+
+    pub fn cancel(&mut self, token: SyncToken) {
+        self.waiters.remove(&token);
+    }
+}
+
+impl Space {
+    pub fn sync(&mut self, core: &mut Core) -> Result<SyncToken> {
+        if self.syncs.waiters.len() >= WAITERS {
+            return Err(Error::TooLarge(format!("at most {WAITERS} syncs of a space can wait at once")));
+        }
+        self.syncs.last += 1;
+        let waiter = Waiter {
+            barrier: None,
+            writes: self.outbox.next_seq(Lane::Local),
+            owed: BTreeMap::new(),
+            looked_at: core.clock.now,
+            content_told: false,
+            denied: false,
+        };
+        self.syncs.waiters.insert(SyncToken(self.syncs.last), waiter);
+        core.clock.again();
+        Ok(SyncToken(self.syncs.last))
+    }
+
+    /// Has a saved change leave the outbox after the next barrier, unless the feed shows it first.
+    pub fn await_cover(&mut self, seq: Seq, now: Now) {
+        if self.session.is_some() {
+            if self.syncs.saved.is_empty() {
+                self.syncs.saved_at = now;
+            }
+            self.syncs.saved.push(seq);
+        }
+    }
+
+    pub fn advance_syncs(&mut self, core: &mut Core) -> Result<()> {
+        if let Some(session) = &self.session
+            && let Some((_, seqs)) = self.syncs.covering.take_if(|(barrier, _)| session.covers(*barrier))
+        {
+            self.cover(seqs);
+            self.refresh_overlays(core, true)?;
+        }
+        self.ask_for_barrier(core);
+        for token in self.syncs.waiters.keys().copied().collect::<Vec<_>>() {
+            let Some(mut waiter) = self.syncs.waiters.remove(&token) else { continue };
+            let done = self.advance_waiter(core, token, &mut waiter);
+            if !matches!(done, Ok(true)) {
+                self.syncs.waiters.insert(token, waiter);
+            }
+            done?;
+        }
+        Ok(())
+    }
+
+    fn ask_for_barrier(&mut self, core: &mut Core) {
+        let syncs = &mut self.syncs;
+        let is_called = syncs.waiters.values().any(|waiter| waiter.barrier.is_none());
+        let Some(session) = self.session.as_mut().filter(|session| session.subscribed) else {
+            if is_called && self.session.is_none() && self.is_denied() {
+                self.ask_again();
+                core.clock.wake(self.route.backoff.until);
+            }
+            return;
+        };
+        let mut is_covering = false;
+        if syncs.covering.is_none()
+            && session.beat.is_some()
+            && !syncs.saved.is_empty()
+            && core.clock.due(syncs.saved_at + ECHO_PATIENCE)
+        {
+            // Only the oldest has had its time. Asking for the others at every turn would make the beat race.
+            let overdue = syncs.saved.first().is_some_and(|seq| self.outbox.changes.contains_key(seq));
+            syncs.saved.retain(|seq| self.outbox.changes.contains_key(seq));
+            (syncs.saved_at, is_covering) = (core.clock.now, overdue);
+            core.clock.wake(syncs.saved_at + ECHO_PATIENCE);
+        }
+        if !is_called && !is_covering {
+            return;
+        }
+        session.token += 1;
+        self.meter.sent += core.send(session.conn, &ToNode::Sync { channel: session.channel, token: session.token });
+        syncs.waiters.values_mut().for_each(|waiter| waiter.barrier = waiter.barrier.or(Some(session.token)));
+        if is_covering {
+            syncs.covering = Some((session.token, std::mem::take(&mut syncs.saved)));
+        }
+    }
+
+    /// Tells what has become true for one sync, and says whether it is over.
+    fn advance_waiter(&mut self, core: &mut Core, token: SyncToken, waiter: &mut Waiter) -> Result<bool> {
+        let space = self.id;
+        let writes_saved = self.outbox.unsaved.first().is_none_or(|seq| *seq >= waiter.writes);
+        if waiter.denied && writes_saved {
+            self.uncommitted.events.push(Event::SyncDenied { space, token, reason: DENIED.into() });
+            return Ok(true);
+        }
+        let (Some(session), Some(barrier)) = (self.session.as_ref().filter(|s| s.started), waiter.barrier) else {
+            return Ok(false);
+        };
+        // The subscription's own barrier comes before all its frames. A later one is known to have passed at its beat.
+        if barrier > 0 && session.beat.is_none_or(|(covered, _)| covered < barrier) {
+            return Ok(false);
+        }
+        let may_look = core.clock.now >= waiter.looked_at + OWED_PAUSE;
+        if may_look {
+            waiter.looked_at = core.clock.now;
+        }
+        let (mut content, mut all) = (writes_saved, session.covers(barrier));
+        for (ty, followed) in &session.types {
+            let owed = waiter.owed.entry(ty.clone()).or_default();
+            if followed.matched && self.pending(core, ty) == 0 {
+                *owed = Owed::Nothing;
+            } else if followed.matched && !matches!(owed, Owed::Nothing) {
+                core.clock.wake(waiter.looked_at + OWED_PAUSE);
+                if may_look {
+                    self.strike_off(core, ty, followed.filler.trees(), owed)?;
+                }
+            }
+            all &= matches!(owed, Owed::Nothing);
+            content &= matches!(owed, Owed::Nothing) || !self.joined.selection.contains(ty);
+        }
+        if content && !std::mem::replace(&mut waiter.content_told, true) {
+            self.uncommitted.events.push(Event::ContentSynced { space, token });
+        }
+        let done = content && all && self.outbox.changes.range(..waiter.writes).next().is_none();
+        if done {
+            self.uncommitted.events.push(Event::Synced { space, token });
+        }
+        Ok(done)
+    }
+
+    /// Lists what a sync is owed of a type, if the trees `on_their_way` are all of it, or strikes off what has come.
+    fn strike_off(
+        &self,
+        core: &Core,
+        ty: &TypeName,
+        on_their_way: impl Iterator<Item = TreeId>,
+        owed: &mut Owed,
+    ) -> Result<()> {
+        let pending = self.pending(core, ty) as usize;
+        match owed {
+            Owed::Unlisted if pending <= OWED_TREES => {
+                let candidates: BTreeSet<_> =
+                    on_their_way.chain(self.stash.trees_of(ty)).take(2 * OWED_TREES).collect();
+                let mut trees = Vec::new();
+                for tree in candidates.iter().filter(|tree| candidates.len() >= pending && self.wants(ty, **tree)) {
+                    let stub = self.look_up(core, ty, TreeRef::Id(*tree))?;
+                    trees.extend(stub.filter(|stub| !stub.is_present()).map(|stub| (stub.id, stub.known)));
+                }
+                if trees.len() == pending {
+                    *owed = Owed::Trees(trees);
+                }
+            }
+            Owed::Trees(trees) => {
+                while let Some((tree, heads)) = trees.last() {
+                    let stub = self.look_up(core, ty, TreeRef::Id(*tree))?;
+                    if let Some(stub) = stub.filter(|stub| !stub.is_present() && self.wants(ty, *tree)) {
+                        let missing = undamaged(core.store.missing(self.id, ty, *tree, &stub.held, heads))?;
+                        if missing.is_none_or(|missing| !missing.is_empty()) {
+                            return Ok(());
+                        }
+                    }
+                    trees.pop();
+                }
+                *owed = Owed::Nothing;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Has waiting syncs wait for a type's content again, because more of it is wanted or some was lost.
+    pub fn owe_again(&mut self, ty: &TypeName) {
+        self.syncs.waiters.values_mut().for_each(|waiter| drop(waiter.owed.remove(ty)));
+    }
+}

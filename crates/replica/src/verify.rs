@@ -1,0 +1,53 @@
+//! Checking a stopped device's folder in full.
+
+use std::sync::Arc;
+
+use instep_disk::Disk;
+use instep_model::{Change, Payload, SpaceId, TypeName};
+use instep_payload::Files;
+use instep_store::{Report, Store};
+use instep_wire::PayloadKey;
+
+use crate::{
+    Error, Result,
+    meta::Table,
+    outbox::{RefusedList, decode_record},
+};
+
+const PROBLEMS: usize = 100;
+
+/// Checks a stopped device's folder in full: index, content, large payloads, outbox and refused list.
+pub fn verify(disk: Arc<dyn Disk>) -> Result<Report> {
+    // Opening the payloads clears away drafts, which a running device may be writing.
+    drop(disk.lock().map_err(|e| if e.kind() == std::io::ErrorKind::WouldBlock { Error::Locked } else { e.into() })?);
+    let files = Files::open(disk.clone())?;
+    let mut check_payload = |space: SpaceId, ty: &TypeName, change: &Change| {
+        let Payload::Large { len, hash } = change.payload else { return None };
+        let error = files.verify(&PayloadKey { space, ty: ty.clone(), tree: change.tree(), hash, len }).err()?;
+        Some(format!("the payload of change {} cannot be read: {error}", change.id()))
+    };
+    let mut report = instep_store::verify(disk.clone(), &mut check_payload)?;
+
+    let store = Store::open(disk, instep_store::Config::device(0))?;
+    for table in [Table::Outbox, Table::Refused] {
+        for entry in store.scan_meta(&[table as u8], &[table as u8]) {
+            let record = entry.map_err(Error::from).and_then(|(key, value)| {
+                let space = Table::space_of(&key).ok_or(Error::Damaged)?;
+                Ok(match table {
+                    Table::Outbox => (space, decode_record(&value, space)?),
+                    _ => (space, RefusedList::decode(&value, space)?.1),
+                })
+            });
+            let problem = match record {
+                Ok((space, record)) if record.change.is_signed() => check_payload(space, &record.ty, &record.change),
+                Ok((_, record)) => Some(format!("the local change {} has a wrong signature", record.change.id())),
+                Err(Error::Damaged) => Some("a local change is damaged".to_owned()),
+                Err(error) => return Err(error),
+            };
+            report.changes += 1;
+            report.problem_count += u64::from(problem.is_some());
+            report.problems.extend(problem.filter(|_| report.problems.len() < PROBLEMS));
+        }
+    }
+    Ok(report)
+}
