@@ -5,51 +5,18 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use instep_compare::StoredType;
-use instep_model::{DeviceId, TypeName};
-use instep_wire::{Channel, End, Fetch, Now, PayloadKey, PayloadMessage, PayloadPart, RequestId, ToDevice};
+use instep_model::DeviceId;
+use instep_wire::{Channel, ConnId, End, Fetch, Now, PayloadMessage, ToDevice};
 
 use crate::{
     Config, Source, Totals,
-    content::{self, Pages},
+    content::Pages,
+    origin::Origin,
+    request::{Failure, Request, Want},
     scheduler::Class,
     session::{Session, Turn},
     space::Spaces,
 };
-
-/// A request that waits for its turn.
-#[derive(Debug)]
-pub(crate) struct Request {
-    pub channel: Channel,
-    pub id: RequestId,
-    pub want: Want,
-}
-
-#[derive(Debug)]
-pub(crate) enum Want {
-    Fetch(TypeName, Fetch),
-    Payload(PayloadKey, PayloadPart),
-}
-
-impl Request {
-    /// About the memory that it takes.
-    pub fn bytes(&self) -> usize {
-        256 + match &self.want {
-            Want::Fetch(_, Fetch::Compare(ask)) => ask.len(),
-            Want::Fetch(_, Fetch::Pull { trees, .. }) => trees.iter().map(|(_, held)| 48 + 32 * held.len()).sum(),
-            _ => 0,
-        }
-    }
-
-    /// Lower goes first: what the app waits for, then heads, then content.
-    pub fn rank(&self) -> u8 {
-        match &self.want {
-            Want::Fetch(_, Fetch::Pull { urgent: true, .. }) => 0,
-            Want::Fetch(_, Fetch::Compare(_)) => 1,
-            _ => 2,
-        }
-    }
-}
 
 /// What all connections share.
 #[derive(Debug, Default)]
@@ -62,28 +29,10 @@ pub(crate) struct Shared {
     pub request_bytes: usize,
 }
 
-/// Why a session cannot go on.
-enum Failure {
-    Ended(End),
-    Protocol(&'static str),
-}
-
-impl From<End> for Failure {
-    fn from(why: End) -> Self {
-        Self::Ended(why)
-    }
-}
-
-impl From<instep_store::Error> for Failure {
-    fn from(error: instep_store::Error) -> Self {
-        tracing::warn!(%error, "cannot read the index; sending the device to another node");
-        Self::Ended(End::Unavailable)
-    }
-}
-
 #[derive(Debug)]
 pub(crate) struct Connection {
-    pub device: DeviceId,
+    /// `None` for a relay.
+    pub device: Option<DeviceId>,
     pub sessions: BTreeMap<Channel, Session>,
     /// Frames that go out before all else.
     messages: VecDeque<Bytes>,
@@ -104,7 +53,7 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    pub fn new(device: DeviceId, now: Now) -> Self {
+    pub fn new(device: Option<DeviceId>, now: Now) -> Self {
         Self {
             device,
             sessions: BTreeMap::new(),
@@ -155,7 +104,7 @@ impl Connection {
         }
     }
 
-    pub fn end_session(&mut self, source: &impl Source, shared: &mut Shared, channel: Channel, why: End) {
+    pub fn end_session(&mut self, source: &dyn Source, shared: &mut Shared, channel: Channel, why: End) {
         if matches!(why, End::Redirect(_)) {
             self.push(&ToDevice::Map(source.map().clone()));
         }
@@ -186,7 +135,8 @@ impl Connection {
     /// The next frame, if the work that gave the connection its `class` yields one. An error closes the connection.
     pub fn next_frame(
         &mut self,
-        source: &mut impl Source,
+        conn: ConnId,
+        origin: &mut Origin<'_>,
         shared: &mut Shared,
         class: Class,
         now: Now,
@@ -210,7 +160,7 @@ impl Connection {
             }
         };
         self.last_channel = channel;
-        match self.take_step(source, shared, channel, step, now) {
+        match self.take_step(conn, origin, shared, channel, step, now) {
             Ok(message) => {
                 let frame = message.as_ref().map(instep_wire::encode);
                 let bytes = frame.as_ref().map_or(0, Bytes::len) as isize;
@@ -222,7 +172,7 @@ impl Connection {
                 Ok(frame)
             }
             Err(Failure::Ended(why)) => {
-                self.end_session(source, shared, channel, why);
+                self.end_session(origin.node, shared, channel, why);
                 Ok(None)
             }
             Err(Failure::Protocol(reason)) => Err(reason),
@@ -236,7 +186,8 @@ impl Connection {
 
     fn take_step(
         &mut self,
-        source: &mut impl Source,
+        conn: ConnId,
+        origin: &mut Origin<'_>,
         shared: &mut Shared,
         channel: Channel,
         step: Step,
@@ -244,7 +195,7 @@ impl Connection {
     ) -> Result<Option<ToDevice>, Failure> {
         let session = self.sessions.get_mut(&channel).ok_or(End::Unavailable)?;
         let space = shared.spaces.get(session.space).ok_or(End::Unavailable)?;
-        let turn = &mut Turn { source, space, device: &self.device, config: &shared.config, now };
+        let turn = &mut Turn { origin, space, device: self.device, config: &shared.config, now };
         if let Some(frame) = session.members_frame(turn)? {
             return Ok(Some(frame));
         }
@@ -253,59 +204,29 @@ impl Connection {
             Step::Round => return Ok(session.round_frame(turn)?),
             Step::Request(at) => at,
         };
-        if let Want::Fetch(ty, Fetch::Compare(_)) = &self.requests[at].want
-            && let Some(frame) = session.frame_before_answer(turn, ty)
-        {
-            // The answer follows at once if this frame reached the end, since the next change would reopen the feed.
-            if !matches!(frame, ToDevice::Feed { state: Some(_), .. }) {
-                return Ok(Some(frame));
+        // A comparison is about one instant. A relay must not pass on content that is ahead of its own history.
+        let before = match &self.requests[at].want {
+            Want::Fetch(ty, what) if matches!(what, Fetch::Compare(_)) || self.device.is_none() => {
+                session.frame_before_answer(turn, ty)
             }
-            let space = session.space;
-            self.push(&frame);
-            let answer = self.answer(source, shared, space, at, now)?;
-            self.push(&answer);
-            return Ok(None);
+            _ => None,
+        };
+        if matches!(before, Some(ToDevice::Feed { state: None, .. })) {
+            return Ok(before);
         }
         let space = session.space;
-        self.answer(source, shared, space, at, now).map(Some)
-    }
-
-    fn answer(
-        &mut self,
-        source: &mut impl Source,
-        shared: &mut Shared,
-        space: instep_model::SpaceId,
-        at: usize,
-        now: Now,
-    ) -> Result<ToDevice, Failure> {
-        let waiting = self.requests.remove(at).ok_or(End::Unavailable)?;
-        shared.request_bytes -= waiting.bytes();
-        let request = waiting.id;
-        let (ty, fetch) = match waiting.want {
-            Want::Fetch(ty, fetch) => (ty, fetch),
-            Want::Payload(key, part) => {
-                let found = source.payload_part(&key, part).map(|bytes| PayloadMessage::Part { request, bytes });
-                return Ok(ToDevice::Payload(found.unwrap_or(PayloadMessage::Missing { request })));
-            }
-        };
-        let index = StoredType { store: source.store(), space, ty: &ty };
-        let Shared { config, pages, totals, .. } = shared;
-        Ok(match fetch {
-            Fetch::Compare(ask) => {
-                totals.comparison_steps += 1;
-                match instep_compare::answer(&index, &ask) {
-                    Ok(answer) => ToDevice::Compared { request, answer },
-                    Err(instep_compare::Error::Malformed(error)) => return Err(Failure::Protocol(error.0)),
-                    Err(instep_compare::Error::Store(error)) => return Err(error.into()),
-                }
-            }
-            Fetch::Page { first, last } => {
-                self.paged_at = Some(now);
-                pages.tidy(config.page_cache_bytes, now);
-                pages.page(index, (request, first, last), config.page_bytes, totals, now)?
-            }
-            Fetch::Pull { trees, .. } => content::pull(index, request, &trees, config.page_bytes, totals)?,
-        })
+        let request = self.requests.remove(at).ok_or(End::Unavailable)?;
+        shared.request_bytes -= request.bytes();
+        if matches!(request.want, Want::Fetch(_, Fetch::Page { .. })) {
+            self.paged_at = Some(now);
+        }
+        let Some(before) = before else { return request.answer(conn, origin, shared, space, now) };
+        // Both go out together, since the next change would reopen the feed.
+        self.push(&before);
+        if let Some(answer) = request.answer(conn, origin, shared, space, now)? {
+            self.push(&answer);
+        }
+        Ok(None)
     }
 }
 

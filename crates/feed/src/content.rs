@@ -9,7 +9,7 @@ use bytes::Bytes;
 use instep_compare::StoredType;
 use instep_model::{Change, Heads, Payload, Prefix, Root, SpaceId, TreeId, TypeName};
 use instep_store::{Found, Result, Stub};
-use instep_wire::{BatchWriter, Now, RequestId, ToDevice};
+use instep_wire::{BatchWriter, Fetch, Now, RequestId, ToDevice};
 
 use crate::Totals;
 
@@ -27,6 +27,14 @@ struct Page {
     batch: Bytes,
     rest: Option<Prefix>,
     trees: u64,
+}
+
+impl Page {
+    fn answer(&self, request: RequestId, totals: &mut Totals) -> ToDevice {
+        totals.pages += 1;
+        totals.trees_served += self.trees;
+        ToDevice::Page { request, batch: self.batch.clone(), rest: self.rest }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -47,8 +55,21 @@ impl Pages {
         }
     }
 
-    /// Answers `request` for the page `first..=last`.
-    pub fn page(
+    /// Answers `request` if it is for a page that is at hand.
+    pub fn cached(
+        &self,
+        space: SpaceId,
+        ty: &TypeName,
+        what: &Fetch,
+        request: RequestId,
+        totals: &mut Totals,
+    ) -> Option<ToDevice> {
+        let Fetch::Page { first, last } = *what else { return None };
+        Some(self.cached.get(&(space, ty.clone(), first, last))?.answer(request, totals))
+    }
+
+    /// Answers `request` for the page `first..=last` from the store, and keeps the page.
+    pub fn build(
         &mut self,
         index: StoredType<'_>,
         (request, first, last): (RequestId, Prefix, Prefix),
@@ -56,21 +77,33 @@ impl Pages {
         totals: &mut Totals,
         now: Now,
     ) -> Result<ToDevice> {
-        let key = (index.space, index.ty.clone(), first, last);
-        let page = match self.cached.get(&key) {
-            Some(page) => page.clone(),
-            None => {
-                let page = build_page(index, first, last, max_bytes)?;
-                totals.pages_built += 1;
-                self.memory_bytes += page.batch.len() + PAGE_OVERHEAD_BYTES;
-                self.ages.push_back((now, key.clone()));
-                self.cached.insert(key, page.clone());
-                page
-            }
-        };
-        totals.pages += 1;
-        totals.trees_served += page.trees;
-        Ok(ToDevice::Page { request, batch: page.batch, rest: page.rest })
+        let page = build_page(index, first, last, max_bytes)?;
+        totals.pages_built += 1;
+        let answer = page.answer(request, totals);
+        self.insert((index.space, index.ty.clone(), first, last), page, now);
+        Ok(answer)
+    }
+
+    /// On a relay, keeps the owner's `answer` if it is a page. Its trees count as served on the owner.
+    pub fn keep(&mut self, space: SpaceId, ty: TypeName, what: &Fetch, answer: &ToDevice, now: Now) {
+        if let (Fetch::Page { first, last }, ToDevice::Page { batch, rest, .. }) = (what, answer) {
+            self.insert((space, ty, *first, *last), Page { batch: batch.clone(), rest: *rest, trees: 0 }, now);
+        }
+    }
+
+    /// Drops the pages of a space whose index was replaced.
+    pub fn forget(&mut self, space: SpaceId) {
+        self.ages.retain(|(_, key)| key.0 != space);
+        self.cached.retain(|key, _| key.0 != space);
+        self.memory_bytes = self.cached.values().map(|page| page.batch.len() + PAGE_OVERHEAD_BYTES).sum();
+    }
+
+    fn insert(&mut self, key: PageKey, page: Page, now: Now) {
+        if !self.cached.contains_key(&key) {
+            self.memory_bytes += page.batch.len() + PAGE_OVERHEAD_BYTES;
+            self.ages.push_back((now, key.clone()));
+            self.cached.insert(key, page);
+        }
     }
 }
 

@@ -15,7 +15,10 @@ use instep_wire::{
 
 use crate::{
     Config, Output, Source, Stats,
-    connection::{Connection, Request, Shared, Want},
+    connection::{Connection, Shared},
+    origin::Origin,
+    relay::{self, Balance, Mirrors, Note},
+    request::{Request, Want},
     scheduler::{Class, Scheduler},
     session::Session,
 };
@@ -32,18 +35,22 @@ const WIDENING: Duration = Duration::from_secs(3);
 /// All of a node's connections to devices.
 #[derive(Debug, Default)]
 pub struct Feed {
-    shared: Shared,
-    connections: BTreeMap<ConnId, Connection>,
+    pub(crate) shared: Shared,
+    pub(crate) mirrors: Mirrors,
+    pub(crate) balances: BTreeMap<SpaceId, Balance>,
+    /// What all spaces took at the last measurement.
+    pub(crate) live_bytes_per_s: u64,
+    pub(crate) connections: BTreeMap<ConnId, Connection>,
     scheduler: Scheduler,
     /// Connections with a session that waits for a barrier.
     waiting: BTreeSet<ConnId>,
     closed: VecDeque<(ConnId, &'static str)>,
     all_links_bytes: usize,
     /// The time of the last input that told it.
-    now: Now,
+    pub(crate) now: Now,
     flushed_at: Now,
     next_flush: Option<Now>,
-    next_tidy: Now,
+    tidied_at: Now,
 }
 
 impl Feed {
@@ -54,7 +61,7 @@ impl Feed {
 
     /// A device has connected.
     pub fn open(&mut self, conn: ConnId, device: DeviceId, now: Now) {
-        self.connections.insert(conn, Connection::new(device, now));
+        self.connections.insert(conn, Connection::new(Some(device), now));
         self.flush_by(now + HEARTBEAT / 2);
     }
 
@@ -94,14 +101,18 @@ impl Feed {
 
     /// A change is about to become visible: call this just before [`Store::index_change`].
     pub fn showing(&mut self, store: &Store, logged: &Logged) {
-        if self.shared.spaces.record(store, logged) {
+        if let Some(mirror) = self.mirrors.spaces.get_mut(&logged.space) {
+            mirror.obsolete = true;
+        } else if self.shared.spaces.record(store, logged) {
             self.flush_by(Now::ZERO);
         }
     }
 
     /// The index of `space` has changed other than as told to [`Feed::showing`], or is gone. Its sessions end.
     pub fn reset(&mut self, source: &impl Source, space: SpaceId, why: &instep_wire::End) {
+        self.mirrors.spaces.remove(&space);
         self.shared.spaces.forget(space);
+        self.shared.pages.forget(space);
         for conn in self.connections.keys().copied().collect::<Vec<_>>() {
             let Some(connection) = self.connections.get_mut(&conn) else { continue };
             let channels = connection.sessions.iter().filter(|(_, session)| session.space == space);
@@ -123,6 +134,7 @@ impl Feed {
 
     fn accept(&mut self, source: &mut impl Source, conn: ConnId, message: ToNode) -> Result<(), &'static str> {
         let Some(connection) = self.connections.get_mut(&conn) else { return Ok(()) };
+        let mut origin = Origin { node: source, mirrors: &mut self.mirrors };
         let request = match message {
             ToNode::Subscribe { channel, space, selection, beat_ms, cursors } => {
                 if connection.sessions.len() >= CHANNELS || connection.sessions.contains_key(&channel) {
@@ -134,7 +146,7 @@ impl Feed {
                 let beat = Duration::from_millis(beat_ms.into());
                 connection
                     .sessions
-                    .insert(channel, Session::new(channel, space, selection, beat, cursors, source.barrier(space)));
+                    .insert(channel, Session::new(channel, space, selection, beat, cursors, origin.barrier(space)));
                 self.waiting.insert(conn);
                 return Ok(());
             }
@@ -146,7 +158,7 @@ impl Feed {
             }
             ToNode::Sync { channel, token } => {
                 if let Some(session) = connection.sessions.get_mut(&channel) {
-                    session.sync(token, source.barrier(session.space));
+                    session.sync(token, origin.barrier(session.space));
                     self.waiting.insert(conn);
                 }
                 return Ok(());
@@ -182,7 +194,7 @@ impl Feed {
         connection.push(&match request.want {
             Want::Payload(..) => ToDevice::Payload(PayloadMessage::Missing { request: request.id }),
             // Spread over a second, so that a crowd does not come back at once.
-            Want::Fetch(..) => ToDevice::Later {
+            _ => ToDevice::Later {
                 request: request.id,
                 after_ms: 250 + (self.shared.totals.deferred * 397 % 1000) as u32,
             },
@@ -192,11 +204,13 @@ impl Feed {
 
     fn disconnect(&mut self, conn: ConnId, reason: &'static str) {
         self.close(conn);
-        self.closed.push_back((conn, reason));
+        if relay::node_of(conn).is_none() {
+            self.closed.push_back((conn, reason));
+        }
     }
 
     /// Queues a connection for the scheduler, if it has work that its link has room for.
-    fn schedule(&mut self, conn: ConnId) {
+    pub(crate) fn schedule(&mut self, conn: ConnId) {
         let Some(connection) = self.connections.get_mut(&conn) else { return };
         if connection.message_bytes > MOST_MESSAGE_BYTES {
             return self.disconnect(conn, "the device does not read");
@@ -204,15 +218,17 @@ impl Feed {
         enqueue(&mut self.scheduler, conn, connection, &self.shared.config, self.now);
     }
 
-    fn flush_by(&mut self, time: Now) {
+    pub(crate) fn flush_by(&mut self, time: Now) {
         let time = time.max(self.flushed_at + FLUSH);
         self.next_flush = Some(self.next_flush.map_or(time, |planned| planned.min(time)));
     }
 
     /// When [`Feed::tick`] is next needed, if no barrier passes before.
     pub fn next_wake(&self) -> Option<Now> {
-        self.next_flush
-            .or((self.shared.spaces.memory_bytes + self.shared.pages.memory_bytes > 0).then_some(self.next_tidy))
+        let Shared { spaces, pages, .. } = &self.shared;
+        let needs_tidying =
+            spaces.memory_bytes + pages.memory_bytes + self.mirrors.spaces.len() + self.balances.len() > 0;
+        self.next_flush.into_iter().chain(needs_tidying.then_some(self.tidied_at + TIDY)).min()
     }
 
     /// Does what is due. Call it at [`Feed::next_wake`], and whenever a barrier may have passed.
@@ -224,8 +240,9 @@ impl Feed {
         if self.next_flush.is_some_and(|time| time <= now) {
             self.flush();
         }
-        if now >= self.next_tidy {
-            self.next_tidy = now + TIDY;
+        if now >= self.tidied_at + TIDY {
+            let elapsed = now - std::mem::replace(&mut self.tidied_at, now);
+            self.balance(source, elapsed);
             let Shared { config, spaces, pages, .. } = &mut self.shared;
             spaces.tidy(config.history_bytes, now);
             pages.tidy(config.page_cache_bytes, now);
@@ -235,10 +252,10 @@ impl Feed {
     fn pass_barriers(&mut self, source: &mut impl Source, conn: ConnId) {
         let Some(connection) = self.connections.get_mut(&conn) else { return };
         let Shared { spaces, config, .. } = &mut self.shared;
-        let device = connection.device;
+        let (device, origin) = (connection.device, &mut Origin { node: source, mirrors: &mut self.mirrors });
         let waiting = connection.sessions.iter_mut().filter(|(_, session)| session.awaits_barrier());
         let passed = waiting
-            .map(|(channel, session)| (*channel, session.pass_barriers(source, spaces, &device, config, self.now)));
+            .map(|(channel, session)| (*channel, session.pass_barriers(origin, spaces, device, config, self.now)));
         for (channel, outcome) in
             passed.filter_map(|(channel, outcome)| Some((channel, outcome.transpose()?))).collect::<Vec<_>>()
         {
@@ -300,7 +317,8 @@ impl Feed {
                 continue;
             };
             connection.queued = None;
-            match connection.next_frame(source, &mut self.shared, class, now) {
+            let origin = &mut Origin { node: source, mirrors: &mut self.mirrors };
+            match connection.next_frame(conn, origin, &mut self.shared, class, now) {
                 Err(reason) => self.disconnect(conn, reason),
                 Ok(None) => {
                     let pushed_bytes = connection.message_bytes;
@@ -316,7 +334,10 @@ impl Feed {
                     self.shared.totals.sent_bytes += frame.len() as u64;
                     self.scheduler.charge(class, frame.len());
                     self.after_turn(conn);
-                    return Some(Output::Send(conn, frame));
+                    match relay::node_of(conn) {
+                        Some(node) => self.mirrors.outbox.push_back((node, Note::Down(frame))),
+                        None => return Some(Output::Send(conn, frame)),
+                    }
                 }
             }
         }
@@ -350,6 +371,7 @@ impl Feed {
             connections: self.connections.len(),
             subscriptions: sessions().count(),
             catching_up: sessions().filter(|session| session.behind).count(),
+            relayed_spaces: self.mirrors.spaces.len(),
             widening: self.connections.values().filter(is_widening).count(),
             memory_bytes: spaces.memory_bytes + pages.memory_bytes + request_bytes + self.all_links_bytes,
             totals: *totals,

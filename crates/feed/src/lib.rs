@@ -8,6 +8,10 @@ mod connection;
 mod content;
 mod feed;
 mod history;
+mod origin;
+mod relay;
+mod request;
+mod round;
 mod scheduler;
 mod session;
 mod source;
@@ -39,6 +43,8 @@ pub struct Config {
     pub history_bytes: usize,
     /// How long a round may take before selected types, too, flow as heads alone.
     pub content_patience: Duration,
+    /// What a node sends to keep one space's devices in step before it has other nodes relay the space.
+    pub serve_bytes_per_s: u64,
 }
 
 impl Default for Config {
@@ -52,6 +58,7 @@ impl Default for Config {
             page_cache_bytes: 256 << 20,
             history_bytes: 640 << 20,
             content_patience: Duration::from_secs(10),
+            serve_bytes_per_s: 250_000_000,
         }
     }
 }
@@ -74,6 +81,8 @@ pub struct Stats {
     pub subscriptions: usize,
     /// Subscriptions that are catching up.
     pub catching_up: usize,
+    /// Spaces that this node relays for an owner.
+    pub relayed_spaces: usize,
     /// Connections that fetched a page in the last few seconds.
     pub widening: usize,
     /// The memory in history, cached pages, waiting requests and frames on their way.

@@ -7,18 +7,16 @@ use std::{collections::VecDeque, time::Duration};
 
 use instep_model::{DeviceId, Selection, SpaceId, TypeName};
 use instep_store::Offset;
-use instep_wire::{Channel, Cut, End, Now, ToDevice, TypeState, limits::SHORTEST_BEAT};
+use instep_wire::{Channel, Cut, End, Now, ToDevice, limits::SHORTEST_BEAT};
 
 use crate::{
-    Config, Source, Standing,
+    Config, Standing,
     feed::FLUSH,
+    history::{Detail, History},
+    origin::Origin,
+    round::Round,
     space::{MEMBERS, Space, Spaces},
 };
-
-/// About what one entry of a skipped type takes in a frame.
-const STUB_BYTES: usize = 42;
-/// A paced round sends at least this much at each flush.
-const LEAST_PACE_BYTES: usize = 8 << 10;
 
 /// Where a session is in one type.
 #[derive(Debug)]
@@ -27,20 +25,6 @@ struct Track {
     selected: bool,
     /// Whether the device has been told the type's state at `cursor`.
     stated: bool,
-}
-
-#[derive(Debug)]
-struct Round {
-    token: u64,
-    began: Now,
-    /// The types to go, each with the entries it had left when its turn began.
-    types: VecDeque<(usize, Option<usize>)>,
-    /// For a device in step, what may be sent at each flush, so that a beat is no burst for urgent frames to wait behind.
-    pace_bytes: Option<usize>,
-    /// What may still be sent before the next flush.
-    allowance_bytes: usize,
-    /// Whether every type so far has reached its end.
-    whole: bool,
 }
 
 #[derive(Debug)]
@@ -67,6 +51,8 @@ pub(crate) struct Session {
     next_round: (Now, bool),
     /// Whether the device is catching up, rather than being kept in step.
     pub behind: bool,
+    /// What keeping it in step has taken since this was last read.
+    pub live_bytes: usize,
 }
 
 impl Session {
@@ -93,6 +79,7 @@ impl Session {
             round: None,
             next_round: (Now::ZERO, false),
             behind: true,
+            live_bytes: 0,
         }
     }
 
@@ -120,14 +107,14 @@ impl Session {
     /// Looks at the barriers, and returns `Started` when the first has passed.
     pub fn pass_barriers(
         &mut self,
-        source: &mut impl Source,
+        origin: &mut Origin<'_>,
         spaces: &mut Spaces,
-        device: &DeviceId,
+        device: Option<DeviceId>,
         config: &Config,
         now: Now,
     ) -> Result<Option<ToDevice>, End> {
         while let Some(&(token, barrier)) = self.barriers.front() {
-            match source.standing(self.space, Some(barrier)) {
+            match origin.standing(self.space, Some(barrier)) {
                 Standing::Waiting => break,
                 Standing::Ended(why) => return Err(why),
                 Standing::Ready => {}
@@ -135,55 +122,74 @@ impl Session {
             self.barriers.pop_front();
             (self.token, self.next_round) = (token, (now, false));
             if let Some(round) = &mut self.round {
-                round.pace_bytes = None;
+                round.hurry();
             }
             if let Some(cursors) = self.cursors.take() {
-                source.role(self.space, device).ok_or(End::NotAMember)?;
-                return self.start(source, spaces, &cursors, config, now).map(Some);
+                self.admit(origin, device)?;
+                return self.start(origin, spaces, device.is_none(), &cursors, config, now).map(Some);
             }
         }
         Ok(None)
     }
 
+    /// Checks that the device is a member. A relay, which is a node of the cluster, needs no role.
+    fn admit(&self, origin: &mut Origin<'_>, device: Option<DeviceId>) -> Result<(), End> {
+        if device.is_none_or(|device| origin.is_member(self.space, &device)) { Ok(()) } else { Err(End::NotAMember) }
+    }
+
     fn start(
         &mut self,
-        source: &impl Source,
+        origin: &Origin<'_>,
         spaces: &mut Spaces,
+        for_relay: bool,
         cursors: &[(TypeName, Cut)],
         config: &Config,
         now: Now,
     ) -> Result<ToDevice, End> {
-        let (store, frontier) = (source.store(), source.frontier(self.space));
+        let (store, mirror) = (origin.node.store(), origin.mirrors.get(self.space));
         let mut memory_bytes = spaces.memory_bytes;
         let space = spaces.follow(store, self.space, now);
-        self.add_tracks(space, frontier);
-        for (ty, cursor) in cursors {
-            let (Some(place), Some(cursor)) = (space.place(ty), source.locate(cursor)) else { continue };
+        self.add_tracks(space, |history| history.changed);
+        let cursors =
+            cursors.iter().filter_map(|(ty, cursor)| Some((space.place(ty)?, origin.locate(self.space, cursor))));
+        // A relay checks devices' roles itself, so it needs the whole membership tree.
+        for (place, cursor) in cursors.chain(for_relay.then_some((MEMBERS, Some(0)))).collect::<Vec<_>>() {
             let (history, track) = (&mut space.types[place], &mut self.tracks[place]);
-            let before = history.memory_bytes();
-            let room = config.history_bytes.saturating_sub(memory_bytes);
-            history.extend_back(store, cursor, track.selected, room).map_err(|_| End::Unavailable)?;
-            memory_bytes = (memory_bytes + history.memory_bytes()).saturating_sub(before);
-            track.cursor = cursor.min(frontier);
+            if let Some(cursor) = cursor {
+                let (before, room) = (history.memory_bytes(), config.history_bytes.saturating_sub(memory_bytes));
+                history.extend_back(store, cursor, track.selected, room).map_err(|_| End::Unavailable)?;
+                memory_bytes = (memory_bytes + history.memory_bytes()).saturating_sub(before);
+                track.cursor = cursor.min(history.changed);
+            }
+            if let Some(mirror) = mirror.filter(|_| cursor.is_none_or(|cursor| !history.reaches(cursor, Detail::Heads)))
+            {
+                return Err(mirror.to_owner());
+            }
         }
         let types = space
             .types
             .iter()
-            .map(|history| (history.ty.clone(), store.summary(self.space, &history.ty).trees))
+            .map(|history| (history.ty.clone(), origin.state(self.space, &history.ty).0.trees))
             .collect();
         spaces.memory_bytes = memory_bytes;
         self.flushing = 0;
         Ok(ToDevice::Started { channel: self.channel, types })
     }
 
-    /// Starts following the types that are new to the session, from `cursor`.
-    fn add_tracks(&mut self, space: &Space, cursor: Offset) {
+    /// Starts following the types that are new to the session, each from its `cursor`.
+    fn add_tracks(&mut self, space: &Space, cursor: impl Fn(&History) -> Offset) {
         let new = space.types.iter().skip(self.tracks.len());
         self.tracks.extend(new.map(|history| Track {
-            cursor,
+            cursor: cursor(history),
             selected: self.selection.contains(&history.ty),
             stated: false,
         }));
+    }
+
+    /// Whether the device is in step and has all up to `offset`, so that a relay could take over.
+    pub fn is_past(&self, space: &Space, offset: Offset) -> bool {
+        let mut tracks = self.tracks.iter().zip(&space.types);
+        !self.behind && tracks.all(|(track, history)| track.cursor >= offset.min(history.changed))
     }
 
     /// Lets out what has gathered in the selected types, and the next part of a paced round.
@@ -193,7 +199,7 @@ impl Session {
             self.flushing = 0;
         }
         if let Some(round) = &mut self.round {
-            round.allowance_bytes = round.pace_bytes.unwrap_or(0);
+            round.flush();
         }
     }
 
@@ -207,10 +213,7 @@ impl Session {
     }
 
     pub fn has_round_due(&self, now: Now) -> bool {
-        self.is_started()
-            && self.round.as_ref().map_or(now >= self.next_round.0, |round| {
-                round.pace_bytes.is_none() || round.allowance_bytes > 0 || round.types.is_empty()
-            })
+        self.is_started() && self.round.as_ref().map_or(now >= self.next_round.0, Round::is_due)
     }
 
     fn has_news(&self, space: &Space, place: usize) -> bool {
@@ -218,23 +221,23 @@ impl Session {
     }
 
     /// What must come before any other frame: the end, for a device that is no longer a member, or else new members.
-    pub fn members_frame(&mut self, turn: &mut Turn<'_, impl Source>) -> Result<Option<ToDevice>, End> {
-        self.add_tracks(turn.space, 0);
+    pub fn members_frame(&mut self, turn: &mut Turn<'_, '_>) -> Result<Option<ToDevice>, End> {
+        self.add_tracks(turn.space, |_| 0);
         let changed = turn.space.types[MEMBERS].changed;
         if std::mem::replace(&mut self.admitted_at, changed) != changed {
-            turn.source.role(self.space, turn.device).ok_or(End::NotAMember)?;
+            self.admit(turn.origin, turn.device)?;
         }
         Ok(self.has_news(turn.space, MEMBERS).then(|| self.frame(turn, MEMBERS, turn.config.frame_bytes).0))
     }
 
-    /// The next frame of a type that is not at its end, so that a comparison's answer can follow.
-    pub fn frame_before_answer(&mut self, turn: &mut Turn<'_, impl Source>, ty: &TypeName) -> Option<ToDevice> {
+    /// The next frame of a type that is not at its end, so that an answer about the same instant can follow.
+    pub fn frame_before_answer(&mut self, turn: &mut Turn<'_, '_>, ty: &TypeName) -> Option<ToDevice> {
         let place = turn.space.place(ty).filter(|place| self.has_news(turn.space, *place))?;
         Some(self.frame(turn, place, turn.config.frame_bytes).0)
     }
 
     /// The next frame of a selected type, if any is due.
-    pub fn selected_frame(&mut self, turn: &mut Turn<'_, impl Source>) -> Option<ToDevice> {
+    pub fn selected_frame(&mut self, turn: &mut Turn<'_, '_>) -> Option<ToDevice> {
         // A round is open all the while that the device is behind, and its age limits how long content goes first.
         if self.round.is_none() && turn.now >= self.next_round.0 {
             self.begin_round(turn.space, turn.now);
@@ -248,14 +251,15 @@ impl Session {
     }
 
     /// The next frame of the round, which begins if it is time.
-    pub fn round_frame(&mut self, turn: &mut Turn<'_, impl Source>) -> Result<Option<ToDevice>, End> {
+    pub fn round_frame(&mut self, turn: &mut Turn<'_, '_>) -> Result<Option<ToDevice>, End> {
         if !self.has_round_due(turn.now) {
             return Ok(None);
         }
         if self.round.is_none() {
             self.begin_round(turn.space, turn.now);
         }
-        while let Some((place, most_bytes)) = self.round.as_ref().and_then(|round| round.next(turn.config)) {
+        while let Some((place, most_bytes)) = self.round.as_ref().and_then(|round| round.next(turn.config.frame_bytes))
+        {
             let sent = self.has_news(turn.space, place).then(|| self.frame(turn, place, most_bytes));
             let (bytes, behind) = sent.as_ref().map_or((0, 0), |(_, bytes, behind)| (*bytes, *behind));
             if let Some(round) = &mut self.round {
@@ -266,7 +270,7 @@ impl Session {
             }
         }
         let Some(round) = self.round.take() else { return Ok(None) };
-        if let Standing::Ended(why) = turn.source.standing(self.space, None) {
+        if let Standing::Ended(why) = turn.origin.standing(self.space, None) {
             return Err(why);
         }
         let due = round.began + self.beat;
@@ -280,69 +284,44 @@ impl Session {
     fn begin_round(&mut self, space: &Space, now: Now) {
         let mut types: Vec<_> = (0..self.tracks.len()).filter(|place| self.has_news(space, *place)).collect();
         types.sort_by_key(|place| !self.tracks[*place].selected);
-        let pace_bytes = self.next_round.1.then(|| {
-            let entries: usize =
-                types.iter().map(|place| space.types[*place].entries_after(self.tracks[*place].cursor)).sum();
-            // Aim to be done in a third of the beat.
-            let flushes = (self.beat.as_millis() / 3 / FLUSH.as_millis()).clamp(1, 12) as usize;
-            (entries * STUB_BYTES / flushes).max(LEAST_PACE_BYTES)
-        });
-        let types = types.into_iter().map(|place| (place, None)).collect();
-        let allowance_bytes = pace_bytes.unwrap_or(0);
-        self.round = Some(Round { token: self.token, began: now, types, pace_bytes, allowance_bytes, whole: true });
+        let entries = types.iter().map(|place| space.types[*place].entries_after(self.tracks[*place].cursor)).sum();
+        let round = self.round.insert(Round::new(self.token, types, now));
+        if self.next_round.1 {
+            round.pace(entries, self.beat);
+        }
     }
 
     /// The next frame of one type, its size, and how many entries are left after it.
-    fn frame(&mut self, turn: &mut Turn<'_, impl Source>, place: usize, max_bytes: usize) -> (ToDevice, usize, usize) {
+    fn frame(&mut self, turn: &mut Turn<'_, '_>, place: usize, max_bytes: usize) -> (ToDevice, usize, usize) {
         let (history, track) = (&mut turn.space.types[place], &mut self.tracks[place]);
-        let (store, frontier) = (turn.source.store(), turn.source.frontier(self.space));
-        if !history.reaches(track.cursor) {
-            // The digest will differ, and the device will compare.
-            track.cursor = frontier.max(history.changed);
-        }
         let patient = self.round.as_ref().is_none_or(|round| turn.now < round.began + turn.config.content_patience);
-        let piece = history.piece(store, track.cursor, track.selected && (patient || place == MEMBERS), max_bytes);
+        let detail = match turn.device {
+            None => Detail::Copy,
+            Some(_) if track.selected && (patient || place == MEMBERS) => Detail::Content,
+            Some(_) => Detail::Heads,
+        };
+        if !history.reaches(track.cursor, detail) {
+            // The digest will differ, and the device will compare.
+            track.cursor = history.changed;
+        }
+        let piece = history.piece(turn.origin.node.store(), track.cursor, detail, max_bytes);
         track.stated = piece.behind == 0;
         track.cursor = if track.stated { history.changed } else { piece.end };
-        let state = track.stated.then(|| TypeState {
-            digest: store.digest(self.space, &history.ty),
-            trees: store.summary(self.space, &history.ty).trees,
-        });
-        let cursor = turn.source.cut(self.space, if track.stated { frontier } else { piece.end });
+        let (state, offset) = track.stated.then(|| turn.origin.state(self.space, &history.ty)).unzip();
+        let cursor = turn.origin.cut(self.space, offset.unwrap_or(piece.end));
         let bytes = piece.batch.len();
+        self.live_bytes += if self.behind { 0 } else { bytes };
         let (channel, ty, behind) = (self.channel, history.ty.clone(), piece.behind as u64);
         (ToDevice::Feed { channel, ty, batch: piece.batch, cursor, behind, state }, bytes, piece.behind)
     }
 }
 
-impl Round {
-    /// The type whose turn it is, and how much of it may go in a frame.
-    fn next(&self, config: &Config) -> Option<(usize, usize)> {
-        let most_bytes =
-            self.pace_bytes.map_or(config.frame_bytes, |_| self.allowance_bytes.clamp(1, config.frame_bytes));
-        self.types.front().map(|(place, _)| (*place, most_bytes))
-    }
-
-    /// Notes a frame of `bytes` for the type whose turn it is, which leaves it `behind` entries.
-    fn account(&mut self, bytes: usize, behind: usize) {
-        self.allowance_bytes = self.allowance_bytes.saturating_sub(bytes);
-        let Some((_, at_first)) = self.types.front_mut() else { return };
-        // A type that grows faster than the link can carry it must not keep the others waiting.
-        let losing = behind > 2 * *at_first.get_or_insert(behind) + 4096;
-        if losing && self.pace_bytes.take().is_some() {
-            *at_first = None;
-        } else if behind == 0 || losing {
-            self.whole &= !losing;
-            self.types.pop_front();
-        }
-    }
-}
-
 /// What a session needs to make a frame.
-pub(crate) struct Turn<'a, S> {
-    pub source: &'a mut S,
+pub(crate) struct Turn<'a, 'o> {
+    pub origin: &'a mut Origin<'o>,
     pub space: &'a mut Space,
-    pub device: &'a DeviceId,
+    /// `None` for a relay.
+    pub device: Option<DeviceId>,
     pub config: &'a Config,
     pub now: Now,
 }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use instep_model::{SpaceId, TypeName};
-use instep_store::{Logged, Store};
+use instep_store::{Logged, Offset, Store};
 use instep_wire::Now;
 
 use crate::history::History;
@@ -16,6 +16,7 @@ pub(crate) const MEMBERS: usize = 0;
 
 #[derive(Debug)]
 pub(crate) struct Space {
+    id: SpaceId,
     /// A type keeps its place, so sessions refer to types by number.
     pub types: Vec<History>,
     places: BTreeMap<TypeName, usize>,
@@ -25,23 +26,30 @@ pub(crate) struct Space {
 }
 
 impl Space {
-    fn new(store: &Store, id: SpaceId, now: Now) -> Self {
-        let mut space = Self { types: Vec::new(), places: BTreeMap::new(), version: 0, followed_at: now };
-        space.history(store, id, &TypeName::members());
-        for (ty, _) in store.types(id) {
-            space.history(store, id, ty);
-        }
-        space
+    fn new(id: SpaceId, now: Now) -> Self {
+        Self { id, types: Vec::new(), places: BTreeMap::new(), version: 0, followed_at: now }
     }
 
     pub fn place(&self, ty: &TypeName) -> Option<usize> {
         self.places.get(ty).copied()
     }
 
-    fn history(&mut self, store: &Store, id: SpaceId, ty: &TypeName) -> &mut History {
+    fn history(&mut self, store: &Store, ty: &TypeName) -> &mut History {
+        let id = self.id;
+        self.history_or(ty, || History::new(id, ty.clone(), store.summary(id, ty).changed, false))
+    }
+
+    /// On a relay, a type's history, which is about to get entries. A new one starts at `from`.
+    pub fn copy_of(&mut self, ty: &TypeName, from: Offset) -> &mut History {
+        let id = self.id;
+        self.version += 1;
+        self.history_or(ty, || History::new(id, ty.clone(), from, true))
+    }
+
+    fn history_or(&mut self, ty: &TypeName, new: impl FnOnce() -> History) -> &mut History {
         let place = self.place(ty).unwrap_or_else(|| {
             self.places.insert(ty.clone(), self.types.len());
-            self.types.push(History::new(id, ty.clone(), store.summary(id, ty).changed));
+            self.types.push(new());
             self.types.len() - 1
         });
         &mut self.types[place]
@@ -61,7 +69,25 @@ impl Spaces {
     }
 
     pub fn follow(&mut self, store: &Store, id: SpaceId, now: Now) -> &mut Space {
-        self.spaces.entry(id).or_insert_with(|| Space::new(store, id, now))
+        self.spaces.entry(id).or_insert_with(|| {
+            let mut space = Space::new(id, now);
+            space.history(store, &TypeName::members());
+            for (ty, _) in store.types(id) {
+                space.history(store, ty);
+            }
+            space
+        })
+    }
+
+    /// [`Spaces::follow`], on a relay.
+    pub fn follow_copy(&mut self, id: SpaceId, now: Now) -> &mut Space {
+        let space = self.spaces.entry(id).or_insert_with(|| {
+            let mut space = Space::new(id, now);
+            space.copy_of(&TypeName::members(), 0);
+            space
+        });
+        space.followed_at = now;
+        space
     }
 
     pub fn forget(&mut self, id: SpaceId) {
@@ -72,10 +98,10 @@ impl Spaces {
     pub fn record(&mut self, store: &Store, logged: &Logged) -> bool {
         let Some(space) = self.spaces.get_mut(&logged.space) else { return false };
         space.version += 1;
-        let history = space.history(store, logged.space, &logged.ty);
+        let history = space.history(store, &logged.ty);
         if let Err(error) = history.record(store, logged) {
             tracing::warn!(%error, "cannot read the index; the type's recent history starts again");
-            *history = History::new(logged.space, logged.ty.clone(), logged.end);
+            *history = History::new(logged.space, logged.ty.clone(), logged.end, false);
         }
         true
     }

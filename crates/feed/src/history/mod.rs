@@ -1,0 +1,304 @@
+//! The recent changes of one type, in log order, from which feed frames are made.
+//!
+//! It is compacted: a tree's heads stand only at its latest change and, with its root, at its first, and are always
+//! the current ones. So a reader that is far behind pays for each changed tree once, and can stop anywhere. It is also
+//! only a cache: the index records where each tree was created and last changed, which is enough to build it again.
+
+mod copying;
+mod rebuilding;
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+pub(crate) use copying::Copied;
+use instep_model::{Change, ChangeId, DeviceId, Heads, Nonce, Payload, Prefix, SpaceId, TreeId, TypeName};
+use instep_store::{Found, Logged, Offset, Result, Store};
+use instep_wire::{BatchWriter, TreeRef};
+
+/// The memory for one entry, with an allowance for spare capacity and details.
+const ENTRY_BYTES: usize = 160;
+/// The memory for one loaded change, besides its payload.
+const CHANGE_BYTES: usize = 320;
+
+/// What a reader wants of each entry.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Detail {
+    Heads,
+    Content,
+    /// All that a relay needs to keep the same history.
+    Copy,
+}
+
+/// The part of an entry that a heads-only reader goes through.
+#[derive(Debug, Clone, Copy)]
+struct Slot {
+    prefix: Prefix,
+    head: ChangeId,
+    form: Form,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Form {
+    /// A later entry has the tree's heads.
+    Superseded,
+    /// The prefix and the one head say it all.
+    Bare,
+    /// See the entry's details.
+    Detailed,
+}
+
+#[derive(Debug)]
+struct Entry {
+    tree: TreeId,
+    /// Where the change's record starts, or 0 if it is not known or cannot be read.
+    start: Offset,
+    end: Offset,
+    /// Where the tree's previous change and its first change end; 0 in an entry that was rebuilt.
+    supersedes: Offset,
+    created: Offset,
+    ambiguous: bool,
+    details: Option<Box<Shape>>,
+    change: Option<Box<Change>>,
+}
+
+impl Entry {
+    fn new(tree: TreeId, (start, end): (Offset, Offset), ambiguous: bool) -> Self {
+        Self { tree, start, end, supersedes: 0, created: 0, ambiguous, details: None, change: None }
+    }
+}
+
+/// What an entry says of its tree. The heads are empty in one that is superseded.
+#[derive(Debug)]
+struct Shape {
+    root: Option<(DeviceId, Nonce)>,
+    heads: Heads,
+}
+
+impl Shape {
+    /// Puts it in a slot if it fits, and otherwise in the entry.
+    fn fit(self, mut entry: Entry) -> (Slot, Entry) {
+        let form = match self.heads.len() {
+            0 => Form::Superseded,
+            1 if self.root.is_none() && !entry.ambiguous => Form::Bare,
+            _ => Form::Detailed,
+        };
+        let slot = Slot { prefix: entry.tree.prefix(), head: self.heads.first().copied().unwrap_or_default(), form };
+        entry.details = (form == Form::Detailed).then(|| Box::new(self));
+        (slot, entry)
+    }
+}
+
+/// A run of entries, encoded.
+#[derive(Debug, Clone)]
+pub(crate) struct Piece {
+    pub batch: Bytes,
+    /// Where the last entry ends.
+    pub end: Offset,
+    /// How many entries follow.
+    pub behind: usize,
+}
+
+#[derive(Debug)]
+pub(crate) struct History {
+    space: SpaceId,
+    pub ty: TypeName,
+    /// Whether it is a relay's copy, whose offsets mean nothing in this node's store.
+    is_copy: bool,
+    /// Every tree created or changed after this offset has its entries here.
+    from: Offset,
+    /// Every change after this offset has an entry. Never less than `from`.
+    content_from: Offset,
+    /// Rebuilding for cursors before these has proved too much, and is not tried again for each device of a crowd.
+    too_much_before: Offset,
+    too_much_content_before: Offset,
+    /// Where the type's last change ends.
+    pub changed: Offset,
+    slots: VecDeque<Slot>,
+    entries: VecDeque<Entry>,
+    loaded_bytes: usize,
+    /// The last piece that reached the end, with its cursor. Devices in step all want it.
+    newest: Option<(Offset, Detail, Piece)>,
+}
+
+impl History {
+    /// An empty history of a type whose last change ends at `changed`.
+    pub fn new(space: SpaceId, ty: TypeName, changed: Offset, is_copy: bool) -> Self {
+        Self {
+            space,
+            ty,
+            is_copy,
+            from: changed,
+            content_from: changed,
+            too_much_before: 0,
+            too_much_content_before: 0,
+            changed,
+            slots: VecDeque::new(),
+            entries: VecDeque::new(),
+            loaded_bytes: 0,
+            newest: None,
+        }
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.entries.len() * ENTRY_BYTES + self.loaded_bytes
+    }
+
+    /// The place of the first entry after `cursor`.
+    fn after(&self, cursor: Offset) -> usize {
+        self.entries.partition_point(|entry| entry.end <= cursor)
+    }
+
+    pub fn entries_after(&self, cursor: Offset) -> usize {
+        if cursor >= self.changed { 0 } else { self.entries.len() - self.after(cursor) }
+    }
+
+    fn ending_at(&self, end: Offset) -> Option<usize> {
+        (end > self.from).then(|| self.after(end).checked_sub(1))?.filter(|at| self.entries[*at].end == end)
+    }
+
+    /// Whether a reader can go on from `cursor`.
+    pub fn reaches(&self, cursor: Offset, detail: Detail) -> bool {
+        cursor >= if detail == Detail::Copy { self.content_from } else { self.from }
+    }
+
+    /// Adds a change that is about to go into the index.
+    pub fn record(&mut self, store: &Store, logged: &Logged) -> Result<()> {
+        if logged.end <= self.changed {
+            return Ok(());
+        }
+        let (before, ambiguous) = match store.find_prefix(self.space, &self.ty, logged.tree.prefix())? {
+            Found::None => (None, false),
+            Found::One(stub) if stub.id == logged.tree => (Some(stub), false),
+            _ => (store.stub(self.space, &self.ty, logged.tree)?, true),
+        };
+        let (supersedes, created) = before.map_or((0, 0), |before| (before.changed, before.created));
+        let place = (logged.tip.last.unwrap_or_default(), logged.end);
+        let root = logged.root.as_ref().map(|root| (root.author, root.nonce));
+        let entry = Entry { supersedes, created, ..Entry::new(logged.tree, place, ambiguous) };
+        self.push(entry, Shape { root, heads: logged.tip.heads.clone() });
+        Ok(())
+    }
+
+    fn push(&mut self, entry: Entry, shape: Shape) {
+        if let Some(at) = self.ending_at(entry.supersedes).filter(|_| entry.supersedes != entry.created) {
+            self.slots[at].form = Form::Superseded;
+            self.entries[at].details = None;
+        }
+        if let Some(first) = self.ending_at(entry.created).and_then(|at| self.entries[at].details.as_mut())
+            && !shape.heads.is_empty()
+        {
+            first.heads = shape.heads.clone();
+        }
+        (self.changed, self.newest) = (entry.end, None);
+        let (slot, entry) = shape.fit(entry);
+        self.slots.push_back(slot);
+        self.entries.push_back(entry);
+    }
+
+    fn drop_oldest(&mut self, count: usize) {
+        self.slots.drain(..count);
+        for entry in self.entries.drain(..count) {
+            self.loaded_bytes -= entry.change.as_deref().map_or(0, loaded_bytes);
+            self.from = entry.end;
+        }
+        self.content_from = self.content_from.max(self.from);
+        self.newest = None;
+    }
+
+    /// Frees about an eighth of the memory: loaded changes first, since they are cheap to read again.
+    pub fn shrink(&mut self) {
+        let goal = self.memory_bytes() - self.memory_bytes().div_ceil(8);
+        if self.loaded_bytes > self.memory_bytes() / 4 {
+            let entry_bytes = self.entries.len() * ENTRY_BYTES;
+            for entry in &mut self.entries {
+                self.loaded_bytes -= entry.change.take().as_deref().map_or(0, loaded_bytes);
+                if entry_bytes + self.loaded_bytes <= goal {
+                    break;
+                }
+            }
+        } else {
+            self.drop_oldest(self.entries.len().div_ceil(8));
+            if self.entries.capacity() > 2 * self.entries.len() {
+                self.slots.shrink_to_fit();
+                self.entries.shrink_to_fit();
+            }
+        }
+    }
+
+    /// Encodes about `max_bytes` of what follows `cursor`.
+    pub fn piece(&mut self, store: &Store, cursor: Offset, detail: Detail, max_bytes: usize) -> Piece {
+        if let Some((_, _, piece)) = self.newest.as_ref().filter(|newest| (newest.0, newest.1) == (cursor, detail)) {
+            return piece.clone();
+        }
+        let first = self.after(cursor);
+        let (batch, at) = match detail {
+            Detail::Heads => self.batch(store, first, usize::MAX, max_bytes),
+            Detail::Content => self.batch(store, first, self.after(self.content_from), max_bytes),
+            Detail::Copy => self.copy_out(store, cursor, first, max_bytes),
+        };
+        let end = if at > first { self.entries[at - 1].end } else { cursor };
+        let piece = Piece { batch, end, behind: self.slots.len() - at };
+        if piece.behind == 0 {
+            self.newest = Some((cursor, detail, piece.clone()));
+        }
+        piece
+    }
+
+    /// A batch of the entries from `at` on, with the changes of those from `content_at` on, and where it stopped.
+    fn batch(&mut self, store: &Store, mut at: usize, content_at: usize, max_bytes: usize) -> (Bytes, usize) {
+        let mut batch = BatchWriter::with_capacity(max_bytes.min((self.slots.len() - at) * 512));
+        while at < self.slots.len() && batch.len() < max_bytes {
+            if at < content_at || !self.put_change(store, at, &mut batch) {
+                self.put_heads(at, &mut batch);
+            }
+            at += 1;
+        }
+        (batch.finish(), at)
+    }
+
+    #[inline]
+    fn put_heads(&self, at: usize, batch: &mut BatchWriter) {
+        let slot = &self.slots[at];
+        match slot.form {
+            Form::Superseded => {}
+            Form::Bare => batch.heads(TreeRef::Prefix(slot.prefix), std::slice::from_ref(&slot.head)),
+            Form::Detailed => match (&self.entries[at], self.entries[at].details.as_deref()) {
+                (_, Some(Shape { root: Some((author, nonce)), heads })) => batch.root(author, nonce, heads),
+                (entry, Some(Shape { heads, .. })) if entry.ambiguous => batch.heads(TreeRef::Id(entry.tree), heads),
+                (_, Some(Shape { heads, .. })) => batch.heads(TreeRef::Prefix(slot.prefix), heads),
+                (_, None) => {}
+            },
+        }
+    }
+
+    /// Reads an entry's change, if it is not at hand. If that fails, the store notes the damage.
+    fn load(&mut self, store: &Store, at: usize) {
+        let entry = &mut self.entries[at];
+        if entry.change.is_none()
+            && entry.start > 0
+            && let Ok(stored) = store.read_change(self.space, &self.ty, entry.tree, entry.start)
+        {
+            self.loaded_bytes += loaded_bytes(&stored.change);
+            entry.change = Some(Box::new(stored.change));
+        }
+    }
+
+    /// Adds an entry with its change, unless that cannot be had.
+    fn put_change(&mut self, store: &Store, at: usize, batch: &mut BatchWriter) -> bool {
+        self.load(store, at);
+        let (slot, entry) = (&self.slots[at], &self.entries[at]);
+        let Some(change) = entry.change.as_deref() else { return false };
+        match entry.details.as_deref() {
+            Some(Shape { root: Some((_, nonce)), heads }) => batch.first_change(nonce, change, heads),
+            _ if change.is_first() => return false,
+            Some(Shape { heads, .. }) => batch.change(change, entry.ambiguous, heads),
+            None if slot.form == Form::Bare => batch.change(change, false, std::slice::from_ref(&slot.head)),
+            None => batch.change(change, entry.ambiguous, &[]),
+        }
+        true
+    }
+}
+
+fn loaded_bytes(change: &Change) -> usize {
+    CHANGE_BYTES + if let Payload::Inline(bytes) = &change.payload { bytes.len() } else { 0 }
+}

@@ -1,0 +1,194 @@
+//! A relay's view of a space that it does not own: what one owner has told it, in memory only.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use instep_model::{Members, NodeIndex, SetHash, SpaceId, TypeName};
+use instep_store::Offset;
+use instep_wire::{Channel, ConnId, Cut, End, Fetch, Malformed, Now, RequestId, ToNode, TypeState};
+
+use super::Note;
+use crate::{Standing, history::Copied, space::Space};
+
+/// A relay that has had no beat for this long gives its devices up.
+const STALE: Duration = Duration::from_secs(3);
+/// How many of the owner's cuts are remembered, one for every few frames.
+const CUTS: usize = 4096;
+/// The least distance between remembered cuts.
+const CUT_BYTES: Offset = 256 << 10;
+
+/// A request passed on to the owner.
+#[derive(Debug)]
+pub(crate) struct Forwarded {
+    pub conn: ConnId,
+    pub channel: Channel,
+    pub request: RequestId,
+    /// What it was, if the answer can be cached.
+    pub page: Option<(TypeName, Fetch)>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Mirror {
+    pub owner: NodeIndex,
+    pub channel: Channel,
+    pub members: Members,
+    /// Each type as of its last complete frame, and the offset of that.
+    states: BTreeMap<TypeName, (TypeState, Offset)>,
+    /// Entries that wait for their type's complete frame, and the offset that they follow.
+    partial: BTreeMap<TypeName, (Offset, Vec<Copied>)>,
+    /// The owner's cuts by its own offset, the latest last.
+    cuts: VecDeque<(Offset, Cut)>,
+    /// The highest barrier wanted, asked for, and passed. The subscription's own is 0.
+    wanted: u64,
+    asked: u64,
+    passed: Option<u64>,
+    beat_at: Now,
+    pub forwarded: BTreeMap<RequestId, Forwarded>,
+    /// Set when this node has come to hold the space itself.
+    pub obsolete: bool,
+}
+
+impl Mirror {
+    pub fn new(owner: NodeIndex, channel: Channel, members: Members, now: Now) -> Self {
+        let (states, partial, cuts, forwarded) = Default::default();
+        Self {
+            owner,
+            channel,
+            members,
+            states,
+            partial,
+            cuts,
+            wanted: 0,
+            asked: 0,
+            passed: None,
+            beat_at: now,
+            forwarded,
+            obsolete: false,
+        }
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.passed.is_some()
+    }
+
+    pub fn is_stale(&self, now: Now) -> bool {
+        self.obsolete || now >= self.beat_at + STALE
+    }
+
+    /// Sends a device to the owner, for what a relay cannot do.
+    pub fn to_owner(&self) -> End {
+        End::Redirect(vec![self.owner])
+    }
+
+    pub fn standing(&self, barrier: Option<u64>) -> Standing {
+        if self.passed >= Some(barrier.unwrap_or(0)) { Standing::Ready } else { Standing::Waiting }
+    }
+
+    pub fn state(&self, ty: &TypeName) -> (TypeState, Offset) {
+        self.states.get(ty).copied().unwrap_or_else(|| (TypeState { digest: SetHash::default().digest(), trees: 0 }, 0))
+    }
+
+    pub fn cut(&self, offset: Offset) -> Cut {
+        let before = self.cuts.partition_point(|(at, _)| *at <= offset).checked_sub(1);
+        let mut cut = before.or(self.cuts.front().map(|_| 0)).map(|at| self.cuts[at].1.clone()).unwrap_or_default();
+        cut.0.retain(|position| position.node == self.owner || before.is_some());
+        cut.0.iter_mut().filter(|position| position.node == self.owner).for_each(|position| position.offset = offset);
+        cut
+    }
+
+    pub fn locate(&self, cursor: &Cut) -> Option<Offset> {
+        let boot = self.cuts.back()?.1.position(self.owner)?.boot;
+        cursor.position(self.owner).filter(|position| position.boot == boot).map(|position| position.offset)
+    }
+
+    /// Takes in one of the owner's feed frames. Devices see its entries only once the type is at its end.
+    pub fn feed(
+        &mut self,
+        space: &mut Space,
+        ty: TypeName,
+        batch: &[u8],
+        cut: Cut,
+        state: Option<TypeState>,
+    ) -> Result<(), Malformed> {
+        let (from, entries) = Copied::decode(batch)?;
+        self.partial.entry(ty.clone()).or_insert((from, Vec::new())).1.extend(entries);
+        let Some(state) = state else { return Ok(()) };
+        let (from, entries) = self.partial.remove(&ty).unwrap_or_default();
+        let offset = cut.position(self.owner).ok_or(Malformed("a cut without its own node"))?.offset;
+        let history = space.copy_of(&ty, from);
+        if from > history.changed {
+            return Err(Malformed("a gap in the owner's history"));
+        }
+        for entry in entries {
+            if ty.is_members() {
+                self.members.apply(entry.change().ok_or(Malformed("a membership change is missing"))?);
+            }
+            history.copy_in(entry);
+        }
+        self.states.insert(ty, (state, offset));
+        if self.cuts.len() >= 2 && self.cuts[self.cuts.len() - 2].0 + CUT_BYTES > self.cuts[self.cuts.len() - 1].0 {
+            self.cuts.pop_back();
+        } else if self.cuts.len() == CUTS {
+            self.cuts.pop_front();
+        }
+        self.cuts.push_back((offset, cut));
+        Ok(())
+    }
+
+    pub fn beat(&mut self, token: u64, now: Now) {
+        (self.passed, self.beat_at) = (self.passed.max(Some(token)), now);
+    }
+
+    /// The request for the next barrier, if one is wanted and none is under way. Waiting devices share it.
+    fn next_sync(&mut self) -> Option<ToNode> {
+        (self.wanted > self.asked && self.passed >= Some(self.asked)).then(|| {
+            self.asked = self.wanted;
+            ToNode::Sync { channel: self.channel, token: self.asked }
+        })
+    }
+}
+
+/// The spaces that this node relays, and what it has to say to other nodes.
+#[derive(Debug, Default)]
+pub(crate) struct Mirrors {
+    pub spaces: BTreeMap<SpaceId, Mirror>,
+    pub outbox: VecDeque<(NodeIndex, Note)>,
+    /// The last number used for a channel or a request.
+    pub numbered: u64,
+}
+
+impl Mirrors {
+    pub fn get(&self, space: SpaceId) -> Option<&Mirror> {
+        self.spaces.get(&space)
+    }
+
+    /// Names a barrier that begins after now, if the space is relayed.
+    pub fn barrier(&mut self, space: SpaceId) -> Option<u64> {
+        let mirror = self.spaces.get_mut(&space)?;
+        mirror.wanted = mirror.asked + 1;
+        let barrier = mirror.wanted;
+        self.ask_for_barrier(space);
+        Some(barrier)
+    }
+
+    pub fn ask_for_barrier(&mut self, space: SpaceId) {
+        if let Some(mirror) = self.spaces.get_mut(&space) {
+            self.outbox.extend(mirror.next_sync().map(|sync| (mirror.owner, Note::Up(sync))));
+        }
+    }
+
+    /// Passes a device's request on to the owner, under the number that `message` is given.
+    pub fn forward(
+        &mut self,
+        space: SpaceId,
+        forwarded: Forwarded,
+        message: impl FnOnce(Channel, RequestId) -> ToNode,
+    ) {
+        let Some(mirror) = self.spaces.get_mut(&space) else { return };
+        self.numbered += 1;
+        mirror.forwarded.insert(self.numbered, forwarded);
+        self.outbox.push_back((mirror.owner, Note::Up(message(mirror.channel, self.numbered))));
+    }
+}

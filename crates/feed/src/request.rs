@@ -1,0 +1,140 @@
+//! A device's request, from waiting for its turn to its answer.
+
+use instep_compare::StoredType;
+use instep_model::{SpaceId, TypeName};
+use instep_wire::{
+    Channel, ConnId, End, Fetch, Now, PayloadKey, PayloadMessage, PayloadPart, RequestId, ToDevice, ToNode,
+};
+
+use crate::{connection::Shared, content, origin::Origin, relay::Forwarded};
+
+/// A request that waits for its turn.
+#[derive(Debug)]
+pub(crate) struct Request {
+    pub channel: Channel,
+    pub id: RequestId,
+    pub want: Want,
+}
+
+#[derive(Debug)]
+pub(crate) enum Want {
+    Fetch(TypeName, Fetch),
+    Payload(PayloadKey, PayloadPart),
+    /// On a relay, one that the owner has answered.
+    Answered(Box<ToDevice>),
+}
+
+impl Request {
+    /// About the memory that it takes.
+    pub fn bytes(&self) -> usize {
+        256 + match &self.want {
+            Want::Fetch(_, Fetch::Compare(ask)) => ask.len(),
+            Want::Fetch(_, Fetch::Pull { trees, .. }) => trees.iter().map(|(_, held)| 48 + 32 * held.len()).sum(),
+            Want::Answered(answer) => match &**answer {
+                ToDevice::Page { batch, .. } | ToDevice::Pulled { batch, .. } => batch.len(),
+                ToDevice::Payload(PayloadMessage::Part { bytes, .. }) => bytes.len(),
+                _ => 0,
+            },
+            _ => 0,
+        }
+    }
+
+    /// Lower goes first: what the app waits for, then heads, then content.
+    pub fn rank(&self) -> u8 {
+        match &self.want {
+            Want::Fetch(_, Fetch::Pull { urgent: true, .. }) => 0,
+            Want::Fetch(_, Fetch::Compare(_)) => 1,
+            _ => 2,
+        }
+    }
+
+    /// The answer, or `None` if this is a relay that has passed the request on to the owner.
+    pub fn answer(
+        self,
+        conn: ConnId,
+        origin: &mut Origin<'_>,
+        shared: &mut Shared,
+        space: SpaceId,
+        now: Now,
+    ) -> Result<Option<ToDevice>, Failure> {
+        let Shared { config, pages, totals, .. } = shared;
+        let Self { channel, id: request, want } = self;
+        let mut forwarded = Forwarded { conn, channel, request, page: None };
+        if let Want::Fetch(ty, page @ Fetch::Page { .. }) = &want {
+            pages.tidy(config.page_cache_bytes, now);
+            if let Some(answer) = pages.cached(space, ty, page, request, totals) {
+                return Ok(Some(answer));
+            }
+            forwarded.page = Some((ty.clone(), page.clone()));
+        }
+        match (want, origin.mirrors.get(space)) {
+            (Want::Answered(answer), _) => return Ok(Some(*answer)),
+            (Want::Payload(key, part), None) => {
+                let found = origin.node.payload_part(&key, part).map(|bytes| PayloadMessage::Part { request, bytes });
+                return Ok(Some(ToDevice::Payload(found.unwrap_or(PayloadMessage::Missing { request }))));
+            }
+            (Want::Fetch(ty, what), None) => {
+                let index = StoredType { store: origin.node.store(), space, ty: &ty };
+                return fetch(index, request, &what, shared, now).map(Some);
+            }
+            (Want::Fetch(_, Fetch::Compare(_)), Some(mirror)) => return Err(mirror.to_owner().into()),
+            (Want::Fetch(ty, what), Some(_)) => {
+                origin.mirrors.forward(space, forwarded, |channel, request| ToNode::Fetch {
+                    channel,
+                    request,
+                    ty,
+                    what,
+                });
+            }
+            (Want::Payload(key, part), Some(_)) => {
+                origin.mirrors.forward(space, forwarded, |_, request| {
+                    ToNode::Payload(PayloadMessage::Want { request, key, part })
+                });
+            }
+        }
+        Ok(None)
+    }
+}
+
+fn fetch(
+    index: StoredType<'_>,
+    request: RequestId,
+    what: &Fetch,
+    shared: &mut Shared,
+    now: Now,
+) -> Result<ToDevice, Failure> {
+    let Shared { config, pages, totals, .. } = shared;
+    match what {
+        Fetch::Compare(ask) => {
+            totals.comparison_steps += 1;
+            match instep_compare::answer(&index, ask) {
+                Ok(answer) => Ok(ToDevice::Compared { request, answer }),
+                Err(instep_compare::Error::Malformed(error)) => Err(Failure::Protocol(error.0)),
+                Err(instep_compare::Error::Store(error)) => Err(error.into()),
+            }
+        }
+        Fetch::Page { first, last } => {
+            Ok(pages.build(index, (request, *first, *last), config.page_bytes, totals, now)?)
+        }
+        Fetch::Pull { trees, .. } => Ok(content::pull(index, request, trees, config.page_bytes, totals)?),
+    }
+}
+
+/// Why a session cannot go on.
+pub(crate) enum Failure {
+    Ended(End),
+    Protocol(&'static str),
+}
+
+impl From<End> for Failure {
+    fn from(why: End) -> Self {
+        Self::Ended(why)
+    }
+}
+
+impl From<instep_store::Error> for Failure {
+    fn from(error: instep_store::Error) -> Self {
+        tracing::warn!(%error, "cannot read the index; sending the device to another node");
+        Self::Ended(End::Unavailable)
+    }
+}
