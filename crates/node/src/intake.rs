@@ -32,6 +32,8 @@ const UPLOADS: usize = 8192;
 const CONN_UPLOADS: usize = 1024;
 /// How long an offer waits with no second owner in sight.
 const QUORUM_WAIT: Duration = Duration::from_secs(1);
+/// How long it waits behind a backlog.
+const LONGEST_WAIT: Duration = Duration::from_secs(10);
 /// How often the co-owners are asked again to hold a payload.
 const HOLD_AGAIN: Duration = Duration::from_secs(1);
 /// About how many changes one turn logs.
@@ -113,11 +115,14 @@ impl Intake {
         let share = (TURN_CHANGES / self.waiting.len().max(1)).max(1);
         for (space, mut queue) in std::mem::take(&mut self.waiting) {
             let place = shared.place(space);
-            let passed =
-                if shared.log.store.is_backlogged() && !self.paused { 0 } else { peers.passed_round(shared, &place) };
-            let (hopeless, mut budget) = (!peers.has_quorum(shared, &place), share);
-            let now = shared.now;
-            let is_due = |it: &mut Waiting| it.round <= passed || hopeless && now >= it.since + QUORUM_WAIT;
+            let passed = if shared.log.store.is_backlogged() { 0 } else { peers.passed_round(shared, &place) };
+            let patience = match peers.has_quorum(shared, &place) {
+                _ if self.paused => Duration::ZERO,
+                true => LONGEST_WAIT,
+                false => QUORUM_WAIT,
+            };
+            let (now, mut budget) = (shared.now, share);
+            let is_due = |it: &mut Waiting| it.round <= passed || now >= it.since + patience;
             while budget > 0
                 && let Some(Waiting { conn, records, cost, round, .. }) = queue.pop_front_if(is_due)
             {

@@ -131,9 +131,16 @@ impl Ledger {
 pub(crate) struct Boots(Vec<(BootId, Offset)>);
 
 impl Boots {
-    pub fn begin(&mut self, boot: BootId, log_end: Offset) {
+    /// The id is never 0, which in the log marks a change that came from a device.
+    pub fn begin(&mut self, random: u64, log_end: Offset) {
         self.0.drain(..self.0.len().saturating_sub(BOOTS - 1));
-        self.0.push((boot, log_end));
+        self.0.push((BootId(random.max(1)), log_end));
+    }
+
+    /// Begins a boot without a restart. Peers do not send a node what they had from its current boot, so it takes a new
+    /// one whenever it may have given any of that up.
+    pub fn renew(&mut self, log_end: Offset) {
+        self.begin(xxh3_64(&self.current().0.to_le_bytes()), log_end);
     }
 
     pub fn current(&self) -> BootId {

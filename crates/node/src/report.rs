@@ -31,7 +31,7 @@ impl Node {
         let awaited = self.peers.standing.awaited.clone();
         Status {
             index: ledger.index,
-            ready: awaited.is_empty() && serves_all && hears_voter,
+            ready: awaited.is_empty() && serves_all && hears_voter && !self.intake.paused,
             recovering: !ledger.owed.is_empty(),
             awaited,
             storage_full: self.intake.paused,

@@ -6,7 +6,7 @@ use instep_disk::Disk;
 use instep_model::Payload;
 use instep_payload::Files;
 use instep_store::{Damage, Report, Store};
-use instep_wire::{BootId, Now, PayloadKey};
+use instep_wire::{Now, PayloadKey};
 
 use crate::{
     Config, Counters, Error,
@@ -66,9 +66,7 @@ pub(crate) fn open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) ->
     }
     let offsets = [&mut ledger.synced, &mut ledger.saved, &mut ledger.payloads_held, &mut ledger.sealed_at];
     offsets.into_iter().chain(ledger.dropped.values_mut()).for_each(|offset| *offset = store.log_end().min(*offset));
-    // A boot's id is never 0, which in the log marks a change that came from a device.
-    let boot = BootId(xxhash_rust::xxh3::xxh3_64_with_seed(&config.id.0, seed).max(1));
-    ledger.boots.begin(boot, store.log_end());
+    ledger.boots.begin(xxhash_rust::xxh3::xxh3_64_with_seed(&config.id.0, seed), store.log_end());
 
     let mut shared = Shared {
         now,
@@ -100,6 +98,7 @@ pub(crate) fn catch_up_index(shared: &mut Shared, anew: bool) -> Result<bool, Er
     if holes {
         tracing::warn!("part of the log is unreadable; reading the peers' logs again from their starts");
         shared.ledger.start_over();
+        shared.ledger.boots.renew(shared.log.end());
     }
     Ok(holes)
 }

@@ -181,6 +181,9 @@ impl Node {
         ledger.cursors.retain(|(peer, _), _| peers.contains(peer));
         ledger.witnessed.retain(|peer, _| peers.contains(peer));
         ledger.dropped.extend(dropped.iter().map(|space| (*space, log_end)));
+        if !in_step || !dropped.is_empty() {
+            ledger.boots.renew(log_end);
+        }
         shared.places = Default::default();
         shared.save_ledger();
 

@@ -244,8 +244,13 @@ impl Peers {
         if std::mem::take(&mut self.absorbed.hole) {
             self.recover_afresh(shared);
         }
+        let owed = shared.ledger.owed.len();
         for (peer, lane, pong) in std::mem::take(&mut self.absorbed.reads) {
             self.note_read(shared, (peer, lane), pong);
+        }
+        // A node that has reported itself recovered must not be found recovering again after a restart.
+        if shared.ledger.owed.len() < owed {
+            shared.save_ledger();
         }
     }
 

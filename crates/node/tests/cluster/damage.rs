@@ -1,0 +1,160 @@
+//! Flipped bytes, full disks and failed fsyncs.
+
+use instep_disk::Disk;
+use instep_wire::{Record, Verdict};
+
+use crate::{
+    client::writer,
+    network::{Cluster, seconds},
+};
+
+/// Flips a byte of a change in a node's log.
+fn damage(cluster: &Cluster, node: usize, record: &Record) {
+    let disk = &cluster.machines[node].disk;
+    let (path, _) = disk.files().into_iter().find(|(path, _)| path.starts_with("store/log/")).unwrap();
+    let at = disk.read(&path).unwrap().unwrap().windows(64).position(|bytes| bytes == record.change.signature.0);
+    disk.flip_byte(&path, at.unwrap() as u64);
+}
+
+/// A cluster with 20 objects, one of which has a history of 40 changes, and that history.
+fn with_history() -> (Cluster, instep_model::SpaceId, Vec<Record>) {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    let mut history = cluster.write(0, space, 20, 100).split_off(19);
+    for _ in 1..40 {
+        let next = cluster.client.edit(history.last().unwrap(), 15_000);
+        history.push(next);
+    }
+    cluster.save(0, space, &history);
+    cluster.run(seconds(3));
+    (cluster, space, history)
+}
+
+#[track_caller]
+fn assert_verifies(cluster: &mut Cluster, node: usize) {
+    cluster.run(seconds(2));
+    cluster.stop(node);
+    assert_eq!(instep_node::verify(cluster.machines[node].disk.shared()).unwrap().problems, [""; 0]);
+}
+
+#[test]
+fn the_scrub_finds_a_damaged_change_and_a_peer_mends_it() {
+    for at in [0, 20, 39] {
+        let (mut cluster, space, history) = with_history();
+        cluster.stop(1);
+        damage(&cluster, 1, &history[at]);
+        cluster.start(1);
+        cluster.until("mended", seconds(5), |it| history.iter().all(|record| it.shows(1, space, record)));
+        let next = cluster.client.edit(&history[39], 10);
+        cluster.until_ready();
+        cluster.save(1, space, &[next]);
+        assert_eq!(cluster.agree(space), 20);
+        assert_verifies(&mut cluster, 1);
+    }
+}
+
+#[test]
+fn an_empty_node_refills_from_logs_that_both_have_holes() {
+    let (mut cluster, space, history) = with_history();
+    for (node, at) in [(0, 10), (1, 30)] {
+        cluster.stop(node);
+        damage(&cluster, node, &history[at]);
+        cluster.start(node);
+        cluster.until("mended", seconds(5), |it| it.shows(node, space, &history[0]));
+    }
+    cluster.wipe(2);
+    cluster.start(2);
+    cluster.until_ready();
+    assert_eq!(cluster.agree(space), 20);
+    assert!(history.iter().all(|record| cluster.shows(2, space, record)));
+}
+
+#[test]
+fn a_node_is_not_taken_to_have_what_lay_in_a_peers_hole() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    cluster.run(seconds(2));
+    cluster.stop(2);
+    let records = cluster.write(0, space, 3, 100);
+    cluster.run(seconds(2));
+    (0..2).for_each(|node| cluster.stop(node));
+    damage(&cluster, 0, &records[1]);
+    [0, 2].into_iter().for_each(|node| cluster.start(node));
+    cluster.run(seconds(5));
+    assert!(cluster.read(2, space).is_err());
+    cluster.start(1);
+    cluster.until_ready();
+    assert_eq!(cluster.agree(space), 3);
+}
+
+#[test]
+fn a_damaged_large_payload_is_fetched_again() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    let record = cluster.write(0, space, 1, 3 << 20).remove(0);
+    cluster.run(seconds(3));
+    let (path, disk) = (cluster.payload_file(2, &record).unwrap(), cluster.machines[2].disk.clone());
+    let sound = disk.read(&path).unwrap();
+    disk.flip_byte(&path, 2_900_000);
+    cluster.run(seconds(40));
+    assert_verifies(&mut cluster, 2);
+    assert!(disk.read(&path).unwrap() == sound);
+}
+
+#[test]
+fn any_one_file_can_be_damaged_or_lost() {
+    let files = with_history().0.machines[1].disk.files();
+    for (path, len) in files.into_iter().filter(|(path, len)| *len > 0 && !path.contains("format")) {
+        for lose in [false, true] {
+            let (mut cluster, space, history) = with_history();
+            cluster.stop(1);
+            match lose {
+                true => cluster.machines[1].disk.remove(&path).unwrap(),
+                false => cluster.machines[1].disk.flip_byte(&path, len.min(400) / 2),
+            }
+            eprintln!("{path}, lost: {lose}");
+            cluster.start(1);
+            cluster.run(seconds(3));
+            cluster.until_ready();
+            assert_eq!(cluster.agree(space), 20);
+            assert!(cluster.shows(1, space, &history[0]));
+        }
+    }
+}
+
+#[test]
+fn a_full_disk_stops_only_its_node_and_only_until_it_is_freed() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    cluster.run(seconds(2));
+    let disk = cluster.machines[0].disk.clone();
+    disk.set_capacity(Some(disk.used_bytes()));
+    cluster.write(1, space, 3000, 3000);
+    cluster.write(1, space, 1, 100_000);
+    let record = cluster.client.create(&writer(), space, 10);
+    cluster.run(seconds(1));
+    assert!(cluster.status(0).storage_full);
+    assert_eq!(cluster.decide(0, space, std::slice::from_ref(&record)), [Verdict::Unavailable]);
+
+    disk.set_capacity(None);
+    cluster.run(seconds(1));
+    cluster.until_ready();
+    cluster.save(0, space, &[record]);
+    assert_eq!(cluster.agree(space), 3002);
+}
+
+#[test]
+fn what_is_acknowledged_after_a_failed_fsync_outlives_a_power_cut() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    cluster.run(seconds(2));
+    cluster.stop(2);
+    cluster.machines[1].disk.fail_syncs(3);
+    let records = cluster.write(0, space, 5, 100);
+    cluster.stop(0);
+    cluster.machines[1].disk.lose_unsynced();
+    cluster.stop(1);
+    (1..3).for_each(|node| cluster.start(node));
+    cluster.until_ready();
+    assert_eq!(cluster.read(2, space), Ok(records.len() as u64));
+}

@@ -1,0 +1,9 @@
+//! Whole clusters in memory, on simulated disks and in virtual time.
+
+mod client;
+mod damage;
+mod maps;
+mod network;
+mod recovery;
+mod saving;
+mod shuffled;

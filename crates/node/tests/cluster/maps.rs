@@ -1,0 +1,246 @@
+//! Adding, removing and replacing nodes.
+
+use std::time::Duration;
+
+use instep_model::{ClusterMap, SpaceId};
+use instep_node::{AdminReply, AdminRequest};
+use instep_wire::{End, Verdict};
+
+use crate::{
+    client::writer,
+    network::{Cluster, admin, info, key, seconds},
+};
+
+impl Cluster {
+    /// Proposes a map of these nodes at one node, and makes machines for the new ones without starting them.
+    pub fn propose(&mut self, at: usize, nodes: &[usize]) {
+        self.map = self.map.successor(&admin(), nodes.iter().copied().map(info).collect()).unwrap();
+        while self.machines.len() <= *nodes.iter().max().unwrap() {
+            self.add_machine();
+        }
+        let reply = self.ask(at, &admin(), &AdminRequest::Propose(self.map.clone()));
+        assert!(matches!(reply, AdminReply::Status(_)), "{reply:?}");
+    }
+
+    pub fn has_changed_map(&self) -> bool {
+        let is_done = |status: instep_node::Status| status.map == self.map && status.transition.is_none();
+        self.live().into_iter().all(|node| is_done(self.status(node)))
+    }
+
+    #[track_caller]
+    fn until_changed(&mut self) {
+        self.until("the map has changed", seconds(70), Self::has_changed_map);
+        self.until_ready();
+    }
+
+    fn fill(&mut self, spaces: usize, objects: usize) -> Vec<SpaceId> {
+        let fill_one = |number: usize| {
+            let space = self.create_space(&format!("s{number}"));
+            self.write(self.owners(space)[1], space, objects - 1, 1000);
+            self.write(self.owners(space)[2], space, 1, 20_000);
+            space
+        };
+        (0..spaces).map(fill_one).collect()
+    }
+
+    /// Asserts that the owners, and nobody else, have the spaces and their one large payload each.
+    #[track_caller]
+    fn assert_placed(&mut self, spaces: &[SpaceId], objects: u64) {
+        for space in spaces {
+            assert_eq!(self.agree(*space), objects);
+            for node in self.live() {
+                let files = self.machines[node].disk.files();
+                let has_payload = files.iter().any(|(path, _)| path.contains(&space.to_string()));
+                let has_trees = self.node(node).store().types(*space).any(|(_, summary)| summary.trees > 0);
+                assert_eq!([has_payload, has_trees], [self.owners(*space).contains(&node); 2], "node {node}");
+            }
+        }
+    }
+}
+
+#[test]
+fn adding_a_node_moves_little_more_than_its_share() {
+    let mut cluster = Cluster::new(4);
+    let spaces = cluster.fill(20, 200);
+    cluster.run(seconds(1));
+    let before = cluster.node_bytes;
+    cluster.propose(0, &[0, 1, 2, 3, 4]);
+    cluster.start(4);
+    cluster.until_changed();
+    cluster.assert_placed(&spaces, 200);
+    cluster.run(seconds(2));
+    let gained = spaces.iter().filter(|space| cluster.owners(**space).contains(&4)).count() as u64;
+    // A change with 1,000 bytes of payload takes 1,120 on the wire.
+    let (share, moved) = (gained * (199 * 1120 + 20_000), cluster.node_bytes - before);
+    assert!(moved >= share && moved < share * 11 / 10, "{moved} bytes for a share of {share}");
+}
+
+#[test]
+fn a_removed_node_redirects_and_a_space_can_come_back_to_a_former_owner() {
+    let mut cluster = Cluster::new(3);
+    let spaces = cluster.fill(8, 5);
+    cluster.propose(1, &[0, 1, 2, 3]);
+    cluster.start(3);
+    cluster.until_changed();
+    let space = *spaces.iter().find(|space| cluster.owners(**space).contains(&3)).unwrap();
+    let stream = cluster.subscribe(3, space);
+    cluster.run(seconds(1));
+    cluster.propose(3, &[0, 1, 2]);
+    cluster.until_changed();
+    cluster.until("it knows", seconds(2), |it| it.status(3).removed);
+    assert_eq!(cluster.client.streams[&stream], Err(End::Redirect(cluster.map.owners(&space).to_vec())));
+    assert_eq!(cluster.client.maps.last(), Some(&cluster.map));
+    cluster.assert_placed(&spaces, 5);
+
+    // Neither a restart nor a refill from a stale cluster file is confused by the records of the earlier ownership.
+    cluster.stop(0);
+    cluster.wipe(1);
+    (0..2).for_each(|node| cluster.start(node));
+    cluster.until_changed();
+    cluster.assert_placed(&spaces, 5);
+}
+
+#[test]
+fn a_dead_node_is_replaced() {
+    let mut cluster = Cluster::new(3);
+    let spaces = cluster.fill(3, 5);
+    cluster.run(seconds(2));
+    cluster.stop(1);
+    cluster.propose(0, &[0, 2, 3]);
+    cluster.start(3);
+    cluster.until_changed();
+    cluster.assert_placed(&spaces, 5);
+    cluster.stop(0);
+    cluster.write(3, spaces[0], 1, 10);
+    assert_eq!(cluster.read(2, spaces[0]), Ok(6));
+}
+
+#[test]
+fn the_copy_is_paced_and_resumes_while_saving_goes_on() {
+    let mut cluster = Cluster::cold(3, 0);
+    for node in 0..3 {
+        cluster.machines[node].config.copy_bytes_per_s = 1 << 20;
+        cluster.start(node);
+    }
+    cluster.until_ready();
+    let space = cluster.fill(1, 8000)[0];
+    cluster.propose(0, &[0, 1, 3]);
+    cluster.start(3);
+    cluster.run(seconds(5));
+    let progress = cluster.status(3).transition.unwrap();
+    assert!(!progress.sealed && 0 < progress.done_bytes && progress.done_bytes < progress.total_bytes);
+    cluster.stop(3);
+    cluster.start(3);
+    let (restarted, mut written) = (cluster.now, 0);
+    while !cluster.has_changed_map() {
+        let (record, before) = (cluster.client.create(&writer(), space, 10), cluster.now);
+        while cluster.decide(0, space, std::slice::from_ref(&record)) != [Verdict::Saved] {}
+        assert!(cluster.now - before < Duration::from_millis(500), "saving stalled for {:?}", cluster.now - before);
+        written += 1;
+    }
+    assert!((seconds(2)..seconds(6)).contains(&(cluster.now - restarted)), "{:?}", cluster.now - restarted);
+    assert_eq!(cluster.agree(space), 8000 + written);
+}
+
+#[test]
+fn the_old_owners_cannot_save_behind_the_new_ones() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.fill(1, 2)[0];
+    cluster.run(seconds(2));
+    // The leaving node hears nothing of the change, and keeps a link on which it could be acknowledged.
+    cluster.isolate(2);
+    cluster.propose(0, &[0, 1, 3]);
+    cluster.start(3);
+    cluster.isolate(2);
+    cluster.until_changed();
+    let record = cluster.client.create(&writer(), space, 10);
+    let conn = cluster.offer(2, space, std::slice::from_ref(&record));
+    cluster.blocked.clear();
+    cluster.run(seconds(3));
+    assert_eq!(cluster.verdict(conn, &record), Some(Verdict::Unavailable));
+    assert!(cluster.status(2).removed);
+    assert_eq!(cluster.agree(space), 2);
+}
+
+#[test]
+fn a_change_outlives_a_node_that_dies_and_old_owners_then_keep_their_copies() {
+    let mut cluster = Cluster::new(4);
+    let spaces = cluster.fill(10, 3);
+    cluster.run(seconds(2));
+    cluster.propose(0, &[0, 1, 2, 3, 4]);
+    cluster.stop(1);
+    cluster.start(4);
+    cluster.until("the map has changed", seconds(70), Cluster::has_changed_map);
+    let copies = |it: &Cluster, space| {
+        it.live().into_iter().filter(|node| it.node(*node).store().types(space).any(|(_, of)| of.trees > 0)).count()
+    };
+    assert!(spaces.iter().any(|space| copies(&cluster, *space) == 4));
+    cluster.start(1);
+    cluster.until_changed();
+    spaces.iter().for_each(|space| assert_eq!(cluster.agree(*space), 3));
+}
+
+#[test]
+fn a_node_that_never_comes_can_be_removed_again() {
+    let mut cluster = Cluster::new(3);
+    let spaces = cluster.fill(4, 3);
+    cluster.propose(0, &[0, 1, 2, 3]);
+    cluster.run(seconds(100));
+    assert!(cluster.status(0).transition.is_some_and(|it| !it.sealed && it.waiting_for == [3]));
+    cluster.propose(0, &[0, 1, 2]);
+    cluster.until_changed();
+    cluster.assert_placed(&spaces, 3);
+}
+
+#[test]
+fn rival_proposals_end_in_one_map() {
+    let mut cluster = Cluster::new(4);
+    let first = cluster.map.clone();
+    for (a, b) in [(0, 2), (0, 3), (1, 2), (1, 3)] {
+        cluster.cut(a, b);
+    }
+    cluster.propose(0, &[0, 1, 2]);
+    let rival = std::mem::replace(&mut cluster.map, first.clone());
+    cluster.propose(3, &[1, 2, 3]);
+    cluster.run(seconds(5));
+    assert!((0..4).all(|node| cluster.status(node).map == first && cluster.status(node).transition.is_none()));
+    cluster.blocked.clear();
+    cluster.run(seconds(5));
+    let chosen = cluster.status(1).map;
+    assert!(chosen == rival || chosen == cluster.map);
+    assert!((0..4).all(|node| cluster.status(node).map == chosen));
+}
+
+#[test]
+fn only_the_admins_successor_is_accepted() {
+    let mut cluster = Cluster::new(3);
+    let nodes = || (0..4).map(info).collect();
+    let mut renumbered: Vec<_> = nodes();
+    renumbered[0].id = key(77).id();
+    let next = cluster.map.successor(&admin(), nodes()).unwrap();
+    let cases: [(_, ClusterMap); 4] = [
+        (writer(), next.clone()),
+        (admin(), cluster.map.successor(&writer(), nodes()).unwrap()),
+        (admin(), next.successor(&admin(), nodes()).unwrap()),
+        (admin(), cluster.map.successor(&admin(), renumbered).unwrap()),
+    ];
+    for (asker, map) in cases {
+        assert!(matches!(cluster.ask(0, &asker, &AdminRequest::Propose(map)), AdminReply::Refused(_)));
+    }
+    cluster.run(seconds(1));
+    assert!(cluster.has_changed_map());
+}
+
+#[test]
+fn a_cluster_that_has_lost_every_disk_starts_from_its_latest_file() {
+    let mut cluster = Cluster::new(4);
+    cluster.propose(0, &[0, 1, 2]);
+    cluster.until_changed();
+    (0..4).for_each(|node| cluster.wipe(node));
+    for node in 0..3 {
+        cluster.machines[node].config.map = cluster.map.clone();
+        cluster.start(node);
+    }
+    cluster.until_ready();
+    cluster.create_space("depot");
+}

@@ -1,0 +1,318 @@
+//! Nodes, their disks and the links between them, stepped a millisecond at a time.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use instep_disk::{Job, SimDisk};
+use instep_model::{ClusterMap, DeviceId, NodeInfo, SecretKey, SpaceId};
+use instep_node::{Config, DialId, Node, Output, Status};
+use instep_wire::{ConnId, Now};
+
+use crate::client::Client;
+
+pub const STEP: Duration = Duration::from_millis(1);
+
+pub fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+pub fn key(number: u8) -> SecretKey {
+    SecretKey::from_seed([number; 32])
+}
+
+pub fn admin() -> SecretKey {
+    key(200)
+}
+
+pub fn info(index: usize) -> NodeInfo {
+    NodeInfo { index: index as u16, id: key(index as u8).id(), address: format!("n{index}:1"), zone: String::new() }
+}
+
+pub struct Machine {
+    pub disk: SimDisk,
+    pub node: Option<Node>,
+    pub config: Config,
+    /// While set, jobs pile up, as behind a disk that hangs.
+    pub disk_hangs: bool,
+    jobs: VecDeque<Job>,
+}
+
+/// One end of a connection. The other has the id with the last bit flipped.
+struct End {
+    /// `None` for the client.
+    node: Option<usize>,
+    /// What is on its way here; `None` is the end of the stream.
+    inbox: VecDeque<Option<Bytes>>,
+    open: bool,
+}
+
+pub struct Cluster {
+    pub now: Now,
+    pub map: ClusterMap,
+    pub machines: Vec<Machine>,
+    pub client: Client,
+    /// Nothing gets from the first node to the second.
+    pub blocked: BTreeSet<(usize, usize)>,
+    pub node_bytes: u64,
+    ends: BTreeMap<ConnId, End>,
+    dials: Vec<(usize, DialId, usize)>,
+    serial: u64,
+}
+
+impl Cluster {
+    /// Machines that have not been started.
+    pub fn cold(count: usize, seed: u64) -> Self {
+        let map = ClusterMap::new(&admin(), (0..count).map(info).collect()).unwrap();
+        let mut cluster = Self {
+            now: Now::ZERO,
+            map,
+            machines: Vec::new(),
+            client: Client::default(),
+            blocked: BTreeSet::new(),
+            node_bytes: 0,
+            ends: BTreeMap::new(),
+            dials: Vec::new(),
+            serial: seed << 32,
+        };
+        (0..count).for_each(|_| _ = cluster.add_machine());
+        cluster
+    }
+
+    pub fn new(count: usize) -> Self {
+        let mut cluster = Self::cold(count, 0);
+        (0..count).for_each(|node| cluster.start(node));
+        cluster.until_ready();
+        cluster
+    }
+
+    pub fn add_machine(&mut self) -> usize {
+        let index = self.machines.len();
+        let mut config = Config::new(info(index).id, self.map.clone());
+        config.overlay_bytes = Some(64 << 10);
+        let disk = SimDisk::new(self.serial + index as u64);
+        self.machines.push(Machine { disk, node: None, config, disk_hangs: false, jobs: VecDeque::new() });
+        index
+    }
+
+    pub fn start(&mut self, node: usize) {
+        self.serial += 2;
+        let machine = &mut self.machines[node];
+        machine.node = Some(Node::open(machine.disk.shared(), machine.config.clone(), self.serial, self.now).unwrap());
+        machine.config.recover = false;
+    }
+
+    /// Cuts the power. Peers get a reset once they can hear it.
+    pub fn stop(&mut self, node: usize) {
+        let machine = &mut self.machines[node];
+        machine.disk.power_loss();
+        (machine.node, machine.disk_hangs) = (None, false);
+        machine.jobs.clear();
+        self.dials.retain(|(from, ..)| *from != node);
+        let own: Vec<_> = self.ends.iter().filter(|(_, end)| end.node == Some(node)).map(|(conn, _)| *conn).collect();
+        own.into_iter().for_each(|conn| self.close(conn));
+    }
+
+    pub fn wipe(&mut self, node: usize) {
+        self.rewind(node, &SimDisk::new(0));
+    }
+
+    pub fn rewind(&mut self, node: usize, snapshot: &SimDisk) {
+        self.stop(node);
+        self.machines[node].disk.rewind(snapshot);
+    }
+
+    pub fn cut(&mut self, a: usize, b: usize) {
+        self.blocked.extend([(a, b), (b, a)]);
+    }
+
+    pub fn isolate(&mut self, node: usize) {
+        (0..self.machines.len()).for_each(|other| self.cut(node, other));
+    }
+
+    pub fn node(&self, node: usize) -> &Node {
+        self.machines[node].node.as_ref().expect("the node is up")
+    }
+
+    pub fn status(&self, node: usize) -> Status {
+        self.node(node).status()
+    }
+
+    /// The nodes that are running and have not been removed.
+    pub fn live(&self) -> Vec<usize> {
+        let is_live = |node: &usize| self.machines[*node].node.is_some() && self.map.node(*node as u16).is_some();
+        (0..self.machines.len()).filter(is_live).collect()
+    }
+
+    pub fn owners(&self, space: SpaceId) -> [usize; 3] {
+        self.map.owners(&space).map(usize::from)
+    }
+
+    /// Opens a connection for the client. Returns the client's end.
+    pub fn connect(&mut self, node: usize, device: DeviceId) -> ConnId {
+        let conn = self.link(None, node);
+        match &mut self.machines[node].node {
+            Some(target) => target.connected(far(conn), device, None, self.now),
+            None => self.close(far(conn)),
+        }
+        conn
+    }
+
+    fn link(&mut self, from: Option<usize>, to: usize) -> ConnId {
+        self.serial += 2;
+        let conn = ConnId(self.serial);
+        self.ends.insert(conn, End { node: from, inbox: VecDeque::new(), open: true });
+        self.ends.insert(far(conn), End { node: Some(to), inbox: VecDeque::new(), open: true });
+        conn
+    }
+
+    pub fn send(&mut self, conn: ConnId, frame: Bytes) {
+        self.ends.entry(far(conn)).and_modify(|end| end.inbox.push_back(Some(frame)));
+    }
+
+    pub fn close(&mut self, conn: ConnId) {
+        self.ends.entry(conn).and_modify(|end| end.open = false);
+        match self.ends.get_mut(&far(conn)).filter(|end| end.open) {
+            Some(end) => end.inbox.push_back(None),
+            None => self.ends.retain(|id, _| id.0 | 1 != conn.0 | 1),
+        }
+    }
+
+    pub fn is_open(&self, conn: ConnId) -> bool {
+        self.ends.get(&conn).is_some_and(|end| end.open)
+    }
+
+    pub fn step(&mut self) {
+        self.now += STEP;
+        self.answer_dials();
+        let has_mail = |(_, end): &(&ConnId, &End)| end.open && !end.inbox.is_empty();
+        for conn in self.ends.iter().filter(has_mail).map(|(conn, _)| *conn).collect::<Vec<_>>() {
+            self.deliver(conn);
+        }
+        (0..self.machines.len()).for_each(|node| self.run_node(node));
+    }
+
+    fn answer_dials(&mut self) {
+        for (from, dial, to) in std::mem::take(&mut self.dials) {
+            if self.blocked.contains(&(from, to)) || self.blocked.contains(&(to, from)) {
+                continue;
+            }
+            let up = self.machines.get(to).is_some_and(|machine| machine.node.is_some());
+            let conn = up.then(|| self.link(Some(from), to));
+            let mut node = |index: usize| self.machines[index].node.take().unwrap();
+            let (mut dialler, target) = (node(from), conn.map(|_| node(to)));
+            match conn.zip(target) {
+                Some((conn, mut target)) => {
+                    target.connected(far(conn), info(from).id, None, self.now);
+                    dialler.connected(conn, info(to).id, Some(dial), self.now);
+                    self.machines[to].node = Some(target);
+                }
+                None => dialler.dial_failed(dial, self.now),
+            }
+            self.machines[from].node = Some(dialler);
+        }
+    }
+
+    fn deliver(&mut self, conn: ConnId) {
+        let (to, from) = (self.ends[&conn].node, self.ends[&far(conn)].node);
+        if from.zip(to).is_some_and(|pair| self.blocked.contains(&pair)) {
+            return;
+        }
+        for frame in std::mem::take(&mut self.ends.get_mut(&conn).unwrap().inbox) {
+            let node = to.and_then(|to| self.machines[to].node.as_mut());
+            match (node, frame) {
+                (Some(node), Some(frame)) => {
+                    self.node_bytes += from.map_or(0, |_| frame.len() as u64);
+                    node.received(conn, instep_node::decode(frame).unwrap(), self.now);
+                }
+                (None, Some(frame)) => {
+                    let reply = self.client.received(conn, &frame);
+                    reply.into_iter().for_each(|reply| self.send(conn, reply));
+                }
+                (node, None) => {
+                    node.into_iter().for_each(|node| node.closed(conn, self.now));
+                    return self.close(conn);
+                }
+            }
+        }
+    }
+
+    fn run_node(&mut self, index: usize) {
+        let machine = &mut self.machines[index];
+        let Some(mut node) = machine.node.take() else { return };
+        let worked = !machine.disk_hangs && machine.jobs.drain(..).map(Job::run).count() > 0;
+        if worked || node.next_wake() <= self.now {
+            node.tick(self.now);
+        }
+        while let Some(output) = node.poll(self.now) {
+            match output {
+                Output::Send { conn, frame } => {
+                    node.sent(conn, frame.len(), self.now);
+                    self.send(conn, frame);
+                }
+                Output::Close { conn } => self.close(conn),
+                Output::Dial { dial, node } => self.dials.push((index, dial, node.index.into())),
+                Output::Job(job) => self.machines[index].jobs.push_back(job),
+                Output::Fatal(error) => panic!("node {index} has stopped: {error}"),
+            }
+        }
+        self.machines[index].node = Some(node);
+    }
+
+    pub fn run(&mut self, time: Duration) {
+        (0..time.as_millis()).for_each(|_| self.step());
+    }
+
+    /// Runs until `done`, and returns how long that took, or `None` if it took more than `limit`.
+    pub fn within(&mut self, limit: Duration, done: impl Fn(&Self) -> bool) -> Option<Duration> {
+        let start = self.now;
+        while !done(self) {
+            if self.now >= start + limit {
+                return None;
+            }
+            // Looking costs more than stepping, so long waits look less often.
+            self.run(STEP * if self.now < start + 50 * STEP { 1 } else { 10 });
+        }
+        Some(self.now - start)
+    }
+
+    #[track_caller]
+    pub fn until(&mut self, what: &str, limit: Duration, done: impl Fn(&Self) -> bool) -> Duration {
+        let Some(took) = self.within(limit, done) else {
+            self.live().into_iter().for_each(|node| eprintln!("{}", brief(&self.status(node))));
+            panic!("not within {limit:?}: {what}");
+        };
+        took
+    }
+
+    #[track_caller]
+    pub fn until_ready(&mut self) {
+        let is_whole = |status: Status| status.ready && status.missing_payloads == 0;
+        self.until("all ready", seconds(10), |it| it.live().into_iter().all(|node| is_whole(it.status(node))));
+    }
+
+    /// Waits until all running owners show the same digest, and returns their number of objects.
+    #[track_caller]
+    pub fn agree(&mut self, space: SpaceId) -> u64 {
+        let shown = |it: &Self| {
+            let running = it.owners(space).into_iter().filter_map(|node| it.machines[node].node.as_ref());
+            let settled = |node: &Node| node.space(space).filter(|_| node.status().unsaved == 0);
+            running.map(|node| settled(node).map(|it| (it.digest, it.objects))).collect::<BTreeSet<_>>()
+        };
+        self.until("the owners agree", seconds(5), |it| shown(it).len() == 1 && !shown(it).contains(&None));
+        shown(self).pop_first().flatten().unwrap().1
+    }
+}
+
+fn far(conn: ConnId) -> ConnId {
+    ConnId(conn.0 ^ 1)
+}
+
+fn brief(status: &Status) -> String {
+    let Status { index, ready, recovering, awaited, unsaved, missing_payloads, damaged_trees, peers, .. } = status;
+    let transition = status.transition.as_ref().map(|it| (it.sealed, &it.waiting_for));
+    let figures = (ready, recovering, awaited, unsaved, missing_payloads, damaged_trees);
+    format!("node {index}: map {} {transition:?} {figures:?} {peers:?}", status.map.version)
+}

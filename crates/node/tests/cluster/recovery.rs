@@ -1,0 +1,190 @@
+//! Starting on sound, empty and rewound disks.
+
+use std::time::Duration;
+
+use instep_model::SpaceId;
+use instep_node::{Config, Error, Node};
+use instep_wire::{End, Verdict};
+
+use crate::{
+    client::writer,
+    network::{Cluster, info, seconds},
+};
+
+/// Asserts that nodes 1 and 2 neither save nor serve by themselves.
+#[track_caller]
+fn assert_no_quorum(cluster: &mut Cluster, space: SpaceId) {
+    cluster.run(seconds(5));
+    for node in [1, 2] {
+        let record = cluster.client.create(&writer(), space, 10);
+        assert_eq!(cluster.decide(node, space, &[record]), [Verdict::Unavailable]);
+        assert_eq!(cluster.read(node, space), Err(End::Unavailable));
+    }
+}
+
+#[test]
+fn the_first_start_needs_all_three_and_names_the_missing_one() {
+    let mut cluster = Cluster::cold(3, 0);
+    (0..2).for_each(|node| cluster.start(node));
+    cluster.run(seconds(10));
+    let status = cluster.status(0);
+    assert_eq!((status.ready, status.awaited), (false, vec![2]));
+    cluster.start(2);
+    cluster.until_ready();
+}
+
+#[test]
+fn the_whole_cluster_comes_back_from_a_power_cut_even_with_one_node_gone() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    cluster.run(seconds(2));
+    cluster.isolate(2);
+    let records = cluster.write(0, space, 50, 100);
+    (0..3).for_each(|node| cluster.stop(node));
+    cluster.blocked.clear();
+    (1..3).for_each(|node| cluster.start(node));
+    cluster.until_ready();
+    assert_eq!(cluster.read(2, space), Ok(50));
+    assert!(records.iter().all(|record| cluster.shows(2, space, record)));
+}
+
+#[test]
+fn a_wiped_node_stays_recovering_across_restarts_until_it_has_read_both_peers() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    cluster.run(seconds(2));
+    cluster.stop(2);
+    let records = cluster.write(1, space, 3, 100_000);
+    cluster.stop(0);
+    cluster.wipe(1);
+    (1..3).for_each(|node| cluster.start(node));
+    assert_no_quorum(&mut cluster, space);
+    cluster.stop(1);
+    cluster.start(1);
+    assert_no_quorum(&mut cluster, space);
+    assert_eq!((cluster.status(1).recovering, cluster.status(1).awaited), (true, vec![0]));
+
+    cluster.start(0);
+    cluster.until_ready();
+    assert_eq!(cluster.agree(space), 3);
+    assert!(records.iter().all(|record| cluster.payload_file(1, record).is_some()));
+}
+
+#[test]
+fn a_rewound_disk_is_noticed_by_a_peer_that_never_had_the_lost_change() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    cluster.run(seconds(2));
+    let backup = cluster.machines[1].disk.snapshot();
+    cluster.write(1, space, 1, 10);
+    cluster.run(seconds(1));
+    cluster.isolate(2);
+    cluster.write(1, space, 1, 10);
+    cluster.stop(0);
+    cluster.rewind(1, &backup);
+    cluster.run(seconds(4));
+    cluster.blocked.clear();
+    cluster.start(1);
+    assert_no_quorum(&mut cluster, space);
+    cluster.start(0);
+    cluster.until_ready();
+    assert_eq!(cluster.agree(space), 2);
+}
+
+#[test]
+fn a_restore_that_nobody_can_notice_is_safe_with_recover() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    cluster.run(seconds(2));
+    let backup = cluster.machines[1].disk.snapshot();
+    cluster.stop(2);
+    cluster.write(1, space, 1, 10);
+    cluster.stop(0);
+    cluster.rewind(1, &backup);
+    cluster.machines[1].config.recover = true;
+    (1..3).for_each(|node| cluster.start(node));
+    assert_no_quorum(&mut cluster, space);
+    cluster.start(0);
+    cluster.until_ready();
+    assert_eq!(cluster.agree(space), 1);
+}
+
+#[test]
+fn a_whole_cluster_restored_from_backups_of_different_ages_takes_their_union() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    let backups = [0, 1, 2].map(|node| {
+        cluster.write(node, space, 10, 10);
+        cluster.machines[node].disk.snapshot()
+    });
+    let lost = cluster.write(0, space, 5, 10);
+    (0..3).for_each(|node| cluster.rewind(node, &backups[node]));
+    (0..3).for_each(|node| cluster.machines[node].config.recover = true);
+    (0..3).for_each(|node| cluster.start(node));
+    cluster.until_ready();
+    assert_eq!(cluster.agree(space), 30);
+    cluster.save(1, space, &lost);
+    assert_eq!(cluster.agree(space), 35);
+}
+
+#[test]
+fn an_acknowledgement_from_before_a_wipe_does_not_leave_one_copy() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    cluster.run(seconds(2));
+    cluster.stop(2);
+    let record = cluster.client.create(&writer(), space, 10);
+    let conn = cluster.offer(0, space, std::slice::from_ref(&record));
+    cluster.until("logged by the peer", seconds(1), |it| it.status(1).unsaved == 1);
+    cluster.blocked.insert((1, 0));
+    cluster.run(Duration::from_millis(10));
+    cluster.wipe(1);
+    (1..3).for_each(|node| cluster.start(node));
+    cluster.blocked.clear();
+    cluster.until_ready();
+    cluster.until("saved", seconds(1), |it| it.verdict(conn, &record) == Some(Verdict::Saved));
+    cluster.stop(0);
+    assert_eq!(cluster.read(1, space), Ok(1));
+}
+
+#[test]
+fn a_change_whose_other_copy_is_on_a_dead_node_is_finished_and_shown() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    cluster.agree(space);
+    cluster.isolate(2);
+    cluster.write(0, space, 1, 10);
+    cluster.stop(0);
+    cluster.stop(1);
+    cluster.blocked.clear();
+    cluster.start(1);
+    cluster.until_ready();
+    assert_eq!(cluster.read(1, space), Ok(1));
+    assert_eq!(cluster.read(2, space), Ok(1));
+}
+
+#[test]
+fn a_restart_ships_only_what_was_missed() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    cluster.write(0, space, 2000, 1000);
+    cluster.run(seconds(3));
+    cluster.stop(1);
+    cluster.write(0, space, 10, 1000);
+    let before = cluster.node_bytes;
+    cluster.start(1);
+    cluster.until_ready();
+    assert_eq!(cluster.agree(space), 2010);
+    assert!(cluster.node_bytes - before < 50_000, "{} bytes", cluster.node_bytes - before);
+}
+
+#[test]
+fn a_folder_is_refused_under_another_key() {
+    let mut cluster = Cluster::new(3);
+    cluster.stop(0);
+    let open = |disk: &instep_disk::SimDisk, node| {
+        Node::open(disk.shared(), Config::new(info(node).id, cluster.map.clone()), 1, cluster.now)
+    };
+    assert!(matches!(open(&cluster.machines[0].disk, 1), Err(Error::ForeignDisk)));
+    assert!(matches!(open(&instep_disk::SimDisk::new(0), 9), Err(Error::NotInMap)));
+}

@@ -1,0 +1,222 @@
+//! What "saved" means, who may write, and what a reader is shown.
+
+use std::time::Duration;
+
+use instep_model::{Change, Payload, Role, Root, SpaceId, TypeName};
+use instep_wire::{End, Record, Refusal, Verdict};
+
+use crate::{
+    client::{first, writer},
+    network::{Cluster, admin, key, seconds},
+};
+
+const NOT_PERMITTED: Verdict = Verdict::Refused(Refusal::NotPermitted);
+
+#[test]
+fn a_change_reaches_every_owner_and_repeats_are_answered_anywhere() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    let created = cluster.write(0, space, 1, 100).remove(0);
+    let edits = [cluster.client.edit(&created, 10), cluster.client.edit(&created, 20)];
+    cluster.save(1, space, &edits[..1]);
+    cluster.save(2, space, &edits[1..]);
+    assert_eq!(cluster.agree(space), 1);
+    let logged = cluster.status(0).log_bytes;
+    for node in 0..3 {
+        cluster.save(node, space, &[created.clone(), edits[0].clone(), edits[1].clone()]);
+        assert!(edits.iter().all(|edit| cluster.shows(node, space, edit)));
+    }
+    assert_eq!(cluster.status(0).log_bytes, logged);
+    assert_eq!(cluster.node(0).space(space).unwrap().name.as_deref(), Some("depot"));
+}
+
+#[test]
+fn nothing_is_saved_or_shown_before_two_fsyncs() {
+    for hanging in [[0, 0], [1, 2]] {
+        let mut cluster = Cluster::new(3);
+        let space = cluster.create_space("depot");
+        cluster.agree(space);
+        hanging.iter().for_each(|node| cluster.machines[*node].disk_hangs = true);
+        let record = cluster.client.create(&writer(), space, 10);
+        let conn = cluster.offer(0, space, std::slice::from_ref(&record));
+        cluster.run(seconds(2));
+        assert_eq!(cluster.verdict(conn, &record), None);
+        assert!(!cluster.shows(0, space, &record));
+        cluster.machines[hanging[0]].disk_hangs = false;
+        cluster.until("saved", seconds(1), |it| it.verdict(conn, &record) == Some(Verdict::Saved));
+    }
+}
+
+#[test]
+fn saving_does_not_pause_when_a_peer_dies_or_goes_silent() {
+    for fault in [Cluster::stop, Cluster::isolate] {
+        let mut cluster = Cluster::new(3);
+        let space = cluster.create_space("depot");
+        fault(&mut cluster, 1);
+        for _ in 0..50 {
+            let before = cluster.now;
+            cluster.write(0, space, 1, 10);
+            assert!(cluster.now - before < Duration::from_millis(20));
+            cluster.run(Duration::from_millis(100));
+        }
+    }
+}
+
+#[test]
+fn a_node_that_is_cut_off_turns_writers_and_readers_away() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    let stream = cluster.subscribe(0, space);
+    cluster.run(seconds(20));
+    assert_eq!(cluster.client.streams[&stream], Ok(0));
+    cluster.isolate(0);
+    let (record, before) = (cluster.client.create(&writer(), space, 10), cluster.now);
+    assert_eq!(cluster.decide(0, space, &[record]), [Verdict::Unavailable]);
+    assert!(cluster.now - before < Duration::from_millis(1500));
+    assert_eq!(cluster.status(0).unsaved, 0, "nothing is logged on one owner's say");
+    assert_eq!(cluster.read(0, space), Err(End::Unavailable));
+    cluster.until("the device is shed", seconds(5), |it| it.client.streams[&stream] == Err(End::Unavailable));
+    assert!(!cluster.status(0).ready);
+}
+
+#[test]
+fn an_owner_that_missed_a_grant_a_revocation_or_a_change_still_answers_rightly() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    let early = cluster.write(0, space, 1, 10);
+    cluster.agree(space);
+    cluster.isolate(2);
+    let edits = [
+        cluster.client.set_role(space, &key(7), Some(Role::Writer)),
+        cluster.client.set_role(space, &writer(), Some(Role::Reader)),
+    ];
+    cluster.save(0, space, &edits);
+    let missed = cluster.client.create(&key(7), space, 10);
+    cluster.save(0, space, &[missed]);
+
+    let offered = [cluster.client.create(&key(7), space, 10), cluster.client.create(&writer(), space, 10)];
+    let (conn, stream) = (cluster.offer(2, space, &offered), cluster.subscribe(2, space));
+    cluster.run(Duration::from_millis(100));
+    cluster.blocked.retain(|(from, to)| *from == 0 || *to == 0);
+    cluster.run(Duration::from_millis(100));
+    assert_eq!(offered.map(|record| cluster.verdict(conn, &record)), [Some(Verdict::Saved), Some(NOT_PERMITTED)]);
+    assert!(cluster.client.streams[&stream].as_ref().is_ok_and(|objects| *objects >= 2));
+    cluster.save(2, space, &early);
+}
+
+#[test]
+fn bad_offers_get_their_verdicts_and_change_nothing() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    let unsent = cluster.client.create(&writer(), space, 10);
+    let mut body = cluster.client.create(&writer(), space, 10);
+    let mut forged = body.change.clone().into_body();
+    forged.signature.0[3] ^= 1;
+    body.change = Change::new(body.change.tree(), forged).unwrap();
+    let rival = Root { nonce: [1; 16], ..Root::members(space, admin().id()) };
+    let saved = cluster.write(0, space, 1, 10).remove(0);
+    let logged = cluster.status(0).log_bytes;
+    let cases = [
+        (cluster.client.edit(&unsent, 10), Verdict::ParentMissing),
+        (Record { ty: TypeName::new("other").unwrap(), ..cluster.client.edit(&saved, 10) }, Verdict::ParentMissing),
+        (cluster.client.create(&key(9), space, 1 << 20), NOT_PERMITTED),
+        (body, Verdict::Refused(Refusal::Invalid)),
+        (first(&admin(), &rival, Payload::Inline("".into())), Verdict::Refused(Refusal::Invalid)),
+    ];
+    let (records, verdicts): (Vec<_>, Vec<_>) = cases.into_iter().unzip();
+    assert_eq!(cluster.decide(0, space, &records), verdicts);
+
+    let nowhere = SpaceId::named(&admin().id(), "never created");
+    let stray = cluster.client.create(&admin(), nowhere, 10);
+    assert_eq!(cluster.decide(0, nowhere, &[stray]), [NOT_PERMITTED]);
+    assert_eq!(cluster.read(0, nowhere), Err(End::NotAMember));
+    assert_eq!(cluster.status(0).log_bytes, logged);
+}
+
+#[test]
+fn a_space_has_a_limit_on_types() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    let of_type = |number: usize| {
+        let root = Root { space, ty: format!("t{number}").parse().unwrap(), author: writer().id(), nonce: [0; 16] };
+        first(&writer(), &root, Payload::Inline("".into()))
+    };
+    let records: Vec<_> = (0..instep_model::limits::TYPES_PER_SPACE).map(of_type).collect();
+    let mut verdicts = cluster.decide(0, space, &records);
+    assert_eq!(verdicts.pop(), Some(Verdict::Refused(Refusal::TooManyTypes)));
+    assert!(verdicts.iter().all(|verdict| *verdict == Verdict::Saved));
+}
+
+#[test]
+fn a_large_payload_is_on_two_owners_first_and_holds_up_nothing() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    cluster.stop(2);
+    let records = [cluster.client.create(&writer(), space, 20 << 20), cluster.client.create(&writer(), space, 10)];
+    let conn = cluster.offer(0, space, &records);
+    cluster.until("the small one", seconds(1), |it| it.verdict(conn, &records[1]).is_some());
+    assert_eq!((cluster.read(1, space), cluster.verdict(conn, &records[0])), (Ok(1), None));
+    let logged = cluster.status(0).log_bytes;
+    cluster.until("logged", seconds(10), |it| it.status(0).log_bytes > logged);
+    assert!((0..2).all(|node| cluster.payload_file(node, &records[0]).is_some()));
+
+    // The third owner gets the change, and is stopped before it has the payload.
+    cluster.start(2);
+    cluster.until("the change", seconds(3), |it| it.shows(2, space, &records[0]));
+    cluster.isolate(2);
+    cluster.run(seconds(3));
+    assert_eq!(cluster.payload_file(2, &records[0]), None);
+    cluster.stop(2);
+    cluster.blocked.clear();
+    cluster.start(2);
+    cluster.until("the third copy", seconds(10), |it| it.payload_file(2, &records[0]).is_some());
+}
+
+#[test]
+fn spaces_share_fsyncs_and_idle_ones_cost_no_traffic() {
+    let mut cluster = Cluster::new(5);
+    let idle_bytes = |cluster: &mut Cluster| {
+        cluster.run(seconds(3));
+        let before = (cluster.node_bytes, cluster.machines[0].disk.writes());
+        cluster.run(seconds(10));
+        assert_eq!(cluster.machines[0].disk.writes(), before.1, "an idle node writes nothing");
+        cluster.node_bytes - before.0
+    };
+    let with_none = idle_bytes(&mut cluster);
+    let spaces: Vec<_> = (0..300).map(|number| cluster.create_space(&format!("s{number}"))).collect();
+    assert!(idle_bytes(&mut cluster) < with_none * 3 / 2);
+
+    let syncs = cluster.status(0).counters.log_syncs;
+    for space in &spaces {
+        let record = cluster.client.create(&writer(), *space, 10);
+        cluster.offer(cluster.owners(*space)[0], *space, &[record]);
+    }
+    cluster.run(Duration::from_millis(20));
+    assert!(cluster.status(0).counters.log_syncs - syncs <= 3);
+    for space in spaces {
+        let holders = (0..5).filter(|node| cluster.node(*node).space(space).is_some_and(|it| it.objects == 1));
+        assert_eq!(holders.count(), 3);
+    }
+}
+
+#[test]
+fn a_node_that_does_not_own_a_space_says_who_does() {
+    let mut cluster = Cluster::new(4);
+    let space = cluster.create_space("depot");
+    let other = (0..4).find(|node| !cluster.owners(space).contains(node)).unwrap();
+    let record = cluster.client.create(&writer(), space, 10);
+    assert_eq!(cluster.decide(other, space, &[record]), [Verdict::Unavailable]);
+    assert_eq!(cluster.client.maps, [cluster.map.clone()]);
+    assert_eq!(cluster.read(other, space), Err(End::Redirect(cluster.map.owners(&space).to_vec())));
+}
+
+#[test]
+fn devices_beyond_the_limit_are_closed_and_peers_still_get_in() {
+    let mut cluster = Cluster::cold(3, 0);
+    cluster.machines[0].config.max_devices = 1;
+    cluster.start(0);
+    let conns = [cluster.connect(0, key(50).id()), cluster.connect(0, key(51).id())];
+    (1..3).for_each(|node| cluster.start(node));
+    cluster.until_ready();
+    assert_eq!(conns.map(|conn| cluster.is_open(conn)), [true, false]);
+}
