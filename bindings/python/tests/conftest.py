@@ -43,7 +43,8 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
     folder = tmp_path_factory.mktemp("cluster")
     with subprocess.Popen(["instep", "cluster", "up", folder], stdout=subprocess.PIPE, text=True) as nodes:
         try:
-            assert nodes.stdout and any(line.startswith("ready") for line in nodes.stdout)
+            assert nodes.stdout
+            assert any(line.startswith("ready") for line in nodes.stdout)
             yield folder
         finally:
             nodes.terminate()

@@ -27,7 +27,9 @@ def test_a_crew_works_offline_and_fetches_one_photo_of_three(site: Site) -> None
     assert "[ ] Replace rail clip (3 photos, not on this tablet)" in crew(site, tablet, ["sync"])
     offline = crew(site, tablet, ["done 1", "done 9", "attach 1 a.jpg"], "--offline")
     assert "[x] Replace rail clip (3 photos, not on this tablet)" in offline
-    assert "offline, 1 unsaved" in offline and "no order 9" in offline and "not selected" in offline
+    assert "offline, 1 unsaved" in offline
+    assert "no order 9" in offline
+    assert "not selected" in offline
 
     assert "(3 photos, 2 not on this tablet)" in crew(site, tablet, ["photo 1 2 out.jpg", "sync"])
     assert (site.scratch / "out.jpg").read_bytes() == (site.scratch / "b side.jpg").read_bytes()

@@ -34,7 +34,9 @@ def test_a_tablet_agrees_on_a_photo_that_it_skips_and_then_fetches_it(site: Site
 
     assert tablet.fetch(photo.id, WAIT).entry.state == State.PRESENT
     reader = tablet.open_bytes(photo.id)
-    assert reader and reader.size() == len(pixels) and reader.read(999_990, 100) == pixels[999_990:]
+    assert reader
+    assert reader.size() == len(pixels)
+    assert reader.read(999_990, 100) == pixels[999_990:]
     reader.save_to(str(tmp_path / "out.jpg"))
     assert (tmp_path / "out.jpg").read_bytes() == pixels
 

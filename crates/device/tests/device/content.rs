@@ -1,0 +1,77 @@
+//! Getting content: widening, pinning and large payloads.
+
+use std::time::Duration;
+
+use instep_device::{Content, Error, Event, Kind, Selection, State, verify};
+
+use crate::site::*;
+
+#[test]
+fn widening_fills_an_idle_type_and_reports_its_progress() {
+    let site = Site::start();
+    let (_, office) = site.open("office", Selection::All);
+    let manuals = create_many(&office, "manual", 3000);
+    office.sync(WAIT).unwrap();
+    site.open("tablet", only(["note"])).1.sync(WAIT).unwrap();
+
+    let (device, tablet) = site.open_with("tablet", only(["note", "manual"]), offline());
+    let status = tablet.status().unwrap();
+    assert_eq!((status.pending, status.progress.map(|progress| progress.pending)), (3000, Some(3000)));
+    assert!(matches!(tablet.fetch(manuals[0].id, Duration::ZERO), Err(Error::TimedOut)));
+    tablet.select(only(["note"])).unwrap();
+    device.close().unwrap();
+
+    let (device, tablet) = site.open("tablet", only(["note"]));
+    let cursor = tablet.event_cursor();
+    tablet.select(Selection::All).unwrap();
+    assert_eq!(tablet.fetch(manuals[2999].id, WAIT).unwrap().value["n"], 2999);
+    events_until(&tablet, cursor, |event| matches!(event, Event::InStep { in_step: true }));
+    tablet.sync(WAIT).unwrap();
+    let status = tablet.status().unwrap();
+    assert_eq!((status.present, status.pending, status.progress), (3000, 0, None));
+    device.close().unwrap();
+    let verified = verify(site.folder("tablet")).unwrap();
+    assert!(verified.problems.is_empty() && verified.changes >= 3000, "{verified:?}");
+}
+
+#[test]
+fn a_skipped_photo_is_fetched_on_demand_kept_current_and_let_go() {
+    let site = Site::start();
+    let (_, office) = site.open("office", Selection::All);
+    let pixels = noise(5 << 20);
+    let photo = office.create("photo", Content::stream(Kind::Opaque, &pixels[..])).unwrap().id;
+    office.sync(WAIT).unwrap();
+    let (_, tablet) = site.open("tablet", only(["note"]));
+    tablet.sync(WAIT).unwrap();
+    assert!(matches!(tablet.bytes(photo), Err(Error::NotHeld(_))));
+    assert!(tablet.status().unwrap().bytes_received < 100_000);
+
+    let fetched = tablet.fetch(photo, WAIT).unwrap().entry;
+    assert_eq!((fetched.state, fetched.pinned), (State::Present, true));
+    assert!(bytes_of(&tablet, photo) == pixels);
+    assert!(matches!(tablet.delete(photo), Err(Error::TypeNotSelected(_))));
+
+    office.change(photo, Content::bytes("cropped")).unwrap();
+    office.sync(WAIT).unwrap();
+    tablet.sync(WAIT).unwrap();
+    assert_eq!(bytes_of(&tablet, photo), b"cropped");
+
+    tablet.unpin(photo).unwrap();
+    assert_eq!(tablet.entry(photo).unwrap().state, State::Skipped);
+    assert_eq!(tablet.digest().unwrap(), site.cluster.agreed_digest(site.space));
+}
+
+#[test]
+fn narrowing_never_drops_an_unsaved_write() {
+    let site = Site::start();
+    let pixels = noise(400_000);
+    let (device, tablet) = site.open_with("tablet", only(["photo"]), offline());
+    let photo = tablet.create("photo", Content::bytes(pixels.clone())).unwrap();
+    tablet.select(only([])).unwrap();
+    device.abort();
+
+    site.open("tablet", only([])).1.wait_saved(&photo, WAIT).unwrap();
+    let (_, office) = site.open("office", Selection::All);
+    office.sync(WAIT).unwrap();
+    assert!(bytes_of(&office, photo.id) == pixels);
+}

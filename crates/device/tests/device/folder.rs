@@ -1,0 +1,61 @@
+//! Making, finding and locking a device's folder.
+
+use std::fs;
+
+use instep_device::{Device, Error, SecretKey, verify};
+use tempfile::TempDir;
+
+use crate::site::*;
+
+#[test]
+#[cfg(unix)]
+fn only_the_owner_can_read_the_key_and_the_token() {
+    use std::os::unix::fs::PermissionsExt;
+
+    let (folder, ..) = alone();
+    for name in ["device.key", "token"] {
+        assert_eq!(fs::metadata(folder.path().join(name)).unwrap().permissions().mode() & 0o777, 0o600);
+    }
+    assert_eq!(fs::read_to_string(folder.path().join("token")).unwrap().len(), 64);
+}
+
+#[test]
+fn init_never_overwrites_a_device() {
+    let (folder, device, _) = alone();
+    device.close().unwrap();
+    let again = Device::init_with(&folder, &absent_cluster(), &SecretKey::from_seed([8; 32]));
+    assert!(matches!(again, Err(Error::Exists(_))));
+    assert_eq!(reopen(&folder).0.id(), device.id());
+}
+
+#[test]
+fn a_bad_cluster_file_is_named_and_no_folder_is_made() {
+    let scratch = TempDir::new().unwrap();
+    let (file, folder) = (scratch.path().join("wrong.toml"), scratch.path().join("tablet"));
+    assert!(Device::init(&folder, &file).unwrap_err().to_string().contains("wrong.toml"));
+    fs::write(&file, "[package]").unwrap();
+    assert!(Device::init(&folder, &file).unwrap_err().to_string().contains("wrong.toml"));
+    assert!(!folder.exists());
+}
+
+#[test]
+fn what_is_not_a_device_folder_is_left_alone() {
+    let scratch = TempDir::new().unwrap();
+    fs::write(scratch.path().join("file"), "").unwrap();
+    for path in [scratch.path().to_owned(), scratch.path().join("missing"), scratch.path().join("file")] {
+        assert!(matches!(Device::open(&path), Err(Error::NotADevice(_))));
+        assert!(matches!(verify(&path), Err(Error::NotADevice(_))));
+    }
+    assert_eq!(fs::read_dir(&scratch).unwrap().count(), 1);
+}
+
+#[test]
+fn the_folder_is_locked_until_the_last_handle_is_dropped() {
+    let (folder, device, space) = alone();
+    create_many(&space, "note", 3);
+    drop(device);
+    assert!(matches!(Device::open_with(&folder, offline()), Err(Error::Locked(_))));
+    assert!(matches!(verify(&folder), Err(Error::Locked(_))));
+    drop(space);
+    assert_eq!(verify(&folder).unwrap().problems, [""; 0]);
+}

@@ -1,0 +1,85 @@
+//! Closing, crashing, and being called from awkward places.
+
+use std::{
+    sync::{Arc, mpsc},
+    thread,
+    time::Duration,
+};
+
+use instep_device::{Device, Error, Event, Options, Write, verify};
+
+use crate::site::*;
+
+#[test]
+fn every_write_that_was_reported_durable_survives_an_abort() {
+    let (folder, device, space) = alone();
+    let (tell, told) = mpsc::channel();
+    for n in 0..300 {
+        let tell = tell.clone();
+        let write = Write::create("note".parse().unwrap(), numbered(n));
+        space.submit(write, move |outcome| tell.send((n, outcome.ok().cloned())).unwrap()).unwrap();
+    }
+    let first = told.recv().unwrap();
+    device.abort();
+    let outcomes: Vec<_> = [first].into_iter().chain(told.try_iter()).collect();
+    assert!(outcomes.iter().map(|(n, _)| *n).eq(0..300), "each write is told of once, in order");
+    assert!(outcomes[0].1.is_some());
+
+    assert_eq!(verify(&folder).unwrap().problems, [""; 0]);
+    let (_, space) = reopen(&folder);
+    for (n, written) in outcomes.into_iter().filter_map(|(n, written)| Some((n, written?))) {
+        assert_eq!(space.get(written.id).unwrap().value["n"], n);
+    }
+}
+
+#[test]
+fn closing_finishes_submitted_writes_and_ends_every_wait() {
+    let (folder, device, space) = alone();
+    let (tell, told) = mpsc::channel();
+    let write = Write::create("note".parse().unwrap(), numbered(1));
+    let note = space.submit(write, move |outcome| tell.send(outcome.is_ok()).unwrap()).unwrap();
+    thread::scope(|scope| {
+        let waits = [scope.spawn(|| space.sync(Duration::MAX)), scope.spawn(|| space.wait_saved(&note, Duration::MAX))];
+        device.close().unwrap();
+        waits.into_iter().for_each(|wait| assert!(matches!(wait.join().unwrap(), Err(Error::Closed))));
+    });
+
+    assert_eq!(told.try_recv(), Ok(true));
+    assert!(matches!(space.get(note.id), Err(Error::Closed)));
+    device.close().unwrap();
+    assert_eq!(reopen(&folder).1.get(note.id).unwrap().value["n"], 1);
+}
+
+#[tokio::test]
+async fn a_device_works_and_drops_inside_an_async_runtime() {
+    let site = Site::start();
+    let (_, space) = site.open("tablet", only(["note"]));
+    let note = space.create("note", numbered(1)).unwrap();
+    space.wait_saved(&note, WAIT).unwrap();
+    drop(space);
+    assert_eq!(verify(site.folder("tablet")).unwrap().problems, [""; 0]);
+}
+
+#[test]
+fn a_callback_may_own_the_last_handle() {
+    let (folder, device, space) = alone();
+    let write = Write::create("note".parse().unwrap(), numbered(1));
+    let note = space.submit(write, move |_| drop(device)).unwrap();
+    drop(space);
+    let device = instep_server::testing::wait_for("the lock", || Device::open_with(&folder, offline()).ok());
+    assert_eq!(device.space(device.space_id("north")).unwrap().get(note.id).unwrap().value["n"], 1);
+}
+
+#[test]
+fn a_panic_in_the_observer_stops_the_device_and_leaves_nobody_waiting() {
+    let (folder, device, space) = alone();
+    device.close().unwrap();
+    let observer = Arc::new(|_, event: &Event| assert!(!matches!(event, Event::Changed { .. }), "a fault in the app"));
+    let device = Device::open_with(&folder, Options { observer: Some(observer), ..offline() }).unwrap();
+    let space = device.space(space.id()).unwrap();
+    let _ = space.create("note", numbered(1));
+
+    assert!(matches!(space.sync(WAIT), Err(Error::Closed)));
+    assert!(device.close().is_err());
+    assert_eq!(reopen(&folder).1.status().unwrap().unsaved, 1);
+}

@@ -1,0 +1,8 @@
+//! The library as an app uses it: on real disks, and against real nodes over loopback sockets.
+
+mod content;
+mod folder;
+mod lifecycle;
+mod local;
+mod site;
+mod syncing;
