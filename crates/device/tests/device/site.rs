@@ -3,8 +3,8 @@
 use std::{io::Read, path::PathBuf, time::Duration};
 
 use instep_device::{
-    ClusterMap, Content, Device, Event, EventCursor, Options, Role, SecretKey, Selection, Space, SpaceId, TreeId, Write,
-    Written,
+    ClusterMap, Content, Device, Event, EventCursor, Options, Role, SecretKey, Selection, Space, SpaceId, TreeId,
+    Write, Written,
 };
 use instep_model::NodeInfo;
 use instep_server::testing::TestCluster;

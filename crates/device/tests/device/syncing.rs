@@ -26,7 +26,11 @@ fn a_selective_tablet_agrees_with_the_nodes_on_what_it_skips() {
     tablet.sync(WAIT).unwrap();
     let cursor = tablet.event_cursor();
     let retouched = office.change(photos[0].id, numbered(99)).unwrap();
-    events_until(&tablet, cursor, |event| matches!(event, Event::Changed { objects, .. } if objects == &[photos[0].id]));
+    events_until(
+        &tablet,
+        cursor,
+        |event| matches!(event, Event::Changed { objects, .. } if objects == &[photos[0].id]),
+    );
 
     let status = wait_for("the tablet to be in step", || tablet.status().ok().filter(|status| status.in_step));
     assert_eq!((status.present, status.pending, status.skipped), (20, 0, 30));
