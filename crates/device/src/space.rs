@@ -76,7 +76,7 @@ impl Space {
             State::Pending if started.elapsed() > timeout => Err(Error::TimedOut),
             State::Pending => {
                 core.replica.want(self.id, object, now)?;
-                Ok(Some(core.waiters.get_mut().begin(Topic::Changed(object))))
+                Ok(Some(core.waiters.begin(Topic::Changed(object))))
             }
         })? {
             self.driver.finish(wait, timeout.saturating_sub(started.elapsed()))?;
@@ -141,7 +141,7 @@ impl Space {
         let wait = self.driver.inspect(|core, _| match core.replica.save_state(self.id, written.change)? {
             SaveState::Saved => Ok(None),
             SaveState::Refused(reason) => Err(Error::Refused(reason)),
-            SaveState::Unsaved => Ok(Some(core.waiters.lock().begin(Topic::Saved(written.change)))),
+            SaveState::Unsaved => Ok(Some(core.waiters.begin(Topic::Saved(written.change)))),
         })?;
         wait.map_or(Ok(()), |wait| self.driver.finish(wait, timeout))
     }
@@ -243,7 +243,7 @@ impl Space {
     pub fn sync(&self, timeout: Duration) -> Result<()> {
         let (token, wait) = self.driver.update(|core, now| {
             let token = core.replica.sync(self.id, now)?;
-            Ok((token, core.waiters.get_mut().begin(Topic::Synced(self.id, SyncId(token.0)))))
+            Ok((token, core.waiters.begin(Topic::Synced(self.id, SyncId(token.0)))))
         })?;
         let outcome = self.driver.finish(wait, timeout);
         if let Err(Error::TimedOut) = outcome {

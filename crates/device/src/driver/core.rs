@@ -5,7 +5,6 @@ use std::sync::Arc;
 use instep_model::SpaceId;
 use instep_net::LinkEvent;
 use instep_replica::{Commit, Now, Output, Replica};
-use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
 use super::{
@@ -17,8 +16,7 @@ use crate::{Result, Status};
 
 pub(crate) struct Core {
     pub(crate) replica: Replica,
-    /// Has a lock of its own so that a reader can check a condition and start waiting for it in one step.
-    pub(crate) waiters: Mutex<Waiters>,
+    pub(crate) waiters: Waiters,
     links: Links,
     jobs: Handle,
     signal: Arc<Signal>,
@@ -26,7 +24,7 @@ pub(crate) struct Core {
 
 impl Core {
     pub(super) fn new(replica: Replica, links: Links, waiters: Waiters, jobs: Handle, signal: Arc<Signal>) -> Self {
-        Self { replica, waiters: Mutex::new(waiters), links, jobs, signal }
+        Self { replica, waiters, links, jobs, signal }
     }
 
     pub(crate) fn status(&self, space: SpaceId, now: Now) -> Result<Status> {
@@ -34,7 +32,7 @@ impl Core {
     }
 
     pub(crate) fn when_durable(&mut self, commit: Commit, then: OnDurable) {
-        if commit <= self.replica.durable() { then(Ok(())) } else { self.waiters.get_mut().await_commit(commit, then) }
+        if commit <= self.replica.durable() { then(Ok(())) } else { self.waiters.await_commit(commit, then) }
     }
 
     /// Takes in what the links reported, does one slice of work, and says when to come back.
@@ -62,7 +60,7 @@ impl Core {
                 Output::Dial { conn, node } => self.links.dial(conn, node),
                 Output::Send { conn, frame } => self.links.send(conn, frame),
                 Output::Close { conn } => self.links.close(conn),
-                Output::Event(event) => self.waiters.get_mut().tell(event, &self.replica, now),
+                Output::Event(event) => self.waiters.tell(event, &self.replica, now),
                 Output::Job(job) => {
                     let signal = self.signal.clone();
                     self.jobs.spawn_blocking(move || {
@@ -77,7 +75,7 @@ impl Core {
     /// Makes every commit durable, and tells those who wait for that. No other work is started.
     pub(super) fn flush(&mut self, now: Now) -> Result<()> {
         self.replica.flush()?;
-        let waiters = self.waiters.get_mut();
+        let waiters = &mut self.waiters;
         waiters.tell(instep_replica::Event::Durable(self.replica.durable()), &self.replica, now);
         while let Some(output) = self.replica.poll(now) {
             if let Output::Event(event) = output {

@@ -18,7 +18,7 @@ use std::{
 
 use instep_net::Endpoint;
 use instep_replica::{Commit, Now, Replica, Stager};
-use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
+use parking_lot::{Mutex, MutexGuard};
 use tokio::{runtime::Runtime, sync::Notify};
 
 pub(crate) use self::{
@@ -53,7 +53,7 @@ pub(crate) struct Driver {
 
 struct Shared {
     /// `None` once stopped.
-    core: RwLock<Option<Core>>,
+    core: Mutex<Option<Core>>,
     signal: Arc<Signal>,
     opened: Instant,
 }
@@ -92,7 +92,7 @@ impl Driver {
         let (stager, events, signal) = (replica.stager(), Arc::new(EventLog::new()), Arc::<Signal>::default());
         let waiters = Waiters::new(options.observer, events.clone());
         let core = Core::new(replica, links, waiters, runtime.handle().clone(), signal.clone());
-        let shared = Arc::new(Shared { core: RwLock::new(Some(core)), signal, opened: Instant::now() });
+        let shared = Arc::new(Shared { core: Mutex::new(Some(core)), signal, opened: Instant::now() });
         let thread = thread::Builder::new().name("instep-device".into()).spawn({
             let shared = shared.clone();
             move || shared.run(runtime, inbox)
@@ -100,10 +100,10 @@ impl Driver {
         Ok(Self { shared, thread_id: thread.thread().id(), thread: Mutex::new(Some(thread)), stager, events })
     }
 
-    /// Looks at the core, beside other readers.
-    pub(crate) fn inspect<T>(&self, look: impl FnOnce(&Core, Now) -> Result<T>) -> Result<T> {
-        let core = self.shared.core.read();
-        let core = core.as_ref().filter(|_| self.shared.is_running()).ok_or(Error::Closed)?;
+    /// Uses the core without giving the replica anything to do.
+    pub(crate) fn inspect<T>(&self, look: impl FnOnce(&mut Core, Now) -> Result<T>) -> Result<T> {
+        let mut core = self.shared.core.lock();
+        let core = core.as_mut().filter(|_| self.shared.is_running()).ok_or(Error::Closed)?;
         look(core, self.shared.opened.elapsed())
     }
 
@@ -135,7 +135,7 @@ impl Driver {
     pub(crate) fn finish(&self, wait: Wait, timeout: Duration) -> Result<()> {
         wait.outcome(timeout).unwrap_or_else(|| {
             self.inspect(|core, _| {
-                core.waiters.lock().cancel(&wait);
+                core.waiters.cancel(&wait);
                 Err(Error::TimedOut)
             })
         })
@@ -167,7 +167,7 @@ impl Shared {
     }
 
     fn update<T>(&self, change: impl FnOnce(&mut Core, Now) -> Result<T>) -> Result<T> {
-        let mut locked = self.core.write();
+        let mut locked = self.core.lock();
         let core = locked.as_mut().filter(|_| self.is_running()).ok_or(Error::Closed)?;
         let now = self.opened.elapsed();
         let result = self.signal.guard(|| {
@@ -176,14 +176,14 @@ impl Shared {
             result
         });
         // Hands the lock to whoever waits, or a busy device would take it back before a reader had woken.
-        RwLockWriteGuard::unlock_fair(locked);
+        MutexGuard::unlock_fair(locked);
         result
     }
 
     /// The driver's thread.
     fn run(&self, runtime: Runtime, inbox: Inbox) -> Result<()> {
         let served = panic::catch_unwind(AssertUnwindSafe(|| runtime.block_on(self.serve(inbox))));
-        let mut core = self.core.write().take().ok_or(Error::Closed)?;
+        let mut core = self.core.lock().take().ok_or(Error::Closed)?;
         let outcome = match (served, self.signal.stop.get()) {
             (Ok(()), Some(Stop::Cleanly)) => core.flush(self.opened.elapsed()),
             (Ok(()), _) => Ok(()),
