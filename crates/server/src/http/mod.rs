@@ -19,7 +19,7 @@ use crate::metrics::{self, Timings};
 
 /// A core thread that takes longer than this to answer is stuck.
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
-/// The status page lists the largest spaces only.
+/// The status page lists only this many spaces: those in trouble, then the busiest.
 const LISTED_SPACES: usize = 100;
 const PAGE_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:";
 
@@ -115,7 +115,7 @@ async fn scrape(State(view): State<View>) -> Result<impl IntoResponse, Failure> 
 
 async fn overview(State(view): State<View>) -> Result<Json<Value>, Failure> {
     let (status, mut spaces) = view.inspect(|node| (node.status(), node.spaces())).await?;
-    spaces.sort_by_key(|space| (Reverse(space.objects), space.space));
+    spaces.sort_by_key(|space| (space.serving, Reverse((space.devices, space.objects)), space.space));
     spaces.truncate(LISTED_SPACES);
     Ok(Json(json!({
         "condition": condition(&status),

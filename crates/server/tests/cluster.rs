@@ -1,0 +1,136 @@
+//! Three real nodes, driven by the raw client.
+
+mod changes;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use instep_model::limits::CHUNK_BYTES;
+use instep_model::{DeviceId, Payload, Role, SpaceId, chunk_hash, large_payload_hash};
+use instep_net::{Client, ClientError, Endpoint, LinkError, TcpDialer, generate_key};
+use instep_server::testing::{TestCluster, block_on, wait_for};
+use instep_wire::Refusal;
+
+use crate::changes::{chain, first_change};
+
+#[test]
+fn long_chains_keep_their_order_through_parallel_signature_checks() {
+    let cluster = TestCluster::start(3);
+    let space = cluster.create_space("north");
+    let records: Vec<_> = (0..4).flat_map(|_| chain(cluster.admin(), space, 2500)).collect();
+    block_on(cluster.client().offer(space, &records)).unwrap();
+    cluster.agreed_digest(space);
+    let counters = [0, 1, 2].map(|node| cluster.status(node).counters);
+    assert_eq!(counters.map(|counters| counters.visible), [10_001; 3]);
+    assert_eq!(counters.map(|counters| counters.deferred), [0; 3], "no change came ahead of its parent");
+    assert_eq!(cluster.space(0, space).unwrap().objects, 4);
+}
+
+#[test]
+fn saves_go_on_without_any_one_node_and_a_wiped_one_is_refilled() {
+    let mut cluster = TestCluster::start(3);
+    let space = cluster.create_space("north");
+    for node in 0..3 {
+        cluster.wipe(node);
+        block_on(cluster.client().offer(space, &chain(cluster.admin(), space, 10))).unwrap();
+        cluster.restart(node);
+        cluster.wait_ready();
+        cluster.agreed_digest(space);
+        assert_eq!(cluster.space(node, space).unwrap().objects, node as u64 + 1);
+    }
+}
+
+#[test]
+fn one_node_alone_saves_nothing_and_the_error_names_each_node() {
+    let mut cluster = TestCluster::start(3);
+    cluster.stop(1);
+    cluster.stop(2);
+    let mut client = cluster.client();
+    client.patience = Duration::from_secs(1);
+    let error = block_on(client.create_space("north")).unwrap_err().to_string();
+    assert!(error.contains("node 0 at 127.0.0.1") && error.contains("it is not ready"), "{error}");
+    assert!(cluster.space(0, SpaceId::named(&cluster.admin().id(), "north")).is_none());
+}
+
+#[test]
+fn a_large_payload_is_served_to_the_node_that_asks() {
+    let cluster = TestCluster::start(3);
+    let space = cluster.create_space("north");
+    let bytes: Bytes = (0..1_000_000u32).map(|at| (at % 251) as u8).collect();
+    let (len, chunks) = (bytes.len() as u64, bytes.chunks(CHUNK_BYTES).map(chunk_hash).collect::<Vec<_>>());
+    let record = first_change(cluster.admin(), space, Payload::Large { len, hash: large_payload_hash(len, &chunks) });
+    block_on(cluster.client().offer_with_payloads(space, &[record], |_| Some(bytes.clone()))).unwrap();
+    cluster.agreed_digest(space);
+    wait_for("every copy", || (0..3).all(|node| cluster.status(node).missing_payloads == 0).then_some(()));
+    assert_eq!(cluster.space(2, space).unwrap().objects, 1);
+}
+
+#[test]
+fn roles_decide_who_may_write_and_grant() {
+    let cluster = TestCluster::start(3);
+    let space = cluster.create_space("north");
+    assert_eq!(cluster.create_space("north"), space);
+    let (key, guest) = (generate_key(), generate_key().id());
+    let client = Client::new(key.clone(), cluster.map().clone());
+    let refused = |outcome| matches!(outcome, Err(ClientError::Refused(_, Refusal::NotPermitted)));
+    let write = || block_on(client.offer(space, &chain(&key, space, 1)));
+    let grant = || block_on(client.set_role(space, &[guest], Some(Role::Reader))).map(drop);
+
+    assert!(refused(write()));
+    assert!(matches!(grant(), Err(ClientError::NoSuchSpace)));
+    cluster.grant(space, &[key.id()], Role::Writer);
+    write().unwrap();
+    assert!(refused(grant()));
+    cluster.grant(space, &[key.id()], Role::Admin);
+    grant().unwrap();
+    cluster.revoke(space, &[key.id()]);
+    assert!(refused(write()));
+    let members = block_on(cluster.client().members(space)).unwrap();
+    assert_eq!(members.iter().collect::<Vec<_>>(), [(guest, Role::Reader)]);
+    assert!(matches!(block_on(cluster.client().members(SpaceId([7; 32]))), Err(ClientError::NoSuchSpace)));
+}
+
+#[test]
+fn forty_thousand_members_are_granted_and_read_back() {
+    let cluster = TestCluster::start(3);
+    let space = cluster.create_space("north");
+    let mut devices: Vec<_> = (0..40_000).map(|_| DeviceId(rand::random())).collect();
+    devices.sort();
+    cluster.grant(space, &devices, Role::Writer);
+    cluster.revoke(space, &devices[..1000]);
+    let members = block_on(cluster.client().members(space)).unwrap();
+    assert!(members.iter().map(|(device, _)| device).eq(devices[1000..].iter().copied()));
+}
+
+#[test]
+fn a_bad_or_oversized_frame_ends_only_its_own_connection() {
+    let cluster = TestCluster::start(3);
+    let node = &cluster.map().nodes[0];
+    for frame in [vec![0xff; 10], vec![0xff; 100_000], vec![0; 5 << 20]] {
+        let cause = block_on(async {
+            let mut connection = Endpoint::new(&generate_key()).connect(&TcpDialer, &node.address, node.id).await?;
+            connection.send(&[frame.into()]).await?;
+            while connection.receive().await?.is_empty() {
+                connection.send(&[Bytes::new()]).await?;
+            }
+            Ok(())
+        });
+        assert!(matches!(cause, Err(LinkError::ClosedByPeer | LinkError::Broken(_))), "{cause:?}");
+    }
+    wait_for("the node to forget them", || (cluster.status(0).devices == 0).then_some(()));
+    assert!(cluster.status(0).ready);
+}
+
+#[test]
+fn a_node_whose_fsyncs_fail_shows_nothing_until_they_work_again() {
+    let mut cluster = TestCluster::start(3);
+    let disk = instep_disk::SimDisk::new(1);
+    cluster.restart_with(0, |options| options.disk = disk.shared());
+    cluster.wait_ready();
+    disk.fail_syncs(u32::MAX);
+    let space = cluster.create_space("north");
+    wait_for("the node to report its disk", || cluster.status(0).storage_full.then_some(()));
+    assert!(cluster.space(0, space).is_none());
+    disk.fail_syncs(0);
+    cluster.agreed_digest(space);
+}
