@@ -1,0 +1,268 @@
+//! The app on a device: what it does with its replica, and what it is entitled to remember from that.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use instep_model::{ChangeId, Heads, Selection, SpaceId, TreeId, TypeName};
+use instep_replica::{Commit, Content, Edit, Entry, Event, Filter, Result, Status, SyncToken, Target, Written};
+use rand::{Rng, RngCore};
+
+use crate::{Host, Link, World, machine::Kind, secs};
+
+/// One device in one space.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Tablet {
+    /// The device.
+    pub host: Host,
+    /// The space.
+    pub space: SpaceId,
+}
+
+impl From<Tablet> for Host {
+    fn from(tablet: Tablet) -> Host {
+        tablet.host
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct App {
+    /// The last selection known to be durable, if any, then those made since.
+    pub(crate) selections: Vec<(Option<Commit>, Selection)>,
+    /// How many changes were saved when it first joined.
+    pub(crate) saved_at_join: usize,
+    /// Writes not yet reported durable.
+    unsynced: Vec<(Commit, ChangeId)>,
+    /// The saved changes that each object's heads have covered since the process started.
+    pub(crate) seen: BTreeMap<TreeId, BTreeSet<ChangeId>>,
+    /// Open calls of `sync`: how many changes were saved at the call, and whether the selection is still the same.
+    syncs: BTreeMap<SyncToken, (usize, bool)>,
+}
+
+impl App {
+    pub(crate) fn selection(&self) -> Option<&Selection> {
+        self.selections.last().map(|(_, selection)| selection)
+    }
+}
+
+/// What to write.
+pub(crate) enum Body {
+    Patch(Bytes),
+    Opaque(Bytes),
+    Tombstone,
+}
+
+pub(crate) fn type_name(name: &str) -> TypeName {
+    TypeName::new(name).expect("a type name")
+}
+
+impl World {
+    /// Starts a new device, which has no role in `space` and has not joined it.
+    pub fn add_device(&mut self, space: SpaceId) -> Tablet {
+        let name = format!("tablet{}", self.machines.len() - self.nodes.len() - 1);
+        let host = self.add_machine(name, Kind::Device { first_map: self.maps.len() - 1, beat: secs(1) }, Link::WIFI);
+        self.start(host);
+        Tablet { host, space }
+    }
+
+    /// Joins the tablet's space, or changes its selection.
+    #[track_caller]
+    pub fn select(&mut self, tablet: Tablet, types: &[&str]) {
+        self.try_select(tablet, types.iter().map(|name| type_name(name)).collect()).expect("the selection is taken");
+    }
+
+    /// [`World::select`], for any selection and a disk that may fail.
+    pub fn try_select(&mut self, tablet: Tablet, selection: Selection) -> Result<()> {
+        let result = self.call(tablet, |replica, now| replica.select(tablet.space, selection.clone(), now));
+        self.trace(tablet.host, format_args!("SELECT in {:?} {selection:?}: {result:?}", tablet.space));
+        let commit = result?;
+        let saved_at_join = self.record.saved.len();
+        let app = self.apps.entry(tablet).or_insert_with(|| App { saved_at_join, ..App::default() });
+        app.selections.push((Some(commit), selection));
+        app.syncs.values_mut().for_each(|(_, same_selection)| *same_selection = false);
+        self.check_device_now(tablet);
+        Ok(())
+    }
+
+    /// Creates an object with a small JSON value.
+    #[track_caller]
+    pub fn create(&mut self, tablet: Tablet, ty: &str) -> Written {
+        self.try_create(tablet, ty, None).expect("the write is taken")
+    }
+
+    /// Creates an object of so many opaque bytes, or else with a small JSON value.
+    pub fn try_create(&mut self, tablet: Tablet, ty: &str, bytes: Option<usize>) -> Result<Written> {
+        let body = self.invent(bytes);
+        self.write(tablet, Target::Create(type_name(ty)), body)
+    }
+
+    /// Patches an object at its held heads.
+    #[track_caller]
+    pub fn edit(&mut self, tablet: Tablet, object: TreeId) -> ChangeId {
+        let body = self.invent(None);
+        self.write(tablet, Target::Append { object, parents: None }, body).expect("the write is taken").change
+    }
+
+    /// Content that no other change has.
+    pub(crate) fn invent(&mut self, opaque_bytes: Option<usize>) -> Body {
+        let Some(len) = opaque_bytes else {
+            let (field, value) = (self.random.random_range(0..3), self.random.next_u64());
+            return Body::Patch(format!(r#"{{"field{field}":"{value:x}"}}"#).into());
+        };
+        let mut bytes = vec![0; len];
+        self.random.fill_bytes(&mut bytes);
+        Body::Opaque(bytes.into())
+    }
+
+    pub(crate) fn write(&mut self, tablet: Tablet, target: Target, body: Body) -> Result<Written> {
+        let ty = match &target {
+            Target::Create(ty) => ty.clone(),
+            Target::Append { object, .. } => self.record.trees[object].ty.clone(),
+            Target::After(_) => panic!("one edit at a time"),
+        };
+        let time_ms = self.machines[tablet.host.0].wall_clock_ms + self.now.as_millis() as u64;
+        let result = self.call(tablet, |replica, now| {
+            let (content, payload) = match body {
+                Body::Patch(json) => (replica.stager().patch(json.clone())?, json),
+                Body::Opaque(bytes) => (replica.stager().bytes(bytes.clone())?, bytes),
+                Body::Tombstone => (Content::tombstone(), Bytes::new()),
+            };
+            replica.write(tablet.space, vec![Edit { target, content }], time_ms, now).map(|made| (made, payload))
+        });
+        let outcome = result.as_ref().map(|(made, payload)| (made, payload.len()));
+        self.trace(tablet.host, format_args!("WRITE {ty:?} in {:?}: {outcome:?}", tablet.space));
+        let ((commit, mut written), payload) = result?;
+        let written = written.pop().expect("one change for one edit");
+        let app = self.apps.get_mut(&tablet).expect("only a device that has joined can write");
+        assert!(app.selection().is_some_and(|types| types.contains(&ty)), "a write to the unselected {ty:?} was taken");
+        app.unsynced.push((commit, written.change));
+        self.record.add(tablet, &ty, (written.object, written.change, written.parents.clone()), Some(payload));
+        Ok(written)
+    }
+
+    /// Whether some node has called the change saved, or shown it.
+    pub fn is_saved(&self, change: ChangeId) -> bool {
+        self.record.changes[&change].saved.is_some()
+    }
+
+    /// Runs until a change is saved, and returns how long that took.
+    #[track_caller]
+    pub fn wait_saved(&mut self, change: ChangeId) -> std::time::Duration {
+        self.wait_until(&format!("{change:?} is saved"), secs(60), |world| world.is_saved(change))
+    }
+
+    /// Calls `sync`. What it promises is checked when it ends.
+    pub(crate) fn start_sync(&mut self, tablet: Tablet) -> Result<SyncToken> {
+        let token = self.call(tablet, |replica, now| replica.sync(tablet.space, now))?;
+        self.trace(tablet.host, format_args!("SYNC in {:?}: {token:?}", tablet.space));
+        let saved = self.record.saved.len();
+        self.apps.entry(tablet).and_modify(|app| _ = app.syncs.insert(token, (saved, true)));
+        Ok(token)
+    }
+
+    /// Calls `sync`, and returns how long it took to end, if that was within `limit`.
+    pub fn try_sync(&mut self, tablet: Tablet, limit: std::time::Duration) -> Option<std::time::Duration> {
+        let token = self.start_sync(tablet).expect("the tablet has joined");
+        self.run_until(limit, |world| !world.apps[&tablet].syncs.contains_key(&token))
+    }
+
+    /// Calls `sync`, and returns how long it took to end.
+    #[track_caller]
+    pub fn sync(&mut self, tablet: Tablet) -> std::time::Duration {
+        let took = self.try_sync(tablet, secs(120));
+        assert!(took.is_some(), "the sync of {} did not end\n{}", self.name(tablet), self.describe());
+        took.unwrap_or_default()
+    }
+
+    /// A tablet's status.
+    #[track_caller]
+    pub fn status(&self, tablet: Tablet) -> Status {
+        self.replica(tablet).status(tablet.space, self.clock(tablet)).expect("the tablet has joined")
+    }
+
+    /// The known heads of an object on a tablet; empty if it has no entry.
+    pub fn heads(&self, tablet: Tablet, object: TreeId) -> Heads {
+        self.replica(tablet).entry(tablet.space, object).map(|entry| entry.heads).unwrap_or_default()
+    }
+
+    /// Every object that a tablet lists.
+    pub fn list(&self, tablet: Tablet) -> Result<Vec<Entry>> {
+        let (mut entries, mut after) = (Vec::new(), None);
+        loop {
+            let page = self.replica(tablet).list(tablet.space, &Filter::default(), after, 1000)?;
+            entries.extend(page.items);
+            after = page.next;
+            if after.is_none() {
+                return Ok(entries);
+            }
+        }
+    }
+
+    pub(crate) fn tablets_on(&self, host: Host) -> Vec<Tablet> {
+        self.spaces
+            .iter()
+            .map(|&space| Tablet { host, space })
+            .filter(|tablet| self.apps.contains_key(tablet))
+            .collect()
+    }
+
+    /// Finds out what a device kept through a restart, and checks that it kept what it had to.
+    pub(crate) fn restart_apps(&mut self, host: Host) {
+        for tablet in self.tablets_on(host) {
+            let kept = self.replica(host).status(tablet.space, self.clock(host)).ok().map(|status| status.selection);
+            let app = self.apps.get_mut(&tablet).expect("it was just listed");
+            let allowed = match &kept {
+                // After a restore from a copy, there is nothing to go by.
+                Some(kept) => app.selections.is_empty() || app.selections.iter().any(|(_, made)| made == kept),
+                None => app.selections.iter().all(|(commit, _)| commit.is_some()),
+            };
+            let machine = &self.machines[host.0];
+            assert!(allowed || machine.corrupted, "{} has the selection {kept:?} after {app:?}", machine.name);
+            let selections = Vec::from_iter(kept.map(|selection| (None, selection)));
+            *app = App { selections, saved_at_join: app.saved_at_join, ..App::default() };
+            self.check_device_now(tablet);
+        }
+    }
+
+    pub(crate) fn tell_app(&mut self, host: Host, event: Event) {
+        if !matches!(event, Event::Progress { .. }) {
+            self.trace(host, format_args!("{event:?}"));
+        }
+        match event {
+            Event::Durable(durable) => {
+                for tablet in self.tablets_on(host) {
+                    self.note_durable(tablet, durable);
+                }
+            }
+            Event::Changed { space, objects, .. } if self.options.check_each_step => {
+                objects.into_iter().for_each(|object| self.check_object(Tablet { host, space }, object));
+            }
+            Event::Saved { change, .. } => self.note_saved(change, host),
+            Event::ContentSynced { space, token } => {
+                let tablet = Tablet { host, space };
+                if let Some(&(saved, true)) = self.apps[&tablet].syncs.get(&token) {
+                    self.check_has_saved(tablet, saved, true);
+                }
+            }
+            Event::Synced { space, token } | Event::SyncDenied { space, token, .. } => {
+                let tablet = Tablet { host, space };
+                let sync = self.apps.get_mut(&tablet).and_then(|app| app.syncs.remove(&token));
+                let (saved, _) = sync.expect("a sync ends once");
+                if matches!(event, Event::Synced { .. }) {
+                    self.check_has_saved(tablet, saved, false);
+                }
+            }
+            Event::Changed { .. } | Event::Refused { .. } | Event::Progress { .. } | Event::StorageFailed { .. } => {}
+        }
+    }
+
+    fn note_durable(&mut self, tablet: Tablet, durable: Commit) {
+        let Some(app) = self.apps.get_mut(&tablet) else { return };
+        for (_, change) in app.unsynced.extract_if(.., |(commit, _)| *commit <= durable) {
+            self.record.changes.entry(change).and_modify(|change| change.required = true);
+        }
+        if let Some(last) = app.selections.iter().rposition(|(commit, _)| *commit <= Some(durable)) {
+            app.selections.drain(..last);
+            app.selections[0].0 = None;
+        }
+    }
+}

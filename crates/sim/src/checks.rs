@@ -1,0 +1,249 @@
+//! The promises that hold at every instant. Each check panics with what it saw.
+
+use std::{collections::BTreeSet, io::Read};
+
+use instep_model::{ChangeId, Prefix, Role, SpaceId, TreeId, TypeName, limits::INLINE_PAYLOAD_BYTES};
+use instep_replica::{Counts, Entry, Error, Result, SaveState, State};
+use instep_store::Stub;
+use instep_wire::Refusal;
+use memchr::memmem;
+
+use crate::{Host, Tablet, World};
+
+impl World {
+    /// Whether a change, payload and all, would be on a disk after the worst power cut. It looks at the bytes alone.
+    pub fn is_durable_on(&self, change: ChangeId, host: impl Into<Host>) -> bool {
+        let (written, disk) = (&self.record.changes[&change], self.disk(host));
+        let Some(signature) = written.signature else { return false };
+        let large = written.payload.as_ref().filter(|payload| payload.len() > INLINE_PAYLOAD_BYTES);
+        disk.any_durable(|path, bytes| !path.starts_with("payloads/") && memmem::find(bytes, &signature.0).is_some())
+            && large.is_none_or(|large| {
+                disk.any_durable(|path, bytes| !path.ends_with(".part") && bytes.starts_with(large))
+            })
+    }
+
+    /// A saved change is on two nodes' disks, or on one while the one lost disk is being made up for.
+    pub(crate) fn check_two_copies(&self, change: ChangeId, why: std::fmt::Arguments<'_>) {
+        if self.record.cluster_restored {
+            return;
+        }
+        let counts = |node: &&Host| self.record.lossy_node == Some(**node) || self.is_durable_on(change, **node);
+        let copies: Vec<_> = self.nodes.iter().filter(counts).take(2).map(|node| self.name(*node)).collect();
+        assert!(copies.len() == 2, "{why}, but the saved {change:?} is fsynced on {copies:?} alone");
+    }
+
+    pub(crate) fn check_fsynced_before_offered(&self, change: ChangeId, device: Host) {
+        if self.options.check_each_step && !self.machines[device.0].corrupted {
+            assert!(self.is_durable_on(change, device), "{} offered {change:?} before fsyncing it", self.name(device));
+        }
+    }
+
+    /// Takes `witness` at its word that a change is saved, and checks that it had the right to say so.
+    pub(crate) fn note_saved(&mut self, change: ChangeId, witness: Host) {
+        assert!(
+            self.record.changes.contains_key(&change),
+            "{} shows {change:?}, which nobody wrote",
+            self.name(witness)
+        );
+        for change in self.record.save(change) {
+            let written = &self.record.changes[&change];
+            assert!(
+                written.forbidden_at != Some(self.record.roles_of(written.author).len()),
+                "{} has {change:?} as saved, but it was first offered after its author's revocation was saved",
+                self.name(witness)
+            );
+            if self.options.check_each_step {
+                self.check_two_copies(change, format_args!("{} has it as saved", self.name(witness)));
+            }
+        }
+    }
+
+    pub(crate) fn check_refusal(&self, change: ChangeId, why: Refusal, node: Host) {
+        let allowed = self.record.was_always_allowed(&self.record.changes[&change]) && !self.record.cluster_restored;
+        assert!(!allowed, "{} refused the valid {change:?}: {why:?}", self.name(node));
+    }
+
+    /// What a node's index shows of a space, all of which is taken to be saved.
+    pub(crate) fn node_index(&mut self, node: Host, space: SpaceId) -> instep_store::Result<Vec<(TypeName, Stub)>> {
+        let store = self.node(node).store();
+        let scan = |ty: &TypeName| {
+            let ty = ty.clone();
+            store.scan(space, &ty, Prefix::MIN).map(move |stub| Ok((ty.clone(), stub?)))
+        };
+        let index: instep_store::Result<Vec<_>> = store.types(space).flat_map(|(ty, _)| scan(ty)).collect();
+        for (_, stub) in index.iter().flatten() {
+            stub.known.iter().for_each(|head| self.note_saved(*head, node));
+        }
+        index
+    }
+
+    /// Lets a read fail only on a disk that was harmed, or has just crashed.
+    fn tolerate<T>(&self, tablet: Tablet, what: &str, result: Result<T>) -> Option<T> {
+        let machine = &self.machines[tablet.host.0];
+        let excused = machine.corrupted || machine.disk.has_crashed();
+        result.inspect_err(|error| assert!(excused, "{} cannot {what}: {error:?}", machine.name)).ok()
+    }
+
+    pub(crate) fn check_device_now(&mut self, tablet: Tablet) {
+        if self.options.check_each_step {
+            self.check_device(tablet);
+        }
+    }
+
+    /// Checks all that a tablet shows: every object, the counts, and its own durable writes.
+    pub fn check_device(&mut self, tablet: Tablet) {
+        if !self.is_up(tablet) || self.apps[&tablet].selection().is_none() {
+            return;
+        }
+        let Some(entries) = self.tolerate(tablet, "list", self.list(tablet)) else { return };
+        entries.iter().for_each(|entry| self.check_entry(tablet, entry));
+        if self.machines[tablet.host.0].corrupted || self.record.cluster_restored {
+            return;
+        }
+        let (name, status) = (self.name(tablet), self.status(tablet));
+        let count = |state| entries.iter().filter(|entry| entry.state == state).count() as u64;
+        let listed =
+            Counts { present: count(State::Present), pending: count(State::Pending), skipped: count(State::Skipped) };
+        assert_eq!(status.counts, listed, "{name} counts other objects than it lists");
+        assert!(!status.in_step || listed.pending + status.unsaved == 0, "{name} is in step too early: {status:?}");
+
+        let listed: BTreeSet<_> = entries.iter().map(|entry| entry.id).collect();
+        let app = &self.apps[&tablet];
+        let older = self.record.saved[..app.saved_at_join].iter().filter(|_| status.index_complete);
+        let expected = older.map(|id| self.record.changes[id].tree);
+        let seen = app.seen.iter().filter(|(_, seen)| !seen.is_empty()).map(|(tree, _)| *tree);
+        for tree in expected.chain(seen).filter(|tree| self.is_object_of(tablet, *tree)) {
+            assert!(listed.contains(&tree), "{tree:?} is silently missing on {name}");
+        }
+        let own = self.record.changes.iter().filter(|(_, change)| change.author == tablet && change.required);
+        for (id, _) in own.filter(|(_, change)| change.saved.is_none()) {
+            let state = self.replica(tablet).save_state(tablet.space, *id);
+            assert!(!matches!(state, Ok(SaveState::Saved)), "{name} no longer has its unsaved {id:?}");
+        }
+    }
+
+    /// The checks that hold even if a node lies: what is held is whole and genuine, and no tree has the wrong type.
+    pub fn check_content(&mut self, tablet: Tablet) {
+        for entry in self.list(tablet).expect("a sound disk can be listed") {
+            let ty = self.record.trees.get(&entry.id).map(|tree| &tree.ty);
+            assert!(ty.is_none_or(|ty| *ty == entry.ty), "{} has the wrong type: {entry:?}", self.name(tablet));
+            if !entry.held_heads.is_empty() {
+                self.check_whole(tablet, &entry);
+            }
+        }
+    }
+
+    fn is_object_of(&self, tablet: Tablet, tree: TreeId) -> bool {
+        let tree = &self.record.trees[&tree];
+        tree.space == tablet.space && !tree.ty.is_members()
+    }
+
+    pub(crate) fn check_object(&mut self, tablet: Tablet, object: TreeId) {
+        let entry = self.replica(tablet).entry(tablet.space, object);
+        // An object can go with the refused change that made it. A loss of any other is found by `check_device`.
+        if !matches!(entry, Err(Error::NotFound(_) | Error::NotHeld(_)))
+            && let Some(entry) = self.tolerate(tablet, "read an entry", entry).filter(|entry| !entry.ty.is_members())
+        {
+            self.check_entry(tablet, &entry);
+        }
+    }
+
+    fn check_entry(&mut self, tablet: Tablet, entry: &Entry) {
+        let name = self.name(tablet).to_owned();
+        let tree = self.record.trees.get(&entry.id).unwrap_or_else(|| panic!("{name} has the unknown {entry:?}"));
+        assert!((tree.space, &tree.ty) == (tablet.space, &entry.ty), "{name} has the wrong type or space: {entry:?}");
+        let selected = self.apps[&tablet].selection().is_some_and(|types| types.contains(&entry.ty));
+        let state = match (selected || entry.pinned, entry.heads == entry.held_heads) {
+            (false, _) => State::Skipped,
+            (true, false) => State::Pending,
+            (true, true) => State::Present,
+        };
+        assert!(entry.state == state && !entry.heads.is_empty(), "{name} should have {entry:?} as {state}");
+
+        let known = self.record.history(entry.id, &entry.heads);
+        let revoked_since = self.record.lacks_since(tablet, Role::Reader);
+        for head in entry.heads.iter().chain(entry.held_heads.iter()) {
+            let written = &self.record.changes[head];
+            if written.author != tablet {
+                let secret = revoked_since.is_some_and(|since| written.saved_before >= since);
+                assert!(!secret, "{name} was sent {head:?}, which was written after its revocation was saved");
+                self.note_saved(*head, tablet.host);
+            }
+        }
+        self.check_never_backwards(tablet, entry, known);
+        if !entry.held_heads.is_empty() {
+            self.check_whole(tablet, entry);
+        }
+    }
+
+    fn check_never_backwards(&mut self, tablet: Tablet, entry: &Entry, mut known: BTreeSet<ChangeId>) {
+        let Some(app) = self.apps.get_mut(&tablet) else { return };
+        let machine = &self.machines[tablet.host.0];
+        let lost = app.seen.get(&entry.id).and_then(|seen| seen.difference(&known).next());
+        let excused = machine.corrupted || self.record.cluster_restored;
+        assert!(lost.is_none() || excused, "{} moved backwards, from {lost:?} to {entry:?}", machine.name);
+        // A revoked device can list a change as refused that was saved from an earlier offer.
+        known.retain(|id| {
+            let change = &self.record.changes[id];
+            change.saved.is_some() && (change.author != tablet || self.record.was_always_allowed(change))
+        });
+        app.seen.insert(entry.id, known);
+    }
+
+    /// The held history is complete, parents first, with the bytes that were written and the value that others show.
+    fn check_whole(&mut self, tablet: Tablet, entry: &Entry) {
+        let (replica, name) = (self.replica(tablet), self.name(tablet));
+        let (mut listed, mut after) = (BTreeSet::new(), None);
+        loop {
+            let page = replica.history(tablet.space, entry.id, after, 10_000);
+            let Some(page) = self.tolerate(tablet, "read a held history", page) else { return };
+            for change in page.items {
+                assert!(change.parents.iter().all(|id| listed.contains(id)), "{name} lists {change:?} before a parent");
+                assert!(listed.insert(change.id), "{name} lists {change:?} twice");
+            }
+            after = page.next;
+            if after.is_none() {
+                break;
+            }
+        }
+        listed.remove(&entry.id.as_change());
+        assert_eq!(listed, self.record.history(entry.id, &entry.held_heads), "{name} has a partial tree: {entry:?}");
+        let sampled = listed.iter().step_by(listed.len() / 64 + 1);
+        for id in sampled {
+            let mut bytes = Vec::new();
+            let read =
+                replica.payload(tablet.space, entry.id, *id).and_then(|mut from| Ok(from.read_to_end(&mut bytes)?));
+            let whole = self.tolerate(tablet, &format!("read the payload of {id:?} in {entry:?}"), read).is_some();
+            let written = self.record.changes[id].payload.as_deref().unwrap_or_default();
+            assert!(
+                if whole { written == bytes } else { written.starts_with(&bytes) },
+                "{name} has wrong bytes for {id:?}"
+            );
+        }
+        let Some(object) = self.tolerate(tablet, "read a value", replica.object(tablet.space, entry.id)) else {
+            return;
+        };
+        let shown = (object.deleted, object.value);
+        let first = self.record.values.entry(object.entry.held_heads.to_vec()).or_insert_with(|| shown.clone());
+        assert_eq!(*first, shown, "two devices show different values for {entry:?}");
+    }
+
+    /// The tablet has the heads, or else the selected content, of the first `count` changes that were saved.
+    pub(crate) fn check_has_saved(&self, tablet: Tablet, count: usize, content: bool) {
+        if self.machines[tablet.host.0].corrupted || self.record.cluster_restored {
+            return;
+        }
+        let selection = self.apps[&tablet].selection();
+        for (id, tree) in self.record.trees.iter().filter(|(id, _)| self.is_object_of(tablet, **id)) {
+            if content && !selection.is_some_and(|types| types.contains(&tree.ty)) {
+                continue;
+            }
+            let entry = self.replica(tablet).entry(tablet.space, *id);
+            let heads = entry.as_ref().map(|entry| if content { &*entry.held_heads } else { &*entry.heads });
+            let covered = self.record.history(*id, heads.unwrap_or_default());
+            let is_due = |id: &&ChangeId| self.record.changes[id].saved.is_some_and(|place| place < count);
+            let missed = tree.changes.iter().filter(is_due).find(|id| !covered.contains(id));
+            assert!(missed.is_none(), "a sync on {} ended without the saved {missed:?}: {entry:?}", self.name(tablet));
+        }
+    }
+}

@@ -1,0 +1,290 @@
+//! What can be done to machines, disks and the network.
+
+use std::time::Duration;
+
+use instep_disk::SimDisk;
+use instep_model::TreeId;
+use instep_store::{Half, Harm, Store};
+use rand::{Rng, seq::IndexedRandom};
+
+use crate::{Host, Link, Tablet, World, machine::Kind, world::Event};
+
+/// How a machine goes down.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Crash {
+    /// The process dies. Its connections close, and its unsynced writes stay unsynced.
+    Kill,
+    /// The power fails. Its connections go silent, and its unsynced writes are kept, lost or torn.
+    PowerLoss,
+    /// As `PowerLoss`, and every unsynced write is lost.
+    WorstPowerLoss,
+}
+
+impl World {
+    /// Takes a machine down until [`World::start`].
+    pub fn crash(&mut self, host: impl Into<Host>, how: Crash) {
+        let host = host.into();
+        self.trace(host, format_args!("CRASH {how:?}"));
+        self.abandon_connections(host, how == Crash::Kill);
+        let machine = &mut self.machines[host.0];
+        match how {
+            Crash::Kill => machine.disk.kill(),
+            Crash::PowerLoss => machine.disk.power_loss(),
+            Crash::WorstPowerLoss => machine.disk.lose_unsynced(),
+        }
+        // The disk is dead while the process is dropped, so that no destructor can tidy up.
+        machine.disk.crash_after(0);
+        machine.process = None;
+        machine.held_jobs.clear();
+        machine.held_inputs.clear();
+        machine.disk.kill();
+        machine.life += 1;
+        machine.paused = false;
+        self.retransmit();
+    }
+
+    /// Takes a machine down, and starts it again after `downtime`.
+    pub fn crash_for(&mut self, host: impl Into<Host> + Copy, how: Crash, downtime: Duration) {
+        self.crash(host, how);
+        self.schedule(self.now + downtime, Event::Start(host.into()));
+    }
+
+    /// [`World::crash_for`], in the middle of the disk operation that follows `writes` more.
+    pub fn crash_after_writes(&mut self, host: impl Into<Host>, writes: u64, how: Crash, downtime: Duration) {
+        let host = host.into();
+        self.trace(host, format_args!("WILL CRASH after {writes} writes"));
+        self.machines[host.0].planned_crash = (how, downtime);
+        self.machines[host.0].disk.crash_after(writes);
+    }
+
+    /// Freezes a process, or lets it go on. Its clock keeps running.
+    pub fn set_paused(&mut self, host: impl Into<Host>, paused: bool) {
+        let host = host.into();
+        self.trace(host, format_args!("PAUSED {paused}"));
+        self.machines[host.0].paused = paused && self.machines[host.0].process.is_some();
+        if !paused {
+            std::mem::take(&mut self.machines[host.0].held_inputs).into_iter().for_each(|held| self.input(host, held));
+            self.release_jobs(host);
+            self.wake_soon(host);
+            self.retransmit();
+        }
+    }
+
+    /// Holds back a machine's fsyncs and other jobs, or lets them go on.
+    pub fn set_disk_stalled(&mut self, host: impl Into<Host>, stalled: bool) {
+        let host = host.into();
+        self.trace(host, format_args!("DISK STALLED {stalled}"));
+        self.machines[host.0].disk_stalled = stalled;
+        self.release_jobs(host);
+    }
+
+    fn release_jobs(&mut self, host: Host) {
+        std::mem::take(&mut self.machines[host.0].held_jobs).into_iter().for_each(|job| self.start_job(host, job));
+    }
+
+    /// Leaves this many free bytes on a disk, or any number.
+    pub fn set_free_bytes(&mut self, host: impl Into<Host>, free: Option<u64>) {
+        let host = host.into();
+        self.trace(host, format_args!("FREE BYTES {free:?}"));
+        self.disk(host).set_capacity(free.map(|free| self.disk(host).used_bytes() + free));
+    }
+
+    /// Changes a machine's way to the network.
+    pub fn set_link(&mut self, host: impl Into<Host>, link: Link) {
+        self.machines[host.into().0].link = link;
+    }
+
+    /// Sets what a device's wall clock read when the world began, in milliseconds since 1970.
+    pub fn set_wall_clock(&mut self, host: impl Into<Host>, time_ms: u64) {
+        self.machines[host.into().0].wall_clock_ms = time_ms;
+    }
+
+    /// Stops or restores the traffic in one direction.
+    pub fn set_cut(&mut self, from: impl Into<Host>, to: impl Into<Host>, cut: bool) {
+        let (from, to) = (from.into(), to.into());
+        self.trace(from, format_args!("CUT towards {} {cut}", self.name(to)));
+        if cut {
+            self.network.cuts.insert((from, to));
+        } else if self.network.cuts.remove(&(from, to)) {
+            self.retransmit();
+        }
+    }
+
+    /// Stops the traffic between a machine and `others`, both ways.
+    pub fn separate(&mut self, host: impl Into<Host> + Copy, others: &[Host]) {
+        for &other in others {
+            self.set_cut(host, other, true);
+            self.set_cut(other, host, true);
+        }
+    }
+
+    /// Cuts a machine off from all nodes.
+    pub fn isolate(&mut self, host: impl Into<Host> + Copy) {
+        self.separate(host, &self.nodes.clone());
+    }
+
+    /// Lets a machine reach `node` and no other node. Its connections are reset, so that it notices at once.
+    pub fn reach_only(&mut self, host: impl Into<Host> + Copy, node: Host) {
+        self.isolate(host);
+        self.set_cut(host, node, false);
+        self.set_cut(node, host, false);
+        for other in self.nodes.clone().into_iter().filter(|other| *other != node) {
+            self.drop_connections(host, Some(other));
+        }
+    }
+
+    /// Ends every partition.
+    pub fn heal(&mut self) {
+        for (from, to) in self.network.cuts.clone() {
+            self.set_cut(from, to, false);
+        }
+    }
+
+    /// Whether a node may lose data now without the cluster having lost more than one machine.
+    pub(crate) fn may_lose_data(&mut self, node: Host) -> bool {
+        self.note_recovery();
+        self.record.lossy_node.is_none_or(|lossy| lossy == node)
+    }
+
+    /// Once the node that lost data says that it has recovered, every saved change has to have two copies again.
+    pub(crate) fn note_recovery(&mut self) {
+        let Some(node) = self.record.lossy_node.filter(|node| !self.machines[node.0].corrupted) else { return };
+        let Some(status) = self.try_node(node).map(|node| node.status()) else { return };
+        if status.ready && !status.recovering && status.awaited.is_empty() && status.missing_payloads == 0 {
+            self.trace(node, format_args!("HAS RECOVERED"));
+            self.record.lossy_node = None;
+            self.check_all_copies(format_args!("{} says that it has recovered", self.name(node)));
+        }
+    }
+
+    fn check_all_copies(&self, why: std::fmt::Arguments<'_>) {
+        if self.options.check_each_step {
+            self.record.saved.iter().for_each(|change| self.check_two_copies(*change, why));
+        }
+    }
+
+    /// Switches off and erases the nodes that say that they have left the cluster.
+    pub fn retire_removed_nodes(&mut self) {
+        for node in self.nodes.clone() {
+            let is_listed = self.map().node_with_id(&self.machines[node.0].key.id()).is_some();
+            if !is_listed && self.try_node(node).is_some_and(|node| node.status().removed) {
+                self.crash(node, Crash::PowerLoss);
+                self.machines[node.0].retired = true;
+                self.disk(node).rewind(&SimDisk::new(0));
+                self.record.lossy_node.take_if(|lossy| *lossy == node);
+                self.check_all_copies(format_args!("{} says that it can be switched off", self.name(node)));
+            }
+        }
+    }
+
+    /// Takes a machine down, and erases its disk.
+    pub fn wipe(&mut self, host: impl Into<Host>) {
+        self.restore(host, &SimDisk::new(0), false);
+    }
+
+    /// Takes a machine down for ever, disk and all.
+    pub fn destroy(&mut self, node: Host) {
+        self.wipe(node);
+        self.machines[node.0].retired = true;
+    }
+
+    /// Takes a machine down, and puts a [`SimDisk::snapshot`] in place of its disk. `recover` is for a node's next start.
+    pub fn restore(&mut self, host: impl Into<Host>, backup: &SimDisk, recover: bool) {
+        let host = host.into();
+        if self.nodes.contains(&host) {
+            assert!(self.may_lose_data(host) || self.record.cluster_restored, "a second node may not lose its disk");
+            self.record.lossy_node = Some(host);
+        }
+        self.crash(host, Crash::PowerLoss);
+        self.trace(host, format_args!("DISK REPLACED by one of {} bytes", backup.used_bytes()));
+        self.disk(host).rewind(backup);
+        self.record.excuse(host);
+        for tablet in self.tablets_on(host) {
+            self.apps.entry(tablet).and_modify(|app| app.selections.clear());
+        }
+        if let Kind::Node { recover: flag, .. } = &mut self.machines[host.0].kind {
+            *flag = recover;
+        }
+    }
+
+    /// A backup of every node.
+    pub fn back_up_cluster(&self) -> Vec<SimDisk> {
+        self.nodes.iter().map(|node| self.disk(*node).snapshot()).collect()
+    }
+
+    /// Restores every node from its backup, and starts it with the flag for that.
+    pub fn restore_cluster(&mut self, backups: &[SimDisk]) {
+        self.record.cluster_restored = true;
+        self.nodes.clone().into_iter().zip(backups).for_each(|(node, backup)| self.restore(node, backup, true));
+        self.nodes.clone().into_iter().for_each(|node| self.start(node));
+    }
+
+    fn note_corruption(&mut self, host: Host) {
+        if self.nodes.contains(&host) {
+            assert!(self.may_lose_data(host), "a second node may not lose data");
+            self.record.lossy_node = Some(host);
+        }
+        self.machines[host.0].corrupted = true;
+    }
+
+    /// Corrupts a random byte on a disk.
+    pub fn flip_random_byte(&mut self, host: impl Into<Host>) {
+        let host = host.into();
+        let files = self.disk(host).files();
+        if let Some((path, len)) = files.choose(&mut self.random).filter(|(_, len)| *len > 0) {
+            let offset = self.random.random_range(0..*len);
+            self.trace(host, format_args!("FLIP byte {offset} of {len} in {path}"));
+            self.note_corruption(host);
+            self.disk(host).flip_byte(path, offset);
+        }
+    }
+
+    /// Corrupts every stored copy of a change's payload on a disk.
+    pub fn flip_payload_byte(&mut self, host: impl Into<Host>, change: instep_model::ChangeId) {
+        let host = host.into();
+        self.note_corruption(host);
+        let payload = self.record.changes[&change].payload.clone().unwrap_or_default();
+        let mut places = Vec::new();
+        self.disk(host).any_durable(|path, bytes| {
+            places
+                .extend(memchr::memmem::find_iter(bytes, &payload).map(|at| (path.to_owned(), at + payload.len() / 2)));
+            false
+        });
+        assert!(!places.is_empty(), "{} does not have {change:?}", self.name(host));
+        places.into_iter().for_each(|(path, offset)| self.disk(host).flip_byte(&path, offset as u64));
+    }
+
+    /// Stops a tablet, harms one half of these objects' entries in its store, and starts it again.
+    pub fn harm_entries(&mut self, tablet: Tablet, objects: &[TreeId], half: Half, harm: Harm) {
+        self.crash(tablet, Crash::Kill);
+        self.note_corruption(tablet.host);
+        let mut store =
+            Store::open(self.disk(tablet).shared(), instep_store::Config::device(0)).expect("a sound store");
+        store.harm(tablet.space, &self.record.trees[&objects[0]].ty, objects, half, harm).expect("the harm is done");
+        store.sync().expect("the harm is durable");
+        drop(store);
+        self.start(tablet);
+    }
+
+    /// Ends every fault that can be ended, and starts every machine that is down.
+    pub fn end_faults(&mut self) {
+        self.heal();
+        self.wiretap.lies.clear();
+        for host in (0..self.machines.len()).map(Host) {
+            let machine = &mut self.machines[host.0];
+            machine.disk.set_capacity(None);
+            machine.disk.fail_syncs(0);
+            if machine.disk.has_crashed() {
+                self.crash(host, Crash::PowerLoss);
+            }
+            self.disk(host).crash_after(u64::from(u32::MAX));
+            if self.machines[host.0].disk_stalled {
+                self.set_disk_stalled(host, false);
+            }
+            if self.machines[host.0].paused {
+                self.set_paused(host, false);
+            }
+            self.start(host);
+        }
+    }
+}

@@ -1,0 +1,27 @@
+//! The shipped [`instep_node::Node`] and [`instep_replica::Replica`] in virtual time, on simulated disks and links.
+//!
+//! A [`World`] is a cluster, its devices and its operator. It keeps its own record of what was written and saved, and
+//! panics as soon as anything that it observes contradicts a promise. [`World::settle`] ends the faults and checks that
+//! everything converges. Tests script a world by hand; [`run_seed`] scripts one at random. The same seed gives the same
+//! run, frame for frame.
+
+mod app;
+mod checks;
+mod faults;
+mod machine;
+mod network;
+mod operator;
+mod process;
+mod random;
+mod record;
+mod settle;
+mod wiretap;
+mod world;
+
+pub use app::Tablet;
+pub use faults::Crash;
+pub use machine::Host;
+pub use network::Link;
+pub use random::{Outcome, run_seed};
+pub use wiretap::Traffic;
+pub use world::{Options, World, ms, secs};

@@ -1,0 +1,322 @@
+//! A simulated machine: a disk, a clock, and the driver of the process that runs on it.
+//!
+//! The driver does no more than its contract asks. It ticks only when a wake is due or a job has ended, so a lost wake-up
+//! shows as a hang.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use instep_disk::{Job, SimDisk};
+use instep_model::SecretKey;
+use instep_node::Node;
+use instep_replica::Replica;
+use instep_wire::{ConnId, Now};
+use rand::Rng;
+
+use crate::{
+    Crash, Link, World, ms,
+    network::PipeId,
+    process::{Action, Input, Process},
+    secs,
+    world::Event,
+};
+
+/// A process that asks to be woken at once this many times running, with no input, is going nowhere.
+const SPIN_LIMIT: u32 = 100_000;
+
+/// One machine of a world.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Host(pub(crate) usize);
+
+pub(crate) enum Kind {
+    /// `first_map` is the cluster file that it is started with, and `recover` the flag for its next start.
+    Node {
+        first_map: usize,
+        recover: bool,
+    },
+    Device {
+        first_map: usize,
+        beat: Duration,
+    },
+    Operator,
+}
+
+pub(crate) struct Machine {
+    pub(crate) name: String,
+    pub(crate) kind: Kind,
+    pub(crate) key: SecretKey,
+    pub(crate) disk: SimDisk,
+    pub(crate) link: Link,
+    pub(crate) process: Option<Process>,
+    /// Counts the process's starts and stops.
+    pub(crate) life: u64,
+    starts: u64,
+    /// The process's names for its connections, and the pipes on which it sends.
+    pub(crate) conns: BTreeMap<ConnId, PipeId>,
+    pub(crate) dials: BTreeSet<u64>,
+    /// The world's time when the process's own clock read zero.
+    started_at: Now,
+    pub(crate) wall_clock_ms: u64,
+    wake_at: Option<Now>,
+    tick_due: bool,
+    spins: u32,
+    pub(crate) paused: bool,
+    /// Inputs that came while it was paused.
+    pub(crate) held_inputs: Vec<Input>,
+    /// The longest that a job takes.
+    pub(crate) job_time: Duration,
+    pub(crate) disk_stalled: bool,
+    pub(crate) held_jobs: Vec<Job>,
+    /// How it goes down when its disk reaches the crash point, and how long it then stays down.
+    pub(crate) planned_crash: (Crash, Duration),
+    /// Its disk was harmed, so reads may fail and unsaved writes may be lost.
+    pub(crate) corrupted: bool,
+    /// It has left the cluster for good.
+    pub(crate) retired: bool,
+    pub(crate) last_error: Option<String>,
+}
+
+impl World {
+    pub(crate) fn add_machine(&mut self, name: String, kind: Kind, link: Link) -> Host {
+        self.machines.push(Machine {
+            name,
+            kind,
+            key: SecretKey::from_seed(self.random.random()),
+            disk: SimDisk::new(self.random.random()),
+            link,
+            process: None,
+            life: 0,
+            starts: 0,
+            conns: BTreeMap::new(),
+            dials: BTreeSet::new(),
+            started_at: self.now,
+            wall_clock_ms: 1_800_000_000_000,
+            wake_at: None,
+            tick_due: false,
+            spins: 0,
+            paused: false,
+            held_inputs: Vec::new(),
+            job_time: ms(2),
+            disk_stalled: false,
+            held_jobs: Vec::new(),
+            planned_crash: (Crash::PowerLoss, secs(1)),
+            corrupted: false,
+            retired: false,
+            last_error: None,
+        });
+        Host(self.machines.len() - 1)
+    }
+
+    /// What a machine's own clock reads.
+    pub fn clock(&self, host: impl Into<Host>) -> Now {
+        self.now - self.machines[host.into().0].started_at
+    }
+
+    /// How many times a machine's process has been started.
+    pub fn starts(&self, host: impl Into<Host>) -> u64 {
+        self.machines[host.into().0].starts
+    }
+
+    /// A machine's disk.
+    pub fn disk(&self, host: impl Into<Host>) -> &SimDisk {
+        &self.machines[host.into().0].disk
+    }
+
+    /// A running node.
+    #[track_caller]
+    pub fn node(&self, host: Host) -> &Node {
+        self.try_node(host).expect("the node is running")
+    }
+
+    pub(crate) fn try_node(&self, host: Host) -> Option<&Node> {
+        if let Some(Process::Node(node)) = &self.machines[host.0].process { Some(node) } else { None }
+    }
+
+    /// A running device.
+    #[track_caller]
+    pub fn replica(&self, host: impl Into<Host>) -> &Replica {
+        self.try_replica(host.into()).expect("the device is running")
+    }
+
+    pub(crate) fn try_replica(&self, host: Host) -> Option<&Replica> {
+        if let Some(Process::Device(replica)) = &self.machines[host.0].process { Some(replica) } else { None }
+    }
+
+    /// Makes a call on a running device, as its app would.
+    #[track_caller]
+    pub fn call<T>(&mut self, host: impl Into<Host>, call: impl FnOnce(&mut Replica, Now) -> T) -> T {
+        let host = host.into();
+        let now = self.clock(host);
+        let Some(Process::Device(replica)) = &mut self.machines[host.0].process else { panic!("the device is down") };
+        let result = call(replica, now);
+        self.wake_soon(host);
+        result
+    }
+
+    /// Whether a machine's process is running and not paused.
+    pub fn is_up(&self, host: impl Into<Host>) -> bool {
+        let machine = &self.machines[host.into().0];
+        machine.process.is_some() && !machine.paused && !machine.disk.has_crashed()
+    }
+
+    /// Starts a machine's process, unless it is running. One that cannot start tries again a second later.
+    pub fn start(&mut self, host: impl Into<Host>) {
+        let host = host.into();
+        if self.machines[host.0].process.is_some() || self.machines[host.0].retired {
+            return;
+        }
+        let opened = self.open(host);
+        self.trace(host, format_args!("START {:?}", opened.as_ref().err()));
+        let machine = &mut self.machines[host.0];
+        (machine.started_at, machine.wake_at, machine.tick_due) = (self.now, None, false);
+        machine.life += 1;
+        machine.starts += 1;
+        match opened {
+            Ok(process) => machine.process = Some(process),
+            Err(error) => return self.exit(host, error),
+        }
+        if !self.crash_if_due(host) {
+            if let Kind::Node { recover, .. } = &mut self.machines[host.0].kind {
+                *recover = false;
+            }
+            self.restart_apps(host);
+            self.wake_soon(host);
+        }
+    }
+
+    fn open(&mut self, host: Host) -> Result<Process, String> {
+        let machine = &self.machines[host.0];
+        let (disk, seed, overlay_bytes) = (machine.disk.shared(), self.random.random(), self.options.overlay_bytes);
+        Ok(match machine.kind {
+            Kind::Node { first_map, recover } => {
+                let usual = instep_node::Config::new(machine.key.id(), self.maps[first_map].clone());
+                let config = instep_node::Config { recover, overlay_bytes, feed: self.options.feed.clone(), ..usual };
+                Process::Node(Box::new(Node::open(disk, config, seed, Now::ZERO).map_err(|error| error.to_string())?))
+            }
+            Kind::Device { first_map, beat } => {
+                let usual = instep_replica::Config::new(machine.key.clone(), self.maps[first_map].clone());
+                let config = instep_replica::Config { beat, overlay_bytes, ..usual };
+                let replica = Replica::open(disk, config, seed, Now::ZERO).map_err(|error| error.to_string())?;
+                Process::Device(Box::new(replica))
+            }
+            Kind::Operator => Process::Operator(Box::default()),
+        })
+    }
+
+    /// Ends a process that gave up, and starts it again as a supervisor would.
+    fn exit(&mut self, host: Host, error: String) {
+        self.trace(host, format_args!("EXIT {error}"));
+        self.machines[host.0].last_error = Some(error);
+        if !self.crash_if_due(host) {
+            self.crash_for(host, Crash::Kill, secs(1));
+        }
+    }
+
+    /// Takes a machine down if its disk has reached the point set for a crash.
+    fn crash_if_due(&mut self, host: Host) -> bool {
+        let due = self.machines[host.0].disk.has_crashed();
+        if due {
+            let (how, downtime) = self.machines[host.0].planned_crash;
+            self.crash_for(host, how, downtime);
+        }
+        due
+    }
+
+    /// Gives a process an input. Its outputs are drained a little later, so that inputs bunch up as they do for real.
+    pub(crate) fn input(&mut self, host: Host, input: Input) {
+        let now = self.clock(host);
+        let machine = &mut self.machines[host.0];
+        match &mut machine.process {
+            None => {}
+            Some(_) if machine.paused => machine.held_inputs.push(input),
+            Some(process) => {
+                process.handle(input, now);
+                machine.spins = 0;
+                self.wake_soon(host);
+            }
+        }
+    }
+
+    pub(crate) fn wake_soon(&mut self, host: Host) {
+        let at = self.now + self.jitter(10..200);
+        self.wake_by(host, at);
+    }
+
+    fn wake_by(&mut self, host: Host, at: Now) {
+        let wake_at = &mut self.machines[host.0].wake_at;
+        if wake_at.is_none_or(|planned| at < planned) {
+            *wake_at = Some(at);
+            self.schedule(at, Event::Wake(host));
+        }
+    }
+
+    pub(crate) fn wake(&mut self, host: Host) {
+        let now = self.clock(host);
+        let machine = &mut self.machines[host.0];
+        if machine.wake_at.take_if(|at| *at == self.now).is_none() || machine.paused {
+            return;
+        }
+        let Some(process) = &mut machine.process else { return };
+        if std::mem::take(&mut machine.tick_due) || process.next_wake().is_some_and(|wake| wake <= now) {
+            process.handle(Input::Tick, now);
+        }
+        while let Some(process) = &mut self.machines[host.0].process {
+            let action = process.poll(now);
+            if self.crash_if_due(host) {
+                return;
+            }
+            match action {
+                Some(action) => self.act(host, action),
+                None => break,
+            }
+        }
+        let machine = &mut self.machines[host.0];
+        let Some(wake) = machine.process.as_ref().and_then(Process::next_wake) else { return };
+        machine.spins = if wake <= now { machine.spins + 1 } else { 0 };
+        assert!(machine.spins < SPIN_LIMIT, "{} spins: its next wake is always in the past", machine.name);
+        let at = self.now.saturating_add(wake.saturating_sub(now).min(secs(3600))) + self.jitter(10..200);
+        self.wake_by(host, at);
+    }
+
+    fn act(&mut self, host: Host, action: Action) {
+        match action {
+            Action::Dial(dial, node) => self.dial(host, dial, self.nodes[usize::from(node)]),
+            Action::Send(conn, frame) => self.send(host, conn, frame),
+            Action::Close(conn) => self.close(host, conn),
+            Action::Job(job) => self.start_job(host, job),
+            Action::Tell(event) => self.tell_app(host, event),
+            Action::Exit(error) => self.exit(host, error),
+        }
+    }
+
+    pub(crate) fn start_job(&mut self, host: Host, job: Job) {
+        let Machine { life, job_time, .. } = self.machines[host.0];
+        let at = self.now + self.jitter(0..job_time.as_micros() as u64 + 1);
+        self.schedule(at, Event::RunJob { host, life, job });
+    }
+
+    pub(crate) fn run_job(&mut self, host: Host, life: u64, job: Job) {
+        let machine = &mut self.machines[host.0];
+        if machine.life != life {
+            return;
+        }
+        if machine.paused || machine.disk_stalled {
+            return machine.held_jobs.push(job);
+        }
+        self.trace(host, format_args!("job: {}", job.label()));
+        job.run();
+        if !self.crash_if_due(host) {
+            let at = self.now + self.jitter(0..300);
+            self.schedule(at, Event::JobEnded { host, life });
+        }
+    }
+
+    pub(crate) fn job_ended(&mut self, host: Host, life: u64) {
+        if self.machines[host.0].life == life {
+            self.machines[host.0].tick_due = true;
+            self.wake_soon(host);
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! `instep-sim`: runs a range of seeds on all cores, or replays one.
+
+use std::{
+    cell::RefCell,
+    collections::BTreeMap,
+    num::NonZeroUsize,
+    panic,
+    process::ExitCode,
+    sync::{
+        Mutex,
+        atomic::{AtomicU64, Ordering},
+    },
+    thread,
+    time::Instant,
+};
+
+use clap::Parser;
+use instep_sim::{Outcome, run_seed};
+
+/// Runs instep's nodes and devices under faults made up from seeds, and checks every promise.
+#[derive(Parser)]
+#[command(after_help = "Examples:\n  instep-sim --seeds 100000\n  instep-sim --first 4711 --trace")]
+struct Arguments {
+    /// The first seed.
+    #[arg(long, default_value_t = 0)]
+    first: u64,
+    /// How many seeds to run.
+    #[arg(long, default_value_t = 1)]
+    seeds: u64,
+    /// How many to run at a time [default: one for each core].
+    #[arg(long)]
+    threads: Option<NonZeroUsize>,
+    /// Stop after this many seeds have failed.
+    #[arg(long, default_value_t = 10)]
+    max_failures: usize,
+    /// Print every frame, job and fault.
+    #[arg(long, conflicts_with = "seeds")]
+    trace: bool,
+}
+
+thread_local! {
+    static LAST_PANIC: RefCell<String> = const { RefCell::new(String::new()) };
+}
+
+#[derive(Default)]
+struct Results {
+    passed: Vec<(u64, Outcome)>,
+    failed: BTreeMap<u64, String>,
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    let print_panic = panic::take_hook();
+    panic::set_hook(Box::new(move |info| {
+        LAST_PANIC.set(info.to_string());
+        if arguments.trace {
+            print_panic(info);
+        }
+    }));
+    let started = Instant::now();
+    let results = run_all(&arguments);
+    for (seed, failure) in &results.failed {
+        println!("seed {seed} {failure}\nreplay: cargo run --release -p instep-sim -- --first {seed} --trace\n");
+    }
+    println!("{} seeds passed and {} failed in {:.1?}", results.passed.len(), results.failed.len(), started.elapsed());
+    summarise(results.passed);
+    if results.failed.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn run_all(arguments: &Arguments) -> Results {
+    let (results, next) = (Mutex::new(Results::default()), AtomicU64::new(0));
+    let work = || {
+        while let Some(seed) = Some(next.fetch_add(1, Ordering::Relaxed)).filter(|index| *index < arguments.seeds) {
+            let seed = arguments.first.wrapping_add(seed);
+            let outcome = panic::catch_unwind(|| run_seed(seed, arguments.trace));
+            let mut results = results.lock().expect("nothing panics under this lock");
+            match outcome {
+                Ok(outcome) => results.passed.push((seed, outcome)),
+                Err(_) => drop(results.failed.insert(seed, LAST_PANIC.take())),
+            }
+            if results.failed.len() >= arguments.max_failures {
+                break;
+            }
+        }
+    };
+    let threads = arguments.threads.or(thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get);
+    thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
+    results.into_inner().expect("nothing panics under this lock")
+}
+
+fn summarise(mut passed: Vec<(u64, Outcome)>) {
+    passed.sort_by_key(|(_, outcome)| outcome.converged_in);
+    let Some((slowest, _)) = passed.last() else { return };
+    let percentile = |percent: usize| passed[(passed.len() - 1) * percent / 100].1.converged_in;
+    let (median, p99, max) = (percentile(50), percentile(99), percentile(100));
+    println!("digests agreed after the last fault: median {median:.1?}, p99 {p99:.1?}, max {max:.1?} (seed {slowest})");
+    let saved: usize = passed.iter().map(|(_, outcome)| outcome.saved).sum();
+    let hours: f64 = passed.iter().map(|(_, outcome)| outcome.lasted.as_secs_f64() / 3600.0).sum();
+    let fingerprint = passed.iter().fold(0, |all, (_, outcome)| all ^ outcome.fingerprint);
+    println!("{saved} changes saved in {hours:.1} simulated hours; fingerprint {fingerprint:016x}");
+    let mut faults = BTreeMap::<_, u64>::new();
+    for (fault, count) in passed.iter().flat_map(|(_, outcome)| &outcome.faults) {
+        *faults.entry(fault).or_default() += count;
+    }
+    println!("faults: {faults:?}");
+}

@@ -1,0 +1,265 @@
+//! Connections that behave like TCP: ordered, shaped, with backpressure, and silent rather than broken in a partition.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use instep_wire::{ConnId, Now};
+
+use crate::{Host, World, ms, process::Input, secs, world::Event};
+
+/// What a socket takes beyond the bytes that fill its path.
+const SOCKET_BUFFER_BYTES: usize = 32 << 10;
+/// What framing and encryption add to a frame.
+const FRAME_OVERHEAD_BYTES: usize = 26;
+/// How often the transport hands up an empty frame while a long one is arriving.
+const SIGN_OF_LIFE: Duration = ms(500);
+const DIAL_TIMEOUT: Duration = secs(5);
+
+/// One machine's way to the network. A connection has the sum of both ends' delays, and the lower of their rates.
+#[derive(Debug, Clone, Copy)]
+pub struct Link {
+    /// The delay each way.
+    pub delay: Duration,
+    /// The most that is added to the delay at random.
+    pub jitter: Duration,
+    /// The rate of each connection, each way.
+    pub bits_per_second: u64,
+}
+
+impl Link {
+    /// A machine in a data centre.
+    pub const LAN: Self = Self { delay: Duration::from_micros(250), jitter: ms(0), bits_per_second: 10_000_000_000 };
+    /// A tablet on a good wireless network.
+    pub const WIFI: Self = Self { delay: ms(5), jitter: ms(1), bits_per_second: 50_000_000 };
+}
+
+/// One direction of a connection. The other direction differs in the lowest bit.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct PipeId(usize);
+
+impl PipeId {
+    fn reverse(self) -> Self {
+        Self(self.0 ^ 1)
+    }
+}
+
+struct Pipe {
+    from: Host,
+    /// The sender's name for the connection, until the sender is done with it.
+    conn: Option<ConnId>,
+    /// Frames that the socket has not taken.
+    waiting: VecDeque<Bytes>,
+    /// Frames with their times of arrival. `None` is the end of the stream.
+    flying: VecDeque<(Now, Option<Bytes>)>,
+    flying_bytes: usize,
+    busy_until: Now,
+    delivery_scheduled: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Network {
+    pipes: Vec<Pipe>,
+    /// Directions in which nothing passes.
+    pub(crate) cuts: BTreeSet<(Host, Host)>,
+}
+
+impl World {
+    fn path(&self, from: Host, to: Host) -> Link {
+        let (a, b) = (self.machines[from.0].link, self.machines[to.0].link);
+        let bits_per_second = a.bits_per_second.min(b.bits_per_second);
+        Link { delay: a.delay + b.delay, jitter: a.jitter + b.jitter, bits_per_second }
+    }
+
+    fn ends(&self, pipe: PipeId) -> (Host, Host) {
+        (self.network.pipes[pipe.0].from, self.network.pipes[pipe.reverse().0].from)
+    }
+
+    pub(crate) fn dial(&mut self, from: Host, dial: u64, to: Host) {
+        self.machines[from.0].dials.insert(dial);
+        let (life, deadline) = (self.machines[from.0].life, self.now + DIAL_TIMEOUT);
+        self.schedule(self.now + 4 * self.path(from, to).delay, Event::Handshake { from, life, dial, to, deadline });
+    }
+
+    pub(crate) fn handshake(&mut self, from: Host, life: u64, dial: u64, to: Host, deadline: Now) {
+        if self.machines[from.0].life != life || !self.machines[from.0].dials.contains(&dial) {
+            return;
+        }
+        let cut = self.network.cuts.contains(&(from, to)) || self.network.cuts.contains(&(to, from));
+        let silent = cut || self.machines[to.0].paused || self.machines[from.0].paused;
+        if silent && self.now < deadline {
+            return self.schedule(self.now + ms(500), Event::Handshake { from, life, dial, to, deadline });
+        }
+        self.machines[from.0].dials.remove(&dial);
+        if silent || self.machines[to.0].process.is_none() {
+            return self.input(from, Input::DialFailed(dial));
+        }
+        let given = ConnId(self.network.pipes.len() as u64);
+        let own = if self.try_node(from).is_some() { given } else { ConnId(dial) };
+        self.trace(from, format_args!("connects to {} as {own:?}, there {given:?}", self.name(to)));
+        for (host, peer, conn, dial) in [(from, to, own, Some(dial)), (to, from, given, None)] {
+            self.machines[host.0].conns.insert(conn, PipeId(self.network.pipes.len()));
+            self.network.pipes.push(Pipe {
+                from: host,
+                conn: Some(conn),
+                waiting: VecDeque::new(),
+                flying: VecDeque::new(),
+                flying_bytes: 0,
+                busy_until: self.now,
+                delivery_scheduled: false,
+            });
+            self.input(host, Input::Connected { conn, peer: self.machines[peer.0].key.id(), dial });
+        }
+    }
+
+    pub(crate) fn send(&mut self, from: Host, conn: ConnId, frame: Bytes) {
+        let Some(&pipe) = self.machines[from.0].conns.get(&conn) else { return };
+        let frame = self.overhear(from, self.ends(pipe).1, frame);
+        self.network.pipes[pipe.0].waiting.push_back(frame);
+        self.transmit(pipe);
+    }
+
+    /// The bytes that a machine has handed to its sockets, and that they have not yet taken.
+    pub fn queued_bytes(&self, host: Host) -> usize {
+        let pipes = self.machines[host.0].conns.values();
+        pipes.flat_map(|pipe| &self.network.pipes[pipe.0].waiting).map(Bytes::len).sum()
+    }
+
+    /// Lets the socket take as many waiting frames as it has room for.
+    fn transmit(&mut self, id: PipeId) {
+        let (from, to) = self.ends(id);
+        let path = self.path(from, to);
+        let bytes_per_second = path.bits_per_second as f64 / 8.0;
+        let room = SOCKET_BUFFER_BYTES + (bytes_per_second * (path.delay + path.jitter).as_secs_f64()) as usize;
+        while self.network.pipes[id.0].flying_bytes < room
+            && let Some(frame) = self.network.pipes[id.0].waiting.pop_front()
+        {
+            let delay = path.delay + self.jitter(0..path.jitter.as_micros() as u64 + 1);
+            let (pipe, len) = (&mut self.network.pipes[id.0], frame.len());
+            let mut at = pipe.busy_until.max(self.now);
+            pipe.busy_until = at + Duration::from_secs_f64((len + FRAME_OVERHEAD_BYTES) as f64 / bytes_per_second);
+            while at + SIGN_OF_LIFE < pipe.busy_until {
+                at += SIGN_OF_LIFE;
+                pipe.flying.push_back((at + delay, Some(Bytes::new())));
+            }
+            pipe.flying.push_back((pipe.busy_until + delay, Some(frame)));
+            pipe.flying_bytes += len;
+            if let Some(conn) = pipe.conn.filter(|_| len > 0) {
+                self.input(from, Input::Sent(conn, len));
+            }
+        }
+        self.schedule_delivery(id, self.now);
+    }
+
+    fn schedule_delivery(&mut self, id: PipeId, earliest: Now) {
+        let pipe = &mut self.network.pipes[id.0];
+        if let Some(&(at, _)) = pipe.flying.front().filter(|_| !pipe.delivery_scheduled) {
+            pipe.delivery_scheduled = true;
+            self.schedule(at.max(earliest), Event::Deliver(id));
+        }
+    }
+
+    /// Gets stalled pipes going again, each after a retransmission delay of its own.
+    pub(crate) fn retransmit(&mut self) {
+        for id in (0..self.network.pipes.len()).map(PipeId) {
+            if !self.network.pipes[id.0].flying.is_empty() {
+                let earliest = self.now + self.jitter(0..20_000);
+                self.schedule_delivery(id, earliest);
+            }
+        }
+    }
+
+    pub(crate) fn deliver(&mut self, id: PipeId) {
+        let (from, to) = self.ends(id);
+        self.network.pipes[id.0].delivery_scheduled = false;
+        if self.network.cuts.contains(&(from, to)) || self.machines[to.0].paused {
+            return;
+        }
+        let Some(conn) = self.network.pipes[id.reverse().0].conn else {
+            // Nobody listens any more. A machine that is running says so.
+            self.discard(id);
+            if self.machines[to.0].process.is_some() && self.network.pipes[id.0].conn.is_some() {
+                self.end_stream(id.reverse());
+            }
+            return;
+        };
+        if self.machines[to.0].process.as_ref().is_some_and(|process| !process.wants_input()) {
+            return self.schedule_delivery(id, self.now + ms(2));
+        }
+        let pipe = &mut self.network.pipes[id.0];
+        if pipe.flying.front().is_some_and(|(at, _)| *at <= self.now) {
+            match pipe.flying.pop_front().and_then(|(_, frame)| frame) {
+                Some(frame) => {
+                    pipe.flying_bytes -= frame.len();
+                    self.input(to, Input::Received(conn, frame));
+                }
+                None => self.break_end(id.reverse()),
+            }
+        }
+        self.transmit(id);
+    }
+
+    fn discard(&mut self, id: PipeId) {
+        let pipe = &mut self.network.pipes[id.0];
+        (pipe.waiting, pipe.flying, pipe.flying_bytes) = Default::default();
+    }
+
+    fn end_stream(&mut self, id: PipeId) {
+        let (from, to) = self.ends(id);
+        let at = self.now + self.path(from, to).delay;
+        self.network.pipes[id.0].flying.push_back((at, None));
+        self.schedule_delivery(id, at);
+    }
+
+    /// Detaches a pipe from its sender. What the socket had taken goes on.
+    fn release(&mut self, id: PipeId) -> Option<ConnId> {
+        let pipe = &mut self.network.pipes[id.0];
+        pipe.waiting.clear();
+        pipe.conn.take().inspect(|conn| _ = self.machines[pipe.from.0].conns.remove(conn))
+    }
+
+    /// Tells a pipe's sender that its connection is gone.
+    fn break_end(&mut self, id: PipeId) {
+        if let Some(conn) = self.release(id) {
+            self.trace(self.ends(id).0, format_args!("loses {conn:?} to {}", self.name(self.ends(id).1)));
+            self.input(self.ends(id).0, Input::Closed(conn));
+        }
+    }
+
+    pub(crate) fn close(&mut self, host: Host, conn: ConnId) {
+        if let Some(&pipe) = self.machines[host.0].conns.get(&conn) {
+            self.trace(host, format_args!("closes {conn:?} to {}", self.name(self.ends(pipe).1)));
+            self.release(pipe);
+            self.end_stream(pipe);
+        } else if self.try_node(host).is_none() {
+            self.machines[host.0].dials.remove(&conn.0);
+        }
+    }
+
+    /// Ends a dead process's connections. Only if its system lives on does that tell the other ends.
+    pub(crate) fn abandon_connections(&mut self, host: Host, tell_peers: bool) {
+        self.machines[host.0].dials.clear();
+        for pipe in std::mem::take(&mut self.machines[host.0].conns).into_values() {
+            self.release(pipe);
+            if tell_peers {
+                self.end_stream(pipe);
+            }
+        }
+    }
+
+    /// Resets a machine's connections, to `peer` or to all. Whatever was on its way is lost.
+    pub fn drop_connections(&mut self, host: impl Into<Host>, peer: Option<Host>) {
+        let host = host.into();
+        self.trace(host, format_args!("RESET towards {:?}", peer.map(|peer| self.name(peer))));
+        for pipe in self.machines[host.0].conns.clone().into_values() {
+            if peer.is_none_or(|peer| peer == self.ends(pipe).1) {
+                self.discard(pipe);
+                self.discard(pipe.reverse());
+                self.break_end(pipe);
+                self.end_stream(pipe);
+            }
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! The holder of the admin key: it edits memberships and proposes maps, and keeps trying until each has been taken.
+
+use std::{collections::VecDeque, time::Duration};
+
+use instep_model::{
+    Change, ChangeId, ClusterMap, Heads, Kind, MemberEdit, NodeIndex, Nonce, Role, Root, SpaceId, TypeName,
+};
+use instep_node::{AdminReply, AdminRequest};
+use instep_wire::{ConnId, Now, Record, ToDevice, ToNode, Verdict, decode, encode};
+
+use crate::{
+    Host, Tablet, World, ms,
+    process::{Action, Input, Process},
+    world::OPERATOR,
+};
+
+/// How long one node gets to answer.
+const PATIENCE: Duration = ms(1500);
+
+#[derive(Default)]
+pub(crate) struct Operator {
+    nodes: Vec<NodeIndex>,
+    unsaved: Vec<(SpaceId, Record)>,
+    proposal: Option<ClusterMap>,
+    /// Counts attempts, and names the connection of the current one.
+    attempt: u64,
+    next_attempt_at: Now,
+    actions: VecDeque<Action>,
+}
+
+impl Operator {
+    pub(crate) fn handle(&mut self, input: Input, now: Now) {
+        let current = ConnId(self.attempt);
+        match input {
+            Input::Tick if self.next_wake().is_some_and(|wake| wake <= now) => {
+                self.attempt += 1;
+                self.next_attempt_at = now + PATIENCE;
+                let node = self.nodes[self.attempt as usize % self.nodes.len()];
+                self.actions.extend([Action::Close(current), Action::Dial(self.attempt, node)]);
+            }
+            Input::Connected { conn, .. } => {
+                for (space, record) in &self.unsaved {
+                    let mut records = Vec::new();
+                    record.encode(&mut records);
+                    let offer = ToNode::Offer { space: *space, records: records.into() };
+                    self.actions.push_back(Action::Send(conn, encode(&offer)));
+                }
+                let request = self.proposal.clone().map(|map| ToNode::Admin(encode(&AdminRequest::Propose(map))));
+                self.actions.extend(request.map(|request| Action::Send(conn, encode(&request))));
+            }
+            Input::Received(_, frame) if !frame.is_empty() => {
+                self.take_answer(decode(&frame).expect("a node's frames can be decoded"), now);
+                if self.next_wake().is_none() {
+                    self.actions.push_back(Action::Close(current));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn take_answer(&mut self, answer: ToDevice, now: Now) {
+        match answer {
+            ToDevice::Verdicts { verdicts, .. } => {
+                for (change, verdict) in verdicts {
+                    match verdict {
+                        Verdict::Saved => self.unsaved.retain(|(_, record)| record.change.id() != change),
+                        Verdict::Refused(why) => panic!("the admin's change {change:?} was refused: {why:?}"),
+                        _ => self.next_attempt_at = self.next_attempt_at.min(now + ms(200)),
+                    }
+                }
+            }
+            ToDevice::Admin(reply) if matches!(decode(&reply), Ok(AdminReply::Status(_))) => {
+                // That node may yet lose its disk, so the proposal stands until the map is in force.
+                self.next_attempt_at = now + PATIENCE;
+            }
+            _ => {}
+        }
+    }
+
+    pub(crate) fn poll(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    pub(crate) fn next_wake(&self) -> Option<Now> {
+        (!self.unsaved.is_empty() || self.proposal.is_some()).then_some(self.next_attempt_at)
+    }
+}
+
+impl World {
+    /// The operator's machine, to cut it off from some nodes.
+    pub fn operator(&self) -> Host {
+        OPERATOR
+    }
+
+    fn instruct_operator(&mut self, instruct: impl FnOnce(&mut Operator)) {
+        let nodes = self.map().nodes.iter().map(|node| node.index).collect();
+        let Some(Process::Operator(operator)) = &mut self.machines[OPERATOR.0].process else {
+            panic!("the operator never stops")
+        };
+        (operator.nodes, operator.next_attempt_at) = (nodes, Now::ZERO);
+        instruct(operator);
+        self.wake_soon(OPERATOR);
+    }
+
+    pub(crate) fn edit_members(&mut self, space: SpaceId, edit: MemberEdit) -> ChangeId {
+        let (tree, ty) = (Root::members(space, self.admin.id()).id(), TypeName::members());
+        let last = self.record.trees.get(&tree).and_then(|tree| tree.changes.last().copied());
+        let parents = Heads::one(last.unwrap_or(tree.as_change()));
+        let change = Change::sign(&self.admin, tree, parents.clone(), 0, Kind::Opaque, edit.payload());
+        let change = change.expect("a membership edit is well-formed");
+        let id = change.id();
+        self.trace(OPERATOR, format_args!("EDIT {id:?} in {space:?}: {edit:?}"));
+        self.record.add(Tablet { host: OPERATOR, space }, &ty, (tree, id, parents), None).required = true;
+        let record = Record { ty, nonce: last.is_none().then(Nonce::default), change };
+        self.instruct_operator(|operator| operator.unsaved.push((space, record)));
+        id
+    }
+
+    /// Starts to give tablets of one space a role, or to revoke them. Returns the membership change.
+    pub fn grant(&mut self, tablets: &[Tablet], role: Option<Role>) -> ChangeId {
+        let devices = tablets.iter().map(|tablet| self.machines[tablet.host.0].key.id()).collect();
+        let generation = self.record.changes.len() as u64;
+        let change = self.edit_members(tablets[0].space, MemberEdit::Set { generation, role, devices });
+        tablets.iter().for_each(|tablet| self.record.roles.entry(*tablet).or_default().push((change, role)));
+        change
+    }
+
+    /// Starts a change of map that adds a new node, removes one, or both. Returns the new node.
+    pub fn change_map(&mut self, add: bool, remove: Option<Host>) -> Option<Host> {
+        assert!(self.is_map_in_force(), "one change of map at a time");
+        let mut nodes = self.map().nodes.clone();
+        nodes.retain(|node| Some(self.nodes[usize::from(node.index)]) != remove);
+        nodes.extend(add.then(|| self.add_node_machine()));
+        let map = self.map().successor(&self.admin, nodes).expect("a map of at least three nodes");
+        self.trace(OPERATOR, format_args!("MAP {}: add {add}, remove {:?}", map.version, remove.map(|h| self.name(h))));
+        self.maps.push(map.clone());
+        self.instruct_operator(|operator| operator.proposal = Some(map));
+        self.nodes.last().copied().filter(|_| add).inspect(|node| self.start(*node))
+    }
+
+    /// Whether the newest map is in force on all its nodes, with no change under way.
+    pub fn is_map_in_force(&mut self) -> bool {
+        let Some(Process::Operator(operator)) = &self.machines[OPERATOR.0].process else { return false };
+        let Some(map) = &operator.proposal else { return true };
+        let in_force = map.nodes.iter().all(|node| {
+            let status = self.try_node(self.nodes[usize::from(node.index)]).map(|node| node.status());
+            status.is_some_and(|status| status.map.version == map.version && status.transition.is_none())
+        });
+        if in_force {
+            self.instruct_operator(|operator| operator.proposal = None);
+        }
+        in_force
+    }
+}

@@ -1,0 +1,97 @@
+//! One face for the three kinds of state machine that a simulated machine can run.
+
+use bytes::Bytes;
+use instep_disk::Job;
+use instep_model::{DeviceId, NodeIndex};
+use instep_node::{DialId, Incoming, Node};
+use instep_replica::Replica;
+use instep_wire::{ConnId, Now};
+
+use crate::operator::Operator;
+
+pub(crate) enum Process {
+    Node(Box<Node>),
+    Device(Box<Replica>),
+    Operator(Box<Operator>),
+}
+
+/// What a process asks of its machine.
+pub(crate) enum Action {
+    Dial(u64, NodeIndex),
+    Send(ConnId, Bytes),
+    Close(ConnId),
+    Job(Job),
+    Tell(instep_replica::Event),
+    Exit(String),
+}
+
+/// What a machine tells its process.
+#[derive(Debug)]
+pub(crate) enum Input {
+    Connected { conn: ConnId, peer: DeviceId, dial: Option<u64> },
+    DialFailed(u64),
+    Received(ConnId, Bytes),
+    Sent(ConnId, usize),
+    Closed(ConnId),
+    Tick,
+}
+
+fn decoded(frame: Bytes) -> Incoming {
+    instep_node::decode(frame).expect("a node can decode what devices and nodes send it")
+}
+
+impl Process {
+    pub(crate) fn handle(&mut self, input: Input, now: Now) {
+        match self {
+            Self::Node(node) => match input {
+                Input::Connected { conn, peer, dial } => node.connected(conn, peer, dial.map(DialId), now),
+                Input::DialFailed(dial) => node.dial_failed(DialId(dial), now),
+                Input::Received(conn, frame) => node.received(conn, decoded(frame), now),
+                Input::Sent(conn, bytes) => node.sent(conn, bytes, now),
+                Input::Closed(conn) => node.closed(conn, now),
+                Input::Tick => node.tick(now),
+            },
+            Self::Device(replica) => match input {
+                Input::Connected { conn, .. } => replica.connected(conn, now),
+                Input::DialFailed(dial) => replica.closed(ConnId(dial), now),
+                Input::Received(conn, frame) => replica.received(conn, frame, now),
+                Input::Sent(conn, bytes) => replica.sent(conn, bytes, now),
+                Input::Closed(conn) => replica.closed(conn, now),
+                Input::Tick => replica.tick(now),
+            },
+            Self::Operator(operator) => operator.handle(input, now),
+        }
+    }
+
+    pub(crate) fn poll(&mut self, now: Now) -> Option<Action> {
+        Some(match self {
+            Self::Node(node) => match node.poll(now)? {
+                instep_node::Output::Send { conn, frame } => Action::Send(conn, frame),
+                instep_node::Output::Close { conn } => Action::Close(conn),
+                instep_node::Output::Dial { dial, node } => Action::Dial(dial.0, node.index),
+                instep_node::Output::Job(job) => Action::Job(job),
+                instep_node::Output::Fatal(error) => Action::Exit(error.to_string()),
+            },
+            Self::Device(replica) => match replica.poll(now)? {
+                instep_replica::Output::Send { conn, frame } => Action::Send(conn, frame),
+                instep_replica::Output::Close { conn } => Action::Close(conn),
+                instep_replica::Output::Dial { conn, node } => Action::Dial(conn.0, node.index),
+                instep_replica::Output::Job(job) => Action::Job(job),
+                instep_replica::Output::Event(event) => Action::Tell(event),
+            },
+            Self::Operator(operator) => operator.poll()?,
+        })
+    }
+
+    pub(crate) fn next_wake(&self) -> Option<Now> {
+        match self {
+            Self::Node(node) => Some(node.next_wake()),
+            Self::Device(replica) => replica.next_wake(),
+            Self::Operator(operator) => operator.next_wake(),
+        }
+    }
+
+    pub(crate) fn wants_input(&self) -> bool {
+        !matches!(self, Self::Device(replica) if !replica.wants_input())
+    }
+}

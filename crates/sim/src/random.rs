@@ -1,0 +1,380 @@
+//! A run made up from a seed: apps at work, while faults come and go.
+//!
+//! Each seed turns on a random subset of the kinds of fault. With all of them always on, the system would spend its time
+//! down, and never reach the states that need one fault several times over.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use instep_disk::SimDisk;
+use instep_model::{Heads, Role, Selection, TreeId};
+use instep_replica::Target;
+use instep_wire::Now;
+use rand::{
+    Rng,
+    seq::{IndexedRandom, IteratorRandom},
+};
+
+use crate::{
+    Crash, Host, Link, Options, Tablet, World,
+    app::{Body, type_name},
+    machine::Kind,
+    ms,
+};
+
+const TYPES: [&str; 3] = ["order", "photo", "log"];
+
+/// What a run that kept every promise did.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Outcome {
+    /// A hash of every frame and its time. A replay has the same one.
+    pub fingerprint: u64,
+    /// How many changes were saved.
+    pub saved: usize,
+    /// How often each kind of fault struck.
+    pub faults: BTreeMap<String, u64>,
+    /// The simulated time from the end of the faults until all digests agreed.
+    pub converged_in: Duration,
+    /// The simulated time in all.
+    pub lasted: Duration,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Fault {
+    Reset,
+    OneWayCut,
+    Partition,
+    Isolation,
+    Pause,
+    StalledDisk,
+    Crash,
+    CrashAtWrite,
+    ClusterPowerLoss,
+    FailedFsync,
+    FullDisk,
+    WipedNode,
+    RestoredNode,
+    RestoredDevice,
+    CorruptNode,
+    CorruptDevice,
+    LostCursors,
+    RoleChange,
+    MapChange,
+}
+
+/// Each fault, the percentage of seeds that have it, and its weight among the faults of such a seed.
+const FAULTS: [(Fault, u32, u32); 19] = [
+    (Fault::Reset, 50, 4),
+    (Fault::OneWayCut, 50, 4),
+    (Fault::Partition, 50, 4),
+    (Fault::Isolation, 50, 4),
+    (Fault::Pause, 40, 2),
+    (Fault::StalledDisk, 40, 3),
+    (Fault::Crash, 60, 4),
+    (Fault::CrashAtWrite, 60, 4),
+    (Fault::ClusterPowerLoss, 20, 1),
+    (Fault::FailedFsync, 25, 2),
+    (Fault::FullDisk, 25, 2),
+    (Fault::WipedNode, 30, 2),
+    (Fault::RestoredNode, 25, 2),
+    (Fault::RestoredDevice, 15, 1),
+    (Fault::CorruptNode, 10, 1),
+    (Fault::CorruptDevice, 10, 1),
+    (Fault::LostCursors, 40, 3),
+    (Fault::RoleChange, 30, 3),
+    (Fault::MapChange, 20, 2),
+];
+
+type Undo = Box<dyn FnOnce(&mut World)>;
+
+struct Run {
+    world: World,
+    tablets: Vec<Tablet>,
+    faults: Vec<(Fault, u32)>,
+    large_payloads: bool,
+    undos: Vec<(Now, Undo)>,
+    backups: BTreeMap<Host, SimDisk>,
+    struck: BTreeMap<String, u64>,
+}
+
+/// Runs one seed to its end, and panics if a promise is broken. With `trace` it prints all that happens.
+pub fn run_seed(seed: u64, trace: bool) -> Outcome {
+    let nodes = [3, 3, 3, 4, 5][(seed % 5) as usize];
+    let overlay_bytes = [Some(512), Some(2048), Some(8192), None][(seed / 5 % 4) as usize];
+    let usual = instep_node::FeedConfig::default();
+    let usual = match nodes > 3 && seed % 2 == 0 {
+        // So little that owners hand their devices on to relays.
+        true => instep_node::FeedConfig { serve_bytes_per_s: 200, ..usual },
+        false => usual,
+    };
+    let feed = match seed % 3 {
+        0 => usual,
+        1 => instep_node::FeedConfig { frame_bytes: 200, page_bytes: 500, ..usual },
+        _ => instep_node::FeedConfig {
+            frame_bytes: 1,
+            page_bytes: 1,
+            link_bytes: 100,
+            history_bytes: 4096,
+            request_bytes: 2000,
+            ..usual
+        },
+    };
+    let mut run = Run::new(World::new(Options { nodes, overlay_bytes, feed, trace, ..Options::small(seed) }));
+    let steps = run.world.random.random_range(30..160);
+    let fault_percent = run.world.random.random_range(5..30);
+    for _ in 0..steps {
+        if run.chance(fault_percent) {
+            run.strike()
+        } else {
+            run.work()
+        }
+        run.pass_time();
+    }
+    let mut world = run.world;
+    let converged_in = world.settle();
+    if seed.is_multiple_of(7) {
+        world.verify_disks();
+    }
+    let (fingerprint, saved) = (world.wiretap.fingerprint, world.record.saved.len());
+    Outcome { fingerprint, saved, faults: run.struck, converged_in, lasted: world.now }
+}
+
+impl Run {
+    fn new(mut world: World) -> Self {
+        let faults = FAULTS.into_iter().filter(|(_, percent, _)| world.random.random_ratio(*percent, 100));
+        let faults = faults.map(|(fault, _, weight)| (fault, weight)).collect();
+        let large_payloads = world.random.random_ratio(1, 3);
+        let (tablets, undos, backups, struck) = Default::default();
+        let mut run = Self { world, tablets, faults, large_payloads, undos, backups, struck };
+        let spaces: Vec<_> = (0..run.pick(&[1, 1, 2])).map(|_| run.world.create_space()).collect();
+        let devices: Vec<_> = (0..run.pick(&[2, 3, 3, 4])).map(|_| run.world.add_device(spaces[0]).host).collect();
+        for space in spaces {
+            let tablets: Vec<_> = devices.iter().map(|&host| Tablet { host, space }).collect();
+            let grant = run.world.grant(&tablets, Some(Role::Writer));
+            run.world.wait_saved(grant);
+            run.tablets.extend(tablets);
+        }
+        for host in run.world.nodes.clone().into_iter().chain(devices) {
+            run.shape(host);
+        }
+        // The first tablet joins later, when there is something to catch up on.
+        for tablet in run.tablets.clone().into_iter().skip(1) {
+            run.select(tablet);
+        }
+        run
+    }
+
+    fn chance(&mut self, percent: u32) -> bool {
+        self.world.random.random_ratio(percent, 100)
+    }
+
+    fn pick<T: Copy>(&mut self, among: &[T]) -> T {
+        *among.choose(&mut self.world.random).expect("something to pick from")
+    }
+
+    /// A time of up to one of these numbers of milliseconds.
+    fn up_to(&mut self, scales_ms: &[u64]) -> Duration {
+        let scale = self.pick(scales_ms);
+        self.world.jitter(0..scale * 1000 + 1)
+    }
+
+    /// Gives a machine its own link, disk speed and clock.
+    fn shape(&mut self, host: Host) {
+        let is_node = self.world.nodes.contains(&host);
+        let link = Link {
+            delay: self.up_to(if is_node { &[1, 1, 10] } else { &[1, 10, 60] }),
+            jitter: self.up_to(&[0, 2, 20]),
+            bits_per_second: self.pick(if is_node { &[100, 10_000] } else { &[2, 20, 1000] }) * 1_000_000,
+        };
+        let (job_time, new_beat) = (self.up_to(&[1, 5, 50]), ms(self.pick(&[50, 300, 1000])));
+        let wall_clock_ms = self.pick(&[0, 1_800_000_000_000, 1_800_086_400_000]);
+        let machine = &mut self.world.machines[host.0];
+        (machine.link, machine.job_time, machine.wall_clock_ms) = (link, job_time, wall_clock_ms);
+        if let Kind::Device { beat, .. } = &mut machine.kind {
+            *beat = new_beat;
+        }
+    }
+
+    fn pass_time(&mut self) {
+        let pause = self.up_to(&[0, 1, 1, 10, 10, 50, 50, 200, 200, 1000, 2000]);
+        self.world.run_for(pause);
+        let now = self.world.now;
+        self.undos.extract_if(.., |(at, _)| *at <= now).for_each(|(_, undo)| undo(&mut self.world));
+        self.world.note_recovery();
+        self.world.retire_removed_nodes();
+    }
+
+    fn work(&mut self) {
+        let tablet = self.pick(&self.tablets.clone());
+        if !self.world.is_up(tablet) {
+            return;
+        }
+        if self.world.apps.get(&tablet).is_none_or(|app| app.selection().is_none()) {
+            return if self.chance(25) {
+                self.select(tablet)
+            };
+        }
+        // Calls may fail here, for a full disk or an object that is not held. A failed call must then change nothing.
+        match (self.world.random.random_range(0..100), self.some_object(tablet)) {
+            (0..8, _) => self.select(tablet),
+            (8..18, _) => drop(self.world.start_sync(tablet)),
+            (18..21, _) => self.world.check_device(tablet),
+            (21..23, _) => self.look_at_a_node(tablet),
+            (23..26, Some(object)) => {
+                let pinned = self.chance(70);
+                let result = self.world.call(tablet, |replica, now| replica.pin(tablet.space, object, pinned, now));
+                self.world.trace(tablet.host, format_args!("PIN {object:?} {pinned}: {result:?}"));
+            }
+            (26..28, Some(object)) => {
+                drop(self.world.call(tablet, |replica, now| replica.want(tablet.space, object, now)))
+            }
+            (28..70, Some(object)) => self.edit(tablet, object),
+            _ => {
+                let (ty, body) = (type_name(self.pick(&TYPES)), self.some_body());
+                drop(self.world.write(tablet, Target::Create(ty), body));
+            }
+        }
+    }
+
+    fn look_at_a_node(&mut self, tablet: Tablet) {
+        let node = self.pick(&self.world.owners(tablet.space));
+        if self.world.is_up(node) {
+            let index = self.world.node_index(node, tablet.space);
+            assert!(index.is_ok() || self.world.machines[node.0].corrupted, "a node cannot scan its index: {index:?}");
+        }
+    }
+
+    fn select(&mut self, tablet: Tablet) {
+        let types = TYPES.into_iter().filter(|_| self.chance(65)).map(type_name).collect();
+        let selection = if self.chance(15) { Selection::All } else { types };
+        drop(self.world.try_select(tablet, selection));
+    }
+
+    /// Half the time the object with the most changes, so that edits collide.
+    fn some_object(&mut self, tablet: Tablet) -> Option<TreeId> {
+        let hot = self.chance(50);
+        let trees =
+            self.world.record.trees.iter().filter(|(_, tree)| tree.space == tablet.space && !tree.ty.is_members());
+        let tree =
+            if hot { trees.max_by_key(|(_, tree)| tree.changes.len()) } else { trees.choose(&mut self.world.random) };
+        tree.map(|(id, _)| *id)
+    }
+
+    fn some_body(&mut self) -> Body {
+        let size = match self.world.random.random_range(0..100) {
+            0..10 if self.large_payloads => Some(self.pick(&[16_384, 16_385, 20_000, 20_000, 131_072, 270_000])),
+            10..20 => Some(self.world.random.random_range(0..2000)),
+            _ => None,
+        };
+        self.world.invent(size)
+    }
+
+    fn edit(&mut self, tablet: Tablet, object: TreeId) {
+        let earlier = self.pick(&self.world.record.trees[&object].changes.clone());
+        let parents = self.chance(10).then(|| Heads::one(earlier));
+        let body = if self.chance(3) { Body::Tombstone } else { self.some_body() };
+        drop(self.world.write(tablet, Target::Append { object, parents }, body));
+    }
+
+    fn later(&mut self, undo: impl FnOnce(&mut World) + 'static) {
+        let at = self.world.now + self.up_to(&[20, 500, 3000, 8000, 20_000]);
+        self.undos.push((at, Box::new(undo)));
+    }
+
+    fn cut_for_a_while(&mut self, directions: Vec<(Host, Host)>) {
+        directions.iter().for_each(|&(from, to)| self.world.set_cut(from, to, true));
+        self.later(|world| directions.into_iter().for_each(|(from, to)| world.set_cut(from, to, false)));
+    }
+
+    fn strike(&mut self) {
+        let Ok(&(fault, _)) = self.faults.choose_weighted(&mut self.world.random, |(_, weight)| *weight) else {
+            return;
+        };
+        let nodes: Vec<_> =
+            self.world.nodes.iter().copied().filter(|node| !self.world.machines[node.0].retired).collect();
+        let (node, other, tablet) = (self.pick(&nodes), self.pick(&nodes), self.pick(&self.tablets.clone()));
+        let host = self.pick(&[node, node, tablet.host]);
+        let how = self.pick(&[Crash::Kill, Crash::PowerLoss, Crash::PowerLoss, Crash::WorstPowerLoss]);
+        let downtime = self.up_to(&[1, 200, 2000, 10_000]);
+        match fault {
+            Fault::Reset => {
+                let peer = self.pick(&[None, Some(other)]);
+                self.world.drop_connections(host, peer);
+            }
+            Fault::OneWayCut => {
+                let direction = self.pick(&[(host, other), (other, host)]);
+                self.cut_for_a_while(vec![direction]);
+            }
+            Fault::Partition => self.cut_for_a_while(vec![(host, other), (other, host)]),
+            Fault::Isolation => {
+                self.cut_for_a_while(nodes.iter().flat_map(|&node| [(host, node), (node, host)]).collect())
+            }
+            Fault::Pause => {
+                self.world.set_paused(host, true);
+                self.later(move |world| world.set_paused(host, false));
+            }
+            Fault::StalledDisk => {
+                self.world.set_disk_stalled(host, true);
+                self.later(move |world| world.set_disk_stalled(host, false));
+            }
+            Fault::Crash => self.world.crash_for(host, how, downtime),
+            Fault::CrashAtWrite if self.world.disk(host).has_crashed() => return,
+            Fault::CrashAtWrite => {
+                let writes = self.world.random.random_range(0..16);
+                self.world.crash_after_writes(host, writes, how, downtime);
+            }
+            Fault::ClusterPowerLoss => {
+                for node in nodes {
+                    let downtime = self.up_to(&[100, 3000]);
+                    self.world.crash_for(node, Crash::PowerLoss, downtime);
+                }
+            }
+            Fault::FailedFsync => {
+                let count = self.pick(&[1, 1, 3]);
+                self.world.trace(host, format_args!("WILL FAIL {count} fsyncs"));
+                self.world.disk(host).fail_syncs(count);
+            }
+            Fault::FullDisk => {
+                let free = self.pick(&[0, 100, 3000, 50_000]);
+                self.world.set_free_bytes(host, Some(free));
+                self.later(move |world| world.set_free_bytes(host, None));
+            }
+            Fault::WipedNode | Fault::RestoredNode | Fault::CorruptNode if !self.world.may_lose_data(node) => return,
+            Fault::WipedNode => {
+                self.world.wipe(node);
+                self.world.crash_for(node, how, downtime);
+            }
+            Fault::RestoredNode | Fault::RestoredDevice => {
+                let host = if fault == Fault::RestoredNode { node } else { tablet.host };
+                let Some(backup) = self.backups.get(&host) else {
+                    let hosts = nodes.into_iter().chain(self.tablets.iter().map(|tablet| tablet.host));
+                    return self.backups.extend(hosts.map(|host| (host, self.world.disk(host).snapshot())));
+                };
+                self.world.restore(host, backup, true);
+                self.world.crash_for(host, how, downtime);
+            }
+            Fault::CorruptNode => self.world.flip_random_byte(node),
+            Fault::CorruptDevice => self.world.flip_random_byte(tablet),
+            Fault::LostCursors if !self.world.is_up(tablet) => return,
+            Fault::LostCursors => {
+                self.world.trace(tablet.host, format_args!("FORGETS CURSORS"));
+                drop(self.world.call(tablet, |replica, now| replica.forget_cursors(now)));
+                self.world.drop_connections(tablet, None);
+            }
+            Fault::RoleChange => {
+                let role = self.pick(&[None, None, Some(Role::Reader), Some(Role::Writer)]);
+                let is_writer = self.world.record.role(tablet) == Some(Role::Writer);
+                self.world.grant(&[tablet], if is_writer { role } else { Some(Role::Writer) });
+            }
+            Fault::MapChange if !self.world.is_map_in_force() => return,
+            Fault::MapChange => {
+                let add = self.world.map().nodes.len() == 3 || self.chance(50);
+                let listed: Vec<_> = self.world.map().nodes.iter().map(|node| usize::from(node.index)).collect();
+                let leaver = (!add || self.chance(50)).then(|| self.pick(&listed)).map(|index| self.world.nodes[index]);
+                if let Some(new) = self.world.change_map(add, leaver) {
+                    self.shape(new);
+                }
+            }
+        }
+        *self.struck.entry(format!("{fault:?}")).or_default() += 1;
+    }
+}

@@ -1,0 +1,133 @@
+//! The world's own account of what was written and what was called saved. It takes nothing from the product's digests.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use instep_model::{ChangeId, Heads, Role, Signature, SpaceId, TreeId, TypeName};
+
+use crate::{Host, Tablet};
+
+/// One change that somebody made.
+#[derive(Debug)]
+pub(crate) struct Written {
+    pub(crate) author: Tablet,
+    pub(crate) tree: TreeId,
+    pub(crate) parents: Heads,
+    /// `None` for a membership edit.
+    pub(crate) payload: Option<Bytes>,
+    /// How many changes were saved when it was made.
+    pub(crate) saved_before: usize,
+    /// Its author was told that it is durable, so it has to end up saved or refused.
+    pub(crate) required: bool,
+    /// Learnt when it is first offered.
+    pub(crate) signature: Option<Signature>,
+    /// Its author's right to write was known to be gone when it was first offered, after this many role changes.
+    pub(crate) forbidden_at: Option<usize>,
+    /// Its place in [`Record::saved`].
+    pub(crate) saved: Option<usize>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Tree {
+    pub(crate) space: SpaceId,
+    pub(crate) ty: TypeName,
+    pub(crate) changes: Vec<ChangeId>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Record {
+    pub(crate) changes: BTreeMap<ChangeId, Written>,
+    pub(crate) trees: BTreeMap<TreeId, Tree>,
+    /// The changes that a node has called saved or shown, in that order.
+    pub(crate) saved: Vec<ChangeId>,
+    /// Each tablet's roles, oldest first, with the membership changes that gave them.
+    pub(crate) roles: BTreeMap<Tablet, Vec<(ChangeId, Option<Role>)>>,
+    /// The first value that any device showed for these held heads.
+    pub(crate) values: BTreeMap<Vec<ChangeId>, (bool, serde_json::Value)>,
+    /// The one node that has lost data and is not yet known to have it back.
+    pub(crate) lossy_node: Option<Host>,
+    /// The whole cluster went back to a backup, so "saved" promises nothing about what came after it.
+    pub(crate) cluster_restored: bool,
+}
+
+impl Record {
+    pub(crate) fn add(
+        &mut self,
+        author: Tablet,
+        ty: &TypeName,
+        (tree, id, parents): (TreeId, ChangeId, Heads),
+        payload: Option<Bytes>,
+    ) -> &mut Written {
+        self.changes.entry(id).or_insert_with(|| {
+            let new_tree = || Tree { space: author.space, ty: ty.clone(), changes: Vec::new() };
+            self.trees.entry(tree).or_insert_with(new_tree).changes.push(id);
+            let saved_before = self.saved.len();
+            let (required, signature, forbidden_at, saved) = Default::default();
+            Written { author, tree, parents, payload, saved_before, required, signature, forbidden_at, saved }
+        })
+    }
+
+    /// `heads` and all their ancestors but the root. Panics if one of them is not a change of `tree`.
+    pub(crate) fn history(&self, tree: TreeId, heads: &[ChangeId]) -> BTreeSet<ChangeId> {
+        let (mut history, mut next) = (BTreeSet::new(), heads.to_vec());
+        while let Some(id) = next.pop() {
+            if id != tree.as_change() && history.insert(id) {
+                let change = self.changes.get(&id).filter(|change| change.tree == tree);
+                next.extend(change.unwrap_or_else(|| panic!("nobody wrote {id:?} to {tree:?}")).parents.iter());
+            }
+        }
+        history
+    }
+
+    /// The heads of a tree's saved changes.
+    pub(crate) fn saved_heads(&self, tree: TreeId) -> Heads {
+        let saved = self.trees[&tree].changes.iter().filter(|id| self.changes[id].saved.is_some());
+        let parents: BTreeSet<_> = saved.clone().flat_map(|id| self.changes[id].parents.iter()).collect();
+        saved.filter(|id| !parents.contains(id)).copied().collect()
+    }
+
+    /// Notes that a change is saved, and so are its ancestors. Returns those for which that is news.
+    pub(crate) fn save(&mut self, id: ChangeId) -> Vec<ChangeId> {
+        let (known, mut next) = (self.saved.len(), vec![id]);
+        while let Some(id) = next.pop() {
+            if let Some(change) = self.changes.get_mut(&id).filter(|change| change.saved.is_none()) {
+                change.saved = Some(self.saved.len());
+                self.saved.push(id);
+                next.extend(change.parents.iter());
+            }
+        }
+        self.saved[known..].to_vec()
+    }
+
+    pub(crate) fn roles_of(&self, tablet: Tablet) -> &[(ChangeId, Option<Role>)] {
+        self.roles.get(&tablet).map_or(&[], Vec::as_slice)
+    }
+
+    /// The role that the operator last asked for, saved or not.
+    pub(crate) fn role(&self, tablet: Tablet) -> Option<Role> {
+        self.roles_of(tablet).last()?.1
+    }
+
+    /// If the tablet has less than `role`, how many changes had been saved when that became certain.
+    pub(crate) fn lacks_since(&self, tablet: Tablet, role: Role) -> Option<usize> {
+        match self.roles_of(tablet).last() {
+            None => Some(0),
+            Some((change, given)) => self.changes[change].saved.filter(|_| *given < Some(role)).map(|place| place + 1),
+        }
+    }
+
+    /// Whether the tablet has been a writer from before it made `change` until now.
+    pub(crate) fn was_always_allowed(&self, change: &Written) -> bool {
+        let roles = self.roles_of(change.author);
+        roles.iter().all(|(_, role)| *role >= Some(Role::Writer))
+            && roles.first().and_then(|(id, _)| self.changes[id].saved).is_some_and(|place| place < change.saved_before)
+    }
+
+    /// Stops requiring a device's unsaved writes, because its disk has lost them.
+    pub(crate) fn excuse(&mut self, host: Host) {
+        self.changes
+            .values_mut()
+            .filter(|change| change.author.host == host)
+            .for_each(|change| change.required = false);
+    }
+}

@@ -1,0 +1,180 @@
+//! The end of a run: the faults stop, and everything has to come to rest in the state that the record says.
+
+use std::{collections::BTreeMap, fmt::Write, time::Duration};
+
+use instep_model::{Digest, Heads, SetHash, SpaceId, TreeId, TypeName, space_digest};
+use instep_replica::SaveState;
+
+use crate::{Crash, Host, Tablet, World, secs, world::OPERATOR};
+
+/// The promise: identical digests this long after the faults end and the writes stop.
+const CONVERGENCE: Duration = secs(60);
+
+impl World {
+    /// Ends the faults, and checks that digests agree within 60 s, that content follows, and that every replica then
+    /// has exactly the saved changes. Returns how long the digests took.
+    #[track_caller]
+    pub fn settle(&mut self) -> Duration {
+        self.trace(OPERATOR, format_args!("SETTLE"));
+        self.end_faults();
+        let took = self.wait_until("all digests agree and all writes are decided", CONVERGENCE, |world| {
+            world.is_map_in_force() && world.undecided_write().is_none() && world.digests_agree()
+        });
+        self.wait_until("all replicas have their content", CONVERGENCE, |world| world.is_at_rest());
+        self.note_recovery();
+        self.retire_removed_nodes();
+        self.spaces.clone().into_iter().for_each(|space| self.check_space(space));
+        took
+    }
+
+    /// The tablets that have joined `space` and may read it.
+    fn readers(&self, space: SpaceId) -> Vec<Tablet> {
+        let joined = self.apps.iter().filter(|(tablet, app)| tablet.space == space && app.selection().is_some());
+        joined.map(|(tablet, _)| *tablet).filter(|tablet| self.record.role(*tablet).is_some()).collect()
+    }
+
+    fn undecided_write(&self) -> Option<instep_model::ChangeId> {
+        let mut open = self.record.changes.iter().filter(|(_, change)| change.required && change.saved.is_none());
+        let undecided = open.find(|(id, change)| {
+            let state = self.try_replica(change.author.host).map(|device| device.save_state(change.author.space, **id));
+            let is_lost =
+                self.machines[change.author.host.0].corrupted && !matches!(state, Some(Ok(SaveState::Unsaved)));
+            !is_lost && !matches!(state, Some(Ok(SaveState::Refused(_))))
+        });
+        undecided.map(|(id, _)| *id)
+    }
+
+    fn digests_agree(&self) -> bool {
+        self.spaces.iter().all(|&space| {
+            let of_nodes = self.owners(space).map(|node| Some(self.try_node(node)?.space(space)?.digest));
+            let of_tablet = |tablet: Tablet| self.try_replica(tablet.host)?.digest(space).ok();
+            let mut all = of_nodes.into_iter().chain(self.readers(space).into_iter().map(of_tablet));
+            all.all(|digest| digest.is_some() && digest == of_nodes[0])
+        })
+    }
+
+    fn is_at_rest(&self) -> bool {
+        let node_rests = |node: Host| {
+            self.try_node(node).map(|node| node.status()).is_some_and(|status| {
+                status.ready
+                    && !status.recovering
+                    && status.unsaved + status.missing_payloads + status.damaged_trees == 0
+            })
+        };
+        let tablet_rests = |tablet: Tablet| {
+            let status = self.try_replica(tablet.host).map(|replica| replica.status(tablet.space, self.clock(tablet)));
+            matches!(status, Some(Ok(status)) if status.in_step)
+        };
+        self.digests_agree()
+            && self.spaces.iter().all(|&space| {
+                self.owners(space).into_iter().all(node_rests) && self.readers(space).into_iter().all(tablet_rests)
+            })
+    }
+
+    fn check_space(&mut self, space: SpaceId) {
+        let mut indexes = Vec::new();
+        for node in self.owners(space) {
+            match self.node_index(node, space) {
+                Ok(index) => {
+                    indexes.push((node, index.into_iter().map(|(ty, stub)| (stub.id, (ty, stub.known))).collect()))
+                }
+                Err(error) => assert!(self.machines[node.0].corrupted, "{} cannot scan: {error}", self.name(node)),
+            }
+        }
+        let mut expected: Index = indexes.first().map(|(_, index)| Clone::clone(index)).expect("one node is sound");
+        if !self.record.cluster_restored {
+            let trees = self.record.trees.iter().filter(|(_, tree)| tree.space == space);
+            expected = trees.map(|(id, tree)| (*id, (tree.ty.clone(), self.record.saved_heads(*id)))).collect();
+            expected.retain(|_, (_, heads)| !heads.is_empty());
+        }
+        for (node, index) in &indexes {
+            self.check_index(*node, index, &expected);
+            assert_eq!(self.node(*node).space(space).map(|status| status.digest), Some(digest_of(&expected)));
+        }
+        expected.retain(|_, (ty, _)| !ty.is_members());
+        for tablet in self.readers(space) {
+            self.check_device(tablet);
+            match self.list(tablet) {
+                Ok(entries) => {
+                    let index = entries.into_iter().map(|entry| (entry.id, (entry.ty, entry.heads))).collect();
+                    self.check_index(tablet.host, &index, &expected);
+                }
+                Err(error) => assert!(self.machines[tablet.host.0].corrupted, "cannot list: {error}"),
+            }
+        }
+    }
+
+    fn check_index(&self, host: Host, index: &Index, expected: &Index) {
+        for tree in index.keys().chain(expected.keys()) {
+            assert_eq!(
+                index.get(tree),
+                expected.get(tree),
+                "{} ends with the wrong heads for {tree:?}",
+                self.name(host)
+            );
+        }
+    }
+
+    /// Cuts the power everywhere, and has the product's own `verify` check each disk that was not harmed on purpose.
+    pub fn verify_disks(&mut self) {
+        for host in (1..self.machines.len()).map(Host) {
+            if !self.machines[host.0].corrupted && !self.machines[host.0].retired {
+                assert_eq!(self.verify_disk(host), [""; 0], "the disk of {} is not sound", self.name(host));
+            }
+        }
+    }
+
+    /// Cuts a machine's power, and returns the problems that `verify` finds on its disk.
+    pub fn verify_disk(&mut self, host: impl Into<Host>) -> Vec<String> {
+        let host = host.into();
+        self.crash(host, Crash::PowerLoss);
+        let disk = self.disk(host).shared();
+        let report = match self.nodes.contains(&host) {
+            true => instep_node::verify(disk).map_err(|error| error.to_string()),
+            false => instep_replica::verify(disk).map_err(|error| error.to_string()),
+        };
+        report.map_or_else(|error| vec![error], |report| report.problems)
+    }
+
+    /// The state of every machine, for a person who is looking into a failure.
+    pub(crate) fn describe(&self) -> String {
+        let mut text = format!("at {:?}; an undecided write: {:?}\n", self.now, self.undecided_write());
+        for (host, machine) in
+            self.machines.iter().enumerate().skip(1).take(12).map(|(at, machine)| (Host(at), machine))
+        {
+            let _ = write!(
+                text,
+                "{} (corrupted {}, last error {:?}):",
+                machine.name, machine.corrupted, machine.last_error
+            );
+            if let Some(node) = self.try_node(host) {
+                let status = node.status();
+                let transition = status.transition.as_ref().map(|step| (step.sealed, &step.waiting_for));
+                let flags = (status.ready, status.recovering, status.storage_full, &status.awaited);
+                let queues = (status.unsaved, status.missing_payloads, status.damaged_trees);
+                let _ =
+                    write!(text, " ready, recovering, full, awaited {flags:?}; unsaved, payloads, damaged {queues:?};");
+                let _ = write!(text, " map {} {transition:?}; {:?}", status.map.version, node.spaces());
+            }
+            for &space in &self.spaces {
+                let status = self.try_replica(host).and_then(|replica| replica.status(space, self.clock(host)).ok());
+                let Some(status) = status else { continue };
+                let flags =
+                    (status.in_step, status.index_complete, status.storage_full, status.unsaved, status.refused);
+                let _ = write!(text, "\n  {space:?} {:?} {:?} {:?}", status.digest, status.link, status.counts);
+                let role = self.record.role(Tablet { host, space });
+                let _ = write!(text, " in step, complete, full, unsaved, refused {flags:?} {role:?}");
+            }
+            text.push('\n');
+        }
+        text
+    }
+}
+
+type Index = BTreeMap<TreeId, (TypeName, Heads)>;
+
+fn digest_of(index: &Index) -> Digest {
+    let mut types = BTreeMap::<_, SetHash>::new();
+    index.iter().for_each(|(tree, (ty, heads))| types.entry(ty.clone()).or_default().insert(tree, heads));
+    space_digest(types.into_iter().map(|(ty, hash)| (ty, hash.digest())))
+}

@@ -1,0 +1,123 @@
+//! Listens to every frame: to learn what was offered and called saved, to count traffic, and to fingerprint the run.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use instep_model::{Role, SpaceId, codec::Reader};
+use instep_wire::{Fetch, Record, ToDevice, ToNode, Verdict, decode, encode, limits};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::{Host, World, world::OPERATOR};
+
+/// What one device has sent and been sent, over all its restarts.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Traffic {
+    /// Bytes of frames to it.
+    pub bytes_down: usize,
+    /// Bytes of frames from it.
+    pub bytes_up: usize,
+    /// Its comparison and listing requests.
+    pub comparisons: usize,
+    /// Its requests for content.
+    pub pulls: usize,
+}
+
+type Lie = Box<dyn FnMut(&mut ToDevice)>;
+
+#[derive(Default)]
+pub(crate) struct Wiretap {
+    pub(crate) fingerprint: u64,
+    traffic: BTreeMap<Host, Traffic>,
+    pub(crate) lies: BTreeMap<Host, Lie>,
+}
+
+impl World {
+    /// A device's traffic so far.
+    pub fn traffic(&self, host: impl Into<Host>) -> Traffic {
+        self.wiretap.traffic.get(&host.into()).copied().unwrap_or_default()
+    }
+
+    /// Lets `rewrite` see and alter each message to a device, as a lying node could, until [`World::end_faults`].
+    pub fn intercept(&mut self, host: impl Into<Host>, rewrite: impl FnMut(&mut ToDevice) + 'static) {
+        self.wiretap.lies.insert(host.into(), Box::new(rewrite));
+    }
+
+    /// Takes note of a frame that is being sent, and returns the frame that is to arrive.
+    pub(crate) fn overhear(&mut self, from: Host, to: Host, frame: Bytes) -> Bytes {
+        self.wiretap.fingerprint = xxh3_64_with_seed(&frame, self.wiretap.fingerprint ^ self.now.as_nanos() as u64);
+        assert!(frame.len() <= limits::FRAME_BYTES, "{} sent a frame of {} bytes", self.name(from), frame.len());
+        if frame.is_empty() {
+            return frame;
+        }
+        match (self.nodes.contains(&from), self.nodes.contains(&to)) {
+            (true, true) if self.options.trace => {
+                self.trace(from, format_args!("-> {} {:?}", self.name(to), instep_node::decode(frame.clone())));
+            }
+            (true, true) => {}
+            (true, false) => return self.overhear_node(from, to, frame),
+            (false, _) => self.overhear_device(from, to, &frame),
+        }
+        frame
+    }
+
+    fn overhear_node(&mut self, node: Host, device: Host, frame: Bytes) -> Bytes {
+        let mut message: ToDevice = decode(&frame).expect("a node's frames can be decoded");
+        self.trace(node, format_args!("-> {} {message:?}", self.name(device)));
+        self.wiretap.traffic.entry(device).or_default().bytes_down += frame.len();
+        if let ToDevice::Verdicts { verdicts, .. } = &message {
+            for (change, verdict) in verdicts {
+                match verdict {
+                    Verdict::Saved => self.note_saved(*change, node),
+                    Verdict::Refused(why) => self.check_refusal(*change, *why, node),
+                    Verdict::ParentMissing | Verdict::Unavailable => {}
+                }
+            }
+        }
+        let Some(lie) = self.wiretap.lies.get_mut(&device) else { return frame };
+        lie(&mut message);
+        encode(&message)
+    }
+
+    fn overhear_device(&mut self, device: Host, node: Host, frame: &Bytes) {
+        assert!(
+            frame.len() <= limits::DEVICE_FRAME_BYTES,
+            "{} sent a frame of {} bytes",
+            self.name(device),
+            frame.len()
+        );
+        let message: ToNode = decode(frame).expect("a device's frames can be decoded");
+        let traffic = self.wiretap.traffic.entry(device).or_default();
+        traffic.bytes_up += frame.len();
+        match &message {
+            ToNode::Offer { space, records } => return self.overhear_offer(device, node, *space, records),
+            ToNode::Fetch { what: Fetch::Compare(_), .. } => traffic.comparisons += 1,
+            ToNode::Fetch { .. } => traffic.pulls += 1,
+            _ => {}
+        }
+        self.trace(device, format_args!("-> {} {message:?}", self.name(node)));
+    }
+
+    fn overhear_offer(&mut self, device: Host, node: Host, space: SpaceId, records: &Bytes) {
+        let mut reader = Reader::sharing(records);
+        while !reader.is_empty() {
+            let change = Record::decode(&mut reader, space).expect("an offer holds records").change;
+            let id = change.id();
+            self.trace(device, format_args!("-> {} offers {id:?} of {:?}", self.name(node), change.tree()));
+            let Some(written) = self.record.changes.get(&id) else {
+                panic!("{} offered {id:?}, from a write that failed", self.name(device))
+            };
+            if written.signature.is_some() {
+                continue;
+            }
+            let author = written.author;
+            let forbidden = device != OPERATOR && self.record.lacks_since(author, Role::Writer).is_some();
+            let forbidden_at = forbidden.then(|| self.record.roles_of(author).len());
+            self.record.changes.entry(id).and_modify(|written| {
+                (written.signature, written.forbidden_at) = (Some(change.signature), forbidden_at);
+            });
+            if device != OPERATOR {
+                self.check_fsynced_before_offered(id, device);
+            }
+        }
+    }
+}

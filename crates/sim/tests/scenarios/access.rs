@@ -1,0 +1,87 @@
+//! Who may read and write, and what a lying node can and cannot do.
+
+use instep_model::Role;
+use instep_replica::{Link, SaveState};
+use instep_sim::{Options, Tablet, ms, secs};
+use instep_wire::ToDevice;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+
+use crate::{cluster, fill};
+
+#[test]
+fn a_device_reads_and_writes_only_what_it_was_granted() {
+    let (mut world, space, _) = cluster(Options::small(1));
+    let other_space = world.create_space();
+    let member = world.join(space, &["order"]);
+    fill(&mut world, member, "order", 3, None);
+    let stranger = Tablet { space, ..world.join(other_space, &["order"]) };
+    let reader = world.add_device(space);
+    let grant = world.grant(&[reader], Some(Role::Reader));
+    world.wait_saved(grant);
+
+    // Neither knows the membership yet, so each takes the write and leaves the decision to the cluster.
+    let writes = [stranger, reader].map(|tablet| {
+        world.select(tablet, &["order"]);
+        (tablet, world.create(tablet, "order").change)
+    });
+    world.run_for(secs(1));
+    world.settle();
+    for (tablet, change) in writes {
+        assert!(matches!(world.replica(tablet).save_state(space, change), Ok(SaveState::Refused(_))));
+    }
+    assert!(matches!(world.status(stranger).link, Link::Denied(_)) && world.list(stranger).unwrap().is_empty());
+    assert_eq!(world.status(reader).counts.present, 3);
+}
+
+#[test]
+fn a_revocation_ends_a_live_session_and_a_new_grant_resumes_it() {
+    let (mut world, space, _) = cluster(Options::small(2));
+    let (writer, tablet) = (world.join(space, &["order"]), world.join(space, &["order"]));
+    world.sync(tablet);
+    let revocation = world.grant(&[tablet], None);
+    world.wait_saved(revocation);
+    fill(&mut world, writer, "order", 3, None);
+    world.wait_until("the session ends", secs(2), |world| matches!(world.status(tablet).link, Link::Denied(_)));
+    assert!(world.list(tablet).unwrap().is_empty());
+    world.grant(&[tablet], Some(Role::Reader));
+    world.settle();
+    assert_eq!(world.status(tablet).counts.present, 3);
+}
+
+/// Heads are not signed, so a liar can give wrong ones, or leave a tree out. It cannot forge content or a type.
+#[test]
+fn a_lying_node_cannot_make_a_device_hold_forged_content_or_skip_a_selected_tree() {
+    for seed in 0..30 {
+        let (mut world, space, _) = cluster(Options::large(seed));
+        let writer = world.join(space, &["order", "photo"]);
+        let orders = fill(&mut world, writer, "order", 5, None);
+        fill(&mut world, writer, "order", 1, Some(20_000));
+        fill(&mut world, writer, "photo", 5, None);
+        let victim = world.join(space, &["order"]);
+        let mut random = SmallRng::seed_from_u64(seed);
+        world.intercept(victim, move |message| match message {
+            ToDevice::Feed { ty, .. } if !ty.is_members() && random.random_ratio(1, 8) => {
+                *ty = "photo".parse().unwrap()
+            }
+            ToDevice::Feed { batch: bytes, .. }
+            | ToDevice::Page { batch: bytes, .. }
+            | ToDevice::Pulled { batch: bytes, .. }
+            | ToDevice::Compared { answer: bytes, .. }
+            | ToDevice::Payload(instep_wire::PayloadMessage::Part { bytes, .. })
+                if !bytes.is_empty() && random.random_ratio(1, 4) =>
+            {
+                let mut forged = bytes.to_vec();
+                forged[random.random_range(0..bytes.len())] ^= 1 << random.random_range(0..8);
+                *bytes = forged.into();
+            }
+            _ => {}
+        });
+        for order in orders.iter().cycle().take(40) {
+            world.edit(writer, *order);
+            world.run_for(ms(200));
+            world.check_content(victim);
+        }
+        world.settle();
+        assert_eq!(world.verify_disk(victim), [""; 0]);
+    }
+}

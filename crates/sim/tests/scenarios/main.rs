@@ -1,0 +1,40 @@
+//! Stories played out in the simulator. Besides what each asserts, the world checks every promise at every step.
+//!
+//! To watch one: `INSTEP_SIM_TRACE=1 cargo test -p instep-sim --test scenarios NAME -- --nocapture`.
+
+mod access;
+mod field_cases;
+mod maps;
+mod recovery;
+mod seeds;
+mod syncing;
+mod traps;
+
+use instep_model::{SpaceId, TreeId};
+use instep_sim::{Host, Link, Options, Tablet, World, ms};
+
+/// A cluster with one space, and that space's owners.
+fn cluster(options: Options) -> (World, SpaceId, [Host; 3]) {
+    let mut world = World::new(options);
+    let space = world.create_space();
+    let owners = world.owners(space);
+    (world, space, owners)
+}
+
+/// A small cluster whose nodes are 20 ms apart, so that a story can step in between two of their messages.
+fn spread_cluster(seed: u64) -> (World, SpaceId, [Host; 3]) {
+    let (mut world, space, owners) = cluster(Options::small(seed));
+    owners.into_iter().for_each(|node| world.set_link(node, Link { delay: ms(10), ..Link::LAN }));
+    (world, space, owners)
+}
+
+/// Has `writer` create and save `count` objects, of so many opaque bytes or else a little JSON.
+fn fill(world: &mut World, writer: Tablet, ty: &str, count: usize, bytes: Option<usize>) -> Vec<TreeId> {
+    let objects = (0..count).map(|_| world.try_create(writer, ty, bytes).unwrap().object).collect();
+    world.sync(writer);
+    objects
+}
+
+fn link(megabits: f64, round_trip_ms: u64) -> Link {
+    Link { delay: ms(round_trip_ms) / 2, jitter: ms(0), bits_per_second: (megabits * 1e6) as u64 }
+}

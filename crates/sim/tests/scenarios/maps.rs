@@ -1,0 +1,63 @@
+//! Adding, removing and replacing nodes.
+
+use instep_sim::{Crash, Options, Tablet, World, ms, secs};
+
+use crate::{cluster, fill};
+
+fn write_until_the_map_is_in_force(world: &mut World, writers: &[Tablet]) {
+    let start = world.now();
+    while !world.is_map_in_force() {
+        for writer in writers {
+            let change = world.create(*writer, "order").change;
+            assert!(world.wait_saved(change) < secs(5));
+        }
+        world.run_for(ms(100));
+        assert!(world.now() - start < secs(60), "the change of map does not end");
+    }
+}
+
+#[test]
+fn every_node_is_replaced_in_turn_while_writes_go_on() {
+    let (mut world, _, first_nodes) = cluster(Options::small(1));
+    let spaces = [(); 4].map(|()| world.create_space());
+    let writers = spaces.map(|space| world.join(space, &["order"]));
+    writers.iter().for_each(|writer| _ = fill(&mut world, *writer, "order", 1, Some(20_000)));
+    world.change_map(true, None);
+    write_until_the_map_is_in_force(&mut world, &writers);
+    for (turn, node) in first_nodes.into_iter().enumerate() {
+        world.change_map(turn > 0, Some(node));
+        write_until_the_map_is_in_force(&mut world, &writers);
+        world.wait_until("the old node has handed over", secs(30), |world| world.node(node).status().removed);
+        if turn < 2 {
+            world.retire_removed_nodes();
+        }
+    }
+    world.settle();
+}
+
+#[test]
+fn a_destroyed_node_is_replaced() {
+    let (mut world, space, [a, ..]) = cluster(Options::small(2));
+    let writer = world.join(space, &["order"]);
+    fill(&mut world, writer, "order", 10, None);
+    let large = world.try_create(writer, "order", Some(200_000)).unwrap().change;
+    world.settle();
+    world.destroy(a);
+    let new = world.change_map(true, Some(a)).unwrap();
+    write_until_the_map_is_in_force(&mut world, &[writer]);
+    world.settle();
+    assert!(world.is_durable_on(large, new));
+}
+
+#[test]
+fn any_one_node_may_crash_at_any_write_of_a_change_of_map() {
+    for (victim, writes) in (0..4).flat_map(|victim| (0..40).step_by(3).map(move |writes| (victim, writes))) {
+        let (mut world, space, [a, b, c]) = cluster(Options::small(writes));
+        let writer = world.join(space, &["order"]);
+        fill(&mut world, writer, "order", 2, None);
+        let d = world.change_map(true, Some(a)).unwrap();
+        world.crash_after_writes([a, b, c, d][victim], writes, Crash::PowerLoss, secs(2));
+        write_until_the_map_is_in_force(&mut world, &[writer]);
+        world.settle();
+    }
+}

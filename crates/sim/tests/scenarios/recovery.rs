@@ -1,0 +1,159 @@
+//! Lost, old and damaged disks.
+
+use instep_model::Heads;
+use instep_sim::{Crash, Options, ms, secs};
+use instep_store::{Half, Harm};
+
+use crate::{cluster, fill};
+
+#[test]
+fn saving_stalls_only_briefly_when_any_node_dies_or_freezes() {
+    for (victim, freezes) in (0..3).flat_map(|victim| [(victim, false), (victim, true)]) {
+        let (mut world, space, owners) = cluster(Options::small(1));
+        let writer = world.join(space, &["order"]);
+        world.sync(writer);
+        if freezes {
+            world.set_paused(owners[victim], true)
+        } else {
+            world.crash(owners[victim], Crash::Kill)
+        }
+        for _ in 0..30 {
+            let change = world.create(writer, "order").change;
+            assert!(world.wait_saved(change) <= if freezes { ms(2500) } else { secs(1) });
+            world.run_for(ms(200));
+        }
+        assert!(world.settle() <= secs(5));
+    }
+}
+
+#[test]
+fn a_cluster_that_lost_all_power_comes_back_unattended() {
+    let (mut world, space, owners) = cluster(Options::small(2));
+    let writer = world.join(space, &["order"]);
+    fill(&mut world, writer, "order", 20, None);
+    world.wipe(writer);
+    owners.into_iter().for_each(|node| world.crash(node, Crash::WorstPowerLoss));
+    world.start(owners[1]);
+    world.start(owners[2]);
+    let reader = world.join(space, &["order"]);
+    world.sync(reader);
+    assert_eq!(world.status(reader).counts.present, 20);
+    world.settle();
+    world.verify_disks();
+}
+
+#[test]
+fn each_node_in_turn_can_lose_its_disk() {
+    let (mut world, space, owners) = cluster(Options::small(3));
+    let writer = world.join(space, &["order"]);
+    fill(&mut world, writer, "order", 20, None);
+    fill(&mut world, writer, "order", 2, Some(200_000));
+    world.wipe(writer);
+    for node in owners {
+        world.wipe(node);
+        world.settle();
+    }
+    let reader = world.join(space, &["order"]);
+    world.settle();
+    assert_eq!(world.status(reader).counts.present, 22);
+}
+
+#[test]
+fn a_node_on_an_old_disk_is_found_out_by_its_peers_even_without_the_flag() {
+    let (mut world, space, [a, b, c]) = cluster(Options::small(4));
+    let (writer, reader) = (world.join(space, &["order"]), world.join(space, &["order"]));
+    let backup = world.disk(a).snapshot();
+    fill(&mut world, writer, "order", 5, None);
+    world.settle();
+    world.separate(c, &[a, b]);
+    world.isolate(reader);
+    fill(&mut world, writer, "order", 5, None);
+
+    world.restore(a, &backup, false);
+    world.heal();
+    world.isolate(b);
+    world.reach_only(reader, a);
+    world.start(a);
+    assert_eq!(world.try_sync(reader, secs(30)), None);
+    assert!(world.node(a).status().recovering);
+    world.settle();
+}
+
+#[test]
+fn a_cluster_restored_from_a_backup_is_refilled_by_its_devices() {
+    let (mut world, space, _) = cluster(Options::small(5));
+    let [writer, holder, skipper] = [&["order"][..], &["order"], &[]].map(|types| world.join(space, types));
+    let old = fill(&mut world, writer, "order", 5, None);
+    world.settle();
+    let backup = world.back_up_cluster();
+    let edit = world.edit(writer, old[0]);
+    fill(&mut world, writer, "order", 5, None);
+    fill(&mut world, writer, "order", 1, Some(200_000));
+    world.settle();
+    let digest = world.status(writer).digest;
+
+    world.wipe(writer);
+    world.restore_cluster(&backup);
+    world.settle();
+    assert_eq!([world.status(holder).digest, world.status(skipper).digest], [digest; 2]);
+    let newcomer = world.join(space, &["order"]);
+    world.settle();
+    assert_eq!((world.status(newcomer).counts.present, world.heads(newcomer, old[0])), (11, Heads::one(edit)));
+}
+
+#[test]
+fn a_device_restored_from_a_copy_gets_its_own_later_writes_back() {
+    let (mut world, space, _) = cluster(Options::small(6));
+    let tablet = world.join(space, &["order"]);
+    let object = fill(&mut world, tablet, "order", 1, None)[0];
+    world.isolate(tablet);
+    world.edit(tablet, object);
+    world.run_for(secs(1));
+    let copy = world.disk(tablet).snapshot();
+    let after_copy = world.edit(tablet, object);
+    world.settle();
+
+    world.restore(tablet, &copy, false);
+    world.isolate(tablet);
+    world.start(tablet);
+    let after_restore = world.edit(tablet, object);
+    world.create(tablet, "order");
+    world.settle();
+    assert_eq!(world.heads(tablet, object), Heads::from_iter([after_copy, after_restore]));
+    assert_eq!(world.status(tablet).counts.present, 2);
+}
+
+#[test]
+fn either_half_of_a_stub_and_skip_record_pair_heals_the_other() {
+    let (mut world, space, _) = cluster(Options::large(7));
+    let (writer, tablet) = (world.join(space, &["photo"]), world.join(space, &[]));
+    let photos = fill(&mut world, writer, "photo", 2000, None);
+    world.sync(tablet);
+    for count in [1, 1500] {
+        for (half, harm) in
+            [Half::Stub, Half::SkipRecord].into_iter().flat_map(|half| [(half, Harm::Remove), (half, Harm::Garble)])
+        {
+            let before = world.traffic(tablet).comparisons;
+            world.harm_entries(tablet, &photos[..count], half, harm);
+            world.wait_until("the scrub notices", secs(30), |world| world.traffic(tablet).comparisons > before);
+            world.run_for(secs(30));
+            world.settle();
+            assert_eq!(world.verify_disk(tablet), [""; 0], "{count} {half:?} {harm:?}");
+        }
+    }
+}
+
+#[test]
+fn verify_finds_a_half_written_pair_and_the_next_sync_refills_it() {
+    let (mut world, space, _) = cluster(Options::small(8));
+    let (writer, tablet) = (world.join(space, &["photo"]), world.join(space, &[]));
+    let photos = fill(&mut world, writer, "photo", 20, None);
+    for half in [Half::Stub, Half::SkipRecord] {
+        world.settle();
+        world.harm_entries(tablet, &photos[..3], half, Harm::Remove);
+        assert!(!world.verify_disk(tablet).is_empty());
+        world.settle();
+        assert_eq!(world.status(tablet).counts.skipped, 20);
+        assert_eq!(world.verify_disk(tablet), [""; 0]);
+    }
+}

@@ -1,0 +1,19 @@
+//! The fixed set of random runs.
+
+use instep_sim::run_seed;
+
+#[test]
+fn the_first_seeds_keep_every_promise() {
+    for seed in 0..100 {
+        println!("to replay: cargo run --release -p instep-sim -- --first {seed} --trace");
+        run_seed(seed, false);
+    }
+}
+
+#[test]
+fn a_seed_replays_frame_for_frame() {
+    for seed in 100..110 {
+        assert_eq!(run_seed(seed, false), run_seed(seed, false), "seed {seed}");
+    }
+    assert_ne!(run_seed(100, false).fingerprint, run_seed(101, false).fingerprint);
+}

@@ -1,0 +1,150 @@
+//! Comparing, widening and narrowing.
+
+use instep_model::Role;
+use instep_replica::{Error, State};
+use instep_sim::{Crash, Options, ms, secs};
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
+
+use crate::{cluster, fill, link};
+
+#[test]
+fn a_comparison_without_a_cursor_ends_in_a_few_rounds_at_any_write_rate_and_nothing_more_is_asked() {
+    let (mut world, space, _) = cluster(Options::large(1));
+    let (writer, reader) = (world.join(space, &["photo"]), world.join(space, &[]));
+    let mut photos = fill(&mut world, writer, "photo", 5000, None).into_iter().cycle();
+    world.set_link(reader, link(20.0, 100));
+    world.sync(reader);
+
+    for writes_per_step in [0, 1, 10] {
+        world.isolate(reader);
+        world.drop_connections(reader, None);
+        world.call(reader, |replica, now| replica.forget_cursors(now)).unwrap();
+        photos.by_ref().take(200).for_each(|photo| _ = world.edit(writer, photo));
+        world.sync(writer);
+        world.heal();
+        let mut write_for_10_ms = |world: &mut instep_sim::World| {
+            photos.by_ref().take(writes_per_step).for_each(|photo| _ = world.edit(writer, photo));
+            world.run_for(ms(10));
+        };
+
+        let (before, mut began) = (world.traffic(reader), None);
+        while !world.status(reader).in_step {
+            write_for_10_ms(&mut world);
+            began = began.or((world.traffic(reader).comparisons > before.comparisons).then(|| world.now()));
+            assert!(world.now() < secs(100));
+        }
+        // Five round trips, and the beat that confirms the result.
+        assert!(world.now() - began.expect("the device compared") <= 5 * ms(110) + secs(1));
+
+        let settled = world.traffic(reader);
+        (0..300).for_each(|_| write_for_10_ms(&mut world));
+        let later = world.traffic(reader);
+        assert_eq!((later.comparisons, later.pulls), (settled.comparisons, settled.pulls));
+        assert!(world.status(reader).in_step);
+    }
+    world.settle();
+}
+
+#[test]
+fn through_widening_narrowing_writes_and_crashes_each_selected_tree_is_whole_or_pending() {
+    const TYPES: [&str; 3] = ["a", "b", "c"];
+    for seed in 0..8 {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let (mut world, space, _) = cluster(Options::small(seed));
+        let (writer, tablet) = (world.join(space, &TYPES), world.join(space, &[]));
+        let objects = TYPES.map(|ty| fill(&mut world, writer, ty, 8, Some(3000))).concat();
+        world.set_link(tablet, link(1.0, 20));
+        world.sync(tablet);
+        let mut agreed_while_pending = false;
+        for _ in 0..60 {
+            let ty = TYPES.choose(&mut random).unwrap();
+            match random.random_range(0..6) {
+                0 | 1 => world.select(tablet, &Vec::from_iter(TYPES.into_iter().filter(|_| random.random()))),
+                2 => _ = world.edit(writer, *objects.choose(&mut random).unwrap()),
+                3 => assert!(matches!(world.try_create(tablet, ty, None), Ok(_) | Err(Error::TypeNotSelected(_)))),
+                4 => {
+                    world.crash(tablet, Crash::PowerLoss);
+                    world.start(tablet);
+                }
+                _ => {
+                    // Unlike content, heads are never more than a beat behind.
+                    let digest = |world: &instep_sim::World, tablet| world.status(tablet).digest;
+                    world.wait_until("digests agree", secs(3), |world| digest(world, tablet) == digest(world, writer));
+                    agreed_while_pending |= world.status(tablet).counts.pending > 0;
+                }
+            }
+            world.run_for(ms(random.random_range(0..60)));
+            world.check_device(tablet);
+        }
+        assert!(agreed_while_pending, "seed {seed} never compared digests during a widening");
+        world.settle();
+    }
+}
+
+#[test]
+fn ten_times_more_widening_than_the_nodes_have_room_for_slows_only_the_widening() {
+    const BUDGET_BYTES: usize = 1 << 20;
+    let feed = instep_node::FeedConfig {
+        all_links_bytes: BUDGET_BYTES,
+        page_cache_bytes: BUDGET_BYTES,
+        request_bytes: 8 << 10,
+        ..Default::default()
+    };
+    let (mut world, space, owners) = cluster(Options { feed, ..Options::large(2) });
+    let (writer, bystander) = (world.join(space, &["order", "cad"]), world.join(space, &["order"]));
+    fill(&mut world, writer, "cad", 60, Some(10_000));
+    // Each asks for a page of 160 KiB at the least, and bulk gets half the budget: 3 at a time on each of 3 nodes.
+    let crowd: Vec<_> = (0..100).map(|_| world.add_device(space)).collect();
+    let grant = world.grant(&crowd, Some(Role::Reader));
+    world.wait_saved(grant);
+    for tablet in &crowd {
+        world.set_link(*tablet, link(2.0, 60));
+        world.select(*tablet, &[]);
+    }
+    world.settle();
+    let lag = |world: &mut instep_sim::World| {
+        let made = world.create(writer, "order");
+        world.wait_until("the bystander has it", secs(5), |world| world.heads(bystander, made.object).has(&made.change))
+    };
+    let usual = lag(&mut world);
+
+    crowd.iter().for_each(|tablet| world.select(*tablet, &["cad"]));
+    let start = world.now();
+    while crowd.iter().any(|tablet| world.status(*tablet).counts.pending > 0) {
+        assert!(lag(&mut world) <= 2 * usual + ms(50));
+        assert!(owners.iter().all(|node| world.queued_bytes(*node) <= BUDGET_BYTES));
+        assert!(world.now() - start < secs(120), "some device makes no progress");
+        world.run_for(ms(500));
+    }
+    assert!(world.now() - start > secs(5), "the nodes were not overloaded");
+}
+
+#[test]
+fn a_write_to_an_unselected_type_is_refused_and_a_pin_keeps_one_object_of_it() {
+    let (mut world, space, _) = cluster(Options::small(3));
+    let (writer, tablet) = (world.join(space, &["photo"]), world.join(space, &["order"]));
+    let photos = fill(&mut world, writer, "photo", 2, Some(50_000));
+    world.sync(tablet);
+    assert!(matches!(world.try_create(tablet, "photo", None), Err(Error::TypeNotSelected(_))));
+    world.call(tablet, |replica, now| replica.pin(space, photos[0], true, now)).unwrap();
+    world.edit(writer, photos[0]);
+    world.settle();
+    let states: Vec<_> = photos.iter().map(|photo| world.replica(tablet).entry(space, *photo).unwrap().state).collect();
+    assert_eq!(states, [State::Present, State::Skipped]);
+}
+
+#[test]
+fn narrowing_frees_the_disk_and_keeps_unsaved_writes() {
+    let (mut world, space, _) = cluster(Options::small(4));
+    let (writer, tablet) = (world.join(space, &["photo"]), world.join(space, &["photo"]));
+    fill(&mut world, writer, "photo", 5, Some(200_000));
+    fill(&mut world, writer, "photo", 50, Some(10_000));
+    world.sync(tablet);
+    world.isolate(tablet);
+    let unsaved = world.try_create(tablet, "photo", Some(30_000)).unwrap().change;
+    world.select(tablet, &[]);
+    world.wait_until("the disk is freed", secs(10), |world| world.disk(tablet).used_bytes() < 300_000);
+    world.crash(tablet, Crash::PowerLoss);
+    world.settle();
+    assert!(world.is_saved(unsaved));
+}

@@ -1,0 +1,287 @@
+//! Designs that look simpler and are wrong. Each test is the story in which one of them fails.
+
+use instep_model::{ChangeId, Heads, Role, SpaceId};
+use instep_replica::SaveState;
+use instep_sim::{Crash, Host, Link, Options, Tablet, World, ms, secs};
+
+use crate::{cluster, fill, link, spread_cluster};
+
+/// Leaves a change on `a` and `b` alone, the instant that `a` calls it saved. Its writer is gone, and `c` is cut off.
+fn save_without_c(world: &mut World, space: SpaceId, [a, b, c]: [Host; 3]) -> ChangeId {
+    let writer = world.join(space, &["order"]);
+    world.reach_only(writer, a);
+    world.sync(writer);
+    world.separate(c, &[a, b]);
+    let change = world.create(writer, "order").change;
+    world.wait_saved(change);
+    world.set_cut(a, b, true);
+    world.wipe(writer);
+    assert!(!world.is_durable_on(change, c));
+    change
+}
+
+fn wait_recovered(world: &mut World, node: Host) {
+    world.wait_until("the node has recovered", secs(30), |world| world.node(node).status().ready);
+}
+
+fn moves_to(world: &mut World, tablet: Tablet, node: Host) {
+    world.reach_only(tablet, node);
+    world.call(tablet, |replica, now| replica.wake(now));
+}
+
+#[test]
+fn an_owner_that_missed_a_revocation_logs_nothing_on_its_own_word() {
+    for crash_after_ms in (0..120).step_by(10) {
+        let (mut world, space, [a, b, c]) = spread_cluster(crash_after_ms);
+        let leaver = world.join(space, &["order"]);
+        world.reach_only(leaver, c);
+        world.sync(leaver);
+        world.separate(c, &[a, b, world.operator()]);
+        let revocation = world.grant(&[leaver], None);
+        world.wait_saved(revocation);
+
+        let change = world.create(leaver, "order").change;
+        world.run_for(ms(50));
+        world.heal();
+        world.run_for(ms(crash_after_ms));
+        world.crash(c, Crash::Kill);
+        world.settle();
+        assert!(matches!(world.replica(leaver).save_state(space, change), Ok(SaveState::Refused(_))));
+        assert!([a, b, c].iter().all(|node| !world.is_durable_on(change, *node)));
+    }
+}
+
+#[test]
+fn a_saved_change_outlives_the_only_node_that_had_shown_it() {
+    let (mut world, space, [a, b, c]) = spread_cluster(1);
+    let reader = world.join(space, &["order"]);
+    world.isolate(reader);
+    let change = save_without_c(&mut world, space, [a, b, c]);
+    world.destroy(a);
+    world.set_cut(b, c, false);
+    world.set_cut(c, b, false);
+    moves_to(&mut world, reader, c);
+    world.sync(reader);
+    assert_eq!(world.status(reader).counts.present, 1);
+    assert!(world.is_durable_on(change, c));
+}
+
+#[test]
+fn a_wiped_node_is_still_recovering_after_a_restart() {
+    let (mut world, space, [a, b, c]) = spread_cluster(2);
+    let reader = world.join(space, &["order"]);
+    world.isolate(reader);
+    save_without_c(&mut world, space, [a, b, c]);
+    world.wipe(a);
+    world.heal();
+    world.isolate(b);
+    world.isolate(reader);
+    world.start(a);
+    world.run_for(secs(10));
+
+    world.crash_for(a, Crash::PowerLoss, ms(100));
+    for node in [a, c] {
+        moves_to(&mut world, reader, node);
+        assert_eq!(world.try_sync(reader, secs(30)), None, "neither node has the change, so neither may serve");
+    }
+    assert!(world.node(a).status().recovering);
+    world.settle();
+}
+
+#[test]
+fn an_acknowledgement_from_before_a_wipe_completes_no_quorum() {
+    for late_ms in [0, 30, 60, 100, 500] {
+        let (mut world, space, [a, b, c]) = spread_cluster(late_ms);
+        let writer = world.join(space, &["order"]);
+        world.reach_only(writer, a);
+        world.sync(writer);
+        world.set_cut(a, c, true);
+        world.set_cut(b, c, true);
+        world.set_disk_stalled(a, true);
+        let change = world.create(writer, "order").change;
+        world.wait_until("b has the change", secs(1), |world| world.is_durable_on(change, b));
+
+        world.wipe(b);
+        world.start(b);
+        world.set_cut(b, c, false);
+        world.run_for(ms(late_ms));
+        world.set_disk_stalled(a, false);
+        world.wait_saved(change);
+        world.heal();
+        wait_recovered(&mut world, b);
+        world.destroy(a);
+        assert!(world.is_durable_on(change, b) || world.is_durable_on(change, c));
+    }
+}
+
+#[test]
+fn a_node_with_as_many_changes_but_other_heads_cannot_take_a_device_backwards() {
+    let (mut world, space, [a, b, c]) = spread_cluster(3);
+    let [left, right, reader] = [&["order"][..], &["order"], &[]].map(|types| world.join(space, types));
+    let object = fill(&mut world, left, "order", 1, None)[0];
+    for (tablet, node) in [(left, a), (reader, a), (right, c)] {
+        world.reach_only(tablet, node);
+        world.sync(tablet);
+    }
+    world.separate(c, &[a, b]);
+    let (on_left, on_right) = (world.edit(left, object), world.edit(right, object));
+    world.wait_saved(on_left);
+    world.sync(reader);
+
+    moves_to(&mut world, reader, c);
+    assert_eq!(world.try_sync(reader, secs(2)), None);
+    assert_eq!(world.heads(reader, object), Heads::one(on_left));
+    world.settle();
+    assert_eq!(world.heads(reader, object), Heads::from_iter([on_left, on_right]));
+}
+
+#[test]
+fn selected_types_run_ahead_of_the_beat_and_no_digest_mismatches() {
+    let (mut world, space, _) = cluster(Options::small(4));
+    let (writer, reader) = (world.join(space, &["order", "photo"]), world.join(space, &["order"]));
+    let objects = ["order", "photo"].map(|ty| fill(&mut world, writer, ty, 10, None)).concat();
+    world.sync(reader);
+    let before = world.traffic(reader).comparisons;
+    for object in objects.iter().cycle().take(300) {
+        world.edit(writer, *object);
+        world.run_for(ms(20));
+    }
+    assert!(world.status(reader).in_step);
+    world.settle();
+    assert_eq!(world.traffic(reader).comparisons, before);
+}
+
+#[test]
+fn the_old_owners_save_nothing_that_the_new_owners_will_not_get() {
+    for cut_after_ms in (0..400).step_by(40) {
+        let (mut world, space, [a, b, c]) = spread_cluster(cut_after_ms);
+        let (writer, reader) = (world.join(space, &["order"]), world.join(space, &["order"]));
+        world.reach_only(writer, a);
+        world.sync(writer);
+        let d = world.change_map(true, Some(a)).unwrap();
+        world.run_for(ms(cut_after_ms));
+
+        // The old quorum of a and b hears nothing more from the new quorum of c and d, and the writer keeps at it.
+        world.separate(a, &[c, d]);
+        world.separate(b, &[c, d]);
+        world.separate(reader, &[a, b]);
+        for _ in 0..10 {
+            world.create(writer, "order");
+            world.try_sync(reader, ms(500));
+        }
+        world.settle();
+        assert_eq!(world.status(reader).counts.present, 10);
+    }
+}
+
+#[test]
+fn a_change_leaves_the_outbox_although_the_stream_never_brings_it_back() {
+    let (mut world, space, _) = cluster(Options::small(5));
+    let (first, second) = (world.join(space, &["order"]), world.join(space, &["order"]));
+    world.sync(first);
+    world.sync(second);
+    let made = world.create(first, "order");
+    world.select(first, &[]);
+    world.wait_until("the other tablet has it", secs(1), |world| world.status(second).counts.present == 1);
+    let child = world.edit(second, made.object);
+    world.settle();
+    assert_eq!((world.status(first).unsaved, world.heads(first, made.object)), (0, Heads::one(child)));
+}
+
+#[test]
+fn a_barrier_shows_a_change_whose_other_copy_is_on_a_dead_node() {
+    let (mut world, space, [a, b, c]) = spread_cluster(6);
+    let reader = world.join(space, &[]);
+    world.reach_only(reader, a);
+    world.sync(reader);
+    let change = save_without_c(&mut world, space, [a, b, c]);
+    world.wait_until("a has shown it", secs(3), |world| world.status(reader).counts.skipped == 1);
+    world.destroy(a);
+    world.heal();
+    moves_to(&mut world, reader, b);
+    assert!(world.sync(reader) < secs(10));
+    assert!(world.is_durable_on(change, b) && world.is_durable_on(change, c));
+}
+
+#[test]
+fn a_wiped_node_also_takes_back_what_its_peer_has_logged_and_not_shown() {
+    let (mut world, space, [a, b, c]) = spread_cluster(7);
+    let change = save_without_c(&mut world, space, [a, b, c]);
+    world.wipe(a);
+    world.heal();
+    world.separate(b, &[c]);
+    world.start(a);
+    wait_recovered(&mut world, a);
+    assert!(world.is_durable_on(change, a));
+}
+
+#[test]
+fn a_cursor_carried_from_node_to_node_replays_no_old_heads() {
+    let (mut world, space, owners) = spread_cluster(8);
+    let (writer, reader) = (world.join(space, &["photo"]), world.join(space, &[]));
+    let objects = fill(&mut world, writer, "photo", 5, None);
+    world.sync(reader);
+    let before = world.traffic(reader).comparisons;
+    for node in owners.into_iter().cycle().take(9) {
+        moves_to(&mut world, reader, node);
+        for object in objects.iter().cycle().take(20) {
+            world.edit(writer, *object);
+            world.run_for(ms(15));
+        }
+        world.sync(reader);
+    }
+    world.settle();
+    assert_eq!(world.traffic(reader).comparisons, before, "every node could resume from the cursor");
+}
+
+#[test]
+fn a_tree_that_survives_a_restore_only_as_stubs_is_dropped() {
+    let (mut world, space, _) = cluster(Options::small(9));
+    let (writer, reader) = (world.join(space, &["photo"]), world.join(space, &[]));
+    fill(&mut world, writer, "photo", 3, None);
+    world.settle();
+    let backup = world.back_up_cluster();
+    fill(&mut world, writer, "photo", 2, None);
+    world.sync(reader);
+    assert_eq!(world.status(reader).counts.skipped, 5);
+
+    world.wipe(writer);
+    world.restore_cluster(&backup);
+    world.settle();
+    assert_eq!(world.status(reader).counts.skipped, 3);
+}
+
+#[test]
+fn no_barrier_and_no_small_save_waits_for_a_large_payload() {
+    let (mut world, space, owners) = cluster(Options::large(10));
+    owners.into_iter().for_each(|node| world.set_link(node, link(8.0, 2)));
+    let [uploader, writer, reader] = [&["cad"][..], &["order"], &["order"]].map(|types| world.join(space, types));
+    world.set_link(uploader, Link::LAN);
+    world.sync(reader);
+    let huge = world.try_create(uploader, "cad", Some(20 << 20)).unwrap().change;
+    let start = world.now();
+    while !world.is_saved(huge) && world.now() - start < secs(90) {
+        let small = world.create(writer, "order").change;
+        assert!(world.wait_saved(small) < secs(1));
+        assert!(world.sync(reader) < secs(2));
+        world.run_for(secs(1));
+    }
+    assert!(world.is_saved(huge) && world.now() - start > secs(20));
+    world.settle();
+}
+
+#[test]
+fn an_owner_that_missed_a_grant_refuses_nothing() {
+    let (mut world, space, [a, b, c]) = spread_cluster(11);
+    world.separate(c, &[a, b, world.operator()]);
+    let newcomer = world.add_device(space);
+    world.reach_only(newcomer, c);
+    let grant = world.grant(&[newcomer], Some(Role::Writer));
+    world.wait_saved(grant);
+    world.select(newcomer, &["order"]);
+    let change = world.create(newcomer, "order").change;
+    world.run_for(secs(20));
+    assert_eq!(world.replica(newcomer).save_state(space, change).unwrap(), SaveState::Unsaved);
+    world.settle();
+    assert!(world.is_saved(change));
+}
