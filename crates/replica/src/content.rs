@@ -1,23 +1,31 @@
 //! Payloads on their way in and out. All of this blocks on the disk, and none of it needs the replica.
 
-use std::io::{self, Read, Seek};
+use std::{
+    io::{self, Read, Seek},
+    sync::{Arc, Mutex},
+};
 
 use bytes::Bytes;
 use instep_model::{
-    InvalidChange, Kind, Payload,
+    InvalidChange, Kind, Payload, SecretKey,
     limits::{INLINE_PAYLOAD_BYTES, PATCH_BYTES},
     parse_patch,
 };
 use instep_payload::{Draft, Files, Reader};
 
-use crate::Result;
+use rand::rngs::StdRng;
+
+use crate::{Result, outbox::Signed};
 
 /// What a new change carries: checked, and on disk already if it is large. Make one with a [`Stager`].
 #[derive(Debug)]
 pub struct Content {
     pub(crate) kind: Kind,
     pub(crate) payload: Payload,
+    /// A large payload's bytes, until they are filed under a tree.
     pub(crate) draft: Option<Draft>,
+    /// The change that [`Stager::sign`] has made of it.
+    pub(crate) signed: Option<Box<Signed>>,
 }
 
 impl Content {
@@ -27,13 +35,17 @@ impl Content {
     }
 
     fn inline(kind: Kind, bytes: Bytes) -> Self {
-        Self { kind, payload: Payload::Inline(bytes), draft: None }
+        Self { kind, payload: Payload::Inline(bytes), draft: None, signed: None }
     }
 }
 
 /// Prepares content for [`crate::Replica::write`]. It needs no access to the replica, so it can block on any thread.
 #[derive(Debug, Clone)]
-pub struct Stager(pub(crate) Files);
+pub struct Stager {
+    pub(crate) files: Files,
+    pub(crate) key: SecretKey,
+    pub(crate) nonces: Arc<Mutex<StdRng>>,
+}
 
 impl Stager {
     /// A JSON merge patch. It must parse.
@@ -62,10 +74,10 @@ impl Stager {
     }
 
     fn large(&self, mut input: impl Read) -> Result<Content> {
-        let mut writer = self.0.writer()?;
+        let mut writer = self.files.writer()?;
         io::copy(&mut input, &mut writer)?;
         let draft = writer.finish()?;
-        Ok(Content { kind: Kind::Opaque, payload: draft.payload(), draft: Some(draft) })
+        Ok(Content { kind: Kind::Opaque, payload: draft.payload(), draft: Some(draft), signed: None })
     }
 }
 

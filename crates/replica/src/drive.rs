@@ -78,7 +78,7 @@ impl Replica {
         for space in self.spaces.values_mut() {
             if space.session.as_ref().is_none_or(|session| !core.links.open.contains_key(&session.conn)) {
                 space.end_session(core);
-                space.route.remap(core, space.id, None);
+                space.route.restart();
             }
             space.ask_again();
         }

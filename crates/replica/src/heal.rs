@@ -62,8 +62,16 @@ impl Replica {
             let pass_ended = self.scrub_payloads().unwrap_or(false);
             self.scrub.payloads_at = now + pause * if pass_ended { REST_STEPS } else { 1 };
         }
-        for damage in self.core.store.take_damage() {
-            self.act_on(damage);
+        // The store reports a damaged history before it has dropped it, and what follows from that must come after.
+        if !self.core.store.needs_scrub() {
+            let mut damages = self.core.store.take_damage();
+            damages.dedup_by(|one, other| match (one, other) {
+                (Damage::History { space, ty, .. }, Damage::History { space: same, ty: alike, .. }) => {
+                    (space, ty) == (same, alike)
+                }
+                _ => false,
+            });
+            damages.into_iter().for_each(|damage| self.act_on(damage));
         }
         let mut lost = self.core.files.take_damaged();
         lost.append(self.core.lost_payloads.get_mut().unwrap_or_else(PoisonError::into_inner));

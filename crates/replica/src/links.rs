@@ -19,7 +19,7 @@ const DIAL_PATIENCE: Duration = Duration::from_millis(1500);
 const DIAL_STEP: Duration = Duration::from_millis(500);
 const DIAL_STEPS: u32 = 8;
 /// A connection that no space has used for this long is closed.
-const UNUSED: Duration = Duration::from_secs(5);
+const UNUSED: Duration = Duration::from_secs(30);
 /// A healthy connection is never quiet for this long.
 const QUIET: Duration = HEARTBEAT.saturating_add(Duration::from_millis(300));
 

@@ -49,7 +49,9 @@ impl Replica {
         }
         let files = Files::open(disk)?;
         let scrub = Scrub::new(now, config.scrub_pause);
+        let nonces = Arc::new(StdRng::from_rng(&mut rng).into());
         let mut core = Core {
+            stager: Stager { files: files.clone(), key: config.key.clone(), nonces },
             config,
             store,
             fetcher: Fetcher::new(files.clone()),
@@ -167,7 +169,7 @@ impl Replica {
 
     /// What prepares content for `write`.
     pub fn stager(&self) -> Stager {
-        Stager(self.core.files.clone())
+        self.core.stager.clone()
     }
 
     /// The newest cluster map that the replica knows.

@@ -37,6 +37,8 @@ pub(crate) struct Route {
     turn: usize,
     /// Nodes that an owner has pointed to. The last is tried first.
     detour: Vec<NodeIndex>,
+    /// The node that last served the space, if that was no owner.
+    relay: Option<NodeIndex>,
     /// Attempts since the last that worked. Each owner gets one before there is any pause.
     attempts: usize,
     pub backoff: Backoff,
@@ -46,7 +48,7 @@ impl Route {
     pub fn new(core: &Core, space: SpaceId) -> Self {
         let mut owners = core.config.map.owners(&space);
         owners.sort_by_cached_key(|node| StdRng::seed_from_u64(core.salt ^ u64::from(*node)).random::<u64>());
-        Self { owners, turn: 0, detour: Vec::new(), attempts: 0, backoff: Backoff::default() }
+        Self { owners, turn: 0, detour: Vec::new(), relay: None, attempts: 0, backoff: Backoff::default() }
     }
 
     /// Where to subscribe.
@@ -63,6 +65,17 @@ impl Route {
     pub fn remap(&mut self, core: &Core, space: SpaceId, current: Option<NodeIndex>) {
         *self = Self::new(core, space);
         self.turn = self.owners.iter().position(|node| Some(*node) == current).unwrap_or(0);
+    }
+
+    /// Starts over with the node of choice, now that the network is back.
+    pub fn restart(&mut self) {
+        (self.turn, self.detour) = (0, self.relay.into_iter().collect());
+        self.worked();
+    }
+
+    /// Notes the node whose stream has begun.
+    pub fn served_by(&mut self, node: NodeIndex) {
+        self.relay = Some(node).filter(|node| !self.owners.contains(node));
     }
 
     /// Forgets past failures.

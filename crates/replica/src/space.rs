@@ -2,24 +2,29 @@
 //!
 //! Sync code changes memory and the store together. If anything fails before the commit, both go back to the last commit.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use instep_model::{Change, Heads, Members, Selection, SpaceId, TreeId, TypeName};
 use instep_store::Stub;
-use instep_wire::{Cut, Now};
+use instep_wire::Cut;
 
 use crate::{
     Commit, Error, Event, Result, State,
-    core::{Core, STORAGE_PAUSE},
+    core::Core,
     meta::{self, Joined, Table, undamaged},
     outbox::{Offers, Outbox, RefusedList},
     reclaim::Reclaim,
-    route::Route,
+    route::{Backoff, Route},
     status::Meter,
     stream::{Denial, Session, Stash},
     syncs::Syncs,
 };
 
+/// A failure of the store this long after the last rest has nothing to do with the one before.
+const RECOVERED_AFTER: Duration = Duration::from_secs(5);
 const PINS: usize = 65_536;
 const WANTED: usize = 1024;
 
@@ -69,8 +74,8 @@ pub(crate) struct Space {
     pub reclaim: Reclaim,
     pub meter: Meter,
     pub uncommitted: Uncommitted,
-    /// Syncing rests until then, after the store has failed.
-    paused_until: Now,
+    /// Syncing rests after the store has failed.
+    pub rest: Backoff,
     /// Memory does not match the store, and reading it again has failed.
     pub must_reload: bool,
 }
@@ -95,7 +100,7 @@ impl Space {
             reclaim: Reclaim::default(),
             meter: Meter::default(),
             uncommitted: Uncommitted::default(),
-            paused_until: Now::ZERO,
+            rest: Backoff::default(),
             must_reload: false,
         }
     }
@@ -133,7 +138,7 @@ impl Space {
 
     /// Does all that is due, and commits.
     pub fn take_turn(&mut self, core: &mut Core) {
-        if core.clock.due(self.paused_until) {
+        if core.clock.due(self.rest.until) {
             if self.must_reload {
                 self.reload(core);
             }
@@ -156,6 +161,9 @@ impl Space {
         let Err(error) = work(self, core).and_then(|()| self.commit(core)) else { return };
         tracing::warn!(space = ?self.id, %error, "syncing has to pause");
         core.store.rollback();
+        if core.clock.now > self.rest.until + RECOVERED_AFTER {
+            self.rest = Backoff::default();
+        }
         self.meter.storage_full = matches!(error, Error::StorageFull);
         self.reload(core);
     }
@@ -165,8 +173,7 @@ impl Space {
         self.end_session(core);
         self.drop_stashed(core, |_, _| true);
         self.must_reload = self.load(core).is_err();
-        self.paused_until = core.clock.now + STORAGE_PAUSE;
-        core.clock.wake(self.paused_until);
+        self.rest.pause(core);
     }
 
     fn commit(&mut self, core: &mut Core) -> Result<()> {
@@ -259,7 +266,7 @@ impl Space {
     pub fn select(&mut self, core: &mut Core, selection: Selection) -> Result<Commit> {
         let types = core.store.types(self.id).map(|(ty, _)| ty).chain(self.outbox.types.keys());
         let moved = types.filter(|ty| self.joined.selection.contains(ty) != selection.contains(ty)).cloned();
-        let moved: std::collections::BTreeSet<_> = moved.collect();
+        let moved: BTreeSet<_> = moved.collect();
         let joined = Joined { selection, ..self.joined };
         let (commit, ()) = core.transact(|core| {
             for ty in moved.iter().filter(|ty| !joined.selection.contains(ty)) {

@@ -5,6 +5,7 @@
 mod offers;
 mod refused;
 mod settle;
+mod sign;
 mod write;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,6 +16,7 @@ use instep_store::{Store, Stub};
 use instep_wire::{PayloadKey, Record};
 pub(crate) use offers::Offers;
 pub(crate) use refused::{Reason, RefusedList};
+pub(crate) use sign::Signed;
 pub use write::{Edit, Target, Written};
 
 use crate::{Error, Result, meta::Table};

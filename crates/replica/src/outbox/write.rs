@@ -1,13 +1,13 @@
 //! Local writes: checked, signed and put in the outbox, all or none.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, btree_map};
 
-use instep_model::{Change, ChangeId, Heads, Root, TreeId, TypeName, limits::PARENTS};
+use instep_model::{ChangeId, Heads, TreeId, TypeName, limits::PARENTS};
 use instep_payload::Draft;
 use instep_wire::Record;
-use rand::{Rng, seq::IndexedRandom};
+use rand::seq::IndexedRandom;
 
-use super::{Lane, Outbox, Overlay, Queued, Seq, put_record};
+use super::{Lane, Outbox, Overlay, Queued, Seq, Signed, put_record, sign::Placed};
 use crate::{Commit, Content, Error, Event, Result, State, core::Core, space::Space};
 
 /// The object that an [`Edit`] goes to.
@@ -53,8 +53,16 @@ struct Batch {
     queued: Vec<(Seq, Queued)>,
     /// Each tree written, as it is with the edits so far.
     trees: BTreeMap<TreeId, (TypeName, Overlay)>,
-    ids: foldhash::HashSet<ChangeId>,
+    /// The tree of each change so far.
+    ids: foldhash::HashMap<ChangeId, TreeId>,
+    placed: Vec<Placed>,
     drafts: Vec<(Draft, TypeName, TreeId)>,
+}
+
+impl Batch {
+    fn earlier(&self, index: usize) -> Result<&Written> {
+        self.written.get(index).ok_or_else(|| Error::Invalid(format!("edit {index} is not an earlier edit")))
+    }
 }
 
 impl Space {
@@ -71,6 +79,7 @@ impl Space {
             edits.into_iter().try_for_each(|edit| self.add_edit(core, &mut batch, edit, time_ms))?;
             batch.drafts.drain(..).try_for_each(|(draft, ty, tree)| Ok(draft.keep(self.id, &ty, tree).map(drop)?))
         })?;
+        batch.placed.into_iter().for_each(Placed::keep);
         for (seq, mut queued) in batch.queued {
             queued.commit = commit.0;
             self.outbox.insert(seq, &batch.trees[&queued.tree].0, queued);
@@ -88,46 +97,61 @@ impl Space {
     }
 
     fn add_edit(&mut self, core: &mut Core, batch: &mut Batch, edit: Edit, time_ms: u64) -> Result<()> {
-        let Edit { target, content: Content { kind, payload, draft } } = edit;
+        let Edit { target, mut content } = edit;
         let chosen_parents = matches!(target, Target::Append { parents: Some(_), .. });
-        let (tree, parents, nonce) = match target {
-            Target::Create(ty) => {
+        let Signed { record, placed, .. } = match (content.signed.take(), target) {
+            (Some(signed), target) => self.check_signed(core, batch, *signed, &target)?,
+            (None, Target::Create(ty)) => {
                 self.check_writable(core, &ty)?;
-                let root = Root { space: self.id, ty, author: core.config.key.id(), nonce: core.rng.random() };
-                let tree = root.id();
-                batch.trees.insert(tree, (root.ty, Overlay::default()));
-                (tree, Heads::one(tree.as_change()), Some(root.nonce))
+                core.stager.sign_first(self.id, ty, &mut content, time_ms)?
             }
-            Target::Append { object, parents } => (object, self.parents_for(core, batch, object, parents)?, None),
-            Target::After(index) => {
-                let earlier = batch.written.get(index);
-                let earlier = earlier.ok_or_else(|| Error::Invalid(format!("edit {index} is not an earlier edit")))?;
-                (earlier.object, Heads::one(earlier.change), None)
+            (None, Target::Append { object, parents }) => {
+                let parents = self.parents_for(core, batch, object, parents)?;
+                core.stager.sign_next(self.id, (&batch.trees[&object].0, object), parents, &content, time_ms)?
+            }
+            (None, Target::After(index)) => {
+                let &Written { object, change, .. } = batch.earlier(index)?;
+                let tree = (&batch.trees[&object].0, object);
+                core.stager.sign_next(self.id, tree, Heads::one(change), &content, time_ms)?
             }
         };
-        let change = Change::sign(&core.config.key, tree, parents, time_ms, kind, payload)?;
-        let id = change.id();
-        batch.written.push(Written { object: tree, change: id, parents: change.parents.clone() });
-        let (ty, overlay) = batch.trees.get_mut(&tree).expect("every target adds its tree to the batch");
+        let (id, tree) = (record.change.id(), record.change.tree());
+        batch.written.push(Written { object: tree, change: id, parents: record.change.parents.clone() });
+        let (ty, overlay) = batch.trees.entry(tree).or_insert_with(|| (record.ty.clone(), Overlay::default()));
         // The same edit on the same parents within a millisecond is the same change.
-        if !batch.ids.insert(id) || (chosen_parents && self.lacking(core, ty, tree, &[id])?.is_empty()) {
+        if batch.ids.insert(id, tree).is_some() || (chosen_parents && self.lacking(core, ty, tree, &[id])?.is_empty()) {
             return Ok(());
         }
-        let record = Record { ty: ty.clone(), nonce, change };
         let seq = self.outbox.take_seq(Lane::Local);
         put_record(&mut core.store, self.id, seq, &record)?;
         let queued = Queued { overlaid: true, ..Queued::new(self.id, &record, 0) };
         overlay.add(&queued);
         batch.queued.push((seq, queued));
-        batch.drafts.extend(draft.map(|draft| (draft, record.ty, tree)));
+        batch.placed.extend(placed);
+        batch.drafts.extend(content.draft.map(|draft| (draft, record.ty, tree)));
         Ok(())
+    }
+
+    /// Checks that an edit which was signed ahead still stands where it stood then.
+    fn check_signed(&self, core: &Core, batch: &Batch, signed: Signed, target: &Target) -> Result<Signed> {
+        let Record { ty, change, .. } = &signed.record;
+        self.check_writable(core, ty)?;
+        let fits = match target {
+            Target::Create(created) => created == ty && change.is_first(),
+            Target::After(index) => *change.parents == [batch.earlier(*index)?.change],
+            Target::Append { .. } => false,
+        };
+        if fits && signed.space == self.id && change.author == core.config.key.id() {
+            return Ok(signed);
+        }
+        Err(Error::Invalid("the edit was signed for another device, space or place in the write".into()))
     }
 
     /// Adds an existing tree to the batch, and gives the parents of a change to it.
     fn parents_for(&self, core: &mut Core, batch: &mut Batch, tree: TreeId, chosen: Option<Heads>) -> Result<Heads> {
         let (ty, overlay) = match batch.trees.entry(tree) {
-            std::collections::btree_map::Entry::Occupied(entry) => entry.into_mut(),
-            std::collections::btree_map::Entry::Vacant(entry) => {
+            btree_map::Entry::Occupied(entry) => entry.into_mut(),
+            btree_map::Entry::Vacant(entry) => {
                 let (ty, stub) = self.locate(core, tree)?;
                 self.check_writable(core, &ty)?;
                 let queued = self.outbox.trees.get(&tree).map(|edited| edited.overlay.clone());
@@ -144,9 +168,8 @@ impl Space {
             return Err(Error::Invalid("only an object's first change has the root as its parent".into()));
         }
         let older: Vec<_> =
-            parents.iter().filter(|id| !overlay.held.has(id) && !batch.ids.contains(*id)).copied().collect();
-        let foreign = parents.iter().find(|id| batch.queued.iter().any(|(_, q)| q.id == **id && q.tree != tree));
-        match foreign.copied().or(self.lacking(core, ty, tree, &older)?.first().copied()) {
+            parents.iter().filter(|id| !overlay.held.has(id) && batch.ids.get(*id) != Some(&tree)).copied().collect();
+        match self.lacking(core, ty, tree, &older)?.first() {
             None => Ok(parents),
             Some(_) if self.state_of(ty, tree, &overlay.heads, &overlay.held) == State::Pending => {
                 Err(Error::NotHeld("a parent has not arrived yet"))

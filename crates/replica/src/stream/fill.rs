@@ -265,7 +265,9 @@ impl Space {
         // Later sweeps find what pages have failed to bring.
         filler.paging = filler.sweeps == 0 && unasked >= PAGE_TREES && 5 * unasked >= 4 * survey.trees;
         if filler.paging {
-            survey.pending.iter().for_each(|tree| drop(filler.hints.remove(tree)));
+            for tree in &survey.pending {
+                filler.hints.remove(tree);
+            }
             filler.ranges.push_back((first, last));
         } else {
             survey.pending.iter().for_each(|tree| filler.hint(*tree));
@@ -377,7 +379,7 @@ impl Space {
             filler.put_back(Asked::Pull(unanswered));
         } else {
             // No progress: leave them to a later sweep.
-            unanswered.iter().for_each(|tree| drop(filler.asked.remove(tree)));
+            filler.asked.retain(|tree| !unanswered.contains(tree));
         }
         for tree in diverged.into_iter().filter(|tree| trees.contains(tree)) {
             if let Some(mut stub) =

@@ -1,0 +1,99 @@
+//! Making signed changes of edits. For new objects that needs nothing of the replica, so it can be done ahead.
+
+use std::sync::PoisonError;
+
+use instep_model::{Change, Heads, Root, SpaceId, TreeId, TypeName};
+use instep_payload::Files;
+use instep_wire::{PayloadKey, Record};
+use rand::Rng;
+
+use crate::{Content, Edit, Result, Stager, Target};
+
+/// The payload file of an object that does not exist yet. It is removed unless the write goes through.
+#[derive(Debug)]
+pub(crate) struct Placed(Option<(Files, PayloadKey)>);
+
+impl Placed {
+    pub fn keep(mut self) {
+        self.0 = None;
+    }
+}
+
+impl Drop for Placed {
+    fn drop(&mut self) {
+        if let Some(Err(error)) = self.0.as_ref().map(|(files, key)| files.remove(key)) {
+            tracing::warn!(%error, "cannot remove the payload of a write that failed");
+        }
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Signed {
+    pub space: SpaceId,
+    pub record: Record,
+    pub placed: Option<Placed>,
+}
+
+impl Stager {
+    /// Signs the edits that go to new objects, and files their large payloads, so that [`crate::Replica::write`] has
+    /// less to do. Calling it is optional. The edits must then be written to `space` in this order.
+    pub fn sign(&self, space: SpaceId, edits: &mut [Edit], time_ms: u64) -> Result<()> {
+        for at in 0..edits.len() {
+            let (earlier, later) = edits.split_at_mut(at);
+            let Edit { target, content } = &mut later[0];
+            let signed = match target {
+                _ if content.signed.is_some() => continue,
+                Target::Create(ty) => self.sign_first(space, ty.clone(), content, time_ms)?,
+                Target::After(index) => {
+                    let Some(before) = earlier.get(*index).and_then(|edit| edit.content.signed.as_ref()) else {
+                        continue;
+                    };
+                    let Record { ty, change, .. } = &before.record;
+                    let signed =
+                        self.sign_next(space, (ty, change.tree()), Heads::one(change.id()), content, time_ms)?;
+                    self.place(signed, content)?
+                }
+                Target::Append { .. } => continue,
+            };
+            content.signed = Some(Box::new(signed));
+        }
+        Ok(())
+    }
+
+    /// Makes a new object's first change.
+    pub(super) fn sign_first(
+        &self,
+        space: SpaceId,
+        ty: TypeName,
+        content: &mut Content,
+        time_ms: u64,
+    ) -> Result<Signed> {
+        let nonce = self.nonces.lock().unwrap_or_else(PoisonError::into_inner).random();
+        let root = Root { space, ty, author: self.key.id(), nonce };
+        let tree = root.id();
+        let mut signed = self.sign_next(space, (&root.ty, tree), Heads::one(tree.as_change()), content, time_ms)?;
+        signed.record.nonce = Some(nonce);
+        self.place(signed, content)
+    }
+
+    /// Makes a change, and leaves its large payload a draft.
+    pub(super) fn sign_next(
+        &self,
+        space: SpaceId,
+        (ty, tree): (&TypeName, TreeId),
+        parents: Heads,
+        content: &Content,
+        time_ms: u64,
+    ) -> Result<Signed> {
+        let change = Change::sign(&self.key, tree, parents, time_ms, content.kind, content.payload.clone())?;
+        Ok(Signed { space, record: Record { ty: ty.clone(), nonce: None, change }, placed: None })
+    }
+
+    fn place(&self, mut signed: Signed, content: &mut Content) -> Result<Signed> {
+        if let Some(draft) = content.draft.take() {
+            let key = draft.keep(signed.space, &signed.record.ty, signed.record.change.tree())?;
+            signed.placed = Some(Placed(Some((self.files.clone(), key))));
+        }
+        Ok(signed)
+    }
+}
