@@ -51,6 +51,8 @@ pub(crate) enum Message {
     WantHistory { request: u64, tree: TreeName, held: Heads },
     /// Shipper: the oldest of those changes, or `None` if it cannot read them.
     History { request: u64, batch: Option<Batch>, more: bool },
+    /// Shipper: a note from its feed to the follower's, about relaying a hot space.
+    Relay(Bytes),
 }
 
 impl Message {

@@ -13,6 +13,7 @@ use crate::{
     Config, DialId, Error, Incoming, Output,
     incoming::Frame,
     intake::Intake,
+    layout::Lane,
     message::{Follow, Message},
     payloads::Payloads,
     peers::{LaneOf, Peers, STALL_REQUEST},
@@ -159,6 +160,12 @@ impl Node {
                 follower.history(shared, records.pop(), more, &mut peers.absorbed);
             }
             Message::History { request, more, .. } => self.repairs.answered(shared, request, records.pop(), more),
+            Message::Relay(note) => {
+                let now = shared.now;
+                self.timers.sessions_stirred = true;
+                let (feed, mut source) = self.feed_and_source();
+                feed.from_node(&mut source, lane.0, &note, now);
+            }
             message => return follower.arrived(message, records),
         }
         true
@@ -239,16 +246,32 @@ impl Node {
         if self.stopped {
             return None;
         }
-        self.shared.outputs.pop_front().or_else(|| {
-            let (feed, mut source) = self.feed_and_source();
-            Some(match feed.poll(&mut source, now)? {
-                instep_feed::Output::Send(conn, frame) => Output::Send { conn, frame },
-                instep_feed::Output::Close(conn, reason) => {
-                    tracing::debug!(?conn, reason, "closing a device's connection");
-                    self.forget_device(conn);
-                    Output::Close { conn }
-                }
-            })
+        self.shared
+            .outputs
+            .pop_front()
+            .or_else(|| self.poll_relay())
+            .or_else(|| self.poll_feed())
+            .or_else(|| self.poll_relay())
+    }
+
+    fn poll_feed(&mut self) -> Option<Output> {
+        let now = self.shared.now;
+        let (feed, mut source) = self.feed_and_source();
+        Some(match feed.poll(&mut source, now)? {
+            instep_feed::Output::Send(conn, frame) => Output::Send { conn, frame },
+            instep_feed::Output::Close(conn, reason) => {
+                tracing::debug!(?conn, reason, "closing a device's connection");
+                self.forget_device(conn);
+                Output::Close { conn }
+            }
+        })
+    }
+
+    /// A note for a node that is out of reach is dropped. The feed hears of the lost link in the next turn.
+    fn poll_relay(&mut self) -> Option<Output> {
+        std::iter::from_fn(|| self.feed.poll_relay()).find_map(|(peer, note)| {
+            let conn = self.peers.shippers.get(&(peer, Lane::Kept))?.conn;
+            Some(Output::Send { conn, frame: Message::Relay(note).frame() })
         })
     }
 

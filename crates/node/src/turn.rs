@@ -76,8 +76,10 @@ impl Node {
         let beat = is_due(&mut self.timers.beat_at, now, HEARTBEAT);
         self.collect_jobs();
         self.peers.keep_time(&mut self.shared);
-        for conn in std::mem::take(&mut self.peers.ended) {
+        for (conn, (peer, _)) in std::mem::take(&mut self.peers.ended) {
             self.forget_source(conn, Vec::new());
+            let (feed, mut source) = self.feed_and_source();
+            feed.node_lost(&mut source, peer);
         }
 
         self.peers.take_in(&mut self.shared);

@@ -47,7 +47,7 @@ pub(crate) struct Peers {
     /// The connections of both, and whether this node is the follower.
     conns: BTreeMap<ConnId, (LaneOf, bool)>,
     /// Connections that have ended, for the other parts to forget.
-    pub ended: Vec<ConnId>,
+    pub ended: Vec<(ConnId, LaneOf)>,
     pub standing: Standing,
     /// What the followers have done in this turn.
     pub absorbed: Absorbed,
@@ -342,7 +342,7 @@ impl Peers {
     /// Forgets a link. Its acknowledgements go with it, so none from a peer's earlier boot can count.
     pub fn closed(&mut self, shared: &Shared, conn: ConnId) {
         let Some((lane, following)) = self.conns.remove(&conn) else { return };
-        self.ended.push(conn);
+        self.ended.push((conn, lane));
         if !following {
             self.shippers.remove(&lane);
         } else if let Some(follower) = self.followers.get_mut(&lane) {
