@@ -1,5 +1,13 @@
 //! The operator's commands: `cluster`, `node`, `space` and `demo`.
 
+mod cluster;
+mod demo;
+mod node;
+mod process;
+mod signals;
+mod space;
+mod survey;
+
 use clap::Subcommand;
 
 /// The operator's commands.
@@ -7,11 +15,35 @@ use clap::Subcommand;
 pub enum Command {
     /// Start a 3-node cluster and a few tablets, show the main job, and clean up
     Demo,
+    /// Set up, run, inspect and resize a cluster of sync nodes
+    #[command(subcommand)]
+    Cluster(cluster::Command),
+    /// Run one sync node
+    #[command(subcommand)]
+    Node(node::Command),
+    /// Create spaces, and decide which devices may use them
+    #[command(subcommand)]
+    Space(space::Command),
 }
 
 /// Runs one operator's command.
 pub fn run(command: Command) -> anyhow::Result<()> {
-    match command {
-        Command::Demo => todo!(),
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let outcome = runtime.block_on(async {
+        match command {
+            Command::Demo => demo::run().await,
+            Command::Cluster(command) => cluster::run(command).await,
+            Command::Node(command) => node::run(command).await,
+            Command::Space(command) => space::run(command).await,
+        }
+    });
+    // A name lookup that hangs must not hold up the exit.
+    runtime.shutdown_background();
+    if let Err(error) = &outcome
+        && let Some(signal) = error.downcast_ref::<signals::Interrupted>()
+    {
+        crate::output::note(format_args!("{error:#}"));
+        std::process::exit(signal.exit_code());
     }
+    outcome
 }

@@ -1,0 +1,140 @@
+//! `instep cluster`: the commands that work from the folder with the cluster file and the keys.
+
+mod reshape;
+mod status;
+mod up;
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use clap::{Args, Subcommand};
+use instep_model::{ClusterMap, NodeIndex, NodeInfo};
+use instep_net::{Client, ClusterFolder, generate_key, read_cluster};
+
+use self::reshape::Reshape;
+use super::survey::read_admin_key;
+use crate::output::note;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Write a new cluster's files: cluster.toml (public), admin.key, and node-N.key for each node
+    #[command(
+        after_help = "Example:\n  instep cluster init prod --node a.example:7400 --node b.example:7400 --node c.example:7400"
+    )]
+    Init {
+        #[command(flatten)]
+        folder: Folder,
+        /// A node's address, as devices and peers reach it; give at least three. Nodes that can fail together
+        /// share a ZONE, and each space's three copies go to different zones where possible
+        #[arg(long = "node", value_name = "HOST:PORT[@ZONE]", required = true, num_args = 1..)]
+        nodes: Vec<String>,
+    },
+    /// Run every node on this machine, each as a process, until interrupted; sets the cluster up first if need be
+    #[command(after_help = "Example:\n  instep cluster up trial --http 7500")]
+    Up(up::Up),
+    /// Show each node, how far behind it is, and which spaces lack a copy
+    Status(status::Show),
+    /// Add a node, and wait until it has its share of the spaces; safe to interrupt and repeat
+    #[command(after_help = "Example:\n  instep cluster add-node prod d.example:7400")]
+    AddNode {
+        #[command(flatten)]
+        folder: Folder,
+        /// The new node's address, and its zone if it shares one
+        #[arg(value_name = "HOST:PORT[@ZONE]")]
+        address: String,
+        #[command(flatten)]
+        waiting: Waiting,
+    },
+    /// Move a node's spaces to the others, and wait until it can be switched off; safe to interrupt and repeat
+    RemoveNode {
+        #[command(flatten)]
+        folder: Folder,
+        /// The node's number, as `instep cluster status` shows it
+        index: NodeIndex,
+        #[command(flatten)]
+        waiting: Waiting,
+    },
+    /// Put a new node, with a new number and key, in the place of a lost one; safe to interrupt and repeat
+    #[command(after_help = "A node that only lost its disk needs no command: start it again on an empty folder.")]
+    ReplaceNode {
+        #[command(flatten)]
+        folder: Folder,
+        /// The old node's number
+        index: NodeIndex,
+        /// The new node's address [default: the old one's, and its zone]
+        #[arg(long, value_name = "HOST:PORT[@ZONE]")]
+        address: Option<String>,
+        #[command(flatten)]
+        waiting: Waiting,
+    },
+}
+
+#[derive(Args)]
+pub struct Folder {
+    /// The cluster's folder
+    dir: PathBuf,
+}
+
+#[derive(Args)]
+pub struct Waiting {
+    /// Return once the cluster has the request; the nodes finish by themselves
+    #[arg(long)]
+    no_wait: bool,
+}
+
+impl Folder {
+    fn files(&self) -> ClusterFolder {
+        ClusterFolder(self.dir.clone())
+    }
+}
+
+pub async fn run(command: Command) -> Result<()> {
+    let (folder, change, waiting) = match command {
+        Command::Init { folder, nodes } => {
+            init(&folder.files(), &nodes)?;
+            note("Keep admin.key secret and backed up. Give each node its own key, and everybody the cluster file.");
+            return Ok(writeln!(io::stdout(), "{}", folder.files().cluster_file().display())?);
+        }
+        Command::Up(up) => return up::run(up).await,
+        Command::Status(show) => return status::run(show).await,
+        Command::AddNode { folder, address, waiting } => (folder, Reshape::Add(address), waiting),
+        Command::RemoveNode { folder, index, waiting } => (folder, Reshape::Remove(index), waiting),
+        Command::ReplaceNode { folder, index, address, waiting } => (folder, Reshape::Replace(index, address), waiting),
+    };
+    reshape::run(&folder.files(), change, !waiting.no_wait).await
+}
+
+/// Writes the files of a new cluster with a node at each `HOST:PORT[@ZONE]`.
+pub fn init(folder: &ClusterFolder, places: &[String]) -> Result<ClusterMap> {
+    let keys: Vec<_> = places.iter().map(|_| generate_key()).collect();
+    let nodes =
+        (0..=NodeIndex::MAX).zip(places.iter().zip(&keys)).map(|(index, (place, key))| node_at(place, index, key.id()));
+    let admin = generate_key();
+    let map = ClusterMap::new(&admin, nodes.collect::<Result<_>>()?)?;
+    let key_files = map.nodes.iter().map(|node| folder.node_key(node.index));
+    for path in [folder.cluster_file(), folder.admin_key()].into_iter().chain(key_files) {
+        ensure!(!path.exists(), "{} exists already; a new cluster needs a folder of its own", path.display());
+    }
+    folder.create(&map, &admin, &keys)?;
+    Ok(map)
+}
+
+/// A client with the folder's admin key.
+pub fn admin_client(folder: &ClusterFolder) -> Result<Client> {
+    let map = read_cluster(&folder.cluster_file())?;
+    Ok(Client::new(read_admin_key(&folder.admin_key(), &map)?, map))
+}
+
+fn node_at(place: &str, index: NodeIndex, id: instep_model::DeviceId) -> Result<NodeInfo> {
+    let (address, zone) = place.split_once('@').unwrap_or((place, ""));
+    let (host, port) = address.rsplit_once(':').unwrap_or_default();
+    let is_name = host.chars().all(|c| c.is_ascii_alphanumeric() || ".-_".contains(c));
+    let is_ip = address.parse::<std::net::SocketAddr>().ok().map(|address| !address.ip().is_unspecified());
+    ensure!(
+        is_ip.unwrap_or(is_name) && port.parse::<std::num::NonZeroU16>().is_ok(),
+        "{address:?} is not a HOST:PORT that others can dial, such as sync1.example.com:7400, 10.0.0.5:7400 or [fd00::5]:7400"
+    );
+    ensure!(!zone.contains(char::is_control), "a zone's name has no control characters");
+    Ok(NodeInfo { index, id, address: address.into(), zone: zone.into() })
+}

@@ -1,0 +1,177 @@
+//! Adding, removing and replacing nodes.
+//!
+//! A command only proposes the next map; the nodes move the data by themselves. It keeps no record of its own progress:
+//! run again, it finds that the cluster's newest map already does what was asked, and goes back to watching.
+
+use std::fs;
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use indicatif::{ProgressBar, ProgressStyle};
+use instep_model::{ClusterMap, NodeIndex, NodeInfo, SecretKey};
+use instep_net::{Client, ClusterFolder, generate_key, read_key, write_cluster, write_key};
+use instep_node::{AdminReply, AdminRequest};
+
+use super::{admin_client, node_at};
+use crate::operate::signals::StopSignals;
+use crate::operate::survey::{Depth, Survey, ask};
+use crate::output::note;
+
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+
+/// What the operator asked for. Places are `HOST:PORT[@ZONE]`.
+pub enum Reshape {
+    Add(String),
+    Remove(NodeIndex),
+    Replace(NodeIndex, Option<String>),
+}
+
+pub async fn run(folder: &ClusterFolder, reshape: Reshape, wait: bool) -> Result<()> {
+    let mut signals = StopSignals::catch()?;
+    let work = async {
+        let client = admin_client(folder)?;
+        let survey = Survey::take(&client, Depth::Nodes).await;
+        let target = start(folder, &client, &survey, &reshape).await?;
+        write_cluster(&folder.cluster_file(), &target)?;
+        client.learn(&target);
+        let is_new = |node: &&NodeInfo| survey.in_force().is_some_and(|map| map.node(node.index).is_none());
+        for node in target.nodes.iter().filter(is_new).filter(|node| survey.answer(node.index).is_none()) {
+            let (cluster, key) = (folder.cluster_file(), folder.node_key(node.index));
+            note(format_args!(
+                "Start node {} at {}, unless `instep cluster up` is running and does so:",
+                node.index, node.address
+            ));
+            note(format_args!("  instep node run --cluster {cluster:?} --key {key:?} --data EMPTY_FOLDER"));
+        }
+        if wait {
+            watch(folder, &client, &target).await?;
+        }
+        let state = if wait { "is in force" } else { "is proposed" };
+        Ok(writeln!(io::stdout(), "map version {} {state}, with {} nodes", target.version, target.nodes.len())?)
+    };
+    tokio::select! {
+        outcome = work => outcome,
+        signal = signals.arrived() => Err(signal).context("the nodes finish what was proposed, and the same command picks up from there"),
+    }
+}
+
+/// Gets the cluster moving to a map that does what was asked, unless it has one already, and returns that map.
+async fn start(folder: &ClusterFolder, client: &Client, survey: &Survey, reshape: &Reshape) -> Result<ClusterMap> {
+    let newest = survey.require_newest()?;
+    let (leaver, place) = match reshape {
+        Reshape::Add(place) => (None, Some(place.clone())),
+        Reshape::Remove(index) | Reshape::Replace(index, _) if newest.node(*index).is_none() => {
+            ensure!(
+                *index < unused_index(folder, newest)?,
+                "there is no node {index}; `instep cluster status` lists them"
+            );
+            note(format_args!("Node {index} is already out of the map."));
+            return Ok(newest.clone());
+        }
+        Reshape::Remove(index) => (Some(*index), None),
+        Reshape::Replace(index, place) => {
+            let same_place = newest.node(*index).map(|old| format!("{}@{}", old.address, old.zone));
+            (Some(*index), place.clone().or(same_place))
+        }
+    };
+    let mut nodes: Vec<_> = newest.nodes.iter().filter(|node| Some(node.index) != leaver).cloned().collect();
+    let mut newcomer = None;
+    if let Some(place) = place {
+        let key = generate_key();
+        let node = node_at(&place, unused_index(folder, newest)?, key.id())?;
+        if let Some(there) = nodes.iter().find(|other| other.address == node.address) {
+            ensure!(leaver.is_none(), "{} is the address of node {}", there.address, there.index);
+            note(format_args!("{} is already in the map, as node {}.", there.address, there.index));
+            return Ok(newest.clone());
+        }
+        newcomer = Some((node.index, key));
+        nodes.push(node);
+    }
+    let target = newest.successor(&read_key(&folder.admin_key())?, nodes).context("nothing was changed")?;
+    propose(folder, client, survey, &target, leaver, newcomer).await?;
+    Ok(target)
+}
+
+/// The new node's key is on disk before any node hears of it, and is kept if any node may have.
+async fn propose(
+    folder: &ClusterFolder,
+    client: &Client,
+    survey: &Survey,
+    target: &ClusterMap,
+    leaver: Option<NodeIndex>,
+    newcomer: Option<(NodeIndex, SecretKey)>,
+) -> Result<()> {
+    if let Some((index, key)) = &newcomer {
+        write_key(&folder.node_key(*index), key)?;
+    }
+    let (mut refusal, mut all_refused) = (String::new(), true);
+    let is_staying = |node: &&NodeInfo| Some(node.index) != leaver && survey.answer(node.index).is_some();
+    for node in survey.nodes.values().map(|(node, _)| node).filter(is_staying) {
+        match ask(client, node, &AdminRequest::Propose(target.clone())).await {
+            Ok(AdminReply::Refused(why)) => refusal += &format!("\n  node {}: {why}", node.index),
+            Ok(_) => return leaver.map_or(Ok(()), |index| Ok(fs::write(removal_mark(folder, index), "")?)),
+            Err(error) => {
+                refusal += &format!("\n  node {}: {error}", node.index);
+                all_refused = false;
+            }
+        }
+    }
+    if let Some((index, _)) = newcomer.filter(|_| all_refused) {
+        fs::remove_file(folder.node_key(index))?;
+    }
+    bail!("no node that stays has taken the new map{refusal}")
+}
+
+/// Keeps a number from being given out again, even after its key file has been deleted.
+fn removal_mark(folder: &ClusterFolder, index: NodeIndex) -> PathBuf {
+    folder.node_key(index).with_extension("removed")
+}
+
+/// One more than any number in the map, or in the name of a key file or a removal mark.
+fn unused_index(folder: &ClusterFolder, map: &ClusterMap) -> Result<NodeIndex> {
+    let mut highest = map.nodes.iter().map(|node| node.index).max();
+    for entry in fs::read_dir(&folder.0)? {
+        let name = entry?.file_name();
+        highest =
+            highest.max(name.to_str().and_then(|name| name.strip_prefix("node-")?.split_once('.')?.0.parse().ok()));
+    }
+    highest.and_then(|index| index.checked_add(1)).context("no node number is left")
+}
+
+/// Shows progress until `target` is in force on every node that answers, and no node is still moving to it.
+async fn watch(folder: &ClusterFolder, client: &Client, target: &ClusterMap) -> Result<()> {
+    let style = ProgressStyle::with_template("{bar:30} {bytes}/{total_bytes}, {eta} left  {wide_msg}")?;
+    let bar = ProgressBar::new(0).with_style(style);
+    loop {
+        let survey = Survey::take(client, Depth::Nodes).await;
+        if let Some(rival) = survey.in_force().filter(|map| map.version == target.version && *map != target) {
+            write_cluster(&folder.cluster_file(), rival)?;
+            bail!("the cluster took another map proposed at the same time; run the command again");
+        }
+        let statuses = || survey.answers().map(|answer| &answer.status);
+        let moving: Vec<_> = statuses().filter_map(|status| status.transition.as_ref()).collect();
+        let arrived = statuses().filter(|status| status.map.version >= target.version && status.transition.is_none());
+        if arrived.count() * 2 > target.nodes.len() && moving.is_empty() {
+            bar.finish_and_clear();
+            return Ok(());
+        }
+        bar.set_length(moving.iter().map(|step| step.total_bytes).sum());
+        bar.set_position(moving.iter().map(|step| step.done_bytes).sum());
+        let step = if moving.iter().any(|step| step.sealed) { "finishing" } else { "copying" };
+        let down: Vec<_> =
+            target.nodes.iter().map(|node| node.index).filter(|&node| survey.answer(node).is_none()).collect();
+        let message = if down.is_empty() { step.into() } else { format!("{step}; no answer from nodes {down:?}") };
+        if bar.is_hidden() && bar.message() != message {
+            note(format_args!("{message}"));
+        }
+        bar.set_message(message);
+        tokio::time::sleep(LOOK_EVERY).await;
+    }
+}
+
+/// Whether the node says that it has handed everything over.
+pub async fn has_left(client: &Client, node: &NodeInfo) -> bool {
+    matches!(ask(client, node, &AdminRequest::Status).await, Ok(AdminReply::Status(status)) if status.removed)
+}

@@ -1,0 +1,182 @@
+//! `instep cluster status`: every node's state, and the spaces that have fewer than three copies.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, Write};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use clap::Args;
+use indicatif::HumanBytes;
+use instep_model::{ClusterMap, NodeIndex, SpaceId};
+use instep_node::{Status, Transition};
+use serde::Serialize;
+
+use super::{Folder, admin_client};
+use crate::operate::survey::{Depth, Survey};
+
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+/// The table lists this many spaces; JSON has all.
+const LISTED_SPACES: usize = 20;
+
+#[derive(Args)]
+pub struct Show {
+    #[command(flatten)]
+    folder: Folder,
+    /// Wait this long for the cluster to be healthy, and fail if it is not (0 checks once)
+    #[arg(long, value_name = "SECONDS")]
+    wait: Option<u32>,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Serialize)]
+struct Report {
+    /// Every node is ready, every space has its three copies, and the map is not changing.
+    healthy: bool,
+    map_version: u64,
+    moving_to_version: Option<u64>,
+    nodes: Vec<NodeRow>,
+    spaces: usize,
+    spaces_lacking_a_copy: Vec<ShortSpace>,
+}
+
+#[derive(Serialize, Default)]
+struct NodeRow {
+    index: NodeIndex,
+    address: String,
+    zone: String,
+    up: bool,
+    ready: bool,
+    state: String,
+    spaces: Option<u64>,
+    devices: Option<u64>,
+    log_bytes: Option<u64>,
+    /// Of its peers' logs, as last heard.
+    behind_bytes: Option<u64>,
+    missing_payloads: Option<u64>,
+    damaged_trees: Option<u64>,
+}
+
+#[derive(Serialize)]
+struct ShortSpace {
+    id: SpaceId,
+    name: Option<String>,
+    missing_on: Vec<NodeIndex>,
+}
+
+pub async fn run(show: Show) -> Result<()> {
+    let deadline = Instant::now() + Duration::from_secs(show.wait.unwrap_or(0).into());
+    let report = loop {
+        // The folder is read afresh, because `cluster up` may still be writing it.
+        let report =
+            async { Report::of(&Survey::take(&admin_client(&show.folder.files())?, Depth::Spaces).await) }.await;
+        if report.as_ref().is_ok_and(|report| report.healthy) || Instant::now() >= deadline {
+            break report?;
+        }
+        tokio::time::sleep(LOOK_EVERY).await;
+    };
+    if show.json {
+        writeln!(io::stdout(), "{}", serde_json::to_string(&report)?)?;
+    } else {
+        report.print(&mut io::stdout().lock())?;
+    }
+    ensure!(report.healthy || show.wait.is_none(), "the cluster is not healthy");
+    Ok(())
+}
+
+impl Report {
+    fn of(survey: &Survey) -> Result<Self> {
+        let newest = survey.require_newest()?;
+        let map = survey.in_force().unwrap_or(newest);
+        let changing = survey.answers().any(|answer| answer.status.transition.is_some());
+        let mut nodes = Vec::new();
+        for (&index, (node, answer)) in &survey.nodes {
+            let row = NodeRow { index, address: node.address.clone(), zone: node.zone.clone(), ..NodeRow::default() };
+            match answer {
+                _ if map.node(index).or(newest.node(index)).is_none() => {}
+                Ok(answer) => nodes.push(row.answered(&answer.status)),
+                Err(error) => nodes.push(NodeRow { state: format!("down: {error}"), ..row }),
+            }
+        }
+        let (spaces, spaces_lacking_a_copy) = short_spaces(survey, map);
+        let healthy = !changing && spaces_lacking_a_copy.is_empty() && nodes.iter().all(|node| node.ready);
+        let moving_to_version = changing.then_some(newest.version);
+        Ok(Self { healthy, map_version: map.version, moving_to_version, nodes, spaces, spaces_lacking_a_copy })
+    }
+
+    fn print(&self, out: &mut impl Write) -> io::Result<()> {
+        let count = |value: Option<u64>| value.map_or("-".into(), |value| value.to_string());
+        let bytes = |value: Option<u64>| value.map_or("-".into(), |value| HumanBytes(value).to_string());
+        let mut table = tabwriter::TabWriter::new(&mut *out);
+        writeln!(table, "NODE\tADDRESS\tZONE\tSPACES\tDEVICES\tLOG\tBEHIND\tSTATE")?;
+        for node @ NodeRow { index, address, state, .. } in &self.nodes {
+            let zone = if node.zone.is_empty() { "-" } else { &node.zone };
+            let (spaces, devices) = (count(node.spaces), count(node.devices));
+            let (log, behind) = (bytes(node.log_bytes), bytes(node.behind_bytes));
+            writeln!(table, "{index}\t{address}\t{zone}\t{spaces}\t{devices}\t{log}\t{behind}\t{state}")?;
+        }
+        table.flush()?;
+        let moving = self.moving_to_version.map(|version| format!(", moving to {version}")).unwrap_or_default();
+        let (short, verdict) = (&self.spaces_lacking_a_copy, if self.healthy { "healthy" } else { "not healthy" });
+        writeln!(
+            out,
+            "\n{verdict}: map version {}{moving}; spaces: {}, lacking a copy: {}",
+            self.map_version,
+            self.spaces,
+            short.len()
+        )?;
+        for ShortSpace { id, name, missing_on } in short.iter().take(LISTED_SPACES) {
+            let name = name.as_ref().map_or(id.to_string(), |name| format!("{name:?}"));
+            writeln!(out, "  {name} has no current copy on nodes {missing_on:?}")?;
+        }
+        if short.len() > LISTED_SPACES {
+            writeln!(out, "  and {} more; --json lists all", short.len() - LISTED_SPACES)?;
+        }
+        Ok(())
+    }
+}
+
+impl NodeRow {
+    fn answered(self, status: &Status) -> Self {
+        let mut state = instep_server::condition(status);
+        if let Some(Transition { done_bytes, total_bytes, .. }) = status.transition {
+            state += &format!(", copied {} of {}", HumanBytes(done_bytes), HumanBytes(total_bytes));
+        }
+        for (count, what) in [(status.missing_payloads, "payloads to fetch"), (status.damaged_trees, "trees to mend")] {
+            if count > 0 {
+                state += &format!(", {count} {what}");
+            }
+        }
+        Self {
+            up: true,
+            ready: status.ready && !status.storage_full,
+            state,
+            spaces: Some(status.spaces),
+            devices: Some(status.devices),
+            log_bytes: Some(status.log_bytes),
+            behind_bytes: Some(status.peers.iter().map(|peer| peer.behind_bytes).sum()),
+            missing_payloads: Some(status.missing_payloads),
+            damaged_trees: Some(status.damaged_trees),
+            ..self
+        }
+    }
+}
+
+/// How many spaces the nodes know of, and those that one of their owners is not serving.
+fn short_spaces(survey: &Survey, map: &ClusterMap) -> (usize, Vec<ShortSpace>) {
+    let mut spaces = BTreeMap::<SpaceId, (Option<String>, BTreeSet<NodeIndex>)>::new();
+    for answer in survey.answers() {
+        for space in &answer.spaces {
+            let (name, served_by) = spaces.entry(space.space).or_default();
+            *name = name.take().or_else(|| space.name.clone());
+            served_by.extend(space.serving.then_some(answer.status.index));
+        }
+    }
+    let count = spaces.len();
+    let short = spaces.into_iter().map(|(id, (name, served_by))| {
+        let missing_on = map.owners(&id).into_iter().filter(|owner| !served_by.contains(owner)).collect();
+        ShortSpace { id, name, missing_on }
+    });
+    (count, short.filter(|space| !space.missing_on.is_empty()).collect())
+}

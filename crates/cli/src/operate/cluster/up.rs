@@ -1,0 +1,134 @@
+//! `instep cluster up`: every node of a cluster as a child process, following the cluster file as it changes.
+
+use std::collections::BTreeMap;
+use std::io::{self, Write};
+use std::process::Stdio;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use instep_model::{ClusterMap, NodeIndex, NodeInfo, OWNERS, limits};
+use instep_net::{Client, ClusterFolder, read_cluster};
+
+use super::{Folder, admin_client, init};
+use crate::operate::process::{NodeProcess, data_folder, free_local_addresses};
+use crate::operate::signals::StopSignals;
+use crate::operate::survey::{Depth, Survey};
+use crate::output::note;
+
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+#[derive(Args)]
+pub struct Up {
+    #[command(flatten)]
+    folder: Folder,
+    /// How many nodes a new cluster gets, on free loopback ports [default: 3]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(OWNERS as i64..=limits::NODES as i64))]
+    nodes: Option<u16>,
+    /// Serve node N's status page, health checks and metrics on 127.0.0.1, at this port plus N
+    #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
+    http: Option<u16>,
+}
+
+pub async fn run(up: Up) -> Result<()> {
+    let mut signals = StopSignals::catch()?;
+    let folder = up.folder.files();
+    if !folder.cluster_file().exists() {
+        init(&folder, &free_local_addresses(up.nodes.map_or(OWNERS, usize::from))?)?;
+    }
+    let client = admin_client(&folder)?;
+    let count = client.map().nodes.len();
+    ensure!(
+        up.nodes.is_none_or(|asked| usize::from(asked) == count),
+        "the cluster in {} has {count} nodes; leave out --nodes, and resize it with add-node or remove-node",
+        folder.0.display()
+    );
+    let mut nodes = Nodes { folder, client, http: up.http, started: BTreeMap::new() };
+    tokio::select! {
+        _ = signals.arrived() => Ok(()),
+        failure = nodes.supervise() => failure,
+    }
+}
+
+struct Nodes {
+    folder: ClusterFolder,
+    client: Client,
+    http: Option<u16>,
+    /// A node that has ended keeps its entry: whoever stopped it decides when it runs again.
+    started: BTreeMap<NodeIndex, (NodeInfo, Option<NodeProcess>)>,
+}
+
+impl Nodes {
+    async fn supervise(&mut self) -> Result<()> {
+        let map = self.client.map();
+        self.start_missing(&map)?;
+        loop {
+            let survey = Survey::take(&self.client, Depth::Nodes).await;
+            if let Some(index) = self.reap()?.first() {
+                bail!("node {index} could not start");
+            }
+            if map.nodes.iter().all(|node| survey.is_ready(node.index)) {
+                break;
+            }
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
+        writeln!(io::stdout(), "ready: {}", self.folder.cluster_file().display())?;
+        loop {
+            tokio::time::sleep(LOOK_EVERY).await;
+            for index in self.reap()? {
+                let (cluster, key, data) =
+                    (self.folder.cluster_file(), self.folder.node_key(index), data_folder(&self.folder, index));
+                note(format_args!(
+                    "to start it again: instep node run --cluster {cluster:?} --key {key:?} --data {data:?}"
+                ));
+            }
+            ensure!(self.started.values().any(|(_, process)| process.is_some()), "every node has stopped");
+            if let Ok(map) = read_cluster(&self.folder.cluster_file()) {
+                self.start_missing(&map)?;
+                self.stop_removed(&map).await;
+            }
+        }
+    }
+
+    fn start_missing(&mut self, map: &ClusterMap) -> Result<()> {
+        for node in &map.nodes {
+            if self.started.contains_key(&node.index) {
+                continue;
+            }
+            // A replacement may take over its predecessor's port.
+            self.started.retain(|_, (earlier, _)| earlier.address != node.address);
+            let port = |first: u16| first.checked_add(node.index).context("--http leaves no port for every node");
+            let http = self.http.map(port).transpose()?.map(|port| format!("127.0.0.1:{port}"));
+            let arguments: Vec<_> = http.iter().map(|address| format!("--http={address}")).collect();
+            let process = NodeProcess::start(&self.folder, node.index, &arguments, Stdio::inherit())?;
+            let page = http.map(|address| format!(", http://{address}/")).unwrap_or_default();
+            // Whoever reads this may have gone once the cluster was ready, which is no reason to stop it.
+            let _ = writeln!(io::stdout(), "node {}: {}, process {}{page}", node.index, node.address, process.id());
+            self.started.insert(node.index, (node.clone(), Some(process)));
+        }
+        Ok(())
+    }
+
+    /// Stops the nodes that `map` leaves out, once they say that they have handed everything over.
+    async fn stop_removed(&mut self, map: &ClusterMap) {
+        for (node, process) in self.started.values_mut() {
+            if process.is_some() && map.node(node.index).is_none() && super::reshape::has_left(&self.client, node).await
+            {
+                *process = None;
+            }
+        }
+    }
+
+    /// The nodes that have ended since the last call.
+    fn reap(&mut self) -> Result<Vec<NodeIndex>> {
+        let mut ended = Vec::new();
+        for (&index, (_, process)) in &mut self.started {
+            if let Some(how) = process.as_mut().map(NodeProcess::exit_status).transpose()?.flatten() {
+                note(format_args!("node {index} has ended ({how})"));
+                *process = None;
+                ended.push(index);
+            }
+        }
+        Ok(ended)
+    }
+}

@@ -1,0 +1,125 @@
+//! `instep node run`: one sync node in this process.
+
+use std::io;
+use std::num::{NonZeroU32, NonZeroUsize};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Subcommand};
+use instep_disk::RealDisk;
+use instep_net::{Rerouted, read_cluster, read_key};
+use instep_server::{Options, Server, listen};
+use tokio::sync::oneshot;
+
+use super::signals::StopSignals;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Run a sync node until it is interrupted
+    #[command(
+        after_help = "Example:\n  instep node run --cluster cluster.toml --key node-0.key --data /var/lib/instep \\\n      --listen 0.0.0.0:7400 --http 127.0.0.1:7500"
+    )]
+    Run(Run),
+}
+
+#[derive(Args)]
+pub struct Run {
+    /// The cluster file
+    #[arg(long, value_name = "FILE", env = "INSTEP_CLUSTER")]
+    cluster: PathBuf,
+    /// This node's key file
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// The folder for this node's data; it is made if need be
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// Where devices and peers connect [default: this node's address in the cluster file]
+    #[arg(long, value_name = "ADDR")]
+    listen: Option<String>,
+    /// Serve health checks, metrics and the status page here, without authentication
+    #[arg(long, value_name = "ADDR")]
+    http: Option<String>,
+    /// The data was restored from a backup: read both other owners of each space before serving it
+    #[arg(long)]
+    recover: bool,
+    /// Reach the peer that the cluster file lists at ADVERTISED through ADDR; may be repeated
+    #[arg(long, value_name = "ADVERTISED=ADDR", value_parser = parse_route, help_heading = "Tuning")]
+    route: Vec<(String, String)>,
+    /// Threads for TLS, and as many again for signature checks [default: the number of cores, at most 8]
+    #[arg(long, value_name = "N", help_heading = "Tuning")]
+    threads: Option<NonZeroUsize>,
+    /// The most device connections [default: 50000]
+    #[arg(long, value_name = "N", help_heading = "Tuning")]
+    max_devices: Option<usize>,
+    /// How fast spaces are copied to each new owner when nodes are added or removed [default: 64]
+    #[arg(long, value_name = "MIB_PER_S", help_heading = "Tuning")]
+    copy_rate: Option<NonZeroU32>,
+    /// What this node sends for one space before it has further nodes relay that space [default: 2000]
+    #[arg(long, value_name = "N", help_heading = "Tuning")]
+    serve_mbit_s: Option<NonZeroU32>,
+    /// Stop when standard input ends, so that the node never outlives the process that started it
+    #[arg(long, help_heading = "Tuning")]
+    stop_with_stdin: bool,
+}
+
+fn parse_route(text: &str) -> Result<(String, String)> {
+    let (advertised, address) = text.split_once('=').context("expected ADVERTISED=ADDR, each as HOST:PORT")?;
+    Ok((advertised.into(), address.into()))
+}
+
+pub async fn run(Command::Run(run): Command) -> Result<()> {
+    let mut signals = StopSignals::catch()?;
+    // Each device takes a file descriptor, and the usual soft limit is 1,024.
+    if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+    let server =
+        Server::start(options(&run)?).with_context(|| format!("cannot run a node in {}", run.data.display()))?;
+    tokio::select! {
+        _ = signals.arrived() => {}
+        () = end_of_stdin(), if run.stop_with_stdin => {}
+        () = server.stopped() => {}
+    }
+    server.stop()?;
+    tracing::info!("stopped");
+    Ok(())
+}
+
+fn options(run: &Run) -> Result<Options> {
+    let (map, key) = (read_cluster(&run.cluster)?, read_key(&run.key)?);
+    ensure!(key.id() != map.admin, "{} is the admin key; a node needs its own node-N.key", run.key.display());
+    let listed = map.node_with_id(&key.id()).with_context(|| {
+        format!(
+            "{} is not the key of any node in {}; is the cluster file up to date?",
+            run.key.display(),
+            run.cluster.display()
+        )
+    })?;
+    let address = run.listen.as_ref().unwrap_or(&listed.address);
+    let listener =
+        listen(address).with_context(|| format!("cannot listen on {address} (--listen sets another address)"))?;
+    let serve = |address: &String| listen(address).with_context(|| format!("cannot serve HTTP on {address}"));
+    let http = run.http.as_ref().map(serve).transpose()?;
+    let disk = Arc::new(RealDisk::open(&run.data).context("cannot open the data folder")?);
+
+    let mut options = Options::new(key, map, disk, listener);
+    options.http = http;
+    options.dialer = Arc::new(Rerouted(run.route.iter().cloned().collect()));
+    options.threads = run.threads.unwrap_or(options.threads);
+    options.config.recover = run.recover;
+    options.config.max_devices = run.max_devices.unwrap_or(options.config.max_devices);
+    if let Some(mib_per_s) = run.copy_rate {
+        options.config.copy_bytes_per_s = u64::from(mib_per_s.get()) << 20;
+    }
+    if let Some(mbit_s) = run.serve_mbit_s {
+        options.config.feed.serve_bytes_per_s = u64::from(mbit_s.get()) * 1_000_000 / 8;
+    }
+    Ok(options)
+}
+
+async fn end_of_stdin() {
+    let (ended, has_ended) = oneshot::channel();
+    std::thread::spawn(move || ended.send(io::copy(&mut io::stdin(), &mut io::sink())));
+    let _ = has_ended.await;
+}

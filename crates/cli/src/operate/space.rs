@@ -1,0 +1,202 @@
+//! `instep space`: creating spaces, and enrolling devices in them.
+
+use std::collections::BTreeSet;
+use std::io::{self, BufRead, BufWriter, Write};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::{Args, Subcommand, ValueEnum};
+use instep_model::{DeviceId, Role, SpaceId};
+use instep_net::{Client, ClientError, read_cluster, read_key};
+use serde_json::json;
+
+use super::survey::read_admin_key;
+use crate::output::note;
+
+const NAME_BYTES_MAX: usize = 200;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Create a space, and print its id once it is saved; a repeat prints the same id
+    #[command(after_help = "Example:\n  instep space create north --cluster cluster.toml --admin admin.key")]
+    Create {
+        /// The space's name, unique in the cluster
+        #[arg(value_parser = parse_name)]
+        name: String,
+        #[command(flatten)]
+        access: Access,
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Give devices a role in a space, and return once that is saved
+    #[command(
+        after_help = "Example:\n  instep space grant north --from tablets.txt --role writer --cluster cluster.toml --admin admin.key"
+    )]
+    Grant {
+        #[command(flatten)]
+        whom: Whom,
+        /// What they may do; it replaces any role that they had
+        #[arg(long)]
+        role: RoleName,
+        #[command(flatten)]
+        access: Access,
+    },
+    /// Take devices out of a space, and return once that is saved
+    #[command(
+        after_help = "Example:\n  instep space revoke north \"$LOST_TABLET\" --cluster cluster.toml --admin admin.key"
+    )]
+    Revoke {
+        #[command(flatten)]
+        whom: Whom,
+        #[command(flatten)]
+        access: Access,
+    },
+    /// List a space's devices and their roles
+    Members {
+        /// The space's name or id
+        space: String,
+        #[command(flatten)]
+        access: Access,
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
+}
+
+#[derive(Args)]
+pub struct Access {
+    /// The cluster file
+    #[arg(long, value_name = "FILE", env = "INSTEP_CLUSTER")]
+    cluster: PathBuf,
+    /// The cluster's admin key file or, except to create, that of a device with the admin role
+    #[arg(long, value_name = "KEY", env = "INSTEP_ADMIN")]
+    admin: PathBuf,
+    /// Give up after this many seconds without progress
+    #[arg(long, value_name = "SECONDS", default_value_t = 20)]
+    timeout: u32,
+}
+
+#[derive(Args)]
+pub struct Whom {
+    /// The space's name or id
+    space: String,
+    /// Device ids, as `instep device init` prints them
+    #[arg(value_name = "DEVICE", required_unless_present = "from")]
+    devices: Vec<DeviceId>,
+    /// Read device ids from a file, one on each line (`#` starts a comment); `-` is standard input
+    #[arg(long, value_name = "FILE")]
+    from: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+pub enum RoleName {
+    /// Receives the space
+    Reader,
+    /// Also writes objects
+    Writer,
+    /// Also grants and revokes
+    Admin,
+}
+
+pub async fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Create { name, access, json } => {
+            let client = access.client()?;
+            read_admin_key(&access.admin, &client.map()).context("only the cluster's admin creates spaces")?;
+            let id = client.create_space(&name).await?;
+            let text = if json { json!({"id": id, "name": name}).to_string() } else { id.to_string() };
+            Ok(writeln!(io::stdout(), "{text}")?)
+        }
+        Command::Grant { whom, role, access } => {
+            let role = match role {
+                RoleName::Reader => Role::Reader,
+                RoleName::Writer => Role::Writer,
+                RoleName::Admin => Role::Admin,
+            };
+            set_role(&access.client()?, whom, Some(role)).await
+        }
+        Command::Revoke { whom, access } => set_role(&access.client()?, whom, None).await,
+        Command::Members { space, access, json } => list_members(&access.client()?, &space, json).await,
+    }
+}
+
+impl Access {
+    fn client(&self) -> Result<Client> {
+        let mut client = Client::new(read_key(&self.admin)?, read_cluster(&self.cluster)?);
+        client.patience = Duration::from_secs(self.timeout.into());
+        Ok(client)
+    }
+}
+
+fn parse_name(name: &str) -> Result<String> {
+    ensure!((1..=NAME_BYTES_MAX).contains(&name.len()), "a name has 1 to {NAME_BYTES_MAX} bytes");
+    ensure!(!name.contains(char::is_control), "a name has no control characters");
+    ensure!(name.trim() == name, "a name does not begin or end with a space");
+    ensure!(name.parse::<SpaceId>().is_err(), "a name of 64 hex digits would be taken for an id");
+    Ok(name.into())
+}
+
+fn space_id(client: &Client, name_or_id: &str) -> SpaceId {
+    name_or_id.parse().unwrap_or_else(|_| SpaceId::named(&client.map().admin, name_or_id))
+}
+
+fn in_space(space: &str) -> impl Fn(ClientError) -> anyhow::Error {
+    move |error| anyhow::Error::new(error).context(format!("space {space:?}"))
+}
+
+async fn set_role(client: &Client, whom: Whom, role: Option<Role>) -> Result<()> {
+    let mut devices = BTreeSet::from_iter(whom.devices);
+    if let Some(path) = &whom.from {
+        devices.extend(read_devices(path).with_context(|| format!("nothing was changed: {}", path.display()))?);
+    }
+    ensure!(!devices.contains(&client.map().admin), "the cluster's admin key always has every right");
+    let devices = Vec::from_iter(devices);
+    let before = client.set_role(space_id(client, &whom.space), &devices, role).await.map_err(in_space(&whom.space))?;
+    let unchanged = devices.iter().filter(|device| before.role(device) == role).count();
+    let (done, already) =
+        if role.is_some() { ("granted", "already had that role") } else { ("revoked", "were not members") };
+    note(format_args!("{done}: {}; {already}: {unchanged}", devices.len() - unchanged));
+    Ok(())
+}
+
+fn read_devices(path: &Path) -> Result<Vec<DeviceId>> {
+    let input: Box<dyn BufRead> = if path == Path::new("-") {
+        Box::new(io::stdin().lock())
+    } else {
+        Box::new(io::BufReader::new(std::fs::File::open(path)?))
+    };
+    let mut devices = Vec::new();
+    for (number, line) in (1..).zip(input.lines()) {
+        let line = line.with_context(|| format!("line {number} cannot be read as UTF-8 text"))?;
+        // Spreadsheets add a byte order mark, quotes, and separators for empty cells.
+        let padding = |c: char| c.is_whitespace() || "\u{feff}\",;".contains(c);
+        let entry = line.split('#').next().unwrap_or_default().trim_matches(padding);
+        match entry.parse() {
+            Ok(device) => devices.push(device),
+            Err(_) if entry.is_empty() => {}
+            Err(_) => bail!(
+                "line {number} is not one device id of 64 hex digits: {:?} (put `#` before titles and notes)",
+                entry.chars().take(80).collect::<String>()
+            ),
+        }
+    }
+    ensure!(!devices.is_empty(), "it names no device");
+    Ok(devices)
+}
+
+async fn list_members(client: &Client, space: &str, json: bool) -> Result<()> {
+    let id = space_id(client, space);
+    let members = client.members(id).await.map_err(in_space(space))?;
+    let mut out = BufWriter::new(io::stdout().lock());
+    if json {
+        let list: Vec<_> = members.iter().map(|(device, role)| json!({"device": device, "role": role})).collect();
+        writeln!(out, "{}", json!({"id": id, "name": members.name(), "members": list}))?;
+    } else {
+        for (device, role) in members.iter() {
+            writeln!(out, "{device} {}", format!("{role:?}").to_lowercase())?;
+        }
+    }
+    Ok(out.flush()?)
+}

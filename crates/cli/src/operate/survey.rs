@@ -1,0 +1,134 @@
+//! Asking nodes about themselves with the admin key, and what their answers add up to.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use instep_model::{ClusterMap, NodeIndex, NodeInfo, SecretKey};
+use instep_net::{Client, read_key};
+use instep_node::{AdminReply, AdminRequest, SpaceStatus, Status};
+use instep_wire::{ToDevice, ToNode};
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+const ANSWER_WITHIN: Duration = Duration::from_secs(5);
+
+/// Reads a key file that must hold the cluster's admin key.
+pub fn read_admin_key(path: &Path, map: &ClusterMap) -> Result<SecretKey> {
+    let key = read_key(path)?;
+    ensure!(key.id() == map.admin, "{} is not this cluster's admin key", path.display());
+    Ok(key)
+}
+
+/// One request to one node.
+pub async fn ask(client: &Client, node: &NodeInfo, request: &AdminRequest) -> Result<AdminReply> {
+    let mut session = client.session(node);
+    session.send(&ToNode::Admin(instep_wire::encode(request)));
+    let deadline = Instant::now() + ANSWER_WITHIN;
+    loop {
+        if let ToDevice::Admin(reply) = session.receive_by(deadline).await? {
+            return Ok(instep_wire::decode(&reply)?);
+        }
+    }
+}
+
+/// What one node said.
+pub struct Answer {
+    pub status: Status,
+    /// Empty unless they were asked for.
+    pub spaces: Vec<SpaceStatus>,
+}
+
+/// Whether a survey also lists each node's spaces.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Depth {
+    Nodes,
+    Spaces,
+}
+
+/// Every node's answer, or why it gave none. It covers the nodes of every map that any of them mentions.
+pub struct Survey {
+    pub nodes: BTreeMap<NodeIndex, (NodeInfo, Result<Answer>)>,
+}
+
+impl Survey {
+    pub async fn take(client: &Client, depth: Depth) -> Self {
+        let mut survey = Self { nodes: BTreeMap::new() };
+        let mut unasked: BTreeMap<_, _> = client.map().nodes.into_iter().map(|node| (node.index, node)).collect();
+        while !unasked.is_empty() {
+            let mut asking = JoinSet::new();
+            for (index, node) in unasked {
+                let client = client.clone();
+                asking.spawn(async move { (index, (node.clone(), answer(&client, &node, depth).await)) });
+            }
+            survey.nodes.extend(asking.join_all().await);
+            let mentioned = survey.in_force().into_iter().chain(survey.newest()).flat_map(|map| &map.nodes);
+            unasked = mentioned
+                .filter(|node| !survey.nodes.contains_key(&node.index))
+                .map(|node| (node.index, node.clone()))
+                .collect();
+        }
+        survey
+    }
+
+    pub fn answer(&self, index: NodeIndex) -> Option<&Answer> {
+        self.nodes.get(&index)?.1.as_ref().ok()
+    }
+
+    pub fn answers(&self) -> impl Iterator<Item = &Answer> {
+        self.nodes.values().filter_map(|(_, answer)| answer.as_ref().ok())
+    }
+
+    /// The latest map in force on any node.
+    pub fn in_force(&self) -> Option<&ClusterMap> {
+        self.answers().map(|answer| &answer.status.map).max_by_key(|map| map.version)
+    }
+
+    /// The latest map that is in force, or that the cluster is moving to.
+    pub fn newest(&self) -> Option<&ClusterMap> {
+        let targets = self.answers().filter_map(|answer| Some(&answer.status.transition.as_ref()?.target));
+        targets.chain(self.in_force()).max_by_key(|map| map.version)
+    }
+
+    /// Whether this node has answered that it is ready.
+    pub fn is_ready(&self, index: NodeIndex) -> bool {
+        self.answer(index).is_some_and(|answer| answer.status.ready)
+    }
+
+    /// [`Survey::newest`], or an error with each node's failure.
+    pub fn require_newest(&self) -> Result<&ClusterMap> {
+        let failure = |(node, answer): &(NodeInfo, Result<Answer>)| {
+            Some(format!("\n  node {} at {}: {}", node.index, node.address, answer.as_ref().err()?))
+        };
+        match self.newest() {
+            Some(map) => Ok(map),
+            None => bail!(
+                "no node answers; is the cluster running?{}",
+                self.nodes.values().filter_map(failure).collect::<String>()
+            ),
+        }
+    }
+}
+
+async fn answer(client: &Client, node: &NodeInfo, depth: Depth) -> Result<Answer> {
+    let status = match ask(client, node, &AdminRequest::Status).await? {
+        AdminReply::Status(status) => *status,
+        other => return Err(unexpected(other)),
+    };
+    let spaces = match depth {
+        Depth::Nodes => Vec::new(),
+        Depth::Spaces => match ask(client, node, &AdminRequest::Spaces).await? {
+            AdminReply::Spaces(spaces) => spaces,
+            other => return Err(unexpected(other)),
+        },
+    };
+    Ok(Answer { status, spaces })
+}
+
+fn unexpected(reply: AdminReply) -> anyhow::Error {
+    match reply {
+        AdminReply::Refused(why) => anyhow::anyhow!(why),
+        _ => anyhow::anyhow!("it answered another question"),
+    }
+}
