@@ -12,24 +12,36 @@ use crate::{Host, Tablet, World};
 
 impl World {
     /// Whether a change, payload and all, would be on a disk after the worst power cut. It looks at the bytes alone.
-    pub fn is_durable_on(&self, change: ChangeId, host: impl Into<Host>) -> bool {
-        let (written, disk) = (&self.record.changes[&change], self.disk(host));
-        let Some(signature) = written.signature else { return false };
-        let large = written.payload.as_ref().filter(|payload| payload.len() > INLINE_PAYLOAD_BYTES);
-        disk.any_durable(|path, bytes| !path.starts_with("payloads/") && memmem::find(bytes, &signature.0).is_some())
-            && large.is_none_or(|large| {
-                disk.any_durable(|path, bytes| !path.ends_with(".part") && bytes.starts_with(large))
-            })
+    pub fn is_durable_on(&self, change: ChangeId, host: impl Into<Host> + Copy) -> bool {
+        self.has_record(change, host.into()) && self.has_large_payload(change, host.into())
     }
 
-    /// A saved change is on two nodes' disks, or on one while the one lost disk is being made up for.
+    fn has_record(&self, change: ChangeId, host: Host) -> bool {
+        let Some(signature) = self.record.changes[&change].signature else { return false };
+        let holds =
+            |path: &str, bytes: &[u8]| !path.starts_with("payloads/") && memmem::find(bytes, &signature.0).is_some();
+        self.disk(host).any_durable(holds)
+    }
+
+    fn has_large_payload(&self, change: ChangeId, host: Host) -> bool {
+        let payload = self.record.changes[&change].payload.as_deref().unwrap_or_default();
+        payload.len() <= INLINE_PAYLOAD_BYTES
+            || self.disk(host).any_durable(|path, bytes| !path.ends_with(".part") && bytes.starts_with(payload))
+    }
+
+    /// A saved change is on two nodes' disks, or on one while the one lost disk is being made up for. So is its large
+    /// payload, which travels ahead of it and may have found another second node.
     pub(crate) fn check_two_copies(&self, change: ChangeId, why: std::fmt::Arguments<'_>) {
         if self.record.cluster_restored {
             return;
         }
-        let counts = |node: &&Host| self.record.lossy_node == Some(**node) || self.is_durable_on(change, **node);
-        let copies: Vec<_> = self.nodes.iter().filter(counts).take(2).map(|node| self.name(*node)).collect();
-        assert!(copies.len() == 2, "{why}, but the saved {change:?} is fsynced on {copies:?} alone");
+        let parts =
+            [("record", Self::has_record as fn(&Self, ChangeId, Host) -> bool), ("payload", Self::has_large_payload)];
+        for (part, has) in parts {
+            let counts = |node: &&Host| self.record.lossy_node == Some(**node) || has(self, change, **node);
+            let copies: Vec<_> = self.nodes.iter().filter(counts).take(2).map(|node| self.name(*node)).collect();
+            assert!(copies.len() == 2, "{why}, but the {part} of the saved {change:?} is fsynced on {copies:?} alone");
+        }
     }
 
     pub(crate) fn check_fsynced_before_offered(&self, change: ChangeId, device: Host) {

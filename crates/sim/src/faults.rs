@@ -245,7 +245,7 @@ impl World {
         self.note_corruption(host);
         let payload = self.record.changes[&change].payload.clone().unwrap_or_default();
         let mut places = Vec::new();
-        self.disk(host).any_durable(|path, bytes| {
+        self.disk(host).snapshot().any_durable(|path, bytes| {
             places
                 .extend(memchr::memmem::find_iter(bytes, &payload).map(|at| (path.to_owned(), at + payload.len() / 2)));
             false

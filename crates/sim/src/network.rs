@@ -55,6 +55,8 @@ struct Pipe {
     /// Frames with their times of arrival. `None` is the end of the stream.
     flying: VecDeque<(Now, Option<Bytes>)>,
     flying_bytes: usize,
+    /// The flying frames whose ends have not fitted into the socket's buffer yet.
+    unreported_bytes: usize,
     busy_until: Now,
     delivery_scheduled: bool,
 }
@@ -107,6 +109,7 @@ impl World {
                 waiting: VecDeque::new(),
                 flying: VecDeque::new(),
                 flying_bytes: 0,
+                unreported_bytes: 0,
                 busy_until: self.now,
                 delivery_scheduled: false,
             });
@@ -124,7 +127,8 @@ impl World {
     /// The bytes that a machine has handed to its sockets, and that they have not yet taken.
     pub fn queued_bytes(&self, host: Host) -> usize {
         let pipes = self.machines[host.0].conns.values();
-        pipes.flat_map(|pipe| &self.network.pipes[pipe.0].waiting).map(Bytes::len).sum()
+        let pipes = pipes.map(|pipe| &self.network.pipes[pipe.0]);
+        pipes.map(|pipe| pipe.unreported_bytes + pipe.waiting.iter().map(Bytes::len).sum::<usize>()).sum()
     }
 
     /// Lets the socket take as many waiting frames as it has room for.
@@ -146,11 +150,23 @@ impl World {
             }
             pipe.flying.push_back((pipe.busy_until + delay, Some(frame)));
             pipe.flying_bytes += len;
-            if let Some(conn) = pipe.conn.filter(|_| len > 0) {
-                self.input(from, Input::Sent(conn, len));
+            // The socket has taken all of a frame once its end fits into the buffer.
+            let taken_at =
+                pipe.busy_until.saturating_sub(Duration::from_secs_f64(SOCKET_BUFFER_BYTES as f64 / bytes_per_second));
+            if len > 0 {
+                pipe.unreported_bytes += len;
+                self.schedule(taken_at, Event::Taken(id, len));
             }
         }
         self.schedule_delivery(id, self.now);
+    }
+
+    pub(crate) fn report_taken(&mut self, id: PipeId, bytes: usize) {
+        let pipe = &mut self.network.pipes[id.0];
+        pipe.unreported_bytes -= bytes;
+        if let (from, Some(conn)) = (pipe.from, pipe.conn) {
+            self.input(from, Input::Sent(conn, bytes));
+        }
     }
 
     fn schedule_delivery(&mut self, id: PipeId, earliest: Now) {

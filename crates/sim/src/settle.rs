@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fmt::Write, time::Duration};
 
 use instep_model::{Digest, Heads, SetHash, SpaceId, TreeId, TypeName, space_digest};
-use instep_replica::SaveState;
+use instep_replica::{SaveState, State};
 
 use crate::{Crash, Host, Tablet, World, secs, world::OPERATOR};
 
@@ -164,6 +164,10 @@ impl World {
                 let _ = write!(text, "\n  {space:?} {:?} {:?} {:?}", status.digest, status.link, status.counts);
                 let role = self.record.role(Tablet { host, space });
                 let _ = write!(text, " in step, complete, full, unsaved, refused {flags:?} {role:?}");
+                let entries = self.list(Tablet { host, space }).unwrap_or_default();
+                for entry in entries.iter().filter(|entry| entry.state == State::Pending).take(3) {
+                    let _ = write!(text, "\n    {entry:?}");
+                }
             }
             text.push('\n');
         }

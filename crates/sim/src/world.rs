@@ -70,6 +70,7 @@ pub(crate) enum Event {
     RunJob { host: Host, life: u64, job: Job },
     JobEnded { host: Host, life: u64 },
     Handshake { from: Host, life: u64, dial: u64, to: Host, deadline: Now },
+    Taken(PipeId, usize),
     Deliver(PipeId),
 }
 
@@ -193,6 +194,7 @@ impl World {
                 Event::RunJob { host, life, job } => self.run_job(host, life, job),
                 Event::JobEnded { host, life } => self.job_ended(host, life),
                 Event::Handshake { from, life, dial, to, deadline } => self.handshake(from, life, dial, to, deadline),
+                Event::Taken(pipe, bytes) => self.report_taken(pipe, bytes),
                 Event::Deliver(pipe) => self.deliver(pipe),
             }
         }
