@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand, ValueEnum};
-use instep_model::{DeviceId, Role, SpaceId};
+use instep_model::{DeviceId, OWNERS, Role, SpaceId};
 use instep_net::{Client, ClientError, read_cluster, read_key};
 use serde_json::json;
 
-use super::survey::read_admin_key;
-use crate::output::note;
+use super::survey::{Depth, SpaceSummary, Survey, read_admin_key};
+use crate::output::{Format, note, plain};
 
 const NAME_BYTES_MAX: usize = 200;
 
@@ -26,9 +26,8 @@ pub enum Command {
         name: String,
         #[command(flatten)]
         access: Access,
-        /// Print JSON
-        #[arg(long)]
-        json: bool,
+        #[command(flatten)]
+        format: Format,
     },
     /// Give devices a role in a space, and return once that is saved
     #[command(
@@ -53,15 +52,21 @@ pub enum Command {
         #[command(flatten)]
         access: Access,
     },
+    /// List the cluster's spaces; takes the cluster's admin key
+    List {
+        #[command(flatten)]
+        access: Access,
+        #[command(flatten)]
+        format: Format,
+    },
     /// List a space's devices and their roles
     Members {
         /// The space's name or id
         space: String,
         #[command(flatten)]
         access: Access,
-        /// Print JSON
-        #[arg(long)]
-        json: bool,
+        #[command(flatten)]
+        format: Format,
     },
 }
 
@@ -102,12 +107,11 @@ pub enum RoleName {
 
 pub async fn run(command: Command) -> Result<()> {
     match command {
-        Command::Create { name, access, json } => {
+        Command::Create { name, access, format } => {
             let client = access.client()?;
             read_admin_key(&access.admin, &client.map()).context("only the cluster's admin creates spaces")?;
             let id = client.create_space(&name).await?;
-            let text = if json { json!({"id": id, "name": name}).to_string() } else { id.to_string() };
-            Ok(writeln!(io::stdout(), "{text}")?)
+            format.print(&json!({"id": id, "name": name}), id)
         }
         Command::Grant { whom, role, access } => {
             let role = match role {
@@ -118,7 +122,8 @@ pub async fn run(command: Command) -> Result<()> {
             set_role(&access.client()?, whom, Some(role)).await
         }
         Command::Revoke { whom, access } => set_role(&access.client()?, whom, None).await,
-        Command::Members { space, access, json } => list_members(&access.client()?, &space, json).await,
+        Command::List { access, format } => list_spaces(&access, format).await,
+        Command::Members { space, access, format } => list_members(&access.client()?, &space, format).await,
     }
 }
 
@@ -186,11 +191,30 @@ fn read_devices(path: &Path) -> Result<Vec<DeviceId>> {
     Ok(devices)
 }
 
-async fn list_members(client: &Client, space: &str, json: bool) -> Result<()> {
+async fn list_spaces(access: &Access, format: Format) -> Result<()> {
+    let client = access.client()?;
+    read_admin_key(&access.admin, &client.map())?;
+    let survey = Survey::take(&client, Depth::Spaces).await;
+    survey.require_newest()?;
+    let silent = survey.nodes.len() - survey.answers().count();
+    if silent >= OWNERS {
+        note(format_args!("{silent} nodes do not answer, so spaces may be missing from this list"));
+    }
+    let mut spaces = survey.spaces();
+    spaces.sort_by(|a, b| a.name.cmp(&b.name));
+    let mut table = tabwriter::TabWriter::new(Vec::new());
+    write!(table, "ID\tOBJECTS\tDEVICES\tOWNERS\tNAME")?;
+    for SpaceSummary { id, name, objects, devices, owners, .. } in &spaces {
+        write!(table, "\n{id}\t{objects}\t{devices}\t{owners:?}\t{}", plain(name.as_deref().unwrap_or("-")))?;
+    }
+    format.print(&spaces, String::from_utf8(table.into_inner()?)?)
+}
+
+async fn list_members(client: &Client, space: &str, format: Format) -> Result<()> {
     let id = space_id(client, space);
     let members = client.members(id).await.map_err(in_space(space))?;
     let mut out = BufWriter::new(io::stdout().lock());
-    if json {
+    if format.json {
         let list: Vec<_> = members.iter().map(|(device, role)| json!({"device": device, "role": role})).collect();
         writeln!(out, "{}", json!({"id": id, "name": members.name(), "members": list}))?;
     } else {

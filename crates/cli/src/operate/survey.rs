@@ -5,10 +5,11 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use instep_model::{ClusterMap, NodeIndex, NodeInfo, SecretKey};
+use instep_model::{ClusterMap, NodeIndex, NodeInfo, OWNERS, SecretKey, SpaceId};
 use instep_net::{Client, read_key};
 use instep_node::{AdminReply, AdminRequest, SpaceStatus, Status};
 use instep_wire::{ToDevice, ToNode};
+use serde::Serialize;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
@@ -38,6 +39,20 @@ pub struct Answer {
     pub status: Status,
     /// Empty unless they were asked for.
     pub spaces: Vec<SpaceStatus>,
+}
+
+/// One space, over all the nodes that answered.
+#[derive(Serialize)]
+pub struct SpaceSummary {
+    pub id: SpaceId,
+    pub name: Option<String>,
+    pub objects: u64,
+    /// Those connected to its owners.
+    pub devices: u64,
+    pub owners: [NodeIndex; OWNERS],
+    /// The owners that are down, lack the space, or have not caught up on it.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub missing_on: Vec<NodeIndex>,
 }
 
 /// Whether a survey also lists each node's spaces.
@@ -89,6 +104,25 @@ impl Survey {
     pub fn newest(&self) -> Option<&ClusterMap> {
         let targets = self.answers().filter_map(|answer| Some(&answer.status.transition.as_ref()?.target));
         targets.chain(self.in_force()).max_by_key(|map| map.version)
+    }
+
+    /// Every space that any node has.
+    pub fn spaces(&self) -> Vec<SpaceSummary> {
+        let Some(map) = self.in_force() else { return Vec::new() };
+        let mut summaries = BTreeMap::new();
+        for Answer { status, spaces } in self.answers() {
+            for space in spaces {
+                let summary = summaries.entry(space.space).or_insert_with_key(|&id| {
+                    let owners = map.owners(&id);
+                    SpaceSummary { id, name: None, objects: 0, devices: 0, owners, missing_on: owners.into() }
+                });
+                summary.name = summary.name.take().or_else(|| space.name.clone());
+                summary.objects = summary.objects.max(space.objects);
+                summary.devices += space.devices;
+                summary.missing_on.retain(|&owner| owner != status.index || !space.serving);
+            }
+        }
+        summaries.into_values().collect()
     }
 
     /// Whether this node has answered that it is ready.

@@ -1,18 +1,17 @@
 //! `instep cluster status`: every node's state, and the spaces that have fewer than three copies.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use clap::Args;
 use indicatif::HumanBytes;
-use instep_model::{ClusterMap, NodeIndex, SpaceId};
+use instep_model::NodeIndex;
 use instep_node::{Status, Transition};
 use serde::Serialize;
 
 use super::{Folder, admin_client};
-use crate::operate::survey::{Depth, Survey};
+use crate::operate::survey::{Depth, SpaceSummary, Survey};
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 /// The table lists this many spaces; JSON has all.
@@ -38,7 +37,7 @@ struct Report {
     moving_to_version: Option<u64>,
     nodes: Vec<NodeRow>,
     spaces: usize,
-    spaces_lacking_a_copy: Vec<ShortSpace>,
+    spaces_lacking_a_copy: Vec<SpaceSummary>,
 }
 
 #[derive(Serialize, Default)]
@@ -56,13 +55,6 @@ struct NodeRow {
     behind_bytes: Option<u64>,
     missing_payloads: Option<u64>,
     damaged_trees: Option<u64>,
-}
-
-#[derive(Serialize)]
-struct ShortSpace {
-    id: SpaceId,
-    name: Option<String>,
-    missing_on: Vec<NodeIndex>,
 }
 
 pub async fn run(show: Show) -> Result<()> {
@@ -99,7 +91,9 @@ impl Report {
                 Err(error) => nodes.push(NodeRow { state: format!("down: {error}"), ..row }),
             }
         }
-        let (spaces, spaces_lacking_a_copy) = short_spaces(survey, map);
+        let mut spaces_lacking_a_copy = survey.spaces();
+        let spaces = spaces_lacking_a_copy.len();
+        spaces_lacking_a_copy.retain(|space| !space.missing_on.is_empty());
         let healthy = !changing && spaces_lacking_a_copy.is_empty() && nodes.iter().all(|node| node.ready);
         let moving_to_version = changing.then_some(newest.version);
         Ok(Self { healthy, map_version: map.version, moving_to_version, nodes, spaces, spaces_lacking_a_copy })
@@ -126,7 +120,7 @@ impl Report {
             self.spaces,
             short.len()
         )?;
-        for ShortSpace { id, name, missing_on } in short.iter().take(LISTED_SPACES) {
+        for SpaceSummary { id, name, missing_on, .. } in short.iter().take(LISTED_SPACES) {
             let name = name.as_ref().map_or(id.to_string(), |name| format!("{name:?}"));
             writeln!(out, "  {name} has no current copy on nodes {missing_on:?}")?;
         }
@@ -161,22 +155,4 @@ impl NodeRow {
             ..self
         }
     }
-}
-
-/// How many spaces the nodes know of, and those that one of their owners is not serving.
-fn short_spaces(survey: &Survey, map: &ClusterMap) -> (usize, Vec<ShortSpace>) {
-    let mut spaces = BTreeMap::<SpaceId, (Option<String>, BTreeSet<NodeIndex>)>::new();
-    for answer in survey.answers() {
-        for space in &answer.spaces {
-            let (name, served_by) = spaces.entry(space.space).or_default();
-            *name = name.take().or_else(|| space.name.clone());
-            served_by.extend(space.serving.then_some(answer.status.index));
-        }
-    }
-    let count = spaces.len();
-    let short = spaces.into_iter().map(|(id, (name, served_by))| {
-        let missing_on = map.owners(&id).into_iter().filter(|owner| !served_by.contains(owner)).collect();
-        ShortSpace { id, name, missing_on }
-    });
-    (count, short.filter(|space| !space.missing_on.is_empty()).collect())
 }
