@@ -1,0 +1,142 @@
+//! The everyday commands, their output and their exit codes.
+
+use std::fs;
+
+use rustix::process::Signal;
+use serde_json::json;
+
+use crate::fixture::{Cluster, Process, noise_bytes};
+
+#[test]
+fn everyday_work_is_the_same_with_and_without_device_run() {
+    let cluster = Cluster::start();
+    let photo = noise_bytes("photo", 200_000);
+    fs::write(cluster.path("axle.jpg"), &photo).unwrap();
+    fs::write(cluster.path("order.json"), "\u{feff}{\"title\": \"axle\"}\r\n").unwrap();
+    for (name, is_run) in [("alone", false), ("beside", true)] {
+        let device = cluster.device(name, &format!("{name} photo"));
+        let _run = is_run.then(|| device.serve());
+        let order = device.run(&format!("put order.json --type {name}")).text();
+        let short = &order[..8];
+        assert_eq!(device.pipe(&format!("put - --object {short} --wait --json"), r#"{"done": true}"#).json()["saved"], true);
+        assert_eq!(device.run(&format!("get {short}")).json(), json!({"title": "axle", "done": true}));
+        assert_eq!(device.run(&format!("ls --type {name}")).text(), format!("{order}  present  {name}"));
+
+        let log = device.run(&format!("log {order} --json")).json();
+        assert_eq!((log["changes"].as_array().unwrap().len(), &log["changes"][0]["id"]), (3, &json!(order)));
+        let last = &log["changes"][2]["id"].as_str().unwrap()[..8];
+        assert_eq!(device.run(&format!("get {short} --change {last}")).text(), r#"{"done": true}"#);
+        assert_eq!(device.run(&format!("log {short}")).text().lines().count(), 3);
+
+        let axle = device.run("put axle.jpg --type photo").text();
+        assert_eq!(device.run(&format!("get {axle}")).bytes(), photo);
+        device.run(&format!("get {axle} --output copy.jpg")).text();
+        assert_eq!(fs::read(cluster.path("copy.jpg")).unwrap(), photo);
+        for bytes in [&b""[..], b"not {json}", b"\xff\xfe\x00"] {
+            let id = device.pipe("put - --type photo", bytes).text();
+            assert_eq!(device.run(&format!("get {id}")).bytes(), bytes);
+        }
+
+        device.run(&format!("rm {short}")).text();
+        device.run(&format!("get {short}")).fails(3, "is deleted");
+        let synced = device.sync();
+        assert_eq!(synced["unsaved"], 0);
+        assert_eq!(device.run(&format!("status --json --space {}", &device.space[..6])).json()["digest"], synced["digest"]);
+    }
+}
+
+#[test]
+fn mistakes_say_what_to_do_next() {
+    let cluster = Cluster::offline();
+    let device = cluster.device("tablet", "order");
+    fs::write(cluster.path("broken.json"), "{\"title\": }").unwrap();
+    cluster.run("ls").fails(2, "--device");
+    cluster.run("ls --device nowhere").fails(2, "instep device init");
+    cluster.run("verify cluster").fails(2, "neither");
+    cluster.run("device init tablet --cluster cluster/cluster.toml").fails(2, "new or empty folder");
+    device.pipe("put - --type photo", "x").fails(5, "instep select --add");
+    device.pipe("put - --type photo", noise_bytes("photo", 3 << 20)).fails(5, "instep select --add");
+    device.run("put broken.json --type order").fails(2, "line 1 column 11");
+    device.run("put missing.json --type order").fails(2, "missing.json");
+    device.run("put cluster --type order").fails(2, "instep import");
+    device.run("get 3fa9").fails(4, "instep sync");
+    device.run("get axle").fails(2, "not the start of an object id");
+    device.run("ls --space yard").fails(3, "instep select --all --space yard");
+    device.run("sync --timeout 100ms").fails(6, "not connected");
+    assert_eq!(device.run("ls --json").json(), json!({"objects": []}));
+
+    let unsaved = device.pipe("put - --type order --wait --timeout 0.05", "{}");
+    assert!(unsaved.code == Some(6) && unsaved.notes.contains("stays queued"), "{unsaved:?}");
+    assert_eq!(device.run("select --add photo cad --json").json()["types"], json!(["cad", "order", "photo"]));
+    assert_eq!(device.run("select --remove cad --json").json()["types"], json!(["order", "photo"]));
+    device.run("select --all --space yard").text();
+    device.run("ls").fails(2, "say which space");
+    assert!(cluster.run("completions bash").text().contains("--records"));
+}
+
+#[test]
+fn a_revoked_devices_writes_are_refused_listed_and_readable() {
+    let cluster = Cluster::start();
+    let device = cluster.device("tablet", "--all");
+    device.sync();
+    cluster.admin(&format!("revoke {} {}", cluster.space, device.id));
+    let draft = {
+        let library = instep_device::Options { offline: true, ..Default::default() };
+        let library = instep_device::Device::open_with(cluster.path("tablet"), library).unwrap();
+        device.run("ls").fails(1, "held by an app");
+        let space = library.space(device.space.parse().unwrap()).unwrap();
+        space.create("note", instep_device::Content::bytes("draft")).unwrap()
+    };
+    let _run = device.serve();
+    device.run("sync").fails(5, "instep space grant");
+    let refused = instep_server::testing::wait_for("the refusal", || {
+        device.run("refused --json").json()["changes"].get(0).cloned()
+    });
+    assert_eq!([&refused["object"], &refused["id"]], [&json!(draft.id), &json!(draft.change)]);
+    assert_eq!(device.run(&format!("get {} --change {}", draft.id, draft.change)).text(), "draft");
+    device.run(&format!("refused --discard {}", draft.change)).text();
+    assert_eq!(device.run("refused").text(), "");
+}
+
+#[test]
+fn a_closed_pipe_ends_a_command_quietly() {
+    let cluster = Cluster::offline();
+    let device = cluster.device("tablet", "--all");
+    device.pipe("import --records - --type log", format!("{{\"line\": \"{}\"}}\n", "x".repeat(200)).repeat(3000)).text();
+    for arguments in ["ls", "ls --json", "export --records - --type log"] {
+        let mut process = Process::start(device.command(arguments).stderr(std::process::Stdio::piped()));
+        process.lines().next().unwrap().unwrap();
+        let notes = std::io::read_to_string(process.0.stderr.take().unwrap()).unwrap();
+        assert!(process.0.wait().unwrap().success() && !notes.contains("error"), "{arguments}: {notes}");
+    }
+}
+
+#[test]
+fn verify_tells_sound_from_damaged() {
+    let mut cluster = Cluster::start();
+    let payload = noise_bytes("scan", 100_000);
+    {
+        let device = cluster.device("tablet", "--all");
+        device.pipe("put - --type scan --wait", &payload).text();
+        device.sync();
+        let _run = device.serve();
+        cluster.run("verify tablet").fails(1, "stop the device");
+        cluster.run("verify node-0").fails(1, "stopped");
+    }
+    for node in &mut cluster.nodes {
+        assert_eq!(node.stop(Signal::TERM), Some(0));
+    }
+    let mut damaged = 0;
+    for folder in ["tablet", "node-0", "node-1", "node-2"] {
+        let files = walkdir::WalkDir::new(cluster.path(folder)).into_iter().map(|entry| entry.unwrap().into_path());
+        let mut files = files.filter_map(|path| Some((fs::read(&path).ok()?, path)));
+        // The third node's copy may still have been on its way.
+        let Some((mut bytes, path)) = files.find(|(bytes, _)| bytes.windows(payload.len()).any(|part| part == payload)) else { continue };
+        assert_eq!(cluster.run(&format!("verify {folder} --json")).json()["sound"], true);
+        bytes[50_000] ^= 1;
+        fs::write(path, bytes).unwrap();
+        assert_eq!(cluster.run(&format!("verify {folder}")).code, Some(1), "{folder}");
+        damaged += 1;
+    }
+    assert!(damaged >= 3);
+}

@@ -1,0 +1,7 @@
+//! The device's commands and HTTP API, driven as users drive them, with every node and device a process of its own.
+
+mod commands;
+mod fixture;
+mod http;
+mod sharing;
+mod transfer;
