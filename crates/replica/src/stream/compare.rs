@@ -1,11 +1,9 @@
 //! Checking a type's digest against the node's, and comparing ranges while they differ.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use instep_compare::{AskId, Comparison, Error as CompareError, Repairs, StoredType};
 use instep_model::TypeName;
-use instep_wire::{Fetch, Now, RequestId, TreeRef, TypeState};
+use instep_wire::{Fetch, RequestId, TreeRef, TypeState};
 use rand::Rng;
 
 use super::{
@@ -16,9 +14,8 @@ use crate::{Result, core::Core, space::Space};
 
 /// The most asks in flight, over all types.
 const ASKS: usize = 48;
-/// By this pass every entry has been listed, so a digest that still differs is a fault and more passes must be paced.
+/// By this pass every entry has been listed, so if the digest still differs the node's word is not to be trusted.
 const LAST_PASS: u32 = 3;
-const FAULT_PAUSE: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
 pub(super) struct Comparing {
@@ -27,7 +24,6 @@ pub(super) struct Comparing {
     passes: u32,
     /// Whether the digest has ever matched in this session, or a pass has ended.
     settled: bool,
-    not_before: Now,
     /// The request whose answer is being applied.
     applying: Option<RequestId>,
 }
@@ -84,7 +80,6 @@ impl Space {
         for ty in types {
             while asks < ASKS
                 && let Some(followed) = session.types.get_mut(&ty)
-                && core.clock.due(followed.comparing.not_before)
             {
                 let (trees, comparing) = (followed.state.map_or(0, |state| state.trees), &mut followed.comparing);
                 let comparison = (comparing.comparison)
@@ -137,13 +132,15 @@ impl Space {
         if comparing.comparison.take_if(|comparison| comparison.is_done()).is_none() {
             return;
         }
-        if comparing.passes >= LAST_PASS {
-            comparing.not_before = core.clock.now + FAULT_PAUSE;
-        }
+        let was_last = comparing.passes >= LAST_PASS;
         (comparing.passes, comparing.settled) = (comparing.passes + 1, true);
         followed.filler.search();
         if let Some(state) = followed.state {
             self.check_state(core, ty, state);
+            if was_last && core.store.digest(self.id, ty) != state.digest {
+                tracing::warn!(space = ?self.id, %ty, "the digest differs although every entry has been listed");
+                self.fail_session(core, "its digest does not fit its entries");
+            }
         }
     }
 }

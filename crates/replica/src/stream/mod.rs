@@ -212,12 +212,11 @@ impl Space {
         session.types.extend(listed.into_iter().map(|(ty, _)| (ty, Followed::default())));
         let local = core.store.types(self.id).map(|(ty, _)| ty.clone());
         let unlisted: Vec<_> = local.filter(|ty| !session.types.contains_key(ty)).collect();
-        let conn = session.conn;
         self.route.served_by(session.node);
         let nothing = TypeState { digest: instep_model::SetHash::default().digest(), trees: 0 };
         unlisted.iter().for_each(|ty| self.check_state(core, ty, nothing));
         self.denied = None;
-        self.resume_downloads(core, conn);
+        self.resume_downloads(core);
         self.wanted.clone().iter().for_each(|(tree, ty)| self.hurry_tree(core, ty, *tree));
     }
 

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use foldhash::HashSet;
 use instep_model::{Body, Change, ChangeId, Payload, TreeId, TypeName};
 use instep_store::{Fit, Stub};
-use instep_wire::{ConnId, PayloadKey, TreeRef};
+use instep_wire::{PayloadKey, TreeRef};
 
 use crate::{Result, core::Core, meta::undamaged, space::Space};
 
@@ -190,7 +190,10 @@ impl Space {
 
     fn download(&mut self, core: &mut Core, key: &PayloadKey) {
         let Some(session) = self.session.as_ref().filter(|session| session.started) else { return };
-        if !core.fetcher.want(key, session.conn, self.wanted.contains_key(&key.tree)) {
+        // The inbox may outlast its connection. The next session then asks.
+        if core.links.open.contains_key(&session.conn)
+            && !core.fetcher.want(key, session.conn, self.wanted.contains_key(&key.tree))
+        {
             self.stash.take(key.tree);
         }
     }
@@ -227,12 +230,9 @@ impl Space {
     }
 
     /// Asks the new session's node for every payload that is waited for.
-    pub(super) fn resume_downloads(&mut self, core: &mut Core, conn: ConnId) {
-        let refused: Vec<_> = (self.stash.payloads())
-            .filter(|key| !core.fetcher.want(key, conn, self.wanted.contains_key(&key.tree)))
-            .map(|key| key.tree)
-            .collect();
-        refused.into_iter().for_each(|tree| drop(self.stash.take(tree)));
+    pub(super) fn resume_downloads(&mut self, core: &mut Core) {
+        let payloads: Vec<_> = self.stash.payloads().cloned().collect();
+        payloads.iter().for_each(|key| self.download(core, key));
     }
 
     /// Puts a tree's payloads ahead of others.
