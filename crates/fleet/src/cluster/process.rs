@@ -42,7 +42,8 @@ impl NodeProcess {
     /// `routes` are pairs of a peer's address and the address to dial in its place.
     pub fn new(program: &Path, key: &Path, data: PathBuf, http: String, routes: &[(String, String)]) -> Self {
         let mut arguments = vec![format!("--key={}", key.display()), format!("--data={}", data.display())];
-        arguments.push(format!("--http={http}"));
+        // With its input a pipe from here, a node ends even if the runner is killed outright.
+        arguments.extend([format!("--http={http}"), "--stop-with-stdin".into()]);
         arguments.extend(routes.iter().map(|(peer, via)| format!("--route={peer}={via}")));
         Self { program: program.into(), data, http, arguments, state: Mutex::default() }
     }
@@ -58,7 +59,7 @@ impl NodeProcess {
             let log = fs::File::options().create(true).append(true).open(self.data.with_extension("log"))?;
             let mut command = Command::new(&self.program);
             command.args(["node", "run", "--cluster"]).arg(cluster_file).args(&self.arguments);
-            let child = command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn();
+            let child = command.stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log).spawn();
             state.child = Some(child.with_context(|| format!("cannot start {}", self.program.display()))?);
             (state.paused, state.last) = (false, Usage::default());
         }

@@ -22,8 +22,8 @@ use super::station::{Cue, Duties, Station};
 use crate::plan::workload::{Start, TypeSet};
 
 const CHANNEL: Channel = 1;
-const FIRST_BACK_OFF: Duration = Duration::from_millis(100);
-const LONGEST_BACK_OFF: Duration = Duration::from_secs(10);
+const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
+const LONGEST_PAUSE: Duration = Duration::from_secs(10);
 /// About how many trees a standard page holds.
 const TREES_PER_PAGE: u64 = 384;
 
@@ -46,9 +46,10 @@ impl Light {
             space,
             connection: None,
             dial_at: None,
-            failures: 0,
-            redirected: Vec::new(),
-            last_node: None,
+            failing: None,
+            detour: None,
+            turn: rand::random_range(0..OWNERS),
+            stride: rand::random_range(1..OWNERS),
             cursors: BTreeMap::new(),
             trees: BTreeMap::new(),
             unlisted: empty,
@@ -86,9 +87,13 @@ struct Actor {
     space: SpaceId,
     connection: Option<Connection>,
     dial_at: Option<Instant>,
-    failures: u32,
-    redirected: Vec<NodeIndex>,
-    last_node: Option<NodeIndex>,
+    /// The attempts that have failed since the last beat, and when the first did.
+    failing: Option<(usize, Instant)>,
+    /// The node that an owner has pointed to.
+    detour: Option<NodeIndex>,
+    /// Which owner it turns to, and by how many it moves on, so that a dead node's devices split between the others.
+    turn: usize,
+    stride: usize,
     cursors: BTreeMap<TypeName, Cut>,
     /// How many trees of each type the node has.
     trees: BTreeMap<TypeName, u64>,
@@ -124,7 +129,7 @@ impl Actor {
                 }
                 message = message => match message {
                     Ok(message) => self.receive(message)?,
-                    Err(_) => self.redial(),
+                    Err(_) => self.give_up_node(),
                 },
                 () = until(self.dial_at) => self.dial(),
                 () = until(paused_until) => {}
@@ -149,7 +154,7 @@ impl Actor {
         self.station.relink();
         self.catching_up = duties.sync.is_some() || (self.catching_up && self.station.condition.is_online());
         if duties.start || (duties.wake && !self.connection.as_ref().is_some_and(|open| open.started)) {
-            self.failures = 0;
+            self.failing = None;
             self.dial();
         } else if let Some(connection) = self.connection.as_mut().filter(|_| duties.sync.is_some()) {
             (connection.token, connection.covered) = (connection.token + 1, false);
@@ -162,28 +167,29 @@ impl Actor {
         self.downloads.lost();
     }
 
-    /// Tries each owner without delay, and then backs off.
+    /// Tries each owner without delay, and then pauses as a real device does: for about a quarter of the outage.
     fn redial(&mut self) {
         self.hang_up();
-        self.failures += 1;
-        let back_off = match self.failures.checked_sub(OWNERS as u32) {
-            Some(rounds) => LONGEST_BACK_OFF.min(FIRST_BACK_OFF * (1 << rounds.min(16))),
-            None => Duration::ZERO,
-        };
-        self.dial_at = Some(Instant::now() + back_off.mul_f64(rand::random_range(0.5..1.0)));
+        let (failures, since) = self.failing.get_or_insert((0, Instant::now()));
+        *failures += 1;
+        let pause = LONGEST_PAUSE.min(SHORTEST_PAUSE + since.elapsed() / 4).mul_f64(rand::random_range(0.5..1.0));
+        self.dial_at = Some(Instant::now() + if failures.is_multiple_of(OWNERS) { pause } else { Duration::ZERO });
+    }
+
+    /// Turns away from the present node. A device whose own link is down has no cause to.
+    fn give_up_node(&mut self) {
+        if self.station.condition.is_linked() && self.detour.take().is_none() {
+            self.turn += self.stride;
+        }
+        self.redial();
     }
 
     fn dial(&mut self) {
         self.hang_up();
         let map = self.client.map();
-        let mut nodes = std::mem::take(&mut self.redirected);
-        nodes.retain(|&node| map.node(node).is_some());
-        if nodes.is_empty() {
-            nodes.extend(
-                map.owners(&self.space).into_iter().filter(|&node| self.failures == 0 || Some(node) != self.last_node),
-            );
-        }
-        let node = nodes.choose(&mut rand::rng()).and_then(|&node| map.node(node)).expect("owners are in the map");
+        let detour = self.detour.and_then(|node| map.node(node));
+        let node =
+            detour.or_else(|| map.node(map.owners(&self.space)[self.turn % OWNERS])).expect("owners are in the map");
         let mut session = self.client.session(node);
         session.send(&ToNode::Subscribe {
             channel: CHANNEL,
@@ -193,7 +199,7 @@ impl Actor {
             cursors: self.cursors.clone().into_iter().collect(),
         });
         self.connection = Some(Connection { session, started: false, token: 0, covered: false });
-        (self.last_node, self.dial_at) = (Some(node.index), None);
+        self.dial_at = None;
     }
 
     fn receive(&mut self, message: ToDevice) -> Result<()> {
@@ -206,19 +212,18 @@ impl Actor {
                 self.cursors.entry(ty).or_default().advance(&cursor);
             }
             ToDevice::Beat { token, .. } => {
-                (connection.covered, self.failures) = (token >= connection.token, 0);
+                (connection.covered, self.failing) = (token >= connection.token, None);
                 for (ty, owed) in self.owed_trees.iter_mut().filter(|(_, owed)| **owed >= TREES_PER_PAGE) {
                     self.downloads.page(ty, self.trees.get(ty).copied().unwrap_or(0), Some(*owed / TREES_PER_PAGE));
                     *owed %= TREES_PER_PAGE;
                 }
             }
             ToDevice::Ended { why: End::NotAMember, .. } => bail!("a node says that it is not a member"),
-            ToDevice::Ended { why, .. } => {
-                if let End::Redirect(nodes) = why {
-                    self.redirected = nodes;
-                }
+            ToDevice::Ended { why: End::Redirect(nodes), .. } => {
+                self.detour = nodes.choose(&mut rand::rng()).copied();
                 self.redial();
             }
+            ToDevice::Ended { .. } => self.give_up_node(),
             answer => {
                 if let Some(Got::Page(ty, batch)) = self.downloads.answered(answer)? {
                     self.look_into(&ty, &batch)?;

@@ -1,0 +1,131 @@
+//! Whole runs with real node processes. They need the `instep` program beside `instep-fleet`, and take a few minutes:
+//!
+//! ```text
+//! cargo build --release && cargo test --release -p instep-fleet --test runs -- --ignored --test-threads=1
+//! ```
+
+use std::io::{BufRead, BufReader};
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, SystemTime};
+
+use instep_fleet::record::Broken;
+use instep_fleet::report::Report;
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::{TempDir, tempdir};
+
+const SMOKE: &str = "../../workloads/smoke.toml";
+
+fn fleet(verb: &str, workload: &str, folder: &TempDir) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_instep-fleet"));
+    command.arg(verb).arg(Path::new(env!("CARGO_MANIFEST_DIR")).join(workload));
+    command.arg("--dir").arg(folder.path().join("scratch"));
+    command
+}
+
+/// Runs a command that writes a report, and checks that its exit code says the same and that nothing is left.
+fn report_of(command: &mut Command, folder: &TempDir) -> Report {
+    let path = folder.path().join("report.json");
+    let status = command.arg("--report").arg(&path).status().unwrap();
+    let report = Report::read(&path).unwrap();
+    assert_eq!(status.code(), Some(i32::from(!report.violations.is_empty())));
+    assert_nothing_is_left(folder);
+    report
+}
+
+fn assert_nothing_is_left(folder: &TempDir) {
+    let scratch = folder.path().join("scratch");
+    assert_eq!(std::fs::read_dir(&scratch).map_or(0, Iterator::count), 0);
+    for process in std::fs::read_dir("/proc").unwrap().flatten() {
+        let arguments = std::fs::read_to_string(process.path().join("cmdline")).unwrap_or_default();
+        assert!(!arguments.contains(scratch.to_str().unwrap()), "{arguments:?} is still running");
+    }
+}
+
+/// Starts `command`, and returns once it is playing.
+fn playing(command: &mut Command) -> Child {
+    let mut child = command.stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(child.stderr.as_mut().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().starts_with("playing")), "it ended before play");
+    child
+}
+
+#[test]
+#[ignore = "needs the instep program"]
+fn the_smoke_workload_keeps_every_promise() {
+    let folder = tempdir().unwrap();
+    let report = report_of(&mut fleet("run", SMOKE, &folder), &folder);
+    assert!(report.violations.is_empty());
+    assert_eq!((report.devices, report.light_devices, report.checked.listings), (8, 20, 11 * 12));
+    assert_eq!((report.measures.step_ms.n, report.measures.join_ms.n, report.measures.light_step_ms.n), (7, 1, 20));
+    assert!((270.0..330.0).contains(&report.saved_per_s) && report.saved_per_s > 0.99 * report.offered_per_s);
+    assert!(report.checked.probed_trees > 5_000 && report.measures.stub_lag_ms.n > 5_000);
+    assert!(report.node_sent_bytes.iter().all(|&bytes| bytes > 0) && report.node_cpu_s.iter().all(|&s| s > 0.0));
+}
+
+#[test]
+#[ignore = "needs the instep program"]
+fn every_event_works_beside_the_others() {
+    let folder = tempdir().unwrap();
+    let report = report_of(&mut fleet("run", "tests/workloads/every-event.toml", &folder), &folder);
+    assert!(report.violations.is_empty());
+    assert!(report.timeline.iter().flat_map(|second| &second.faults).any(|fault| fault == "node map 3 in force"));
+    assert!(report.measures.widen_ms.n > 0 && report.measures.light_widen_ms.n > 0 && report.unwritten > 0);
+}
+
+#[test]
+#[ignore = "needs the instep program"]
+fn a_cluster_that_agrees_on_having_lost_saved_changes_fails() {
+    let folder = tempdir().unwrap();
+    let report = report_of(&mut fleet("run", "tests/workloads/amnesia.toml", &folder), &folder);
+    let found = |promise| report.violations.iter().any(|violation| violation.promise == promise);
+    assert!(found(Broken::LostChange) && found(Broken::MissingTree) && found(Broken::MovedBackwards));
+    assert!(!found(Broken::DigestsDiffer));
+}
+
+#[test]
+#[ignore = "needs the instep program"]
+fn an_interrupt_leaves_nothing_behind() {
+    let folder = tempdir().unwrap();
+    let mut child = playing(&mut fleet("run", SMOKE, &folder));
+    kill_process(Pid::from_child(&child), Signal::INT).unwrap();
+    assert_eq!(child.wait().unwrap().code(), Some(130));
+    assert_nothing_is_left(&folder);
+}
+
+#[test]
+#[ignore = "needs the instep program"]
+fn a_split_run_passes_although_a_part_is_killed() {
+    let folder = tempdir().unwrap();
+    let free = |port: &u16| TcpListener::bind(("127.0.0.1", *port)).is_ok();
+    let nodes: Vec<_> =
+        (rand::random_range(10_000..11_000)..).filter(free).take(3).map(|port| format!("127.0.0.1:{port}")).collect();
+    let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 25;
+    let records: Vec<PathBuf> = (0..3).map(|part| folder.path().join(format!("{part}.record"))).collect();
+    let part = |record: usize, role: &str| {
+        let mut command = fleet("part", SMOKE, &folder);
+        command.args(["--parts=2", role, &format!("--start-at={start}"), &format!("--nodes={}", nodes.join(","))]);
+        command.arg("--record").arg(&records[record]);
+        command
+    };
+    let others = [part(0, "--index=0").spawn().unwrap(), part(2, "--host=0,1,2").spawn().unwrap()];
+    let mut victim = playing(&mut part(1, "--index=1"));
+    std::thread::sleep(Duration::from_secs(11));
+    victim.kill().unwrap();
+    victim.wait().unwrap();
+    let resumed = part(1, "--index=1").status().unwrap();
+    assert!(others.map(|mut other| other.wait().unwrap()).iter().all(|status| status.success()) && resumed.success());
+
+    let merge = || {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_instep-fleet"));
+        command.arg("merge");
+        command
+    };
+    let report = report_of(merge().args(&records), &folder);
+    assert!(report.violations.is_empty());
+    assert!(report.saved_per_s > 200.0 && report.node_cpu_s.iter().all(|&s| s > 0.0));
+    assert!(report.timeline.iter().flat_map(|second| &second.faults).any(|fault| fault == "part 1 dies"));
+    let partial = report_of(merge().arg(&records[0]).stdout(Stdio::null()), &folder);
+    assert!(partial.violations.iter().any(|violation| violation.promise == Broken::Unchecked));
+}
