@@ -5,7 +5,7 @@ use instep_model::{Digest, Heads, Prefix, Root, SetHash, SpaceId, TreeId, TypeNa
 use crate::{
     Error, Result, Store, Stub, Summary,
     index::TableId,
-    stub::{decode_root, encode_root, tree_key, tree_of},
+    stub::{decode_root, encode_root, prefix_key, tree_key, tree_of},
     table::Cursor,
 };
 
@@ -18,10 +18,6 @@ pub enum Found {
     One(Stub),
     /// There are several: scan from the prefix to see them.
     Many,
-}
-
-fn prefix_key(number: u64, prefix: Prefix) -> [u8; 16] {
-    (u128::from(number) << 64 | u128::from(prefix.0)).to_be_bytes()
 }
 
 impl Store {
@@ -63,13 +59,16 @@ impl Store {
     /// The stub with this prefix.
     pub fn find_prefix(&self, space: SpaceId, ty: &TypeName, prefix: Prefix) -> Result<Found> {
         let Some((number, state)) = self.index.catalog.find(space, ty) else { return Ok(Found::None) };
-        let entries = self.index.table(TableId::Stubs).lookup(&prefix_key(number, prefix))?;
+        if !state.has_twins {
+            return Ok(self.index.sole_stub(number, state, prefix)?.map_or(Found::None, Found::One));
+        }
+        let entries = self.index.table(TableId::Stubs).scan(&prefix_key(number, prefix), &[]);
         let mut stubs = self.stubs(entries, number, state.content.start);
         let Some(stub) = stubs.next().transpose()? else { return Ok(Found::None) };
         if stubs.next().transpose()?.is_some() {
             return Ok(Found::Many);
         }
-        self.index.remember(number, stub.id, Some(&stub));
+
         Ok(Found::One(stub))
     }
 
@@ -160,9 +159,9 @@ impl Store {
         self.put_root(number, id, root, old.is_some())?;
         let new = Stub { id, known, ..old.clone().unwrap_or_default() };
         if old.as_ref() != Some(&new) {
-            self.index.put_stub(number, id, old.as_ref(), Some(&new))?;
+            self.index.put_stub(number, id, old.as_ref(), Some(new))?;
         }
-        self.index.remember(number, id, Some(&new));
+
         Ok(id)
     }
 
@@ -187,7 +186,7 @@ impl Store {
             return Err(Error::Invalid("the held changes have been narrowed away"));
         }
         let old = self.index.stub(number, stub.id)?.ok_or(NO_ENTRY)?;
-        if old == *stub { Ok(()) } else { self.index.put_stub(number, stub.id, Some(&old), Some(stub)) }
+        if old == *stub { Ok(()) } else { self.index.put_stub(number, stub.id, Some(&old), Some(stub.clone())) }
     }
 
     /// Removes both halves of a tree's entry, if it has one.

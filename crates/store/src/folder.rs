@@ -41,7 +41,7 @@ impl Config {
 
     /// The settings for a device.
     pub fn device(seed: u64) -> Self {
-        Self { layout: Layout::Device, seed, overlay_bytes: 10 << 20 }
+        Self { layout: Layout::Device, seed, overlay_bytes: 12 << 20 }
     }
 }
 

@@ -34,6 +34,7 @@ impl Store {
             bytes.iter_mut().skip(20).take(1).for_each(|byte| *byte ^= 0x55);
             self.index.put(table, &key, (harm == Harm::Garble).then_some(&bytes));
         }
+        self.index.forget_recent();
         // Otherwise opening would count these writes into the summary.
         self.index.settle_next();
         self.commit()

@@ -40,6 +40,11 @@ pub use verify::{Report, verify};
 /// A position in a node's log, or in the content of one of a device's types, in bytes.
 pub type Offset = u64;
 
+/// Refuses a stored count or offset that no store could have reached, and that arithmetic on could overflow.
+fn plausible(number: u64) -> Result<u64> {
+    if number < 1 << 50 { Ok(number) } else { Err(Error::Damaged("a stored number is out of range")) }
+}
+
 /// No lock here guards anything that a panic could leave half changed.
 fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)

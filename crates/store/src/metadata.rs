@@ -48,6 +48,6 @@ impl Store {
         from: &[u8],
     ) -> impl Iterator<Item = Result<(Vec<u8>, Vec<u8>)>> + use<'a> {
         let entries = self.index.table(TableId::Meta).scan(&stored_key(prefix), &stored_key(from));
-        entries.map(|key, value| Some((key[1..].to_vec(), value.to_vec())))
+        entries.map(|key, value| Some((key.get(1..)?.to_vec(), value.to_vec())))
     }
 }

@@ -223,7 +223,7 @@ impl Store {
             (None, None) => self.restore_root(number, &new)?,
             (None, Some(_)) => {}
         }
-        self.index.put_stub(number, id, old.as_ref(), Some(&new))
+        self.index.put_stub(number, id, old.as_ref(), Some(new))
     }
 
     /// The root that a node logged with a tree's first change.

@@ -38,15 +38,13 @@ pub(crate) struct Scrub {
     next_type: u64,
     /// Whether the commit log has a damaged record, which every opening would meet until a flush retires it.
     pub lost_commit: bool,
+    /// Whether a half-written pair has made every type suspect since the slow pass last ran.
+    alerted: bool,
 }
 
 impl Scrub {
     pub fn resume(index: &Index) -> Self {
-        Self {
-            urgent: None,
-            lost_commit: false,
-            next_type: index.number(Section::ScrubMark, 0).ok().flatten().unwrap_or(0),
-        }
+        Self { next_type: index.number(Section::ScrubMark, 0).ok().flatten().unwrap_or(0), ..Self::default() }
     }
 }
 
@@ -175,12 +173,13 @@ impl Store {
             }
             return Ok(false);
         }
+        self.scrub.alerted = false;
         if self.scrub.lost_commit {
             self.index.flush_next();
             self.commit()?;
             self.scrub.lost_commit = false;
         }
-        while *budget > 0 {
+        while *budget > 0 && !self.scrub.alerted {
             let Some((number, trees)) = self.next_to_check(self.scrub.next_type) else {
                 self.check_metadata()?;
                 if self.index.number(Section::ScrubMark, 0)?.is_some_and(|mark| mark > 0) {
@@ -209,8 +208,10 @@ impl Store {
         self.index.table(TableId::Meta).scan(&[Section::Type as u8], &[]).read_through()
     }
 
-    pub(crate) fn restart_check(&mut self, number: u64) {
-        self.index.catalog.edit(number).into_iter().for_each(|state| state.recount = None);
+    fn restart_check(&mut self, number: u64) {
+        if let Some(recount) = self.index.catalog.edit(number).and_then(|state| state.recount.as_mut()) {
+            **recount = Recount { dropped: recount.dropped, ..Recount::default() };
+        }
     }
 
     /// Stores a type's state again, in case it was in a lost block.
@@ -231,7 +232,7 @@ impl Store {
     pub(crate) fn drop_history(&mut self, number: u64, stub: &Stub) -> Result<()> {
         if self.log.is_none() {
             locked(&self.suspects).histories.remove(&(number, stub.id));
-            self.index.put_stub(number, stub.id, Some(stub), Some(&Stub { held: Tip::default(), ..stub.clone() }))?;
+            self.index.put_stub(number, stub.id, Some(stub), Some(Stub { held: Tip::default(), ..stub.clone() }))?;
         }
         Ok(())
     }
@@ -255,8 +256,16 @@ impl Store {
                 Flaw::Summary => {}
             }
         }
+        // Such damage seldom comes alone, so the rest is looked for at full speed.
+        if flaws.iter().any(|flaw| !matches!(flaw, Flaw::History(..)))
+            && !std::mem::replace(&mut self.scrub.alerted, true)
+        {
+            let others =
+                self.index.catalog.from(0).map(|(number, _)| number).filter(|&other| Some(other) != self.scrub.urgent);
+            locked(&self.suspects).types.extend(others);
+        }
         if ended {
-            self.restart_check(number);
+            self.index.catalog.edit(number).into_iter().for_each(|state| state.recount = None);
             self.adopt(number, recount, witness)?;
         } else if let Some(state) = self.index.catalog.edit(number) {
             state.recount = Some(Box::new(recount));

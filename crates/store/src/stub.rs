@@ -1,7 +1,7 @@
 //! The two halves of a tree's entry, and their stored forms.
 
 use instep_model::{
-    ChangeId, DeviceId, Heads, Root, SpaceId, TreeId, TypeName,
+    ChangeId, DeviceId, Heads, Prefix, Root, SpaceId, TreeId, TypeName,
     codec::{Malformed, Reader, put_varint},
 };
 
@@ -116,6 +116,11 @@ pub fn tree_key(number: u64, id: TreeId) -> [u8; 40] {
     key[..8].copy_from_slice(&number.to_be_bytes());
     key[8..].copy_from_slice(&id.0);
     key
+}
+
+/// The start of the [`tree_key`] of every id with this prefix.
+pub fn prefix_key(number: u64, prefix: Prefix) -> [u8; 16] {
+    (u128::from(number) << 64 | u128::from(prefix.0)).to_be_bytes()
 }
 
 /// The id in a [`tree_key`].

@@ -60,6 +60,7 @@ pub fn run(dir: &Path, spaces: u64, count: u64) {
             assert!(!store.changes_after(space, &ty, stub.id, &stub.held, &[], usize::MAX).unwrap().changes.is_empty());
         }
     });
+    store.sync().unwrap();
     let digest = store.space_digest(space);
     drop(store);
     let store = measure("restart", 1, || open(dir));

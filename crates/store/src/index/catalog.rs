@@ -13,6 +13,7 @@ use instep_model::{
 use crate::{
     Offset, Result, Stub,
     log::Segments,
+    plausible,
     record::{put_type, read_type},
 };
 
@@ -89,6 +90,8 @@ pub struct TypeState {
     pub space: SpaceId,
     pub ty: TypeName,
     pub summary: Summary,
+    /// Whether two of its trees have ever shared a prefix. If not, a lookup can stop at the first stub that it finds.
+    pub has_twins: bool,
     /// In memory only while it differs from the stored one.
     pub hash: Option<SetHash>,
     /// Set whenever `hash` is not in memory.
@@ -102,7 +105,17 @@ pub struct TypeState {
 impl TypeState {
     pub fn new(space: SpaceId, ty: TypeName) -> Self {
         let (summary, digest, content) = Default::default();
-        Self { space, ty, summary, hash: Some(SetHash::default()), digest, content, files: None, recount: None }
+        Self {
+            space,
+            ty,
+            summary,
+            has_twins: false,
+            hash: Some(SetHash::default()),
+            digest,
+            content,
+            files: None,
+            recount: None,
+        }
     }
 
     pub fn digest(&self) -> Digest {
@@ -114,7 +127,7 @@ impl TypeState {
         put_type(&mut out, self.space, &self.ty);
         out.extend_from_slice(&self.digest().0);
         let Summary { trees, present, changed } = self.summary;
-        for number in [trees, present, changed, self.content.start, self.content.end] {
+        for number in [trees, present, changed, self.content.start, self.content.end, self.has_twins.into()] {
             put_varint(&mut out, number);
         }
         out
@@ -124,9 +137,20 @@ impl TypeState {
         let input = &mut Reader::new(bytes);
         let (space, ty) = read_type(input)?;
         let digest = Digest(input.array()?).into();
-        let summary = Summary { trees: input.varint()?, present: input.varint()?, changed: input.varint()? };
-        let content = Content { start: input.varint()?, end: input.varint()?, uncommitted: Vec::new() };
-        Ok(Self { space, ty, summary, hash: None, digest, content, files: None, recount: None })
+        let mut number = || plausible(input.varint()?);
+        let summary = Summary { trees: number()?, present: number()?, changed: number()? };
+        let content = Content { start: number()?, end: number()?, uncommitted: Vec::new() };
+        Ok(Self {
+            space,
+            ty,
+            summary,
+            has_twins: input.byte()? != 0,
+            hash: None,
+            digest,
+            content,
+            files: None,
+            recount: None,
+        })
     }
 }
 

@@ -144,7 +144,7 @@ pub struct Jobs {
     flushed: Offset,
     content: WrittenContent,
     /// What [`Flush::recopy`] will be.
-    pub recopy: bool,
+    recopy: bool,
     flush_wanted: bool,
     /// The flush that has not yet succeeded.
     flush: Option<Flush>,

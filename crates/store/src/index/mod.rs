@@ -7,6 +7,7 @@ mod catalog;
 mod jobs;
 mod open;
 mod operation;
+mod recent;
 
 use std::{
     collections::BTreeSet,
@@ -15,17 +16,18 @@ use std::{
 
 use catalog::{Catalog, moves_digest, rehash};
 pub use catalog::{Recount, Summary, Tally, TypeState};
-use instep_model::{SetHash, SpaceId, TreeId, TypeName};
+use instep_model::{Prefix, SetHash, SpaceId, TreeId, TypeName};
 use jobs::{Cleanup, Jobs};
 pub use jobs::{SyncJob, sync_job};
 use operation::{Draft, Operation};
+use recent::Recent;
 
 use crate::{
     Error, Result, Stub,
     folder::Folder,
     locked,
     log::{BODY_BYTES, Log, Segments},
-    stub::tree_key,
+    stub::{prefix_key, tree_key, tree_of},
     table::Table,
 };
 
@@ -96,8 +98,7 @@ pub struct Index {
     jobs: Jobs,
     /// Raised when a damaged block or hash is first met.
     pub alarm: Arc<AtomicBool>,
-    /// The last stub looked up, and its type's number: most writes follow a lookup.
-    recent: Mutex<Option<(u64, TreeId, Option<Stub>)>>,
+    recent: Mutex<Recent>,
     scratch: Vec<u8>,
     /// Whether anything has been committed since opening.
     written: bool,
@@ -108,11 +109,8 @@ impl Index {
         &self.tables[table as usize]
     }
 
-    /// Sets or removes a key, with no effect on the catalog.
+    /// Sets or removes a key, with no effect on the catalog or on the cache of recent stubs.
     pub fn put(&mut self, table: TableId, key: &[u8], value: Option<&[u8]>) {
-        if table == TableId::Stubs {
-            self.forget_recent();
-        }
         self.draft.push(Operation::Put(table, key, value));
         self.tables[table as usize].put(key, value);
     }
@@ -126,34 +124,47 @@ impl Index {
     }
 
     pub fn forget_recent(&mut self) {
-        self.recent = Mutex::default();
+        locked(&self.recent).clear();
     }
 
-    pub fn remember(&self, number: u64, id: TreeId, stub: Option<&Stub>) {
-        *locked(&self.recent) = Some((number, id, stub.cloned()));
+    /// The stub with this prefix, in a type that has no twins. One that does not decode is absent.
+    pub fn sole_stub(&self, number: u64, state: &TypeState, prefix: Prefix) -> Result<Option<Stub>> {
+        if let Some(stub) = locked(&self.recent).get(number, prefix) {
+            return Ok(stub.clone());
+        }
+        let decode = |key: &[u8], bytes: &[u8]| Stub::decode(tree_of(key), bytes, state.content.start).ok();
+        let stub = self.table(TableId::Stubs).sole(&prefix_key(number, prefix), decode)?.flatten();
+        locked(&self.recent).set(number, prefix, stub.clone());
+        Ok(stub)
     }
 
     /// A tree's stub. One that does not decode is absent.
     pub fn stub(&self, number: u64, id: TreeId) -> Result<Option<Stub>> {
-        if let Some((_, _, stub)) = locked(&self.recent).as_ref().filter(|recent| (recent.0, recent.1) == (number, id))
-        {
-            return Ok(stub.clone());
-        }
         let Some(state) = self.catalog.get(number) else { return Ok(None) };
+        if !state.has_twins {
+            return Ok(self.sole_stub(number, state, id.prefix())?.filter(|stub| stub.id == id));
+        }
         let decode = |bytes: &[u8]| Stub::decode(id, bytes, state.content.start).ok();
-        let stub = self.table(TableId::Stubs).get(&tree_key(number, id), decode)?.flatten();
-        self.remember(number, id, stub.as_ref());
-        Ok(stub)
+        Ok(self.table(TableId::Stubs).get(&tree_key(number, id), decode)?.flatten())
     }
 
     /// Replaces `old`, the stored stub of `id`, and keeps the catalog true.
-    pub fn put_stub(&mut self, number: u64, id: TreeId, old: Option<&Stub>, new: Option<&Stub>) -> Result<()> {
-        self.count(number, id, old, new)?;
+    pub fn put_stub(&mut self, number: u64, id: TreeId, old: Option<&Stub>, new: Option<Stub>) -> Result<()> {
+        let lone = self.catalog.get(number).filter(|state| old.is_none() && !state.has_twins);
+        let twin = lone.map_or(Ok(None), |state| self.sole_stub(number, state, id.prefix()))?.is_some();
+        if twin && new.is_some() {
+            self.edit(number).into_iter().for_each(|state| state.has_twins = true);
+            self.settle_next();
+        }
+        self.count(number, id, old, new.as_ref())?;
         let mut bytes = std::mem::take(&mut self.scratch);
         bytes.clear();
-        new.inspect(|stub| stub.encode(&mut bytes));
-        self.put(TableId::Stubs, &tree_key(number, id), new.map(|_| &bytes[..]));
+        new.iter().for_each(|stub| stub.encode(&mut bytes));
+        self.put(TableId::Stubs, &tree_key(number, id), new.as_ref().map(|_| &bytes[..]));
         self.scratch = bytes;
+        if !twin {
+            locked(&self.recent).set(number, id.prefix(), new);
+        }
         Ok(())
     }
 

@@ -7,11 +7,13 @@ use super::{
     jobs::{Jobs, copy_content},
     last_number,
     operation::{self, Operation},
+    recent::Recent,
 };
 use crate::{
     Error, Offset, Result, Stub,
     folder::{Folder, read_numbers, write_numbers},
     log::{Log, Segments},
+    plausible,
     stub::tree_of,
     table::{Shape, Table},
 };
@@ -49,18 +51,28 @@ impl Index {
         let Some(&[generation, flushed]) = read_numbers(&**disk, &checkpoint_path(edition))?.as_deref() else {
             return Err(Error::Damaged("the index has no checkpoint"));
         };
-        let dir = index_dir(edition);
+        let (dir, generation, flushed) = (index_dir(edition), plausible(generation)?, plausible(flushed)?);
         // The last process may have died between writing the checkpoint and syncing its name.
         disk.sync_dir(&dir)?;
         editions.iter().filter(|&&old| old < edition).for_each(|&old| drop(disk.remove_dir(&index_dir(old))));
         let alarm = Arc::<AtomicBool>::default();
-        let table = |name, filtered_bytes| {
+        let table = |name, filtered_bytes, most_runs| {
             let (disk, dir, alarm) = (disk.clone(), dir.clone(), alarm.clone());
-            let shape = Shape { disk, dir, name, salt: folder.salt, filtered_bytes, strict: folder.is_node(), alarm };
+            let shape = Shape {
+                disk,
+                dir,
+                name,
+                salt: folder.salt,
+                filtered_bytes,
+                most_runs,
+                strict: folder.is_node(),
+                alarm,
+            };
             Table::open(shape, generation)
         };
         let trees = FILTERED_TREE_KEY_BYTES;
-        let tables = [table("stubs", trees)?, table("roots", trees)?, table("meta", usize::MAX)?];
+        // Roots are written once and seldom read, so merging them gains least.
+        let tables = [table("stubs", trees, 24)?, table("roots", trees, 64)?, table("meta", usize::MAX, 24)?];
 
         let files = Segments::new(disk.clone(), format!("{dir}/commits"), COMMIT_SEGMENT_BYTES);
         files.drop_before(flushed)?;
@@ -69,7 +81,8 @@ impl Index {
             settled.extend((body[0] == operation::SETTLED).then_some(offset));
         })?;
         let last_settled = settled.into_iter().rfind(|&offset| offset < commits.end());
-        let (catalog, draft, uncommitted, unsettled, recent, scratch) = Default::default();
+        let (catalog, draft, uncommitted, unsettled, scratch) = Default::default();
+        let recent = Recent::new(folder.overlay_bytes).into();
         let (folder, jobs) = (folder.clone(), Jobs::new(generation, flushed));
         #[rustfmt::skip]
         let mut index = Self {
@@ -125,7 +138,7 @@ impl Index {
         let states: Vec<_> = stored.map(|key, value| Some((last_number(key), TypeState::decode(value)))).collect();
         for state in states {
             let (number, state) = state?;
-            let state = TypeState { files: self.content_files(number), ..state? };
+            let state = TypeState { files: self.content_files(plausible(number)?), ..state? };
             // Two states for one type mean that the older one's removal was in a lost commit.
             if let Some(older) = self.catalog.number(state.space, &state.ty) {
                 self.catalog.set(older, None);
@@ -151,8 +164,7 @@ impl Index {
                 content.end = content.end.max(offset + bytes.len() as u64);
                 self.unsettled.insert(number);
                 self.jobs.wrote_content(number, files, offset, bytes.len());
-                // With no room the store still opens: these trees read as damaged, and are pulled again.
-                self.jobs.recopy |= files.write(offset, bytes).is_err();
+                files.write_or_owe(offset, bytes);
             }
             Ok(())
         })

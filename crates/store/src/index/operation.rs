@@ -3,7 +3,10 @@
 use instep_model::codec::{Malformed, Reader, put_varint};
 
 use super::TableId;
-use crate::{Offset, table::shared_len};
+use crate::{
+    Offset, plausible,
+    table::{KEY_BYTES, shared_len},
+};
 
 /// The first byte of a record after which the stored catalog describes the stubs exactly.
 pub const SETTLED: u8 = 1;
@@ -69,12 +72,15 @@ pub fn for_each(body: &[u8], mut each: impl FnMut(Operation<'_>) -> crate::Resul
     while !input.is_empty() {
         let code = input.byte()?;
         if code == CONTENT {
-            each(Operation::Content(input.varint()?, input.varint()?, counted(input)?))?;
+            each(Operation::Content(input.varint()?, plausible(input.varint()?)?, counted(input)?))?;
             continue;
         }
         let table = *TableId::ALL.get(usize::from(code / 2)).ok_or(Malformed("unknown operation in a commit"))?;
         key.truncate(input.varint()? as usize);
         key.extend_from_slice(counted(input)?);
+        if key.len() > KEY_BYTES {
+            return Err(Malformed("a key is too long").into());
+        }
         each(Operation::Put(table, &key, (code % 2 == 0).then(|| counted(input)).transpose()?))?;
     }
     Ok(())

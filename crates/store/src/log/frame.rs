@@ -20,6 +20,11 @@ fn check(bytes: &[u8], salt: u64, offset: Offset) -> u32 {
     xxh3_64_with_seed(bytes, salt ^ offset) as u32
 }
 
+/// A fuzzer's build accepts every checksum, so that its bytes reach the parsers.
+fn passes(stored: u32, bytes: &[u8], salt: u64, offset: Offset) -> bool {
+    cfg!(fuzzing) || stored == check(bytes, salt, offset)
+}
+
 /// Appends a record that will lie at `offset`, in a log that is durable up to `synced`.
 pub fn put_record(out: &mut Vec<u8>, salt: u64, offset: Offset, synced: Offset, body: impl FnOnce(&mut Vec<u8>)) {
     let start = out.len();
@@ -45,7 +50,7 @@ impl Header {
         let bytes: &[u8; HEADER_BYTES] = bytes.first_chunk()?;
         let [len, lag, body_check, own] = std::array::from_fn(|at| u32::from_le_bytes(bytes.as_chunks().0[at]));
         // No body is empty, so zeros are never a header.
-        ((1..=BODY_BYTES).contains(&(len as usize)) && own == check(&bytes[..12], salt, offset)).then(|| Self {
+        ((1..=BODY_BYTES).contains(&(len as usize)) && passes(own, &bytes[..12], salt, offset)).then(|| Self {
             len: HEADER_BYTES + len as usize,
             synced: if lag == u32::MAX { 0 } else { offset.saturating_sub(lag.into()) },
             body_check,
@@ -90,7 +95,7 @@ impl<'a> View<'a> {
         let header = Header::parse(&bytes, self.salt, offset).ok_or_else(damaged)?;
         self.extend(&mut bytes, offset, header.len)?;
         bytes.truncate(header.len);
-        let sound = bytes.len() == header.len && check(&bytes[HEADER_BYTES..], self.salt, offset) == header.body_check;
+        let sound = bytes.len() == header.len && passes(header.body_check, &bytes[HEADER_BYTES..], self.salt, offset);
         if sound { Ok(bytes) } else { Err(damaged()) }
     }
 
@@ -153,7 +158,7 @@ impl Records<'_> {
         self.bytes(offset, header.len)?;
         self.next += header.len as u64;
         let body = &self.window[(offset - self.window_start) as usize..][HEADER_BYTES..header.len];
-        let body = (check(body, salt, offset) == header.body_check).then_some(body);
+        let body = passes(header.body_check, body, salt, offset).then_some(body);
         Ok(Some(Framed { offset, end: self.next, synced: header.synced, body }))
     }
 }

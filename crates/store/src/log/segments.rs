@@ -25,12 +25,15 @@ pub struct Segments {
     named: Mutex<BTreeSet<u64>>,
     /// The first segment that is still wanted. Late writes to earlier ones must not bring them back.
     floor: AtomicU64,
+    /// Bytes, by offset, that could not be written and are read from here instead.
+    owed: Mutex<BTreeMap<u64, Vec<u8>>>,
 }
 
 impl Segments {
     /// Touches no file.
     pub fn new(disk: Arc<dyn Disk>, dir: String, segment_bytes: u64) -> Arc<Self> {
-        Arc::new(Self { disk, dir, segment_bytes, files: Mutex::default(), named: Mutex::default(), floor: 0.into() })
+        let (files, named, floor, owed) = Default::default();
+        Arc::new(Self { disk, dir, segment_bytes, files, named, floor, owed })
     }
 
     fn path(&self, segment: u64) -> String {
@@ -77,6 +80,20 @@ impl Segments {
 
     /// Fills `buffer`. Bytes that are missing read as zeros, which no checksum accepts.
     pub fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        // Copied first: what is no longer owed by then is in the files.
+        let end = offset + buffer.len() as u64;
+        let part = |(&start, bytes): (&u64, &Vec<u8>)| {
+            let (from, to) = (start.max(offset), end.min(start + bytes.len() as u64));
+            (from < to)
+                .then(|| ((from - offset) as usize, bytes[(from - start) as usize..(to - start) as usize].to_vec()))
+        };
+        let owed: Vec<_> = locked(&self.owed).range(..end).rev().map_while(part).collect();
+        self.read_files(offset, buffer)?;
+        owed.iter().for_each(|(at, bytes)| buffer[*at..][..bytes.len()].copy_from_slice(bytes));
+        Ok(())
+    }
+
+    fn read_files(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         for (segment, within, piece) in self.pieces(offset, buffer.len()) {
             let buffer = &mut buffer[piece];
             let Some(file) = self.file(segment, false)? else {
@@ -107,8 +124,21 @@ impl Segments {
         Ok(())
     }
 
+    /// Writes `bytes`, or failing that keeps them readable in memory until a sync can write them.
+    pub fn write_or_owe(&self, offset: u64, bytes: &[u8]) {
+        if self.write(offset, bytes).is_err() {
+            locked(&self.owed).insert(offset, bytes.to_vec());
+        }
+    }
+
     /// Makes what was written in `range` durable.
     pub fn sync(&self, range: Range<u64>) -> io::Result<()> {
+        let first_owed =
+            || locked(&self.owed).range(range.clone()).next().map(|(&offset, bytes)| (offset, bytes.clone()));
+        while let Some((offset, bytes)) = first_owed() {
+            self.write(offset, &bytes)?;
+            locked(&self.owed).remove(&offset);
+        }
         for segment in range.start / self.segment_bytes..range.end.div_ceil(self.segment_bytes) {
             let Some(file) = self.file(segment, false)? else { continue };
             file.sync()?;

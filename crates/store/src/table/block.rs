@@ -1,11 +1,11 @@
 //! A block: sorted keys and values under one checksum. Runs keep both their entries and their indexes in blocks.
 
-use std::cmp::Ordering;
+use std::{cmp::Ordering, ops::Range};
 
 use instep_model::codec::{Reader, put_varint};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::key::shared_len;
+use super::key::{compare_short, shared_len};
 
 const CHECK_BYTES: usize = 8;
 
@@ -18,7 +18,7 @@ pub fn seal(out: &mut Vec<u8>, start: usize, seed: u64) {
 /// What [`seal`] covered, if it is intact.
 pub fn unseal(bytes: &[u8], seed: u64) -> Option<&[u8]> {
     let (body, check) = bytes.split_last_chunk::<CHECK_BYTES>()?;
-    (xxh3_64_with_seed(body, seed).to_le_bytes() == *check).then_some(body)
+    (cfg!(fuzzing) || xxh3_64_with_seed(body, seed).to_le_bytes() == *check).then_some(body)
 }
 
 #[derive(Debug, Default)]
@@ -85,7 +85,7 @@ impl BlockBuilder {
     }
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug, Clone, Default)]
 pub struct Block {
     bytes: Vec<u8>,
     /// Where the shared start of the keys, the extra bytes, the entries' ends and the entries begin.
@@ -122,6 +122,11 @@ impl Block {
         self.len
     }
 
+    /// The buffer, for the next block.
+    pub fn into_bytes(self) -> Vec<u8> {
+        self.bytes
+    }
+
     /// The start that all the keys share.
     #[inline]
     pub fn shared(&self) -> &[u8] {
@@ -142,14 +147,32 @@ impl Block {
         self.entries + within
     }
 
-    /// The rest of an entry's key, and its value unless it is a removal. Nonsense reads as a removal.
+    /// Where the rest of an entry's key is, and its value unless it is a removal. Nonsense reads as a removal.
+    #[inline(always)]
+    pub fn locate(&self, index: usize) -> (Range<usize>, Option<Range<usize>>) {
+        let (start, end) =
+            (index.checked_sub(1).map_or(self.entries, |before| self.end_of(before)), self.end_of(index));
+        // The tag takes one byte or two, as keys are short.
+        let (tag, key_start) = match self.bytes.get(start..end) {
+            Some(&[low @ 0..0x80, ..]) => (usize::from(low), start + 1),
+            Some(&[low, high, ..]) => (usize::from(low & 0x7f) | usize::from(high) << 7, start + 2),
+            _ => return (0..0, None),
+        };
+        let key_end = end.min(key_start + (tag >> 1));
+        (key_start..key_end, (tag & 1 == 0).then_some(key_end..end))
+    }
+
+    /// Bytes that [`Block::locate`] named.
     #[inline]
+    pub fn at(&self, range: Range<usize>) -> &[u8] {
+        &self.bytes[range]
+    }
+
+    /// The rest of an entry's key, and its value unless it is a removal.
+    #[inline(always)]
     pub fn entry(&self, index: usize) -> (&[u8], Option<&[u8]>) {
-        let start = index.checked_sub(1).map_or(self.entries, |before| self.end_of(before));
-        let mut input = Reader::new(self.bytes.get(start..self.end_of(index)).unwrap_or_default());
-        let tag = input.varint().unwrap_or(1);
-        let Ok(key) = input.slice((tag >> 1) as usize) else { return (&[], None) };
-        (key, (tag & 1 == 0).then(|| input.rest()))
+        let (key, value) = self.locate(index);
+        (self.at(key), value.map(|value| self.at(value)))
     }
 
     /// The index of the first key that is not less than `key`, or with `beyond`, greater than it.
@@ -160,7 +183,7 @@ impl Block {
         let (mut low, mut high) = (0, self.len);
         while low < high {
             let middle = (low + high) / 2;
-            match self.entry(middle).0.cmp(rest) {
+            match compare_short(self.entry(middle).0, rest) {
                 Ordering::Less => low = middle + 1,
                 Ordering::Equal => return middle + usize::from(beyond),
                 Ordering::Greater => high = middle,

@@ -10,8 +10,6 @@ use super::{
 };
 use crate::{Error, Result};
 
-/// More runs than this slow lookups and scans too much.
-const MOST_RUNS: usize = 24;
 /// A table is rewritten whole once it has this many entries for every two that count.
 const ENTRIES_PER_TWO_LIVE: u64 = 3;
 /// The fewest runs worth merging for their number alone.
@@ -55,8 +53,9 @@ impl Rewrite {
 
     fn write(&self, path: &str) -> Result<()> {
         let oldest = self.generations.0 == 1;
-        // Nearly every lookup ends in the oldest run, so a filter there would only cost memory.
-        let mut writer = RunWriter::new(self.shape.disk.create(path)?, self.shape.clone(), !oldest);
+        // Most lookups that get as far as the oldest run end there, so only a node spends memory on filtering it.
+        let filtered = !oldest || self.shape.strict;
+        let mut writer = RunWriter::new(self.shape.disk.create(path)?, self.shape.clone(), filtered);
         let runs: Vec<_> = self.runs.iter().map(|(generations, file)| Run::new(*generations, file.clone())).collect();
         let mut entries = Cursor::new(&[], self.shape.strict);
         self.overlay.iter().for_each(|overlay| entries.add_overlay(overlay, &[]));
@@ -92,7 +91,7 @@ impl Table {
     /// Sets the overlay aside, to become the run of `generation`. Nothing may be uncommitted or set aside already.
     pub fn freeze(&mut self, generation: u64, live: LiveTypes) -> Rewrite {
         self.frozen = Some(Arc::new(std::mem::take(&mut self.overlay)));
-        self.committed_arena = 0;
+
         self.runs.iter_mut().for_each(Run::evict);
         let (shape, overlay) = (self.shape.clone(), self.frozen.clone());
         Rewrite { shape, overlay, runs: Vec::new(), generations: (generation, generation), live, known_holes: 0 }
@@ -121,7 +120,7 @@ impl Table {
         };
         let count = if known_holes > 0 || (wasteful && self.runs.len() > 1) {
             self.runs.len()
-        } else if self.runs.len() > MOST_RUNS {
+        } else if self.runs.len() > self.shape.most_runs {
             // The newest runs, up to one that is much larger than they are.
             let mut bytes = 0;
             let joins = |(index, run): &(usize, &Run)| {

@@ -1,34 +1,36 @@
 //! One ordered view of overlays and runs, in which the newest entry for a key wins.
 
-use std::{collections::btree_map, io};
-
-use smallvec::SmallVec;
+use std::io;
 
 use super::{
     key::{Key, rank},
-    overlay::{Overlay, Span},
-    run::{Hole, Run, RunCursor, Step},
+    overlay::{Overlay, Place},
+    run::{Hole, Run},
+    run_cursor::{RunCursor, Step},
 };
 use crate::{Error, Result};
 
+#[allow(clippy::large_enum_variant, reason = "nearly all layers are runs")]
 enum Layer<'a> {
-    Overlay(&'a Overlay, btree_map::Range<'a, Key, Span>, Option<&'a [u8]>),
+    Overlay(&'a Overlay, Place, Option<&'a [u8]>),
     Run(RunCursor<'a>),
 }
 
 struct Source<'a> {
     layer: Layer<'a>,
-    key: Key,
+    key: Vec<u8>,
 }
 
 /// Call [`Cursor::advance`] before the first read.
 pub struct Cursor<'a> {
     /// The start of every key that it visits.
     within: Key,
+    /// The ranks that are sure to start with it.
+    inner_ranks: std::ops::Range<u128>,
     /// Newest first.
     sources: Vec<Source<'a>>,
     /// The sources that have an entry, as (its rank, source), greatest key first and among equal keys oldest first.
-    queue: SmallVec<[(u128, usize); 4]>,
+    queue: Vec<(u128, usize)>,
     /// The source whose entry is current. It is not in the queue.
     current: Option<(u128, usize)>,
     started: usize,
@@ -40,20 +42,19 @@ pub struct Cursor<'a> {
 impl<'a> Cursor<'a> {
     pub fn new(within: &[u8], strict: bool) -> Self {
         let (sources, queue, holes) = Default::default();
-        Self { within: Key::new(within), sources, queue, current: None, started: 0, holes, strict }
+        let span = u128::MAX.checked_shr(8 * within.len() as u32).unwrap_or(0);
+        let inner_ranks = rank(within).saturating_add(1)..rank(within) | span;
+        Self { within: Key::from_slice(within), inner_ranks, sources, queue, current: None, started: 0, holes, strict }
     }
 
     /// Adds an overlay that is older than all added so far.
     pub fn add_overlay(&mut self, overlay: &'a Overlay, from: &[u8]) {
-        let entries = overlay.from(from);
-        if entries.clone().next().is_some_and(|(key, _)| key.starts_with(&self.within)) {
-            self.sources.push(Source { layer: Layer::Overlay(overlay, entries, None), key: Key::default() });
-        }
+        self.sources.push(Source { layer: Layer::Overlay(overlay, overlay.seek(from), None), key: Vec::new() });
     }
 
     /// Adds a run that is older than all added so far.
     pub fn add_run(&mut self, run: &'a Run, from: &[u8]) {
-        self.sources.push(Source { layer: Layer::Run(RunCursor::new(run, from)), key: Key::default() });
+        self.sources.push(Source { layer: Layer::Run(RunCursor::new(run, from)), key: Vec::new() });
     }
 
     #[inline]
@@ -70,31 +71,27 @@ impl<'a> Cursor<'a> {
         }
     }
 
-    /// Whether `key` is in a hole that the cursor has met.
-    pub fn has_lost(&self, key: &[u8]) -> bool {
-        self.holes.iter().any(|(_, hole)| hole.has(&Key::new(key)))
-    }
-
     /// Moves a source to its next entry, and queues it.
     #[inline]
     fn step(&mut self, index: usize) -> io::Result<()> {
         let Source { layer, key } = &mut self.sources[index];
         match layer {
-            Layer::Overlay(overlay, entries, value) => {
-                let Some((next, span)) = entries.next() else { return Ok(()) };
-                key.clone_from(next);
-                *value = overlay.value(*span);
+            Layer::Overlay(overlay, place, value) => {
+                let Some(entry) = overlay.next(place) else { return Ok(()) };
+                entry.0.clone_into(key);
+                *value = entry.1;
             }
             Layer::Run(run) => loop {
                 match run.step(key, &self.within)? {
                     Step::Entry => break,
-                    Step::Hole(hole) => self.holes.push((index, hole)),
+                    Step::Hole(hole) => self.holes.push((index, *hole)),
                     Step::End => return Ok(()),
                 }
             },
         }
-        if key.starts_with(&self.within) {
-            let (own, key) = (rank(key), &self.sources[index].key);
+        let own = rank(key);
+        if self.inner_ranks.contains(&own) || key.starts_with(&self.within) {
+            let key = &self.sources[index].key;
             let earlier = |&(rank, other): &(u128, usize)| {
                 rank < own || (rank == own && (&self.sources[other].key, other) < (key, index))
             };

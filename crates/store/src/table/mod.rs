@@ -9,6 +9,7 @@ mod filter;
 mod key;
 mod overlay;
 mod run;
+mod run_cursor;
 mod writer;
 
 use std::{
@@ -22,12 +23,15 @@ pub use cursor::Cursor;
 use instep_disk::Disk;
 use key::Key;
 pub use key::shared_len;
-use overlay::{Overlay, Span};
+use overlay::Overlay;
 pub use run::Run;
-use run::RunFile;
+use run::{Probe, RunFile};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Result;
+
+/// The longest key.
+pub const KEY_BYTES: usize = 4 << 10;
 
 /// What never changes about a table.
 #[derive(Debug, Clone)]
@@ -36,8 +40,10 @@ pub struct Shape {
     pub dir: String,
     pub name: &'static str,
     pub salt: u64,
-    /// How much of a key the filters cover. [`Table::lookup`] needs at least that much, or a whole key.
+    /// How much of a key the filters cover. [`Table::sole`] needs at least that much of one.
     pub filtered_bytes: usize,
+    /// More runs than this slow lookups and scans too much.
+    pub most_runs: usize,
     /// Whether reading a damaged block is an error. Otherwise its keys are absent.
     pub strict: bool,
     /// Raised when a damaged block is first met, on any thread.
@@ -62,9 +68,6 @@ pub struct Table {
     frozen: Option<Arc<Overlay>>,
     /// Newest first.
     runs: Vec<Run>,
-    /// What the overlay had before each uncommitted write.
-    undo: Vec<(Key, Option<Span>)>,
-    committed_arena: usize,
 }
 
 impl Table {
@@ -105,7 +108,7 @@ impl Table {
             disk.sync_dir(&shape.dir)?;
             stale.iter().try_for_each(|path| disk.remove(path))?;
         }
-        Ok(Self { shape, overlay: Overlay::default(), frozen: None, runs, undo: Vec::new(), committed_arena: 0 })
+        Ok(Self { shape, overlay: Overlay::default(), frozen: None, runs })
     }
 
     /// The memory that the overlay takes, without one that is set aside.
@@ -118,79 +121,82 @@ impl Table {
         self.runs.iter().map(|run| run.file.holes()).sum()
     }
 
-    fn overlays<'a>(&'a self, within: &[u8], from: &[u8], skip: usize) -> Cursor<'a> {
-        let mut cursor = Cursor::new(within, self.shape.strict);
-        let overlays = [Some(&self.overlay), self.frozen.as_deref()];
-        overlays.into_iter().skip(skip).flatten().for_each(|overlay| cursor.add_overlay(overlay, from));
-        cursor
+    fn overlays(&self) -> impl Iterator<Item = &Overlay> {
+        std::iter::once(&self.overlay).chain(self.frozen.as_deref())
     }
 
     /// The entries whose keys start with `within` and are not less than `from`.
     pub fn scan<'a>(&'a self, within: &[u8], from: &[u8]) -> Cursor<'a> {
-        let from = from.max(within);
-        let mut cursor = self.overlays(within, from, 0);
+        self.scan_below(0, within, from.max(within))
+    }
+
+    fn scan_below<'a>(&'a self, skip: usize, within: &[u8], from: &[u8]) -> Cursor<'a> {
+        let mut cursor = Cursor::new(within, self.shape.strict);
+        self.overlays().skip(skip).for_each(|overlay| cursor.add_overlay(overlay, from));
         self.runs.iter().for_each(|run| cursor.add_run(run, from));
         cursor
     }
 
-    /// [`Table::scan`] of the keys that start with `start`, helped by the filters.
-    pub fn lookup<'a>(&'a self, start: &[u8]) -> Result<Cursor<'a>> {
-        let (mut cursor, hash) = (self.overlays(start, start, 0), self.shape.hash(start));
-        for run in &self.runs {
-            if run.may_have(start, hash)? {
-                cursor.add_run(run, start);
-            }
-        }
-        Ok(cursor)
-    }
-
-    /// Reads the value of `key` in the newest layer that has one, leaving out `skip` overlays.
-    fn get_below<T>(&self, key: &[u8], skip: usize, read: impl FnOnce(&[u8]) -> T) -> Result<Option<T>> {
-        let mut cursor = self.overlays(key, key, skip);
-        let (mut runs, hash) = (self.runs.iter(), self.shape.hash(key));
-        loop {
-            if cursor.advance_to_any()? && cursor.key() == key {
-                return Ok(cursor.value().map(read));
-            }
-            if cursor.has_lost(key) {
-                return Ok(None);
-            }
-            cursor = Cursor::new(key, self.shape.strict);
-            loop {
-                let Some(run) = runs.next() else { return Ok(None) };
-                if run.may_have(key, hash)? {
-                    break cursor.add_run(run, key);
-                }
-            }
-        }
-    }
-
     /// Reads the value of `key`.
-    pub fn get<T>(&self, key: &[u8], read: impl FnOnce(&[u8]) -> T) -> Result<Option<T>> {
-        self.get_below(key, 0, read)
+    pub fn get<T>(&self, key: &[u8], read: impl Fn(&[u8]) -> T) -> Result<Option<T>> {
+        self.find(0, key, true, |_, value| read(value))
+    }
+
+    /// Reads the key and value of the one entry, if any, whose key starts with `start`.
+    pub fn sole<T>(&self, start: &[u8], read: impl Fn(&[u8], &[u8]) -> T) -> Result<Option<T>> {
+        self.find(0, start, false, read)
+    }
+
+    /// Asks the layers after the first `skip`, newest first, for a key that starts with `start` or, if `whole`, is that.
+    #[inline]
+    fn find<T>(&self, skip: usize, start: &[u8], whole: bool, read: impl Fn(&[u8], &[u8]) -> T) -> Result<Option<T>> {
+        let fits = |len: usize| !whole || len == start.len();
+        let mut newest = self.overlays().skip(skip).filter_map(|overlay| overlay.first(start));
+        let mut found = match newest.find(|(key, _)| fits(key.len())) {
+            Some((key, value)) => Probe::Found(value.map(|value| read(key, value))),
+            None => Probe::Absent,
+        };
+        let (mut runs, hash) = (self.runs.iter(), self.shape.hash(start));
+        while let Probe::Absent = found {
+            let Some(run) = runs.next() else { return Ok(None) };
+            let entry = |[shared, rest]: [&[u8]; 2], value: Option<&[u8]>| {
+                let mut key = Key::from_slice(shared);
+                key.extend_from_slice(rest);
+                fits(key.len()).then(|| value.map(|value| read(&key, value)))
+            };
+            found = match run.probe(start, hash, entry)? {
+                Probe::Found(entry) => entry.map_or(Probe::Absent, Probe::Found),
+                Probe::Absent => Probe::Absent,
+                Probe::Unsure => Probe::Unsure,
+            };
+        }
+        match found {
+            // The removal of one key with this start says nothing of the others.
+            Probe::Found(value) if value.is_some() || whole => Ok(value),
+            _ => {
+                let mut entries = self.scan_below(skip, start, start);
+                entries.advance()?;
+                Ok(entries.value().filter(|_| fits(entries.key().len())).map(|value| read(entries.key(), value)))
+            }
+        }
     }
 
     /// Sets a key, or removes it.
     pub fn put(&mut self, key: &[u8], value: Option<&[u8]>) {
         // A key that no older layer has leaves no removal behind, so scans of a queue do not wade through its past.
-        let unknown_below = value.is_none() && matches!(self.get_below(key, 1, |_| ()), Ok(None));
-        let key = Key::new(key);
-        let before =
-            if unknown_below { self.overlay.restore(key.clone(), None) } else { self.overlay.put(key.clone(), value) };
-        self.undo.push((key, before));
+        if value.is_none() && matches!(self.find(1, key, true, |_, _| ()), Ok(None)) {
+            self.overlay.erase(key);
+        } else {
+            self.overlay.put(key, value);
+        }
     }
 
     /// Keeps the writes so far, whatever is rolled back later.
     pub fn commit(&mut self) {
-        self.undo.clear();
-        self.undo.shrink_to(4096);
-        self.committed_arena = self.overlay.arena_len();
+        self.overlay.commit();
     }
 
     pub fn rollback(&mut self) {
-        while let Some((key, before)) = self.undo.pop() {
-            self.overlay.restore(key, before);
-        }
-        self.overlay.truncate(self.committed_arena);
+        self.overlay.rollback();
     }
 }

@@ -1,64 +1,173 @@
-//! A table's recent writes, in memory.
+//! A table's recent writes, in memory: sorted pages of small slots over one arena of keys and values.
+//!
+//! A lookup here is bound by cache misses. It reads one page, whose loads do not depend on each other, and then one
+//! place in the arena.
 
-use std::collections::{BTreeMap, btree_map};
+use super::key::rank;
 
-use super::key::Key;
+const PAGE_SLOTS: usize = 48;
+const REMOVED: u32 = u32::MAX;
 
-/// What an entry of the map costs, in a node that is two thirds full.
-const ENTRY_BYTES: usize = 88;
-
-/// Where a value is in the arena. A removed key has none.
+/// An entry in the arena: two bytes of key length, the key, then the value unless it is a removal.
 #[derive(Debug, Clone, Copy)]
-pub struct Span {
+struct Slot {
+    /// The key's rank, in halves so that a slot needs no padding.
+    rank: [u64; 2],
     start: u32,
-    len: u32,
+    value_len: u32,
 }
 
-const REMOVED: Span = Span { start: u32::MAX, len: 0 };
+impl Slot {
+    #[inline]
+    fn rank(&self) -> u128 {
+        u128::from(self.rank[0]) << 64 | u128::from(self.rank[1])
+    }
+}
 
-/// Values go in one arena that only grows, so an old [`Span`] is all it takes to undo a write.
+/// A page, and a slot in it or just after its last.
+pub type Place = (usize, usize);
+
 #[derive(Debug, Default)]
 pub struct Overlay {
-    map: BTreeMap<Key, Span>,
+    /// None is empty.
+    pages: Vec<Vec<Slot>>,
+    /// The rank of each page's first key.
+    firsts: Vec<u128>,
+    /// Only grows, so an old slot is all it takes to undo a write.
     arena: Vec<u8>,
+    /// For each uncommitted write: a slot that has its key, and the slot that the key had before.
+    undo: Vec<(Slot, Option<Slot>)>,
+    committed_bytes: usize,
 }
 
 impl Overlay {
     /// About how much memory it takes.
     pub fn bytes(&self) -> usize {
-        self.map.len() * ENTRY_BYTES + self.arena.len()
-    }
-
-    pub fn arena_len(&self) -> usize {
-        self.arena.len()
+        self.pages.len() * PAGE_SLOTS * size_of::<Slot>() + self.arena.len()
     }
 
     #[inline]
-    pub fn value(&self, span: Span) -> Option<&[u8]> {
-        (span.start != REMOVED.start).then(|| &self.arena[span.start as usize..][..span.len as usize])
+    fn read(&self, slot: &Slot) -> (&[u8], Option<&[u8]>) {
+        let bytes = &self.arena[slot.start as usize..];
+        let (key, rest) = bytes[2..].split_at(u16::from_le_bytes([bytes[0], bytes[1]]).into());
+        (key, (slot.value_len != REMOVED).then(|| &rest[..slot.value_len as usize]))
     }
 
-    /// Sets or removes a key, and returns what the overlay had for it.
-    pub fn put(&mut self, key: Key, value: Option<&[u8]>) -> Option<Span> {
-        let span = value.map_or(REMOVED, |value| Span { start: self.arena.len() as u32, len: value.len() as u32 });
-        self.arena.extend_from_slice(value.unwrap_or_default());
-        self.map.insert(key, span)
-    }
-
-    /// Makes the overlay have `span`, or nothing at all, for `key`. Returns what it had.
-    pub fn restore(&mut self, key: Key, span: Option<Span>) -> Option<Span> {
-        match span {
-            Some(span) => self.map.insert(key, span),
-            None => self.map.remove(&key),
+    /// Where `key` is or would go.
+    pub fn seek(&self, key: &[u8]) -> Place {
+        let own = rank(key);
+        let mut after = self.firsts.partition_point(|&first| first < own);
+        if self.firsts.get(after) == Some(&own) {
+            after += self.pages[after..].partition_point(|page| self.read(&page[0]).0 <= key);
         }
+        let at = after.saturating_sub(1);
+        let Some(page) = self.pages.get(at) else { return (0, 0) };
+        let mut slot = page.iter().filter(|slot| slot.rank() < own).count();
+        while page.get(slot).is_some_and(|slot| slot.rank() == own && self.read(slot).0 < key) {
+            slot += 1;
+        }
+        (at, slot)
     }
 
-    /// Frees the values that were put since the arena had this length, and are no longer named.
-    pub fn truncate(&mut self, arena_len: usize) {
-        self.arena.truncate(arena_len);
+    #[inline]
+    fn slot(&self, (page, slot): &mut Place) -> Option<&Slot> {
+        if *slot == self.pages.get(*page)?.len() {
+            (*page, *slot) = (*page + 1, 0);
+        }
+        self.pages.get(*page)?.get(*slot)
     }
 
-    pub fn from(&self, key: &[u8]) -> btree_map::Range<'_, Key, Span> {
-        self.map.range(Key::new(key)..)
+    /// The key and value at `place`, which moves on.
+    #[inline]
+    pub fn next(&self, place: &mut Place) -> Option<(&[u8], Option<&[u8]>)> {
+        let slot = self.slot(place)?;
+        place.1 += 1;
+        Some(self.read(slot))
+    }
+
+    /// The first entry whose key starts with `start`.
+    pub fn first(&self, start: &[u8]) -> Option<(&[u8], Option<&[u8]>)> {
+        let slot = self.slot(&mut self.seek(start))?;
+        (start.len() < 16 || slot.rank() == rank(start))
+            .then(|| self.read(slot))
+            .filter(|entry| entry.0.starts_with(start))
+    }
+
+    fn has(&self, (page, slot): Place, key: &[u8]) -> bool {
+        let slot = self.pages.get(page).and_then(|page| page.get(slot));
+        slot.is_some_and(|slot| slot.rank() == rank(key) && self.read(slot).0 == key)
+    }
+
+    /// Sets a key, or notes its removal.
+    pub fn put(&mut self, key: &[u8], value: Option<&[u8]>) {
+        let (own, value_len) = (rank(key), value.map_or(REMOVED, |value| value.len() as u32));
+        let slot = Slot { rank: [(own >> 64) as u64, own as u64], start: self.arena.len() as u32, value_len };
+        self.arena.extend_from_slice(&(key.len() as u16).to_le_bytes());
+        self.arena.extend_from_slice(key);
+        self.arena.extend_from_slice(value.unwrap_or_default());
+        let before = self.set(key, Some(slot));
+        self.undo.push((slot, before));
+    }
+
+    /// Forgets a key, leaving no note of it.
+    pub fn erase(&mut self, key: &[u8]) {
+        let before = self.set(key, None);
+        self.undo.extend(before.map(|slot| (slot, before)));
+    }
+
+    /// Gives `key` a slot or none, and returns the one it had.
+    fn set(&mut self, key: &[u8], new: Option<Slot>) -> Option<Slot> {
+        let (page, slot) = self.seek(key);
+        if !self.has((page, slot), key) {
+            self.insert((page, slot), new?);
+            return None;
+        }
+        let slots = &mut self.pages[page];
+        let before = match new {
+            Some(new) => std::mem::replace(&mut slots[slot], new),
+            None => slots.remove(slot),
+        };
+        if let Some(first) = slots.first() {
+            self.firsts[page] = first.rank();
+        } else {
+            self.pages.remove(page);
+            self.firsts.remove(page);
+        }
+        Some(before)
+    }
+
+    fn insert(&mut self, (mut page, mut slot): Place, new: Slot) {
+        if self.pages.is_empty() {
+            self.pages.push(Vec::with_capacity(PAGE_SLOTS));
+            self.firsts.push(0);
+        } else if self.pages[page].len() == PAGE_SLOTS {
+            // Keys that arrive in order leave full pages behind them.
+            let last = slot == PAGE_SLOTS && page + 1 == self.pages.len();
+            let split = if last { PAGE_SLOTS } else { PAGE_SLOTS / 2 };
+            let mut upper = Vec::with_capacity(PAGE_SLOTS);
+            upper.extend(self.pages[page].drain(split..));
+            self.firsts.insert(page + 1, upper.first().unwrap_or(&new).rank());
+            self.pages.insert(page + 1, upper);
+            if slot >= split {
+                (page, slot) = (page + 1, slot - split);
+            }
+        }
+        self.pages[page].insert(slot, new);
+        self.firsts[page] = self.pages[page][0].rank();
+    }
+
+    /// Keeps the writes so far, whatever is rolled back later.
+    pub fn commit(&mut self) {
+        self.undo.clear();
+        self.undo.shrink_to(4096);
+        self.committed_bytes = self.arena.len();
+    }
+
+    pub fn rollback(&mut self) {
+        while let Some((slot, before)) = self.undo.pop() {
+            let key = self.read(&slot).0.to_vec();
+            self.set(&key, before);
+        }
+        self.arena.truncate(self.committed_bytes);
     }
 }

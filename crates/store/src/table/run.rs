@@ -4,6 +4,7 @@
 use std::{
     collections::BTreeSet,
     io::{self, ErrorKind},
+    ops::Range,
     sync::{
         Arc, Mutex, OnceLock,
         atomic::{AtomicBool, Ordering},
@@ -17,7 +18,7 @@ use super::{
     Shape,
     block::{Block, unseal},
     filter,
-    key::Key,
+    key::{Key, rank},
 };
 use crate::locked;
 
@@ -26,14 +27,14 @@ const TRAILER_BYTES: usize = 32;
 /// Keys whose entries in a run cannot be read. Older runs say nothing true about them either.
 #[derive(Debug, Clone, Default)]
 pub struct Hole {
-    from: Key,
+    pub from: Key,
     /// The first key beyond it, if there is one.
-    to: Option<Key>,
+    pub to: Option<Key>,
 }
 
 impl Hole {
-    pub fn has(&self, key: &Key) -> bool {
-        *key >= self.from && self.to.as_ref().is_none_or(|to| key < to)
+    pub fn has(&self, key: &[u8]) -> bool {
+        key >= &self.from[..] && self.to.as_ref().is_none_or(|to| key < &to[..])
     }
 }
 
@@ -43,7 +44,8 @@ pub struct RunFile {
     /// `None` if the file is missing or unreadable as a whole.
     file: Option<Arc<dyn File>>,
     salt: u64,
-    top: Block,
+    /// Its extra bytes are the last key.
+    pub top: Block,
     pub bytes: u64,
     pub entries: u64,
     pub removals: u64,
@@ -73,7 +75,14 @@ impl RunFile {
             let mut top = vec![0; top_len as usize];
             file.read_at(offset, &mut top)?;
             if let Some(top) = Block::parse(top, salt) {
-                return Ok(Self { file: Some(file), top, bytes, entries, removals, ..lost });
+                return Ok(Self {
+                    file: Some(file),
+                    top,
+                    bytes,
+                    entries: entries.min(bytes),
+                    removals: removals.min(bytes),
+                    ..lost
+                });
             }
         }
         Ok(lost)
@@ -94,43 +103,65 @@ impl RunFile {
         }
     }
 
-    /// The block that entry `at` of `index` names, or `None` if it is damaged.
-    fn child(&self, index: &Block, at: usize) -> io::Result<Option<Arc<Block>>> {
-        let (offset, len) = place(index, at);
-        let Some(file) = self.file.as_ref().filter(|_| offset.saturating_add(len) <= self.bytes) else {
-            self.note_hole(offset);
-            return Ok(None);
+    /// Fills `bytes` with those in `range`, or empties it if the file does not have them.
+    pub fn read(&self, range: Range<u64>, bytes: &mut Vec<u8>) -> io::Result<()> {
+        let Some(file) = self.file.as_ref().filter(|_| range.start <= range.end && range.end <= self.bytes) else {
+            bytes.clear();
+            return Ok(());
         };
-        let mut bytes = vec![0; len as usize];
-        let block = match file.read_at(offset, &mut bytes) {
-            Err(error) if error.kind() == ErrorKind::UnexpectedEof => None,
-            other => other.map(|()| Block::parse(bytes, self.salt ^ offset))?,
-        };
+        bytes.resize((range.end - range.start) as usize, 0);
+        match file.read_at(range.start, bytes).inspect_err(|_| bytes.clear()) {
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(()),
+            other => other,
+        }
+    }
+
+    /// The block that was read from `offset`, or `None` if it is damaged.
+    pub fn parse(&self, offset: u64, bytes: Vec<u8>) -> Option<Block> {
+        let block = Block::parse(bytes, self.salt ^ offset);
         if block.is_none() {
             self.note_hole(offset);
         }
-        Ok(block.map(Arc::new))
+        block
+    }
+
+    /// The block that entry `at` of `index` names, or `None` if it is damaged. It reuses `bytes`.
+    pub fn child(&self, index: &Block, at: usize, mut bytes: Vec<u8>) -> io::Result<Option<Block>> {
+        let range = place(index, at);
+        self.read(range.clone(), &mut bytes)?;
+        Ok(self.parse(range.start, bytes))
     }
 }
 
-/// The offset and length in entry `at` of an index.
-fn place(index: &Block, at: usize) -> (u64, u64) {
+/// Where the block is that entry `at` of an index names.
+pub fn place(index: &Block, at: usize) -> Range<u64> {
     let mut input = Reader::new(index.entry(at).1.unwrap_or_default());
-    (input.varint().unwrap_or(0), input.varint().unwrap_or(0))
+    let (offset, len) = (input.varint().unwrap_or(0), input.varint().unwrap_or(0));
+    offset..offset.saturating_add(len)
 }
 
-fn fence(index: &Block, at: usize) -> Option<Key> {
+/// The key of entry `at` of an index: no key in the block that it names is less.
+pub fn fence(index: &Block, at: usize) -> Option<Key> {
     (at < index.len()).then(|| {
-        let mut key = Key::default();
-        key.set(index.shared(), index.entry(at).0);
+        let mut key = Key::from_slice(index.shared());
+        key.extend_from_slice(index.entry(at).0);
         key
     })
 }
 
 #[derive(Debug, Default)]
 struct CachedGroup {
-    index: OnceLock<Arc<Block>>,
+    index: OnceLock<Block>,
     used: AtomicBool,
+}
+
+/// What one run says of the first key with a given start.
+pub enum Probe<T> {
+    /// It has none.
+    Absent,
+    Found(T),
+    /// It takes a cursor to tell: the answer is in a damaged block, or not in the first block that could have it.
+    Unsure,
 }
 
 /// A run and what is cached of it.
@@ -139,15 +170,19 @@ pub struct Run {
     /// The first and last flush whose writes it holds.
     pub generations: (u64, u64),
     pub file: Arc<RunFile>,
+    /// The ranks of the groups' fences, then that of the last key.
+    ranks: Vec<u128>,
     groups: Vec<CachedGroup>,
-    /// The last block that a seek read, and its offset: lookups in key order mostly want it again.
-    recent: Mutex<Option<(u64, Arc<Block>)>>,
+    /// The last block that a probe read, and its offset: probes in key order mostly want it again.
+    recent: Mutex<Option<(u64, Block)>>,
 }
 
 impl Run {
     pub fn new(generations: (u64, u64), file: Arc<RunFile>) -> Self {
-        let groups = (0..file.top.len()).map(|_| CachedGroup::default()).collect();
-        Self { generations, file, groups, recent: Mutex::default() }
+        let top = &file.top;
+        let ranks = (0..top.len()).filter_map(|at| fence(top, at)).map(|key| rank(&key)).chain([rank(top.extra())]);
+        let groups = (0..top.len()).map(|_| CachedGroup::default()).collect();
+        Self { generations, ranks: ranks.collect(), groups, file, recent: Mutex::default() }
     }
 
     /// Forgets the groups that nothing has used since the last call.
@@ -159,123 +194,63 @@ impl Run {
         }
     }
 
-    fn group(&self, at: usize) -> io::Result<Option<&Arc<Block>>> {
+    /// A group's index, or `None` if it is damaged.
+    #[inline]
+    pub fn group(&self, at: usize) -> io::Result<Option<&Block>> {
         let cached = &self.groups[at];
         cached.used.store(true, Ordering::Relaxed);
         if cached.index.get().is_none()
-            && let Some(index) = self.file.child(&self.file.top, at)?
+            && let Some(index) = self.file.child(&self.file.top, at, Vec::new())?
         {
             cached.index.get_or_init(|| index);
         }
         Ok(cached.index.get())
     }
 
-    /// Whether the run may have a key that starts with `start`, whose filter hash is `hash`.
-    pub fn may_have(&self, start: &[u8], hash: u64) -> io::Result<bool> {
-        let top = &self.file.top;
-        if self.file.is_lost() || top.len() == 0 || start > top.extra() {
-            return Ok(self.file.is_lost());
-        }
-        let at = top.seek(start, true).saturating_sub(1);
-        Ok(self.group(at)?.is_none_or(|group| filter::may_have(group.extra(), hash)))
-    }
-}
-
-/// Reads the entries of a run whose keys start with given bytes, in order.
-pub struct RunCursor<'a> {
-    run: &'a Run,
-    /// The next group, and the next block of the current group.
-    next_group: usize,
-    group: Option<Arc<Block>>,
-    next_block: usize,
-    block: Option<Arc<Block>>,
-    next_entry: usize,
-    /// The key to start from, until the first block has been found.
-    seeking: Option<Key>,
-}
-
-/// What moving a cursor found.
-pub enum Step {
-    Entry,
-    Hole(Hole),
-    End,
-}
-
-impl<'a> RunCursor<'a> {
-    pub fn new(run: &'a Run, from: &[u8]) -> Self {
-        let top = &run.file.top;
-        let next_group = if from > top.extra() { top.len() } else { top.seek(from, true).saturating_sub(1) };
-        Self { run, next_group, group: None, next_block: 0, block: None, next_entry: 0, seeking: Some(Key::new(from)) }
-    }
-
-    /// The value of the entry last stepped to, unless it is a removal.
+    /// The group in which a key that starts with `start` would be, unless the run's range rules it out.
+    /// `start` is a whole key or has at least 16 bytes.
     #[inline]
-    pub fn value(&self) -> Option<&[u8]> {
-        self.block.as_ref()?.entry(self.next_entry - 1).1
+    fn group_of(&self, start: &[u8]) -> Option<usize> {
+        let own = rank(start);
+        match self.ranks.partition_point(|&other| other < own) {
+            _ if self.groups.is_empty() => None,
+            at if self.ranks.get(at) == Some(&own) => Some(self.file.top.seek(start, true).saturating_sub(1)),
+            at => at.checked_sub(1).filter(|&group| group < self.groups.len()),
+        }
     }
 
-    /// Moves on and sets `key`. Reads no block that lies wholly beyond the keys that start with `within`.
+    /// Reads the first entry whose key starts with `start`, which has the filter hash `hash`. `read` gets the key in
+    /// two parts.
     #[inline]
-    pub fn step(&mut self, key: &mut Key, within: &[u8]) -> io::Result<Step> {
-        loop {
-            if let Some(block) = &self.block
-                && self.next_entry < block.len()
-            {
-                key.set(block.shared(), block.entry(self.next_entry).0);
-                self.next_entry += 1;
-                return Ok(Step::Entry);
-            }
-            if let Some(step) = self.load_block(within)? {
-                return Ok(step);
-            }
+    pub fn probe<T>(
+        &self,
+        start: &[u8],
+        hash: u64,
+        read: impl FnOnce([&[u8]; 2], Option<&[u8]>) -> T,
+    ) -> io::Result<Probe<T>> {
+        if self.file.is_lost() {
+            return Ok(Probe::Unsure);
         }
-    }
-
-    /// Moves to the next block or group, or says why it did not.
-    #[cold]
-    fn load_block(&mut self, within: &[u8]) -> io::Result<Option<Step>> {
-        let (run, top) = (self.run, &self.run.file.top);
-        let beyond = |fence: &Key| **fence > *within && !fence.starts_with(within);
-        self.block = None;
-        if run.file.is_lost() {
-            run.file.note_hole(0);
-            return Ok(Some(self.seeking.take().map_or(Step::End, |_| Step::Hole(Hole::default()))));
+        let Some(at) = self.group_of(start) else { return Ok(Probe::Absent) };
+        let Some(group) = self.group(at)? else { return Ok(Probe::Unsure) };
+        if !filter::may_have(group.extra(), hash) {
+            return Ok(Probe::Absent);
         }
-        // A hole in the last block ends after the last key.
-        let group_end = |at| fence(top, at).unwrap_or_else(|| Key::new(&[top.extra(), &[0]].concat()));
-        if let Some(group) = &self.group
-            && let Some(from) = fence(group, self.next_block)
-        {
-            if beyond(&from) {
-                return Ok(Some(Step::End));
-            }
-            let seeking = self.seeking.take();
-            self.block = match seeking {
-                Some(_) => Self::seek_block(run, group, self.next_block)?,
-                None => run.file.child(group, self.next_block)?,
-            };
-            self.next_block += 1;
-            self.next_entry = self.block.as_ref().zip(seeking).map_or(0, |(block, key)| block.seek(&key, false));
-            let to = || Some(fence(group, self.next_block).unwrap_or_else(|| group_end(self.next_group)));
-            return Ok(self.block.is_none().then(|| Step::Hole(Hole { from, to: to() })));
-        }
-        let Some(from) = fence(top, self.next_group).filter(|from| !beyond(from)) else { return Ok(Some(Step::End)) };
-        self.group = match self.seeking {
-            Some(_) => run.group(self.next_group)?.cloned(),
-            None => run.file.child(top, self.next_group)?,
-        };
-        self.next_group += 1;
-        let seeking = self.group.as_ref().zip(self.seeking.as_ref());
-        self.next_block = seeking.map_or(0, |(group, key)| group.seek(key, true).saturating_sub(1));
-        Ok(self.group.is_none().then(|| Step::Hole(Hole { from, to: Some(group_end(self.next_group)) })))
-    }
-
-    fn seek_block(run: &Run, group: &Block, at: usize) -> io::Result<Option<Arc<Block>>> {
-        let (offset, _) = place(group, at);
-        let mut recent = locked(&run.recent);
+        let in_group = group.seek(start, true).saturating_sub(1);
+        let (offset, mut recent) = (place(group, in_group).start, locked(&self.recent));
         if recent.as_ref().is_none_or(|(held, _)| *held != offset) {
-            *recent = run.file.child(group, at)?.map(|block| (offset, block));
+            let buffer = recent.take().map(|(_, block)| block.into_bytes()).unwrap_or_default();
+            *recent = self.file.child(group, in_group, buffer)?.map(|block| (offset, block));
         }
-        Ok(recent.as_ref().map(|(_, block)| block.clone()))
+        let Some((_, block)) = &*recent else { return Ok(Probe::Unsure) };
+        let entry = block.seek(start, false);
+        if entry == block.len() {
+            let next = fence(group, in_group + 1).or_else(|| fence(&self.file.top, at + 1));
+            return Ok(if next.is_some_and(|next| next.starts_with(start)) { Probe::Unsure } else { Probe::Absent });
+        }
+        let (shared, (rest, value)) = (block.shared(), block.entry(entry));
+        let starts =
+            start.strip_prefix(shared).map_or_else(|| shared.starts_with(start), |start| rest.starts_with(start));
+        Ok(if starts { Probe::Found(read([shared, rest], value)) } else { Probe::Absent })
     }
 }

@@ -12,7 +12,8 @@ use super::{
     key::{Key, shared_len},
 };
 
-const BLOCK_BYTES: usize = 4 << 10;
+/// A lookup reads one block, and copying it from the page cache is most of what the lookup costs.
+const BLOCK_BYTES: usize = 1 << 10;
 const BLOCKS_PER_GROUP: usize = 256;
 const BUFFER_BYTES: usize = 256 << 10;
 /// A long run is synced as it grows, or one fsync of it would hold up the log's on the same file system.
@@ -109,14 +110,14 @@ impl RunWriter {
     fn end_block(&mut self) -> io::Result<()> {
         let first = self.block.first_key();
         let len = if self.last_key.is_empty() { first.len() } else { shared_len(&self.last_key, first) + 1 };
-        let fence = Key::new(&first[..len.min(first.len())]);
-        self.last_key = Key::new(self.block.last_key());
+        let fence = Key::from_slice(&first[..len.min(first.len())]);
+        self.last_key = Key::from_slice(self.block.last_key());
         self.out.put(&mut self.block, &[], &fence, &mut self.group)
     }
 
     fn end_group(&mut self) -> io::Result<()> {
         let filter = self.hashes.as_mut().map(|hashes| filter::build(&std::mem::take(hashes))).unwrap_or_default();
-        let fence = Key::new(self.group.first_key());
+        let fence = Key::from_slice(self.group.first_key());
         self.out.put(&mut self.group, &filter, &fence, &mut self.top)
     }
 

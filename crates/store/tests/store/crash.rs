@@ -106,6 +106,30 @@ fn failed_fsyncs_and_a_full_disk_lose_nothing_confirmed_and_need_no_restart() {
 }
 
 #[test]
+fn content_that_only_the_commits_hold_is_readable_after_a_power_cut_with_no_room() {
+    let disk = SimDisk::new(0);
+    let mut store = device(&disk, 1 << 20);
+    for step in 0..6 {
+        hold(&mut store, &root(&ty("order"), step % 2), &"x".repeat(300)).unwrap();
+        store.commit_durably().unwrap();
+    }
+    let model = Model::read(&store);
+    disk.lose_unsynced();
+    disk.set_capacity(Some(disk.used_bytes() + 700));
+    let mut store = device(&disk, 1);
+    scrub_all(&mut store);
+    assert_eq!((Model::read(&store), store.take_damage()), (model, vec![]));
+
+    disk.set_capacity(None);
+    hold(&mut store, &root(&ty("order"), 0), "and a flush").unwrap();
+    store.commit().unwrap();
+    store.run_jobs();
+    let model = Model::read(&store);
+    disk.lose_unsynced();
+    assert_eq!(Model::read(&device(&disk, 1)), model);
+}
+
+#[test]
 fn a_sync_job_makes_the_commits_before_it_durable() {
     let disk = SimDisk::new(0);
     let mut store = device(&disk, 1 << 20);

@@ -67,6 +67,20 @@ fn a_stub_without_its_skip_record_is_not_trusted_by_reads() {
 }
 
 #[test]
+fn the_first_half_written_pair_makes_the_scrub_hurry_through_every_type() {
+    let mut store = device(&SimDisk::new(0), 1 << 20);
+    for name in ["order", "photo"] {
+        let ids: Vec<_> = (0..500).map(|number| store.insert(&root(&ty(name), number), head(1)).unwrap()).collect();
+        store.harm(SPACE, &ty(name), &ids[..100], Half::SkipRecord, Harm::Remove).unwrap();
+    }
+    store.scrub(100).unwrap();
+    while store.needs_scrub() {
+        store.scrub(100).unwrap();
+    }
+    assert_eq!((store.take_damage().len(), Model::read(&store).trees.len()), (2, 800));
+}
+
+#[test]
 fn verify_reports_a_half_written_pair_once_and_mends_it() {
     let (disk, photo) = (SimDisk::new(0), ty("photo"));
     let mut store = device(&disk, 1 << 20);

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use instep_disk::SimDisk;
-use instep_model::{Change, Prefix, Root};
-use instep_store::{Config, Damage, Entry, Error, Half, Harm, Result, Store, Tip, verify};
+use instep_model::{Change, Prefix, Root, TreeId};
+use instep_store::{Config, Damage, Entry, Error, Found, Half, Harm, Result, Store, Tip, verify};
 
 use crate::world::*;
 
@@ -115,6 +115,39 @@ fn a_crash_at_each_write_in_turn_keeps_what_was_synced() {
         assert_eq!(Model::read(&store).trees.values().map(|tree| tree.held.len()).sum::<usize>(), found.len());
         drop(store);
         assert_eq!(problems(&disk), 0);
+    }
+}
+
+#[test]
+fn trees_that_share_a_prefix_are_told_apart() {
+    for overlay_bytes in [1, 1 << 20] {
+        let (disk, order) = (SimDisk::new(0), ty("order"));
+        let mut store = node(&disk, overlay_bytes);
+        let ids = [1, 2, 3].map(|last| TreeId(std::array::from_fn(|at| if at == 31 { last } else { 9 })));
+        let add = |store: &mut Store, id| {
+            store.log_change(SPACE, &order, None, &Tip::default(), &change(id, &head(1), "a"), 0).unwrap();
+            sync_log(store);
+            catch_up(store).unwrap();
+        };
+        let found = |store: &Store| match store.find_prefix(SPACE, &order, ids[0].prefix()).unwrap() {
+            Found::One(stub) => Ok(stub.id),
+            other => Err(Box::new(other)),
+        };
+        add(&mut store, ids[0]);
+        assert_eq!((found(&store), store.stub(SPACE, &order, ids[1]).unwrap()), (Ok(ids[0]), None));
+        store.remove(SPACE, &order, ids[1]).unwrap();
+        assert_eq!(found(&store), Ok(ids[0]));
+        store.remove(SPACE, &order, ids[0]).unwrap();
+        assert_eq!(found(&store), Err(Found::None.into()));
+        for (id, expected) in [(ids[2], Ok(ids[2])), (ids[1], Err(Found::Many.into()))] {
+            add(&mut store, id);
+            assert_eq!(found(&store), expected);
+            store.sync().unwrap();
+            drop(store);
+            store = node(&disk, overlay_bytes);
+            assert_eq!(found(&store), expected);
+        }
+        assert_eq!(ids.map(|id| store.stub(SPACE, &order, id).unwrap().is_some()), [false, true, true]);
     }
 }
 
