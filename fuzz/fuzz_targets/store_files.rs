@@ -1,0 +1,49 @@
+//! A node's or a device's store with any bytes overwritten. A fuzzing build accepts every checksum, so that the damage
+//! reaches the parsers behind them.
+#![no_main]
+
+use std::{fs, path::Path, sync::LazyLock};
+
+use instep_disk::SimDisk;
+use instep_model::Prefix;
+use instep_store::{Config, Store, verify};
+
+static FIXTURES: LazyLock<[SimDisk; 2]> = LazyLock::new(|| {
+    ["node", "device"].map(|layout| {
+        let disk = SimDisk::new(0);
+        load(
+            &Path::new(env!("CARGO_MANIFEST_DIR")).join("../crates/store/tests/fixtures/format-1").join(layout),
+            "store",
+            &disk,
+        );
+        disk
+    })
+});
+
+fn load(from: &Path, path: &str, disk: &SimDisk) {
+    match fs::read_dir(from) {
+        Ok(entries) => entries
+            .flatten()
+            .for_each(|entry| load(&entry.path(), &format!("{path}/{}", entry.file_name().display()), disk)),
+        Err(_) => disk.shared().replace(path, &fs::read(from).unwrap()).unwrap(),
+    }
+}
+
+libfuzzer_sys::fuzz_target!(|input: (bool, Vec<(u8, u16, Vec<u8>)>)| {
+    let (is_device, edits) = input;
+    let disk = FIXTURES[usize::from(is_device)].snapshot();
+    let files = disk.files();
+    for (file, offset, bytes) in edits {
+        let (path, len) = &files[usize::from(file) % files.len()];
+        disk.shared().open(path).unwrap().write_at(u64::from(offset) % (*len).max(1), &bytes).unwrap();
+    }
+    if let Ok(store) = Store::open(disk.shared(), if is_device { Config::device(0) } else { Config::node(0) }) {
+        for (space, ty) in store.spaces().flat_map(|space| store.types(space).map(move |(ty, _)| (space, ty))) {
+            for (stub, root) in store.scan_with_roots(space, ty, Prefix::MIN).map_while(Result::ok) {
+                assert_eq!(root.id(), stub.id, "a root is served only if it hashes to its tree");
+                store.history(space, ty, stub.id, &stub.held).map_while(Result::ok).for_each(drop);
+            }
+        }
+    }
+    let _ = verify(disk.shared(), &mut |_, _, _| None);
+});
