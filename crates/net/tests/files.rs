@@ -6,7 +6,8 @@ use instep_model::{ClusterMap, NodeInfo};
 use instep_net::{FileError, generate_key, read_cluster, read_key, write_key};
 
 fn map() -> ClusterMap {
-    let node = |index| NodeInfo { index, id: generate_key().id(), address: format!("n{index}:7400"), zone: "Süd".into() };
+    let node =
+        |index| NodeInfo { index, id: generate_key().id(), address: format!("n{index}:7400"), zone: "Süd".into() };
     ClusterMap::new(&generate_key(), (0..4).map(node).collect()).unwrap()
 }
 

@@ -43,6 +43,10 @@ pub async fn run(up: Up) -> Result<()> {
         "the cluster in {} has {count} nodes; leave out --nodes, and resize it with add-node or remove-node",
         folder.0.display()
     );
+    // Otherwise nodes that somebody else started could answer for this command's own, and pass for ready.
+    if let Some(answer) = Survey::take(&client, Depth::Nodes).await.answers().next() {
+        bail!("node {} of the cluster in {} is running already", answer.status.index, folder.0.display());
+    }
     let mut nodes = Nodes { folder, client, http: up.http, started: BTreeMap::new() };
     tokio::select! {
         _ = signals.arrived() => Ok(()),

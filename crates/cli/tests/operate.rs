@@ -1,0 +1,244 @@
+//! The operator's commands, run as an operator runs them, against real node processes.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::net::TcpStream;
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+use std::process::{Child, Command, Output, Stdio};
+
+use instep_disk::{Disk, RealDisk};
+use instep_model::{DeviceId, SpaceId};
+use instep_net::{generate_key, read_cluster};
+use instep_server::testing::{TestCluster, reserve_port, wait_for};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+const ACCESS: &str = "--cluster c/cluster.toml --admin c/admin.key";
+
+/// A working folder, in which the cluster's folder is `c`.
+struct Shell(TempDir);
+
+impl Shell {
+    fn new() -> Self {
+        Self(TempDir::new().unwrap())
+    }
+
+    /// A shell whose `c` is the folder of a cluster that runs inside the test.
+    fn beside(cluster: &TestCluster) -> Self {
+        let shell = Self::new();
+        std::os::unix::fs::symlink(cluster.folder().0, shell.path("c")).unwrap();
+        shell
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_instep"));
+        command.args(line.split(' ')).current_dir(self.0.path()).env_clear().env("TMPDIR", self.0.path());
+        command
+    }
+
+    fn run(&self, line: &str) -> String {
+        let Output { status, stdout, stderr } = self.command(line).output().unwrap();
+        assert!(status.success(), "{line}: {}", String::from_utf8_lossy(&stderr));
+        String::from_utf8(stdout).unwrap()
+    }
+
+    fn json(&self, line: &str) -> Value {
+        serde_json::from_str(&self.run(&format!("{line} --json"))).unwrap()
+    }
+
+    #[track_caller]
+    fn fails(&self, line: &str, cause: &str) {
+        let Output { status, stderr, .. } = self.command(line).output().unwrap();
+        let stderr = String::from_utf8_lossy(&stderr);
+        assert!(matches!(status.code(), Some(1 | 2)) && stderr.contains(cause), "{line}: {status}: {stderr}");
+    }
+
+    /// Starts a command, and returns once it has printed a line that starts with `last`.
+    fn start(&self, line: &str, last: &str) -> Running {
+        let mut child = self.command(line).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+        let lines = BufReader::new(child.stdout.as_mut().unwrap()).lines().map(Result::unwrap);
+        let printed = lines.take_while(|line| !line.starts_with(last));
+        let nodes = printed.filter_map(|line| line.split_once(", process ")?.1.parse().ok()).collect();
+        Running { child, nodes }
+    }
+}
+
+struct Running {
+    child: Child,
+    /// The process ids that it printed.
+    nodes: Vec<u32>,
+}
+
+impl Running {
+    fn end_with(&mut self, name: &str) -> Option<i32> {
+        assert!(signal(name, self.child.id()));
+        self.child.wait().unwrap().code()
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        if matches!(self.child.try_wait(), Ok(None)) {
+            self.end_with("TERM");
+        }
+    }
+}
+
+/// Whether the process exists.
+fn signal(name: &str, process: u32) -> bool {
+    Command::new("sh").args(["-c", &format!("kill -s {name} {process}")]).output().unwrap().status.success()
+}
+
+#[test]
+fn the_demo_agrees_and_leaves_nothing_behind() {
+    let shell = Shell::new();
+    assert!(shell.run("demo").contains("All digests agreed"));
+    assert_eq!(fs::read_dir(shell.path("")).unwrap().count(), 0);
+}
+
+#[test]
+fn an_interrupted_demo_leaves_nothing_behind() {
+    for (name, code) in [("INT", 130), ("TERM", 143)] {
+        let shell = Shell::new();
+        let mut demo = shell.start("demo", "2.");
+        assert_eq!((demo.nodes.len(), demo.end_with(name)), (3, Some(code)));
+        assert!(!demo.nodes.iter().any(|&node| signal("0", node)));
+        assert_eq!(fs::read_dir(shell.path("")).unwrap().count(), 0);
+    }
+}
+
+#[test]
+fn a_local_cluster_stops_with_its_command_however_that_ends_and_keeps_its_data() {
+    let shell = Shell::new();
+    for (round, (name, code)) in [("INT", Some(0)), ("KILL", None), ("TERM", Some(0))].into_iter().enumerate() {
+        let mut up = shell.start("cluster up c", "ready");
+        shell.run(&format!("space create {name} {ACCESS}"));
+        assert_eq!(shell.json("cluster status c --wait 30")["spaces"], round + 1);
+        shell.fails("cluster up c", "running already");
+        assert_eq!((up.nodes.len(), up.end_with(name)), (3, code));
+        assert!(code.is_none() || !up.nodes.iter().any(|&node| signal("0", node)));
+        for node in read_cluster(&shell.path("c/cluster.toml")).unwrap().nodes {
+            wait_for("the node to stop", || TcpStream::connect(&node.address).err());
+            let data = RealDisk::open(shell.path(&format!("c/node-{}", node.index))).unwrap();
+            wait_for("its folder to be free", || data.lock().ok());
+        }
+    }
+    shell.fails("cluster status c", "no node answers");
+    shell.fails("cluster up c --nodes 4", "has 3 nodes");
+}
+
+#[test]
+fn nodes_are_added_replaced_and_removed_and_every_space_keeps_its_members() {
+    let shell = Shell::new();
+    let up = shell.start("cluster up c", "ready");
+    let device = generate_key().id();
+    for space in 0..8 {
+        shell.run(&format!("space create s{space} {ACCESS}"));
+        shell.run(&format!("space grant s{space} {device} --role reader {ACCESS}"));
+    }
+    fs::copy(shell.path("c/cluster.toml"), shell.path("first.toml")).unwrap();
+    shell.fails("cluster remove-node c 0", "a cluster needs 3");
+    shell.fails("cluster remove-node c 9", "there is no node 9");
+
+    let (_reservation, address) = reserve_port();
+    shell.run(&format!("cluster add-node c {address} --no-wait"));
+    assert_eq!(shell.run(&format!("cluster add-node c {address}")), "map version 2 is in force, with 4 nodes\n");
+    shell.run("cluster status c --wait 30");
+
+    assert!(signal("KILL", up.nodes[1]));
+    wait_for("the node to die", || (!signal("0", up.nodes[1])).then_some(()));
+    shell.fails("cluster status c --wait 0", "not healthy");
+    let status = shell.json("cluster status c");
+    assert_eq!((&status["nodes"][1]["up"], &status["spaces"]), (&json!(false), &json!(8)));
+    let map = read_cluster(&shell.path("c/cluster.toml")).unwrap();
+    let owned = (0..8).filter(|space| map.owners(&SpaceId::named(&map.admin, &format!("s{space}"))).contains(&1));
+    let short = status["spaces_lacking_a_copy"].as_array().unwrap();
+    assert_eq!(short.iter().filter(|space| space["missing_on"] == json!([1])).count(), owned.count());
+
+    for line in ["cluster replace-node c 1", "cluster replace-node c 1", "cluster remove-node c 0"] {
+        shell.run(line);
+    }
+    let status = shell.json("cluster status c --wait 30");
+    let indexes: Vec<_> = status["nodes"].as_array().unwrap().iter().map(|node| &node["index"]).collect();
+    assert_eq!(json!([indexes, status["map_version"], status["spaces"]]), json!([[2, 3, 4], 4, 8]));
+    wait_for("the removed node to be stopped", || (!signal("0", up.nodes[0])).then_some(()));
+    for space in 0..8 {
+        let members = shell.run(&format!("space members s{space} --cluster first.toml --admin c/admin.key"));
+        assert_eq!(members, format!("{device} reader\n"));
+    }
+}
+
+#[test]
+fn init_keeps_keys_private_and_never_overwrites() {
+    let shell = Shell::new();
+    for third in ["c", "c:0", ":1", "http://c:1", "0.0.0.0:1"] {
+        shell.fails(&format!("cluster init c --node a:1 --node b:1 --node {third}"), "HOST:PORT");
+    }
+    shell.fails("cluster init c --node a:1 --node b:1 --node a:1", "the same");
+    shell.fails("cluster init c --node a:1 --node b:1", "a cluster needs 3");
+    assert!(!shell.path("c").exists());
+
+    let init = "cluster init c --node a:1@east --node [::1]:2 --node c:1";
+    shell.run(init);
+    let mode = |name: &str| fs::metadata(shell.path("c").join(name)).unwrap().permissions().mode() & 0o777;
+    assert_eq!(["admin.key", "node-2.key", "cluster.toml"].map(mode), [0o600, 0o600, 0o644]);
+    let map = read_cluster(&shell.path("c/cluster.toml")).unwrap();
+    assert_eq!((&*map.nodes[0].address, &*map.nodes[0].zone), ("a:1", "east"));
+    shell.fails(init, "exists already");
+    assert_eq!(read_cluster(&shell.path("c/cluster.toml")).unwrap(), map);
+}
+
+#[test]
+fn a_node_names_what_keeps_it_from_starting() {
+    let mut cluster = TestCluster::start(3);
+    let shell = Shell::beside(&cluster);
+    let run = |key: &str, rest: &str| format!("node run --cluster c/cluster.toml --key {key} --data {rest}");
+    instep_net::write_key(&shell.path("stranger.key"), &generate_key()).unwrap();
+    shell.fails(&run("c/admin.key", "d"), "is the admin key");
+    shell.fails(&run("stranger.key", "d"), "not the key of any node");
+    shell.fails(&run("c/cluster.toml", "d"), "is not a key file");
+    shell.fails(&run("c/node-0.key", "d"), "cannot listen on 127.0.0.1");
+    assert!(!shell.path("d").exists());
+    shell.fails(&run("c/node-0.key", "c/node-0 --listen 127.0.0.1:0"), "in use");
+    cluster.stop(1);
+    shell.fails(&run("c/node-0.key", "c/node-1 --listen 127.0.0.1:0"), "belongs to another node");
+}
+
+#[test]
+fn devices_are_enrolled_from_a_file_or_not_at_all() {
+    let cluster = TestCluster::start(3);
+    let shell = Shell::beside(&cluster);
+    let id = shell.run(&format!("space create north {ACCESS}"));
+    assert_eq!(shell.run(&format!("space create north {ACCESS}")), id);
+    let [a, b] = [0xa1, 0xa2].map(|byte| DeviceId([byte; 32]).to_string());
+    let members = || shell.run(&format!("space members {} {ACCESS}", id.trim()));
+    let grant = format!("space grant north --from list --role writer {ACCESS}");
+
+    for (list, cause) in
+        [(format!("{a}\n\n{b}0\n"), "line 3"), (format!("{a},{b}\n"), "line 1"), ("# none\n".into(), "no device")]
+    {
+        fs::write(shell.path("list"), list).unwrap();
+        shell.fails(&grant, cause);
+    }
+    assert_eq!(members(), "");
+    fs::write(shell.path("list"), format!("\u{feff}# crew\r\n\"{a}\",,\r\n\r\n {} # Ben\r\n{a}", b.to_uppercase()))
+        .unwrap();
+    shell.run(&grant);
+    assert_eq!(members(), format!("{a} writer\n{b} writer\n"));
+    shell.run(&format!("space revoke north {a} {ACCESS}"));
+    assert_eq!(
+        shell.json(&format!("space members north {ACCESS}"))["members"],
+        json!([{"device": b, "role": "writer"}])
+    );
+    let listed = shell.json(&format!("space list {ACCESS}"));
+    assert_eq!(json!([listed[0]["id"], listed[0]["name"], listed[1]]), json!([id.trim(), "north", null]));
+
+    shell.fails(&format!("space grant nroth {a} --role reader {ACCESS}"), "space \"nroth\": the space does not exist");
+    shell.fails("space create south --cluster c/cluster.toml --admin c/node-0.key", "not this cluster's admin key");
+    shell.fails(&format!("space create {a} {ACCESS}"), "taken for an id");
+}
