@@ -35,7 +35,10 @@ impl Replica {
         let mut rng = StdRng::seed_from_u64(seed);
         let mut store_config = instep_store::Config::device(rng.random());
         store_config.overlay_bytes = config.overlay_bytes.unwrap_or(store_config.overlay_bytes);
-        let store = Store::open(disk.clone(), store_config)?;
+        let store = Store::open(disk.clone(), store_config).map_err(|error| match error {
+            instep_store::Error::Damaged(_) => Error::Storage(io::Error::other(error)),
+            _ => error.into(),
+        })?;
         let stored = |key| Ok::<_, Error>(undamaged(store.meta(key))?.flatten());
         if let Some(format) = stored(meta::FORMAT_KEY)?.filter(|format| meta::decode(format).ok() != Some(meta::FORMAT))
         {
@@ -69,7 +72,7 @@ impl Replica {
         let mut spaces = BTreeMap::new();
         for (id, joined) in joined_spaces(&core.store)? {
             let mut space = Space::new(&core, id, joined);
-            space.load(&mut core)?;
+            space.must_reload = undamaged(space.load(&mut core))?.is_none();
             spaces.insert(id, space);
         }
         let mut replica = Self { core, spaces, scrub, stirred: true, last_served: SpaceId::default() };

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use instep_model::{NodeIndex, OWNERS, SpaceId};
 use instep_wire::Now;
-use rand::{Rng, SeedableRng, rngs::StdRng};
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IteratorRandom};
 
 use crate::core::Core;
 
@@ -12,6 +12,8 @@ const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(10);
 /// The most nodes kept from one redirect.
 const DETOURS: usize = 8;
+/// How many other nodes are tried after a round in which every owner failed.
+const SCOUTS: usize = 3;
 
 /// A jittered pause that grows with the time since things last worked, so that it adds at most a quarter to an outage.
 #[derive(Debug, Default)]
@@ -35,7 +37,7 @@ pub(crate) struct Route {
     /// The space's owners, in this device's own order.
     owners: [NodeIndex; OWNERS],
     turn: usize,
-    /// Nodes that an owner has pointed to. The last is tried first.
+    /// Nodes to try before the next owner. The last is tried first.
     detour: Vec<NodeIndex>,
     /// The node that last served the space, if that was no owner.
     relay: Option<NodeIndex>,
@@ -87,6 +89,11 @@ impl Route {
     pub fn failed(&mut self, core: &mut Core, node: NodeIndex) {
         if node == self.node() && self.detour.pop().is_none() {
             self.turn += 1;
+            // All the owners may have been replaced while the device was away. Any other node then has the newer map.
+            if self.attempts + 1 >= OWNERS && self.turn.is_multiple_of(OWNERS) {
+                let others = core.config.map.nodes.iter().filter(|node| !self.owners.contains(&node.index));
+                self.detour = others.map(|node| node.index).choose_multiple(&mut core.rng, SCOUTS);
+            }
         }
         self.count_attempt(core);
     }
