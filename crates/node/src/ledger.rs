@@ -18,7 +18,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     agreement::Agreement,
-    layout::{Lane, Layout},
+    layout::{Lane, Layout, Placements},
 };
 
 pub(crate) const COPIES: [&str; 2] = ["ledger-0", "ledger-1"];
@@ -95,6 +95,11 @@ impl Ledger {
     /// Whether a record of `space` that ends at `end` has been given up.
     pub fn is_dropped(&self, space: SpaceId, end: Offset) -> bool {
         self.dropped.get(&space).is_some_and(|dropped| end <= *dropped)
+    }
+
+    /// Whether such a record is one that the node keeps.
+    pub fn is_live(&self, places: &mut Placements, space: SpaceId, end: Offset) -> bool {
+        places.of(&self.layout, space).is_holder(self.index) && !self.is_dropped(space, end)
     }
 
     pub fn advance_cursor(&mut self, lane: Lane, position: Position) {

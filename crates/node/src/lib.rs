@@ -26,10 +26,11 @@ mod status;
 mod transition;
 mod turn;
 mod upkeep;
+mod verify;
 
 pub use driver::{Config, DialId, Error, Output};
 pub use incoming::{Incoming, decode};
 pub use instep_feed::{Config as FeedConfig, Stats as FeedStats};
 pub use node::Node;
-pub use start::{is_node_folder, verify};
 pub use status::{AdminReply, AdminRequest, Counters, PeerStatus, SpaceStatus, Status, Transition};
+pub use verify::{is_node_folder, verify};

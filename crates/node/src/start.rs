@@ -1,48 +1,18 @@
 //! Opening a node's folder: telling a sound disk from one that has lost data, and bringing the index up to the log.
 
-use std::{io, sync::Arc};
+use std::sync::Arc;
 
 use instep_disk::Disk;
-use instep_model::Payload;
-use instep_payload::Files;
-use instep_store::{Damage, Report, Store};
-use instep_wire::{Now, PayloadKey};
+use instep_store::{Damage, Store};
+use instep_wire::Now;
 
 use crate::{
     Config, Counters, Error,
     layout::{Layout, Placements},
-    ledger::{self, Ledger, LedgerFile},
+    ledger::{Ledger, LedgerFile},
     log::Log,
     shared::Shared,
 };
-
-/// Whether a node has run in this folder.
-pub fn is_node_folder(disk: &dyn Disk) -> bool {
-    ledger::COPIES.iter().any(|path| disk.open(path).is_ok())
-}
-
-/// Checks a stopped node's folder in full, large payloads included.
-pub fn verify(disk: Arc<dyn Disk>) -> Result<Report, Error> {
-    let mut files: Option<io::Result<Files>> = None;
-    let mut report = instep_store::verify(disk.clone(), &mut |space, ty, change| {
-        let Payload::Large { len, hash } = change.payload else { return None };
-        let key = PayloadKey { space, ty: ty.clone(), tree: change.tree(), hash, len };
-        // Opening them tidies up, which has to wait until the store has taken the folder's lock.
-        let checked = files.get_or_insert_with(|| Files::open(disk.clone())).as_ref().map(|files| files.verify(&key));
-        let problem = checked.map_or_else(|error| Some(error.to_string()), |result| Some(result.err()?.to_string()))?;
-        Some(format!("the payload of change {} cannot be read: {problem}", change.id()))
-    })?;
-    let _lock = disk.lock().map_err(Error::Ledger)?;
-    match LedgerFile::open(&*disk).map_err(Error::Ledger)? {
-        (_, Some(_)) if report.problem_count == 0 => {}
-        (mut file, Some(ledger)) => file.save(&Ledger { payloads_held: 0, ..ledger }).map_err(Error::Ledger)?,
-        (_, None) => {
-            report.problem_count += 1;
-            report.problems.push("both copies of the ledger are damaged; the node will recover from its peers".into());
-        }
-    }
-    Ok(report)
-}
 
 /// Opens the store and the ledger, and begins a new boot.
 pub(crate) fn open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result<Shared, Error> {
@@ -116,7 +86,5 @@ fn replay(shared: &mut Shared, anew: bool) -> instep_store::Result<bool> {
             log.store.commit()?;
         }
     }
-    let is_live =
-        |space, end| places.of(&ledger.layout, space).is_holder(ledger.index) && !ledger.is_dropped(space, end);
-    log.replay(ledger.saved, is_live)
+    log.replay(ledger.saved, |space, end| ledger.is_live(places, space, end))
 }

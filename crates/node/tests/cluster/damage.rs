@@ -102,6 +102,28 @@ fn a_damaged_large_payload_is_fetched_again() {
 }
 
 #[test]
+fn verify_tells_a_lost_payload_from_one_that_is_yet_to_come() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    let lost = cluster.write(0, space, 1, 100_000).remove(0);
+    cluster.run(seconds(2));
+    cluster.stop(2);
+    let late = cluster.write(0, space, 1, 20 << 20).remove(0);
+    cluster.start(2);
+    cluster.until("the change", seconds(3), |it| it.shows(2, space, &late));
+    cluster.isolate(2);
+    assert_verifies(&mut cluster, 2);
+
+    cluster.machines[2].disk.remove(&cluster.payload_file(2, &lost).unwrap()).unwrap();
+    assert_eq!(instep_node::verify(cluster.machines[2].disk.shared()).unwrap().problem_count, 1);
+    cluster.blocked.clear();
+    cluster.machines[2].config.scrub_trees_per_s = 0;
+    cluster.start(2);
+    cluster.until_ready();
+    assert!([lost, late].iter().all(|record| cluster.payload_file(2, record).is_some()));
+}
+
+#[test]
 fn any_one_file_can_be_damaged_or_lost() {
     let files = with_history().0.machines[1].disk.files();
     for (path, len) in files.into_iter().filter(|(path, len)| *len > 0 && !path.contains("format")) {
