@@ -93,6 +93,7 @@ impl World {
     fn tolerate<T>(&self, tablet: Tablet, what: &str, result: Result<T>) -> Option<T> {
         let machine = &self.machines[tablet.host.0];
         let excused = machine.corrupted || machine.disk.has_crashed();
+        self.failed_reads.set(self.failed_reads.get() + u64::from(result.is_err()));
         result.inspect_err(|error| assert!(excused, "{} cannot {what}: {error:?}", machine.name)).ok()
     }
 

@@ -166,8 +166,7 @@ impl World {
     /// Switches off and erases the nodes that say that they have left the cluster.
     pub fn retire_removed_nodes(&mut self) {
         for node in self.nodes.clone() {
-            let is_listed = self.map().node_with_id(&self.machines[node.0].key.id()).is_some();
-            if !is_listed && self.try_node(node).is_some_and(|node| node.status().removed) {
+            if !self.is_in_map(node) && self.try_node(node).is_some_and(|node| node.status().removed) {
                 self.crash(node, Crash::PowerLoss);
                 self.machines[node.0].retired = true;
                 self.disk(node).rewind(&SimDisk::new(0));
@@ -256,6 +255,7 @@ impl World {
 
     /// Stops a tablet, harms one half of these objects' entries in its store, and starts it again.
     pub fn harm_entries(&mut self, tablet: Tablet, objects: &[TreeId], half: Half, harm: Harm) {
+        self.call(tablet, |replica, _| replica.flush()).expect("a sound disk");
         self.crash(tablet, Crash::Kill);
         self.note_corruption(tablet.host);
         let mut store =

@@ -54,6 +54,8 @@ enum Fault {
     WipedNode,
     RestoredNode,
     RestoredDevice,
+    RestoredCluster,
+    ReplacedDeadNode,
     CorruptNode,
     CorruptDevice,
     LostCursors,
@@ -62,7 +64,7 @@ enum Fault {
 }
 
 /// Each fault, the percentage of seeds that have it, and its weight among the faults of such a seed.
-const FAULTS: [(Fault, u32, u32); 19] = [
+const FAULTS: [(Fault, u32, u32); 21] = [
     (Fault::Reset, 50, 4),
     (Fault::OneWayCut, 50, 4),
     (Fault::Partition, 50, 4),
@@ -77,8 +79,10 @@ const FAULTS: [(Fault, u32, u32); 19] = [
     (Fault::WipedNode, 30, 2),
     (Fault::RestoredNode, 25, 2),
     (Fault::RestoredDevice, 15, 1),
-    (Fault::CorruptNode, 10, 1),
-    (Fault::CorruptDevice, 10, 1),
+    (Fault::RestoredCluster, 8, 2),
+    (Fault::ReplacedDeadNode, 8, 1),
+    (Fault::CorruptNode, 10, 2),
+    (Fault::CorruptDevice, 10, 2),
     (Fault::LostCursors, 40, 3),
     (Fault::RoleChange, 30, 3),
     (Fault::MapChange, 20, 2),
@@ -91,8 +95,11 @@ struct Run {
     tablets: Vec<Tablet>,
     faults: Vec<(Fault, u32)>,
     large_payloads: bool,
+    /// How many more times a tablet may make enough objects at once for pages and range comparisons.
+    bursts: u32,
     undos: Vec<(Now, Undo)>,
     backups: BTreeMap<Host, SimDisk>,
+    cluster_backup: Vec<SimDisk>,
     struck: BTreeMap<String, u64>,
 }
 
@@ -131,6 +138,9 @@ pub fn run_seed(seed: u64, trace: bool) -> Outcome {
     }
     let mut world = run.world;
     let converged_in = world.settle();
+    if seed % 4 == 1 || world.record.lossy_node.is_some() || world.maps.len() > 1 {
+        world.check_content_is_served();
+    }
     if seed.is_multiple_of(7) {
         world.verify_disks();
     }
@@ -141,10 +151,18 @@ pub fn run_seed(seed: u64, trace: bool) -> Outcome {
 impl Run {
     fn new(mut world: World) -> Self {
         let faults = FAULTS.into_iter().filter(|(_, percent, _)| world.random.random_ratio(*percent, 100));
-        let faults = faults.map(|(fault, _, weight)| (fault, weight)).collect();
+        let mut faults: Vec<_> = faults.map(|(fault, _, weight)| (fault, weight)).collect();
+        if faults.iter().any(|(fault, _)| *fault == Fault::RestoredCluster) {
+            // A backup is of use only under the map that it was taken in, and the operator forgets no edit.
+            faults
+                .retain(|(fault, _)| !matches!(fault, Fault::MapChange | Fault::ReplacedDeadNode | Fault::RoleChange));
+            // The backup has to be a sound one.
+            faults.retain(|(fault, _)| !matches!(fault, Fault::WipedNode | Fault::RestoredNode | Fault::CorruptNode));
+        }
+        let bursts = if world.random.random_ratio(1, 12) { 3 } else { 0 };
         let large_payloads = world.random.random_ratio(1, 3);
-        let (tablets, undos, backups, struck) = Default::default();
-        let mut run = Self { world, tablets, faults, large_payloads, undos, backups, struck };
+        let (tablets, undos, backups, cluster_backup, struck) = Default::default();
+        let mut run = Self { world, tablets, faults, large_payloads, bursts, undos, backups, cluster_backup, struck };
         let spaces: Vec<_> = (0..run.pick(&[1, 1, 2])).map(|_| run.world.create_space()).collect();
         let devices: Vec<_> = (0..run.pick(&[2, 3, 3, 4])).map(|_| run.world.add_device(spaces[0]).host).collect();
         for space in spaces {
@@ -227,10 +245,23 @@ impl Run {
             (26..28, Some(object)) => {
                 drop(self.world.call(tablet, |replica, now| replica.want(tablet.space, object, now)))
             }
-            (28..70, Some(object)) => self.edit(tablet, object),
+            (28..30, _) => self.world.call(tablet, |replica, now| replica.wake(now)),
+            (30..36, object) if self.bursts > 0 => self.burst(tablet, object),
+            (30..70, Some(object)) => self.edit(tablet, object),
             _ => {
                 let (ty, body) = (type_name(self.pick(&TYPES)), self.some_body());
                 drop(self.world.write(tablet, Target::Create(ty), body));
+            }
+        }
+    }
+
+    fn burst(&mut self, tablet: Tablet, object: Option<TreeId>) {
+        self.bursts -= 1;
+        let object = object.filter(|_| self.chance(30));
+        for _ in 0..self.world.random.random_range(20..100) {
+            match object {
+                Some(object) => self.edit(tablet, object),
+                None => drop(self.world.try_create(tablet, TYPES[0], None)),
             }
         }
     }
@@ -338,7 +369,20 @@ impl Run {
                 self.world.set_free_bytes(host, Some(free));
                 self.later(move |world| world.set_free_bytes(host, None));
             }
-            Fault::WipedNode | Fault::RestoredNode | Fault::CorruptNode if !self.world.may_lose_data(node) => return,
+            Fault::WipedNode | Fault::RestoredNode | Fault::CorruptNode | Fault::ReplacedDeadNode
+                if !self.world.may_lose_data(node) =>
+            {
+                return;
+            }
+            Fault::RestoredCluster if self.cluster_backup.is_empty() => {
+                return self.cluster_backup = self.world.back_up_cluster();
+            }
+            Fault::RestoredCluster => self.world.restore_cluster(&self.cluster_backup),
+            Fault::ReplacedDeadNode if !self.world.is_in_map(node) || !self.world.is_map_in_force() => return,
+            Fault::ReplacedDeadNode => {
+                self.world.destroy(node);
+                self.world.change_map(true, Some(node));
+            }
             Fault::WipedNode => {
                 self.world.wipe(node);
                 self.world.crash_for(node, how, downtime);

@@ -2,8 +2,9 @@
 
 use std::{collections::BTreeMap, fmt::Write, time::Duration};
 
-use instep_model::{Digest, Heads, SetHash, SpaceId, TreeId, TypeName, space_digest};
+use instep_model::{Digest, Heads, Selection, SetHash, SpaceId, TreeId, TypeName, space_digest};
 use instep_replica::{SaveState, State};
+use rand::Rng;
 
 use crate::{Crash, Host, Tablet, World, secs, world::OPERATOR};
 
@@ -21,10 +22,43 @@ impl World {
             world.is_map_in_force() && world.undecided_write().is_none() && world.digests_agree()
         });
         self.wait_until("all replicas have their content", CONVERGENCE, |world| world.is_at_rest());
+        self.wait_for_repairs();
         self.note_recovery();
         self.retire_removed_nodes();
         self.spaces.clone().into_iter().for_each(|space| self.check_space(space));
         took
+    }
+
+    /// Reads all there is on the tablets whose disks were harmed, until no read fails any more.
+    fn wait_for_repairs(&mut self) {
+        for tablet in self.spaces.iter().flat_map(|space| self.readers(*space)).collect::<Vec<_>>() {
+            if self.machines[tablet.host.0].corrupted {
+                self.wait_until("a damaged tablet can be read in full", CONVERGENCE, |world| {
+                    let failures = world.failed_reads.get();
+                    world.check_device(tablet);
+                    world.failed_reads.get() == failures && world.is_at_rest()
+                });
+            }
+        }
+    }
+
+    /// Has a new tablet fetch everything from one owner of each space, the one that lost data if there is one.
+    pub(crate) fn check_content_is_served(&mut self) {
+        for space in self.spaces.clone() {
+            let owners = self.owners(space);
+            let node = self
+                .record
+                .lossy_node
+                .filter(|node| owners.contains(node))
+                .unwrap_or(owners[self.random.random_range(0..3)]);
+            let newcomer = self.join(space, &[]);
+            self.try_select(newcomer, Selection::All).expect("a sound disk");
+            if self.options.feed.serve_bytes_per_s >= instep_node::FeedConfig::default().serve_bytes_per_s {
+                self.reach_only(newcomer, node);
+            }
+            self.sync(newcomer);
+            self.check_device(newcomer);
+        }
     }
 
     /// The tablets that have joined `space` and may read it.
@@ -94,13 +128,9 @@ impl World {
         expected.retain(|_, (ty, _)| !ty.is_members());
         for tablet in self.readers(space) {
             self.check_device(tablet);
-            match self.list(tablet) {
-                Ok(entries) => {
-                    let index = entries.into_iter().map(|entry| (entry.id, (entry.ty, entry.heads))).collect();
-                    self.check_index(tablet.host, &index, &expected);
-                }
-                Err(error) => assert!(self.machines[tablet.host.0].corrupted, "cannot list: {error}"),
-            }
+            let entries = self.list(tablet).expect("all damage is mended by now");
+            let index = entries.into_iter().map(|entry| (entry.id, (entry.ty, entry.heads))).collect();
+            self.check_index(tablet.host, &index, &expected);
         }
     }
 

@@ -1,6 +1,6 @@
 //! The virtual clock, and the queue of everything that is going to happen.
 
-use std::{collections::BTreeMap, fmt, ops::Range, time::Duration};
+use std::{cell::Cell, collections::BTreeMap, fmt, ops::Range, time::Duration};
 
 use instep_disk::Job;
 use instep_model::{ClusterMap, MemberEdit, NodeIndex, NodeInfo, Role, SecretKey, SpaceId};
@@ -92,6 +92,8 @@ pub struct World {
     pub(crate) network: Network,
     pub(crate) record: Record,
     pub(crate) wiretap: Wiretap,
+    /// How many of the checks' reads have failed on harmed disks.
+    pub(crate) failed_reads: Cell<u64>,
 }
 
 /// The machine that creates spaces, grants, revokes and changes the map.
@@ -118,6 +120,7 @@ impl World {
             network: Network::default(),
             record: Record::default(),
             wiretap: Wiretap::default(),
+            failed_reads: Cell::new(0),
         };
         world.add_machine("operator".into(), Kind::Operator, Link::LAN);
         world.machines[OPERATOR.0].key = world.admin.clone();
@@ -165,6 +168,10 @@ impl World {
     /// The newest map that was proposed.
     pub fn map(&self) -> &ClusterMap {
         self.maps.last().expect("a world begins with a map")
+    }
+
+    pub(crate) fn is_in_map(&self, node: Host) -> bool {
+        self.map().node_with_id(&self.machines[node.0].key.id()).is_some()
     }
 
     /// The owners of a space under the newest map.

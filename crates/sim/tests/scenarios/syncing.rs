@@ -135,15 +135,16 @@ fn a_write_to_an_unselected_type_is_refused_and_a_pin_keeps_one_object_of_it() {
 
 #[test]
 fn narrowing_frees_the_disk_and_keeps_unsaved_writes() {
-    let (mut world, space, _) = cluster(Options::small(4));
+    let (mut world, space, _) = cluster(Options::large(4));
     let (writer, tablet) = (world.join(space, &["photo"]), world.join(space, &["photo"]));
-    fill(&mut world, writer, "photo", 5, Some(200_000));
-    fill(&mut world, writer, "photo", 50, Some(10_000));
+    fill(&mut world, writer, "photo", 10, Some(1_000_000));
+    fill(&mut world, writer, "photo", 1000, Some(10_000));
     world.sync(tablet);
     world.isolate(tablet);
     let unsaved = world.try_create(tablet, "photo", Some(30_000)).unwrap().change;
     world.select(tablet, &[]);
-    world.wait_until("the disk is freed", secs(10), |world| world.disk(tablet).used_bytes() < 300_000);
+    // Of the 20 MB, only what is in the commit log's last segment of 4 MiB may stay.
+    world.wait_until("the disk is freed", secs(10), |world| world.disk(tablet).used_bytes() < 4_500_000);
     world.crash(tablet, Crash::PowerLoss);
     world.settle();
     assert!(world.is_saved(unsaved));
