@@ -110,26 +110,28 @@ impl World {
         }
         let Some(entries) = self.tolerate(tablet, "list", self.list(tablet)) else { return };
         entries.iter().for_each(|entry| self.check_entry(tablet, entry));
-        if self.machines[tablet.host.0].corrupted || self.record.cluster_restored {
+        let status = self.replica(tablet).status(tablet.space, self.clock(tablet));
+        let Some(status) = self.tolerate(tablet, "tell its status", status) else { return };
+        let (name, corrupted) = (self.name(tablet), self.machines[tablet.host.0].corrupted);
+        if self.record.cluster_restored || (corrupted && !status.index_complete) {
             return;
         }
-        let (name, status) = (self.name(tablet), self.status(tablet));
         let count = |state| entries.iter().filter(|entry| entry.state == state).count() as u64;
         let listed =
             Counts { present: count(State::Present), pending: count(State::Pending), skipped: count(State::Skipped) };
-        assert_eq!(status.counts, listed, "{name} counts other objects than it lists");
+        assert!(status.counts == listed || corrupted, "{name} counts {:?}, and lists {listed:?}", status.counts);
         assert!(!status.in_step || listed.pending + status.unsaved == 0, "{name} is in step too early: {status:?}");
 
         let listed: BTreeSet<_> = entries.iter().map(|entry| entry.id).collect();
         let app = &self.apps[&tablet];
         let older = self.record.saved[..app.saved_at_join].iter().filter(|_| status.index_complete);
         let expected = older.map(|id| self.record.changes[id].tree);
-        let seen = app.seen.iter().filter(|(_, seen)| !seen.is_empty()).map(|(tree, _)| *tree);
+        let seen = app.seen.iter().filter(|(_, seen)| !seen.is_empty() && !corrupted).map(|(tree, _)| *tree);
         for tree in expected.chain(seen).filter(|tree| self.is_object_of(tablet, *tree)) {
             assert!(listed.contains(&tree), "{tree:?} is silently missing on {name}");
         }
         let own = self.record.changes.iter().filter(|(_, change)| change.author == tablet && change.required);
-        for (id, _) in own.filter(|(_, change)| change.saved.is_none()) {
+        for (id, _) in own.filter(|(_, change)| change.saved.is_none() && !corrupted) {
             let state = self.replica(tablet).save_state(tablet.space, *id);
             assert!(!matches!(state, Ok(SaveState::Saved)), "{name} no longer has its unsaved {id:?}");
         }

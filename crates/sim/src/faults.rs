@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use instep_disk::SimDisk;
-use instep_model::TreeId;
+use instep_model::{ChangeId, NodeInfo, TreeId};
 use instep_store::{Half, Harm, Store};
 use rand::{Rng, seq::IndexedRandom};
 
@@ -239,7 +239,7 @@ impl World {
     }
 
     /// Corrupts every stored copy of a change's payload on a disk.
-    pub fn flip_payload_byte(&mut self, host: impl Into<Host>, change: instep_model::ChangeId) {
+    pub fn flip_payload_byte(&mut self, host: impl Into<Host>, change: ChangeId) {
         let host = host.into();
         self.note_corruption(host);
         let payload = self.record.changes[&change].payload.clone().unwrap_or_default();
@@ -284,6 +284,19 @@ impl World {
             if self.machines[host.0].paused {
                 self.set_paused(host, false);
             }
+            self.start(host);
+            self.hand_out_cluster_file(host);
+        }
+    }
+
+    /// A device that slept through the replacement of every node that it knows has to be given the new cluster file.
+    fn hand_out_cluster_file(&mut self, host: Host) {
+        let is_gone = |node: &NodeInfo| self.map().node(node.index).is_none();
+        if self.try_replica(host).is_some_and(|replica| replica.map().nodes.iter().all(is_gone)) {
+            if let Kind::Device { first_map, .. } = &mut self.machines[host.0].kind {
+                *first_map = self.maps.len() - 1;
+            }
+            self.crash(host, Crash::Kill);
             self.start(host);
         }
     }
