@@ -260,7 +260,17 @@ impl Feed {
             passed.filter_map(|(channel, outcome)| Some((channel, outcome.transpose()?))).collect::<Vec<_>>()
         {
             match outcome {
-                Ok(started) => connection.push(&started),
+                Ok(started) => {
+                    // A device on a relay offers its writes to the owners, so it must know them.
+                    if connection
+                        .sessions
+                        .get(&channel)
+                        .is_some_and(|session| self.mirrors.get(session.space).is_some())
+                    {
+                        connection.push(&ToDevice::Map(source.map().clone()));
+                    }
+                    connection.push(&started);
+                }
                 Err(why) => connection.end_session(source, &mut self.shared, channel, why),
             }
         }
