@@ -1,0 +1,160 @@
+//! The stages of a tablet's life. Each prints its figures, and ends the process as a crash would.
+
+use std::{
+    io::Write,
+    path::Path,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use instep_device::{Content, Device, Options, Query, Space, State, TreeId, types};
+
+use crate::meters::{Timings, Usage, disk_bytes};
+
+pub const BUSY_SPACE: &str = "north";
+pub const QUIET_SPACE: &str = "quiet";
+const USUAL_TYPES: [&str; 3] = ["work_order", "checklist", "sign_off"];
+const ADDED_TYPE: &str = "parts_usage";
+const PATIENCE: Duration = Duration::from_secs(600);
+const READ_GAP: Duration = Duration::from_millis(2);
+const WRITE_GAP: Duration = Duration::from_millis(20);
+
+pub fn run(stage: &str, folder: &Path) -> Result<()> {
+    if stage == "compare" {
+        Device::open_with(folder, Options { offline: true, ..Options::default() })?.forget_cursors()?;
+    }
+    let opened = Instant::now();
+    let device = Device::open_with(folder, Options { offline: stage == "disk", ..Options::default() })?;
+    let busy = || device.space(device.space_id(BUSY_SPACE));
+    match stage {
+        "join" => join(&device)?,
+        "in-step" => in_step(&device, &busy()?, folder)?,
+        "catch-up" | "compare" => catch_up(stage, &busy()?, opened)?,
+        "widen" => widen(&device, &busy()?)?,
+        "disk" => disk(&busy()?, folder)?,
+        "idle" => idle(&device)?,
+        _ => bail!("there is no stage {stage:?}"),
+    }
+    std::process::exit(0)
+}
+
+fn join(device: &Device) -> Result<()> {
+    let space = device.join(device.space_id(BUSY_SPACE), types(USUAL_TYPES)?)?;
+    let usage = Usage::now(&space)?;
+    space.sync(PATIENCE)?;
+    let status = space.status()?;
+    println!("join ({} present, {} skipped): {}", status.present, status.skipped, usage.since(&space)?);
+    Ok(())
+}
+
+fn in_step(device: &Device, space: &Space, folder: &Path) -> Result<()> {
+    space.sync(PATIENCE)?;
+    let objects = sample(space)?;
+    let usage = Usage::now(space)?;
+    let reads = time_reads(space, &objects, lasting(90))?;
+    println!("in step: {}\n  reads: {reads}", usage.since(space)?);
+
+    let mut file = tempfile::tempfile_in(folder)?;
+    let mut fsync = || Ok(file.write_all(&[1; 400]).and_then(|()| file.sync_data())?);
+    println!("  writes: {}", time_writes(&quiet(device)?, lasting(15))?);
+    println!("  a bare fsync: {}", Timings::of(WRITE_GAP, lasting(15), &mut fsync)?);
+    Ok(space.sync(PATIENCE)?)
+}
+
+fn catch_up(stage: &str, space: &Space, opened: Instant) -> Result<()> {
+    let usage = Usage::now(space)?;
+    space.get(any_object(space)?)?;
+    println!("open after a crash and read one object: {:.0} ms", opened.elapsed().as_secs_f64() * 1e3);
+    let reads = thread::scope(|scope| {
+        let sync = scope.spawn(|| space.sync(PATIENCE));
+        let reads = time_reads(space, &sample(space)?, || sync.is_finished());
+        sync.join().expect("sync does not panic")?;
+        reads
+    })?;
+    println!("{stage}: {}\n  reads: {reads}", usage.since(space)?);
+    Ok(())
+}
+
+fn widen(device: &Device, space: &Space) -> Result<()> {
+    space.sync(PATIENCE)?;
+    let (objects, quiet) = (sample(space)?, quiet(device)?);
+    let usage = Usage::now(space)?;
+    space.select(types(USUAL_TYPES.iter().chain([&ADDED_TYPE]))?)?;
+    let pending = space.status()?.pending;
+    let sync = thread::spawn({
+        let space = space.clone();
+        move || space.sync(PATIENCE)
+    });
+    let (reads, writes) = thread::scope(|scope| {
+        let writes = scope.spawn(|| time_writes(&quiet, || sync.is_finished()));
+        (time_reads(space, &objects, || sync.is_finished()), writes.join().expect("writes do not panic"))
+    });
+    sync.join().expect("sync does not panic")?;
+    println!("widen by {pending} objects: {}\n  reads: {}\n  writes: {}", usage.since(space)?, reads?, writes?);
+    Ok(())
+}
+
+/// Counts as the floor in bytes does: 100 for each tree's entry, and its payload plus 150 for each change held.
+fn disk(space: &Space, folder: &Path) -> Result<()> {
+    let (used, status) = (disk_bytes(folder)?, space.status()?);
+    let mut held = 100 * (status.present + status.pending + status.skipped);
+    let mut query = Query { state: Some(State::Present), ..Query::default() };
+    loop {
+        let page = space.list(&query)?;
+        for entry in page.items {
+            let history = space.history(entry.id, None, usize::MAX)?.items;
+            held += history.iter().skip(1).map(|change| change.size + 150).sum::<u64>();
+        }
+        query.after = page.next;
+        if query.after.is_none() {
+            break;
+        }
+    }
+    println!("disk: {:.0} MB, {:.2}x the content and entries held", used as f64 / 1e6, used as f64 / held as f64);
+    Ok(())
+}
+
+fn idle(device: &Device) -> Result<()> {
+    let space = quiet(device)?;
+    let traffic = || space.status().map(|status| status.bytes_received + status.bytes_sent);
+    let (before, seconds) = (traffic()?, 20);
+    thread::sleep(Duration::from_secs(seconds));
+    ensure!(space.status()?.in_step, "the idle device is not in step");
+    println!("idle: {} B/s, both ways, TLS included", (traffic()? - before) / seconds);
+    Ok(())
+}
+
+fn quiet(device: &Device) -> Result<Space> {
+    let space = device.join(device.space_id(QUIET_SPACE), types(["note"])?)?;
+    space.sync(PATIENCE)?;
+    Ok(space)
+}
+
+fn lasting(seconds: u64) -> impl Fn() -> bool {
+    let began = Instant::now();
+    move || began.elapsed().as_secs() >= seconds
+}
+
+fn any_object(space: &Space) -> Result<TreeId> {
+    let query = Query { ty: Some(USUAL_TYPES[0].parse()?), limit: 1, ..Query::default() };
+    Ok(space.list(&query)?.items.first().context("the space has no work orders")?.id)
+}
+
+/// Work orders from all over the index.
+fn sample(space: &Space) -> Result<Vec<TreeId>> {
+    let (ty, mut objects) = (Some(USUAL_TYPES[0].parse()?), Vec::new());
+    for _ in 0..50 {
+        let query = Query { ty: ty.clone(), state: None, after: Some(TreeId(rand::random())), limit: 200 };
+        objects.extend(space.list(&query)?.items.iter().map(|entry| entry.id));
+    }
+    Ok(objects)
+}
+
+fn time_reads(space: &Space, objects: &[TreeId], is_over: impl Fn() -> bool) -> Result<Timings> {
+    Timings::of(READ_GAP, is_over, || Ok(space.get(objects[rand::random_range(0..objects.len())]).map(drop)?))
+}
+
+fn time_writes(space: &Space, is_over: impl Fn() -> bool) -> Result<Timings> {
+    Timings::of(WRITE_GAP, is_over, || Ok(space.create("note", Content::bytes(vec![1; 250])).map(drop)?))
+}
