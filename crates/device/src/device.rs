@@ -12,7 +12,7 @@ use crate::{
     folder,
 };
 
-/// Sees every [`Event`], in order, as soon as it is durable. It holds up the device, so it must be quick, and must not
+/// Sees every [`Event`], in order, as it happens. It holds up the device, so it must be quick, and must not
 /// call the device.
 pub type Observer = Arc<dyn Fn(SpaceId, &Event) + Send + Sync>;
 

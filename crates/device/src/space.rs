@@ -110,7 +110,7 @@ impl Space {
     /// Makes all of the writes or none, with one fsync. The cluster saves them one by one.
     pub fn batch<'a>(&self, writes: impl IntoIterator<Item = Write<'a>>) -> Result<Vec<Written>> {
         let staged = self.stage(writes)?;
-        self.driver.commit(|replica, now| staged.apply(replica, self.id, now))
+        self.driver.commit(|replica, now| staged.apply(replica, now))
     }
 
     /// Makes a write without waiting for its fsync. Unless this fails, `on_durable` is told how that went, under the
@@ -122,7 +122,7 @@ impl Space {
     ) -> Result<Written> {
         let staged = self.stage([write])?;
         self.driver.update(|core, now| {
-            let (commit, mut written) = staged.apply(&mut core.replica, self.id, now)?;
+            let (commit, mut written) = staged.apply(&mut core.replica, now)?;
             let told = written[0].clone();
             core.when_durable(commit, Box::new(move |outcome| on_durable(outcome.map(|()| &told))));
             Ok(written.remove(0))
@@ -132,7 +132,7 @@ impl Space {
     fn stage<'a>(&self, writes: impl IntoIterator<Item = Write<'a>>) -> Result<Staged> {
         // Staging writes to the folder, which may be another process's once this device has closed.
         self.driver.read(|_| Ok(()))?;
-        Staged::new(&self.driver.stager, writes)
+        Staged::new(&self.driver.stager, self.id, writes)
     }
 
     /// Waits until a change is on two nodes. Fails with [`Error::Refused`] or [`Error::TimedOut`]; after a time-out

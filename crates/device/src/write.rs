@@ -105,15 +105,22 @@ pub struct Written {
     pub parents: Heads,
 }
 
-/// Writes whose content is checked and on the disk. Getting there is the slow part, and needs no lock.
+/// Writes whose content is checked and on the disk, and signed if it goes to a new object. Getting there is the slow
+/// part, and needs no lock.
 pub(crate) struct Staged {
+    space: SpaceId,
+    time_ms: u64,
     edits: Vec<Edit>,
     /// For each write, the index of its last edit.
     ends: Vec<usize>,
 }
 
 impl Staged {
-    pub(crate) fn new<'a>(stager: &Stager, writes: impl IntoIterator<Item = Write<'a>>) -> Result<Self> {
+    pub(crate) fn new<'a>(
+        stager: &Stager,
+        space: SpaceId,
+        writes: impl IntoIterator<Item = Write<'a>>,
+    ) -> Result<Self> {
         let (mut edits, mut ends) = (Vec::new(), Vec::new());
         for Write { mut target, contents } in writes {
             for content in contents {
@@ -122,12 +129,13 @@ impl Staged {
             }
             ends.push(edits.len() - 1);
         }
-        Ok(Self { edits, ends })
+        let time_ms = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64);
+        stager.sign(space, &mut edits, time_ms)?;
+        Ok(Self { space, edits, ends, time_ms })
     }
 
-    pub(crate) fn apply(self, replica: &mut Replica, space: SpaceId, now: Now) -> Result<(Commit, Vec<Written>)> {
-        let time_ms = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64);
-        let (commit, changes) = replica.write(space, self.edits, time_ms, now)?;
+    pub(crate) fn apply(self, replica: &mut Replica, now: Now) -> Result<(Commit, Vec<Written>)> {
+        let (commit, changes) = replica.write(self.space, self.edits, self.time_ms, now)?;
         let written = self.ends.into_iter().map(|end| {
             let last = &changes[end];
             Written { id: last.object, change: last.change, parents: last.parents.clone() }

@@ -4,7 +4,7 @@ use instep_device as device;
 
 use crate::{Progress, records::texts};
 
-/// Something that has happened in a space, and is durable.
+/// Something that has happened in a space.
 #[derive(uniffi::Enum)]
 pub enum Event {
     /// The heads or the held content of these objects changed. Skipped objects are reported too.
