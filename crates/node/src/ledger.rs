@@ -24,7 +24,7 @@ use crate::{
 pub(crate) const COPIES: [&str; 2] = ["ledger-0", "ledger-1"];
 const FORMAT: u8 = 1;
 /// Files grow in steps of this size, so that most writes need no new disk space.
-const ROOM_BYTES: usize = 4096;
+const ROOM_BYTES: usize = 16 << 10;
 /// A position from a boot older than this many is no longer understood, which costs its holder a fresh start.
 const BOOTS: usize = 256;
 /// How many of a peer's boots a cursor covers, so that it is still of use after that peer is rewound.

@@ -367,6 +367,8 @@ impl Log {
     /// Frees the members of the spaces that are neither `busy` nor waiting for a change to be saved.
     pub fn sweep(&mut self, busy: impl Fn(&SpaceId) -> bool) {
         self.members.retain(|space, _| busy(space) || self.unsaved.contains_key(space));
+        self.newest.shrink_to(COMMIT_CHANGES);
+        self.unsaved_ids.shrink_to(COMMIT_CHANGES);
     }
 
     /// The oldest logged changes of a tree that `held` does not cover, and whether there are more.

@@ -7,7 +7,7 @@ use instep_feed::Feed;
 use instep_model::DeviceId;
 use instep_payload::Files;
 use instep_store::Store;
-use instep_wire::{ConnId, End, Now, PayloadMessage, Record, ToNode};
+use instep_wire::{ConnId, End, Now, PayloadMessage, Record, ToDevice, ToNode};
 
 use crate::{
     Config, DialId, Error, Incoming, Output,
@@ -35,12 +35,17 @@ pub struct Node {
     pub(crate) repairs: Repairs,
     pub(crate) scrub: Scrub,
     pub(crate) timers: Timers,
-    /// The key of each connection that others have opened, unless it has turned out to be a follower's.
-    pub(crate) devices: BTreeMap<ConnId, DeviceId>,
-    pub(crate) stage_began: Now,
+    /// The connections that others have opened, unless they have turned out to be followers'.
+    pub(crate) devices: BTreeMap<ConnId, Caller>,
     /// An input has come since the last turn.
     stirred: bool,
     stopped: bool,
+}
+
+pub(crate) struct Caller {
+    id: DeviceId,
+    /// The latest map that it is known to have.
+    map_version: u64,
 }
 
 impl Node {
@@ -58,7 +63,6 @@ impl Node {
             scrub: Scrub::new(now),
             timers: Timers::new(&shared),
             devices: BTreeMap::new(),
-            stage_began: now,
             stirred: true,
             stopped: false,
             shared,
@@ -73,7 +77,7 @@ impl Node {
         if let Some(dial) = dial {
             self.peers.dialled(&mut self.shared, conn, peer, dial);
         } else if self.devices.len() < self.shared.config.max_devices || always_welcome() {
-            self.devices.insert(conn, peer);
+            self.devices.insert(conn, Caller { id: peer, map_version: 1 });
             self.feed.open(conn, peer, now);
         } else {
             self.shared.outputs.push_back(Output::Close { conn });
@@ -89,7 +93,7 @@ impl Node {
     /// A frame has arrived. Those of one connection must come in order.
     pub fn received(&mut self, conn: ConnId, incoming: Incoming, now: Now) {
         self.shared.now = now;
-        let understood = if let Some(&id) = self.devices.get(&conn) {
+        let understood = if let Some(&Caller { id, .. }) = self.devices.get(&conn) {
             self.feed.heard(conn, now);
             self.hear_device(conn, id, incoming.0)
         } else if let Some((lane, following)) = self.peers.heard(conn, now) {
@@ -113,6 +117,9 @@ impl Node {
     fn hear_device(&mut self, conn: ConnId, id: DeviceId, frame: Frame) -> bool {
         let now = self.shared.now;
         self.stirred |= !matches!(frame, Frame::Heartbeat | Frame::Device(ToNode::Fetch { .. }));
+        if matches!(frame, Frame::Offer(_) | Frame::Device(ToNode::Subscribe { .. } | ToNode::Sync { .. })) {
+            self.tell_map(conn);
+        }
         match frame {
             Frame::Heartbeat => {}
             Frame::Offer(offer) => self.intake.offer(&mut self.shared, &mut self.peers, conn, offer),
@@ -288,6 +295,16 @@ impl Node {
     pub(crate) fn feed_and_source(&mut self) -> (&mut Feed, Served<'_>) {
         let Self { feed, shared, peers, barriers, payloads, .. } = self;
         (feed, Served { shared, peers, barriers, files: &payloads.files })
+    }
+
+    /// Keeps a device's map current, so that it is not left knowing only nodes that have gone. It waits until the caller
+    /// has spoken as a device, since a node that this one does not know yet could not read it.
+    fn tell_map(&mut self, conn: ConnId) {
+        let map = &self.shared.ledger.layout.map;
+        if let Some(caller) = self.devices.get_mut(&conn).filter(|caller| caller.map_version < map.version) {
+            caller.map_version = map.version;
+            self.feed.send(conn, &ToDevice::Map(map.clone()));
+        }
     }
 
     /// Turns away the devices and offers of the spaces that the node has ceased to own.

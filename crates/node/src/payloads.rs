@@ -18,7 +18,7 @@ const MISSING: usize = 2048;
 const HOLDS: usize = 4096;
 /// How many records one turn reads.
 const SCAN_RECORDS: usize = 2048;
-/// After this many refusals a payload no longer holds up a change of map. It is still asked for.
+/// After this many refusals, with every holder in reach, a payload no longer holds up a change of map. It is still asked for.
 const HOPELESS: u32 = 16;
 
 struct Missing {
@@ -108,9 +108,13 @@ impl Payloads {
         }
     }
 
-    pub fn set_back(&mut self, key: &PayloadKey, setback: &Setback) {
+    pub fn set_back(&mut self, shared: &Shared, peers: &Peers, key: &PayloadKey, setback: &Setback) {
         if let Setback::Missing(conn) | Setback::Wrong(conn) = setback {
-            self.missing.entry(key.clone()).and_modify(|missing| missing.refusals += 1);
+            let place = shared.peek_place(key.space);
+            let all_asked = peers.holders(&place).count() + 1 >= place.holders().count();
+            if let Some(missing) = self.missing.get_mut(key) {
+                missing.refusals = if all_asked { missing.refusals + 1 } else { 0 };
+            }
             if self.holds.get_mut(key).is_some_and(|conns| conns.remove(conn) && conns.is_empty()) {
                 self.holds.remove(key);
             }

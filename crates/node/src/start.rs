@@ -33,6 +33,8 @@ pub(crate) fn open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) ->
     }
     if lost {
         ledger.owed = ledger.peers().collect();
+        // A backup taken file by file may lack payloads that its ledger counts on.
+        ledger.payloads_held = 0;
     }
     let offsets = [&mut ledger.synced, &mut ledger.saved, &mut ledger.payloads_held, &mut ledger.sealed_at];
     offsets.into_iter().chain(ledger.dropped.values_mut()).for_each(|offset| *offset = store.log_end().min(*offset));

@@ -16,7 +16,7 @@ use crate::{
 
 /// How long a step waits for one node that cannot be reached. That node later recovers as if it had lost its disk.
 const PATIENCE: Duration = Duration::from_secs(30);
-/// How long after a change of stage all links that can be up are taken to be up.
+/// How long it takes for a link to come up, if it can.
 const LINKS_UP: Duration = Duration::from_secs(2);
 
 impl Node {
@@ -104,7 +104,7 @@ impl Node {
     }
 
     fn is_absent(&self, node: NodeIndex, wait: Duration) -> bool {
-        node != self.shared.me() && !self.peers.reaches(node) && self.shared.now >= self.stage_began + wait
+        self.peers.absence(node, self.shared.now) >= wait
     }
 
     /// The nodes of the new map that have not finished the current step.
@@ -187,7 +187,6 @@ impl Node {
         shared.places = Default::default();
         shared.save_ledger();
 
-        self.stage_began = self.shared.now;
         self.peers.restart(&self.shared);
         self.layout_changed();
         dropped.into_iter().for_each(|space| self.drop_space(space));

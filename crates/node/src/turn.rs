@@ -192,7 +192,7 @@ impl Node {
                     intake.fetched(shared, peers, &key);
                 }
                 Fetch::Setback(key, setback) => {
-                    payloads.set_back(&key, &setback);
+                    payloads.set_back(shared, peers, &key, &setback);
                     intake.abandon(shared, &key, |conn| match setback {
                         Setback::Missing(source) | Setback::Wrong(source) => conn == source,
                         Setback::Disk(_) => true,

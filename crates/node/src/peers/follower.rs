@@ -34,6 +34,8 @@ pub(crate) struct Follower {
     pub link: Option<Link>,
     /// While there is no link: when to dial.
     pub dial_at: Now,
+    /// While there is no stream: since when.
+    pub away_since: Now,
     /// The latest answer. It stays true when the link ends.
     pub pong: Option<Pong>,
     pub marks: Marks,
@@ -99,7 +101,17 @@ impl Follower {
         if let Some(position) = shared.ledger.cursors.get(&(peer, lane)).and_then(|cursor| cursor.first()) {
             marks.push(shared.log.end(), *position);
         }
-        Self { peer, lane, link: None, dial_at: shared.now, pong: None, marks, peer_end: 0, wants_ping: false }
+        Self {
+            peer,
+            lane,
+            link: None,
+            dial_at: shared.now,
+            away_since: shared.now,
+            pong: None,
+            marks,
+            peer_end: 0,
+            wants_ping: false,
+        }
     }
 
     pub fn connected(&mut self, conn: ConnId, now: Now) {

@@ -248,9 +248,11 @@ impl Peers {
         for (peer, lane, pong) in std::mem::take(&mut self.absorbed.reads) {
             self.note_read(shared, (peer, lane), pong);
         }
-        // A node that has reported itself recovered must not be found recovering again after a restart.
-        if shared.ledger.owed.len() < owed {
-            shared.save_ledger();
+        // A node that has reported itself recovered should not be found recovering again after a restart.
+        if shared.ledger.owed.len() < owed
+            && let Err(error) = shared.ledger_file.save(&shared.ledger)
+        {
+            tracing::warn!(%error, "cannot yet record the progress of the recovery");
         }
     }
 
@@ -323,9 +325,10 @@ impl Peers {
         followers.chain(shippers).fold(self.heartbeat_at, Now::min)
     }
 
-    /// Whether the peer is being heard from.
-    pub fn reaches(&self, peer: NodeIndex) -> bool {
-        self.followers.get(&(peer, Lane::Kept)).is_some_and(|follower| follower.conn().is_some())
+    /// For how long the peer has been out of reach.
+    pub fn absence(&self, peer: NodeIndex, now: Now) -> Duration {
+        let away = self.followers.get(&(peer, Lane::Kept)).filter(|follower| follower.conn().is_none());
+        away.map_or(Duration::ZERO, |follower| now.saturating_sub(follower.away_since))
     }
 
     pub fn close(&mut self, shared: &mut Shared, conn: ConnId) {
@@ -346,7 +349,9 @@ impl Peers {
         if !following {
             self.shippers.remove(&lane);
         } else if let Some(follower) = self.followers.get_mut(&lane) {
-            follower.link = None;
+            if follower.link.take().is_some_and(|link| link.boot.is_some()) {
+                follower.away_since = shared.now;
+            }
             follower.dial_at = shared.now + handshake::REDIAL;
         }
     }

@@ -76,6 +76,20 @@ fn adding_a_node_moves_little_more_than_its_share() {
 }
 
 #[test]
+fn thirty_nodes_with_two_thousand_spaces_lose_one_and_gain_one() {
+    let mut cluster = Cluster::new(30);
+    let spaces: Vec<_> = (0..2000).map(|number| cluster.create_space(&format!("s{number}"))).collect();
+    cluster.stop(7);
+    cluster.propose(0, &(0..31).filter(|node| *node != 7).collect::<Vec<_>>());
+    cluster.start(30);
+    cluster.until_changed();
+    assert_eq!(cluster.live().into_iter().map(|node| cluster.status(node).spaces).sum::<u64>(), 3 * 2000);
+    for space in spaces.into_iter().filter(|space| cluster.owners(*space).contains(&30)).collect::<Vec<_>>() {
+        cluster.write(30, space, 1, 10);
+    }
+}
+
+#[test]
 fn a_removed_node_redirects_and_a_space_can_come_back_to_a_former_owner() {
     let mut cluster = Cluster::new(3);
     let spaces = cluster.fill(8, 5);
@@ -112,6 +126,7 @@ fn a_dead_node_is_replaced() {
     cluster.assert_placed(&spaces, 5);
     cluster.stop(0);
     cluster.write(3, spaces[0], 1, 10);
+    assert_eq!(cluster.client.maps, [cluster.map.clone()], "a device hears of the map without a redirect");
     assert_eq!(cluster.read(2, spaces[0]), Ok(6));
 }
 
@@ -143,11 +158,10 @@ fn the_copy_is_paced_and_resumes_while_saving_goes_on() {
 }
 
 #[test]
-fn the_old_owners_cannot_save_behind_the_new_ones() {
+fn a_node_that_slept_through_its_removal_saves_nothing() {
     let mut cluster = Cluster::new(3);
     let space = cluster.fill(1, 2)[0];
     cluster.run(seconds(2));
-    // The leaving node hears nothing of the change, and keeps a link on which it could be acknowledged.
     cluster.isolate(2);
     cluster.propose(0, &[0, 1, 3]);
     cluster.start(3);
@@ -160,6 +174,32 @@ fn the_old_owners_cannot_save_behind_the_new_ones() {
     assert_eq!(cluster.verdict(conn, &record), Some(Verdict::Unavailable));
     assert!(cluster.status(2).removed);
     assert_eq!(cluster.agree(space), 2);
+}
+
+#[test]
+fn new_owners_do_not_serve_while_an_old_quorum_is_unsealed() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.fill(1, 2)[0];
+    cluster.propose(0, &[0, 3, 4]);
+    (3..5).for_each(|node| cluster.start(node));
+    // Nodes 1 and 2 must not hear that the copy is done, so they are cut off as soon as the others have read them.
+    let has_copied = |it: &Cluster, node: usize| {
+        it.status(node).transition.is_some_and(|it| !it.waiting_for.contains(&(node as u16)))
+    };
+    let mut copying = vec![0, 3, 4];
+    while !copying.is_empty() {
+        cluster.step();
+        for node in copying.extract_if(.., |node| has_copied(&cluster, *node)).collect::<Vec<_>>() {
+            (1..3).for_each(|old| cluster.cut(node, old));
+        }
+    }
+    cluster.run(seconds(2));
+    assert_eq!([0, 1, 2].map(|node| cluster.status(node).map.version), [2, 1, 1]);
+    cluster.write(1, space, 1, 10);
+    assert_eq!([0, 3, 4].map(|node| cluster.read(node, space)), [const { Err(End::Unavailable) }; 3]);
+    cluster.blocked.clear();
+    cluster.until_changed();
+    assert_eq!(cluster.read(3, space), Ok(3));
 }
 
 #[test]
