@@ -62,8 +62,8 @@ function showSummary({ node, condition }) {
   ];
   show("#notices", notices.filter(Boolean).map((text) => element("li", text)));
   const figures = {
-    "Connected devices": count(node.devices),
-    "Devices widening": count(node.fetching),
+    "Devices": count(node.devices),
+    "Widening": count(node.fetching),
     "Catching up": count(node.catching_up),
     "Spaces": count(node.spaces),
     "Behind its peers": bytes(lag(node)),

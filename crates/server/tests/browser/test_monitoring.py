@@ -1,0 +1,115 @@
+"""What an operator watches, checked with the operator's tools: the status page in Chromium, and metrics in promtool.
+
+Needs `instep`, `chromium` and `promtool` on PATH. SCREENSHOT=FILE keeps a picture of the page.
+"""
+
+import json
+import os
+import re
+import shutil
+import signal
+import socket
+import subprocess
+import urllib.request
+from pathlib import Path
+
+import pytest
+from playwright.sync_api import expect, sync_playwright
+
+CHECKOUT = Path(__file__).parents[4]
+MARKUP = '<img src=x onerror="document.title=1">&amp; \u202e../"yard"'
+ACCESS = ["--cluster", "c/cluster.toml", "--admin", "c/admin.key"]
+expect.set_options(timeout=30_000)
+
+
+def instep(*arguments, stdin=""):
+    return subprocess.run(["instep", *arguments], input=stdin, stdout=subprocess.PIPE, text=True, check=True).stdout
+
+
+def reserve_address(reservations):
+    reservation = socket.socket()
+    reservation.bind(("127.0.0.1", 0))
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    reservations.append(reservation)
+    return f"127.0.0.1:{reservation.getsockname()[1]}"
+
+
+@pytest.fixture
+def cluster(tmp_path, monkeypatch):
+    """Three nodes and a running tablet. Yields node 0's URL and the nodes' processes."""
+    monkeypatch.chdir(tmp_path)
+    reservations, processes = [], []
+    instep("cluster", "init", "c", *(f"--node={reserve_address(reservations)}@<b>{zone}</b>" for zone in "abc"))
+    pages = [reserve_address(reservations) for _ in range(3)]
+    try:
+        for index, page in enumerate(pages):
+            files = ["--cluster=c/cluster.toml", f"--key=c/node-{index}.key", f"--data=data-{index}"]
+            with open(f"node-{index}.log", "w") as log:
+                command = ["instep", "node", "run", *files, f"--http={page}", "--log-format=json"]
+                processes.append(subprocess.Popen(command, stderr=log))
+        space = instep("space", "create", MARKUP, *ACCESS).strip()
+        tablet = instep("device", "init", "tablet", "--cluster=c/cluster.toml").strip()
+        instep("space", "grant", space, tablet, "--role=writer", *ACCESS)
+        monkeypatch.setenv("INSTEP_DEVICE", "tablet")
+        instep("select", "--all", "--space", space)
+        instep("cluster", "status", "c", "--wait=30")
+        yield f"http://{pages[0]}/", processes
+    finally:
+        for process in processes:
+            process.kill()
+            process.wait()
+
+
+@pytest.fixture
+def page():
+    quiet = ["--disable-background-networking", "--disable-component-update", "--disable-quic"]
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=shutil.which("chromium"), args=quiet).new_page()
+
+
+def test_the_status_page_follows_the_cluster_and_keeps_names_as_text(cluster, page):
+    url, nodes = cluster
+    errors = []
+    page.on("pageerror", lambda error: errors.append(error))
+    page.on("console", lambda message: errors.append(message.text))
+    page.goto(url)
+    expect(page.get_by_role("status")).to_have_text("ready")
+    expect(page.locator("#nodes td:nth-child(3)")).to_have_text(["<b>a</b>", "<b>b</b>", "<b>c</b>"])
+    expect(page.locator("#nodes td:nth-child(4)")).to_have_text(["this node", "connected", "connected"])
+    name, _, digest, _, objects, _ = page.locator("#spaces td").all()
+    assert name.text_content() == MARKUP
+    assert page.locator("img, b").count() == 0
+    assert page.title() == "instep node 0"
+    expect(objects).to_have_text("0")
+
+    Path("orders.jsonl").write_text('{"state": "open"}\n' * 1500)
+    instep("import", "--records", "orders.jsonl", "--type", "order")
+    instep("sync")
+    expect(objects).to_have_text("1,500")
+    expect(digest).to_have_text(json.loads(instep("status", "--json"))["digest"])
+    saves = page.locator("figure", has_text="Changes saved per second")
+    expect(saves.locator(".peak")).to_have_text(re.compile("peak [1-9]"))
+    expect(saves.locator("polyline")).to_have_attribute("points", re.compile(r"^\S+( \S+){3}"))
+
+    nodes[2].send_signal(signal.SIGKILL)
+    expect(page.locator("#nodes td:nth-child(4)")).to_have_text(["this node", "connected", "not connected"])
+    if "SCREENSHOT" in os.environ:
+        page.screenshot(path=os.environ["SCREENSHOT"], full_page=True)
+    page.set_viewport_size({"width": 360, "height": 700})
+    assert page.evaluate("document.documentElement.scrollWidth") <= 360
+    assert errors == []
+    nodes[0].send_signal(signal.SIGTERM)
+    expect(page.get_by_role("status")).to_contain_text("no answer")
+    assert nodes[0].wait() == 0
+    logged = [json.loads(line)["fields"]["message"] for line in Path("node-0.log").read_text().splitlines()]
+    assert (logged[0], logged[-1]) == ("listening", "stopped")
+
+
+def test_metrics_pass_promtool_and_match_the_alerts_and_the_manual(cluster):
+    metrics = urllib.request.urlopen(cluster[0] + "metrics").read().decode()
+    subprocess.run(["promtool", "check", "metrics"], input=metrics, text=True, check=True)
+    samples = set(re.findall(r"^instep_\w+", metrics, re.MULTILINE))
+    assert set(re.findall(r"instep_\w+", (CHECKOUT / "deploy/alerts.yml").read_text())) <= samples
+    manual = (CHECKOUT / "docs/operations.md").read_text().split("## Metrics")[1].split("\n## ")[0]
+    documented = {name for row in re.findall(r"^\| (`.*?) \|", manual, re.MULTILINE) for name in re.findall(r"`(\w+)", row)}
+    assert documented == set(re.findall(r"^# TYPE instep_(\w+)", metrics, re.MULTILINE))

@@ -1,0 +1,24 @@
+# Run with `promtool test rules alerts.test.yml`.
+rule_files: [alerts.yml]
+tests:
+  - name: one node down is a warning, and a second with a full disk is critical
+    interval: 1m
+    input_series:
+      - { series: 'up{job="instep",instance="a"}', values: 1x10 }
+      - { series: 'up{job="instep",instance="b"}', values: 1x10 }
+      - { series: 'up{job="instep",instance="c"}', values: 0x10 }
+      - { series: 'instep_ready{job="instep",instance="a"}', values: 1x10 }
+      - { series: 'instep_ready{job="instep",instance="b"}', values: 1x10 }
+      - { series: 'instep_storage_full{job="instep",instance="a"}', values: 0x10 }
+      - { series: 'instep_storage_full{job="instep",instance="b"}', values: 0x5 1x4 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples:
+          - { labels: '{alertname="InstepNodeDown"}', value: 1 }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples:
+          - { labels: '{alertname="InstepNodeDown"}', value: 1 }
+          - { labels: '{alertname="InstepStorageFull"}', value: 1 }
+          - { labels: '{alertname="InstepSavingAtRisk"}', value: 1 }

@@ -1,0 +1,64 @@
+# Example Prometheus alerts. They expect every node of one cluster to be scraped under job="instep".
+groups:
+  - name: instep
+    rules:
+      - alert: InstepNodeDown
+        expr: up{job="instep"} == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is down, and its spaces have two copies. Start it, or replace it."
+
+      - alert: InstepSavingAtRisk
+        expr: count(up{job="instep"} unless on (instance) (instep_ready == 1 and instep_storage_full == 0)) >= 2
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} nodes are down, full or not ready. A space that two of them own cannot save."
+
+      - alert: InstepNodeNotReady
+        expr: instep_ready == 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is not ready. Its /readyz says what it is waiting for."
+
+      - alert: InstepStorageFull
+        expr: instep_storage_full == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is full or failing. It resumes by itself once writes succeed."
+
+      - alert: InstepPeerUnreachable
+        expr: instep_peer_connected == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has no link with node {{ $labels.peer }}."
+
+      - alert: InstepNodeLagging
+        expr: instep_peer_behind_bytes > 100e6
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} stays behind the log of node {{ $labels.peer }}. Check its disk and network."
+
+      - alert: InstepDiskDamage
+        expr: instep_damaged_trees > 0 or increase(instep_repaired_trees_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} found damaged data. Peers mend it, but the disk may be failing."
+
+      - alert: InstepCoreSaturated
+        expr: rate(instep_core_turn_seconds_sum[5m]) > 0.8
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "The core thread of {{ $labels.instance }} is nearly always busy. Add nodes."
+
+      - alert: InstepMapChangeStuck
+        expr: instep_map_changing == 1
+        for: 6h
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is still moving to a new map. `instep cluster status` shows who is missing."
