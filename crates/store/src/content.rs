@@ -43,7 +43,8 @@ impl Store {
         (content.start, content.end, summary.present) = (start, start, 0);
         recount.iter_mut().for_each(|recount| recount.tally.summary.present = 0);
         self.index.drop_content_before(number, start);
-        self.index.settle_next();
+        // The commit log has a copy of the newest content, which goes with a flush.
+        self.index.flush_next();
         self.index.forget_recent();
         for (stub, history) in kept {
             let mut held = Tip::default();

@@ -12,6 +12,8 @@ use crate::{
 const FORMAT_PATH: &str = "store/format";
 const MAGIC: u64 = u64::from_le_bytes(*b"instep\0\0");
 const VERSION: u64 = 1;
+/// A small file repeats its content this often: without it a device cannot open, and copies cost next to nothing.
+const COPIES: usize = 8;
 
 /// Where changes are kept.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -101,18 +103,17 @@ pub fn read_format(disk: &dyn Disk) -> Result<Option<(Layout, u64)>> {
     }
 }
 
-/// Atomically and durably writes a few numbers, twice over, so that one bad byte loses nothing.
+/// Atomically and durably writes a few numbers.
 pub fn write_numbers(disk: &dyn Disk, path: &str, numbers: &[u64]) -> Result<()> {
     let mut bytes: Vec<u8> = numbers.iter().flat_map(|number| number.to_le_bytes()).collect();
     seal(&mut bytes, 0, 0);
-    Ok(disk.replace(path, &bytes.repeat(2))?)
+    Ok(disk.replace(path, &bytes.repeat(COPIES))?)
 }
 
 /// Reads what [`write_numbers`] wrote, or `None` if the file is missing.
 pub fn read_numbers(disk: &dyn Disk, path: &str) -> Result<Option<Vec<u64>>> {
     let Some(bytes) = disk.read(path)? else { return Ok(None) };
-    let (first, second) = bytes.split_at(bytes.len() / 2);
-    let sound = unseal(first, 0).or_else(|| unseal(second, 0));
+    let sound = bytes.chunks((bytes.len() / COPIES).max(1)).find_map(|copy| unseal(copy, 0));
     let sound = sound.ok_or(Error::Damaged("the format or checkpoint file fails its checksum"))?;
     Ok(Some(sound.as_chunks().0.iter().map(|number| u64::from_le_bytes(*number)).collect()))
 }

@@ -114,9 +114,14 @@ impl Store {
 
     /// Whether damage is waiting for [`Store::scrub`], which should then be called without pause.
     pub fn needs_scrub(&self) -> bool {
-        let suspects = locked(&self.suspects);
-        let waiting = !suspects.types.is_empty() || !suspects.histories.is_empty();
-        waiting || self.scrub.lost_commit || self.scrub.urgent.is_some() || self.index.alarm.load(Ordering::Acquire)
+        self.entries_in_doubt() || !locked(&self.suspects).histories.is_empty()
+    }
+
+    /// Whether entries may be missing without their summaries showing it yet. Ask after a read: until this is false, a
+    /// device's lookup that finds nothing, or its scan, proves nothing. [`Damage::Entries`] then names what to refill.
+    pub fn entries_in_doubt(&self) -> bool {
+        let counting = self.scrub.urgent.is_some() || !locked(&self.suspects).types.is_empty();
+        counting || self.scrub.lost_commit || self.index.alarm.load(Ordering::Acquire)
     }
 
     /// The damage met since the last call, at opening too.

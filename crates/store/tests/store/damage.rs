@@ -147,7 +147,7 @@ fn a_damaged_block_hides_older_heads_and_is_merged_away() {
     drop(store);
     assert_eq!(flip(&disk, "store/index-1/stubs", &[&id.0[8..], &[16], &head(2)[0].0].concat()), 1);
     let mut store = device(&disk, 20 << 10);
-    assert_eq!(store.stub(SPACE, &photo, id).unwrap(), None);
+    assert_eq!((store.stub(SPACE, &photo, id).unwrap(), store.entries_in_doubt()), (None, true));
     while store.needs_scrub() {
         store.run_jobs();
         store.scrub(500).unwrap();

@@ -80,7 +80,7 @@ fn a_folder_of_another_kind_is_refused_and_left_alone() {
     let mut format = disk.shared().read("store/format").unwrap().unwrap()[..32].to_vec();
     format[8] = 2;
     format.extend(xxhash_rust::xxh3::xxh3_64(&format).to_le_bytes());
-    disk.shared().replace("store/format", &format.repeat(2)).unwrap();
+    disk.shared().replace("store/format", &format.repeat(8)).unwrap();
     assert!(refusal(Config::device(1)).ends_with("it has format 2, and this program reads format 1"));
 
     disk.shared().remove("store/format").unwrap();
