@@ -251,7 +251,14 @@ impl World {
                     self.check_has_saved(tablet, saved, false);
                 }
             }
-            Event::Changed { .. } | Event::Refused { .. } | Event::Progress { .. } | Event::StorageFailed { .. } => {}
+            Event::StorageFailed { .. } => {
+                // Writes that were not yet durable have failed. A crash may still bring them back.
+                self.apps
+                    .iter_mut()
+                    .filter(|(tablet, _)| tablet.host == host)
+                    .for_each(|(_, app)| app.unsynced.clear());
+            }
+            Event::Changed { .. } | Event::Refused { .. } | Event::Progress { .. } => {}
         }
     }
 

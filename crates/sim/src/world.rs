@@ -165,6 +165,11 @@ impl World {
         self.now
     }
 
+    /// Each node that there ever was, by its index in the maps.
+    pub fn nodes(&self) -> &[Host] {
+        &self.nodes
+    }
+
     /// The newest map that was proposed.
     pub fn map(&self) -> &ClusterMap {
         self.maps.last().expect("a world begins with a map")
