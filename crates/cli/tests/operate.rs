@@ -242,3 +242,44 @@ fn devices_are_enrolled_from_a_file_or_not_at_all() {
     shell.fails("space create south --cluster c/cluster.toml --admin c/node-0.key", "not this cluster's admin key");
     shell.fails(&format!("space create {a} {ACCESS}"), "taken for an id");
 }
+
+#[test]
+fn a_cluster_restored_from_backups_gets_later_work_and_revocations_back_from_a_device() {
+    let mut cluster = TestCluster::start(3);
+    let shell = Shell::beside(&cluster);
+    let space = cluster.create_space("north");
+    let [office, newcomer] =
+        ["office", "new"].map(|name| shell.run(&format!("device init {name} --cluster c/cluster.toml")));
+    let [office, newcomer, lost] =
+        [office.trim().parse().unwrap(), newcomer.trim().parse().unwrap(), generate_key().id()];
+    cluster.grant(space, &[office, newcomer, lost], instep_model::Role::Writer);
+    fs::write(shell.path("order.json"), "{}").unwrap();
+    let write_and_sync =
+        || ["put order.json --type order", "sync"].map(|line| shell.run(&format!("{line} --device office")));
+    shell.run("select --all --space north --device office");
+    write_and_sync();
+    for node in 0..3 {
+        cluster.stop(node);
+        shell.run(&format!("verify c/node-{node}"));
+        assert!(Command::new("cp").arg("-a").arg(cluster.data(node)).arg(shell.path("")).status().unwrap().success());
+        cluster.restart(node);
+        cluster.wait_ready();
+    }
+    cluster.revoke(space, &[lost]);
+    write_and_sync();
+    let digest = cluster.agreed_digest(space);
+
+    (0..3).for_each(|node| cluster.wipe(node));
+    let _restored = [0, 1, 2].map(|node| {
+        let run = format!("node run --cluster c/cluster.toml --key c/node-{node}.key --data node-{node} --recover");
+        Running { child: shell.command(&run).stderr(Stdio::null()).spawn().unwrap(), nodes: Vec::new() }
+    });
+    shell.run("cluster status c --wait 30");
+    assert_eq!(shell.json(&format!("space list {ACCESS}"))[0]["objects"], 1);
+    shell.run("sync --device office");
+    shell.run("select --all --space north --device new");
+    shell.run("sync --device new");
+    let status = shell.json("status --device new");
+    assert_eq!(json!([status["present"], status["digest"]]), json!([2, digest]));
+    assert!(!shell.run(&format!("space members north {ACCESS}")).contains(&lost.to_string()));
+}

@@ -12,10 +12,10 @@ use instep_wire::{ConnId, Now};
 use tokio::runtime::Handle;
 
 use crate::Error;
-use crate::changes_of_state::StateLog;
 use crate::inbox::{Inbox, Input, Inputs, Lane};
 use crate::links::Links;
 use crate::metrics::Timings;
+use crate::state::StateLog;
 
 /// How long the core stays with one lane, or with the node's outputs, while others may be waiting. A save takes three
 /// turns on each of two nodes, so this bounds what a crowd of readers can add to it.

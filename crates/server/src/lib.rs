@@ -4,12 +4,12 @@
 //! parses frames and checks their signatures, runs fsyncs and merges, and serves HTTP. They meet in the core's inbox.
 
 mod accept;
-mod changes_of_state;
 mod core;
 mod http;
 mod inbox;
 mod links;
 mod metrics;
+mod state;
 #[cfg(feature = "testing")]
 pub mod testing;
 

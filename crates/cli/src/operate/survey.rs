@@ -147,7 +147,8 @@ impl Survey {
 
 async fn answer(client: &Client, node: &NodeInfo, depth: Depth) -> Result<Answer> {
     let status = match ask(client, node, &AdminRequest::Status).await? {
-        AdminReply::Status(status) => *status,
+        // The node counts this very connection among its devices.
+        AdminReply::Status(status) => Status { devices: status.devices.saturating_sub(1), ..*status },
         other => return Err(unexpected(other)),
     };
     let spaces = match depth {
