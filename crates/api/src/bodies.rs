@@ -14,6 +14,11 @@ use utoipa::ToSchema;
 #[schema(pattern = "^[0-9a-f]{64}$")]
 pub struct Id(pub String);
 
+/// A type's name: 1 to 64 bytes of UTF-8, with no control character and no leading `$`.
+#[derive(ToSchema)]
+#[schema(pattern = r"^[^$\x00-\x1f\x7f-\x9f][^\x00-\x1f\x7f-\x9f]{0,63}$")]
+pub struct Type(pub String);
+
 /// Bytes, in base64 with padding.
 #[derive(Debug, Clone, PartialEq, Eq, ToSchema)]
 #[schema(value_type = String, format = Byte)]
@@ -66,6 +71,7 @@ pub enum Types {
     /// Every type.
     All(AllTypes),
     /// These types. With none, the device keeps heads alone.
+    #[schema(value_type = Vec<Type>)]
     Only(Vec<String>),
 }
 
@@ -405,6 +411,7 @@ pub struct Written {
 pub struct BatchWrite {
     /// Start an object of this type.
     #[serde(rename = "type", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Type>)]
     pub ty: Option<String>,
     /// Change this object, on top of its held heads.
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -1,6 +1,11 @@
 //! Reads paths and queries, so that every mistake in a request becomes an `invalid` error that names it.
 
-use std::{fmt::Display, str::FromStr, time::Duration};
+use std::{
+    fmt::Display,
+    num::{IntErrorKind, ParseIntError},
+    str::FromStr,
+    time::Duration,
+};
 
 use axum::{extract::FromRequestParts, http::request::Parts};
 use instep_device::{ChangeId, Space, SpaceId, TreeId};
@@ -45,6 +50,21 @@ pub fn optional<'de, D: Deserializer<'de>, T: FromStr<Err: Display>>(
 ) -> std::result::Result<Option<T>, D::Error> {
     let text = String::deserialize(input)?;
     if text.is_empty() { Ok(None) } else { text.parse().map(Some).map_err(de::Error::custom) }
+}
+
+/// A number of any size, since every use lowers it to a limit.
+#[derive(Clone, Copy)]
+struct Amount(u64);
+
+impl FromStr for Amount {
+    type Err = ParseIntError;
+
+    fn from_str(text: &str) -> std::result::Result<Self, ParseIntError> {
+        match text.parse::<u64>() {
+            Err(error) if *error.kind() == IntErrorKind::PosOverflow => Ok(Self(u64::MAX)),
+            number => number.map(Self),
+        }
+    }
 }
 
 /// The path of a space.
@@ -128,8 +148,8 @@ impl Joined {
 pub struct Paging {
     /// The most items to return: 1,000 by default, and never more than 10,000.
     #[serde(default, deserialize_with = "optional")]
-    #[param(value_type = Option<u64>, minimum = 1)]
-    limit: Option<std::num::NonZeroUsize>,
+    #[param(value_type = Option<usize>, minimum = 1)]
+    limit: Option<Amount>,
     /// The `next` of the page before.
     #[serde(default, deserialize_with = "optional")]
     #[param(value_type = Option<Id>)]
@@ -139,7 +159,7 @@ pub struct Paging {
 impl Paging {
     /// The most items to return.
     pub fn limit(&self) -> usize {
-        self.limit.map_or(limits::DEFAULT_PAGE_ITEMS, |limit| limit.get().min(limits::PAGE_ITEMS))
+        self.limit.map_or(limits::DEFAULT_PAGE_ITEMS, |limit| limit.0.min(limits::PAGE_ITEMS as u64) as usize)
     }
 }
 
@@ -149,12 +169,13 @@ impl Paging {
 pub struct Patience {
     /// How long to wait, in milliseconds: 10,000 by default, and never more than an hour.
     #[serde(default, deserialize_with = "optional")]
-    timeout_ms: Option<u64>,
+    #[param(value_type = Option<usize>)]
+    timeout_ms: Option<Amount>,
 }
 
 impl Patience {
     /// How long to wait.
     pub fn timeout(&self) -> Duration {
-        self.timeout_ms.map_or(limits::DEFAULT_WAIT, Duration::from_millis).min(limits::WAIT)
+        self.timeout_ms.map_or(limits::DEFAULT_WAIT, |ms| Duration::from_millis(ms.0)).min(limits::WAIT)
     }
 }

@@ -147,6 +147,7 @@ fn space(options: &Options, records: usize) {
         time(&format!("`get PREFIX`, {how}"), 30, |run| assert_eq!(get(run, 12)["done"], false));
         time(&format!("`put`, {how}"), 30, |_| assert_eq!(tablet.pipe("put - --type note", "{}").text().len(), 64));
         time(&format!("`put --wait`, {how}"), 30, |_| drop(tablet.pipe("put - --type note --wait", "{}").text()));
+        time(&format!("`sync`, {how}"), 10, |_| assert_eq!(tablet.sync()["in_step"], true));
         time(&format!("`status`, {how}"), 10, |_| assert_eq!(tablet.run("status --json").json()["in_step"], true));
     };
     short_commands("opening the device");

@@ -12,7 +12,9 @@ use axum::{
     routing::get,
 };
 use utoipa::openapi::{
-    self, Content, Ref, ResponseBuilder,
+    self, Content, ObjectBuilder, Ref, RefOr, Required, ResponseBuilder, Type,
+    path::Operation,
+    schema::AnyOfBuilder,
     security::{Http, HttpAuthScheme, SecurityScheme},
 };
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -76,16 +78,42 @@ fn description() -> openapi::OpenApi {
     for (code, text) in FAILURES {
         let body = Content::new(Some(Ref::from_schema_name("ApiError")));
         let response = ResponseBuilder::new().description(text).content("application/json", body);
-        let name = format!("Failure{}", code.status().as_str());
-        components.responses.insert(name.clone(), response.build().into());
-        for path in description.paths.paths.values_mut() {
-            for operation in [&mut path.get, &mut path.put, &mut path.post, &mut path.delete].into_iter().flatten() {
-                let reference = Ref::from_response_name(&name).into();
-                operation.responses.responses.insert(code.status().as_str().into(), reference);
-            }
-        }
+        components.responses.insert(failure_name(code), response.build().into());
+    }
+    for path in description.paths.paths.values_mut() {
+        [&mut path.get, &mut path.put, &mut path.post, &mut path.delete]
+            .into_iter()
+            .flatten()
+            .for_each(add_shared_rules);
     }
     description
+}
+
+fn failure_name(code: Code) -> String {
+    format!("Failure{}", code.status().as_str())
+}
+
+/// Adds to one route's description what holds for all.
+fn add_shared_rules(operation: &mut Operation) {
+    for (code, _) in FAILURES {
+        let failure = Ref::from_response_name(failure_name(code));
+        operation.responses.responses.insert(code.status().as_str().into(), failure.into());
+    }
+    // An optional parameter that is empty counts as absent.
+    for parameter in operation.parameters.iter_mut().flatten() {
+        if let RefOr::T(parameter) = parameter
+            && parameter.required != Required::True
+        {
+            let empty = ObjectBuilder::new().schema_type(Type::String).max_length(Some(0));
+            parameter.schema = parameter.schema.take().map(|given| AnyOfBuilder::new().item(given).item(empty).into());
+        }
+    }
+    // A request with no body writes an empty opaque payload.
+    if let Some(RefOr::T(body)) = &mut operation.request_body
+        && body.content.contains_key("application/octet-stream")
+    {
+        body.required = Some(Required::False);
+    }
 }
 
 /// The API's OpenAPI 3.1 description, as JSON.

@@ -30,7 +30,7 @@ use crate::{
 pub struct Filter {
     /// Only objects of this type.
     #[serde(rename = "type", default, deserialize_with = "optional")]
-    #[param(value_type = Option<String>)]
+    #[param(value_type = Option<bodies::Type>)]
     ty: Option<TypeName>,
     /// Only objects in this state.
     #[param(value_type = Option<State>)]

@@ -17,7 +17,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use crate::{
     ApiError, Code,
-    bodies::{Batch, BatchWrite, BatchWritten, Entry, Written},
+    bodies::{Batch, BatchWrite, BatchWritten, Entry, Type, Written},
     error::Result,
     extract::{Joined, ObjectPath, Path, Patience, Query, SpacePath},
     limits,
@@ -108,7 +108,7 @@ async fn write_body(
 pub struct NewType {
     /// The object's type, which must be selected.
     #[serde(rename = "type")]
-    #[param(min_length = 1, max_length = 64)]
+    #[param(value_type = Type)]
     ty: String,
 }
 
