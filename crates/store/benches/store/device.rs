@@ -7,7 +7,7 @@ use instep_model::{Prefix, SetHash};
 use instep_store::{Config, Found, Store, Stub};
 
 use crate::{
-    meter::{drop_cache, folder_mb, measure},
+    meter::{drop_cache, folder_mb, in_background, measure},
     trees::{MISSED_UPDATES, TYPES, Trees, UPDATES_PER_S},
 };
 
@@ -18,16 +18,24 @@ fn open(dir: &Path) -> Store {
     Store::open(Arc::new(RealDisk::open(dir).unwrap()), Config::device(1)).unwrap()
 }
 
-/// Applies `count` new heads by prefix, in no order, with an fsync after every `UPDATES_PER_S`.
-fn update(store: &mut Store, trees: &mut Trees, count: u64) {
+/// Applies `count` new heads by prefix, sorted within batches of `sorted`, with an fsync after every `UPDATES_PER_S`.
+fn update(store: &mut Store, trees: &mut Trees, count: u64, sorted: u64) {
+    let (space, mut batch) = (trees.root(0).space, Vec::new());
     for done in 1..=count {
-        let number = trees.pick();
-        let root = trees.root(number);
-        let Found::One(stub) = store.find_prefix(root.space, &root.ty, root.id().prefix()).unwrap() else { panic!() };
-        store.update(root.space, &root.ty, &Stub { known: trees.heads(), ..stub }).unwrap();
+        if batch.is_empty() {
+            for _ in 0..sorted {
+                let number = trees.pick();
+                batch.push((number % TYPES, trees.root(number).id().prefix()));
+            }
+            batch.sort_unstable_by(|a, b| b.cmp(a));
+        }
+        let ((ty, prefix), known) = (batch.pop().unwrap(), trees.heads());
+        let ty = &trees.types[ty as usize];
+        let Found::One(stub) = store.find_prefix(space, ty, prefix).unwrap() else { panic!("a tree is missing") };
+        store.update(space, ty, &Stub { known, ..stub }).unwrap();
         if done % UPDATES_PER_S == 0 || done == count {
             store.commit_durably().unwrap();
-            store.run_jobs();
+            in_background(|| store.run_jobs());
         }
     }
 }
@@ -43,20 +51,24 @@ pub fn run(dir: &Path, count: u64) {
                     store.insert(&trees.root(number.into()), trees.heads()).unwrap();
                 }
                 store.commit().unwrap();
-                store.run_jobs();
+                in_background(|| store.run_jobs());
             }
         }
         store.sync().unwrap();
     });
     println!("on disk: {:.0} MB", folder_mb(dir));
     for _ in 0..3 {
-        measure("catch up by prefix", MISSED_UPDATES, || update(&mut store, &mut trees, MISSED_UPDATES));
+        measure("catch up by prefix", MISSED_UPDATES, || update(&mut store, &mut trees, MISSED_UPDATES, 1));
     }
     let updates = IN_STEP_S * UPDATES_PER_S * count / 3_000_000;
-    measure("in step", updates, || update(&mut store, &mut trees, updates));
+    measure("in step", updates, || update(&mut store, &mut trees, updates, 1));
     println!("on disk: {:.0} MB", folder_mb(dir));
     for _ in 0..3 {
-        measure("catch up by prefix", MISSED_UPDATES, || update(&mut store, &mut trees, MISSED_UPDATES));
+        measure("catch up by prefix", MISSED_UPDATES, || update(&mut store, &mut trees, MISSED_UPDATES, 1));
+    }
+    for sorted in [12_000, MISSED_UPDATES] {
+        let name = format!("catch up, sorted by {sorted}");
+        measure(&name, MISSED_UPDATES, || update(&mut store, &mut trees, MISSED_UPDATES, sorted));
     }
     measure("scan stubs", count, || {
         let stubs =
@@ -93,7 +105,7 @@ pub fn run(dir: &Path, count: u64) {
         });
         assert_eq!(store.space_digest(space), digest);
     }
-    measure("catch up by prefix, cold cache", MISSED_UPDATES, || update(&mut store, &mut trees, MISSED_UPDATES));
+    measure("catch up by prefix, cold cache", MISSED_UPDATES, || update(&mut store, &mut trees, MISSED_UPDATES, 1));
     measure("for scale: ids and digests alone", MISSED_UPDATES, || {
         let mut hash = SetHash::default();
         for _ in 0..MISSED_UPDATES {

@@ -11,6 +11,11 @@ mod trees;
 
 fn main() {
     let args: Vec<_> = std::env::args().skip(1).filter(|arg| !arg.starts_with("--")).collect();
+    if let [part, dir] = &args[..]
+        && part == node::RESTART
+    {
+        return node::restart(dir.as_ref());
+    }
     let trees = args.get(1).map_or(3_000_000, |text| text.parse().expect("TREES is a number"));
     let dir = tempfile::tempdir().expect("a scratch folder");
     match args.first().map_or("device", String::as_str) {

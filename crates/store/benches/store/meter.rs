@@ -1,6 +1,8 @@
 //! Time, bytes written and memory, as the kernel counts them.
 
-use std::{fs, path::Path, time::Instant};
+use std::{cell::Cell, fs, path::Path, time::Instant};
+
+thread_local!(static BACKGROUND_S: Cell<f64> = const { Cell::new(0.0) });
 
 fn field(path: &str, name: &str) -> f64 {
     let text = fs::read_to_string(path).unwrap_or_default();
@@ -9,7 +11,8 @@ fn field(path: &str, name: &str) -> f64 {
 }
 
 fn cpu_s() -> f64 {
-    field("/proc/thread-self/schedstat", "") / 1e9
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
 }
 
 /// Whole pages, as they go to the disk.
@@ -21,16 +24,23 @@ pub fn resident_mb() -> f64 {
     field("/proc/self/status", "VmRSS:") / 1024.0
 }
 
+/// Runs work that a driver gives to other threads, so that [`measure`] can tell its share.
+pub fn in_background(work: impl FnOnce()) {
+    let before = cpu_s();
+    work();
+    BACKGROUND_S.set(BACKGROUND_S.get() + cpu_s() - before);
+}
+
 /// Runs `work`, which handles `count` items, and prints what it cost.
 pub fn measure<T>(name: &str, count: u64, work: impl FnOnce() -> T) -> T {
     let (start, cpu, written) = (Instant::now(), cpu_s(), written_bytes());
     let result = work();
     let (wall, cpu, written) = (start.elapsed().as_secs_f64(), cpu_s() - cpu, written_bytes() - written);
     let (each_ns, each_bytes) = (cpu * 1e9 / count as f64, written / count as f64);
+    let jobs_ns = BACKGROUND_S.take() * 1e9 / count as f64;
     let peak = field("/proc/self/status", "VmHWM:") / 1024.0;
-    println!(
-        "{name:38} {count:>8} in {wall:7.3} s, cpu {cpu:7.3} s; each {each_ns:9.0} ns, {each_bytes:6.0} B written; peak {peak:4.0} MB"
-    );
+    print!("{name:32} {count:>7} in {wall:6.3} s, cpu {cpu:6.3} s; ");
+    println!("each {each_ns:8.0} ns ({jobs_ns:4.0} in jobs), {each_bytes:4.0} B written; peak {peak:3.0} MB");
     result
 }
 

@@ -1,18 +1,20 @@
 //! A node that logs and indexes changes, ships its log and restarts.
 
-use std::{collections::BTreeMap, path::Path, sync::Arc};
+use std::{collections::BTreeMap, path::Path, process::Command, sync::Arc};
 
 use instep_disk::RealDisk;
 use instep_model::{Body, Change, Heads, Kind, Payload, Signature, TreeId};
 use instep_store::{Config, Entry, Fit, Store, Tip};
 
 use crate::{
-    meter::{folder_mb, measure, resident_mb},
+    meter::{folder_mb, in_background, measure, resident_mb},
     trees::Trees,
 };
 
 /// The changes under one fsync.
 const GROUP: usize = 1000;
+/// The part that [`run`] starts as a process of its own.
+pub const RESTART: &str = "restart";
 const PAYLOAD: [u8; 150] = [7; 150];
 
 fn open(dir: &Path) -> Store {
@@ -36,11 +38,11 @@ fn save(store: &mut Store, trees: &mut Trees, count: u64, mut pick: impl FnMut(&
         *tip = logged.tip.clone();
         group.push(logged);
         if group.len() == GROUP || done + 1 == count {
-            store.log_sync_job().unwrap().run();
+            in_background(|| store.log_sync_job().unwrap().run());
             group.drain(..).for_each(|logged| store.index_change(&logged).unwrap());
             tips.clear();
             store.commit().unwrap();
-            store.run_jobs();
+            in_background(|| store.run_jobs());
         }
     }
 }
@@ -63,7 +65,16 @@ pub fn run(dir: &Path, spaces: u64, count: u64) {
     store.sync().unwrap();
     let digest = store.space_digest(space);
     drop(store);
-    let store = measure("restart", 1, || open(dir));
+    let restarted = Command::new(std::env::current_exe().unwrap()).arg(RESTART).arg(dir).status();
+    assert!(restarted.unwrap().success());
+    let store = open(dir);
     assert_eq!((store.space_digest(space), store.spaces().count() as u64), (digest, spaces));
-    println!("resident: {:.0} MB", resident_mb());
+}
+
+/// Opens the store in a process that has done nothing else, so that its memory is the store's.
+pub fn restart(dir: &Path) {
+    let before = resident_mb();
+    let store = measure("restart", 1, || open(dir));
+    let (added, spaces) = (resident_mb() - before, store.spaces().count());
+    println!("resident, replayed overlay included: {added:.1} MB, {:.1} KB a space", added * 1024.0 / spaces as f64);
 }

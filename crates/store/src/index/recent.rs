@@ -1,11 +1,17 @@
 //! The stubs looked up or written lately, by prefix: most writes follow a lookup.
+//!
+//! Stubs go round a ring, and a small table of marks finds them. So a miss reads only that table, and a write goes to
+//! the memory next to the last one.
 
 use instep_model::Prefix;
 
 use crate::Stub;
 
 /// The cache takes about this share of an overlay's memory.
-const OVERLAY_SHARE: usize = 16;
+const OVERLAY_SHARE: usize = 32;
+const MARKS_PER_LINE: usize = 4;
+/// A few trees with very many heads must not pin much memory.
+const MOST_HEADS: usize = 8;
 
 #[derive(Debug, Clone, Default)]
 struct Line {
@@ -14,33 +20,48 @@ struct Line {
     stub: Option<Stub>,
 }
 
-/// Each prefix has one line that it can be in.
 #[derive(Debug)]
 pub struct Recent {
     lines: Vec<Line>,
-    most_lines: usize,
+    next_line: usize,
+    /// By the low bits of a prefix: more of its bits, and its line.
+    marks: Vec<(u16, u16)>,
     /// Lines of earlier eras are void.
     era: u64,
 }
 
 impl Recent {
     pub fn new(overlay_bytes: usize) -> Self {
-        let most_lines = (overlay_bytes / OVERLAY_SHARE / size_of::<Line>()).max(4);
-        Self { lines: Vec::new(), most_lines, era: 1 }
+        let lines = (overlay_bytes / OVERLAY_SHARE / size_of::<Line>()).clamp(4, 1 << 14).next_power_of_two();
+        Self { lines: Vec::new(), next_line: 0, marks: vec![(0, 0); lines * MARKS_PER_LINE], era: 1 }
+    }
+
+    /// Where a prefix's mark is, and the bits that it holds.
+    fn mark(&self, prefix: Prefix) -> (usize, u16) {
+        (prefix.0 as usize & (self.marks.len() - 1), (prefix.0 >> 16) as u16)
+    }
+
+    fn line(&self, number: u64, prefix: Prefix) -> Option<usize> {
+        let (at, bits) = self.mark(prefix);
+        let (marked, line) = (self.marks[at].0, usize::from(self.marks[at].1));
+        (marked == bits && self.lines.get(line)?.key == (self.era, number, prefix)).then_some(line)
     }
 
     /// The one stub with this prefix or the lack of one, if that is known.
     pub fn get(&self, number: u64, prefix: Prefix) -> Option<&Option<Stub>> {
-        let line = self.lines.get(prefix.0 as u32 as usize % self.most_lines)?;
-        (line.key == (self.era, number, prefix)).then_some(&line.stub)
+        self.line(number, prefix).map(|line| &self.lines[line].stub)
     }
 
     pub fn set(&mut self, number: u64, prefix: Prefix, stub: Option<Stub>) {
-        self.lines.resize_with(self.most_lines, Line::default);
-        // A few trees with very many heads must not pin much memory.
-        let small = stub.as_ref().is_none_or(|stub| stub.known.len() + stub.held.heads.len() <= 8);
-        let line = if small { Line { key: (self.era, number, prefix), stub } } else { Line::default() };
-        self.lines[prefix.0 as u32 as usize % self.most_lines] = line;
+        let line = self.line(number, prefix).unwrap_or_else(|| {
+            let (line, (at, bits)) = (self.next_line, self.mark(prefix));
+            self.next_line = (line + 1) % (self.marks.len() / MARKS_PER_LINE);
+            self.lines.resize_with(self.lines.len().max(line + 1), Line::default);
+            self.marks[at] = (bits, line as u16);
+            line
+        });
+        let small = stub.as_ref().is_none_or(|stub| stub.known.len() + stub.held.heads.len() <= MOST_HEADS);
+        self.lines[line] = if small { Line { key: (self.era, number, prefix), stub } } else { Line::default() };
     }
 
     pub fn clear(&mut self) {
