@@ -138,7 +138,8 @@ impl Core {
     }
 
     /// Takes in the store's finished jobs, hands out new ones, and tells what has become durable.
-    pub fn collect_store_jobs(&mut self) {
+    /// Returns whether an fsync has failed.
+    pub fn collect_store_jobs(&mut self) -> bool {
         while let Some(job) = self.store.next_job() {
             self.outputs.push_back(Output::Job(job));
         }
@@ -157,8 +158,10 @@ impl Core {
             if synced < self.store.committed() && !matches!(error, instep_store::Error::Damaged(_)) {
                 self.tell(Event::StorageFailed { full, reason: reason.clone() });
                 self.durability.failure = Some(Failure { full, reason, retry_at: self.clock.now + STORAGE_PAUSE });
+                return true;
             }
         }
+        false
     }
 
     /// Starts an fsync if one is due. Whatever is committed while it runs shares the next.

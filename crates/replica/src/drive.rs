@@ -88,7 +88,7 @@ impl Replica {
     pub fn tick(&mut self, now: Now) {
         self.stir(now);
         self.core.clock.wake_at = None;
-        self.core.collect_store_jobs();
+        self.collect_store_jobs();
         self.heal();
         self.apply_inboxes();
         self.take_turns();
@@ -108,6 +108,14 @@ impl Replica {
             self.take_turns();
         }
         self.core.outputs.pop_front()
+    }
+
+    fn collect_store_jobs(&mut self) {
+        if self.core.collect_store_jobs() {
+            self.spaces
+                .values_mut()
+                .for_each(|space| space.guarded(&mut self.core, |space, core| space.withdraw(core)));
+        }
     }
 
     fn inbox_bytes(&self) -> usize {
@@ -140,7 +148,7 @@ impl Replica {
         self.upload();
         let reading = self.wants_input();
         self.core.tend_links(reading);
-        self.core.collect_store_jobs();
+        self.collect_store_jobs();
         self.core.start_sync();
     }
 

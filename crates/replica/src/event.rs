@@ -47,7 +47,8 @@ pub struct SyncToken(pub u64);
 pub enum Event {
     /// Every commit up to this one is fsynced.
     Durable(Commit),
-    /// Commits cannot be made durable for now. They stay readable, and the replica keeps trying.
+    /// An fsync failed. Every write that was not yet durable is withdrawn, and none is taken until the disk works again.
+    /// Other commits stay, and the replica keeps trying.
     StorageFailed {
         /// Whether the cause is a full disk.
         full: bool,

@@ -9,7 +9,7 @@ use instep_wire::{Now, PayloadKey, TreeRef};
 use crate::{
     Replica, Result,
     core::{Core, STORAGE_PAUSE},
-    meta::{Table, undamaged},
+    meta::Table,
     outbox::Reason,
     space::Space,
 };
@@ -144,8 +144,8 @@ impl Replica {
 impl Space {
     /// Follows the store's dropping some of a type's entries or content behind the space's back.
     fn content_lost(&mut self, core: &mut Core, ty: &TypeName) -> Result<()> {
-        for (tree, pin) in self.pins.iter_mut().filter(|(_, pin)| pin.ty == *ty) {
-            pin.present = undamaged(core.store.stub(self.id, ty, *tree))?.flatten().map(|stub| stub.is_present());
+        for tree in self.pins.of_type(ty) {
+            self.pins.note(tree, self.look_up(core, ty, TreeRef::Id(tree))?.as_ref());
         }
         self.outbox.disturb_type(ty);
         self.search_for_pending(ty);
@@ -173,9 +173,7 @@ impl Space {
         if let Some(seq) = unsaved {
             self.refuse(core, seq, Reason::PayloadLost)?;
         }
-        let Some(mut stub) = self.look_up(core, &key.ty, TreeRef::Id(key.tree))? else { return Ok(()) };
-        let records = self.held_records(core, &key.ty, &stub)?;
-        if records.iter().any(|record| record.large_payload(self.id).as_ref() == Some(key)) {
+        if let Some(mut stub) = self.holder_of(core, key)? {
             tracing::warn!(tree = ?key.tree, "a payload is damaged or missing, and will be fetched again");
             stub.held = Tip::default();
             self.update(core, &key.ty, &stub)?;

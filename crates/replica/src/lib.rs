@@ -21,6 +21,7 @@ mod read;
 mod reclaim;
 mod replica;
 mod route;
+mod selection;
 mod space;
 mod status;
 mod stream;

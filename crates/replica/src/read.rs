@@ -35,9 +35,14 @@ impl Space {
         }
         match core.store.find(self.id, tree)? {
             Some((ty, stub)) => Ok((ty, Some(stub))),
-            None if self.joined.index_complete && !core.store.needs_scrub() => Err(Error::NotFound("object")),
+            None if self.is_index_complete(core) => Err(Error::NotFound("object")),
             None => Err(Error::NotHeld("the object is not here, and the index is not complete yet")),
         }
+    }
+
+    /// Whether a tree that the index lacks does not exist.
+    pub fn is_index_complete(&self, core: &Core) -> bool {
+        self.joined.index_complete && !core.store.entries_in_doubt()
     }
 
     fn entry(&self, ty: TypeName, id: TreeId, stub: Option<Stub>) -> Entry {
@@ -46,7 +51,7 @@ impl Space {
             None => stub.map(|stub| (stub.known, stub.held.heads)).unwrap_or_default(),
         };
         let state = self.state_of(&ty, id, &heads, &held_heads);
-        Entry { id, ty, state, heads, held_heads, pinned: self.pins.contains_key(&id) }
+        Entry { id, ty, state, heads, held_heads, pinned: self.pins.has(id) }
     }
 
     /// A tree's readable changes, newest first.
@@ -117,6 +122,14 @@ impl Space {
     }
 }
 
+/// Fails unless `changes`, newest first, are a whole history. Damage can take the content from under unsaved changes.
+fn check_whole<'a>(tree: TreeId, changes: impl DoubleEndedIterator<Item = (ChangeId, &'a Heads)>) -> Result<()> {
+    let mut seen = foldhash::HashSet::from_iter([tree.as_change()]);
+    let mut changes = changes.rev();
+    let is_whole = changes.all(|(id, parents)| parents.iter().all(|parent| seen.contains(parent)) && seen.insert(id));
+    if is_whole { Ok(()) } else { Err(Error::Damaged) }
+}
+
 fn payload_error(core: &Core, key: PayloadKey, error: io::Error) -> Error {
     if !matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidData) {
         return error.into();
@@ -173,6 +186,7 @@ impl Replica {
         let (core, space) = (&self.core, self.space(space)?);
         let (ty, stub) = space.locate(core, object)?;
         let changes = space.changes(core, &ty, object, stub.as_ref()).collect::<Result<Vec<_>>>()?;
+        check_whole(object, changes.iter().map(|change| (change.id(), &change.parents)))?;
         let deleted = changes.iter().any(|change| change.kind == Kind::Tombstone);
         let value = if deleted { Value::Null } else { space.value(core, &ty, &changes)? };
         Ok(Object { entry: space.entry(ty, object, stub), deleted, value })
@@ -200,6 +214,7 @@ impl Replica {
         };
         let changes = space.changes(core, &ty, object, stub.as_ref()).map(|change| change.map(describe));
         let mut steps = changes.collect::<Result<Vec<_>>>()?;
+        check_whole(object, steps.iter().map(|step| (step.id, &step.parents)))?;
         let first = steps.last().ok_or(Error::NotHeld("the object's content is not here"))?;
         let (id, parents) = (object.as_change(), Heads::default());
         steps.push(ChangeInfo { id, parents, time_ms: 0, kind: None, size: 0, payload_hash: None, ..*first });
@@ -214,7 +229,7 @@ impl Replica {
     /// The payload of a held, unsaved or refused change. The root's is empty.
     pub fn payload(&self, space: SpaceId, object: TreeId, change: ChangeId) -> Result<PayloadReader> {
         let (core, space) = (&self.core, self.space(space)?);
-        let record = match (space.outbox.find(&change), space.refused.0.get(&change)) {
+        let record = match (space.outbox.find(&change), space.refused.changes.get(&change)) {
             (Some((seq, queued)), _) if queued.tree == object => Some(read_record(&core.store, space.id, seq)?),
             (_, Some(refused)) if refused.tree == object => Some(RefusedList::read(&core.store, space.id, change)?),
             _ => None,
@@ -252,6 +267,8 @@ impl Replica {
             (None, Some(after)) => Some(space.locate(core, after)?.0),
             (ty, _) => ty.clone(),
         };
+        // A scan passes over a damaged block, and only the store's doubt shows it.
+        let checked = |page| if core.store.entries_in_doubt() { Err(Error::Damaged) } else { Ok(page) };
         let (mut items, mut passed, mut last) = (Vec::new(), 0, None);
         for (ty, counts) in space.counts(core) {
             let has_any = filter.state.is_none_or(|state| counts.of(state) > 0);
@@ -262,26 +279,26 @@ impl Replica {
                 let entry = entry?;
                 let is_listed = filter.state.is_none_or(|state| state == entry.state);
                 if passed >= LIST_SCAN || is_listed && items.len() >= limit.max(1) {
-                    return Ok(Page { items, next: last });
+                    return checked(Page { items, next: last });
                 }
                 last = Some(entry.id);
                 if is_listed { items.push(entry) } else { passed += 1 }
             }
         }
-        Ok(Page { items, next: None })
+        checked(Page { items, next: None })
     }
 
     /// Up to `limit` refused changes in order of id, from just after `after`.
     pub fn refused(&self, space: SpaceId, after: Option<ChangeId>, limit: usize) -> Result<Page<Refused, ChangeId>> {
         let range = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
-        let refused = self.space(space)?.refused.0.range(range).map(|(id, rejection)| rejection.view(*id));
+        let refused = self.space(space)?.refused.changes.range(range).map(|(id, rejection)| rejection.view(*id));
         Ok(page(refused, limit, |refused| refused.id))
     }
 
     /// What became of a change that this device wrote.
     pub fn save_state(&self, space: SpaceId, change: ChangeId) -> Result<SaveState> {
         let space = self.space(space)?;
-        Ok(match space.refused.0.get(&change) {
+        Ok(match space.refused.changes.get(&change) {
             Some(rejection) => SaveState::Refused(rejection.view(change).reason),
             None if space.outbox.is_unsaved(&change) => SaveState::Unsaved,
             None => SaveState::Saved,

@@ -1,4 +1,4 @@
-//! Giving back the disk that the large payloads of skipped types take. The store frees their other content itself.
+//! Giving back the disk that large payloads take once nothing needs them. The store frees other content itself.
 
 use std::{
     collections::BTreeSet,
@@ -11,8 +11,10 @@ use std::{
 
 use instep_disk::Ticket;
 use instep_model::TypeName;
+use instep_store::Stub;
+use instep_wire::{PayloadKey, TreeRef};
 
-use crate::{core::Core, space::Space};
+use crate::{Result, core::Core, space::Space};
 
 #[derive(Debug)]
 struct Running {
@@ -25,6 +27,8 @@ struct Running {
 #[derive(Debug, Default)]
 pub(crate) struct Reclaim {
     due: BTreeSet<TypeName>,
+    /// The payloads of changes that were withdrawn or discarded.
+    payloads: Vec<PayloadKey>,
     /// The commit that must be durable first, or a crash could bring back content without its payloads.
     after: Option<u64>,
     running: Option<Running>,
@@ -35,6 +39,14 @@ impl Reclaim {
     pub fn note(&mut self, ty: &TypeName, so: bool) {
         if so {
             self.due.insert(ty.clone());
+            self.after = None;
+        }
+    }
+
+    /// Notes the payload, if it has a large one, of a change that is being dropped.
+    pub fn note_payload(&mut self, key: Option<&PayloadKey>) {
+        if let Some(key) = key {
+            self.payloads.push(key.clone());
             self.after = None;
         }
     }
@@ -57,15 +69,46 @@ impl Space {
             reclaim.running = None;
         }
         reclaim.due.retain(|ty| !self.joined.selection.contains(ty));
-        if reclaim.due.is_empty()
+        if reclaim.due.is_empty() && reclaim.payloads.is_empty()
             || self.must_reload
             || *reclaim.after.get_or_insert(core.store.committed()) > core.store.synced()
         {
             return;
         }
+        for key in std::mem::take(&mut reclaim.payloads) {
+            if !self.needs_payload(core, &key).unwrap_or(true)
+                && let Err(error) = core.files.remove(&key)
+            {
+                tracing::warn!(%error, "cannot remove a payload that nothing needs");
+            }
+        }
+        if !self.reclaim.due.is_empty() {
+            self.remove_skipped_payloads(core);
+        }
+    }
+
+    /// Whether any change here has this payload. Two changes to a tree may have the same one.
+    fn needs_payload(&self, core: &Core, key: &PayloadKey) -> Result<bool> {
+        let same = |large: &Option<Box<PayloadKey>>| large.as_deref() == Some(key);
+        Ok(self.outbox.of_tree(key.tree).any(|(_, queued)| same(&queued.large))
+            || self.refused.changes.values().any(|rejection| same(&rejection.large))
+            || self.stash.is_downloading(key.tree)
+            || self.holder_of(core, key)?.is_some())
+    }
+
+    /// The stub of the payload's tree, if the held content has a change with that payload.
+    pub fn holder_of(&self, core: &Core, key: &PayloadKey) -> Result<Option<Stub>> {
+        let Some(stub) = self.look_up(core, &key.ty, TreeRef::Id(key.tree))? else { return Ok(None) };
+        let records = self.held_records(core, &key.ty, &stub)?;
+        Ok(records.iter().any(|record| record.large_payload(self.id).as_ref() == Some(key)).then_some(stub))
+    }
+
+    fn remove_skipped_payloads(&mut self, core: &mut Core) {
+        let reclaim = &mut self.reclaim;
         let queued = self.outbox.changes.values().filter(|queued| queued.large.is_some()).map(|queued| queued.tree);
-        let refused = self.refused.0.values().filter(|refused| refused.large.is_some()).map(|refused| refused.tree);
-        let keep: BTreeSet<_> = self.pins.keys().copied().chain(queued).chain(refused).collect();
+        let refused =
+            self.refused.changes.values().filter(|refused| refused.large.is_some()).map(|refused| refused.tree);
+        let keep: BTreeSet<_> = self.pins.trees().chain(queued).chain(refused).collect();
         let (types, interrupted) = (std::mem::take(&mut reclaim.due), Arc::new(AtomicBool::new(false)));
         let (space, files, job_types, stop) = (self.id, core.files.clone(), types.clone(), interrupted.clone());
         let ticket = core.spawn("remove payloads", move || {

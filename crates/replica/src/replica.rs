@@ -126,7 +126,7 @@ impl Replica {
     /// Keeps, or stops keeping, one object whatever the selection.
     pub fn pin(&mut self, space: SpaceId, object: TreeId, pinned: bool, now: Now) -> Result<Commit> {
         let (space, core) = self.enter(space, now)?;
-        space.pin(core, object, pinned)
+        if pinned { space.pin(core, object) } else { space.unpin(core, object) }
     }
 
     /// Moves a pending object to the front of the queue; [`crate::Event::Changed`] tells when it has come. A skipped

@@ -2,12 +2,9 @@
 //!
 //! Sync code changes memory and the store together. If anything fails before the commit, both go back to the last commit.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
-use instep_model::{Change, Heads, Members, Selection, SpaceId, TreeId, TypeName};
+use instep_model::{Change, Heads, Members, SpaceId, TreeId, TypeName};
 use instep_store::Stub;
 use instep_wire::Cut;
 
@@ -15,9 +12,10 @@ use crate::{
     Commit, Error, Event, Result, State,
     core::Core,
     meta::{self, Joined, Table, undamaged},
-    outbox::{Offers, Outbox, RefusedList},
+    outbox::{Offers, Outbox, RefusedList, Seq},
     reclaim::Reclaim,
     route::{Backoff, Route},
+    selection::Pins,
     status::Meter,
     stream::{Denial, Session, Stash},
     syncs::Syncs,
@@ -25,15 +23,6 @@ use crate::{
 
 /// A failure of the store this long after the last rest has nothing to do with the one before.
 const RECOVERED_AFTER: Duration = Duration::from_secs(5);
-const PINS: usize = 65_536;
-const WANTED: usize = 1024;
-
-#[derive(Debug)]
-pub(crate) struct Pin {
-    pub ty: TypeName,
-    /// `None` while the index lacks the tree.
-    pub present: Option<bool>,
-}
 
 /// What is to be told once the store's open writes are committed.
 #[derive(Debug, Default)]
@@ -58,7 +47,7 @@ pub(crate) struct Space {
     pub id: SpaceId,
     pub joined: Joined,
     pub cursors: BTreeMap<TypeName, Cut>,
-    pub pins: BTreeMap<TreeId, Pin>,
+    pub pins: Pins,
     pub members: Members,
     pub outbox: Outbox,
     pub refused: RefusedList,
@@ -67,6 +56,8 @@ pub(crate) struct Space {
     pub session: Option<Session>,
     pub denied: Option<Denial>,
     pub offers: Offers,
+    /// The latest writes, which may not be durable yet, each with the number of its first change.
+    pub unconfirmed: Vec<(Commit, Seq)>,
     pub stash: Stash,
     /// Pending trees that the application is waiting for.
     pub wanted: BTreeMap<TreeId, TypeName>,
@@ -86,7 +77,7 @@ impl Space {
             id,
             joined,
             cursors: BTreeMap::new(),
-            pins: BTreeMap::new(),
+            pins: Pins::default(),
             members: Members::new(id, core.config.map.admin),
             outbox: Outbox::default(),
             refused: RefusedList::default(),
@@ -94,6 +85,7 @@ impl Space {
             session: None,
             denied: None,
             offers: Offers::default(),
+            unconfirmed: Vec::new(),
             stash: Stash::default(),
             wanted: BTreeMap::new(),
             syncs: Syncs::default(),
@@ -117,13 +109,7 @@ impl Space {
             let ty = str::from_utf8(&name).ok().and_then(|name| TypeName::stored(name).ok());
             self.cursors.extend(ty.zip(meta::decode(&value).ok()));
         }
-        self.pins.clear();
-        for entry in Table::Pins.scan(store, id) {
-            let (name, value) = entry?;
-            let (Ok(tree), Ok(ty)) = (name.try_into().map(TreeId), meta::decode(&value)) else { continue };
-            let present = undamaged(store.stub(id, &ty, tree))?.flatten().map(|stub| stub.is_present());
-            self.pins.insert(tree, Pin { ty, present });
-        }
+        self.pins = Pins::load(store, id)?;
         let members = TypeName::members();
         if let Some(stub) = undamaged(store.stub(id, &members, self.members.tree()))?.flatten() {
             self.held_records(core, &members, &stub)?.iter().for_each(|record| self.members.apply(&record.change));
@@ -191,7 +177,7 @@ impl Space {
 
     /// Whether the tree's content is kept.
     pub fn wants(&self, ty: &TypeName, tree: TreeId) -> bool {
-        self.joined.selection.contains(ty) || self.pins.contains_key(&tree)
+        self.joined.selection.contains(ty) || self.pins.has(tree)
     }
 
     pub fn state_of(&self, ty: &TypeName, tree: TreeId, heads: &Heads, held: &Heads) -> State {
@@ -205,14 +191,10 @@ impl Space {
     /// How many of a type's trees in the index are pending.
     pub fn pending(&self, core: &Core, ty: &TypeName) -> u64 {
         if !self.joined.selection.contains(ty) {
-            return self.pending_pins(ty).count() as u64;
+            return self.pins.pending(ty).len() as u64;
         }
         let summary = core.store.summary(self.id, ty);
         summary.trees.saturating_sub(summary.present)
-    }
-
-    pub fn pending_pins<'a>(&'a self, ty: &'a TypeName) -> impl Iterator<Item = TreeId> + 'a {
-        self.pins.iter().filter(move |(_, pin)| pin.present == Some(false) && pin.ty == *ty).map(|(tree, _)| *tree)
     }
 
     /// Whether the membership tree is held up to its known heads.
@@ -241,9 +223,7 @@ impl Space {
         if self.outbox.trees.contains_key(&tree) {
             self.outbox.stale.insert(tree);
         }
-        if let Some(pin) = self.pins.get_mut(&tree) {
-            pin.present = stub.map(Stub::is_present);
-        }
+        self.pins.note(tree, stub);
         if stub.is_none_or(Stub::is_present) {
             self.wanted.remove(&tree);
             self.needs_nothing(core, ty, tree, stub.is_none());
@@ -256,86 +236,6 @@ impl Space {
             Table::Spaces.put(&mut core.store, self.id, &[], &self.joined)?;
         }
         Ok(())
-    }
-
-    /// The trees of a type whose content is kept although the type is not.
-    pub fn pinned_in(&self, ty: &TypeName) -> Vec<TreeId> {
-        self.pins.iter().filter(|(_, pin)| pin.ty == *ty).map(|(tree, _)| *tree).collect()
-    }
-
-    pub fn select(&mut self, core: &mut Core, selection: Selection) -> Result<Commit> {
-        let types = core.store.types(self.id).map(|(ty, _)| ty).chain(self.outbox.types.keys());
-        let moved = types.filter(|ty| self.joined.selection.contains(ty) != selection.contains(ty)).cloned();
-        let moved: BTreeSet<_> = moved.collect();
-        let joined = Joined { selection, ..self.joined };
-        let (commit, ()) = core.transact(|core| {
-            for ty in moved.iter().filter(|ty| !joined.selection.contains(ty)) {
-                core.store.narrow(self.id, ty, &self.pinned_in(ty))?;
-            }
-            Table::Spaces.put(&mut core.store, self.id, &[], &joined)
-        })?;
-        self.joined = joined;
-        moved.iter().for_each(|ty| self.reconsider(core, ty));
-        Ok(commit)
-    }
-
-    pub fn pin(&mut self, core: &mut Core, tree: TreeId, pinned: bool) -> Result<Commit> {
-        let (ty, stub) = match self.pins.get(&tree) {
-            Some(_) if pinned => return Ok(core.hurry()),
-            Some(pin) => (pin.ty.clone(), None),
-            None => self.locate(core, tree)?,
-        };
-        if pinned && self.pins.len() >= PINS {
-            return Err(Error::TooLarge(format!("at most {PINS} objects of a space can be pinned")));
-        }
-        let (commit, ()) = core.transact(|core| {
-            if pinned {
-                return Table::Pins.put(&mut core.store, self.id, &tree.0, &ty);
-            }
-            if !self.joined.selection.contains(&ty) && self.pins.contains_key(&tree) {
-                let mut keep = self.pinned_in(&ty);
-                keep.retain(|other| *other != tree);
-                core.store.narrow(self.id, &ty, &keep)?;
-            }
-            Table::Pins.remove(&mut core.store, self.id, &tree.0)
-        })?;
-        match pinned {
-            true => self.pins.insert(tree, Pin { ty: ty.clone(), present: stub.as_ref().map(Stub::is_present) }),
-            false => self.pins.remove(&tree),
-        };
-        if !self.joined.selection.contains(&ty) {
-            self.reconsider(core, &ty);
-        }
-        if stub.is_some_and(|stub| pinned && !stub.is_present()) {
-            self.want(core, &ty, tree);
-        }
-        core.tell_durably(Event::Changed { space: self.id, ty, objects: vec![tree] });
-        Ok(commit)
-    }
-
-    /// Follows a change in which of a type's trees are wanted.
-    fn reconsider(&mut self, core: &mut Core, ty: &TypeName) {
-        let (selected, pinned) = (self.joined.selection.contains(ty), self.pinned_in(ty));
-        let unwanted =
-            |other: &TypeName, tree: TreeId| other == ty && !selected && pinned.binary_search(&tree).is_err();
-        self.drop_stashed(core, unwanted);
-        self.wanted.retain(|tree, other| !unwanted(other, *tree));
-        self.reclaim.interrupt();
-        self.reclaim.note(ty, !selected);
-        self.search_for_pending(ty);
-        self.owe_again(ty);
-        self.outbox.disturb_type(ty);
-        self.meter.moved = true;
-        self.guarded(core, |_, _| Ok(()));
-    }
-
-    /// Moves a pending tree to the front of the queue.
-    pub fn want(&mut self, core: &mut Core, ty: &TypeName, tree: TreeId) {
-        if self.wanted.len() >= WANTED {
-            self.wanted.pop_last();
-        }
-        self.wanted.insert(tree, ty.clone());
-        self.hurry_tree(core, ty, tree);
     }
 
     pub fn forget_cursors(&mut self, core: &mut Core) -> Result<()> {

@@ -85,6 +85,7 @@ impl Space {
     fn in_step_until(&self, core: &Core) -> Option<Now> {
         let session = self.session.as_ref().filter(|session| core.links.open.contains_key(&session.conn))?;
         let is_whole = session.covers(0)
+            && !core.store.needs_scrub()
             && self.outbox.changes.is_empty()
             && session.types.keys().all(|ty| self.pending(core, ty) == 0);
         session.beat.filter(|_| is_whole).map(|(_, at)| at + 3 * core.config.beat + BEAT_GRACE)
@@ -99,7 +100,7 @@ impl Space {
         Flags {
             link,
             in_step: self.in_step_until(core).is_some_and(|until| now < until),
-            index_complete: self.joined.index_complete,
+            index_complete: self.is_index_complete(core),
             storage_full: self.meter.storage_full || matches!(core.check_disk(), Err(Error::StorageFull)),
         }
     }
@@ -117,7 +118,7 @@ impl Space {
             selection: self.joined.selection.clone(),
             counts,
             unsaved: self.outbox.unsaved.len() as u64,
-            refused: self.refused.0.len() as u64,
+            refused: self.refused.changes.len() as u64,
             bytes_received: self.meter.received,
             bytes_sent: self.meter.sent,
             link,

@@ -167,7 +167,7 @@ impl Space {
             return Ok(false);
         };
         // The subscription's own barrier comes before all its frames. A later one is known to have passed at its beat.
-        if barrier > 0 && session.beat.is_none_or(|(covered, _)| covered < barrier) {
+        if core.store.needs_scrub() || barrier > 0 && session.beat.is_none_or(|(covered, _)| covered < barrier) {
             return Ok(false);
         }
         let may_look = core.clock.now >= waiter.looked_at + OWED_PAUSE;

@@ -8,7 +8,7 @@ use std::{
 use instep_model::{ChangeId, OWNERS, TreeId};
 use instep_wire::{ConnId, Now, Refusal, ToNode, Verdict};
 
-use super::Seq;
+use super::{Reason, Seq};
 use crate::{Result, core::Core, meta::Table, route::Backoff, space::Space};
 
 const FRAME_BYTES: usize = 64 << 10;
@@ -20,17 +20,23 @@ const WINDOW_BYTES: usize = 4 << 20;
 const WINDOW_UPLOADS: usize = 64;
 /// With no verdict for this long plus twice the usual wait, small changes go to the next owner too.
 const HEDGE_AFTER: Duration = Duration::from_millis(400);
+/// How long a full offer may take to go up a thin link, on top of that.
+const SLOW_FRAME: Duration = Duration::from_secs(1);
 const LONGEST_HEDGE: Duration = Duration::from_secs(10);
 /// Offers go back to the node that serves the space once it has been left alone for this long, and is heard.
 const HEDGE_LINGER: Duration = Duration::from_secs(2);
 /// A change with no verdict, and no request for a payload, in this time is offered again.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(15);
+/// How long other devices get to bring back a parent that the cluster lost, before its child is set aside.
+const ORPHANED_AFTER: Duration = Duration::from_secs(20);
 
 #[derive(Debug)]
 struct Sent {
     conn: ConnId,
     at: Now,
     bytes: usize,
+    /// The size of the offer that it went in.
+    offer_bytes: usize,
     large: bool,
     /// Whether the cluster was known to have all the membership held here. If not, a refusal may come of a lost grant.
     membership_agreed: bool,
@@ -45,6 +51,8 @@ pub(crate) struct Offers {
     /// Changes that wait for `rest`.
     resting: Vec<Seq>,
     rest: Backoff,
+    /// When the node first lacked a parent that this device cannot give it.
+    orphaned: BTreeMap<Seq, Now>,
     /// Large changes that wait for room among the uploads.
     large: BTreeSet<Seq>,
     /// Changes that wait for an earlier upload to the same tree.
@@ -75,6 +83,7 @@ impl Offers {
         (self.rest, self.redial) = Default::default();
         self.again.clear();
         self.resting.clear();
+        self.orphaned.clear();
         self.large.clear();
         self.blocked.clear();
     }
@@ -119,7 +128,9 @@ impl Offers {
                 self.recall(|sent| sent.conn == conn);
             }
         }
-        let patience = ((HEDGE_AFTER + 2 * self.usual_wait) * (1 << self.stalls.min(5))).min(LONGEST_HEDGE);
+        let oldest_bytes = self.sent.values().find(|sent| !sent.large).map_or(0, |sent| sent.offer_bytes);
+        let sending = SLOW_FRAME.mul_f64(oldest_bytes as f64 / FRAME_BYTES as f64);
+        let patience = ((HEDGE_AFTER + sending + 2 * self.usual_wait) * (1 << self.stalls.min(5))).min(LONGEST_HEDGE);
         if self.sent.len() > self.uploads && core.clock.due(self.progress_at + patience) {
             self.stalls += 1;
             self.recall(|sent| !sent.large);
@@ -127,6 +138,9 @@ impl Offers {
         }
         if self.sent.is_empty() {
             self.conns.clear();
+            if self.resting.is_empty() && self.again.is_empty() {
+                self.orphaned.clear();
+            }
         } else if core.clock.due(self.audited_at + FORGOTTEN_AFTER / 3) {
             self.audited_at = now;
             let uploaded = |sent: &Sent| core.links.open.get(&sent.conn).filter(|_| sent.large).map(|l| l.uploaded);
@@ -189,7 +203,7 @@ impl Space {
     fn next_offer(&mut self, core: &mut Core, conn: ConnId) -> Result<Vec<u8>> {
         let membership_agreed = self.membership_agreed(core);
         let now = core.clock.now;
-        let mut records = Vec::new();
+        let (mut records, mut seqs) = (Vec::new(), Vec::new());
         while records.len() < FRAME_BYTES
             && self.offers.sent.len() < WINDOW_CHANGES
             && self.offers.sent_bytes < WINDOW_BYTES
@@ -200,11 +214,17 @@ impl Space {
             if offers.sent.len() == offers.uploads {
                 offers.progress_at = now;
             }
-            offers.sent.insert(seq, Sent { conn, at: now, bytes: record.len(), large, membership_agreed });
+            offers
+                .sent
+                .insert(seq, Sent { conn, at: now, bytes: record.len(), offer_bytes: 0, large, membership_agreed });
             offers.sent_bytes += record.len();
             offers.uploads += usize::from(large);
             offers.conns.insert(conn);
             records.extend_from_slice(&record);
+            seqs.push(seq);
+        }
+        for seq in seqs {
+            self.offers.sent.entry(seq).and_modify(|sent| sent.offer_bytes = records.len());
         }
         Ok(records)
     }
@@ -243,6 +263,10 @@ impl Space {
                 }
                 continue;
             };
+            if verdict == Verdict::ParentMissing && self.is_orphaned(core, seq) {
+                self.refuse(core, seq, Reason::ParentLost)?;
+                continue;
+            }
             let offers = &mut self.offers;
             let sent = offers.sent.get(&seq).filter(|sent| sent.conn == conn);
             if let Some(sent) = sent.filter(|sent| !sent.large) {
@@ -281,6 +305,17 @@ impl Space {
             self.offers.hedge(core);
         }
         Ok(())
+    }
+
+    /// Whether the cluster has long lacked a parent of this change, although all that was held here has been offered.
+    fn is_orphaned(&mut self, core: &Core, seq: Seq) -> bool {
+        let queued = &self.outbox.changes[&seq];
+        if queued.parents.iter().any(|parent| self.outbox.is_unsaved(parent))
+            || !self.session.as_ref().is_some_and(|session| session.covers(0))
+        {
+            return false;
+        }
+        core.clock.now > *self.offers.orphaned.entry(seq).or_insert(core.clock.now) + ORPHANED_AFTER
     }
 
     /// Offers the resting changes at once, because what they waited for may have come.

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use foldhash::HashSet;
-use instep_model::{ChangeId, SpaceId, TreeId, TypeName};
+use instep_model::{ChangeId, SpaceId, TreeId, TypeName, replay_order};
 use instep_store::Store;
 use instep_wire::{PayloadKey, Record, Refusal};
 
-use super::{Seq, decode_record, read_record};
+use super::{Lane, Seq, decode_record, read_record};
 use crate::{Commit, Error, Event, Refused, Result, core::Core, meta::Table, space::Space};
 
 /// Why a change was refused. The numbers are stored.
@@ -18,14 +18,17 @@ pub(crate) enum Reason {
     TooManyTypes = 2,
     Ancestor = 3,
     PayloadLost = 4,
+    /// Not for good: the change goes back to the outbox if the parent turns up.
+    ParentLost = 5,
 }
 
-const REASONS: [(Reason, &str); 5] = [
+const REASONS: [(Reason, &str); 6] = [
     (Reason::NotPermitted, "its author is not permitted to write in this space"),
     (Reason::Invalid, "its signature or form is wrong"),
     (Reason::TooManyTypes, "the space has too many types"),
     (Reason::Ancestor, "it follows a change that was refused"),
     (Reason::PayloadLost, "its payload was damaged on this device before it could be saved"),
+    (Reason::ParentLost, "the cluster has lost a change that it follows; it is offered again if that comes back"),
 ];
 
 impl From<Refusal> for Reason {
@@ -47,28 +50,37 @@ pub(crate) struct Rejection {
 }
 
 impl Rejection {
-    fn new(space: SpaceId, record: &Record, reason: Reason) -> Self {
-        let large = record.large_payload(space).map(Box::new);
-        Self { tree: record.change.tree(), ty: record.ty.clone(), reason, large }
-    }
-
     pub fn view(&self, id: ChangeId) -> Refused {
         Refused { id, object: self.tree, ty: self.ty.clone(), reason: REASONS[self.reason as usize].1.to_owned() }
     }
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct RefusedList(pub BTreeMap<ChangeId, Rejection>);
+pub(crate) struct RefusedList {
+    pub changes: BTreeMap<ChangeId, Rejection>,
+    /// The parents of the changes whose parents are lost, each with its tree.
+    lost_parents: BTreeMap<ChangeId, TreeId>,
+}
 
 impl RefusedList {
     pub fn load(store: &Store, space: SpaceId) -> Result<Self> {
-        let mut list = BTreeMap::new();
+        let mut list = Self::default();
         for entry in Table::Refused.scan(store, space) {
             if let Ok((reason, record)) = Self::decode(&entry?.1, space) {
-                list.insert(record.change.id(), Rejection::new(space, &record, reason));
+                list.add(space, &record, reason);
             }
         }
-        Ok(Self(list))
+        Ok(list)
+    }
+
+    fn add(&mut self, space: SpaceId, record: &Record, reason: Reason) -> Refused {
+        let (id, tree) = (record.change.id(), record.change.tree());
+        if reason == Reason::ParentLost {
+            self.lost_parents.extend(record.change.parents.iter().map(|parent| (*parent, tree)));
+        }
+        let rejection =
+            Rejection { tree, ty: record.ty.clone(), reason, large: record.large_payload(space).map(Box::new) };
+        self.changes.entry(id).insert_entry(rejection).get().view(id)
     }
 
     pub fn decode(value: &[u8], space: SpaceId) -> Result<(Reason, Record)> {
@@ -94,28 +106,43 @@ impl Space {
         }
         for &seq in &seqs {
             let record = read_record(&core.store, self.id, seq)?;
-            let rejection = Rejection::new(self.id, &record, if seq == first { reason } else { Reason::Ancestor });
-            let (change, mut value) = (record.change.id(), vec![rejection.reason as u8]);
+            let reason = if seq == first || reason == Reason::ParentLost { reason } else { Reason::Ancestor };
+            let (change, mut value) = (record.change.id(), vec![reason as u8]);
             record.encode(&mut value);
             core.store.put_meta(&Table::Refused.key(self.id, &change.0), &value)?;
-            let reason = rejection.view(change).reason;
+            let Refused { reason, .. } = self.refused.add(self.id, &record, reason);
             self.uncommitted.events.push(Event::Refused { space: self.id, object: tree, change, reason });
             self.uncommitted.changed(&record.ty, tree);
-            self.refused.0.insert(change, rejection);
             self.offers.forget(seq);
         }
         self.offers.unblock(tree);
         self.outbox.remove(&mut core.store, self.id, tree, &seqs)
     }
 
-    /// Takes a change that has turned out to be saved off the refused list, with its ancestors there.
+    /// Follows from the cluster's having a change: it is not refused, and the children that lacked it can be saved.
     pub fn pardon(&mut self, core: &mut Core, id: ChangeId) -> Result<()> {
-        if !self.refused.0.contains_key(&id) {
+        self.unlist_saved(core, id)?;
+        let Some(&tree) = self.refused.lost_parents.get(&id) else { return Ok(()) };
+        self.refused.lost_parents.retain(|_, other| *other != tree);
+        let is_orphan =
+            |_: &ChangeId, rejection: &mut Rejection| rejection.tree == tree && rejection.reason == Reason::ParentLost;
+        let orphans = self.refused.changes.extract_if(.., is_orphan);
+        let records = orphans.map(|(id, _)| RefusedList::read(&core.store, self.id, id)).collect::<Result<Vec<_>>>()?;
+        for at in replay_order(records.iter().map(|record| (record.change.id(), &record.change.parents))) {
+            Table::Refused.remove(&mut core.store, self.id, &records[at].change.id().0)?;
+            self.requeue(core, Lane::Lost, &records[at])?;
+        }
+        Ok(())
+    }
+
+    /// Takes a change that has turned out to be saved off the list, with its ancestors there.
+    fn unlist_saved(&mut self, core: &mut Core, id: ChangeId) -> Result<()> {
+        if !self.refused.changes.contains_key(&id) {
             return Ok(());
         }
         let mut saved = vec![id];
         while let Some(change) = saved.pop() {
-            let Some(Rejection { tree, .. }) = self.refused.0.remove(&change) else { continue };
+            let Some(Rejection { tree, .. }) = self.refused.changes.remove(&change) else { continue };
             saved.extend(RefusedList::read(&core.store, self.id, change)?.change.parents.iter());
             Table::Refused.remove(&mut core.store, self.id, &change.0)?;
             self.uncommitted.events.push(Event::Saved { space: self.id, object: tree, change });
@@ -124,23 +151,10 @@ impl Space {
     }
 
     pub fn discard_refused(&mut self, core: &mut Core, id: ChangeId) -> Result<Commit> {
-        let rejection = self.refused.0.get(&id).ok_or(Error::NotFound("refused change"))?;
-        let mut unshared = rejection.large.as_deref().cloned();
-        if let Some(key) = &unshared {
-            let stub = core.store.stub(self.id, &key.ty, key.tree)?.unwrap_or_default();
-            let same = |large: &Option<Box<PayloadKey>>| large.as_deref() == Some(key);
-            if self.held_records(core, &key.ty, &stub)?.iter().any(|r| r.large_payload(self.id).as_ref() == Some(key))
-                || self.outbox.of_tree(key.tree).any(|(_, queued)| same(&queued.large))
-                || self.refused.0.iter().any(|(other, rejection)| *other != id && same(&rejection.large))
-            {
-                unshared = None;
-            }
-        }
-        let (commit, ()) = core.transact(|core| {
-            Table::Refused.remove(&mut core.store, self.id, &id.0)?;
-            Ok(unshared.map_or(Ok(()), |key| core.files.remove(&key))?)
-        })?;
-        self.refused.0.remove(&id);
+        let rejection = self.refused.changes.get(&id).ok_or(Error::NotFound("refused change"))?;
+        let (commit, ()) = core.transact(|core| Table::Refused.remove(&mut core.store, self.id, &id.0))?;
+        self.reclaim.note_payload(rejection.large.as_deref());
+        self.refused.changes.remove(&id);
         self.meter.moved = true;
         Ok(commit)
     }

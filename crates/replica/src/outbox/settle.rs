@@ -192,12 +192,19 @@ impl Space {
         renumbered.iter().for_each(|seq| self.offers.forget(*seq));
         self.outbox.remove(&mut core.store, self.id, stub.id, &renumbered)?;
         for record in &records {
-            let seq = self.outbox.take_seq(if ty.is_members() { Lane::LostMembers } else { Lane::Lost });
-            put_record(&mut core.store, self.id, seq, record)?;
-            self.outbox.insert(seq, ty, Queued::new(self.id, record, 0));
-            self.offers.offer_again(seq);
+            self.requeue(core, if ty.is_members() { Lane::LostMembers } else { Lane::Lost }, record)?;
         }
         self.offers.unblock(stub.id);
+        Ok(())
+    }
+
+    /// Queues a change that has been durable here before, and so can be offered at once.
+    pub(super) fn requeue(&mut self, core: &mut Core, lane: Lane, record: &Record) -> Result<()> {
+        let seq = self.outbox.take_seq(lane);
+        put_record(&mut core.store, self.id, seq, record)?;
+        self.outbox.insert(seq, &record.ty, Queued::new(self.id, record, 0));
+        self.outbox.stale.insert(record.change.tree());
+        self.offers.offer_again(seq);
         Ok(())
     }
 }

@@ -74,11 +74,13 @@ impl Space {
         if self.outbox.changes.len() + edits.len() > Outbox::CAPACITY {
             return Err(Error::TooLarge(format!("at most {} changes can wait to be saved", Outbox::CAPACITY)));
         }
-        let mut batch = Batch::default();
+        let (mut batch, first) = (Batch::default(), self.outbox.next_seq(Lane::Local));
         let (commit, ()) = core.transact(|core| {
             edits.into_iter().try_for_each(|edit| self.add_edit(core, &mut batch, edit, time_ms))?;
             batch.drafts.drain(..).try_for_each(|(draft, ty, tree)| Ok(draft.keep(self.id, &ty, tree).map(drop)?))
         })?;
+        self.unconfirmed.retain(|(earlier, _)| earlier.0 > core.store.synced());
+        self.unconfirmed.push((commit, first));
         batch.placed.into_iter().for_each(Placed::keep);
         for (seq, mut queued) in batch.queued {
             queued.commit = commit.0;
@@ -94,6 +96,21 @@ impl Space {
         }
         self.meter.moved = true;
         Ok((commit, batch.written))
+    }
+
+    /// Takes back the writes that are not durable, because the application has been told that they failed.
+    pub fn withdraw(&mut self, core: &mut Core) -> Result<()> {
+        let failed = self.unconfirmed.drain(..).find(|(commit, _)| commit.0 > core.store.synced());
+        let mut trees = BTreeMap::<_, Vec<_>>::new();
+        for (seq, queued) in failed.into_iter().flat_map(|(_, first)| self.outbox.changes.range(first..)) {
+            trees.entry(queued.tree).or_default().push(*seq);
+            self.reclaim.note_payload(queued.large.as_deref());
+        }
+        for (tree, seqs) in trees {
+            self.uncommitted.changed(&self.outbox.trees[&tree].ty, tree);
+            self.outbox.remove(&mut core.store, self.id, tree, &seqs)?;
+        }
+        Ok(())
     }
 
     fn add_edit(&mut self, core: &mut Core, batch: &mut Batch, edit: Edit, time_ms: u64) -> Result<()> {

@@ -180,6 +180,9 @@ impl Space {
                     self.check_state(core, &ty, state);
                 }
             }
+            ToDevice::Beat { .. } if session.types.values().any(|ty| ty.is_listed && ty.state.is_none()) => {
+                self.fail_session(core, "the first round left out a type");
+            }
             ToDevice::Beat { token, .. } if session.started => {
                 let covered = session.beat.map_or(0, |(covered, _)| covered).max(token.min(session.token));
                 session.beat = Some((covered, core.clock.now));

@@ -257,7 +257,7 @@ impl Space {
             let (_, last) = Fetch::page(first, core.store.summary(self.id, ty).trees);
             (self.survey(core, ty, first, last)?, last)
         } else {
-            (Survey { pending: self.pending_pins(ty).collect(), ..Survey::default() }, Prefix::MAX)
+            (Survey { pending: self.pins.pending(ty).iter().copied().collect(), ..Survey::default() }, Prefix::MAX)
         };
         let Some(filler) = self.filler(ty) else { return Ok(0) };
         filler.sweep = last.0.checked_add(1).map(Prefix);

@@ -43,6 +43,8 @@ pub(crate) struct Denial {
 /// Where the stream is in one type.
 #[derive(Debug, Default)]
 pub(crate) struct Followed {
+    /// Whether the node named the type when the stream began.
+    is_listed: bool,
     /// The node's last state.
     state: Option<TypeState>,
     /// Whether the index had the node's digest at that state.
@@ -209,7 +211,9 @@ impl Space {
     fn start(&mut self, core: &mut Core, listed: Vec<(TypeName, u64)>) {
         let Some(session) = self.session.as_mut().filter(|session| !session.started) else { return };
         (session.started, session.since) = (true, core.clock.now);
-        session.types.extend(listed.into_iter().map(|(ty, _)| (ty, Followed::default())));
+        session
+            .types
+            .extend(listed.into_iter().map(|(ty, _)| (ty, Followed { is_listed: true, ..Followed::default() })));
         let local = core.store.types(self.id).map(|(ty, _)| ty.clone());
         let unlisted: Vec<_> = local.filter(|ty| !session.types.contains_key(ty)).collect();
         self.route.served_by(session.node);
@@ -318,7 +322,7 @@ impl Space {
     /// Asks for heads and content, as far as the node and the inbox allow.
     pub fn fetch(&mut self, core: &mut Core) -> Result<()> {
         let Some(session) = self.session.as_ref().filter(|session| session.started) else { return Ok(()) };
-        if session.covers(0) {
+        if session.covers(0) && !core.store.needs_scrub() {
             self.set_index_complete(core, true)?;
         }
         if self.session.as_ref().is_some_and(|session| core.clock.due(session.fetch_at)) {

@@ -1,0 +1,176 @@
+//! Filling pending trees: how fast, in what order, and at what cost.
+
+use std::time::Duration;
+
+use instep_replica::{Filter, State};
+use instep_sim::{Crash, Link, ms, secs};
+
+use crate::{Depot, FIELD, ROUND_TRIP, ty};
+
+fn link_time(bytes: usize) -> Duration {
+    Duration::from_secs_f64(bytes as f64 * 8.0 / FIELD.bits_per_second as f64)
+}
+
+impl Depot {
+    /// A depot whose crew has the stubs of `count` photos.
+    fn with_photos(seed: u64, count: usize, bytes: usize) -> (Self, Vec<instep_model::TreeId>) {
+        let mut depot = Self::new(seed);
+        let mut photos = depot.publish("photo", count, bytes);
+        photos.sort();
+        depot.world.sync(depot.crew);
+        (depot, photos)
+    }
+
+    fn widen(&mut self) {
+        self.world.select(self.crew, &["order", "photo"]);
+    }
+}
+
+#[test]
+fn widening_fills_the_link_with_few_requests_and_its_estimate_of_the_time_left_holds() {
+    let (mut depot, _) = Depot::with_photos(0, 20_000, 400);
+    let (start, sent) = (depot.world.now(), depot.world.traffic(depot.crew).bytes_up);
+    let mut estimate = Duration::ZERO;
+    let bytes = depot.downloaded(|depot| {
+        depot.widen();
+        depot.world.run_for(secs(2));
+        estimate = secs(2) + depot.world.status(depot.crew).progress.time_left.unwrap();
+        depot.world.sync(depot.crew);
+    });
+    let took = depot.world.now() - start;
+    assert!(bytes < 20_000 * 500 && took < link_time(bytes).mul_f64(1.2), "{bytes} bytes in {took:?}");
+    assert!(estimate.abs_diff(took) < took / 4, "{estimate:?} for {took:?}");
+    assert!(depot.world.traffic(depot.crew).bytes_up - sent < 10_000);
+}
+
+#[test]
+fn a_power_cut_and_a_dead_node_during_widening_cost_little() {
+    let (mut depot, _) = Depot::with_photos(1, 20_000, 1000);
+    let bytes = depot.downloaded(|depot| {
+        depot.widen();
+        depot.world.run_for(ms(2900));
+        depot.world.crash_for(depot.crew, Crash::PowerLoss, ms(100));
+        depot.world.run_for(secs(3));
+        depot.world.crash(depot.home(), Crash::Kill);
+        depot.world.sync(depot.crew);
+    });
+    assert!(bytes < 20_000 * 1090 + (3 << 20), "{bytes} bytes");
+    assert_eq!(depot.world.status(depot.crew).counts.present, 20_000);
+}
+
+#[test]
+fn a_wanted_object_jumps_the_queue() {
+    for (count, bytes) in [(10_000, 1000), (100, 100_000)] {
+        let (mut depot, photos) = Depot::with_photos(2, count, bytes);
+        let (crew, space, last) = (depot.crew, depot.space, photos[count - 1]);
+        depot.widen();
+        depot.world.run_for(ms(500));
+        let state = |world: &instep_sim::World| world.replica(crew).entry(space, last).unwrap().state;
+        assert_eq!(state(&depot.world), State::Pending);
+        depot.world.call(crew, |replica, now| replica.want(space, last, now)).unwrap();
+        depot.world.wait_until("it is here", ms(500), |world| state(world) == State::Present);
+        assert!(depot.world.status(crew).counts.pending > count as u64 / 2);
+    }
+}
+
+#[test]
+fn lists_by_state_agree_with_the_counts_while_content_arrives() {
+    let (mut depot, photos) = Depot::with_photos(3, 3000, 1000);
+    depot.world.create(depot.crew, "order");
+    depot.widen();
+    depot.world.run_for(ms(600));
+    let (replica, counts) = (depot.world.replica(depot.crew), depot.world.status(depot.crew).counts);
+    assert!(counts.present > 1 && counts.pending > 0);
+    let list = |filter: Filter| {
+        let (mut ids, mut after) = (Vec::new(), None);
+        loop {
+            let page = replica.list(depot.space, &filter, after, 70).unwrap();
+            ids.extend(page.items.iter().map(|entry| entry.id));
+            after = page.next;
+            if after.is_none() {
+                return ids;
+            }
+        }
+    };
+    for state in [State::Present, State::Pending, State::Skipped] {
+        assert_eq!(list(Filter { ty: None, state: Some(state) }).len() as u64, counts.of(state));
+    }
+    assert_eq!(list(Filter { ty: Some(ty("photo")), state: None }), photos);
+}
+
+#[test]
+fn without_a_cursor_only_the_missed_changes_are_pulled() {
+    let mut depot = Depot::new(4);
+    let orders = depot.publish("order", 5000, 1000);
+    depot.world.sync(depot.crew);
+    depot.world.isolate(depot.crew);
+    depot.world.call(depot.crew, |replica, now| replica.forget_cursors(now)).unwrap();
+    orders.iter().step_by(10).for_each(|order| _ = depot.world.edit(depot.office, *order));
+    depot.world.run_for(secs(10));
+    let bytes = depot.downloaded(|depot| {
+        depot.come_back();
+        assert!(depot.world.sync(depot.crew) < 10 * ROUND_TRIP);
+    });
+    assert!(bytes < 500 * 250, "{bytes} bytes");
+}
+
+#[test]
+fn a_long_history_that_keeps_growing_arrives_once() {
+    let (mut depot, photos) = Depot::with_photos(5, 1, 10);
+    (0..20_000).for_each(|_| _ = depot.world.edit(depot.office, photos[0]));
+    depot.world.sync(depot.office);
+    depot.world.set_link(depot.crew, Link { bits_per_second: 4_000_000, ..FIELD });
+    let mut changes = 20_000;
+    let bytes = depot.downloaded(|depot| {
+        depot.widen();
+        while depot.world.status(depot.crew).counts.pending > 0 {
+            depot.world.edit(depot.office, photos[0]);
+            depot.world.run_for(ms(5));
+            changes += 1;
+            assert!(changes < 24_000, "the tree does not finish");
+        }
+    });
+    // A change takes about 105 bytes in a pull, and up to 250 in a frame of its own.
+    assert!(bytes < 20_000 * 105 + (changes - 20_000) * 250, "{bytes} bytes for {changes} changes");
+}
+
+#[test]
+fn a_sync_ends_although_something_is_always_pending() {
+    let (mut depot, _) = Depot::with_photos(6, 1, 10);
+    depot.widen();
+    depot.world.sync(depot.crew);
+    let Depot { mut world, crew, office, .. } = depot;
+    let shoot = |world: &mut instep_sim::World, count| {
+        (0..count).for_each(|_| _ = world.try_create(office, "photo", Some(300_000)).unwrap());
+    };
+    shoot(&mut world, 5);
+    world.sync(office);
+    // These are saved three times as fast as the crew can fetch them.
+    world.set_link(office, Link { bits_per_second: 60_000_000, ..Link::LAN });
+    shoot(&mut world, 100);
+    assert!(world.sync(crew) < secs(3));
+    assert!(world.status(crew).counts.pending > 10);
+}
+
+#[test]
+fn a_pinned_object_follows_its_edits_and_unpinning_frees_it() {
+    let (mut depot, photos) = Depot::with_photos(7, 3, 300_000);
+    let Depot { world, crew, office, space } = &mut depot;
+    let (crew, space) = (*crew, *space);
+    for photo in &photos[..2] {
+        world.call(crew, |replica, now| replica.pin(space, *photo, true, now)).unwrap();
+    }
+    let edit = world.edit(*office, photos[0]);
+    world.wait_saved(edit);
+    world.sync(crew);
+    assert!(world.replica(crew).payload(space, photos[0], edit).is_ok());
+    let counts = world.status(crew).counts;
+    assert_eq!((counts.present, counts.pending, counts.skipped), (2, 0, 1));
+
+    world.call(crew, |replica, now| replica.pin(space, photos[1], false, now)).unwrap();
+    world.wait_until("the disk is freed", secs(1), |world| world.disk(crew).used_bytes() < 400_000);
+    world.crash_for(crew, Crash::PowerLoss, ms(1));
+    world.settle();
+    let states = photos.iter().map(|photo| world.replica(crew).entry(space, *photo).unwrap().state);
+    assert_eq!(Vec::from_iter(states), [State::Present, State::Skipped, State::Skipped]);
+}

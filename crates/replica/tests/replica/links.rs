@@ -1,0 +1,107 @@
+//! Choosing, leaving and coming back to nodes.
+
+use std::collections::BTreeMap;
+
+use instep_model::Role;
+use instep_replica::Link;
+use instep_sim::{Crash, Tablet, ms, secs};
+
+use crate::{Depot, ROUND_TRIP};
+
+#[test]
+fn devices_spread_over_the_owners() {
+    let Depot { mut world, space, .. } = Depot::new(0);
+    let crowd: Vec<_> = (0..60).map(|_| world.add_device(space)).collect();
+    let grant = world.grant(&crowd, Some(Role::Reader));
+    world.wait_saved(grant);
+    crowd.iter().for_each(|tablet| world.select(*tablet, &[]));
+    world.settle();
+    let mut served = BTreeMap::<_, usize>::new();
+    for tablet in crowd {
+        let Link::Connected(node) = world.status(tablet).link else { panic!("not connected") };
+        *served.entry(node).or_default() += 1;
+    }
+    assert!(served.len() == 3 && served.values().all(|count| *count >= 10), "{served:?}");
+}
+
+#[test]
+fn the_spaces_of_one_device_share_a_connection() {
+    let Depot { mut world, space, crew, .. } = Depot::new(1);
+    let connections = |world: &instep_sim::World| {
+        world.owners(space).iter().map(|node| world.node(*node).feed_stats().connections).sum::<usize>()
+    };
+    let others = [(); 4].map(|()| Tablet { space: world.create_space(), ..crew });
+    for tablet in others {
+        let grant = world.grant(&[tablet], Some(Role::Writer));
+        world.wait_saved(grant);
+    }
+    for tablet in others {
+        world.select(tablet, &["order"]);
+        world.create(tablet, "order");
+        world.sync(tablet);
+    }
+    assert_eq!(connections(&world), 2, "one for the office, and one for the crew");
+}
+
+#[test]
+fn a_return_takes_the_handshake_and_one_round_trip() {
+    let mut depot = Depot::new(2);
+    let orders = depot.publish("order", 5, 100);
+    depot.publish("photo", 1, 100);
+    depot.world.sync(depot.crew);
+    depot.world.isolate(depot.crew);
+    depot.world.run_for(secs(120));
+    depot.world.edit(depot.office, orders[0]);
+    depot.publish("photo", 5, 100);
+    depot.world.create(depot.crew, "order");
+    let before = depot.world.traffic(depot.crew);
+    depot.come_back();
+    assert!(depot.world.sync(depot.crew) < 3 * ROUND_TRIP + ms(25));
+    let after = depot.world.traffic(depot.crew);
+    assert_eq!((after.comparisons, after.pulls), (before.comparisons, before.pulls));
+}
+
+#[test]
+fn without_being_woken_a_device_is_back_within_the_longest_pause_and_a_dial() {
+    for seed in 0..5 {
+        let Depot { mut world, crew, .. } = Depot::new(seed);
+        world.isolate(crew);
+        world.run_for(secs(300 + seed));
+        assert!(!world.status(crew).in_step);
+        world.heal();
+        assert!(world.sync(crew) < secs(16));
+    }
+}
+
+#[test]
+fn a_reset_moves_the_stream_at_once_and_silence_within_five_seconds() {
+    for (frozen, limit) in [(false, 6 * ROUND_TRIP), (true, secs(5))] {
+        let mut depot = Depot::new(3);
+        let home = depot.home();
+        if frozen {
+            depot.world.set_paused(home, true)
+        } else {
+            depot.world.crash(home, Crash::Kill)
+        }
+        let compared = depot.world.traffic(depot.crew).comparisons;
+        assert!(depot.world.sync(depot.crew) < limit);
+        assert_ne!(depot.home(), home);
+        assert_eq!(depot.world.traffic(depot.crew).comparisons, compared);
+    }
+}
+
+#[test]
+fn an_idle_space_costs_under_100_bytes_a_second_and_no_writes_to_flash() {
+    let mut depot = Depot::new(4);
+    depot.publish("order", 5, 100);
+    depot.world.settle();
+    depot.world.run_for(secs(3));
+    let (before, writes) = (depot.world.traffic(depot.crew), depot.world.disk(depot.crew).writes());
+    for _ in 0..200 {
+        depot.world.run_for(ms(500));
+        assert!(depot.world.status(depot.crew).in_step);
+    }
+    let after = depot.world.traffic(depot.crew);
+    assert!(after.bytes_down + after.bytes_up - before.bytes_down - before.bytes_up < 100 * 100);
+    assert_eq!(depot.world.disk(depot.crew).writes(), writes);
+}

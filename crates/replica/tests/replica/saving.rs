@@ -1,0 +1,136 @@
+//! The outbox against real nodes.
+
+use instep_replica::{SaveState, State};
+use instep_sim::{Link, ms, secs};
+use instep_wire::{Refusal, ToDevice, Verdict};
+
+use crate::{Depot, FIELD, ROUND_TRIP};
+
+impl Depot {
+    /// How long it takes until the crew knows that its `change` is saved.
+    fn save(&mut self, change: instep_model::ChangeId) -> std::time::Duration {
+        let (crew, space) = (self.crew, self.space);
+        self.world.wait_until("the crew hears of the save", secs(60), |world| {
+            world.replica(crew).save_state(space, change).unwrap() == SaveState::Saved
+        })
+    }
+}
+
+#[test]
+fn a_save_takes_one_round_trip_and_a_frozen_node_adds_under_a_second() {
+    let mut depot = Depot::new(0);
+    let first = depot.world.create(depot.crew, "order");
+    assert!(depot.save(first.change) < ROUND_TRIP + ms(25));
+    depot.world.set_paused(depot.home(), true);
+    let second = depot.world.edit(depot.crew, first.object);
+    assert!(depot.save(second) < secs(1));
+    let third = depot.world.edit(depot.crew, first.object);
+    assert!(depot.save(third) < ROUND_TRIP + ms(25));
+    depot.world.settle();
+}
+
+#[test]
+fn a_sign_off_overtakes_the_upload_of_a_photo() {
+    let mut depot = Depot::new(1);
+    depot.world.select(depot.crew, &["order", "photo"]);
+    let photo = depot.world.try_create(depot.crew, "photo", Some(10 << 20)).unwrap();
+    let caption = depot.world.edit(depot.crew, photo.object);
+    depot.world.run_for(secs(1));
+    let sign_off = depot.world.create(depot.crew, "order");
+    assert!(depot.save(sign_off.change) < ms(400));
+    assert!(!depot.world.is_saved(photo.change));
+    let echoed = depot.downloaded(|depot| _ = depot.world.sync(depot.crew));
+    assert!(depot.world.is_saved(caption) && echoed < 100_000);
+    assert!(depot.world.traffic(depot.crew).bytes_up < 11 << 20);
+}
+
+#[test]
+fn a_large_outbox_goes_up_a_thin_link_once() {
+    let mut depot = Depot::new(2);
+    depot.world.set_link(depot.crew, Link { bits_per_second: 500_000, ..FIELD });
+    for _ in 0..2000 {
+        depot.world.try_create(depot.crew, "order", Some(400)).unwrap();
+    }
+    depot.world.sync(depot.crew);
+    let sent = depot.world.traffic(depot.crew).bytes_up;
+    assert!(sent < 2000 * 530 * 5 / 4, "{sent} bytes");
+}
+
+#[test]
+fn a_refused_change_takes_its_descendants_along_and_leaves_the_list_if_it_was_saved_after_all() {
+    let mut depot = Depot::new(3);
+    let (crew, space) = (depot.crew, depot.space);
+    // The node saves the changes, says that it refused them, and holds back the stream that would show otherwise.
+    depot.world.intercept(crew, |message| match message {
+        ToDevice::Verdicts { verdicts, .. } => {
+            verdicts.truncate(1);
+            verdicts[0].1 = Verdict::Refused(Refusal::Invalid);
+        }
+        ToDevice::Feed { channel, .. } => *channel = 0,
+        _ => {}
+    });
+    let first = depot.world.create(crew, "order");
+    let second = depot.world.edit(crew, first.object);
+    depot.world.wait_until("both are refused", secs(1), |world| world.status(crew).refused == 2);
+    let replica = depot.world.replica(crew);
+    assert!(matches!(replica.save_state(space, second), Ok(SaveState::Refused(why)) if why.contains("follows")));
+    assert!(replica.payload(space, first.object, second).is_ok() && replica.entry(space, first.object).is_err());
+
+    depot.world.drop_connections(crew, None);
+    depot.world.settle();
+    assert_eq!(depot.world.status(crew).refused, 0);
+    assert_eq!(depot.world.replica(crew).entry(space, first.object).unwrap().state, State::Present);
+}
+
+#[test]
+fn discarding_a_refused_change_frees_its_payload() {
+    let Depot { mut world, crew, space, .. } = Depot::new(4);
+    world.isolate(crew);
+    let made = world.try_create(crew, "order", Some(500_000)).unwrap();
+    let revocation = world.grant(&[crew], None);
+    world.wait_saved(revocation);
+    world.heal();
+    world.sync(crew);
+    assert_eq!(world.replica(crew).refused(space, None, 10).unwrap().items[0].id, made.change);
+    assert_eq!(world.try_create(crew, "order", None).unwrap_err().code(), "not_permitted");
+    world.call(crew, |replica, _| replica.discard_refused(space, made.change)).unwrap();
+    world.wait_until("the disk is freed", secs(1), |world| world.disk(crew).used_bytes() < 400_000);
+    assert_eq!(world.status(crew).refused, 0);
+}
+
+#[test]
+fn an_unsaved_payload_that_is_damaged_is_listed_as_refused_and_blocks_nothing() {
+    let Depot { mut world, crew, .. } = Depot::new(5);
+    world.isolate(crew);
+    let damaged = world.try_create(crew, "order", Some(50_000)).unwrap();
+    let sound = world.create(crew, "order");
+    world.run_for(ms(100));
+    world.flip_payload_byte(crew, damaged.change);
+    world.heal();
+    world.sync(crew);
+    assert!(world.is_saved(sound.change) && !world.is_saved(damaged.change));
+    assert_eq!(world.status(crew).refused, 1);
+}
+
+#[test]
+fn a_change_whose_parent_the_cluster_lost_is_set_aside_until_the_parent_comes_back() {
+    let mut depot = Depot::new(6);
+    let order = depot.publish("order", 1, 10)[0];
+    let Depot { mut world, crew, office, space } = depot;
+    let backups = world.back_up_cluster();
+    let parent = world.edit(office, order);
+    world.wait_saved(parent);
+    world.sync(crew);
+    world.isolate(crew);
+    let child = world.edit(crew, order);
+    world.select(crew, &[]);
+    world.set_paused(office, true);
+    world.restore_cluster(&backups);
+    world.heal();
+    world.wait_until("the child is set aside", secs(60), |world| world.status(crew).refused == 1);
+    world.sync(crew);
+
+    world.set_paused(office, false);
+    world.wait_until("the child is saved", secs(30), |world| world.heads(office, order).has(&child));
+    assert_eq!(world.replica(crew).refused(space, None, 1).unwrap().items, []);
+}
