@@ -34,8 +34,19 @@ pub(crate) struct App {
     unsynced: Vec<(Commit, ChangeId)>,
     /// The saved changes that each object's heads have covered since the process started.
     pub(crate) seen: BTreeMap<TreeId, BTreeSet<ChangeId>>,
-    /// Open calls of `sync`: how many changes were saved at the call, and whether the selection is still the same.
-    syncs: BTreeMap<SyncToken, (usize, bool)>,
+    /// Calls of `sync` that have not ended.
+    syncs: BTreeMap<SyncToken, SyncCall>,
+    /// How many changes were saved at the latest `sync` that has ended. No crash may take their heads away.
+    pub(crate) synced: usize,
+}
+
+#[derive(Debug)]
+struct SyncCall {
+    /// How many changes were saved at the call.
+    saved: usize,
+    /// The tablet's own durable writes that were not.
+    unsaved: Vec<ChangeId>,
+    same_selection: bool,
 }
 
 impl App {
@@ -78,7 +89,7 @@ impl World {
         let saved_at_join = self.record.saved.len();
         let app = self.apps.entry(tablet).or_insert_with(|| App { saved_at_join, ..App::default() });
         app.selections.push((Some(commit), selection));
-        app.syncs.values_mut().for_each(|(_, same_selection)| *same_selection = false);
+        app.syncs.values_mut().for_each(|call| call.same_selection = false);
         self.check_device_now(tablet);
         Ok(())
     }
@@ -154,8 +165,9 @@ impl World {
     pub(crate) fn start_sync(&mut self, tablet: Tablet) -> Result<SyncToken> {
         let token = self.call(tablet, |replica, now| replica.sync(tablet.space, now))?;
         self.trace(tablet.host, format_args!("SYNC in {:?}: {token:?}", tablet.space));
-        let saved = self.record.saved.len();
-        self.apps.entry(tablet).and_modify(|app| _ = app.syncs.insert(token, (saved, true)));
+        let unsaved = self.record.owed().filter(|(_, change)| change.author == tablet).map(|(id, _)| *id).collect();
+        let call = SyncCall { saved: self.record.saved.len(), unsaved, same_selection: true };
+        self.apps.entry(tablet).and_modify(|app| _ = app.syncs.insert(token, call));
         Ok(token)
     }
 
@@ -218,7 +230,9 @@ impl World {
             let machine = &self.machines[host.0];
             assert!(allowed || machine.corrupted, "{} has the selection {kept:?} after {app:?}", machine.name);
             let selections = Vec::from_iter(kept.map(|selection| (None, selection)));
-            *app = App { selections, saved_at_join: app.saved_at_join, ..App::default() };
+            let App { saved_at_join, synced, .. } = *app;
+            *app = App { selections, saved_at_join, synced, ..App::default() };
+            self.check_has_saved(tablet, synced, false);
             self.check_device_now(tablet);
         }
     }
@@ -239,16 +253,20 @@ impl World {
             Event::Saved { change, .. } => self.note_saved(change, host),
             Event::ContentSynced { space, token } => {
                 let tablet = Tablet { host, space };
-                if let Some(&(saved, true)) = self.apps[&tablet].syncs.get(&token) {
-                    self.check_has_saved(tablet, saved, true);
+                let call = &self.apps[&tablet].syncs[&token];
+                let open = call.unsaved.iter().find(|change| !self.is_decided(**change));
+                assert!(open.is_none(), "a sync on {} ended before its own {open:?} was saved", self.name(host));
+                if call.same_selection {
+                    self.check_has_saved(tablet, call.saved, true);
                 }
             }
             Event::Synced { space, token } | Event::SyncDenied { space, token, .. } => {
                 let tablet = Tablet { host, space };
                 let sync = self.apps.get_mut(&tablet).and_then(|app| app.syncs.remove(&token));
-                let (saved, _) = sync.expect("a sync ends once");
+                let SyncCall { saved, .. } = sync.expect("a sync ends once");
                 if matches!(event, Event::Synced { .. }) {
                     self.check_has_saved(tablet, saved, false);
+                    self.apps.entry(tablet).and_modify(|app| app.synced = app.synced.max(saved));
                 }
             }
             Event::StorageFailed { .. } => {

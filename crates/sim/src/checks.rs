@@ -130,8 +130,7 @@ impl World {
         for tree in expected.chain(seen).filter(|tree| self.is_object_of(tablet, *tree)) {
             assert!(listed.contains(&tree), "{tree:?} is silently missing on {name}");
         }
-        let own = self.record.changes.iter().filter(|(_, change)| change.author == tablet && change.required);
-        for (id, _) in own.filter(|(_, change)| change.saved.is_none() && !corrupted) {
+        for (id, _) in self.record.owed().filter(|(_, change)| change.author == tablet && !corrupted) {
             let state = self.replica(tablet).save_state(tablet.space, *id);
             assert!(!matches!(state, Ok(SaveState::Saved)), "{name} no longer has its unsaved {id:?}");
         }
@@ -245,7 +244,7 @@ impl World {
 
     /// The tablet has the heads, or else the selected content, of the first `count` changes that were saved.
     pub(crate) fn check_has_saved(&self, tablet: Tablet, count: usize, content: bool) {
-        if self.machines[tablet.host.0].corrupted || self.record.cluster_restored {
+        if count == 0 || self.machines[tablet.host.0].corrupted || self.record.cluster_restored {
             return;
         }
         let selection = self.apps[&tablet].selection();
@@ -258,7 +257,11 @@ impl World {
             let covered = self.record.history(*id, heads.unwrap_or_default());
             let is_due = |id: &&ChangeId| self.record.changes[id].saved.is_some_and(|place| place < count);
             let missed = tree.changes.iter().filter(is_due).find(|id| !covered.contains(id));
-            assert!(missed.is_none(), "a sync on {} ended without the saved {missed:?}: {entry:?}", self.name(tablet));
+            assert!(
+                missed.is_none(),
+                "{} lacks {missed:?}, which was saved before a sync that has ended: {entry:?}",
+                self.name(tablet)
+            );
         }
     }
 }

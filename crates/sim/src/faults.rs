@@ -199,7 +199,7 @@ impl World {
         self.disk(host).rewind(backup);
         self.record.excuse(host);
         for tablet in self.tablets_on(host) {
-            self.apps.entry(tablet).and_modify(|app| app.selections.clear());
+            self.apps.entry(tablet).and_modify(|app| (app.selections, app.synced) = Default::default());
         }
         if let Kind::Node { recover: flag, .. } = &mut self.machines[host.0].kind {
             *flag = recover;

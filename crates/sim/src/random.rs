@@ -134,6 +134,9 @@ pub fn run_seed(seed: u64, trace: bool) -> Outcome {
         } else {
             run.work()
         }
+        if run.chance(fault_percent / 2) {
+            run.strike_at_next_save()
+        }
         run.pass_time();
     }
     let mut world = run.world;
@@ -314,6 +317,14 @@ impl Run {
     fn cut_for_a_while(&mut self, directions: Vec<(Host, Host)>) {
         directions.iter().for_each(|&(from, to)| self.world.set_cut(from, to, true));
         self.later(|world| directions.into_iter().for_each(|(from, to)| world.set_cut(from, to, false)));
+    }
+
+    /// The instant after a change is called saved is when the fewest machines know of it, and faults hurt the most.
+    fn strike_at_next_save(&mut self) {
+        let saved = self.world.record.saved.len();
+        if self.world.run_until(ms(150), |world| world.record.saved.len() > saved).is_some() {
+            (0..self.pick(&[1, 2, 3])).for_each(|_| self.strike());
+        }
     }
 
     fn strike(&mut self) {

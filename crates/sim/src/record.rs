@@ -99,6 +99,11 @@ impl Record {
         self.saved[known..].to_vec()
     }
 
+    /// The changes whose authors were told that they are durable, and that are not saved.
+    pub(crate) fn owed(&self) -> impl Iterator<Item = (&ChangeId, &Written)> {
+        self.changes.iter().filter(|(_, change)| change.required && change.saved.is_none())
+    }
+
     pub(crate) fn roles_of(&self, tablet: Tablet) -> &[(ChangeId, Option<Role>)] {
         self.roles.get(&tablet).map_or(&[], Vec::as_slice)
     }

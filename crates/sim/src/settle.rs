@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fmt::Write, time::Duration};
 
-use instep_model::{Digest, Heads, Selection, SetHash, SpaceId, TreeId, TypeName, space_digest};
+use instep_model::{ChangeId, Digest, Heads, Selection, SetHash, SpaceId, TreeId, TypeName, space_digest};
 use instep_replica::{SaveState, State};
 use rand::Rng;
 
@@ -67,15 +67,25 @@ impl World {
         joined.map(|(tablet, _)| *tablet).filter(|tablet| self.record.role(*tablet).is_some()).collect()
     }
 
-    fn undecided_write(&self) -> Option<instep_model::ChangeId> {
-        let mut open = self.record.changes.iter().filter(|(_, change)| change.required && change.saved.is_none());
-        let undecided = open.find(|(id, change)| {
-            let state = self.try_replica(change.author.host).map(|device| device.save_state(change.author.space, **id));
-            let is_lost =
-                self.machines[change.author.host.0].corrupted && !matches!(state, Some(Ok(SaveState::Unsaved)));
-            !is_lost && !matches!(state, Some(Ok(SaveState::Refused(_))))
-        });
-        undecided.map(|(id, _)| *id)
+    fn undecided_write(&self) -> Option<ChangeId> {
+        self.record.owed().map(|(id, _)| *id).find(|id| !self.is_decided(*id))
+    }
+
+    /// Whether a change is saved, or has a reason not to be: a refusal that it deserved, or a harmed disk.
+    pub(crate) fn is_decided(&self, id: ChangeId) -> bool {
+        let change = &self.record.changes[&id];
+        let Tablet { host, space } = change.author;
+        let corrupted = self.machines[host.0].corrupted;
+        match self.try_replica(host).map(|device| device.save_state(space, id)) {
+            _ if change.saved.is_some() => true,
+            Some(Ok(SaveState::Refused(why))) => {
+                let deserved = corrupted || self.record.cluster_restored || !self.record.was_always_allowed(change);
+                assert!(deserved, "{} lists its valid {id:?} as refused: {why}", self.name(host));
+                true
+            }
+            None | Some(Ok(SaveState::Unsaved)) => false,
+            Some(_) => corrupted,
+        }
     }
 
     fn digests_agree(&self) -> bool {
