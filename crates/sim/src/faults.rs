@@ -255,6 +255,7 @@ impl World {
 
     /// Stops a tablet, harms one half of these objects' entries in its store, and starts it again.
     pub fn harm_entries(&mut self, tablet: Tablet, objects: &[TreeId], half: Half, harm: Harm) {
+        self.start(tablet);
         self.call(tablet, |replica, _| replica.flush()).expect("a sound disk");
         self.crash(tablet, Crash::Kill);
         self.note_corruption(tablet.host);

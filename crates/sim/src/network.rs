@@ -58,7 +58,16 @@ struct Pipe {
     /// The flying frames whose ends have not fitted into the socket's buffer yet.
     unreported_bytes: usize,
     busy_until: Now,
+    buffer_full_until: Now,
     delivery_scheduled: bool,
+}
+
+impl Pipe {
+    /// The socket's buffer drains at the link's rate, unless frames are not getting through: then `room` bytes fill it.
+    fn can_take(&self, now: Now, room: usize) -> bool {
+        let stalled = self.flying.front().is_some_and(|(at, _)| *at < now);
+        now >= self.buffer_full_until && (!stalled || self.flying_bytes < room)
+    }
 }
 
 #[derive(Default)]
@@ -111,6 +120,7 @@ impl World {
                 flying_bytes: 0,
                 unreported_bytes: 0,
                 busy_until: self.now,
+                buffer_full_until: self.now,
                 delivery_scheduled: false,
             });
             self.input(host, Input::Connected { conn, peer: self.machines[peer.0].key.id(), dial });
@@ -137,7 +147,7 @@ impl World {
         let path = self.path(from, to);
         let bytes_per_second = path.bits_per_second as f64 / 8.0;
         let room = SOCKET_BUFFER_BYTES + (bytes_per_second * (path.delay + path.jitter).as_secs_f64()) as usize;
-        while self.network.pipes[id.0].flying_bytes < room
+        while self.network.pipes[id.0].can_take(self.now, room)
             && let Some(frame) = self.network.pipes[id.0].waiting.pop_front()
         {
             let delay = path.delay + self.jitter(0..path.jitter.as_micros() as u64 + 1);
@@ -153,7 +163,8 @@ impl World {
             // The socket has taken all of a frame once its end fits into the buffer.
             let taken_at =
                 pipe.busy_until.saturating_sub(Duration::from_secs_f64(SOCKET_BUFFER_BYTES as f64 / bytes_per_second));
-            if len > 0 {
+            pipe.buffer_full_until = taken_at;
+            if len > 0 || taken_at > self.now {
                 pipe.unreported_bytes += len;
                 self.schedule(taken_at, Event::Taken(id, len));
             }
@@ -164,9 +175,10 @@ impl World {
     pub(crate) fn report_taken(&mut self, id: PipeId, bytes: usize) {
         let pipe = &mut self.network.pipes[id.0];
         pipe.unreported_bytes -= bytes;
-        if let (from, Some(conn)) = (pipe.from, pipe.conn) {
+        if let (from, Some(conn), 1..) = (pipe.from, pipe.conn, bytes) {
             self.input(from, Input::Sent(conn, bytes));
         }
+        self.transmit(id);
     }
 
     fn schedule_delivery(&mut self, id: PipeId, earliest: Now) {
