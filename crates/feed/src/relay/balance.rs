@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use instep_model::NodeIndex;
+use instep_model::{NodeIndex, OWNERS};
 use instep_store::Offset;
 use instep_wire::Now;
 use serde::{Deserialize, Serialize};
@@ -79,7 +79,9 @@ impl Balance {
         let (devices, bytes_per_s) = (total(|load| load.devices), total(|load| load.bytes_per_s));
 
         let enlisted = self.helpers.values().filter(|(helper, _)| !matches!(helper, Helper::Resting)).count();
-        let wanted = (bytes_per_s.div_ceil(limit.max(1)).min(devices) as usize).saturating_sub(1 + enlisted);
+        let needed = (bytes_per_s.div_ceil(limit.max(1)).min(devices) as usize).saturating_sub(1);
+        // The other owners have as many devices, and need their share of the candidates.
+        let wanted = needed.min(candidates.len().div_ceil(OWNERS)).saturating_sub(enlisted);
         let invited: Vec<_> = candidates.iter().filter(|node| !self.helpers.contains_key(node)).take(wanted).collect();
         self.helpers.extend(invited.iter().map(|node| (**node, (Helper::Invited, now))));
         let mut moves: Vec<_> = invited.into_iter().map(|node| Move::Invite(*node)).collect();
@@ -122,7 +124,7 @@ mod tests {
         for second in 0..60 {
             let (now, each) = (Duration::from_secs(second), if second < 30 { 4 } else { 0 });
             relays.iter().for_each(|(node, devices)| balance.reported(*node, load(*devices, each), 0, now));
-            for step in balance.plan(load(own, each), 1000, &[3, 4, 5, 6, 7], now) {
+            for step in balance.plan(load(own, each), 1000, &[3, 4, 5, 6, 7, 8, 9, 10, 11], now) {
                 match step {
                     Move::Invite(4) => balance.rest(4, now),
                     Move::Invite(node) => drop(relays.insert(node, 0)),
