@@ -32,7 +32,7 @@ impl Copied {
             let (end, supersedes, created) = (input.varint()?, input.varint()?, input.varint()?);
             let root = if flags & HAS_ROOT != 0 { Some((DeviceId(input.array()?), input.array()?)) } else { None };
             let shape = Shape { root, heads: Heads::decode(input)? };
-            let mut entry = Entry { supersedes, created, ..Entry::new(tree, (0, end), flags & AMBIGUOUS != 0) };
+            let mut entry = Entry { supersedes, created, ..Entry::new(tree, (None, end), flags & AMBIGUOUS != 0) };
             if flags & HAS_CHANGE != 0 {
                 entry.change = Some(Box::new(
                     Change::new(tree, Body::decode(input)?).map_err(|_| Malformed("ill-formed change"))?,

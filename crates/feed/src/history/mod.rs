@@ -50,8 +50,8 @@ enum Form {
 #[derive(Debug)]
 struct Entry {
     tree: TreeId,
-    /// Where the change's record starts, or 0 if it is not known or cannot be read.
-    start: Offset,
+    /// Where the change's record starts in this node's log, if that is known.
+    start: Option<Offset>,
     end: Offset,
     /// Where the tree's previous change and its first change end; 0 in an entry that was rebuilt.
     supersedes: Offset,
@@ -62,7 +62,7 @@ struct Entry {
 }
 
 impl Entry {
-    fn new(tree: TreeId, (start, end): (Offset, Offset), ambiguous: bool) -> Self {
+    fn new(tree: TreeId, (start, end): (Option<Offset>, Offset), ambiguous: bool) -> Self {
         Self { tree, start, end, supersedes: 0, created: 0, ambiguous, details: None, change: None }
     }
 }
@@ -172,7 +172,7 @@ impl History {
             _ => (store.stub(self.space, &self.ty, logged.tree)?, true),
         };
         let (supersedes, created) = before.map_or((0, 0), |before| (before.changed, before.created));
-        let place = (logged.tip.last.unwrap_or_default(), logged.end);
+        let place = (logged.tip.last, logged.end);
         let root = logged.root.as_ref().map(|root| (root.author, root.nonce));
         let entry = Entry { supersedes, created, ..Entry::new(logged.tree, place, ambiguous) };
         self.push(entry, Shape { root, heads: logged.tip.heads.clone() });
@@ -275,8 +275,8 @@ impl History {
     fn load(&mut self, store: &Store, at: usize) {
         let entry = &mut self.entries[at];
         if entry.change.is_none()
-            && entry.start > 0
-            && let Ok(stored) = store.read_change(self.space, &self.ty, entry.tree, entry.start)
+            && let Some(start) = entry.start
+            && let Ok(stored) = store.read_change(self.space, &self.ty, entry.tree, start)
         {
             self.loaded_bytes += loaded_bytes(&stored.change);
             entry.change = Some(Box::new(stored.change));

@@ -67,12 +67,14 @@ impl History {
                 // A damaged change, and all before it, are left for a pull.
                 let changes = store.history(self.space, &self.ty, stub.id, &stub.held).map_while(Result::ok);
                 places.extend(
-                    changes.take_while(|stored| stored.end > content_from).map(|stored| (stored.offset, stored.end)),
+                    changes
+                        .take_while(|stored| stored.end > content_from)
+                        .map(|stored| (Some(stored.offset), stored.end)),
                 );
             }
             for end in [stub.changed, stub.created] {
                 if places.iter().all(|place| place.1 != end) {
-                    places.push((0, end));
+                    places.push((None, end));
                 }
             }
             for place in places.into_iter().filter(|(_, end)| from < *end && *end <= kept_from) {
