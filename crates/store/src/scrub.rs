@@ -19,6 +19,11 @@ const SUSPECT_HISTORIES: usize = 100_000;
 /// After a type of this many trees, the pass stores how far it is, so that restarts do not starve the later types.
 const MARKED_TREES: u64 = 10_000;
 
+/// A node that commits nothing for this many scrub steps flushes its overlay, to give the memory back,
+const IDLE_STEPS: u32 = 32;
+/// if it holds this much.
+const IDLE_OVERLAY_BYTES: usize = 1 << 20;
+
 /// What reads have met.
 #[derive(Debug, Default)]
 pub(crate) struct Suspects {
@@ -40,6 +45,8 @@ pub(crate) struct Scrub {
     pub lost_commit: bool,
     /// Whether a half-written pair has made every type suspect since the slow pass last ran.
     alerted: bool,
+    /// The end of the commits after the last step, and how many steps have found it unmoved.
+    idle: (u64, u32),
 }
 
 impl Scrub {
@@ -134,6 +141,7 @@ impl Store {
     /// Returns whether that ended a pass over the whole store. Call it with nothing uncommitted.
     pub fn scrub(&mut self, trees: usize) -> Result<bool> {
         self.heed_alarm();
+        self.flush_if_idle();
         let urgent = self.scrub.urgent;
         let ended = self.scrub_step(trees.max(1)).and_then(|ended| self.commit().map(|()| ended));
         if ended.is_err() {
@@ -142,6 +150,7 @@ impl Store {
             let again = urgent.into_iter().chain(self.scrub.urgent.take());
             again.filter(|_| self.log.is_none()).for_each(|number| self.suspect_type(number));
         }
+        self.scrub.idle.0 = self.committed();
         match ended {
             // A node's damaged block is for its caller to deal with, and must not stop the pass for good.
             Err(Error::Damaged(_)) if self.log.is_some() => {
@@ -149,6 +158,14 @@ impl Store {
                 Ok(false)
             }
             other => other,
+        }
+    }
+
+    fn flush_if_idle(&mut self) {
+        let (committed, steps) = self.scrub.idle;
+        self.scrub.idle.1 = if committed == self.committed() { steps.saturating_add(1) } else { 0 };
+        if self.log.is_some() && self.scrub.idle.1 == IDLE_STEPS && self.index.load_bytes() >= IDLE_OVERLAY_BYTES {
+            self.index.flush_next();
         }
     }
 

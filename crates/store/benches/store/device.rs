@@ -66,7 +66,8 @@ pub fn run(dir: &Path, count: u64) {
     for _ in 0..3 {
         measure("catch up by prefix", MISSED_UPDATES, || update(&mut store, &mut trees, MISSED_UPDATES, 1));
     }
-    for sorted in [12_000, MISSED_UPDATES] {
+    // A thousand of each type is about what one frame of the feed holds.
+    for sorted in [12_000, 1, 12_000, MISSED_UPDATES] {
         let name = format!("catch up, sorted by {sorted}");
         measure(&name, MISSED_UPDATES, || update(&mut store, &mut trees, MISSED_UPDATES, sorted));
     }

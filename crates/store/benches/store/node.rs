@@ -48,6 +48,7 @@ fn save(store: &mut Store, trees: &mut Trees, count: u64, mut pick: impl FnMut(&
 }
 
 pub fn run(dir: &Path, spaces: u64, count: u64) {
+    let idle_steps = if spaces > 1 { 100 } else { 0 };
     let (mut store, mut trees) = (open(dir), Trees::new(count, spaces));
     measure("save first changes", count, || save(&mut store, &mut trees, count, |_, done| done));
     measure("save later changes", count, || save(&mut store, &mut trees, count, |trees, _| trees.pick()));
@@ -62,6 +63,11 @@ pub fn run(dir: &Path, spaces: u64, count: u64) {
             assert!(!store.changes_after(space, &ty, stub.id, &stub.held, &[], usize::MAX).unwrap().changes.is_empty());
         }
     });
+    // An idle node goes on scrubbing.
+    for _ in 0..idle_steps {
+        store.scrub(100).unwrap();
+        store.run_jobs();
+    }
     store.sync().unwrap();
     let digest = store.space_digest(space);
     drop(store);

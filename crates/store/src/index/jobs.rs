@@ -21,6 +21,8 @@ const COMMIT_BYTES_PER_OVERLAY_BYTE: usize = 3;
 /// Commits are refused once the overlay is this many times its size, and at least `OVERFLOW_BYTES`.
 const OVERFLOW_FACTOR: usize = 6;
 const OVERFLOW_BYTES: usize = 60 << 20;
+/// What a hash in memory counts for. Less than its size, so that very many busy types do not flush all the time.
+const HASH_LOAD_BYTES: usize = 512;
 /// Commits that nobody asks to have synced are synced at this size, which frees their memory.
 const UNSYNCED_BYTES: u64 = 1 << 20;
 
@@ -178,9 +180,12 @@ impl Jobs {
 
 impl Index {
     /// How full the overlay is.
-    fn load_bytes(&self) -> usize {
+    pub fn load_bytes(&self) -> usize {
         let commit_bytes = (self.commits.end() - self.jobs.flushed) as usize + self.draft.bytes.len();
-        self.tables.iter().map(Table::overlay_bytes).sum::<usize>().max(commit_bytes / COMMIT_BYTES_PER_OVERLAY_BYTE)
+        // A flush stores the hashes that are in memory, and frees them.
+        let held_bytes =
+            self.tables.iter().map(Table::overlay_bytes).sum::<usize>() + self.unsettled.len() * HASH_LOAD_BYTES;
+        held_bytes.max(commit_bytes / COMMIT_BYTES_PER_OVERLAY_BYTE)
     }
 
     pub(super) fn is_flush_due(&self, wanted: bool) -> bool {

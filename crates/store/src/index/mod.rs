@@ -35,8 +35,8 @@ use crate::{
 const SETTLE_STUBS: usize = 2048;
 /// provided that they are this many for each hash that it has to store,
 const SETTLE_STUBS_PER_TYPE: usize = 32;
-/// or once this many hashes are in memory.
-const SETTLE_TYPES: usize = 8192;
+/// or so many that working them out again would slow opening.
+const MOST_UNSETTLED_STUBS: usize = 1 << 18;
 const CONTENT_SEGMENT_BYTES: u64 = 256 << 20;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -281,8 +281,8 @@ impl Index {
         }
         self.write_content()?;
         let flush = self.has_writes() && self.is_flush_due(self.uncommitted.must_flush);
-        let types = self.unsettled.len();
-        let due = self.unsettled_stubs >= SETTLE_STUBS.max(SETTLE_STUBS_PER_TYPE * types) || types >= SETTLE_TYPES;
+        let enough = (SETTLE_STUBS_PER_TYPE * self.unsettled.len()).clamp(SETTLE_STUBS, MOST_UNSETTLED_STUBS);
+        let due = self.unsettled_stubs >= enough;
         let settle = self.has_writes() && (flush || due || self.uncommitted.must_settle);
         if settle {
             self.store_catalog();

@@ -152,6 +152,20 @@ fn trees_that_share_a_prefix_are_told_apart() {
 }
 
 #[test]
+fn an_idle_node_writes_its_overlay_out_once() {
+    let disk = SimDisk::new(0);
+    let mut store = node(&disk, 64 << 20);
+    store.put_meta(b"bulk", &vec![0; 2 << 20]).unwrap();
+    store.commit().unwrap();
+    for _ in 0..200 {
+        store.scrub(1).unwrap();
+        store.run_jobs();
+    }
+    let runs: Vec<_> = disk.files().into_iter().filter(|(path, _)| path.contains("/meta-")).collect();
+    assert!(matches!(runs[..], [(_, bytes)] if bytes > 2 << 20), "{runs:?}");
+}
+
+#[test]
 fn a_failed_sync_of_the_log_is_tried_again_in_full() {
     for seed in 0..20 {
         let (disk, root) = (SimDisk::new(seed), root(&ty("order"), 0));
