@@ -149,8 +149,9 @@ pub fn wait_until_synced(space: &Space, before: &Status, timeout: Option<Duratio
     };
     drop(bar);
     let refusals = |number| format!("the cluster refused {}, which `instep refused` lists", count(number, "change"));
-    if after.refused > before.refused {
-        return Err(failure(Code::NotPermitted, refusals(after.refused - before.refused)));
+    let refused = after.refused.saturating_sub(before.refused).max(space.client.link.refusals(after.id));
+    if refused > 0 {
+        return Err(failure(Code::NotPermitted, refusals(refused)));
     }
     if after.refused > 0 {
         note(format_args!("earlier, {}", refusals(after.refused)));

@@ -2,7 +2,7 @@
 
 use std::{
     fs::File,
-    io::{self, BufReader, Read, Seek},
+    io::{self, Read, Seek},
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -19,7 +19,7 @@ use super::{Action, Space, space::parse_timeout};
 use crate::{
     exit::failure,
     link::Request,
-    output::{Format, byte_bar},
+    output::{Format, byte_bar, note},
     transfer::{as_utf8, open_input},
 };
 
@@ -95,8 +95,7 @@ impl Action for Put {
         let mut file = seekable(open_input(&self.file)?, space).with_context(|| format!("cannot read {name}"))?;
         let written = match self.kind.map_or_else(|| guess_kind(&self.file, &mut file), Ok)? {
             Kind::Json => {
-                let mut text = Vec::new();
-                as_utf8(file).take(PATCH_BYTES + 1).read_to_end(&mut text)?;
+                let text = json_text(&file)?;
                 space
                     .client
                     .write(request.header("content-type", "application/json"), text)
@@ -124,15 +123,24 @@ fn seekable(mut input: File, space: &Space) -> io::Result<File> {
 }
 
 fn guess_kind(path: &Path, file: &mut File) -> io::Result<Kind> {
-    let is_json = match path.extension() {
-        Some(extension) => extension.eq_ignore_ascii_case("json"),
-        None => {
-            let text = BufReader::new(as_utf8(&*file).take(PATCH_BYTES));
-            serde_json::from_reader::<_, std::collections::HashMap<String, IgnoredAny>>(text).is_ok()
-        }
-    };
+    if let Some(extension) = path.extension() {
+        return Ok(if extension.eq_ignore_ascii_case("json") { Kind::Json } else { Kind::Bytes });
+    }
+    let text = json_text(&*file)?;
     file.rewind()?;
-    Ok(if is_json { Kind::Json } else { Kind::Bytes })
+    if !text.trim_ascii_start().starts_with(b"{") {
+        return Ok(Kind::Bytes);
+    }
+    let Err(error) = serde_json::from_slice::<IgnoredAny>(&text) else { return Ok(Kind::Json) };
+    note(format_args!("warning: storing opaque bytes, as the input only starts like a JSON object: {error}"));
+    Ok(Kind::Bytes)
+}
+
+/// Reads a patch, or enough of one to show that it is over the limit.
+fn json_text(file: &File) -> io::Result<Vec<u8>> {
+    let mut text = Vec::new();
+    as_utf8(file).take(PATCH_BYTES + 1).read_to_end(&mut text)?;
+    Ok(text)
 }
 
 impl Space {

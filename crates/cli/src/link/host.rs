@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use instep_api::Server;
-use instep_device::{Device, Error};
+use instep_device::{Device, Error, Observer, Options};
 
 use super::{
     POLL,
@@ -29,9 +29,9 @@ pub struct Host {
 
 impl Host {
     /// Opens the device and serves it on `listener`. `role` comes from [`Folder::try_host`].
-    pub fn start(folder: &Folder, role: Lock, listener: TcpListener) -> Result<Self> {
+    pub fn start(folder: &Folder, role: Lock, listener: TcpListener, observer: Observer) -> Result<Self> {
         let dir = folder.path.display();
-        let device = match Device::open(&folder.path) {
+        let device = match Device::open_with(&folder.path, Options { observer: Some(observer), ..Options::default() }) {
             Err(Error::Locked(_)) => bail!("{dir} is held by an app or by `instep verify`; stop that first"),
             device => device.with_context(|| format!("cannot open the device in {dir}"))?,
         };

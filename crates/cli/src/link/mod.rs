@@ -8,6 +8,7 @@ mod folder;
 mod host;
 
 use std::{
+    collections::HashMap,
     net::{Ipv4Addr, SocketAddr, TcpListener},
     path::Path,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
@@ -16,6 +17,7 @@ use std::{
 };
 
 use anyhow::{Result, bail, ensure};
+use instep_device::{Event, SpaceId};
 
 pub use self::client::{Client, Request};
 use self::{
@@ -44,12 +46,14 @@ enum Role {
 pub struct Link {
     folder: Folder,
     role: Mutex<Role>,
+    refusals: Arc<Mutex<HashMap<SpaceId, u64>>>,
 }
 
 impl Link {
     /// Ties the process to the device in `dir`, so that a signal closes it.
     pub fn new(dir: &Path, signal: Meaning) -> Result<Arc<Self>> {
-        let link = Arc::new(Self { folder: Folder::open(dir)?, role: Mutex::new(Role::Client) });
+        let link =
+            Arc::new(Self { folder: Folder::open(dir)?, role: Mutex::new(Role::Client), refusals: Arc::default() });
         let closing = link.clone();
         signals::handle(signal, move || {
             if let Err(error) = closing.close() {
@@ -76,7 +80,7 @@ impl Link {
         {
             let mut role = self.role();
             signals::check()?;
-            *role = Role::Host(Host::start(&self.folder, hosting, listener)?);
+            *role = self.host(hosting, listener)?;
         }
         ready();
         loop {
@@ -92,6 +96,12 @@ impl Link {
     /// Whether `device run` is up, so that syncing goes on after this command.
     pub fn is_run(&self) -> bool {
         self.folder.is_run().unwrap_or(false)
+    }
+
+    /// How many writes the cluster has refused while this process was the host. A device sends its queued writes as
+    /// soon as it opens, so some can be refused before the command has made its first request.
+    pub fn refusals(&self, space: SpaceId) -> u64 {
+        self.refusals.lock().unwrap_or_else(PoisonError::into_inner).get(&space).copied().unwrap_or(0)
     }
 
     /// Closes the device, if this process has it open.
@@ -139,7 +149,7 @@ impl Link {
             return Ok(());
         }
         let Some(hosting) = self.folder.try_host()? else { return Ok(()) };
-        *role = Role::Host(Host::start(&self.folder, hosting, TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?)?);
+        *role = self.host(hosting, TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?)?;
         let link = self.clone();
         thread::spawn(move || {
             while !link.is_run() {
@@ -150,6 +160,16 @@ impl Link {
             }
         });
         Ok(())
+    }
+
+    fn host(&self, hosting: Lock, listener: TcpListener) -> Result<Role> {
+        let refusals = self.refusals.clone();
+        let count_refusals = move |space, event: &Event| {
+            if matches!(event, Event::Refused { .. }) {
+                *refusals.lock().unwrap_or_else(PoisonError::into_inner).entry(space).or_default() += 1;
+            }
+        };
+        Host::start(&self.folder, hosting, listener, Arc::new(count_refusals)).map(Role::Host)
     }
 
     fn role(&self) -> MutexGuard<'_, Role> {

@@ -9,7 +9,7 @@ use crate::everyday::Space;
 
 /// A batch holds up the device's other work while it is stored, so it is kept well under the API's limits.
 const WRITES: usize = 2000;
-const BYTES: usize = 4 << 20;
+const BYTES: usize = 512 << 10;
 
 /// The writes of one import.
 pub struct Batches<'a> {

@@ -3,7 +3,10 @@
 use std::{
     collections::{BTreeSet, HashMap},
     fs::{self, File},
+    panic::resume_unwind,
     path::{Path, PathBuf},
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    thread,
 };
 
 use anyhow::{Context, Result};
@@ -32,7 +35,8 @@ use crate::{
 };
 
 /// Files up to this size travel in batches. Larger ones are streamed, one by one.
-const BATCHED_BYTES: u64 = 2 << 20;
+const BATCHED_BYTES: u64 = 512 << 10;
+const THREADS: usize = 8;
 
 /// A file to import.
 struct Found {
@@ -70,11 +74,7 @@ pub fn import(space: &Space, status: &Status, folder: &Path, ty: Option<&TypeNam
 
     let _tidy = signals::tidy();
     let bar = byte_bar("importing", bytes);
-    let mut batches = Batches::new(space, &bar);
-    let stored = files.iter().try_for_each(|file| {
-        store(space, folder, file, &mut batches, &bar).with_context(|| format!("at {:?}", file.path))
-    });
-    stored.and_then(|()| batches.flush()).context("the import stopped part way; run it again to finish it")?;
+    store_all(space, folder, &files, &bar).context("the import stopped part way; run it again to finish it")?;
 
     let report = json!({"imported": new + changed, "new": new, "changed": changed, "unchanged": unchanged, "left_out": left_out, "bytes": bytes});
     let mut text = format!("imported {}, {}", count(new + changed, "file"), HumanBytes(bytes));
@@ -151,6 +151,24 @@ fn has_bytes_of(space: &Space, content: &Content, path: &Path, size: u64) -> Res
     let read = File::open(path).and_then(|file| on_disk.update_reader(file).map(drop));
     read.with_context(|| format!("cannot read {path:?}"))?;
     Ok(held.finalize() == on_disk.finalize())
+}
+
+/// Stores the files on several threads. Each file that is not inline costs the device an fsync, and these overlap.
+fn store_all(space: &Space, folder: &Path, files: &[Found], bar: &ProgressBar) -> Result<()> {
+    let next = AtomicUsize::new(0);
+    let work = || {
+        let mut batches = Batches::new(space, bar);
+        while let Some(file) = files.get(next.fetch_add(1, Relaxed)) {
+            let stored = store(space, folder, file, &mut batches, bar).with_context(|| format!("at {:?}", file.path));
+            // After a failure the other threads take no more files.
+            stored.inspect_err(|_| next.store(files.len(), Relaxed))?;
+        }
+        batches.flush().map(drop)
+    };
+    thread::scope(|scope| {
+        let threads: Vec<_> = (0..THREADS).map(|_| scope.spawn(work)).collect();
+        threads.into_iter().try_for_each(|thread| thread.join().unwrap_or_else(|panic| resume_unwind(panic)))
+    })
 }
 
 fn store(space: &Space, folder: &Path, file: &Found, batches: &mut Batches, bar: &ProgressBar) -> Result<()> {

@@ -72,7 +72,7 @@ impl Action for Import {
         };
         if self.wait {
             wait_until_synced(space, &status, None)?;
-        } else {
+        } else if report["imported"] != 0 {
             space.note_if_queued();
         }
         format.print(&report, text)

@@ -5,7 +5,7 @@ use std::fs;
 use rustix::process::Signal;
 use serde_json::json;
 
-use crate::fixture::{Cluster, Process, noise_bytes};
+use crate::fixture::{Cluster, Device, Process, noise_bytes};
 
 #[test]
 fn everyday_work_is_the_same_with_and_without_device_run() {
@@ -80,13 +80,9 @@ fn a_revoked_devices_writes_are_refused_listed_and_readable() {
     let device = cluster.device("tablet", "--all");
     device.sync();
     cluster.admin(&format!("revoke {} {}", cluster.space, device.id));
-    let draft = {
-        let library = instep_device::Options { offline: true, ..Default::default() };
-        let library = instep_device::Device::open_with(cluster.path("tablet"), library).unwrap();
-        device.run("ls").fails(1, "held by an app");
-        let space = library.space(device.space.parse().unwrap()).unwrap();
-        space.create("note", instep_device::Content::bytes("draft")).unwrap()
-    };
+    let (app, draft) = write_offline(&cluster, &device);
+    device.run("ls").fails(1, "held by an app");
+    drop(app);
     let _run = device.serve();
     device.run("sync").fails(5, "instep space grant");
     let refused = instep_server::testing::wait_for("the refusal", || {
@@ -96,6 +92,26 @@ fn a_revoked_devices_writes_are_refused_listed_and_readable() {
     assert_eq!(device.run(&format!("get {} --change {}", draft.id, draft.change)).text(), "draft");
     device.run(&format!("refused --discard {}", draft.change)).text();
     assert_eq!(device.run("refused").text(), "");
+}
+
+#[test]
+fn sync_fails_when_queued_writes_are_refused() {
+    let cluster = Cluster::start();
+    let device = cluster.device("tablet", "--all");
+    device.sync();
+    cluster.admin(&format!("grant {} {} --role reader", cluster.space, device.id));
+    drop(write_offline(&cluster, &device));
+    device.run("sync").fails(5, "refused 1 change");
+    assert_eq!(device.sync()["refused"], 1);
+}
+
+/// Queues a write through the library, which keeps the folder until the space is dropped.
+fn write_offline(cluster: &Cluster, device: &Device) -> (instep_device::Space, instep_device::Written) {
+    let offline = instep_device::Options { offline: true, ..Default::default() };
+    let library = instep_device::Device::open_with(cluster.path("tablet"), offline).unwrap();
+    let space = library.space(device.space.parse().unwrap()).unwrap();
+    let written = space.create("note", instep_device::Content::bytes("draft")).unwrap();
+    (space, written)
 }
 
 #[test]
