@@ -6,6 +6,7 @@
 //!
 //! `instep-fleet` runs the nodes and the writes. Each stage of the tablet's life runs in a process of its own, which
 //! ends without closing the device, so that the next one opens it after a crash. Links are not shaped.
+//! The tablet's folder is under `target/tmp`, and the nodes' are in the temporary folder.
 
 mod meters;
 mod stages;
@@ -13,7 +14,7 @@ mod stages;
 use std::{
     env, fs,
     io::{BufRead, BufReader},
-    path::{Path, PathBuf},
+    path::Path,
     process::{Child, Command, Stdio},
     thread,
     time::Duration,
@@ -24,6 +25,7 @@ use instep_device::{Device, Role, SpaceId};
 use instep_net::{Client, ClusterFolder, read_cluster, read_key};
 use instep_server::testing::block_on;
 use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
 
 const AWAY: Duration = Duration::from_secs(60);
 
@@ -38,8 +40,8 @@ fn main() -> Result<()> {
 }
 
 fn run_all(workload: &Path) -> Result<()> {
-    let scratch = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
-    let fleet = Fleet::start(workload, &scratch.path().join("fleet"))?;
+    let scratch = TempDir::new_in(env!("CARGO_TARGET_TMPDIR"))?;
+    let fleet = Fleet::start(workload)?;
     let (tablet, idler) = (scratch.path().join("tablet"), scratch.path().join("idler"));
     fleet.enrol(&[&tablet, &idler])?;
     let now = Duration::ZERO;
@@ -61,17 +63,18 @@ fn run_all(workload: &Path) -> Result<()> {
 /// A fleet run that has begun to play.
 struct Fleet {
     process: Child,
-    scratch: PathBuf,
+    scratch: TempDir,
 }
 
 impl Fleet {
-    fn start(workload: &Path, scratch: &Path) -> Result<Self> {
+    fn start(workload: &Path) -> Result<Self> {
+        let scratch = TempDir::new()?;
         let program = env::current_exe()?.ancestors().nth(2).context("no target folder")?.join("instep-fleet");
         let mut command = Command::new(&program);
-        command.arg("run").arg(workload).arg("--dir").arg(scratch).stderr(Stdio::piped());
+        command.arg("run").arg(workload).arg("--dir").arg(scratch.path()).stderr(Stdio::piped());
         let process =
             command.spawn().with_context(|| format!("cannot run {program:?}: cargo build --release first"))?;
-        let mut fleet = Self { process, scratch: scratch.into() };
+        let mut fleet = Self { process, scratch };
         let said = BufReader::new(fleet.process.stderr.take().context("no pipe")?);
         let mut said = said.lines().map_while(Result::ok).inspect(|line| eprintln!("fleet: {line}"));
         ensure!(said.any(|line| line.starts_with("playing")), "the fleet ended before it played");
