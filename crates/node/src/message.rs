@@ -68,6 +68,8 @@ pub(crate) struct Follow {
     pub boot: BootId,
     /// How far the follower has the shipper's log, in the shipper's last few boots.
     pub cursor: Vec<Position>,
+    /// How far it has the other nodes' logs.
+    pub absorbed: Vec<Position>,
     /// On [`Lane::Moving`]: how far the spaces copied from each source cover the shipper's log.
     pub copied: Vec<(NodeIndex, Position)>,
     /// How much of its log the shipper has said was durable. If it now has less, its disk was rewound.
@@ -86,7 +88,7 @@ pub(crate) struct Pong {
     pub number: u64,
     /// As it was when the `Ping` arrived.
     pub standing: Standing,
-    /// On [`Lane::Copy`]: how far the stream covers each old owner's log.
+    /// On [`Lane::Copy`], and in a cluster of three: how far the stream covers the other owners' logs.
     pub covers: Vec<Position>,
 }
 

@@ -31,8 +31,13 @@ fn lane_of(dial: DialId) -> Option<LaneOf> {
 
 impl Peers {
     pub(super) fn dial(&mut self, shared: &mut Shared) {
+        let put_off = self.put_off(shared);
         let due = self.followers.iter_mut().filter(|(_, it)| it.link.is_none() && it.dial_at <= shared.now);
         for (lane, follower) in due {
+            if put_off == Some(lane.0) {
+                follower.dial_at = shared.now + REDIAL;
+                continue;
+            }
             follower.dial_at = shared.now + DIAL_WAIT;
             let Some(node) = shared.ledger.layout.nodes().find(|node| node.index == lane.0) else { continue };
             // An operator may have corrected an address in the cluster file.
@@ -66,6 +71,7 @@ impl Peers {
             lane,
             boot: shared.boot(),
             cursor: shared.ledger.cursors.get(&(peer, lane)).cloned().unwrap_or_default(),
+            absorbed: self.covers(shared.log.end()).collect(),
             copied: copies
                 .filter_map(|(source, covers)| Some((*source, *covers.iter().find(|upto| upto.node == peer)?)))
                 .collect(),

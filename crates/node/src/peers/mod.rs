@@ -5,6 +5,7 @@
 mod follower;
 mod handshake;
 mod marks;
+mod refill;
 mod shipper;
 
 use std::{
@@ -217,6 +218,7 @@ impl Peers {
         let Some(after) = self.shippers.get(&lane).map(|shipper| shipper.limit(shared)) else { return };
         let covers = match lane.1 {
             Lane::Copy => self.covers(after).chain([shared.position(after)]).collect(),
+            _ if refill::all_share_all(shared) => self.covers(after).collect(),
             _ => Vec::new(),
         };
         let pong = Pong { number, standing: self.standing.clone(), covers };
@@ -242,6 +244,7 @@ impl Peers {
             follower.acknowledge(shared, &mut self.absorbed);
         }
         if std::mem::take(&mut self.absorbed.hole) {
+            self.renounce_inheritance(shared);
             self.recover_afresh(shared);
         }
         let owed = shared.ledger.owed.len();
@@ -267,6 +270,8 @@ impl Peers {
         }
         if lane.1 == Lane::Copy {
             shared.ledger.copied.insert(peer, pong.covers);
+        } else {
+            self.inherit_cursor(shared, peer, &pong.covers);
         }
         if self.read.insert(lane) && self.has_read(peer) {
             self.starting.remove(&peer);

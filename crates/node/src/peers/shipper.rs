@@ -75,7 +75,7 @@ impl Shipper {
             in_flight: VecDeque::new(),
             in_flight_bytes: 0,
             pongs: VecDeque::new(),
-            absorbed: Vec::new(),
+            absorbed: follow.absorbed.clone(),
             copied: copied.collect(),
             paced_until: shared.now,
         };

@@ -179,6 +179,25 @@ fn a_restart_ships_only_what_was_missed() {
 }
 
 #[test]
+fn an_empty_node_of_three_gets_each_change_once_and_what_only_its_second_peer_has() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    cluster.write(0, space, 2000, 1000);
+    cluster.run(seconds(1));
+    cluster.cut(0, 1);
+    cluster.cut(0, 2);
+    cluster.write(1, space, 5, 1000);
+    cluster.wipe(2);
+    cluster.blocked.retain(|(from, to)| *from != 2 && *to != 2);
+    let before = cluster.node_bytes;
+    cluster.start(2);
+    cluster.until("refilled", seconds(3), |it| it.status(2).ready);
+    assert_eq!(cluster.read(2, space), Ok(2005));
+    cluster.run(seconds(1));
+    assert!(cluster.node_bytes - before < 2005 * 1120 * 11 / 10, "{} bytes", cluster.node_bytes - before);
+}
+
+#[test]
 fn a_folder_is_refused_under_another_key() {
     let mut cluster = Cluster::new(3);
     cluster.stop(0);
