@@ -17,7 +17,6 @@ use instep_model::{
 };
 use instep_net::Session;
 use instep_wire::{BatchReader, PayloadKey, ToDevice, ToNode, TreeRef};
-use rayon::prelude::*;
 use tokio::time::Instant;
 use xxhash_rust::xxh3::Xxh3;
 
@@ -58,7 +57,7 @@ impl<'a> Audit<'a> {
     /// Reads a real device that selects `types`.
     pub fn device(&self, device: usize, space: &Space, types: TypeSet) -> Result<()> {
         let plan = &self.stage.plan;
-        (0..plan.types.len()).into_par_iter().try_for_each(|kind| {
+        (0..plan.types.len()).try_for_each(|kind| {
             let due = if types.has(kind) { State::Present } else { State::Skipped };
             let mut query = Query { ty: Some(plan.types[kind].clone()), limit: LIST_PAGE, ..Query::default() };
             let (mut shown, mut misplaced) = (Vec::new(), Vec::new());

@@ -6,8 +6,9 @@ use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 
 use anyhow::Result;
+use bytes::Bytes;
 use foldhash::HashMap;
-use instep_device::{Content, Device, Error, Event, Observer, Options, Space, SyncId, Write};
+use instep_device::{Content, Device, Error, Event, Observer, Options, Space, SyncId, Write, Written};
 use instep_model::{ChangeId, TreeId};
 use tokio::sync::watch;
 
@@ -18,6 +19,10 @@ use crate::plan::objects::random_payload;
 use crate::plan::workload::TypeSet;
 use crate::plan::{Rng, Stream};
 use crate::record::{Broken, Entry, Mark, Time, Wrote};
+
+/// A device that is this many writes behind makes them as one batch, as an app would.
+const SHORTEST_BATCH: usize = 16;
+const LONGEST_BATCH: usize = 1_024;
 
 enum Command {
     Cue(Cue),
@@ -55,7 +60,7 @@ impl Real {
             proven: None,
             forgetful: false,
             unsaved: HashMap::default(),
-            held_up: Vec::new(),
+            due: Vec::new(),
             probes: Vec::new(),
         };
         let thread = std::thread::Builder::new().name(format!("fleet-{index}")).spawn(move || actor.run(&inbox))?;
@@ -107,8 +112,8 @@ struct Actor {
     /// Whether it must lose its cursors before it next connects.
     forgetful: bool,
     unsaved: HashMap<ChangeId, (usize, TreeId)>,
-    /// Writes that fell due while it was dead, and that no other device could make.
-    held_up: Vec<Job>,
+    /// Writes that it has yet to make, being busy or dead.
+    due: Vec<Job>,
     probes: Vec<JoinHandle<()>>,
 }
 
@@ -124,13 +129,19 @@ impl Actor {
         if self.station.starts_early() {
             self.perform(Duties { start: true, sync: Some(Time::ZERO), ..Duties::default() })?;
         }
-        for command in inbox {
-            match command {
+        loop {
+            let waiting = inbox.try_recv().ok();
+            // Writes gather for as long as more of them, or news of saves, are already waiting.
+            let gathers = matches!(waiting, Some(Command::Write(_) | Command::Heard(_, _, Event::Saved { .. })));
+            if !gathers || self.due.len() >= LONGEST_BATCH {
+                self.write_due();
+            }
+            match waiting.map_or_else(|| inbox.recv(), Ok)? {
                 Command::Cue(cue) => {
                     let duties = self.station.take(cue);
                     self.perform(duties)?;
                 }
-                Command::Write(job) => self.write(job),
+                Command::Write(job) => self.due.push(job),
                 Command::Heard(life, at, event) => self.hear(life, at, event),
                 Command::Lend(lend) => drop(self.open.as_ref().map(|(_, space)| lend.send(space.clone()))),
                 Command::Close => break,
@@ -175,7 +186,6 @@ impl Actor {
             if let Some(began) = duties.sync {
                 self.sync = Some((space.start_sync()?, began));
             }
-            std::mem::take(&mut self.held_up).into_iter().for_each(|job| self.write(job));
         }
         Ok(())
     }
@@ -267,43 +277,61 @@ impl Actor {
         }
     }
 
-    fn write(&mut self, job: Job) {
-        let Some((_, space)) = &self.open else { return self.held_up.push(job) };
-        let (stage, device) = (&self.station.stage, self.station.device.index);
-        let bytes = random_payload(stage.plan.workload.types[job.kind].bytes, &mut self.rng);
-        let (payload, length) = (Mark::of(&bytes), bytes.len() as u64);
-        let write = match job.tree {
-            Some(tree) => Write::change(tree, Content::bytes(bytes)),
-            None => Write::create(stage.plan.types[job.kind].clone(), Content::bytes(bytes)),
+    fn write_due(&mut self) {
+        let Some(space) = self.open.as_ref().map(|(_, space)| space.clone()) else { return };
+        let stage = self.station.stage.clone();
+        let draw = |job: Job| (job, random_payload(stage.plan.workload.types[job.kind].bytes, &mut self.rng));
+        let due: Vec<_> = self.due.drain(..).map(draw).collect();
+        let write = |(job, bytes): &(Job, Bytes)| match job.tree {
+            Some(tree) => Write::change(tree, Content::bytes(bytes.clone())),
+            None => Write::create(stage.plan.types[job.kind].clone(), Content::bytes(bytes.clone())),
         };
-        let recorder = stage.recorder.clone();
-        let submitted = space.submit(write, move |durable| match durable {
-            Ok(written) => recorder.note(&Entry::Durable { change: written.change.into() }),
-            Err(Error::Closed) => {}
-            Err(error) => recorder.violation(Broken::WriteFailed, format!("device {device} could not fsync: {error}")),
-        });
-        match submitted {
-            Ok(written) => {
-                self.unsaved.insert(written.change, (job.kind, written.id));
-                stage.recorder.note(&Entry::Wrote(Wrote {
-                    device,
-                    kind: job.kind,
-                    tree: written.id,
-                    change: written.change,
-                    parents: Mark::all(&written.parents),
-                    payload,
-                    bytes: length,
-                    planned: Some(job.planned),
-                    made: stage.recorder.now(),
-                    online: job.online,
-                }));
+        // A batch is all or nothing, so after a failure each write gets its own answer.
+        if due.len() >= SHORTEST_BATCH
+            && let Ok(all) = space.batch(due.iter().map(write))
+        {
+            for ((job, bytes), written) in due.iter().zip(all) {
+                self.record(job, bytes, &written);
+                stage.recorder.note(&Entry::Durable { change: written.change.into() });
             }
-            Err(Error::NotHeld(_) | Error::NotFound(_)) if job.tree.is_some() => drop(self.returned.send(job)),
-            Err(Error::TypeNotSelected(_)) if !self.station.types().has(job.kind) => drop(self.returned.send(job)),
-            Err(error) => {
-                let name = stage.plan.device_name(device);
-                stage.recorder.violation(Broken::WriteFailed, format!("{name} could not write: {error}"));
+            return;
+        }
+        let device = self.station.device.index;
+        for one @ (job, bytes) in &due {
+            let recorder = stage.recorder.clone();
+            let submitted = space.submit(write(one), move |durable| match durable {
+                Ok(written) => recorder.note(&Entry::Durable { change: written.change.into() }),
+                Err(Error::Closed) => {}
+                Err(error) => {
+                    recorder.violation(Broken::WriteFailed, format!("device {device} could not fsync: {error}"))
+                }
+            });
+            match submitted {
+                Ok(written) => self.record(job, bytes, &written),
+                Err(Error::NotHeld(_) | Error::NotFound(_)) if job.tree.is_some() => drop(self.returned.send(*job)),
+                Err(Error::TypeNotSelected(_)) if !self.station.types().has(job.kind) => drop(self.returned.send(*job)),
+                Err(error) => {
+                    let name = stage.plan.device_name(device);
+                    stage.recorder.violation(Broken::WriteFailed, format!("{name} could not write: {error}"));
+                }
             }
         }
+    }
+
+    fn record(&mut self, job: &Job, payload: &[u8], written: &Written) {
+        let recorder = &self.station.stage.recorder;
+        self.unsaved.insert(written.change, (job.kind, written.id));
+        recorder.note(&Entry::Wrote(Wrote {
+            device: job.device,
+            kind: job.kind,
+            tree: written.id,
+            change: written.change,
+            parents: Mark::all(&written.parents),
+            payload: Mark::of(payload),
+            bytes: payload.len() as u64,
+            planned: Some(job.planned),
+            made: recorder.now(),
+            online: job.online,
+        }));
     }
 }
