@@ -10,8 +10,8 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// Why a call failed.
 ///
-/// A write that fails has changed nothing, unless it was the fsync that failed: then it stays readable, and is saved if
-/// the disk recovers before the device stops.
+/// A write that fails has changed nothing, and can be made again. The exception is a crash right after a failed fsync,
+/// which may keep the write.
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
 pub enum Error {

@@ -131,7 +131,7 @@ impl Space {
 
     fn stage<'a>(&self, writes: impl IntoIterator<Item = Write<'a>>) -> Result<Staged> {
         // Staging writes to the folder, which may be another process's once this device has closed.
-        self.driver.read(|_| Ok(()))?;
+        self.driver.ensure_open()?;
         Staged::new(&self.driver.stager, self.id, writes)
     }
 

@@ -3,12 +3,12 @@
 use std::{
     io::Write,
     path::Path,
-    thread,
+    thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use instep_device::{Content, Device, Options, Query, Space, State, TreeId, types};
+use instep_device::{Content, Device, Options, Query, Space, State, TreeId, TypeName, types};
 
 use crate::meters::{Timings, Usage, disk_bytes};
 
@@ -19,6 +19,8 @@ const ADDED_TYPE: &str = "parts_usage";
 const PATIENCE: Duration = Duration::from_secs(600);
 const READ_GAP: Duration = Duration::from_millis(2);
 const WRITE_GAP: Duration = Duration::from_millis(20);
+const SCREEN_GAP: Duration = Duration::from_millis(250);
+const BATCH: usize = 20_000;
 
 pub fn run(stage: &str, folder: &Path) -> Result<()> {
     if stage == "compare" {
@@ -33,6 +35,7 @@ pub fn run(stage: &str, folder: &Path) -> Result<()> {
         "catch-up" | "compare" => catch_up(stage, &busy()?, opened)?,
         "widen" => widen(&device, &busy()?)?,
         "disk" => disk(&busy()?, folder)?,
+        "batch" => batch(&device)?,
         "idle" => idle(&device)?,
         _ => bail!("there is no stage {stage:?}"),
     }
@@ -42,9 +45,13 @@ pub fn run(stage: &str, folder: &Path) -> Result<()> {
 fn join(device: &Device) -> Result<()> {
     let space = device.join(device.space_id(BUSY_SPACE), types(USUAL_TYPES)?)?;
     let usage = Usage::now(&space)?;
-    space.sync(PATIENCE)?;
+    let syncing = in_background(&space, |space| space.sync(PATIENCE));
+    let screen = || Ok((0..50).try_for_each(|_| space.list(&Query { limit: 1, ..Query::default() }).map(drop))?);
+    let screens = Timings::of(SCREEN_GAP, || syncing.is_finished(), screen)?;
+    outcome(syncing)?;
     let status = space.status()?;
     println!("join ({} present, {} skipped): {}", status.present, status.skipped, usage.since(&space)?);
+    println!("  50 calls in a row: {screens}");
     Ok(())
 }
 
@@ -66,12 +73,9 @@ fn catch_up(stage: &str, space: &Space, opened: Instant) -> Result<()> {
     let usage = Usage::now(space)?;
     space.get(any_object(space)?)?;
     println!("open after a crash and read one object: {:.0} ms", opened.elapsed().as_secs_f64() * 1e3);
-    let reads = thread::scope(|scope| {
-        let sync = scope.spawn(|| space.sync(PATIENCE));
-        let reads = time_reads(space, &sample(space)?, || sync.is_finished());
-        sync.join().expect("sync does not panic")?;
-        reads
-    })?;
+    let syncing = in_background(space, |space| space.sync(PATIENCE));
+    let reads = time_reads(space, &sample(space)?, || syncing.is_finished())?;
+    outcome(syncing)?;
     println!("{stage}: {}\n  reads: {reads}", usage.since(space)?);
     Ok(())
 }
@@ -82,15 +86,12 @@ fn widen(device: &Device, space: &Space) -> Result<()> {
     let usage = Usage::now(space)?;
     space.select(types(USUAL_TYPES.iter().chain([&ADDED_TYPE]))?)?;
     let pending = space.status()?.pending;
-    let sync = thread::spawn({
-        let space = space.clone();
-        move || space.sync(PATIENCE)
-    });
+    let sync = in_background(space, |space| space.sync(PATIENCE));
     let (reads, writes) = thread::scope(|scope| {
         let writes = scope.spawn(|| time_writes(&quiet, || sync.is_finished()));
         (time_reads(space, &objects, || sync.is_finished()), writes.join().expect("writes do not panic"))
     });
-    sync.join().expect("sync does not panic")?;
+    outcome(sync)?;
     println!("widen by {pending} objects: {}\n  reads: {}\n  writes: {}", usage.since(space)?, reads?, writes?);
     Ok(())
 }
@@ -123,6 +124,31 @@ fn idle(device: &Device) -> Result<()> {
     ensure!(space.status()?.in_step, "the idle device is not in step");
     println!("idle: {} B/s, both ways, TLS included", (traffic()? - before) / seconds);
     Ok(())
+}
+
+fn batch(device: &Device) -> Result<()> {
+    let space = quiet(device)?;
+    let (note, ty) = (space.create("note", Content::bytes("read me"))?.id, "note".parse::<TypeName>()?);
+    let usage = Usage::now(&space)?;
+    let writing = in_background(&space, move |space| {
+        space.batch((0..BATCH).map(|_| instep_device::Write::create(ty.clone(), Content::bytes(vec![1; 250]))))?;
+        space.sync(PATIENCE)
+    });
+    let reads = time_reads(&space, &[note], || writing.is_finished())?;
+    outcome(writing)?;
+    println!("a batch of {BATCH}, until saved: {}\n  reads: {reads}", usage.since(&space)?);
+    Ok(())
+}
+
+type Background = JoinHandle<instep_device::Result<()>>;
+
+fn in_background(space: &Space, work: impl FnOnce(Space) -> instep_device::Result<()> + Send + 'static) -> Background {
+    let space = space.clone();
+    thread::spawn(move || work(space))
+}
+
+fn outcome(work: Background) -> Result<()> {
+    Ok(work.join().ok().context("a thread panicked")??)
 }
 
 fn quiet(device: &Device) -> Result<Space> {

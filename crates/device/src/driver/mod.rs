@@ -9,9 +9,13 @@ mod links;
 mod waiters;
 
 use std::{
-    io,
+    io, mem,
     panic::{self, AssertUnwindSafe},
-    sync::{Arc, OnceLock, mpsc},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+        mpsc,
+    },
     thread::{self, JoinHandle, ThreadId},
     time::{Duration, Instant},
 };
@@ -35,6 +39,8 @@ use crate::{
 const JOB_THREADS: usize = 8;
 /// How long the thread sleeps when the replica has no timer.
 const IDLE: Duration = Duration::from_secs(3600);
+/// An app that has made no call for this long is taken to be done with a run of calls.
+const CALL_GAP: Duration = Duration::from_micros(50);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Stop {
@@ -56,6 +62,8 @@ struct Shared {
     core: Mutex<Option<Core>>,
     signal: Arc<Signal>,
     opened: Instant,
+    /// How often the app has asked for the lock.
+    calls: AtomicU64,
 }
 
 /// How other threads get the driver's thread to look at the replica, or to stop.
@@ -92,7 +100,7 @@ impl Driver {
         let (stager, events, signal) = (replica.stager(), Arc::new(EventLog::new()), Arc::<Signal>::default());
         let waiters = Waiters::new(options.observer, events.clone());
         let core = Core::new(replica, links, waiters, runtime.handle().clone(), signal.clone());
-        let shared = Arc::new(Shared { core: Mutex::new(Some(core)), signal, opened: Instant::now() });
+        let shared = Arc::new(Shared { core: Mutex::new(Some(core)), signal, opened: Instant::now(), calls: 0.into() });
         let thread = thread::Builder::new().name("instep-device".into()).spawn({
             let shared = shared.clone();
             move || shared.run(runtime, inbox)
@@ -100,8 +108,13 @@ impl Driver {
         Ok(Self { shared, thread_id: thread.thread().id(), thread: Mutex::new(Some(thread)), stager, events })
     }
 
+    pub(crate) fn ensure_open(&self) -> Result<()> {
+        if self.shared.is_running() { Ok(()) } else { Err(Error::Closed) }
+    }
+
     /// Uses the core without giving the replica anything to do.
     pub(crate) fn inspect<T>(&self, look: impl FnOnce(&mut Core, Now) -> Result<T>) -> Result<T> {
+        self.shared.calls.fetch_add(1, Relaxed);
         let mut core = self.shared.core.lock();
         let core = core.as_mut().filter(|_| self.shared.is_running()).ok_or(Error::Closed)?;
         look(core, self.shared.opened.elapsed())
@@ -114,6 +127,7 @@ impl Driver {
 
     /// Changes the core from an app's thread.
     pub(crate) fn update<T>(&self, change: impl FnOnce(&mut Core, Now) -> Result<T>) -> Result<T> {
+        self.shared.calls.fetch_add(1, Relaxed);
         let result = self.shared.update(change);
         self.shared.signal.work.notify_one();
         result
@@ -198,7 +212,10 @@ impl Shared {
 
     async fn serve(&self, mut inbox: Inbox) {
         let mut arrived = Vec::new();
-        while let Ok(next_wake) = self.update(|core, now| Ok(core.step(arrived.drain(..), now))) {
+        while let Ok((began, calls, next_wake)) =
+            self.update(|core, now| Ok((now, self.calls.load(Relaxed), core.step(arrived.drain(..), now))))
+        {
+            self.give_way(calls, self.opened.elapsed() - began);
             let pause = next_wake.map_or(IDLE, |at| at.saturating_sub(self.opened.elapsed()).min(IDLE));
             if pause.is_zero() {
                 // Lets the links that share this thread run between two slices.
@@ -211,6 +228,15 @@ impl Shared {
                 }
             }
             arrived.extend(std::iter::from_fn(|| inbox.try_recv().ok()));
+        }
+    }
+
+    /// If the app has called since the count was `calls`, leaves it the lock while it goes on calling, for at most as
+    /// long as the last slice took. Otherwise a run of calls, such as a screenful of reads, would get one per slice.
+    fn give_way(&self, mut calls: u64, slice: Duration) {
+        let began = Instant::now();
+        while began.elapsed() + CALL_GAP < slice && mem::replace(&mut calls, self.calls.load(Relaxed)) != calls {
+            thread::sleep(CALL_GAP);
         }
     }
 }
