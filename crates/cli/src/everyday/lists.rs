@@ -73,8 +73,7 @@ impl Action for List {
         let mut listing = Listing::new(format, "objects");
         let request = space.get("/objects").query_if("type", self.ty).query_if("state", self.state);
         space.each_page(request.query("limit", PAGE_ITEMS), |page: Entries| {
-            listing.add(&page.objects, |entry| format!("{}  {}  {}", entry.id, entry.state.as_str(), entry.ty))?;
-            Ok(page.next)
+            listing.add(&page.objects, |entry| format!("{}  {}  {}", entry.id, entry.state.as_str(), entry.ty))
         })?;
         listing.finish()
     }
@@ -100,8 +99,7 @@ impl Action for Log {
                 let time = humantime::format_rfc3339_seconds(time);
                 let parents: Vec<_> = change.parents.iter().map(|parent| format!("{parent:.8}")).collect();
                 format!("{id}  {kind:9}  by {author:.8}  {time}  after {}  {} B", parents.join(","), change.size)
-            })?;
-            Ok(page.next)
+            })
         })?;
         listing.finish()
     }
@@ -121,9 +119,7 @@ impl Action for Refused {
         }
         let mut listing = Listing::new(format, "changes");
         space.each_page(space.get("/refused"), |page: Refusals| {
-            listing
-                .add(&page.changes, |change| format!("{}  {}  {}", change.object, change.id, plain(&change.reason)))?;
-            Ok(page.next)
+            listing.add(&page.changes, |change| format!("{}  {}  {}", change.object, change.id, plain(&change.reason)))
         })?;
         listing.finish()
     }

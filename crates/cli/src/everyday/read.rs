@@ -99,7 +99,7 @@ fn find_change(space: &Space, object: TreeId, text: &str) -> Result<ChangeId> {
     let (prefix, mut found) = (text.to_lowercase(), Vec::new());
     space.each_page(space.get(&format!("/objects/{object}/changes")), |page: Changes| {
         found.extend(page.changes.iter().map(|change| change.id).filter(|id| id.to_string().starts_with(&prefix)));
-        Ok(page.next)
+        Ok(())
     })?;
     match found[..] {
         [only] => Ok(only),

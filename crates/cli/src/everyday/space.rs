@@ -1,12 +1,17 @@
 //! Finds the device and the space that a command means, and wraps the requests that several commands make.
 
-use std::{path::PathBuf, time::Duration};
+use std::{
+    panic::resume_unwind,
+    path::{Path, PathBuf},
+    thread,
+    time::Duration,
+};
 
 use anyhow::Result;
 use clap::Args;
 use instep_api::{
     Code,
-    bodies::{Content, Contents, DeviceInfo, Resolved, Status},
+    bodies::{Changes, Content, Contents, DeviceInfo, Entries, Refusals, Resolved, Status},
 };
 use instep_device::{ChangeId, SpaceId, TreeId};
 use serde::de::DeserializeOwned;
@@ -77,7 +82,7 @@ impl Target {
 }
 
 /// Does `work` on the device in `dir`, and then closes it if this process had it open.
-pub fn with_device(dir: &std::path::Path, signal: Meaning, work: impl FnOnce(&Client) -> Result<()>) -> Result<()> {
+pub fn with_device(dir: &Path, signal: Meaning, work: impl FnOnce(&Client) -> Result<()>) -> Result<()> {
     let link = Link::new(dir, signal)?;
     let outcome = work(&Client::new(link.clone()));
     outcome.and(link.close())
@@ -131,23 +136,22 @@ impl Space {
         Ok(resolved.id.parse()?)
     }
 
-    /// Shows `each` every page of a list. It returns the page's `next`.
-    pub fn each_page<P: DeserializeOwned, Id: ToString>(
-        &self,
-        request: Request,
-        mut each: impl FnMut(P) -> Result<Option<Id>>,
-    ) -> Result<()> {
-        let mut page = self.client.call(request.clone())?;
-        while let Some(next) = each(page)? {
-            page = self.client.call(request.clone().query("after", next))?;
+    /// Shows `each` every page of a list, while the next is being fetched.
+    pub fn each_page<P: Page>(&self, first: Request, mut each: impl FnMut(P) -> Result<()>) -> Result<()> {
+        let mut page: P = self.client.call(first.clone())?;
+        while let Some(after) = page.next() {
+            page = thread::scope(|scope| {
+                let next = scope.spawn(|| self.client.call(first.clone().query("after", after)));
+                each(page).and(next.join().unwrap_or_else(|panic| resume_unwind(panic)))
+            })?;
         }
-        Ok(())
+        each(page)
     }
 
     /// Shows `each` the content of the objects of one type.
     pub fn each_content(&self, ty: &str, mut each: impl FnMut(Content) -> Result<()>) -> Result<()> {
         let request = self.get("/contents").query("type", ty);
-        self.each_page(request, |page: Contents| page.objects.into_iter().try_for_each(&mut each).map(|()| page.next))
+        self.each_page(request, |page: Contents| page.objects.into_iter().try_for_each(&mut each))
     }
 
     /// Says what it takes for this command's writes to reach the cluster, if nothing is running that sends them.
@@ -157,6 +161,24 @@ impl Space {
         }
     }
 }
+
+/// Part of one of the API's lists.
+pub trait Page: DeserializeOwned + Send {
+    /// What to pass as `after` for the rest.
+    fn next(&self) -> Option<String>;
+}
+
+macro_rules! pages {
+    ($($page:ty),*) => {$(
+        impl Page for $page {
+            fn next(&self) -> Option<String> {
+                self.next.map(|id| id.to_string())
+            }
+        }
+    )*};
+}
+
+pages!(Changes, Contents, Entries, Refusals);
 
 /// Parses a `--timeout`: seconds, or a number with a unit.
 pub fn parse_timeout(text: &str) -> Result<Duration, String> {
