@@ -3,7 +3,10 @@
 //! Each seed turns on a random subset of the kinds of fault. With all of them always on, the system would spend its time
 //! down, and never reach the states that need one fault several times over.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use instep_disk::SimDisk;
 use instep_model::{Heads, Role, Selection, TreeId};
@@ -43,6 +46,7 @@ enum Fault {
     Reset,
     OneWayCut,
     Partition,
+    Split,
     Isolation,
     Pause,
     StalledDisk,
@@ -64,10 +68,11 @@ enum Fault {
 }
 
 /// Each fault, the percentage of seeds that have it, and its weight among the faults of such a seed.
-const FAULTS: [(Fault, u32, u32); 21] = [
+const FAULTS: [(Fault, u32, u32); 22] = [
     (Fault::Reset, 50, 4),
     (Fault::OneWayCut, 50, 4),
     (Fault::Partition, 50, 4),
+    (Fault::Split, 40, 4),
     (Fault::Isolation, 50, 4),
     (Fault::Pause, 40, 2),
     (Fault::StalledDisk, 40, 3),
@@ -204,7 +209,7 @@ impl Run {
         let link = Link {
             delay: self.up_to(if is_node { &[1, 1, 10] } else { &[1, 10, 60] }),
             jitter: self.up_to(&[0, 2, 20]),
-            bits_per_second: self.pick(if is_node { &[100, 10_000] } else { &[2, 20, 1000] }) * 1_000_000,
+            bits_per_second: self.pick(if is_node { &[5, 100, 10_000] } else { &[2, 20, 1000] }) * 1_000_000,
         };
         let (job_time, new_beat) = (self.up_to(&[1, 5, 50]), ms(self.pick(&[50, 300, 1000])));
         let wall_clock_ms = self.pick(&[0, 1_800_000_000_000, 1_800_086_400_000]);
@@ -327,6 +332,19 @@ impl Run {
         }
     }
 
+    /// Keeps the apps busy while new owners copy, and strikes as the old map is sealed.
+    fn strike_at_seal(&mut self) {
+        for _ in 0..self.pick(&[0, 40]) {
+            self.work();
+            self.world.run_for(ms(5));
+            let mut statuses =
+                self.world.nodes.iter().filter_map(|node| self.world.try_node(*node)).map(|node| node.status());
+            if statuses.any(|status| status.transition.is_some_and(|step| step.sealed)) {
+                return (0..3).for_each(|_| self.strike());
+            }
+        }
+    }
+
     fn strike(&mut self) {
         let Ok(&(fault, _)) = self.faults.choose_weighted(&mut self.world.random, |(_, weight)| *weight) else {
             return;
@@ -349,6 +367,13 @@ impl Run {
             Fault::Partition => self.cut_for_a_while(vec![(host, other), (other, host)]),
             Fault::Isolation => {
                 self.cut_for_a_while(nodes.iter().flat_map(|&node| [(host, node), (node, host)]).collect())
+            }
+            Fault::Split => {
+                let hosts = nodes.into_iter().chain(self.tablets.clone().into_iter().map(|tablet| tablet.host));
+                let (left, right): (Vec<_>, Vec<_>) =
+                    BTreeSet::from_iter(hosts).into_iter().partition(|_| self.chance(50));
+                let across = left.iter().flat_map(|&a| right.iter().flat_map(move |&b| [(a, b), (b, a)]));
+                self.cut_for_a_while(across.collect());
             }
             Fault::Pause => {
                 self.world.set_paused(host, true);
@@ -428,6 +453,7 @@ impl Run {
                 if let Some(new) = self.world.change_map(add, leaver) {
                     self.shape(new);
                 }
+                self.strike_at_seal();
             }
         }
         *self.struck.entry(format!("{fault:?}")).or_default() += 1;

@@ -175,6 +175,38 @@ fn the_old_owners_save_nothing_that_the_new_owners_will_not_get() {
 }
 
 #[test]
+fn the_new_owners_serve_nothing_until_they_have_the_old_logs_up_to_the_seal() {
+    let mut tried = 0;
+    for seed in 0..10 {
+        let (mut world, space, [a, b, c]) = spread_cluster(seed);
+        let (writer, reader) = (world.join(space, &["order"]), world.join(space, &["order"]));
+        world.reach_only(writer, a);
+        world.sync(writer);
+        let d = world.change_map(true, Some(a)).unwrap();
+        world.separate(reader, &[a, b]);
+        // The old quorum of a and b keeps saving, while what it ships to c and d takes ever longer to arrive.
+        [a, b].into_iter().for_each(|node| world.set_link(node, Link::LAN));
+        [c, d].into_iter().for_each(|node| world.set_link(node, link(0.5, 20)));
+        let is_sealed = |world: &World, node| world.node(node).status().transition.is_some_and(|step| step.sealed);
+        let mut last = None;
+        while !is_sealed(&world, c) && !is_sealed(&world, d) {
+            let change = world.try_create(writer, "order", Some(1500)).unwrap().change;
+            world.run_for(ms(15));
+            last = Some(change).filter(|change| world.is_saved(*change)).or(last);
+            assert!(world.now() < secs(20), "the old map is never sealed");
+        }
+        world.separate(a, &[c, d]);
+        world.separate(b, &[c, d]);
+        if last.is_some_and(|last| !world.is_durable_on(last, c) && !world.is_durable_on(last, d)) {
+            assert_eq!(world.try_sync(reader, secs(15)), None);
+            tried += 1;
+        }
+        world.settle();
+    }
+    assert!(tried > 0, "the new owners never lacked a saved change at the seal");
+}
+
+#[test]
 fn a_change_leaves_the_outbox_although_the_stream_never_brings_it_back() {
     let (mut world, space, _) = cluster(Options::small(5));
     let (first, second) = (world.join(space, &["order"]), world.join(space, &["order"]));
