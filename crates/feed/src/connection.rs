@@ -83,6 +83,10 @@ impl Connection {
         self.requests.len()
     }
 
+    pub fn has_request_of(&self, rank: u8) -> bool {
+        self.requests.iter().any(|request| request.rank() == rank)
+    }
+
     pub fn add_request(&mut self, shared: &mut Shared, request: Request) {
         shared.request_bytes += request.bytes();
         let at = self.requests.partition_point(|other| other.rank() <= request.rank());

@@ -183,9 +183,9 @@ impl Feed {
             }
             _ => return Ok(()),
         };
-        // A device with nothing waiting always gets a small request in, so that each makes progress under overload.
+        // One small request of each rank always gets in, so every device makes progress and heads never wait for content.
         let fits = self.shared.request_bytes + request.bytes() <= self.shared.config.request_bytes
-            || (connection.open_requests() == 0 && request.bytes() <= 64 << 10);
+            || (!connection.has_request_of(request.rank()) && request.bytes() <= 64 << 10);
         if fits && connection.open_requests() < OPEN_REQUESTS {
             connection.add_request(&mut self.shared, request);
             return Ok(());

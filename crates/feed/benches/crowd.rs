@@ -1,0 +1,193 @@
+//! What a returning crowd, and then keeping it in step, costs a node's core thread, with no sockets or TLS.
+//!
+//! `cargo bench -p instep-feed --bench crowd`. 500 devices come back within 5 s after a minute of 5,000 changes/s, on
+//! 20 Mbit/s links in simulated time. Each one's last digests are checked against the node's.
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use instep_disk::SimDisk;
+use instep_feed::{Config, Feed, Output, Source, Standing};
+use instep_model::{
+    Body, Change, ClusterMap, DeviceId, Heads, Kind, NodeInfo, Payload, Role, Root, SecretKey, Signature, SpaceId,
+    TreeId, TypeName,
+};
+use instep_store::{Offset, Store, Tip};
+use instep_wire::{BootId, ConnId, Cut, Now, PayloadKey, PayloadPart, Position, ToDevice, ToNode, decode};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+const SPACE: SpaceId = SpaceId([1; 32]);
+const DEVICES: usize = 500;
+const STEP: Duration = Duration::from_millis(2);
+const LINK_BYTES_PER_STEP: usize = 5000;
+
+/// A node that saves at once, and lets everyone in.
+struct Node {
+    store: Store,
+    map: ClusterMap,
+    types: [(TypeName, Vec<TreeId>); 2],
+    rng: StdRng,
+}
+
+impl Node {
+    /// One change in eight is to the selected type, and one in ten starts a tree.
+    fn write(&mut self, feed: &mut Feed, creating: bool) {
+        let rng = &mut self.rng;
+        let (ty, trees) = &mut self.types[usize::from(rng.random_ratio(7, 8))];
+        let author = DeviceId([rng.random_range(0..32); 32]);
+        let root = (creating || rng.random_ratio(1, 10)).then(|| Root {
+            space: SPACE,
+            ty: ty.clone(),
+            author,
+            nonce: rng.random(),
+        });
+        trees.extend(root.as_ref().map(Root::id));
+        let skewed = || trees[(rng.random::<f64>().powf(2.5) * trees.len() as f64) as usize];
+        let tree = root.as_ref().map_or_else(skewed, Root::id);
+        let tip = self.store.stub(SPACE, ty, tree).unwrap().map_or_else(Tip::default, |stub| stub.held);
+        let parents = if root.is_some() { Heads::one(tree.as_change()) } else { tip.heads.clone() };
+        let payload = Payload::Inline(vec![0; rng.random_range(40..400)].into());
+        let body =
+            Body { parents, author, time_ms: 1 << 40, kind: Kind::Opaque, payload, signature: Signature([0; 64]) };
+        let logged =
+            self.store.log_change(SPACE, ty, root.as_ref(), &tip, &Change::new(tree, body).unwrap(), 0).unwrap();
+        self.store.log_sync_job().into_iter().for_each(instep_disk::Job::run);
+        feed.showing(&self.store, &logged);
+        self.store.index_change(&logged).unwrap();
+    }
+
+    fn write_many(&mut self, feed: &mut Feed, changes: usize, creating: bool) {
+        (0..changes).for_each(|_| self.write(feed, creating));
+        self.store.commit().unwrap();
+        self.store.run_jobs();
+    }
+}
+
+impl Source for Node {
+    fn store(&self) -> &Store {
+        &self.store
+    }
+
+    fn map(&self) -> &ClusterMap {
+        &self.map
+    }
+
+    fn barrier(&mut self, _: SpaceId) -> u64 {
+        0
+    }
+
+    fn standing(&mut self, _: SpaceId, _: Option<u64>) -> Standing {
+        Standing::Ready
+    }
+
+    fn role(&mut self, _: SpaceId, _: &DeviceId) -> Option<Role> {
+        Some(Role::Reader)
+    }
+
+    fn frontier(&self, _: SpaceId) -> Offset {
+        self.store.log_end()
+    }
+
+    fn cut(&self, _: SpaceId, offset: Offset) -> Cut {
+        Cut((0..3).map(|node| Position { node, boot: BootId(1), offset }).collect())
+    }
+
+    fn locate(&self, cursor: &Cut) -> Option<Offset> {
+        Some(cursor.position(0)?.offset)
+    }
+
+    fn payload_part(&mut self, _: &PayloadKey, _: PayloadPart) -> Option<Bytes> {
+        None
+    }
+}
+
+#[derive(Default, Clone)]
+struct Device {
+    on_link: usize,
+    bytes: usize,
+    in_step_at: Option<Now>,
+    digests: [instep_model::Digest; 2],
+}
+
+/// Runs one step, and gives the time that the feed took.
+fn step(node: &mut Node, feed: &mut Feed, devices: &mut [Device], now: Now) -> Duration {
+    let began = Instant::now();
+    feed.tick(node, now);
+    for (conn, device) in (0..).map(ConnId).zip(devices.iter_mut()).filter(|(_, device)| device.on_link > 0) {
+        let bytes = device.on_link.min(LINK_BYTES_PER_STEP);
+        device.on_link -= bytes;
+        feed.heard(conn, now);
+        feed.sent(conn, bytes);
+    }
+    let mut busy = began.elapsed();
+    loop {
+        let began = Instant::now();
+        let output = feed.poll(node, now);
+        busy += began.elapsed();
+        let Some(Output::Send(conn, frame)) = output else { return busy };
+        let device = &mut devices[conn.0 as usize];
+        (device.on_link, device.bytes) = (device.on_link + frame.len(), device.bytes + frame.len());
+        match decode(&frame) {
+            Ok(ToDevice::Beat { .. }) => device.in_step_at = device.in_step_at.or(Some(now)),
+            Ok(ToDevice::Feed { ty, state: Some(state), .. }) if !ty.is_members() => {
+                device.digests[usize::from(ty != node.types[0].0)] = state.digest
+            }
+            _ => {}
+        }
+    }
+}
+
+fn main() {
+    let admin = SecretKey::from_seed([0; 32]);
+    let info = |index| NodeInfo {
+        index,
+        id: DeviceId([index as u8; 32]),
+        address: format!("node:{index}"),
+        zone: String::new(),
+    };
+    let node = &mut Node {
+        store: Store::open(SimDisk::new(0).shared(), instep_store::Config::node(0)).unwrap(),
+        map: ClusterMap::new(&admin, (0..3).map(info).collect()).unwrap(),
+        types: ["order", "log"].map(|name| (TypeName::new(name).unwrap(), Vec::new())),
+        rng: StdRng::seed_from_u64(1),
+    };
+    let feed = &mut Feed::new(Config::default());
+    (0..200).for_each(|_| node.write_many(feed, 5000, true));
+    let cursors: Vec<_> =
+        node.types.iter().map(|(ty, _)| (ty.clone(), node.cut(SPACE, node.store.log_end()))).collect();
+    (0..60).for_each(|_| node.write_many(feed, 5000, false));
+
+    let mut devices = vec![Device::default(); DEVICES];
+    let (mut busy, mut longest, mut bytes) = ([Duration::ZERO; 2], Duration::ZERO, 0);
+    for tick in 0..14_000 {
+        let now = STEP * tick;
+        if let Some(conn) =
+            (tick % 5 == 0).then_some(ConnId(u64::from(tick) / 5)).filter(|conn| conn.0 < DEVICES as u64)
+        {
+            let selection = [node.types[0].0.clone()].into_iter().collect();
+            feed.open(conn, DeviceId::default(), now);
+            feed.handle(
+                node,
+                conn,
+                ToNode::Subscribe { channel: 1, space: SPACE, selection, beat_ms: 1000, cursors: cursors.clone() },
+                now,
+            );
+        }
+        node.write_many(feed, if tick < 13_000 { 10 } else { 0 }, false);
+        let took = step(node, feed, &mut devices, now);
+        longest = longest.max(took);
+        match tick {
+            ..8000 => busy[0] += took,
+            8000..13_000 => busy[1] += took,
+            _ => {}
+        }
+        if tick == 8000 {
+            bytes = devices[0].bytes;
+        }
+    }
+    let digests = node.types.each_ref().map(|(ty, _)| node.store.digest(SPACE, ty));
+    assert!(devices.iter().all(|device| device.digests == digests && device.in_step_at < Some(STEP * 8000)));
+    println!("first device: in step after {:.2?}, {bytes} bytes in 16 s", devices[0].in_step_at.unwrap());
+    println!("the crowd's 16 s: {:.2?} of the core thread; longest step {longest:.2?}", busy[0]);
+    println!("10 s in step: {:.2?} of the core thread", busy[1]);
+}
