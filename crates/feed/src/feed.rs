@@ -103,7 +103,7 @@ impl Feed {
     pub fn showing(&mut self, store: &Store, logged: &Logged) {
         if let Some(mirror) = self.mirrors.spaces.get_mut(&logged.space) {
             mirror.obsolete = true;
-        } else if self.shared.spaces.record(store, logged) {
+        } else if self.shared.spaces.record(store, logged, self.now) {
             self.flush_by(Now::ZERO);
         }
     }

@@ -304,7 +304,7 @@ impl Session {
             // The digest will differ, and the device will compare.
             track.cursor = history.changed;
         }
-        let piece = history.piece(turn.origin.node.store(), track.cursor, detail, max_bytes);
+        let piece = history.piece(turn.origin.node.store(), track.cursor, detail, max_bytes, self.behind);
         track.stated = piece.behind == 0;
         track.cursor = if track.stated { history.changed } else { piece.end };
         let (state, offset) = track.stated.then(|| turn.origin.state(self.space, &history.ty)).unzip();

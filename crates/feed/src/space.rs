@@ -10,6 +10,8 @@ use crate::history::History;
 
 /// How long a space's history is kept up after its last device has left, for when they return.
 const LINGER: Duration = Duration::from_secs(20 * 60);
+/// A type with this many trees takes too long to scan when a device comes, so a change to it starts its space's history.
+const LARGE_TYPE_TREES: u64 = 100_000;
 
 /// The place of the membership type in [`Space::types`].
 pub(crate) const MEMBERS: usize = 0;
@@ -95,7 +97,11 @@ impl Spaces {
     }
 
     /// Adds a change to its type's history, and says whether anyone may be following it.
-    pub fn record(&mut self, store: &Store, logged: &Logged) -> bool {
+    pub fn record(&mut self, store: &Store, logged: &Logged, now: Now) -> bool {
+        if !self.spaces.contains_key(&logged.space) && store.summary(logged.space, &logged.ty).trees >= LARGE_TYPE_TREES
+        {
+            self.follow(store, logged.space, now);
+        }
         let Some(space) = self.spaces.get_mut(&logged.space) else { return false };
         space.version += 1;
         let history = space.history(store, &logged.ty);
@@ -110,6 +116,7 @@ impl Spaces {
     pub fn tidy(&mut self, budget_bytes: usize, now: Now) {
         self.spaces.retain(|_, space| now < space.followed_at + LINGER);
         let mut histories: Vec<_> = self.spaces.values_mut().flat_map(|space| &mut space.types).collect();
+        histories.iter_mut().for_each(|history| history.sweep());
         self.memory_bytes = histories.iter().map(|history| history.memory_bytes()).sum();
         while self.memory_bytes > budget_bytes {
             let Some(largest) = histories.iter_mut().max_by_key(|history| history.memory_bytes()) else { break };

@@ -63,13 +63,10 @@ pub struct BatchWriter {
 }
 
 impl BatchWriter {
-    /// A writer that expects about `bytes`.
-    pub fn with_capacity(bytes: usize) -> Self {
-        Self {
-            items: Vec::with_capacity(bytes + bytes / 8),
-            stubs: Vec::with_capacity(bytes + STUB_BYTES),
-            ..Self::default()
-        }
+    /// A writer that expects about so many bare `stubs`, and `item_bytes` of all else.
+    pub fn with_capacity(stubs: usize, item_bytes: usize) -> Self {
+        let items = Vec::with_capacity(item_bytes + item_bytes / 8);
+        Self { items, stubs: Vec::with_capacity(stubs * STUB_BYTES), ..Self::default() }
     }
 
     /// About how many bytes the batch has so far.
@@ -133,6 +130,14 @@ impl BatchWriter {
             change.parents.encode(&mut self.items);
         }
         self.items[start] = flags | self.put_tail(change, heads);
+    }
+
+    /// Puts the bare stubs, of which no two are for one tree, in order of id. A device applies them faster so.
+    pub fn sort_stubs(&mut self) {
+        self.stubs
+            .as_chunks_mut::<STUB_BYTES>()
+            .0
+            .sort_unstable_by_key(|stub| stub.first_chunk().copied().map(u64::from_be_bytes));
     }
 
     /// The encoded batch. An empty one has no bytes.

@@ -6,14 +6,16 @@
 
 mod copying;
 mod rebuilding;
+mod shared;
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, ops::Range};
 
 use bytes::Bytes;
 pub(crate) use copying::Copied;
 use instep_model::{Change, ChangeId, DeviceId, Heads, Nonce, Payload, Prefix, SpaceId, TreeId, TypeName};
 use instep_store::{Found, Logged, Offset, Result, Store};
 use instep_wire::{BatchWriter, TreeRef};
+use shared::SharedRuns;
 
 /// The memory for one entry, with an allowance for spare capacity and details.
 const ENTRY_BYTES: usize = 160;
@@ -21,7 +23,7 @@ const ENTRY_BYTES: usize = 160;
 const CHANGE_BYTES: usize = 320;
 
 /// What a reader wants of each entry.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Detail {
     Heads,
     Content,
@@ -116,6 +118,7 @@ pub(crate) struct History {
     slots: VecDeque<Slot>,
     entries: VecDeque<Entry>,
     loaded_bytes: usize,
+    runs: SharedRuns,
     /// The last piece that reached the end, with its cursor. Devices in step all want it.
     newest: Option<(Offset, Detail, Piece)>,
 }
@@ -135,17 +138,32 @@ impl History {
             slots: VecDeque::new(),
             entries: VecDeque::new(),
             loaded_bytes: 0,
+            runs: SharedRuns::default(),
             newest: None,
         }
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.entries.len() * ENTRY_BYTES + self.loaded_bytes
+        self.entries.len() * ENTRY_BYTES + self.loaded_bytes + self.runs.bytes
+    }
+
+    /// Called every second or so.
+    pub fn sweep(&mut self) {
+        self.runs.sweep();
     }
 
     /// The place of the first entry after `cursor`.
     fn after(&self, cursor: Offset) -> usize {
-        self.entries.partition_point(|entry| entry.end <= cursor)
+        // Most cursors are near the end, so the search starts there and touches little memory.
+        let (mut low, mut high, mut stride) = (self.entries.len(), self.entries.len(), 16);
+        while low > 0 && self.entries[low - 1].end > cursor {
+            (low, high, stride) = (low.saturating_sub(stride), low - 1, stride * 8);
+        }
+        while low < high {
+            let middle = low.midpoint(high);
+            if self.entries[middle].end <= cursor { low = middle + 1 } else { high = middle }
+        }
+        low
     }
 
     pub fn entries_after(&self, cursor: Offset) -> usize {
@@ -183,11 +201,13 @@ impl History {
         if let Some(at) = self.ending_at(entry.supersedes).filter(|_| entry.supersedes != entry.created) {
             self.slots[at].form = Form::Superseded;
             self.entries[at].details = None;
+            self.runs.changed(at);
         }
-        if let Some(first) = self.ending_at(entry.created).and_then(|at| self.entries[at].details.as_mut())
-            && !shape.heads.is_empty()
+        if let Some(at) = self.ending_at(entry.created).filter(|_| !shape.heads.is_empty())
+            && let Some(first) = &mut self.entries[at].details
         {
             first.heads = shape.heads.clone();
+            self.runs.changed(at);
         }
         (self.changed, self.newest) = (entry.end, None);
         let (slot, entry) = shape.fit(entry);
@@ -202,14 +222,16 @@ impl History {
             self.from = entry.end;
         }
         self.content_from = self.content_from.max(self.from);
-        self.newest = None;
+        (self.newest, self.runs) = Default::default();
     }
 
-    /// Frees about an eighth of the memory: loaded changes first, since they are cheap to read again.
+    /// Frees about an eighth of the memory: first what is cheap to make or read again.
     pub fn shrink(&mut self) {
         let goal = self.memory_bytes() - self.memory_bytes().div_ceil(8);
-        if self.loaded_bytes > self.memory_bytes() / 4 {
-            let entry_bytes = self.entries.len() * ENTRY_BYTES;
+        if self.runs.bytes > self.memory_bytes() / 3 {
+            self.runs = SharedRuns::default();
+        } else if self.loaded_bytes > self.memory_bytes() / 4 {
+            let entry_bytes = self.memory_bytes() - self.loaded_bytes;
             for entry in &mut self.entries {
                 self.loaded_bytes -= entry.change.take().as_deref().map_or(0, loaded_bytes);
                 if entry_bytes + self.loaded_bytes <= goal {
@@ -225,16 +247,33 @@ impl History {
         }
     }
 
-    /// Encodes about `max_bytes` of what follows `cursor`.
-    pub fn piece(&mut self, store: &Store, cursor: Offset, detail: Detail, max_bytes: usize) -> Piece {
+    /// Encodes about `max_bytes` of what follows `cursor`. A reader that is `catching_up` shares pieces with others.
+    pub fn piece(
+        &mut self,
+        store: &Store,
+        cursor: Offset,
+        detail: Detail,
+        max_bytes: usize,
+        catching_up: bool,
+    ) -> Piece {
         if let Some((_, _, piece)) = self.newest.as_ref().filter(|newest| (newest.0, newest.1) == (cursor, detail)) {
             return piece.clone();
         }
         let first = self.after(cursor);
-        let (batch, at) = match detail {
-            Detail::Heads => self.batch(store, first, usize::MAX, max_bytes),
-            Detail::Content => self.batch(store, first, self.after(self.content_from), max_bytes),
-            Detail::Copy => self.copy_out(store, cursor, first, max_bytes),
+        let block_end = (first + 1).next_multiple_of(detail.block_entries());
+        let (batch, at) = if detail == Detail::Copy {
+            self.copy_out(store, cursor, first, max_bytes)
+        } else if !catching_up || block_end >= self.slots.len() {
+            let (batch, at) = self.batch(store, first..self.slots.len(), detail, max_bytes);
+            (batch.finish(), at)
+        } else if let Some(run) = self.runs.get(detail, first) {
+            run
+        } else {
+            let (mut batch, at) = self.batch(store, first..block_end, detail, max_bytes);
+            batch.sort_stubs();
+            let run = (batch.finish(), at);
+            self.runs.insert(detail, first, run.clone());
+            run
         };
         let end = if at > first { self.entries[at - 1].end } else { cursor };
         let piece = Piece { batch, end, behind: self.slots.len() - at };
@@ -244,16 +283,20 @@ impl History {
         piece
     }
 
-    /// A batch of the entries from `at` on, with the changes of those from `content_at` on, and where it stopped.
-    fn batch(&mut self, store: &Store, mut at: usize, content_at: usize, max_bytes: usize) -> (Bytes, usize) {
-        let mut batch = BatchWriter::with_capacity(max_bytes.min((self.slots.len() - at) * 512));
-        while at < self.slots.len() && batch.len() < max_bytes {
+    /// A batch of the entries at the first of these `places`, and where it stopped.
+    fn batch(&mut self, store: &Store, places: Range<usize>, detail: Detail, max_bytes: usize) -> (BatchWriter, usize) {
+        let content_at = if detail == Detail::Content { self.after(self.content_from) } else { usize::MAX };
+        let (stubs, item_bytes) = if detail == Detail::Content { (0, 512) } else { (places.len(), 8) };
+        let mut batch =
+            BatchWriter::with_capacity(stubs.min(max_bytes / 40 + 1), max_bytes.min(places.len() * item_bytes));
+        let mut at = places.start;
+        while at < places.end && batch.len() < max_bytes {
             if at < content_at || !self.put_change(store, at, &mut batch) {
                 self.put_heads(at, &mut batch);
             }
             at += 1;
         }
-        (batch.finish(), at)
+        (batch, at)
     }
 
     #[inline]
