@@ -81,6 +81,9 @@ impl DeviceCommand {
 
 fn run(dir: &Path, http: &str) -> Result<()> {
     let link = Link::new(dir, Meaning::Stop)?;
+    if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
+        tracing::warn!(%error, "cannot raise the limit on open files, which bounds the API's connections");
+    }
     let listener = match http.trim_start_matches(':').parse::<u16>() {
         Ok(port) => TcpListener::bind(("127.0.0.1", port)),
         Err(_) => TcpListener::bind(http),

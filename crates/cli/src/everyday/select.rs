@@ -45,6 +45,9 @@ impl Action for Select {
     const JOINS: bool = true;
 
     fn run(self, space: &Space, format: Format) -> Result<()> {
+        if let Some(name) = self.types.iter().chain(&self.add).find(|name| name.contains(',')) {
+            note(format_args!("warning: {name:?} is taken as one type; put spaces between types"));
+        }
         let is_edit = !(self.add.is_empty() && self.remove.is_empty());
         let start = match () {
             () if self.all => Types::All(AllTypes::All),

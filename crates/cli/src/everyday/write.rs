@@ -92,7 +92,8 @@ impl Action for Put {
         };
         let request = self.waiting.request(request.query_if("type", self.ty).query_if("parents", self.parents));
         let name = self.file.display();
-        let mut file = seekable(open_input(&self.file)?, space).with_context(|| format!("cannot read {name}"))?;
+        let mut file = seekable(open_input(&self.file)?, space)
+            .with_context(|| format!("cannot copy {name} into the device's folder"))?;
         let written = match self.kind.map_or_else(|| guess_kind(&self.file, &mut file), Ok)? {
             Kind::Json => {
                 let text = json_text(&file)?;

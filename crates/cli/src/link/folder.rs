@@ -74,17 +74,17 @@ impl Folder {
         Ok(self.try_lock("write.lock", File::try_lock)?.is_none())
     }
 
-    /// Tells clients the host's address, until the lock is dropped.
+    /// Tells clients the host's address, until the lock is dropped. The file is overwritten in place, at a fixed
+    /// width, so that a device whose disk is full can still be read and narrowed.
     pub fn announce(&self, address: SocketAddr) -> Result<Lock> {
-        let draft = self.locks.join("address.new");
+        let path = self.locks.join("address");
         let announce = || {
-            let mut file = File::create(&draft)?;
+            let mut file = open_to_write(&path)?;
+            file.write_all(format!("{:79}\n", address.to_string()).as_bytes())?;
             file.lock()?;
-            writeln!(file, "{address}")?;
-            fs::rename(&draft, self.locks.join("address"))?;
             io::Result::Ok(Lock(file))
         };
-        announce().with_context(|| format!("cannot write {}", draft.display()))
+        announce().with_context(|| format!("cannot write {}", path.display()))
     }
 
     /// The address of the host, if there is one. The token never goes to an address that a dead host left behind.
@@ -103,7 +103,7 @@ impl Folder {
     fn try_lock(&self, name: &str, lock: fn(&File) -> Result<(), TryLockError>) -> Result<Option<Lock>> {
         let path = self.locks.join(name);
         let attempt = || {
-            let file = OpenOptions::new().create(true).truncate(false).write(true).open(&path)?;
+            let file = open_to_write(&path)?;
             match lock(&file) {
                 Ok(()) => Ok(Some(Lock(file))),
                 Err(TryLockError::WouldBlock) => Ok(None),
@@ -112,4 +112,8 @@ impl Folder {
         };
         attempt().with_context(|| format!("cannot lock {}", path.display()))
     }
+}
+
+fn open_to_write(path: &Path) -> io::Result<File> {
+    OpenOptions::new().create(true).truncate(false).write(true).open(path)
 }

@@ -5,6 +5,7 @@ use std::{
     fs,
     io::{BufRead, BufReader, Read},
     net::TcpListener,
+    os::unix::fs::MetadataExt,
     process::Stdio,
     thread,
 };
@@ -91,6 +92,19 @@ fn the_token_is_not_sent_to_a_dead_hosts_address() {
     let proxy = format!("http://{}", stranger.local_addr().unwrap());
     assert!(device.command("ls").env("HTTP_PROXY", &proxy).env("ALL_PROXY", &proxy).output().unwrap().status.success());
     assert!(stranger.accept().is_err());
+}
+
+#[test]
+fn serving_needs_no_new_file_so_it_works_on_a_full_disk() {
+    let cluster = Cluster::offline();
+    let device = cluster.device("tablet", "--all");
+    let files = || {
+        let entries = fs::read_dir(cluster.path("tablet/api")).unwrap().map(|entry| entry.unwrap().metadata().unwrap());
+        entries.map(|about| (about.ino(), about.len())).collect::<BTreeSet<_>>()
+    };
+    let before = files();
+    device.run("ls").text();
+    assert_eq!(files(), before);
 }
 
 #[test]
