@@ -69,6 +69,10 @@ impl Folder {
         if layout != config.layout {
             return Err(Error::Format(format!("it holds the store of a {layout:?}").to_lowercase()));
         }
+        // The last process may have died before the names here were durable.
+        if stored.is_some() {
+            disk.sync_dir("store")?;
+        }
         // The format file is written before any data, so data without it must not be taken for a new store.
         if stored.is_none() {
             for dir in ["store/log", "store/index-1/commits", "store/content"] {
