@@ -1,8 +1,8 @@
 //! From a device's offer to its verdict.
 //!
-//! An offer waits for a `Pong` to a `Ping` sent after it arrived. The own log then holds all that two owners had logged,
-//! so any saved revocation; only then is membership checked and the change logged. Whatever is logged is finished
-//! unconditionally. Verdicts wait until the log as it was then is saved, which also makes a refusal a full barrier.
+//! An offer waits for a `Pong` to a `Ping` sent after it arrived. The own log then holds all that two owners had
+//! logged, so any saved revocation; only then is membership checked and the change logged. Whatever is logged is
+//! finished unconditionally. Verdicts wait until the log as it was then is saved, so a refusal follows a full barrier.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},

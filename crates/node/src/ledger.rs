@@ -51,6 +51,8 @@ pub(crate) struct Ledger {
     pub witnessed: BTreeMap<NodeIndex, Position>,
     /// The peers not yet read since data was lost. A space shared with any of them is recovering.
     pub owed: BTreeSet<NodeIndex>,
+    /// Own boots that this disk lacks all or part of, and that `owed` has already been raised for. Newest last.
+    pub lost_boots: Vec<BootId>,
     /// Spaces given up, and the log's length at the time. Their earlier records are dead.
     pub dropped: BTreeMap<SpaceId, Offset>,
     /// For each node copied from, how far the copy covers the logs of the old owners.
@@ -76,6 +78,7 @@ impl Ledger {
             cursors: BTreeMap::new(),
             witnessed: BTreeMap::new(),
             owed: BTreeSet::new(),
+            lost_boots: Vec::new(),
             dropped: BTreeMap::new(),
             copied: BTreeMap::new(),
             sealed_at: 0,
@@ -100,6 +103,14 @@ impl Ledger {
     /// Whether such a record is one that the node keeps.
     pub fn is_live(&self, places: &mut Placements, space: SpaceId, end: Offset) -> bool {
         places.of(&self.layout, space).is_holder(self.index) && !self.is_dropped(space, end)
+    }
+
+    /// Notes a lost boot, and returns whether that is news.
+    pub fn note_lost(&mut self, boot: BootId) -> bool {
+        let news = !self.lost_boots.contains(&boot);
+        self.lost_boots.extend(news.then_some(boot));
+        self.lost_boots.drain(..self.lost_boots.len().saturating_sub(BOOTS));
+        news
     }
 
     pub fn advance_cursor(&mut self, lane: Lane, position: Position) {

@@ -154,7 +154,7 @@ impl Log {
         }
         let change = record_of(&logged, body)?.change;
         if doubtful {
-            // No peer may have what this change's history lost in a hole. It is left out, and comes again if it was saved.
+            // Perhaps no peer has what its history lost in the hole. It is left out, and comes again if it was saved.
             let mut heads = self.tip(logged.space, &logged.ty, logged.tree)?.heads;
             let rooted = change.is_first() || !heads.is_empty();
             heads.advance(&change);

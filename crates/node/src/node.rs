@@ -297,8 +297,8 @@ impl Node {
         (feed, Served { shared, peers, barriers, files: &payloads.files })
     }
 
-    /// Keeps a device's map current, so that it is not left knowing only nodes that have gone. It waits until the caller
-    /// has spoken as a device, since a node that this one does not know yet could not read it.
+    /// Keeps a device's map current, so that it is not left knowing only nodes that have gone. It waits until the
+    /// caller has spoken as a device, since a node that this one does not know yet could not read it.
     fn tell_map(&mut self, conn: ConnId) {
         let map = &self.shared.ledger.layout.map;
         if let Some(caller) = self.devices.get_mut(&conn).filter(|caller| caller.map_version < map.version) {

@@ -18,7 +18,7 @@ const MISSING: usize = 2048;
 const HOLDS: usize = 4096;
 /// How many records one turn reads.
 const SCAN_RECORDS: usize = 2048;
-/// After this many refusals, with every holder in reach, a payload no longer holds up a change of map. It is still asked for.
+/// After this many refusals, with every holder in reach, a payload no longer holds up a change of map.
 const HOPELESS: u32 = 16;
 
 struct Missing {

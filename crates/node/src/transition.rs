@@ -53,7 +53,8 @@ impl Node {
         }
         // A node that has lost its disk may have voted before. Its peers know, so it first hears from all of them.
         let (me, voters) = (ledger.index, ledger.layout.target());
-        let may_vote = voters.node(me).is_some() && voters.nodes.iter().all(|node| !ledger.owed.contains(&node.index));
+        let may_vote =
+            voters.node(me).is_some() && self.peers.standing.awaited.iter().all(|peer| voters.node(*peer).is_none());
         let mut news = may_vote && ledger.agreement.vote(me);
         if !self.shared.ledger.settled && self.has_finished_step() {
             let ledger = &mut self.shared.ledger;

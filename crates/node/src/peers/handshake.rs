@@ -108,9 +108,11 @@ impl Peers {
         self.followers.entry(lane).and_modify(|follower| follower.welcomed(boot, start));
     }
 
-    /// Compares the log with what a peer was once told is durable.
+    /// Compares the log with what a peer was once told is durable. One recovery makes up for all of a lost boot, so a
+    /// peer that goes on remembering it does not start another.
     fn check_witness(&mut self, shared: &mut Shared, witnessed: Option<Position>) {
-        if witnessed.is_some_and(|durable| shared.resolve(&durable) != Some(durable.offset)) {
+        let lost = witnessed.filter(|durable| shared.resolve(durable) != Some(durable.offset));
+        if lost.is_some_and(|lost| shared.ledger.note_lost(lost.boot)) {
             self.suspect_loss(shared);
         }
     }

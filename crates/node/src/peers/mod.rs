@@ -54,6 +54,8 @@ pub(crate) struct Peers {
     pub absorbed: Absorbed,
     /// The lanes read to the end in this boot and at this stage.
     pub read: BTreeSet<LaneOf>,
+    /// The peers read on all lanes of some stage since the start, and so since any loss of the disk.
+    read_since_start: BTreeSet<NodeIndex>,
     /// Peers neither read nor given up on since the start. One of them may know that this disk was rewound.
     starting: BTreeSet<NodeIndex>,
     started: Now,
@@ -74,6 +76,7 @@ impl Peers {
             standing: Standing::default(),
             absorbed: Absorbed::default(),
             read: BTreeSet::new(),
+            read_since_start: BTreeSet::new(),
             starting: shared.ledger.peers().collect(),
             started: shared.now,
             guessing: BTreeSet::new(),
@@ -109,18 +112,18 @@ impl Peers {
 
     /// Marks the node as recovering, durably, until it has read every peer since it started.
     pub fn suspect_loss(&mut self, shared: &mut Shared) {
-        let unread = shared.ledger.peers().filter(|peer| !self.has_read(*peer) && !shared.ledger.owed.contains(peer));
-        let unread: Vec<_> = unread.collect();
-        if !unread.is_empty() {
+        let unread: Vec<_> = shared.ledger.peers().filter(|peer| !self.read_since_start.contains(peer)).collect();
+        if unread.iter().any(|peer| !shared.ledger.owed.contains(peer)) {
             tracing::warn!(awaited = ?unread, "changes may be missing here; recovering them from the peers");
-            shared.ledger.owed.extend(unread);
-            shared.save_ledger();
-            self.update_standing(shared);
         }
+        shared.ledger.owed.extend(unread);
+        shared.save_ledger();
+        self.update_standing(shared);
     }
 
     /// Forgets all reads so far, so that every peer has to be read anew.
     pub fn recover_afresh(&mut self, shared: &mut Shared) {
+        self.read_since_start.clear();
         self.read.clear();
         self.absorbed.reads.clear();
         for follower in self.followers.values_mut() {
@@ -274,6 +277,7 @@ impl Peers {
             self.inherit_cursor(shared, peer, &pong.covers);
         }
         if self.read.insert(lane) && self.has_read(peer) {
+            self.read_since_start.insert(peer);
             self.starting.remove(&peer);
             shared.ledger.owed.remove(&peer);
             self.update_standing(shared);

@@ -92,6 +92,22 @@ fn a_rewound_disk_is_noticed_by_a_peer_that_never_had_the_lost_change() {
 }
 
 #[test]
+fn a_loss_that_has_been_made_up_for_is_not_taken_for_a_new_one() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    cluster.run(seconds(2));
+    cluster.wipe(1);
+    cluster.machines[2].disk_hangs = true;
+    cluster.start(1);
+    cluster.until("recovered", seconds(1), |it| it.status(1).ready);
+    // Node 2 comes back remembering node 1 as it was before the wipe.
+    (0..3).for_each(|node| cluster.stop(node));
+    (1..3).for_each(|node| cluster.start(node));
+    cluster.until_ready();
+    assert_eq!(cluster.read(1, space), Ok(0));
+}
+
+#[test]
 fn a_restore_that_nobody_can_notice_is_safe_with_recover() {
     let mut cluster = Cluster::new(3);
     let space = cluster.create_space("depot");
