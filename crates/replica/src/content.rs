@@ -15,7 +15,7 @@ use instep_payload::{Draft, Files, Reader};
 
 use rand::rngs::StdRng;
 
-use crate::{Result, outbox::Signed};
+use crate::{Error, Result, outbox::Signed};
 
 /// What a new change carries: checked, and on disk already if it is large. Make one with a [`Stager`].
 #[derive(Debug)]
@@ -104,6 +104,19 @@ impl PayloadReader {
     /// How the payload is read.
     pub fn kind(&self) -> Kind {
         self.kind
+    }
+
+    /// All of a payload that is known to fit in memory.
+    pub(crate) fn into_bytes(self) -> Result<Bytes> {
+        let mut bytes = Vec::new();
+        match self.source {
+            Source::Inline(inline) => Ok(inline.into_inner()),
+            Source::Large(mut file) => match file.read_to_end(&mut bytes) {
+                Ok(_) => Ok(bytes.into()),
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => Err(Error::Damaged),
+                Err(error) => Err(error.into()),
+            },
+        }
     }
 }
 

@@ -46,6 +46,12 @@ impl Scrub {
 impl Replica {
     /// Takes the scrub's next step if it is due, and acts on all damage met.
     pub(crate) fn heal(&mut self) {
+        if self.core.store.entries_in_doubt() && self.core.clock.now >= self.scrub.repair_at {
+            // This is committed ahead of the repairs, so that no crash leaves a short index that claims to be complete.
+            for space in self.spaces.values_mut() {
+                space.guarded(&mut self.core, |space, core| space.set_index_complete(core, false));
+            }
+        }
         let (core, scrub) = (&mut self.core, &mut self.scrub);
         let (now, pause) = (core.clock.now, core.config.scrub_pause);
         let repairing = core.store.needs_scrub();

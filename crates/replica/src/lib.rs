@@ -19,6 +19,7 @@ mod meta;
 mod outbox;
 mod read;
 mod reclaim;
+mod replay;
 mod replica;
 mod route;
 mod selection;

@@ -1,29 +1,26 @@
 //! Reads: the index and the held content, with the outbox laid over both.
 
-use std::{
-    io::{self, Read},
-    ops::Bound,
-    sync::PoisonError,
-};
+use std::{io, ops::Bound, sync::PoisonError};
 
 use instep_model::{
-    Change, ChangeId, DeviceId, Digest, Heads, Kind, Members, Payload, Prefix, SpaceId, TreeId, TypeName, merge_patch,
-    parse_patch, replay_order,
+    Body, Change, ChangeId, DeviceId, Digest, Kind, Members, Payload, Prefix, SpaceId, TreeId, TypeName,
 };
 use instep_store::Stub;
 use instep_wire::{Now, PayloadKey};
-use serde_json::Value;
 
 use crate::{
     ChangeInfo, Entry, Error, Filter, Object, Page, PayloadReader, Refused, Replica, Result, SaveState, State, Status,
     content::Source,
     core::Core,
     outbox::{RefusedList, read_record},
+    replay::{Merged, Replay},
     space::Space,
 };
 
 /// The most entries that one call of `list` looks at beyond those it returns.
 const LIST_SCAN: usize = 8192;
+/// A page of history stops carrying payloads at this size.
+const PAGE_INLINE_BYTES: usize = 4 << 20;
 /// The most missing payloads that reads note before healing takes them.
 const LOST_PAYLOADS: usize = 1024;
 
@@ -33,11 +30,21 @@ impl Space {
         if let Some(edited) = self.outbox.trees.get(&tree) {
             return Ok((edited.ty.clone(), core.store.stub(self.id, &edited.ty, tree)?));
         }
-        match core.store.find(self.id, tree)? {
-            Some((ty, stub)) => Ok((ty, Some(stub))),
-            None if self.is_index_complete(core) => Err(Error::NotFound("object")),
-            None => Err(Error::NotHeld("the object is not here, and the index is not complete yet")),
+        // Each miss costs a probe of every run of the index, and most reads are of selected types.
+        let types = || core.store.types(self.id).map(|(ty, _)| ty);
+        let is_selected = |ty: &&TypeName| self.joined.selection.contains(ty) && !ty.is_members();
+        for ty in types().filter(is_selected).chain(types().filter(|ty| !is_selected(ty))) {
+            // Only the root says that the tree has this type.
+            if let Some(stub) = core.store.stub(self.id, ty, tree)?
+                && core.store.root(self.id, ty, tree)?.is_some()
+            {
+                return Ok((ty.clone(), Some(stub)));
+            }
         }
+        Err(match self.is_index_complete(core) {
+            true => Error::NotFound("object"),
+            false => Error::NotHeld("the object is not here, and the index is not complete yet"),
+        })
     }
 
     /// Whether a tree that the index lacks does not exist.
@@ -54,21 +61,7 @@ impl Space {
         Entry { id, ty, state, heads, held_heads, pinned: self.pins.has(id) }
     }
 
-    /// A tree's readable changes, newest first.
-    fn changes<'a>(
-        &'a self,
-        core: &'a Core,
-        ty: &TypeName,
-        tree: TreeId,
-        stub: Option<&Stub>,
-    ) -> impl Iterator<Item = Result<Change>> + use<'a> {
-        let queued = self.outbox.of_tree(tree).rev().filter(|(_, queued)| queued.overlaid);
-        let queued = queued.map(|(seq, _)| Ok(read_record(&core.store, self.id, seq)?.change));
-        let held = stub.map(|stub| core.store.history(self.id, ty, tree, &stub.held));
-        queued.chain(held.into_iter().flatten().map(|stored| Ok(stored?.change)))
-    }
-
-    fn open_payload(&self, core: &Core, ty: &TypeName, change: &Change) -> Result<PayloadReader> {
+    pub fn open_payload(&self, core: &Core, ty: &TypeName, change: &Change) -> Result<PayloadReader> {
         let source = match &change.payload {
             Payload::Inline(bytes) => Source::Inline(io::Cursor::new(bytes.clone())),
             &Payload::Large { len, hash } => {
@@ -77,22 +70,6 @@ impl Space {
             }
         };
         Ok(PayloadReader { kind: change.kind, size: change.payload.len(), source })
-    }
-
-    fn value(&self, core: &Core, ty: &TypeName, changes: &[Change]) -> Result<Value> {
-        let (mut value, mut bytes) = (Value::Null, Vec::new());
-        let order = replay_order(changes.iter().map(|change| (change.id(), &change.parents)));
-        for change in order.into_iter().map(|at| &changes[at]).filter(|change| change.kind == Kind::Patch) {
-            bytes.clear();
-            self.open_payload(core, ty, change)?.read_to_end(&mut bytes).map_err(|error| match error.kind() {
-                io::ErrorKind::InvalidData => Error::Damaged,
-                _ => error.into(),
-            })?;
-            if let Ok(patch) = parse_patch(&bytes) {
-                merge_patch(&mut value, patch);
-            }
-        }
-        Ok(value)
     }
 
     /// The entries of one type after `after`, in order.
@@ -120,14 +97,6 @@ impl Space {
             })
         })
     }
-}
-
-/// Fails unless `changes`, newest first, are a whole history. Damage can take the content from under unsaved changes.
-fn check_whole<'a>(tree: TreeId, changes: impl DoubleEndedIterator<Item = (ChangeId, &'a Heads)>) -> Result<()> {
-    let mut seen = foldhash::HashSet::from_iter([tree.as_change()]);
-    let mut changes = changes.rev();
-    let is_whole = changes.all(|(id, parents)| parents.iter().all(|parent| seen.contains(parent)) && seen.insert(id));
-    if is_whole { Ok(()) } else { Err(Error::Damaged) }
 }
 
 fn payload_error(core: &Core, key: PayloadKey, error: io::Error) -> Error {
@@ -185,11 +154,10 @@ impl Replica {
     pub fn object(&self, space: SpaceId, object: TreeId) -> Result<Object> {
         let (core, space) = (&self.core, self.space(space)?);
         let (ty, stub) = space.locate(core, object)?;
-        let changes = space.changes(core, &ty, object, stub.as_ref()).collect::<Result<Vec<_>>>()?;
-        check_whole(object, changes.iter().map(|change| (change.id(), &change.parents)))?;
-        let deleted = changes.iter().any(|change| change.kind == Kind::Tombstone);
-        let value = if deleted { Value::Null } else { space.value(core, &ty, &changes)? };
-        Ok(Object { entry: space.entry(ty, object, stub), deleted, value })
+        let mut replay = Replay::new(space, core, &ty, object, stub.as_ref())?;
+        let entry = space.entry(ty.clone(), object, stub);
+        let Merged { value, deleted, .. } = replay.merge(&entry.held_heads)?;
+        Ok(Object { entry, deleted, value })
     }
 
     /// Up to `limit` steps of an object's held history in replay order, root first, from just after `after`.
@@ -202,28 +170,37 @@ impl Replica {
     ) -> Result<Page<ChangeInfo, ChangeId>> {
         let (core, space) = (&self.core, self.space(space)?);
         let (ty, stub) = space.locate(core, object)?;
-        let describe = |change: Change| ChangeInfo {
-            id: change.id(),
-            parents: change.parents.clone(),
-            author: change.author,
-            time_ms: change.time_ms,
-            kind: Some(change.kind),
-            size: change.payload.len(),
-            payload_hash: Some(change.payload.hash()),
-            saved: !space.outbox.is_unsaved(&change.id()),
-        };
-        let changes = space.changes(core, &ty, object, stub.as_ref()).map(|change| change.map(describe));
-        let mut steps = changes.collect::<Result<Vec<_>>>()?;
-        check_whole(object, steps.iter().map(|step| (step.id, &step.parents)))?;
-        let first = steps.last().ok_or(Error::NotHeld("the object's content is not here"))?;
-        let (id, parents) = (object.as_change(), Heads::default());
-        steps.push(ChangeInfo { id, parents, time_ms: 0, kind: None, size: 0, payload_hash: None, ..*first });
-        let order = replay_order(steps.iter().map(|step| (step.id, &step.parents)));
-        let start = match after {
-            Some(after) => 1 + order.iter().position(|at| steps[*at].id == after).ok_or(Error::NotFound("change"))?,
-            None => 0,
-        };
-        Ok(page(order[start..].iter().map(|at| steps[*at].clone()), limit, |step| step.id))
+        let mut replay = Replay::new(space, core, &ty, object, stub.as_ref())?;
+        let order = replay.order(&space.entry(ty.clone(), object, stub).held_heads)?;
+        if order.is_empty() {
+            return Err(Error::NotHeld("the object's content is not here"));
+        }
+        let (root, first) = (object.as_change(), order[0]);
+        let mut ids = [root].into_iter().chain(order.iter().copied());
+        if let Some(after) = after {
+            ids.find(|id| *id == after).ok_or(Error::NotFound("change"))?;
+        }
+        let Page { items: ids, next } = page(ids, limit, |id| *id);
+        let (mut items, mut inline_bytes) = (Vec::with_capacity(ids.len()), 0);
+        for id in ids {
+            let change = replay.change(if id == root { first } else { id })?.ok_or(Error::Damaged)?;
+            let (author, saved) = (change.author, !space.outbox.is_unsaved(&change.id()));
+            let (parents, kind, payload_hash, inline) = Default::default();
+            let mut step = ChangeInfo { id, parents, author, time_ms: 0, kind, size: 0, payload_hash, saved, inline };
+            if id != root {
+                let Body { parents, time_ms, kind, payload, .. } = change.into_body();
+                (step.parents, step.time_ms, step.kind) = (parents, time_ms, Some(kind));
+                (step.size, step.payload_hash) = (payload.len(), Some(payload.hash()));
+                if let Payload::Inline(bytes) = payload
+                    && inline_bytes < PAGE_INLINE_BYTES
+                {
+                    inline_bytes += bytes.len();
+                    step.inline = Some(bytes);
+                }
+            }
+            items.push(step);
+        }
+        Ok(Page { items, next })
     }
 
     /// The payload of a held, unsaved or refused change. The root's is empty.
@@ -242,11 +219,8 @@ impl Replica {
         if change == object.as_change() && !entry.held_heads.is_empty() {
             return Ok(PayloadReader { kind: Kind::Opaque, size: 0, source: Source::Inline(io::Cursor::default()) });
         }
-        for stored in stub.iter().flat_map(|stub| core.store.history(space.id, &ty, object, &stub.held)) {
-            let stored = stored?.change;
-            if stored.id() == change {
-                return space.open_payload(core, &ty, &stored);
-            }
+        if let Some(held) = Replay::new(space, core, &ty, object, stub.as_ref())?.change(change)? {
+            return space.open_payload(core, &ty, &held);
         }
         Err(match entry.state {
             State::Present => Error::NotFound("change"),

@@ -60,6 +60,7 @@ impl Replica {
             fetcher: Fetcher::new(files.clone()),
             files,
             lost_payloads: Default::default(),
+            long_histories: Default::default(),
             links: Default::default(),
             clock: Clock { now, wake_at: Some(now) },
             salt: rng.random(),

@@ -2,6 +2,7 @@
 
 use std::{fmt, str::FromStr, time::Duration};
 
+use bytes::Bytes;
 use instep_model::{
     ChangeId, DeviceId, Digest, Heads, Kind, NodeIndex, PayloadHash, Role, Selection, TreeId, TypeName,
 };
@@ -98,6 +99,9 @@ pub struct ChangeInfo {
     pub payload_hash: Option<PayloadHash>,
     /// False while it is in the outbox and no node has reported it saved.
     pub saved: bool,
+    /// The payload, if it is small and the page has room for it. Otherwise read it apart.
+    #[serde(skip)]
+    pub inline: Option<Bytes>,
 }
 
 /// A local change that the cluster refused for good. Its payload stays readable.

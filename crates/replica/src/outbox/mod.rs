@@ -44,7 +44,7 @@ impl Lane {
 pub(crate) struct Queued {
     pub id: ChangeId,
     pub tree: TreeId,
-    parents: Heads,
+    pub parents: Heads,
     pub large: Option<Box<PayloadKey>>,
     /// It is not offered until this commit is durable.
     commit: u64,

@@ -38,6 +38,11 @@ impl Stager {
     /// Signs the edits that go to new objects, and files their large payloads, so that [`crate::Replica::write`] has
     /// less to do. Calling it is optional. The edits must then be written to `space` in this order.
     pub fn sign(&self, space: SpaceId, edits: &mut [Edit], time_ms: u64) -> Result<()> {
+        self.sign_part(space, edits, 0, time_ms)
+    }
+
+    /// [`Stager::sign`] for the `edits` of a write from its `first` on, so that threads can share a long one.
+    pub fn sign_part(&self, space: SpaceId, edits: &mut [Edit], first: usize, time_ms: u64) -> Result<()> {
         for at in 0..edits.len() {
             let (earlier, later) = edits.split_at_mut(at);
             let Edit { target, content } = &mut later[0];
@@ -45,7 +50,11 @@ impl Stager {
                 _ if content.signed.is_some() => continue,
                 Target::Create(ty) => self.sign_first(space, ty.clone(), content, time_ms)?,
                 Target::After(index) => {
-                    let Some(before) = earlier.get(*index).and_then(|edit| edit.content.signed.as_ref()) else {
+                    let Some(before) = index
+                        .checked_sub(first)
+                        .and_then(|index| earlier.get(index))
+                        .and_then(|edit| edit.content.signed.as_ref())
+                    else {
                         continue;
                     };
                     let Record { ty, change, .. } = &before.record;

@@ -3,6 +3,8 @@
 //! A frame's cursor is written with its last item, so the cursor never describes data that is not there. A frame that is
 //! cut off halfway comes again, and applying an item twice changes nothing.
 
+use std::time::Duration;
+
 use instep_model::{Change, Heads, Root, TypeName};
 use instep_store::{Found, Stub};
 use instep_wire::{ToDevice, TreeRef};
@@ -207,11 +209,14 @@ impl Space {
             ToDevice::Later { request, after_ms } => {
                 let Some(request) = session.requests.remove(&request) else { return Ok(()) };
                 request.flight.into_iter().for_each(|flight| session.window.lost(flight));
-                session.fetch_at = core.clock.now + std::time::Duration::from_millis(after_ms.clamp(10, 30_000).into());
+                let at = core.clock.now + Duration::from_millis(after_ms.clamp(10, 30_000).into());
                 let followed = session.types.entry(request.ty).or_default();
-                match request.asked {
-                    Asked::Compare(ask) => followed.comparing.retry(ask),
-                    asked => followed.filler.put_back(asked),
+                if let Asked::Compare(ask) = request.asked {
+                    followed.comparing.retry(ask);
+                    session.compare_at = at;
+                } else {
+                    followed.filler.put_back(request.asked);
+                    session.fill_at = at;
                 }
             }
             _ => {}

@@ -97,8 +97,9 @@ pub(crate) struct Session {
     requests: BTreeMap<RequestId, Request>,
     last_request: u32,
     window: Window,
-    /// The node has asked for no fetch before this time.
-    fetch_at: Now,
+    /// The node has asked for no comparison, and no fetch of content, before these times.
+    compare_at: Now,
+    fill_at: Now,
 }
 
 impl Session {
@@ -171,7 +172,8 @@ impl Space {
             requests: BTreeMap::new(),
             last_request: 0,
             window: Window::new(WINDOW_BYTES),
-            fetch_at: Now::ZERO,
+            compare_at: Now::ZERO,
+            fill_at: Now::ZERO,
         });
     }
 
@@ -322,12 +324,16 @@ impl Space {
     /// Asks for heads and content, as far as the node and the inbox allow.
     pub fn fetch(&mut self, core: &mut Core) -> Result<()> {
         let Some(session) = self.session.as_ref().filter(|session| session.started) else { return Ok(()) };
+        let (compare_at, fill_at) = (session.compare_at, session.fill_at);
         if session.covers(0) && !core.store.needs_scrub() {
             self.set_index_complete(core, true)?;
         }
-        if self.session.as_ref().is_some_and(|session| core.clock.due(session.fetch_at)) {
-            self.fill(core)?;
+        if core.clock.due(compare_at) {
             self.compare(core)?;
+        }
+        // Heads never wait for content, so content takes none of the room that a comparison is waiting for.
+        if core.clock.due(fill_at.max(compare_at)) {
+            self.fill(core)?;
         }
         Ok(())
     }

@@ -268,3 +268,26 @@ fn verify_reports_a_damaged_unsaved_payload_and_leaves_a_running_device_alone() 
     alone.disk.flip_byte(&path, 100);
     assert_eq!(verify(alone.disk.shared()).unwrap().problem_count, 1);
 }
+
+#[test]
+fn a_long_history_reads_the_same_while_it_grows_and_branches_as_it_does_afresh() {
+    let mut alone = Alone::new(8);
+    let first = alone.write_patch(note(), json!({})).unwrap();
+    let mut ids = vec![first.change];
+    for number in 0..400usize {
+        // Now and then an edit follows a much older change, which reorders what was replayed before.
+        let parents = if number % 50 == 49 { vec![ids[number / 3]] } else { Vec::new() };
+        let patch = json!({format!("field{}", number % 170): number, "last": number});
+        ids.push(alone.write_patch(after(first.object, &parents), patch).unwrap().change);
+        let read = |alone: &Alone| {
+            let history = alone.replica.history(SPACE, first.object, Some(ids[1]), 1000).unwrap();
+            (alone.replica.object(SPACE, first.object).unwrap(), history)
+        };
+        let kept = read(&alone);
+        if number % 50 == 0 {
+            alone.run();
+            alone = alone.lose_power();
+            assert_eq!(read(&alone), kept);
+        }
+    }
+}

@@ -130,6 +130,16 @@ fn a_long_history_that_keeps_growing_arrives_once() {
             assert!(changes < 24_000, "the tree does not finish");
         }
     });
+    let (crew, office, space) = (depot.crew, depot.office, depot.space);
+    for _ in 0..2 {
+        let read = |tablet| depot.world.replica(tablet).object(space, photos[0]).unwrap().value;
+        let before = read(crew);
+        let edit = depot.world.edit(office, photos[0]);
+        depot.world.wait_saved(edit);
+        depot.world.sync(crew);
+        let [here, there] = [crew, office].map(|tablet| depot.world.replica(tablet).object(space, photos[0]).unwrap());
+        assert!(here == there && here.value != before);
+    }
     // A change takes about 105 bytes in a pull, and up to 250 in a frame of its own.
     assert!(bytes < 20_000 * 105 + (changes - 20_000) * 250, "{bytes} bytes for {changes} changes");
 }
