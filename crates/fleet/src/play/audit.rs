@@ -90,15 +90,16 @@ impl<'a> Audit<'a> {
     }
 
     fn content(&self, space: &Space, kind: usize, tree: TreeId) -> Result<Fingerprint> {
-        let (mut content, mut bytes) = (Fingerprint::of_stub(tree), Vec::new());
+        let mut content = Fingerprint::of_stub(tree);
         let history = space.history(tree, None, usize::MAX).with_context(|| format!("no history of {tree}"))?;
         for change in history.items.iter().filter(|change| change.id != tree.as_change()) {
-            bytes.clear();
-            let read = space
-                .payload(tree, change.id)
-                .map_err(anyhow::Error::from)
-                .and_then(|mut payload| Ok(payload.read_to_end(&mut bytes)?));
-            read.with_context(|| format!("no payload of change {} of {tree}", change.id))?;
+            let read_large = || {
+                let mut bytes = Vec::new();
+                space.payload(tree, change.id)?.read_to_end(&mut bytes)?;
+                anyhow::Ok(Bytes::from(bytes))
+            };
+            let bytes = change.inline.clone().map_or_else(read_large, Ok);
+            let bytes = bytes.with_context(|| format!("no payload of change {} of {tree}", change.id))?;
             content.add(change.id.into(), &Mark::all(&change.parents), Mark::of(&bytes));
             self.adopt(kind, tree, change, &bytes);
         }

@@ -203,6 +203,7 @@ pub fn play(role: Role<'_>, scratch: &Scratch, runtime: &tokio::runtime::Handle)
     let transition = faults.into_transition();
     settle::wait(&stage, &fleet, || transition.as_ref().is_none_or(tokio::task::JoinHandle::is_finished))?;
     let ended = stage.recorder.now();
+    eprintln!("settling: {:.1} s", ended.saturating_sub(stage.plan.duration()).as_secs_f64());
     for (node, process) in stage.cluster.processes() {
         stage.recorder.note(&Entry::Usage { node, usage: process.usage() });
     }
