@@ -27,6 +27,9 @@ const CHECKPOINT_CHUNKS: u32 = 128;
 /// Complete payloads wait while this many jobs are publishing others, and then go together.
 const PUBLISH_JOBS: usize = 4;
 const PUBLISH_BATCH: usize = 32;
+/// A source that answers nothing for this long is taken not to have what was asked. It doubles each time, so that even
+/// the thinnest link gets a chunk through in the end.
+const FIRST_PATIENCE: Duration = Duration::from_secs(20);
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(3);
 
@@ -86,6 +89,9 @@ struct Link {
     window: Window,
     queue: VecDeque<Attempt>,
     requests: BTreeMap<RequestId, (Attempt, PayloadPart, Flight)>,
+    /// The last answer, or the request that ended a time with none outstanding.
+    moved_at: Now,
+    patience: Duration,
 }
 
 /// What a job did to the files of its attempts.
@@ -106,6 +112,8 @@ pub struct Fetcher {
     /// Links that may have both room and something to ask for.
     ready: BTreeSet<ConnId>,
     pauses: BTreeSet<(Now, Attempt)>,
+    /// When to look for links that have stopped answering.
+    watch_at: Option<Now>,
     complete: Vec<Attempt>,
     jobs: Vec<(Vec<Attempt>, Ticket<io::Result<Done>>)>,
     outputs: VecDeque<Output>,
@@ -126,6 +134,7 @@ impl Fetcher {
             links: BTreeMap::new(),
             ready: BTreeSet::new(),
             pauses: BTreeSet::new(),
+            watch_at: None,
             complete: Vec::new(),
             jobs: Vec::new(),
             outputs: VecDeque::new(),
@@ -213,6 +222,7 @@ impl Fetcher {
         };
         let Some(link) = self.links.get_mut(&conn) else { return };
         let Some((attempt, part, flight)) = link.requests.remove(&request) else { return };
+        link.moved_at = now;
         match &bytes {
             Some(bytes) => link.window.answered(flight, bytes.len() as u64, now),
             None => link.window.lost(flight),
@@ -262,13 +272,16 @@ impl Fetcher {
 
     /// When [`Fetcher::poll`] has to be called again, if nothing else happens.
     pub fn next_wake(&self) -> Option<Now> {
-        self.pauses.first().map(|(until, _)| *until)
+        self.pauses.first().map(|(until, _)| *until).into_iter().chain(self.watch_at).min()
     }
 
     /// The next output. Call it until `None` after any other call, after any job has run, and at the next wake.
     pub fn poll(&mut self, now: Now) -> Option<Output> {
         if self.outputs.is_empty() {
             self.collect_jobs(now);
+            if self.watch_at.is_some_and(|at| at <= now) {
+                self.give_up_on_silent_links(now);
+            }
             while let Some(&(_, attempt)) = self.pauses.first().filter(|(until, _)| *until <= now) {
                 self.pauses.pop_first();
                 self.fetches.entry(attempt).and_modify(|fetch| fetch.paused = false);
@@ -324,6 +337,8 @@ impl Fetcher {
                     window: Window::new(WINDOW_BYTES),
                     queue: VecDeque::new(),
                     requests: BTreeMap::new(),
+                    moved_at: Now::ZERO,
+                    patience: FIRST_PATIENCE,
                 });
                 link.queue.insert(if fetch.urgent || under_way { 0 } else { link.queue.len() }, attempt);
                 self.ready.insert(conn);
@@ -353,12 +368,33 @@ impl Fetcher {
             } else {
                 link.queue.push_front(attempt);
             }
+            if link.requests.is_empty() {
+                link.moved_at = now;
+                self.watch_at.get_or_insert(now + FIRST_PATIENCE);
+            }
             self.serial += 1;
             let flight = link.window.sent(download::part_bytes(&fetch.key, part), now);
             link.requests.insert(self.serial, (attempt, part, flight));
             let message = PayloadMessage::Want { request: self.serial, key: fetch.key.clone(), part };
             self.outputs.push_back(Output::Send { conn, message });
         }
+    }
+
+    fn give_up_on_silent_links(&mut self, now: Now) {
+        let mut unanswered = Vec::new();
+        for (conn, link) in self.links.iter_mut().filter(|(_, link)| !link.requests.is_empty()) {
+            if now >= link.moved_at + link.patience {
+                link.patience *= 2;
+                unanswered.extend(link.requests.keys().map(|request| (*conn, *request)));
+            }
+        }
+        unanswered
+            .into_iter()
+            .for_each(|(conn, request)| self.received(conn, PayloadMessage::Missing { request }, now));
+        let waiting = self.links.values().filter(|link| !link.requests.is_empty());
+        self.watch_at = waiting
+            .map(|link| link.moved_at + link.patience.min(now.saturating_sub(link.moved_at) + FIRST_PATIENCE))
+            .min();
     }
 
     /// Turns to the next source, after a pause if all have been tried or the disk is at fault.

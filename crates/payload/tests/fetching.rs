@@ -48,6 +48,7 @@ struct Rig {
     link_free_at: Now,
     answers: VecDeque<(Now, ConnId, PayloadMessage)>,
     liar: Option<ConnId>,
+    mute: Option<ConnId>,
     bytes_received: usize,
     longest_queue: Duration,
     fetched: Vec<(PayloadKey, Now)>,
@@ -65,6 +66,7 @@ impl Rig {
             link_free_at: Now::ZERO,
             answers: VecDeque::new(),
             liar: None,
+            mute: None,
             bytes_received: 0,
             longest_queue: Duration::ZERO,
             fetched: Vec::new(),
@@ -78,6 +80,9 @@ impl Rig {
 
     fn answer(&mut self, conn: ConnId, want: PayloadMessage) {
         let PayloadMessage::Want { request, key, part } = want else { panic!("a fetcher sends only wants") };
+        if self.mute == Some(conn) {
+            return;
+        }
         let mut answer = self.source.serve(request, &key, part);
         let mut len = 0;
         if let PayloadMessage::Part { bytes, .. } = &mut answer {
@@ -283,6 +288,20 @@ fn a_liar_a_full_disk_and_a_failed_fsync_only_delay_a_fetch() {
     disk.lose_unsynced();
     assert_eq!(content(&files, &key).unwrap(), bytes);
     assert!(rig.fetcher.is_empty());
+}
+
+#[test]
+fn a_source_that_never_answers_is_left_and_a_very_thin_link_is_not() {
+    let (_, source) = sim_files(0);
+    let key = store(&source, &noise(0, 2 * CHUNK_BYTES));
+    for (megabits, limit_s) in [(100.0, 21.0), (0.02, 600.0)] {
+        let mut rig = Rig::new(&source, &sim_files(0).1, megabits, 10);
+        rig.mute = Some(ConnId(1));
+        rig.fetcher.want(&key, ConnId(1), false);
+        rig.fetcher.want(&key, ConnId(2), false);
+        rig.run(limit_s);
+        assert_eq!(rig.fetched.len(), 1, "{megabits} Mbit/s");
+    }
 }
 
 #[test]
