@@ -1,0 +1,61 @@
+# The feed: a compacted history in place of spans
+
+**Problem.** A tablet that was away for 60 s has missed 21 MB, 8.5 s of its link. Its node is killed up to 4 s into that.
+Starting again would take 13 s, over the target of 12, so progress has to survive a change of node. A thousand do this at
+once, with different cursors, and the node may keep no queue for any of them.
+
+## Options
+
+1. **Cached spans**, as in the starting design: merged sets of heads between aligned cuts, built once and shared. A span
+   is a snapshot, so it may only go to a device whose barrier it follows, and it only counts once it is whole. Devices
+   that return over 5 s, with cursors from three nodes, need some 120 distinct spans of 9 MB (an estimate: 6 starts by 20
+   ends). Progress within a span does not carry to another node. Not built.
+2. **The log itself**, uncompacted. It resumes anywhere, but pays for each change: 264,000 for the 222,800 changed
+   stubs after a minute, and far worse after ten or under stronger skew. Not built.
+3. **A compacted history** (kept). A tree stands only at its latest change, with its current heads, so a reader pays
+   once for each tree and can stop after any frame. Since every frame is current when it is made, nothing old can ever
+   overwrite something newer, and two of the design's traps cannot arise. It costs a little more than a span, because a tree that
+   changes again during the catch-up is sent again.
+
+Two details make option 3 work.
+
+- *A tree also stands at its first change, with its root.* Otherwise a cursor could pass a tree's creation, skipped as
+  superseded, and the later entry would name by prefix a tree that the device had never seen.
+- *A cursor has one position for each owner.* Every node ships its whole log to its peers, so each knows up to where a
+  peer's log is contained in its own. No translation table is needed.
+
+The history is only a cache. Each stub records where its tree was created and last changed, so a restarted node builds it
+again by one scan, and a cursor outlives a restart of all three owners. A journal of changes on disk would have spared the scan, for one
+more write with every change.
+
+## Sharing among a crowd
+
+The first guess was that no cache was needed: walking an array at 5 ns an entry is 1.2 s for a thousand tablets. That forgot
+the selected content, which is scattered on the heap, and three copies of every byte. The first full-size run showed the
+core thread saturated. `cargo bench -p instep-feed --bench crowd` (500 devices, a busy machine, one run each):
+
+| version | core thread, over the crowd's 16 s | longest stall |
+|---|---|---|
+| each frame encoded for its device (commit ecab3c3) | 15.2 s | 731 ms |
+| runs shared, and dropped when an entry in them changes | 3.5 s | 4 ms |
+
+Sharing had been dismissed on paper because a cached run goes stale, and schemes that tolerate staleness need to know the
+newest state that a device has seen. The way out was to count: a block of 128 selected changes is superseded about once in
+2 s and read about 70 times a second (both estimates from the headline's rates). Exact invalidation is enough.
+
+The stall was the scan that rebuilds the history, on a node that nobody had subscribed to since its restart. A large space's
+history now starts with its first change.
+
+## One connection, not two
+
+The design has a second connection for bulk. On a thin link both share one bottleneck queue, which the second connection
+does nothing to shorten, and every device would cost the node two handshakes. What keeps a sign-off from waiting behind a photo is
+that bulk is pulled in a window of about two round trips, and that little is ever queued ahead of the socket.
+
+For the same reason a beat is paced. A second's skipped heads are 177 KB, or 70 ms of a 20 Mbit/s link; sent at once they
+would hold up 7% of verdicts. They now go in slices over a third of the beat.
+
+## Left out
+
+Heads always travel in full. The design sends a very large head set as a delta and a hash. A tree with 1,000 concurrent
+heads costs 32 KB in each beat in which it changes, until some writer merges them.
