@@ -74,7 +74,10 @@ impl Store {
 
     /// A tree's type and stub, from its id alone.
     pub fn find(&self, space: SpaceId, id: TreeId) -> Result<Option<(TypeName, Stub)>> {
-        for (number, state) in self.index.catalog.types(space) {
+        // Each type takes a lookup. Most callers want a tree whose content is here.
+        let mut types: Vec<_> = self.index.catalog.types(space).collect();
+        types.sort_by_key(|(_, state)| std::cmp::Reverse((state.summary.present, state.summary.trees)));
+        for (number, state) in types {
             if let Some(stub) = self.index.stub(number, id)? {
                 // Only the root says that the tree has this type.
                 return Ok(self.root(space, &state.ty, id)?.map(|root| (root.ty, stub)));

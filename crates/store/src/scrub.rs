@@ -9,7 +9,7 @@ use instep_model::{Change, SpaceId, TreeId, TypeName};
 
 use crate::{
     Damage, Error, Result, Store, Stub, Tip,
-    index::{Index, Recount, Section, TableId, Tally},
+    index::{Index, Recount, Section, TableId, Tally, last_number},
     locked,
     stub::{decode_root, tree_key, tree_of},
 };
@@ -23,6 +23,9 @@ const MARKED_TREES: u64 = 10_000;
 const IDLE_STEPS: u32 = 32;
 /// if it holds this much.
 const IDLE_OVERLAY_BYTES: usize = 1 << 20;
+
+/// Stands for the metadata among the numbers of the types that have lost entries.
+const METADATA: u64 = u64::MAX;
 
 /// What reads have met.
 #[derive(Debug, Default)]
@@ -45,6 +48,8 @@ pub(crate) struct Scrub {
     pub lost_commit: bool,
     /// Whether a half-written pair has made every type suspect since the slow pass last ran.
     alerted: bool,
+    /// The stored notes of loss that the caller has taken, and has had until the next step to act on.
+    taken: BTreeSet<u64>,
     /// The end of the commits after the last step, and how many steps have found it unmoved.
     idle: (u64, u32),
 }
@@ -113,6 +118,27 @@ impl Store {
         }
     }
 
+    /// Reports again the losses that the caller may not have acted on before the store was last closed.
+    pub(crate) fn recall_losses(&mut self) -> Result<()> {
+        let notes = self.index.table(TableId::Meta).scan(&[Section::Loss as u8], &[]);
+        for number in notes.map(|key, _| Some(last_number(key))) {
+            let (number, mut suspects) = (number?, locked(&self.suspects));
+            if let Some(state) = self.index.catalog.get(number) {
+                suspects.types.insert(number);
+                suspects.damage.insert(Damage::Entries { space: state.space, ty: state.ty.clone() });
+            } else if number == METADATA {
+                suspects.damage.insert(Damage::Metadata);
+            }
+        }
+        Ok(())
+    }
+
+    /// Stores a note of a loss, in the commit that removes its other traces.
+    fn note_loss(&mut self, number: u64) {
+        self.scrub.taken.remove(&number);
+        self.index.put_number(Section::Loss, number, 0);
+    }
+
     fn heed_alarm(&mut self) {
         if self.index.alarm.swap(false, Ordering::AcqRel) {
             self.suspect_everything(self.index.table(TableId::Meta).holes() > 0);
@@ -131,10 +157,17 @@ impl Store {
         counting || self.scrub.lost_commit || self.index.alarm.load(Ordering::Acquire)
     }
 
-    /// The damage met since the last call, at opening too.
+    /// The damage met since the last call, at opening too. Commit what follows from it before the next scrub step:
+    /// until then a device's store remembers [`Damage::Entries`] and [`Damage::Metadata`] across restarts.
     pub fn take_damage(&mut self) -> Vec<Damage> {
         self.heed_alarm();
-        std::mem::take(&mut locked(&self.suspects).damage).into_iter().collect()
+        let damage = std::mem::take(&mut locked(&self.suspects).damage);
+        self.scrub.taken.extend(damage.iter().filter_map(|damage| match damage {
+            Damage::Entries { space, ty } => self.index.catalog.number(*space, ty),
+            Damage::Metadata => Some(METADATA),
+            Damage::History { .. } | Damage::Index => None,
+        }));
+        damage.into_iter().collect()
     }
 
     /// Mends what reads have met, then checks about `trees` more entries and their content, and commits.
@@ -171,6 +204,12 @@ impl Store {
 
     fn scrub_step(&mut self, mut budget: usize) -> Result<bool> {
         let budget = &mut budget;
+        for number in std::mem::take(&mut self.scrub.taken) {
+            self.index.put(TableId::Meta, &Section::Loss.key(number), None);
+        }
+        if locked(&self.suspects).damage.contains(&Damage::Metadata) {
+            self.note_loss(METADATA);
+        }
         while *budget > 0
             && let Some((number, tree)) = { locked(&self.suspects).histories.pop_first() }
         {
@@ -278,6 +317,9 @@ impl Store {
                 Flaw::Summary => {}
             }
         }
+        if recount.dropped {
+            self.note_loss(number);
+        }
         // Such damage seldom comes alone, so the rest is looked for at full speed.
         if flaws.iter().any(|flaw| !matches!(flaw, Flaw::History(..)))
             && !std::mem::replace(&mut self.scrub.alerted, true)
@@ -361,6 +403,7 @@ impl Store {
                 (state.summary, state.hash, state.digest) = (summary, Some(hash), Default::default());
             }
             self.index.settle_next();
+            self.note_loss(number);
             locked(&self.suspects).damage.insert(damage);
         }
         Ok(())

@@ -49,6 +49,9 @@ impl Store {
             store.suspect_everything(true);
             store.scrub.lost_commit = true;
         }
+        if !folder.is_node() {
+            store.recall_losses()?;
+        }
         Ok(store)
     }
 

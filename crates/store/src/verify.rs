@@ -108,7 +108,8 @@ pub fn verify(disk: Arc<dyn Disk>, each: Check<'_>) -> Result<Report> {
             report.add(why.into());
             true
         }
-        other => other.map(|()| store.take_damage().contains(&Damage::Index))?,
+        // A device's damage is not taken, so that the device hears of it when it next starts.
+        other => other.map(|()| layout == Layout::Node && store.take_damage().contains(&Damage::Index))?,
     };
     store.verify_log(&mut report)?;
     if rebuild {

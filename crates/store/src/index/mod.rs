@@ -59,6 +59,7 @@ pub enum Section {
     Patch = 4,
     ScrubMark = 5,
     Caller = 6,
+    Loss = 7,
 }
 
 impl Section {

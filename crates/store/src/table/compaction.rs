@@ -1,6 +1,9 @@
 //! Turning an overlay into a run, and many runs into one: when, and how.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::Ordering},
+};
 
 use super::{
     Cursor, Shape, Table,
@@ -48,7 +51,9 @@ impl Rewrite {
             disk.remove(&draft).ok();
         }
         written?;
-        Ok(Run::new(self.generations, Arc::new(RunFile::open(&**disk, &path, &self.shape)?)))
+        let mut run = Run::new(self.generations, Arc::new(RunFile::open(&**disk, &path, &self.shape)?));
+        run.absorbed_holes = self.known_holes;
+        Ok(run)
     }
 
     fn write(&self, path: &str) -> Result<()> {
@@ -101,6 +106,10 @@ impl Table {
     pub fn install(&mut self, run: Run) -> Remains {
         let (first, last) = run.generations;
         let replaced: Vec<_> = self.runs.extract_if(.., |old| (first..=last).contains(&old.generations.0)).collect();
+        // A block that went bad after the merge had read it comes back, so what was counted without it is wrong.
+        if replaced.iter().map(|old| old.file.holes()).sum::<usize>() > run.absorbed_holes {
+            self.shape.alarm.store(true, Ordering::Release);
+        }
         let frozen = self.frozen.take_if(|_| replaced.is_empty());
         self.runs.insert(self.runs.partition_point(|other| other.generations.0 > last), run);
         Remains { _runs: replaced, _overlay: frozen }

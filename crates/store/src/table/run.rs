@@ -49,8 +49,11 @@ pub struct RunFile {
     pub bytes: u64,
     pub entries: u64,
     pub removals: u64,
-    /// The offsets of the damaged blocks met so far.
+    /// The offsets of the damaged blocks met so far. They are holes for every reader from then on, even one that has a
+    /// sound copy: what is counted after damage has to be what a merge then keeps.
     holes: Mutex<BTreeSet<u64>>,
+    /// Whether there are any.
+    holed: AtomicBool,
     /// Raised on meeting one for the first time.
     alarm: Arc<AtomicBool>,
 }
@@ -58,8 +61,8 @@ pub struct RunFile {
 impl RunFile {
     pub fn open(disk: &dyn Disk, path: &str, shape: &Shape) -> io::Result<Self> {
         let (salt, alarm) = (shape.salt, shape.alarm.clone());
-        let (top, holes) = Default::default();
-        let lost = Self { file: None, salt, top, bytes: 0, entries: 0, removals: 0, holes, alarm };
+        let (top, holes, holed) = Default::default();
+        let lost = Self { file: None, salt, top, bytes: 0, entries: 0, removals: 0, holes, holed, alarm };
         let file = match disk.open(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(lost),
             other => other?,
@@ -98,9 +101,19 @@ impl RunFile {
     }
 
     pub fn note_hole(&self, offset: u64) {
-        if locked(&self.holes).insert(offset) {
+        let mut holes = locked(&self.holes);
+        if holes.insert(offset) {
+            self.holed.store(true, Ordering::Release);
             self.alarm.store(true, Ordering::Release);
         }
+    }
+
+    fn is_holed(&self) -> bool {
+        self.holed.load(Ordering::Acquire)
+    }
+
+    fn is_hole(&self, offset: u64) -> bool {
+        self.is_holed() && locked(&self.holes).contains(&offset)
     }
 
     /// Fills `bytes` with those in `range`, or empties it if the file does not have them.
@@ -118,7 +131,7 @@ impl RunFile {
 
     /// The block that was read from `offset`, or `None` if it is damaged.
     pub fn parse(&self, offset: u64, bytes: Vec<u8>) -> Option<Block> {
-        let block = Block::parse(bytes, self.salt ^ offset);
+        let block = Block::parse(bytes, self.salt ^ offset).filter(|_| !self.is_hole(offset));
         if block.is_none() {
             self.note_hole(offset);
         }
@@ -160,7 +173,7 @@ pub enum Probe<T> {
     /// It has none.
     Absent,
     Found(T),
-    /// It takes a cursor to tell: the answer is in a damaged block, or not in the first block that could have it.
+    /// It takes a cursor to tell: the run is damaged, or the answer is not in the first block that could have it.
     Unsure,
 }
 
@@ -170,6 +183,8 @@ pub struct Run {
     /// The first and last flush whose writes it holds.
     pub generations: (u64, u64),
     pub file: Arc<RunFile>,
+    /// How many holes the runs that it was made from had.
+    pub absorbed_holes: usize,
     /// The ranks of the groups' fences, then that of the last key.
     ranks: Vec<u128>,
     groups: Vec<CachedGroup>,
@@ -182,7 +197,7 @@ impl Run {
         let top = &file.top;
         let ranks = (0..top.len()).filter_map(|at| fence(top, at)).map(|key| rank(&key)).chain([rank(top.extra())]);
         let groups = (0..top.len()).map(|_| CachedGroup::default()).collect();
-        Self { generations, ranks: ranks.collect(), groups, file, recent: Mutex::default() }
+        Self { generations, absorbed_holes: 0, ranks: ranks.collect(), groups, file, recent: Mutex::default() }
     }
 
     /// Forgets the groups that nothing has used since the last call.
@@ -197,6 +212,9 @@ impl Run {
     /// A group's index, or `None` if it is damaged.
     #[inline]
     pub fn group(&self, at: usize) -> io::Result<Option<&Block>> {
+        if self.file.is_holed() && self.file.is_hole(place(&self.file.top, at).start) {
+            return Ok(None);
+        }
         let cached = &self.groups[at];
         cached.used.store(true, Ordering::Relaxed);
         if cached.index.get().is_none()
@@ -228,7 +246,7 @@ impl Run {
         hash: u64,
         read: impl FnOnce([&[u8]; 2], Option<&[u8]>) -> T,
     ) -> io::Result<Probe<T>> {
-        if self.file.is_lost() {
+        if self.file.is_holed() {
             return Ok(Probe::Unsure);
         }
         let Some(at) = self.group_of(start) else { return Ok(Probe::Absent) };

@@ -75,6 +75,79 @@ fn a_crash_at_each_write_in_turn_keeps_a_prefix_of_the_commits() {
 }
 
 #[test]
+fn work_after_a_kill_at_each_write_in_turn_survives_a_power_cut() {
+    for writes in 0..200 {
+        let (disk, mut workload) = (SimDisk::new(writes), Workload::new(3, 10));
+        let mut commits = Commits(vec![Model::default()]);
+        disk.crash_after(writes);
+        commits.run_until_crash(&disk, &mut workload, 40);
+        disk.kill();
+        // The overlay is large now, so that no later flush makes up for a sync that opening left out.
+        let mut store = device(&disk, 1 << 20);
+        hold(&mut store, &root(&ty("order"), 0), "after the kill").unwrap();
+        store.commit_durably().unwrap();
+        let model = Model::read(&store);
+        disk.lose_unsynced();
+        assert_eq!(Model::read(&device(&disk, 1 << 20)), model, "kill after {writes} writes");
+    }
+}
+
+#[test]
+fn a_commit_beyond_a_torn_one_does_not_come_back() {
+    let disk = SimDisk::new(0);
+    let put = |store: &mut Store, key: &[u8]| store.put_meta(key, b"").and_then(|()| store.commit()).unwrap();
+    let mut store = device(&disk, 1 << 20);
+    put(&mut store, b"torn");
+    put(&mut store, b"later");
+    store.sync().unwrap();
+    disk.kill();
+    assert_eq!(flip(&disk, "store/index-1/commits", b"torn"), 1);
+    let mut store = device(&disk, 1 << 20);
+    put(&mut store, b"next");
+    store.sync().unwrap();
+    disk.power_loss();
+    assert_eq!(Model::read(&device(&disk, 1 << 20)).meta.into_keys().collect::<Vec<_>>(), [b"next"]);
+}
+
+#[test]
+fn content_written_during_a_flush_whose_fsync_fails_is_written_again() {
+    for seed in 0..10 {
+        let disk = SimDisk::new(seed);
+        let mut store = device(&disk, 1);
+        let write =
+            |store: &mut Store| hold(store, &root(&ty("order"), 0), "text").and_then(|_| store.commit_durably());
+        write(&mut store).unwrap();
+        let flush = store.next_job().unwrap();
+        write(&mut store).unwrap();
+        disk.fail_syncs(1);
+        flush.run();
+        (0..5).for_each(|_| store.run_jobs());
+        write(&mut store).unwrap();
+        store.run_jobs();
+        let model = Model::read(&store);
+        disk.lose_unsynced();
+        assert_eq!(Model::read(&device(&disk, 1)), model);
+    }
+}
+
+#[test]
+fn narrowed_content_stays_until_the_narrowing_is_durable() {
+    let disk = SimDisk::new(0);
+    let mut store = device(&disk, 1);
+    hold(&mut store, &root(&ty("order"), 0), "text").unwrap();
+    store.commit().unwrap();
+    store.run_jobs();
+    store.narrow(SPACE, &ty("order"), &[]).unwrap();
+    store.commit().unwrap();
+    let (_flush, cleanup) = (store.next_job(), store.next_job().unwrap());
+    cleanup.run();
+    assert!(!disk.files().iter().any(|(path, _)| path.contains("content")));
+    let model = Model::read(&store);
+    disk.kill();
+    assert_eq!(Model::read(&device(&disk, 1)), model);
+}
+
+#[test]
 fn failed_fsyncs_and_a_full_disk_lose_nothing_confirmed_and_need_no_restart() {
     let mut failures = 0;
     for seed in 0..150 {

@@ -165,6 +165,71 @@ fn a_damaged_block_hides_older_heads_and_is_merged_away() {
     assert_eq!(store.digest(SPACE, &photo), sound);
 }
 
+#[test]
+fn a_block_that_a_merge_finds_damaged_is_lost_to_readers_that_have_it_cached_too() {
+    let photo = ty("photo");
+    for from_end in (0..300).step_by(20) {
+        let disk = SimDisk::new(0);
+        let mut store = device(&disk, 1);
+        fill(&mut store, 100, 1);
+        Model::read(&store);
+        let (path, len) = disk.files().into_iter().find(|(path, _)| path.contains("stubs-1-1")).unwrap();
+        disk.flip_byte(&path, len - 1 - from_end);
+        for version in 2..12 {
+            (0..10).for_each(|number| _ = store.insert(&root(&photo, number), head(version)).unwrap());
+            store.commit().unwrap();
+            store.run_jobs();
+            while store.needs_scrub() {
+                store.scrub(500).unwrap();
+            }
+        }
+        assert!(has_merged(&disk));
+        assert_eq!(Model::read(&store).trees.len() < 100, !store.take_damage().is_empty());
+    }
+}
+
+#[test]
+fn a_block_that_goes_bad_after_a_merge_has_read_it_is_counted_in_again() {
+    let (disk, photo) = (SimDisk::new(0), ty("photo"));
+    let mut store = device(&disk, 1);
+    fill(&mut store, 100, 1);
+    (0..60).for_each(|number| _ = store.insert(&root(&photo, number), head(2)).unwrap());
+    store.commit().unwrap();
+    let merge = std::iter::from_fn(|| store.next_job()).find_map(|job| match job.label() {
+        "merge" => Some(job),
+        _ => (job.run(), None).1,
+    });
+    let first_run = disk.shared().open("store/index-1/stubs-1-1").unwrap();
+    merge.unwrap().run();
+    first_run.write_at(100, &[0; 8]).unwrap();
+    assert!(store.scan(SPACE, &photo, Prefix::MIN).count() < 100);
+    store.take_damage();
+    while store.needs_scrub() {
+        store.scrub(500).unwrap();
+    }
+    assert_eq!(Model::read(&store).trees.len(), 100);
+}
+
+#[test]
+fn a_loss_is_reported_after_every_restart_until_the_caller_has_had_time_to_act() {
+    let (disk, photo) = (SimDisk::new(0), ty("photo"));
+    let mut store = device(&disk, 1 << 20);
+    fill(&mut store, 10, 1);
+    let first = store.scan(SPACE, &photo, Prefix::MIN).next().unwrap().unwrap().id;
+    store.harm(SPACE, &photo, &[first], Half::SkipRecord, Harm::Remove).unwrap();
+    store.scrub(1).unwrap();
+    assert_eq!(store.summary(SPACE, &photo).trees, 9);
+    for (reported, scrub_after) in [(true, false), (true, true), (false, false)] {
+        store.commit_durably().unwrap();
+        disk.power_loss();
+        store = device(&disk, 1 << 20);
+        assert_eq!(store.take_damage() == [Damage::Entries { space: SPACE, ty: photo.clone() }], reported);
+        if scrub_after {
+            scrub_all(&mut store);
+        }
+    }
+}
+
 /// Whatever byte goes bad, the store opens, and either has lost nothing or says so and is consistent again.
 #[test]
 fn any_one_bad_byte_or_missing_file_is_harmless_or_reported() {
