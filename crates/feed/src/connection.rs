@@ -102,7 +102,11 @@ impl Connection {
                 continue;
             }
             shared.request_bytes -= request.bytes();
-            if matches!(request.want, Want::Payload(..)) {
+            let is_payload = match &request.want {
+                Want::Answered(answer) => matches!(**answer, ToDevice::Payload(_)),
+                want => matches!(want, Want::Payload(..)),
+            };
+            if is_payload {
                 self.push(&ToDevice::Payload(PayloadMessage::Missing { request: request.id }));
             }
         }

@@ -110,7 +110,7 @@ impl Feed {
 
     /// The index of `space` has changed other than as told to [`Feed::showing`], or is gone. Its sessions end.
     pub fn reset(&mut self, source: &impl Source, space: SpaceId, why: &instep_wire::End) {
-        self.mirrors.spaces.remove(&space);
+        self.forget_mirror(space);
         self.shared.spaces.forget(space);
         self.shared.pages.forget(space);
         for conn in self.connections.keys().copied().collect::<Vec<_>>() {

@@ -59,7 +59,8 @@ impl Request {
     ) -> Result<Option<ToDevice>, Failure> {
         let Shared { config, pages, totals, .. } = shared;
         let Self { channel, id: request, want } = self;
-        let mut forwarded = Forwarded { conn, channel, request, page: None };
+        let mut forwarded =
+            Forwarded { conn, channel, request, is_payload: matches!(want, Want::Payload(..)), page: None };
         if let Want::Fetch(ty, page @ Fetch::Page { .. }) = &want {
             pages.tidy(config.page_cache_bytes, now);
             if let Some(answer) = pages.cached(space, ty, page, request, totals) {

@@ -25,6 +25,8 @@ pub(crate) struct Forwarded {
     pub conn: ConnId,
     pub channel: Channel,
     pub request: RequestId,
+    /// A request for a payload outlives its session, and so must be answered even if that has ended.
+    pub is_payload: bool,
     /// What it was, if the answer can be cached.
     pub page: Option<(TypeName, Fetch)>,
 }

@@ -140,13 +140,13 @@ impl Feed {
     fn relayed(&mut self, source: &mut impl Source, owner: NodeIndex, mut message: ToDevice) -> Result<(), Malformed> {
         let mut mirrors = self.mirrors.spaces.iter_mut().filter(|(_, mirror)| mirror.owner == owner);
         if let Some(request) = request_of(&mut message) {
-            let Some((space, forwarded)) =
+            let Some((space, mut forwarded)) =
                 mirrors.find_map(|(space, mirror)| Some((*space, mirror.forwarded.remove(request)?)))
             else {
                 return Ok(());
             };
             *request = forwarded.request;
-            if let Some((ty, fetch)) = forwarded.page {
+            if let Some((ty, fetch)) = forwarded.page.take() {
                 self.shared.pages.keep(space, ty, &fetch, &message, self.now);
             }
             let connection = self.connections.get_mut(&forwarded.conn);
@@ -157,6 +157,8 @@ impl Feed {
                 connection
                     .add_request(&mut self.shared, Request { channel: forwarded.channel, id: forwarded.request, want });
                 self.schedule(forwarded.conn);
+            } else {
+                self.give_up(&forwarded);
             }
             return Ok(());
         }
@@ -181,14 +183,25 @@ impl Feed {
         Ok(())
     }
 
+    /// Stops relaying a space, if it is relayed. The caller ends its sessions.
+    pub(crate) fn forget_mirror(&mut self, space: SpaceId) {
+        if let Some(Mirror { owner, channel, forwarded, .. }) = self.mirrors.spaces.remove(&space) {
+            self.mirrors.outbox.push_back((owner, Note::Up(ToNode::Unsubscribe { channel })));
+            forwarded.values().for_each(|forwarded| self.give_up(forwarded));
+        }
+    }
+
+    fn give_up(&mut self, forwarded: &Forwarded) {
+        if forwarded.is_payload {
+            self.send(forwarded.conn, &ToDevice::Payload(PayloadMessage::Missing { request: forwarded.request }));
+        }
+    }
+
     /// Stops relaying some spaces, and sends their devices back to the owners.
     fn drop_mirrors(&mut self, source: &mut impl Source, is_over: impl Fn(&Mirror) -> bool) {
         let over: Vec<_> =
             self.mirrors.spaces.iter().filter(|(_, mirror)| is_over(mirror)).map(|(space, _)| *space).collect();
         for space in over {
-            if let Some(Mirror { owner, channel, .. }) = self.mirrors.spaces.remove(&space) {
-                self.mirrors.outbox.push_back((owner, Note::Up(ToNode::Unsubscribe { channel })));
-            }
             self.reset(source, space, &End::Redirect(source.map().owners(&space).to_vec()));
         }
     }
