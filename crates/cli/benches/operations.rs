@@ -1,5 +1,5 @@
 //! Times each operation through the command line and through HTTP, against three node processes, and checks every
-//! answer. It prints one Markdown table for each size of space, and one for a large payload.
+//! answer. It prints one Markdown table for each size of space, and two for large payloads.
 //!
 //!     cargo bench -p instep --bench operations -- --objects 1000 --objects 1000000 --payload-mib 4096
 
@@ -9,17 +9,16 @@ mod fixture;
 
 use std::{
     fs::{self, File},
-    io::{self, BufWriter, Read, Write},
+    io::{self, BufReader, BufWriter, Read, Write},
     process::Stdio,
     thread,
     time::{Duration, Instant},
 };
 
 use clap::Parser;
-use fixture::{Api, Cluster, Device, JSON, noise, noise_bytes, peak_memory};
+use fixture::{Api, Cluster, Device, JSON, Process, noise, noise_bytes, peak_memory};
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use ureq::SendBody;
 
 #[derive(Parser)]
 struct Options {
@@ -32,22 +31,29 @@ struct Options {
     /// The changes in the long history
     #[arg(long, default_value_t = 20_000)]
     history: usize,
-    /// The large payload's size; 0 leaves it out
+    /// The size of a payload that stays on one device; 0 leaves it out, as for --objects
     #[arg(long, default_value_t = 512)]
     payload_mib: u64,
+    /// The size of a payload that goes through the cluster to a second device; 0 leaves it out
+    #[arg(long, default_value_t = 256)]
+    synced_mib: u64,
     #[arg(long, hide = true)]
     bench: bool,
 }
 
 fn main() {
     let options = Options::parse();
-    for &objects in &options.objects {
+    for &objects in options.objects.iter().filter(|&&objects| objects > 0) {
         heading(&format!("{objects} records"));
         space(&options, objects);
     }
     if options.payload_mib > 0 {
         heading(&format!("a payload of {} MiB", options.payload_mib));
-        payload(options.payload_mib << 20);
+        local_payload(options.payload_mib << 20);
+    }
+    if options.synced_mib > 0 {
+        heading(&format!("a synced payload of {} MiB", options.synced_mib));
+        synced_payload(options.synced_mib << 20);
     }
 }
 
@@ -194,34 +200,38 @@ fn http(api: &Api, ids: &[&str], records: usize, long: &str, history: usize) {
     time("HTTP change of the long object", 100, |_| drop(api.patch(&format!("/objects/{long}/changes"), "{}")));
 }
 
-fn payload(size: u64) {
-    let cluster = Cluster::start();
-    io::copy(&mut noise("scan", size), &mut File::create(cluster.path("scan.bin")).unwrap()).unwrap();
-    let open = |name| File::open(cluster.path(name)).unwrap();
-    let hash = |bytes: &mut dyn Read| blake3::Hasher::new().update_reader(bytes).unwrap().finalize();
-    let expected = hash(&mut open("scan.bin"));
+/// Writes `scan.bin`, and returns its hash.
+fn write_scan(cluster: &Cluster, size: u64) -> blake3::Hash {
+    let mut file = File::create(cluster.path("scan.bin")).unwrap();
+    io::copy(&mut BufReader::with_capacity(1 << 20, noise("scan", size)), &mut file).unwrap();
+    hash(File::open(cluster.path("scan.bin")).unwrap())
+}
+
+fn hash(bytes: impl Read) -> blake3::Hash {
+    blake3::Hasher::new().update_reader(bytes).unwrap().finalize()
+}
+
+/// Needs room for two copies of the payload.
+fn local_payload(size: u64) {
+    let cluster = Cluster::offline();
+    let expected = write_scan(&cluster, size);
+    let scan = || File::open(cluster.path("scan.bin")).unwrap();
     time("for comparison, a copy of the file with fsync", 1, |_| {
         let mut copy = File::create(cluster.path("copy.bin")).unwrap();
-        io::copy(&mut open("scan.bin"), &mut copy).and_then(|_| copy.sync_all()).unwrap();
+        io::copy(&mut scan(), &mut copy).and_then(|_| copy.sync_all()).unwrap();
     });
     fs::remove_file(cluster.path("copy.bin")).unwrap();
 
     let office = cluster.device("office", "--all");
-    time_command(&office, "sync");
+    time_command(&office, "status");
     let id = time_command(&office, "put scan.bin --type scan").1;
-    time_command(&office, "sync");
+    fs::remove_file(cluster.path("scan.bin")).unwrap();
+    time_command(&office, &format!("get {id} --output scan.bin"));
+    assert_eq!(hash(scan()), expected);
+    assert_eq!(reported(&office, "verify", "sound"), true);
     fs::remove_dir_all(cluster.path("office")).unwrap();
-    let tablet = cluster.device("tablet", "--all");
-    time_command(&tablet, "sync");
-    time_command(&tablet, &format!("get {id} --output copy.bin"));
-    assert_eq!(hash(&mut open("copy.bin")), expected);
-    assert_eq!(reported(&tablet, "verify", "sound"), true);
-    fs::rename(cluster.path("copy.bin"), cluster.path("scan.bin")).unwrap();
-    time_command(&tablet, "select --none");
 
-    // This device has no cluster, so the nodes need no room for a second payload.
-    let alone = Cluster::offline();
-    let api = alone.device("tablet", "--all").serve();
+    let api = cluster.device("tablet", "--all").serve();
     let timed = |name, operation: &mut dyn FnMut()| {
         let started = Instant::now();
         operation();
@@ -229,10 +239,21 @@ fn payload(size: u64) {
     };
     let mut written = Value::Null;
     timed("HTTP put of a few bytes", &mut || drop(api.patch("/objects?type=note", "{}")));
-    timed("HTTP put", &mut || {
-        written = api.send("POST /objects?type=scan", &[], SendBody::from_owned_reader(open("scan.bin"))).json(200);
-    });
-    let line =
-        format!("GET /objects/{}/changes/{}", written["id"].as_str().unwrap(), written["change"].as_str().unwrap());
-    timed("HTTP get", &mut || assert_eq!(hash(&mut api.call(&line).0.into_body().into_reader()), expected));
+    timed("HTTP put", &mut || written = api.send("POST /objects?type=scan", &[], scan()).json(200));
+    let [id, change] = ["id", "change"].map(|field| written[field].as_str().unwrap());
+    let get = || api.call(&format!("GET /objects/{id}/changes/{change}")).0.into_body().into_reader();
+    timed("HTTP get", &mut || assert_eq!(hash(get()), expected));
+}
+
+/// Needs room for five copies of the payload.
+fn synced_payload(size: u64) {
+    let cluster = Cluster::start();
+    let expected = write_scan(&cluster, size);
+    let (office, tablet) = (cluster.device("office", "--all"), cluster.device("tablet", "--all"));
+    let id = time_command(&office, "put scan.bin --type scan --wait --timeout 1h").1;
+    fs::remove_file(cluster.path("scan.bin")).and(fs::remove_dir_all(cluster.path("office"))).unwrap();
+    assert_eq!(reported(&tablet, "sync", "present"), 1);
+    let mut get = Process::start(&mut tablet.command(&format!("get {id}")));
+    assert_eq!(hash(get.0.stdout.take().unwrap()), expected);
+    assert_eq!(reported(&tablet, "select --none", "skipped"), 1);
 }
