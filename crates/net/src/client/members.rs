@@ -32,7 +32,12 @@ impl Client {
 
     /// Gives `devices` a role, or revokes them with `None`, and returns once that is saved, with the members as they
     /// were before.
-    pub async fn set_role(&self, space: SpaceId, devices: &[DeviceId], role: Option<Role>) -> Result<Members, ClientError> {
+    pub async fn set_role(
+        &self,
+        space: SpaceId,
+        devices: &[DeviceId],
+        role: Option<Role>,
+    ) -> Result<Members, ClientError> {
         let (members, heads) = self.membership(space).await?;
         let root = Root::members(space, self.map().admin);
         let time_ms = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64);

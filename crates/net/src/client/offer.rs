@@ -62,6 +62,7 @@ impl<P: Fn(&PayloadKey) -> Option<Bytes>> Offering<'_, P> {
         let mut undecided = HashMap::new();
         let mut undecided_bytes = 0;
         let mut setback = None;
+        let mut deadline = Instant::now() + STALL;
         loop {
             while setback.is_none() && undecided_bytes < WINDOW_BYTES && unsent.len() > 0 {
                 let mut offer = Vec::new();
@@ -83,8 +84,9 @@ impl<P: Fn(&PayloadKey) -> Option<Bytes>> Offering<'_, P> {
             if undecided.is_empty() {
                 return setback.map_or(Ok(()), Err);
             }
-            match session.receive_by(Instant::now() + STALL).await? {
+            match session.receive_by(deadline).await? {
                 ToDevice::Verdicts { verdicts, .. } => {
+                    deadline = Instant::now() + STALL;
                     for (id, verdict) in verdicts {
                         undecided_bytes -= undecided.remove(&id).unwrap_or(0);
                         match verdict {
@@ -97,7 +99,10 @@ impl<P: Fn(&PayloadKey) -> Option<Bytes>> Offering<'_, P> {
                 }
                 ToDevice::Payload(PayloadMessage::Want { request, key, part }) => {
                     session.send(&ToNode::Payload(match self.part(&key, part) {
-                        Some(bytes) => PayloadMessage::Part { request, bytes },
+                        Some(bytes) => {
+                            deadline = Instant::now() + STALL;
+                            PayloadMessage::Part { request, bytes }
+                        }
                         None => PayloadMessage::Missing { request },
                     }));
                 }
