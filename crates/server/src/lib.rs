@@ -1,7 +1,8 @@
 //! Runs a sync node on real sockets, disks and threads.
 //!
-//! One thread, the *core*, owns the [`Node`] state machine and does nothing else. A tokio runtime around it does TLS,
-//! parses frames and checks their signatures, runs fsyncs and merges, and serves HTTP. They meet in the core's inbox.
+//! One thread, the *core*, owns the [`Node`] state machine and does nothing else. Two tokio runtimes around it do TLS,
+//! parse frames and check their signatures: one for devices and HTTP, and one for peers and disk jobs, so that a crowd
+//! of devices cannot slow the round trips that a save takes. They meet in the core's inbox.
 
 mod accept;
 mod core;
@@ -9,6 +10,7 @@ mod http;
 mod inbox;
 mod links;
 mod metrics;
+mod movable;
 mod state;
 #[cfg(feature = "testing")]
 pub mod testing;
@@ -26,6 +28,7 @@ use instep_model::{ClusterMap, SecretKey};
 use instep_net::{Dialer, Endpoint, TcpDialer};
 pub use instep_node::Config;
 use instep_node::Node;
+use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
 use crate::core::Core;
@@ -97,31 +100,29 @@ impl Server {
         let node = Node::open(disk, config, rand::random(), Duration::ZERO)?;
         let span = tracing::info_span!("node", index = node.status().index);
 
-        let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(threads.get())
-            .thread_name("instep-io")
-            .enable_all()
-            .build()?;
+        let (for_devices, for_peers) =
+            (runtime("instep-devices", threads.get())?, runtime("instep-peers", threads.get().div_ceil(2))?);
         let (inbox, inputs) = inbox::new();
         let endpoint = Endpoint::new(&key);
         let timings = Timings::new();
-        let links = Arc::new(Links::new(endpoint.clone(), dialer, inbox.clone(), peers, threads));
+        let links =
+            Arc::new(Links::new(endpoint.clone(), dialer, inbox.clone(), peers, for_peers.handle().clone(), threads));
         {
-            let _in_runtime = runtime.enter();
-            runtime.spawn(accept::accept_all(accept::in_runtime(listener)?, links.clone(), threads));
+            let _in_runtime = for_devices.enter();
+            for_devices.spawn(accept::accept_all(accept::in_runtime(listener)?, links.clone(), threads));
             if let Some(listener) = http {
                 let view =
                     http::View { inbox: inbox.clone(), traffic: endpoint.traffic().clone(), timings: timings.clone() };
-                runtime.spawn(http::serve(accept::in_runtime(listener)?, view));
+                for_devices.spawn(http::serve(accept::in_runtime(listener)?, view));
             }
         }
         let (alive, running) = watch::channel(());
-        let core = Core::new(node, inputs, inbox.clone(), links, runtime.handle().clone(), timings);
+        let core = Core::new(node, inputs, inbox.clone(), links, for_peers.handle().clone(), timings);
         let core = thread::Builder::new().name("instep-core".into()).spawn(move || {
             let _in_span = span.enter();
             tracing::info!(%address, http = http_address.map(tracing::field::display), "listening");
-            // The runtime goes before the node does: that waits for running jobs, which still use the node's folder.
-            let (mut core, _runtime, _alive) = (core, runtime, alive);
+            // The runtimes go before the node does: that waits for running jobs, which still use the node's folder.
+            let (mut core, _runtimes, _alive) = (core, [for_devices, for_peers], alive);
             core.run()
         })?;
         Ok(Self { inbox, address, http_address, running, core: Some(core) })
@@ -166,4 +167,8 @@ impl Drop for Server {
             tracing::error!(%error, "the node had failed");
         }
     }
+}
+
+fn runtime(name: &str, threads: usize) -> io::Result<Runtime> {
+    tokio::runtime::Builder::new_multi_thread().worker_threads(threads).thread_name(name).enable_all().build()
 }

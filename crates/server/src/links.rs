@@ -12,11 +12,13 @@ use instep_net::{Connection, Dialer, Endpoint, Link, LinkEvent};
 use instep_node::DialId;
 use instep_wire::{ConnId, limits::DEVICE_FRAME_BYTES};
 use tokio::net::TcpStream;
+use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinHandle;
 use tracing::debug;
 
 use crate::inbox::{Inbox, Input, Lane, Room};
+use crate::movable::Movable;
 
 /// A frame up to this long holds a few signatures at most, and is checked on the spot.
 const QUICK_FRAME_BYTES: usize = 2 << 10;
@@ -34,6 +36,7 @@ pub(crate) struct Links {
     inbox: Inbox,
     /// The keys of nodes. Every node dials every other, so dialling keeps this up to date with the map.
     peers: RwLock<HashSet<DeviceId>>,
+    for_peers: Handle,
     next_conn: AtomicU64,
     budgets: [LaneBudget; 2],
 }
@@ -49,6 +52,7 @@ impl Links {
         dialer: Arc<dyn Dialer>,
         inbox: Inbox,
         peers: HashSet<DeviceId>,
+        for_peers: Handle,
         threads: NonZeroUsize,
     ) -> Self {
         let budget =
@@ -58,6 +62,7 @@ impl Links {
             dialer,
             inbox,
             peers: peers.into(),
+            for_peers,
             next_conn: AtomicU64::new(1),
             budgets: [budget(), budget()],
         }
@@ -78,16 +83,20 @@ impl Links {
         if let Err(error) = instep_net::tune(&stream) {
             return debug!(%from, %error, "a caller left at once");
         }
+        let (stream, mover) = Movable::new(stream);
         let mut connection = match self.endpoint.accept(Box::new(stream)).await {
             Ok(connection) => connection,
             Err(error) => return debug!(%from, %error, "turned a caller away"),
         };
         drop(handshake);
         let is_peer = self.peers.read().unwrap_or_else(PoisonError::into_inner).contains(&connection.peer());
-        if !is_peer {
+        if is_peer {
+            mover.release();
+            self.for_peers.clone().spawn(async move { self.run(connection, Lane::Peers, None).await });
+        } else {
             connection.limit_frames(DEVICE_FRAME_BYTES);
+            self.run(connection, Lane::Devices, None).await;
         }
-        self.run(connection, if is_peer { Lane::Peers } else { Lane::Devices }, None).await;
     }
 
     async fn run(&self, connection: Connection, lane: Lane, dial: Option<DialId>) {
