@@ -18,6 +18,7 @@ mod frame;
 mod link;
 mod meter;
 mod tls;
+mod turnstile;
 
 pub use client::{Client, ClientError, Session};
 pub use dial::{ByteStream, Dialer, Dialing, Rerouted, Stream, TcpDialer, tune};
@@ -26,3 +27,4 @@ pub use files::{ClusterFolder, FileError, generate_key, read_cluster, read_key, 
 pub use link::{Connection, Link, LinkEvent, Outgoing};
 pub use meter::Traffic;
 pub use tls::Endpoint;
+pub use turnstile::Turnstile;

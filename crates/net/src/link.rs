@@ -12,7 +12,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio_rustls::TlsStream;
 
 use crate::meter::Metered;
-use crate::{Dialer, Endpoint, LinkError, frame};
+use crate::{Dialer, Endpoint, LinkError, Turnstile, frame};
 
 /// A backstop. The state machines pace themselves by [`LinkEvent::Flushed`], and stay far below it.
 const QUEUED_BYTES_MAX: usize = 256 << 20;
@@ -85,6 +85,7 @@ pub struct Connection {
     pub(crate) stream: TlsStream<Metered>,
     pub(crate) peer: DeviceId,
     pub(crate) frame_bytes_max: usize,
+    pub(crate) turnstile: Option<Turnstile>,
 }
 
 impl Connection {
@@ -96,6 +97,11 @@ impl Connection {
     /// Lowers the length of the longest frame that this end accepts.
     pub fn limit_frames(&mut self, bytes: usize) {
         self.frame_bytes_max = self.frame_bytes_max.min(bytes);
+    }
+
+    /// Makes the long writes of [`Connection::run`] take turns with those of other links.
+    pub fn take_turns(&mut self, turnstile: Turnstile) {
+        self.turnstile = Some(turnstile);
     }
 
     /// Sends frames, and returns once the socket has taken them.
@@ -118,7 +124,7 @@ impl Connection {
         let (reader, writer) = tokio::io::split(self.stream);
         let cause = tokio::select! {
             Err(cause) = read_frames(reader, self.frame_bytes_max, &report) => cause,
-            Err(cause) = write_frames(writer, frames, &queued_bytes, &report) => cause,
+            Err(cause) = write_frames(writer, frames, &queued_bytes, self.turnstile, &report) => cause,
             cause = stopped(stop) => cause,
         };
         report(LinkEvent::Closed(cause)).await;
@@ -180,6 +186,7 @@ async fn write_frames<F: Future<Output = ()>>(
     mut stream: impl AsyncWrite + Unpin,
     mut queue: mpsc::UnboundedReceiver<Bytes>,
     queued_bytes: &AtomicUsize,
+    turnstile: Option<Turnstile>,
     report: &impl Fn(LinkEvent) -> F,
 ) -> Result<Infallible, LinkError> {
     let mut frames = Vec::new();
@@ -192,6 +199,9 @@ async fn write_frames<F: Future<Output = ()>>(
         {
             bytes += next.len();
             frames.push(next);
+        }
+        if let Some(turnstile) = &turnstile {
+            turnstile.pass(bytes).await;
         }
         frame::write(&mut stream, &frames).await?;
         frames.clear();

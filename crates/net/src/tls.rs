@@ -106,7 +106,7 @@ async fn handshake(work: impl Future<Output = Result<TlsStream<Metered>, LinkErr
     let stream = tokio::time::timeout(CONNECT_TIMEOUT, Box::pin(work)).await.map_err(|_| LinkError::TimedOut)??;
     let presented = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
     let peer = presented.and_then(public_key).ok_or_else(|| LinkError::Handshake(io::Error::other("no key shown")))?;
-    Ok(Connection { stream, peer, frame_bytes_max: FRAME_BYTES })
+    Ok(Connection { stream, peer, frame_bytes_max: FRAME_BYTES, turnstile: None })
 }
 
 fn public_key(presented: &CertificateDer<'_>) -> Option<DeviceId> {

@@ -53,7 +53,7 @@ pub struct Options {
     pub http: Option<TcpListener>,
     /// How it reaches its peers.
     pub dialer: Arc<dyn Dialer>,
-    /// Threads for TLS, and as many again for signature checks.
+    /// Threads for devices, with half as many again for peers.
     pub threads: NonZeroUsize,
 }
 

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, PoisonError, RwLock};
 use bytes::Bytes;
 use foldhash::HashSet;
 use instep_model::{DeviceId, NodeInfo};
-use instep_net::{Connection, Dialer, Endpoint, Link, LinkEvent};
+use instep_net::{Connection, Dialer, Endpoint, Link, LinkEvent, Turnstile};
 use instep_node::DialId;
 use instep_wire::{ConnId, limits::DEVICE_FRAME_BYTES};
 use tokio::net::TcpStream;
@@ -37,6 +37,7 @@ pub(crate) struct Links {
     /// The keys of nodes. Every node dials every other, so dialling keeps this up to date with the map.
     peers: RwLock<HashSet<DeviceId>>,
     for_peers: Handle,
+    turnstile: Turnstile,
     next_conn: AtomicU64,
     budgets: [LaneBudget; 2],
 }
@@ -63,6 +64,7 @@ impl Links {
             inbox,
             peers: peers.into(),
             for_peers,
+            turnstile: Turnstile::new(threads.get()),
             next_conn: AtomicU64::new(1),
             budgets: [budget(), budget()],
         }
@@ -95,6 +97,7 @@ impl Links {
             self.for_peers.clone().spawn(async move { self.run(connection, Lane::Peers, None).await });
         } else {
             connection.limit_frames(DEVICE_FRAME_BYTES);
+            connection.take_turns(self.turnstile.clone());
             self.run(connection, Lane::Devices, None).await;
         }
     }

@@ -46,7 +46,7 @@ pub struct Run {
     /// Reach the peer that the cluster file lists at ADVERTISED through ADDR; may be repeated
     #[arg(long, value_name = "ADVERTISED=ADDR", value_parser = parse_route, help_heading = "Tuning")]
     route: Vec<(String, String)>,
-    /// Threads for TLS, and as many again for signature checks [default: the number of cores, at most 8]
+    /// Threads for devices, with half as many again for peers [default: the number of cores, at most 8]
     #[arg(long, value_name = "N", help_heading = "Tuning")]
     threads: Option<NonZeroUsize>,
     /// The most device connections [default: 50000]
