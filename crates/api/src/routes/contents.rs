@@ -3,7 +3,7 @@
 use std::io::Read;
 
 use axum::Json;
-use instep_device::{self as device, ChangeId, Kind, Space, TreeId};
+use instep_device::{self as device, ChangeInfo, Kind, Space, TreeId};
 use serde_json::value::{RawValue, to_raw_value};
 
 use super::reads::Filter;
@@ -63,18 +63,21 @@ fn content(space: &Space, entry: device::Entry) -> Result<Content> {
     content.json = match (patches.next(), patches.next()) {
         (None, _) => None,
         // Merging would drop a record's nulls, reorder its fields and round its long numbers.
-        (Some(only), None) => serde_json::from_slice::<Box<RawValue>>(&payload(space, id, only.id)?).ok(),
+        (Some(only), None) => serde_json::from_slice::<Box<RawValue>>(&payload(space, id, only)?).ok(),
         (Some(_), Some(_)) => to_raw_value(&space.get(id)?.value).ok(),
     };
     if let Some(last) = of_kind(Kind::Opaque).next_back() {
-        let data = (last.size <= limits::INLINE_BYTES).then(|| payload(space, id, last.id)).transpose()?;
+        let data = (last.size <= limits::INLINE_BYTES).then(|| payload(space, id, last)).transpose()?;
         content.bytes = Some(Opaque { change: last.id, size: last.size, data: data.map(Base64) });
     }
     Ok(content)
 }
 
-fn payload(space: &Space, object: TreeId, change: ChangeId) -> Result<Vec<u8>> {
-    let mut reader = space.payload(object, change)?;
+fn payload(space: &Space, object: TreeId, change: &ChangeInfo) -> Result<Vec<u8>> {
+    if let Some(bytes) = &change.inline {
+        return Ok(bytes.to_vec());
+    }
+    let mut reader = space.payload(object, change.id)?;
     let mut bytes = vec![0; reader.size() as usize];
     reader.read_exact(&mut bytes)?;
     Ok(bytes)
