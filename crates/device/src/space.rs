@@ -7,7 +7,7 @@ use std::{
 };
 
 use instep_model::{ChangeId, Digest, Kind, Selection, SpaceId, TreeId, TypeName};
-use instep_replica::{Filter, Replica, SaveState};
+use instep_replica::{Filter, Replica, SaveState, Target};
 
 use crate::{
     ChangeInfo, Content, Entry, Error, Event, EventCursor, Object, Page, PayloadReader, Query, RefusedChange, Result,
@@ -132,6 +132,22 @@ impl Space {
     fn stage<'a>(&self, writes: impl IntoIterator<Item = Write<'a>>) -> Result<Staged> {
         // Staging writes to the folder, which may be another process's once this device has closed.
         self.driver.ensure_open()?;
+        let mut selection = None;
+        let writes = writes.into_iter().map(|write| {
+            // Better to refuse now than after gigabytes have been copied.
+            if let Some(target) = write.streams_to() {
+                let ty = match target {
+                    Target::Create(ty) => ty.clone(),
+                    Target::Append { object, .. } => self.entry(*object)?.ty,
+                    Target::After(_) => return Ok(write),
+                };
+                let selected = selection.take().map_or_else(|| self.status().map(|status| status.types), Ok)?;
+                if !selection.insert(selected).contains(&ty) {
+                    return Err(Error::TypeNotSelected(ty));
+                }
+            }
+            Ok(write)
+        });
         Staged::new(&self.driver.stager, self.id, writes)
     }
 
@@ -139,7 +155,7 @@ impl Space {
     /// the change stays queued.
     pub fn wait_saved(&self, written: &Written, timeout: Duration) -> Result<()> {
         let wait = self.driver.inspect(|core, _| match core.replica.save_state(self.id, written.change)? {
-            SaveState::Saved => Ok(None),
+            SaveState::Saved => ensure_not_withdrawn(&core.replica, self.id, written).map(|()| None),
             SaveState::Refused(reason) => Err(Error::Refused(reason)),
             SaveState::Unsaved => Ok(Some(core.waiters.begin(Topic::Saved(written.change)))),
         })?;
@@ -155,6 +171,16 @@ impl Space {
     pub fn discard_refused(&self, change: ChangeId) -> Result<()> {
         self.driver.commit(|replica, _| Ok((replica.discard_refused(self.id, change)?, ())))
     }
+}
+
+/// The replica calls every change saved that is neither waiting nor refused. One that was withdrawn after a failed
+/// fsync, or refused and then discarded, shows by being absent from its object.
+fn ensure_not_withdrawn(replica: &Replica, space: SpaceId, written: &Written) -> Result<()> {
+    let entry = replica.entry(space, written.id)?;
+    if entry.state == State::Present && !entry.heads.has(&written.change) {
+        replica.payload(space, written.id, written.change)?;
+    }
+    Ok(())
 }
 
 /// # Reading

@@ -92,6 +92,11 @@ impl<'a> Write<'a> {
         self.contents.push(content);
         self
     }
+
+    /// Where it goes, if any of its content comes from a reader.
+    pub(crate) fn streams_to(&self) -> Option<&Target> {
+        self.contents.iter().any(|content| matches!(content.source, Source::Reader(_))).then_some(&self.target)
+    }
 }
 
 /// The last change of a [`Write`].
@@ -119,10 +124,11 @@ impl Staged {
     pub(crate) fn new<'a>(
         stager: &Stager,
         space: SpaceId,
-        writes: impl IntoIterator<Item = Write<'a>>,
+        writes: impl IntoIterator<Item = Result<Write<'a>>>,
     ) -> Result<Self> {
         let (mut edits, mut ends) = (Vec::new(), Vec::new());
-        for Write { mut target, contents } in writes {
+        for write in writes {
+            let Write { mut target, contents } = write?;
             for content in contents {
                 let next = Target::After(edits.len());
                 edits.push(Edit { target: std::mem::replace(&mut target, next), content: content.stage(stager)? });

@@ -53,6 +53,7 @@ fn run_all(workload: &Path) -> Result<()> {
         (now, "widen", &tablet),
         (now, "disk", &tablet),
         (now, "idle", &idler),
+        (now, "writers", &idler),
         (now, "batch", &idler),
     ] {
         thread::sleep(away);

@@ -20,6 +20,7 @@ const PATIENCE: Duration = Duration::from_secs(600);
 const READ_GAP: Duration = Duration::from_millis(2);
 const WRITE_GAP: Duration = Duration::from_millis(20);
 const SCREEN_GAP: Duration = Duration::from_millis(250);
+const WRITES_PER_THREAD: usize = 1000;
 const BATCH: usize = 20_000;
 
 pub fn run(stage: &str, folder: &Path) -> Result<()> {
@@ -36,6 +37,7 @@ pub fn run(stage: &str, folder: &Path) -> Result<()> {
         "widen" => widen(&device, &busy()?)?,
         "disk" => disk(&busy()?, folder)?,
         "batch" => batch(&device)?,
+        "writers" => writers(&device)?,
         "idle" => idle(&device)?,
         _ => bail!("there is no stage {stage:?}"),
     }
@@ -126,15 +128,32 @@ fn idle(device: &Device) -> Result<()> {
     Ok(())
 }
 
+fn writers(device: &Device) -> Result<()> {
+    let space = quiet(device)?;
+    for threads in [1, 16] {
+        let began = Instant::now();
+        let write = |space: Space| (0..WRITES_PER_THREAD).try_for_each(|_| space.create("note", note()).map(drop));
+        let writers: Vec<_> = (0..threads).map(|_| in_background(&space, write)).collect();
+        writers.into_iter().try_for_each(outcome)?;
+        let rate = (threads * WRITES_PER_THREAD) as f64 / began.elapsed().as_secs_f64();
+        println!("writes from {threads} threads: {rate:.0} a second");
+    }
+    Ok(())
+}
+
+fn note() -> Content<'static> {
+    Content::bytes(vec![1; 250])
+}
+
 fn batch(device: &Device) -> Result<()> {
     let space = quiet(device)?;
-    let (note, ty) = (space.create("note", Content::bytes("read me"))?.id, "note".parse::<TypeName>()?);
+    let (first, ty) = (space.create("note", note())?.id, "note".parse::<TypeName>()?);
     let usage = Usage::now(&space)?;
     let writing = in_background(&space, move |space| {
-        space.batch((0..BATCH).map(|_| instep_device::Write::create(ty.clone(), Content::bytes(vec![1; 250]))))?;
+        space.batch((0..BATCH).map(|_| instep_device::Write::create(ty.clone(), note())))?;
         space.sync(PATIENCE)
     });
-    let reads = time_reads(&space, &[note], || writing.is_finished())?;
+    let reads = time_reads(&space, &[first], || writing.is_finished())?;
     outcome(writing)?;
     println!("a batch of {BATCH}, until saved: {}\n  reads: {reads}", usage.since(&space)?);
     Ok(())
@@ -182,5 +201,5 @@ fn time_reads(space: &Space, objects: &[TreeId], is_over: impl Fn() -> bool) -> 
 }
 
 fn time_writes(space: &Space, is_over: impl Fn() -> bool) -> Result<Timings> {
-    Timings::of(WRITE_GAP, is_over, || Ok(space.create("note", Content::bytes(vec![1; 250])).map(drop)?))
+    Timings::of(WRITE_GAP, is_over, || Ok(space.create("note", note()).map(drop)?))
 }

@@ -23,7 +23,10 @@ use std::{
 use instep_net::Endpoint;
 use instep_replica::{Commit, Now, Replica, Stager};
 use parking_lot::{Mutex, MutexGuard};
-use tokio::{runtime::Runtime, sync::Notify};
+use tokio::{
+    runtime::{Builder, Runtime},
+    sync::Notify,
+};
 
 pub(crate) use self::{
     core::Core,
@@ -37,6 +40,8 @@ use crate::{
 
 /// Enough that an fsync never queues behind merges and payloads. Threads are made on demand, and end when idle.
 const JOB_THREADS: usize = 8;
+/// Name lookups can hang for long when the network is away, so they have threads apart from the jobs'.
+const LOOKUP_THREADS: usize = 4;
 /// How long the thread sleeps when the replica has no timer.
 const IDLE: Duration = Duration::from_secs(3600);
 /// An app that has made no call for this long is taken to be done with a run of calls.
@@ -91,19 +96,23 @@ impl Signal {
 
 impl Driver {
     pub(crate) fn start(replica: Replica, endpoint: Endpoint, options: Options) -> Result<Self> {
-        let mut builder = tokio::runtime::Builder::new_current_thread();
+        let mut builder = Builder::new_current_thread();
         if options.runtime.is_none() {
             builder.enable_io();
         }
-        let runtime = builder.enable_time().max_blocking_threads(JOB_THREADS).thread_name("instep-job").build()?;
-        let (links, inbox) = Links::new(endpoint, &options, runtime.handle());
+        let runtime =
+            builder.enable_time().max_blocking_threads(LOOKUP_THREADS).thread_name("instep-lookup").build()?;
+        let runtime = OwnRuntime(Some(runtime));
+        let jobs = Builder::new_current_thread().max_blocking_threads(JOB_THREADS).thread_name("instep-job").build()?;
+        let jobs = OwnRuntime(Some(jobs));
+        let (links, inbox) = Links::new(endpoint, &options, runtime.get().handle());
         let (stager, events, signal) = (replica.stager(), Arc::new(EventLog::new()), Arc::<Signal>::default());
         let waiters = Waiters::new(options.observer, events.clone());
-        let core = Core::new(replica, links, waiters, runtime.handle().clone(), signal.clone());
+        let core = Core::new(replica, links, waiters, jobs.get().handle().clone(), signal.clone());
         let shared = Arc::new(Shared { core: Mutex::new(Some(core)), signal, opened: Instant::now(), calls: 0.into() });
         let thread = thread::Builder::new().name("instep-device".into()).spawn({
             let shared = shared.clone();
-            move || shared.run(runtime, inbox)
+            move || shared.run(runtime, jobs, inbox)
         })?;
         Ok(Self { shared, thread_id: thread.thread().id(), thread: Mutex::new(Some(thread)), stager, events })
     }
@@ -195,8 +204,8 @@ impl Shared {
     }
 
     /// The driver's thread.
-    fn run(&self, runtime: Runtime, inbox: Inbox) -> Result<()> {
-        let served = panic::catch_unwind(AssertUnwindSafe(|| runtime.block_on(self.serve(inbox))));
+    fn run(&self, runtime: OwnRuntime, jobs: OwnRuntime, inbox: Inbox) -> Result<()> {
+        let served = panic::catch_unwind(AssertUnwindSafe(|| runtime.get().block_on(self.serve(inbox))));
         let mut core = self.core.lock().take().ok_or(Error::Closed)?;
         let outcome = match (served, self.signal.stop.get()) {
             (Ok(()), Some(Stop::Cleanly)) => core.flush(self.opened.elapsed()),
@@ -205,7 +214,7 @@ impl Shared {
         };
         let replica = core.into_replica();
         // Jobs that are running still write to the folder, so its lock, which the replica holds, outlasts them.
-        drop(runtime);
+        jobs.finish();
         drop(replica);
         outcome
     }
@@ -238,6 +247,26 @@ impl Shared {
         while began.elapsed() + CALL_GAP < slice && mem::replace(&mut calls, self.calls.load(Relaxed)) != calls {
             thread::sleep(CALL_GAP);
         }
+    }
+}
+
+/// A runtime that, unlike a bare one, can be dropped anywhere and without waiting for its threads.
+struct OwnRuntime(Option<Runtime>);
+
+impl OwnRuntime {
+    fn get(&self) -> &Runtime {
+        self.0.as_ref().expect("it is taken only at the end")
+    }
+
+    /// Waits for the threads after all.
+    fn finish(mut self) {
+        drop(self.0.take());
+    }
+}
+
+impl Drop for OwnRuntime {
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(Runtime::shutdown_background);
     }
 }
 

@@ -1,12 +1,12 @@
 //! Closing, crashing, and being called from awkward places.
 
 use std::{
-    sync::{Arc, mpsc},
+    sync::{Arc, RwLock, mpsc},
     thread,
     time::Duration,
 };
 
-use instep_device::{Device, Error, Event, Options, Write, verify};
+use instep_device::{Device, Dialer, Dialing, Error, Event, Options, Write, verify};
 
 use crate::site::*;
 
@@ -48,6 +48,41 @@ fn closing_finishes_submitted_writes_and_ends_every_wait() {
     assert!(matches!(space.get(note.id), Err(Error::Closed)));
     device.close().unwrap();
     assert_eq!(reopen(&folder).1.get(note.id).unwrap().value["n"], 1);
+}
+
+/// Hangs on the runtime's blocking threads, as name lookups do on a network that drops them.
+struct HungResolver {
+    answers: Arc<RwLock<()>>,
+    asked: mpsc::Sender<()>,
+}
+
+impl Dialer for HungResolver {
+    fn dial<'a>(&'a self, _: &'a str) -> Dialing<'a> {
+        for _ in 0..32 {
+            let answers = self.answers.clone();
+            tokio::task::spawn_blocking(move || drop(answers.read()));
+        }
+        let _ = self.asked.send(());
+        Box::pin(std::future::pending())
+    }
+}
+
+#[test]
+fn name_lookups_that_hang_hold_up_neither_writes_nor_closing() {
+    let (folder, device, space) = alone();
+    device.close().unwrap();
+    let (answers, (asked, dialled)) = (Arc::new(RwLock::new(())), mpsc::channel());
+    let _silence = answers.write().unwrap();
+    let dialer = Arc::new(HungResolver { answers: answers.clone(), asked });
+    let device = Device::open_with(&folder, Options { dialer: Some(dialer), ..Options::default() }).unwrap();
+    dialled.recv_timeout(WAIT).unwrap();
+
+    let (tell, told) = mpsc::channel();
+    thread::spawn(move || {
+        device.space(space.id()).unwrap().create("note", numbered(1)).unwrap();
+        tell.send(device.close().is_ok())
+    });
+    assert_eq!(told.recv_timeout(WAIT), Ok(true));
 }
 
 #[tokio::test]

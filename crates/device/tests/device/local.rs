@@ -64,6 +64,7 @@ fn a_batch_with_one_bad_write_changes_nothing() {
     let create = |ty: &str, content| Write::create(ty.parse().unwrap(), content);
     for (bad, code) in [
         (create("photo", numbered(0)), "type_not_selected"),
+        (create("photo", Content::stream(Kind::Opaque, Unplugged)), "type_not_selected"),
         (create("note", Content::new(Kind::Patch, "{")), "invalid"),
         (create("note", Content::new(Kind::Tombstone, "why")), "invalid"),
         (create("note", Content::stream(Kind::Patch, io::repeat(b' '))), "too_large"),

@@ -9,7 +9,9 @@ use std::{
     time::Duration,
 };
 
-use instep_device::{Content, Dialer, Dialing, Error, Event, Options, Query, Selection, State, TcpDialer, Write};
+use instep_device::{
+    Content, Dialer, Dialing, Error, Event, Options, Query, Selection, State, TcpDialer, Write, Written,
+};
 use instep_server::testing::wait_for;
 use serde_json::json;
 
@@ -68,7 +70,10 @@ fn edits_made_offline_survive_a_crash_and_merge_with_the_office() {
         let merged = space.get(note.id).unwrap();
         assert_eq!((merged.value, merged.entry.heads.len()), (json!({"n": 0, "office": true, "tablet": true}), 2));
     }
+    tablet.change(note.id, numbered(1)).unwrap();
     tablet.wait_saved(&edit, Duration::ZERO).unwrap();
+    let never_made = Written { change: Default::default(), ..edit };
+    assert!(matches!(tablet.wait_saved(&never_made, WAIT), Err(Error::NotFound(_))));
 }
 
 #[test]
@@ -117,6 +122,7 @@ fn the_writes_of_a_revoked_device_are_refused_listed_and_readable() {
     assert_eq!(std::io::read_to_string(tablet.payload(note.id, note.change).unwrap()).unwrap(), "my work");
     tablet.discard_refused(note.change).unwrap();
     assert_eq!(tablet.status().unwrap().refused, 0);
+    assert!(tablet.wait_saved(&note, WAIT).is_err(), "a discarded change is not a saved one");
 }
 
 #[derive(Default)]
