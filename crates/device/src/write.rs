@@ -1,6 +1,6 @@
 //! What an app asks to have written, and what it gets back.
 
-use std::{io::Read, time::SystemTime};
+use std::{io::Read, panic, thread, time::SystemTime};
 
 use bytes::Bytes;
 use instep_model::{ChangeId, Heads, Kind, SpaceId, TreeId, TypeName, limits};
@@ -8,6 +8,10 @@ use instep_replica::{Commit, Edit, Now, Replica, Stager, Target};
 use serde::Serialize;
 
 use crate::{Error, Result};
+
+/// Signing takes tens of microseconds an edit, so fewer than this are not worth a thread.
+const EDITS_PER_THREAD: usize = 512;
+const SIGNING_THREADS: usize = 8;
 
 /// The content of one change.
 pub struct Content<'a> {
@@ -136,7 +140,7 @@ impl Staged {
             ends.push(edits.len() - 1);
         }
         let time_ms = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64);
-        stager.sign(space, &mut edits, time_ms)?;
+        sign(stager, space, &mut edits, time_ms)?;
         Ok(Self { space, edits, ends, time_ms })
     }
 
@@ -148,4 +152,21 @@ impl Staged {
         });
         Ok((commit, written.collect()))
     }
+}
+
+/// Signs what can be signed without the replica, on several threads if there is much.
+fn sign(stager: &Stager, space: SpaceId, edits: &mut [Edit], time_ms: u64) -> Result<()> {
+    if edits.len() <= EDITS_PER_THREAD {
+        return Ok(stager.sign(space, edits, time_ms)?);
+    }
+    let threads = thread::available_parallelism().map_or(1, usize::from).min(SIGNING_THREADS);
+    let share = edits.len().div_ceil(threads).max(EDITS_PER_THREAD);
+    thread::scope(|scope| {
+        let signers: Vec<_> = (edits.chunks_mut(share).enumerate())
+            .map(|(part, edits)| scope.spawn(move || stager.sign_part(space, edits, part * share, time_ms)))
+            .collect();
+        signers
+            .into_iter()
+            .try_for_each(|signer| Ok(signer.join().unwrap_or_else(|cause| panic::resume_unwind(cause))?))
+    })
 }
