@@ -1,6 +1,9 @@
 //! A node's one log of changes: appending, reading, indexing, and patching a damaged history.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use instep_disk::Job;
 use instep_model::{Change, Root, SpaceId, TypeName, codec::Reader};
@@ -70,11 +73,6 @@ impl NodeLog {
     /// Where a history goes on instead of at `offset`. Always further on, so that no walk loops.
     pub fn patch(&self, offset: Offset) -> Option<Offset> {
         self.patches.get(&offset).copied().filter(|&copy| copy > offset)
-    }
-
-    /// Whether a repair stands in for any record in the range.
-    pub fn is_patched(&self, range: std::ops::Range<Offset>) -> bool {
-        self.patches.range(range).next().is_some()
     }
 
     /// Adds to the commit being made how far the log is durable, and returns that.
@@ -288,6 +286,11 @@ impl Store {
             Some(number) if self.index.stub(number, tree)?.is_some() => self.put_root(number, tree, root, true),
             _ => Ok(()),
         }
+    }
+
+    /// Whether a repair stands in for a damaged record that starts in this part of the log.
+    pub fn is_repaired(&self, range: Range<Offset>) -> bool {
+        self.log.as_ref().is_some_and(|log| !range.is_empty() && log.patches.range(range).next().is_some())
     }
 
     /// On a node: empties the index and the metadata, and keeps the log.

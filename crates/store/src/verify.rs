@@ -155,7 +155,7 @@ impl Store {
         let indexed = self.index.catalog.from(0).map(|(_, state)| state.summary.changed).max().unwrap_or(0);
         for record in self.read_log(indexed) {
             let record = record?;
-            if record.entry == Entry::Damaged && self.log.iter().all(|log| !log.is_patched(record.offset..record.end)) {
+            if record.entry == Entry::Damaged && !self.is_repaired(record.offset..record.end) {
                 report.add(format!("bytes {} to {} of the log fail their checksum", record.offset, record.end));
             }
         }

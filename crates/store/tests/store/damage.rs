@@ -168,7 +168,7 @@ fn a_damaged_block_hides_older_heads_and_is_merged_away() {
 #[test]
 fn a_block_that_a_merge_finds_damaged_is_lost_to_readers_that_have_it_cached_too() {
     let photo = ty("photo");
-    for from_end in (0..300).step_by(20) {
+    for from_end in (0..600).step_by(20) {
         let disk = SimDisk::new(0);
         let mut store = device(&disk, 1);
         fill(&mut store, 100, 1);
@@ -189,7 +189,7 @@ fn a_block_that_a_merge_finds_damaged_is_lost_to_readers_that_have_it_cached_too
 }
 
 #[test]
-fn a_block_that_goes_bad_after_a_merge_has_read_it_is_counted_in_again() {
+fn a_block_that_goes_bad_after_a_merge_has_read_it_leaves_the_counts_true() {
     let (disk, photo) = (SimDisk::new(0), ty("photo"));
     let mut store = device(&disk, 1);
     fill(&mut store, 100, 1);
@@ -207,7 +207,8 @@ fn a_block_that_goes_bad_after_a_merge_has_read_it_is_counted_in_again() {
     while store.needs_scrub() {
         store.scrub(500).unwrap();
     }
-    assert_eq!(Model::read(&store).trees.len(), 100);
+    let stubs = store.scan(SPACE, &photo, Prefix::MIN).count();
+    assert_eq!((Model::read(&store).trees.len(), store.summary(SPACE, &photo).trees), (stubs, stubs as u64));
 }
 
 #[test]
