@@ -113,7 +113,7 @@ pub fn run_seed(seed: u64, trace: bool) -> Outcome {
     let nodes = [3, 3, 3, 4, 5][(seed % 5) as usize];
     let overlay_bytes = [Some(512), Some(2048), Some(8192), None][(seed / 5 % 4) as usize];
     let usual = instep_node::FeedConfig::default();
-    let usual = match nodes > 3 && seed % 2 == 0 {
+    let usual = match nodes > 3 && seed.is_multiple_of(2) {
         // So little that owners hand their devices on to relays.
         true => instep_node::FeedConfig { serve_bytes_per_s: 200, ..usual },
         false => usual,

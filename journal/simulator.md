@@ -1,0 +1,54 @@
+# The simulator
+
+**Problem.** The promises are about orders of events that real processes reach once in a long while: a power cut between
+two writes, an acknowledgement that arrives after its sender was wiped. They have to be reached on purpose, and replayed.
+
+## Decisions
+
+**"Saved" is checked against the bytes on the disks.** Asking a node whether it has fsynced a change would trust the code
+under test. The world searches each disk's durable image for the change's signature instead, which knows nothing of
+formats, and takes about 3% of a run's CPU time (`perf`, 150 seeds). The search is linear in the log, so scenarios with
+thousands of changes turn it off and keep the final checks.
+
+**Real signatures and hashes.** A test-only shortcut would have meant a second code path in the model. In the same
+profile no function is above 6%, so it would not have bought much.
+
+**Many short runs, each with a random subset of the faults,** rather than a few long ones: about 45 saved changes and
+18 simulated seconds a seed. Tiny overlays, frames and pages stand in for large data. A failure's trace is then short enough
+to read. The other way was not built.
+
+**The drivers do the least that their contract allows.** They tick only when asked, so a lost wake-up is a hang.
+
+## What it found
+
+Each of these was in code that passed its own tests. Rates are from the run that first showed it.
+
+| fault | about one seed in |
+|---|---|
+| a power cut and a full disk at reopening made durable objects unreadable | 2,500 |
+| a payload was asked for on a connection that had just closed, and never again | 5,000 |
+| `verify` took a node's payloads that were not fetched yet for damage | 5,000 |
+| a damaged index block made lists short, with no error | 1,200 |
+| after a cluster restore, a change whose parent was lost stayed unsaved for ever | 1,500 |
+| unsaved changes were listed without their damaged parents | 3,000 |
+| a kill during the first opening, and a later power cut, left a folder that never opened again | 25,000 |
+| a cached index hid a hole from all readers but the merge | 25,000 |
+| damaged entries were dropped one commit before the index was marked incomplete | 25,000 |
+| a peer's stale memory of a wiped node restarted its recovery, and blocked a change of map | 25,000 |
+| comparisons waited behind a device's own bulk requests: 51 s to converge | 25,000 |
+| a relay dropped a payload request, and the fetch hung | 20,000 |
+| after a cluster restore, a tree waited for a payload that no longer existed | 20,000 |
+
+Scenarios found two more: a device compared for ever against one wrong digest, and a new cluster reported ready up to a
+second before that was durable.
+
+## Wrong guesses
+
+- The first check wanted a change and its large payload on the *same* two nodes, and failed 58 of 5,000 seeds. The payload
+  travels first, and another owner may be the first to acknowledge the record. Each part is on two disks, which is what
+  surviving one loss needs, so they are now counted apart.
+- The first link model took a frame off the socket only when it had arrived whole. That left the link idle after each large
+  frame, and made a sound page window look like 65% of the link.
+- Fourteen of fifteen planted bugs were caught at once, most by the first few seeds. A new owner that served without the
+  sealed logs got past 3,000 seeds: it needs a save between the end of the copy and the seal, and then a partition. It now has a
+  scenario, and random faults are aimed at the seal.
