@@ -39,5 +39,9 @@ which lets the new owner index them at once, and never ship them back.
   a peer confirms it, or every node has the same guess.
 - **Sending the map to whoever connects broke the handshake** of a node that the receiver did not know yet. It now goes
   out when the caller first speaks as a device.
+- **An old hole in one log could block the replacement of a dead node.** At first a follower that was shipped past an
+  unreadable record went into recovery, and so awaited every peer, the dead one too. A change of map reads old parts of logs,
+  so it would meet damage that had long been repaired. Found by reasoning. Now the node with the hole withholds its own vote
+  until it has repaired it, and repaired holes cost nothing.
 - **Waiting for everybody deadlocks**: a node that dies during a change would block the change that replaces it. One node
   may be spared, and then nobody drops anything.

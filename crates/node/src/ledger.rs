@@ -53,6 +53,8 @@ pub(crate) struct Ledger {
     pub owed: BTreeSet<NodeIndex>,
     /// Own boots that this disk lacks all or part of, and that `owed` has already been raised for. Newest last.
     pub lost_boots: Vec<BootId>,
+    /// The unreadable parts of the log that streams have passed, by where they start.
+    pub holes: BTreeMap<Offset, Hole>,
     /// Spaces given up, and the log's length at the time. Their earlier records are dead.
     pub dropped: BTreeMap<SpaceId, Offset>,
     /// For each node copied from, how far the copy covers the logs of the old owners.
@@ -61,6 +63,14 @@ pub(crate) struct Ledger {
     pub sealed_at: Offset,
     /// Whether this disk holds all that was saved under the sealed map.
     pub settled: bool,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Hole {
+    /// A follower may lack a saved change although its cursor is past it.
+    Open,
+    /// Whatever it held has been logged again further on, or no peer has it either.
+    Mended,
 }
 
 impl Ledger {
@@ -79,6 +89,7 @@ impl Ledger {
             witnessed: BTreeMap::new(),
             owed: BTreeSet::new(),
             lost_boots: Vec::new(),
+            holes: BTreeMap::new(),
             dropped: BTreeMap::new(),
             copied: BTreeMap::new(),
             sealed_at: 0,
@@ -89,6 +100,10 @@ impl Ledger {
     /// The other nodes of the layout.
     pub fn peers(&self) -> impl Iterator<Item = NodeIndex> {
         self.layout.nodes().map(|node| node.index).filter(|index| *index != self.index)
+    }
+
+    pub fn has_open_holes(&self) -> bool {
+        self.holes.values().any(|hole| *hole == Hole::Open)
     }
 
     pub fn is_removed(&self) -> bool {

@@ -26,13 +26,7 @@ pub(crate) enum Message {
     /// Shipper, first and last: the two are not at the same stage.
     Differ(Box<View>),
     /// Shipper: with these, the follower has all that it needs of the log before `upto`.
-    Ship {
-        batches: Vec<Batch>,
-        upto: Offset,
-        log_end: Offset,
-        /// Part of the log could not be read, so the follower has to make up for it from the other owners.
-        hole: bool,
-    },
+    Ship { batches: Vec<Batch>, upto: Offset, log_end: Offset },
     /// Follower: its log is durable as far as it was when it had taken in all before `upto`.
     Ack { upto: Offset, synced: Offset },
     /// Follower: asks for a `Pong`. A heartbeat also says how far it has `absorbed` other logs.

@@ -110,8 +110,7 @@ impl Payloads {
 
     pub fn set_back(&mut self, shared: &Shared, peers: &Peers, key: &PayloadKey, setback: &Setback) {
         if let Setback::Missing(conn) | Setback::Wrong(conn) = setback {
-            let place = shared.peek_place(key.space);
-            let all_asked = peers.holders(&place).count() + 1 >= place.holders().count();
+            let all_asked = peers.reaches_all_holders(&shared.peek_place(key.space));
             if let Some(missing) = self.missing.get_mut(key) {
                 missing.refusals = if all_asked { missing.refusals + 1 } else { 0 };
             }

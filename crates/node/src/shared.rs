@@ -1,6 +1,9 @@
 //! The state that all parts of a node work on.
 
-use std::collections::VecDeque;
+use std::{
+    collections::{VecDeque, btree_map::Entry},
+    ops::Range,
+};
 
 use bytes::Bytes;
 use instep_model::{NodeIndex, SpaceId};
@@ -10,7 +13,7 @@ use instep_wire::{BootId, ConnId, Now, Position, ToDevice};
 use crate::{
     Config, Counters, Error, Output,
     layout::{Placement, Placements},
-    ledger::{Ledger, LedgerFile},
+    ledger::{Hole, Ledger, LedgerFile},
     log::Log,
     message::{Message, View},
 };
@@ -31,8 +34,6 @@ pub(crate) struct Shared {
     pub to_devices: Vec<(ConnId, ToDevice)>,
     /// Some part stopped short so as not to hold up the others, and wants another turn at once.
     pub busy: bool,
-    /// A stream has met unreadable records, so the scrub should hurry to find whose they were.
-    pub hole_met: bool,
     /// Why the node has to stop. Nothing is sent once this is set.
     pub fatal: Option<Error>,
 }
@@ -77,6 +78,17 @@ impl Shared {
 
     pub fn send_frame(&mut self, conn: ConnId, frame: Bytes) {
         self.outputs.push_back(Output::Send { conn, frame });
+    }
+
+    /// Notes, before a stream passes it, a part of the log that cannot be read and has no copy yet.
+    pub fn note_hole(&mut self, hole: Range<Offset>) {
+        if !self.log.store.is_repaired(hole.clone())
+            && let Entry::Vacant(unknown) = self.ledger.holes.entry(hole.start)
+        {
+            tracing::warn!(?hole, "a peer needs a part of the log that cannot be read; looking for what it held");
+            unknown.insert(Hole::Open);
+            self.save_ledger();
+        }
     }
 
     /// Makes the ledger durable now, for a fact that the node is about to act on. If that fails, the node stops.

@@ -51,7 +51,6 @@ pub(crate) fn open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) ->
         outputs: Default::default(),
         to_devices: Vec::new(),
         busy: true,
-        hole_met: false,
         fatal: None,
     };
     let damaged = shared.log.store.take_damage().contains(&Damage::Index);

@@ -257,6 +257,7 @@ impl Node {
             self.rebuild_index();
         }
         self.repairs.ask(&mut self.shared, &self.peers);
+        self.scrub.mend_holes(&mut self.shared, &mut self.peers, &self.repairs);
     }
 
     fn rebuild_index(&mut self) {

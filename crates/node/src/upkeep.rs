@@ -9,6 +9,7 @@ use instep_wire::{ConnId, Now, PayloadKey, Record};
 
 use crate::{
     Output,
+    ledger::Hole,
     message::{Message, TreeName},
     payloads::{Payloads, large_payload},
     peers::{Peers, STALL_REQUEST},
@@ -21,6 +22,8 @@ const LISTED_REPAIRS: usize = 100_000;
 /// How long a peer has to answer, and the pause after an attempt that failed.
 const ANSWER_WAIT: Duration = Duration::from_secs(3);
 const RETRY: Duration = Duration::from_millis(250);
+/// After this many attempts with every holder in reach, nothing else waits for a repair. It is still tried.
+const HOPELESS: usize = 8;
 /// The pause between steps of the scrub, and between its passes.
 const STEP: Duration = Duration::from_millis(250);
 const REST: Duration = Duration::from_secs(30);
@@ -34,6 +37,8 @@ struct Repair {
     /// When to ask, or to ask elsewhere.
     due: Now,
     attempts: usize,
+    /// How many of the latest were made with every holder in reach.
+    fair_attempts: usize,
 }
 
 /// A history on its way in.
@@ -66,6 +71,10 @@ impl Repairs {
         self.damaged.len() as u64
     }
 
+    fn has_done_what_it_can(&self) -> bool {
+        self.damaged.values().all(|repair| repair.fair_attempts >= HOPELESS)
+    }
+
     /// Asks the peers in turn for the histories that are due.
     pub fn ask(&mut self, shared: &mut Shared, peers: &Peers) {
         let now = shared.now;
@@ -77,6 +86,8 @@ impl Repairs {
         for (tree, repair) in due {
             let holders: Vec<_> = peers.holders(&shared.place(tree.space)).collect();
             repair.attempts += 1;
+            let is_fair = peers.reaches_all_holders(&shared.place(tree.space));
+            repair.fair_attempts = if is_fair { repair.fair_attempts + 1 } else { 0 };
             repair.due = now + RETRY * repair.attempts.min(40) as u32;
             let Some(&conn) = holders.get(repair.attempts % holders.len().max(1)) else { continue };
             self.requests += 1;
@@ -130,8 +141,10 @@ pub(crate) struct Scrub {
     store_at: Now,
     /// How many passes are to end before the pace slows again.
     hurried_passes: u8,
-    /// The least time between two hurries, which each hole would otherwise cause for every peer that passes it.
-    may_hurry_at: Now,
+    /// How many holes the log had when the last hurry began.
+    holes_sought: Option<usize>,
+    /// Where the log ended once the repairs for them were in it.
+    mended_at: Option<Offset>,
     /// The last step failed, so the next one waits even in a hurry.
     failed: bool,
     payloads_at: Now,
@@ -146,7 +159,8 @@ impl Scrub {
         Self {
             store_at: first,
             hurried_passes: 0,
-            may_hurry_at: now,
+            holes_sought: None,
+            mended_at: None,
             failed: false,
             payloads_at: first,
             next: (0, 0),
@@ -154,11 +168,28 @@ impl Scrub {
         }
     }
 
+    /// Mends the log's open holes. A hole does not say whose change it held, so that takes a whole pass over the trees,
+    /// and the repair of all that it finds. Call it after the store's damage has been passed to `repairs`.
+    pub fn mend_holes(&mut self, shared: &mut Shared, peers: &mut Peers, repairs: &Repairs) {
+        if !shared.ledger.has_open_holes() {
+            return;
+        }
+        let holes = Some(shared.ledger.holes.len());
+        if self.holes_sought != holes {
+            // The pass under way may be past the tree already.
+            (self.holes_sought, self.hurried_passes, self.mended_at) = (holes, 2, None);
+            shared.busy = true;
+        } else if self.hurried_passes == 0
+            && repairs.has_done_what_it_can()
+            && *self.mended_at.get_or_insert(shared.log.end()) <= shared.log.all_visible_to()
+        {
+            shared.ledger.holes.values_mut().for_each(|hole| *hole = Hole::Mended);
+            peers.shippers.values_mut().for_each(|shipper| shipper.forget_pings());
+        }
+    }
+
     /// Checks more, if it is time. What it finds comes out of the store and the payload files as damage.
     pub fn step(&mut self, shared: &mut Shared, peers: &Peers, payloads: &mut Payloads) {
-        if std::mem::take(&mut shared.hole_met) && shared.now >= self.may_hurry_at {
-            (self.hurried_passes, self.may_hurry_at) = (2, shared.now + REST);
-        }
         let pace = shared.config.scrub_trees_per_s.div_ceil(Duration::from_secs(1).div_duration_f32(STEP) as usize);
         let hurried = self.hurried_passes > 0 || shared.log.store.needs_scrub();
         if hurried && !self.failed || (hurried || pace > 0) && shared.now >= self.store_at {

@@ -58,12 +58,10 @@ pub(crate) struct Link {
     /// The peer has sent all that it has of this tree. If the next change still lacks a parent, it is passed over.
     lost: Option<TreeName>,
     retry_at: Now,
-    /// `Pong`s to earlier `Ping`s do not count as having read the peer.
-    pub reads_from: u64,
 }
 
 enum Arrival {
-    Ship { runs: VecDeque<Run>, upto: Offset, hole: bool },
+    Ship { runs: VecDeque<Run>, upto: Offset },
     Pong(Pong),
 }
 
@@ -92,7 +90,6 @@ pub(crate) struct Absorbed {
     pub payloads: Vec<(PayloadKey, Offset)>,
     /// Answers behind which all is now durable.
     pub reads: Vec<(NodeIndex, Lane, Pong)>,
-    pub hole: bool,
 }
 
 impl Follower {
@@ -125,7 +122,6 @@ impl Follower {
             stall: None,
             lost: None,
             retry_at: now,
-            reads_from: 0,
         });
     }
 
@@ -147,7 +143,7 @@ impl Follower {
     pub fn welcomed(&mut self, boot: BootId, start: Offset) {
         let Some(link) = &mut self.link else { return };
         link.boot = Some(boot);
-        link.inbox.push_back(Arrival::Ship { runs: VecDeque::new(), upto: start, hole: false });
+        link.inbox.push_back(Arrival::Ship { runs: VecDeque::new(), upto: start });
         (self.peer_end, self.wants_ping) = (start, true);
     }
 
@@ -155,10 +151,10 @@ impl Follower {
     pub fn arrived(&mut self, message: Message, records: Vec<Vec<Record>>) -> bool {
         let Some(link) = self.link.as_mut().filter(|link| link.boot.is_some()) else { return false };
         match message {
-            Message::Ship { batches, upto, log_end, hole } => {
+            Message::Ship { batches, upto, log_end } => {
                 link.inbox_bytes += batches.iter().map(|batch| batch.records.len()).sum::<usize>();
                 let runs = batches.into_iter().zip(records).map(|(batch, all)| Run { batch, records: all.into() });
-                link.inbox.push_back(Arrival::Ship { runs: runs.collect(), upto, hole });
+                link.inbox.push_back(Arrival::Ship { runs: runs.collect(), upto });
                 self.peer_end = log_end;
             }
             Message::Pong(pong) => {
@@ -202,8 +198,8 @@ impl Follower {
         while link.stall.is_none()
             && let Some(arrival) = link.inbox.pop_front()
         {
-            let (mut runs, upto, hole) = match arrival {
-                Arrival::Ship { runs, upto, hole } => (runs, upto, hole),
+            let (mut runs, upto) = match arrival {
+                Arrival::Ship { runs, upto } => (runs, upto),
                 Arrival::Pong(pong) => {
                     link.due.pop_back_if(|(end, due)| *end == shared.log.end() && matches!(due, Due::Read(_)));
                     link.due.push_back((shared.log.end(), Due::Read(pong.clone())));
@@ -222,11 +218,9 @@ impl Follower {
                 link.inbox_bytes -= run.batch.records.len();
                 runs.pop_front();
             }
-            if !runs.is_empty() || hole {
-                // After a hole, the other owners have to be owed before anything that lies behind it counts.
-                shared.busy |= budget == 0 || hole;
-                done.hole |= hole;
-                link.inbox.push_front(Arrival::Ship { runs, upto, hole: false });
+            if !runs.is_empty() {
+                shared.busy |= budget == 0;
+                link.inbox.push_front(Arrival::Ship { runs, upto });
                 break;
             }
             self.marks.push(shared.log.end(), position);
@@ -248,8 +242,7 @@ impl Follower {
         while let Some((_, due)) = link.due.pop_front_if(|(end, _)| *end <= synced) {
             match due {
                 Due::Ack(position) => durable = Some(position),
-                Due::Read(pong) if pong.number >= link.reads_from => done.reads.push((self.peer, self.lane, pong)),
-                Due::Read(_) => {}
+                Due::Read(pong) => done.reads.push((self.peer, self.lane, pong)),
             }
         }
         if let Some(position) = durable {

@@ -121,18 +121,6 @@ impl Peers {
         self.update_standing(shared);
     }
 
-    /// Forgets all reads so far, so that every peer has to be read anew.
-    pub fn recover_afresh(&mut self, shared: &mut Shared) {
-        self.read_since_start.clear();
-        self.read.clear();
-        self.absorbed.reads.clear();
-        for follower in self.followers.values_mut() {
-            follower.link.iter_mut().for_each(|link| link.reads_from = self.pinged + 1);
-            follower.wants_ping = true;
-        }
-        self.suspect_loss(shared);
-    }
-
     pub fn is_clear(&self, shared: &Shared, place: &Placement) -> bool {
         shared.ledger.confirmed && self.standing.is_clear(shared.me(), place)
     }
@@ -150,6 +138,10 @@ impl Peers {
     /// The links on which to ask for content of a space.
     pub fn holders(&self, place: &Placement) -> impl Iterator<Item = ConnId> {
         place.holders().filter_map(|peer| self.followers.get(&(peer, Lane::Kept))?.conn())
+    }
+
+    pub fn reaches_all_holders(&self, place: &Placement) -> bool {
+        self.holders(place).count() + 1 >= place.holders().count()
     }
 
     /// Has the space's co-owners pinged at the end of this turn. All who ask in one turn share the `Ping`.
@@ -245,10 +237,6 @@ impl Peers {
                 follower.absorb(shared, &covered, &mut self.absorbed);
             }
             follower.acknowledge(shared, &mut self.absorbed);
-        }
-        if std::mem::take(&mut self.absorbed.hole) {
-            self.renounce_inheritance(shared);
-            self.recover_afresh(shared);
         }
         let owed = shared.ledger.owed.len();
         for (peer, lane, pong) in std::mem::take(&mut self.absorbed.reads) {

@@ -38,9 +38,4 @@ impl Peers {
         }
         self.followers.entry((second, Lane::Kept)).and_modify(|follower| follower.dial_at = shared.now);
     }
-
-    /// Rules that out for good, since a log with a hole does not hold all that its cursors say.
-    pub(super) fn renounce_inheritance(&self, shared: &mut Shared) {
-        self.followers.keys().for_each(|lane| _ = shared.ledger.cursors.entry(*lane).or_default());
-    }
 }

@@ -55,7 +55,6 @@ struct Load {
     bytes: usize,
     /// Whether any record passed needs the follower's acknowledgement, sent or not.
     matters: bool,
-    hole: bool,
 }
 
 impl Shipper {
@@ -128,6 +127,11 @@ impl Shipper {
         self.pongs.push_back((after, pong));
     }
 
+    /// Drops the waiting answers, which lie ahead of what has just been mended. The next heartbeat asks again.
+    pub fn forget_pings(&mut self) {
+        self.pongs.clear();
+    }
+
     /// How much of the log is not yet looked at, or sent and not yet acknowledged.
     pub fn unacknowledged_bytes(&self, shared: &Shared) -> u64 {
         shared.log.end() - self.next + self.in_flight_bytes as u64
@@ -160,10 +164,16 @@ impl Shipper {
                 self.ship(shared, load);
             }
         }
-        if let Some((_, pong)) = std::iter::from_fn(|| self.pongs.pop_front_if(|(after, _)| *after <= self.next)).last()
+        if let Some((_, mut pong)) =
+            std::iter::from_fn(|| self.pongs.pop_front_if(|(after, _)| *after <= self.next)).last()
         {
             if self.told < self.next {
                 self.ship(shared, Load::default());
+            }
+            if shared.ledger.has_open_holes() {
+                // The stream may lack a change that this node has vouched for, so the answer must not count as a vote.
+                pong.standing.awaited = shared.ledger.peers().collect();
+                pong.covers.clear();
             }
             shared.send(self.conn, &Message::Pong(pong));
             self.spoke = shared.now;
@@ -207,7 +217,7 @@ impl Shipper {
                 Entry::Change(logged, body) | Entry::Copy(logged, body) => (logged, body),
                 Entry::Note(_) => continue,
                 Entry::Damaged => {
-                    load.hole = true;
+                    shared.note_hole(record.offset..record.end);
                     continue;
                 }
             };
@@ -215,7 +225,7 @@ impl Shipper {
                 continue;
             }
             let Ok(record) = record_of(&logged, body) else {
-                load.hole = true;
+                shared.note_hole(record.offset..record.end);
                 continue;
             };
             let run = runs.iter().position(|(space, _)| *space == logged.space).unwrap_or_else(|| {
@@ -235,10 +245,9 @@ impl Shipper {
     }
 
     fn ship(&mut self, shared: &mut Shared, load: Load) {
-        let Load { batches, bytes, hole, .. } = load;
-        shared.send(self.conn, &Message::Ship { batches, upto: self.next, log_end: shared.log.end(), hole });
+        let Load { batches, bytes, .. } = load;
+        shared.send(self.conn, &Message::Ship { batches, upto: self.next, log_end: shared.log.end() });
         shared.counters.shipped_bytes += bytes as u64;
-        shared.hole_met |= hole;
         (self.told, self.spoke) = (self.next, shared.now);
         self.in_flight.push_back((self.next, bytes));
         self.in_flight_bytes += bytes;

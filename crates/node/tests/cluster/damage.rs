@@ -88,6 +88,24 @@ fn a_node_is_not_taken_to_have_what_lay_in_a_peers_hole() {
 }
 
 #[test]
+fn an_old_hole_does_not_stop_a_dead_node_from_being_replaced() {
+    let mut cluster = Cluster::new(5);
+    let spaces: Vec<_> = (0..20).map(|number| cluster.create_space(&format!("s{number}"))).collect();
+    let own = *spaces.iter().find(|space| cluster.owners(**space).contains(&0)).unwrap();
+    let record = cluster.write(0, own, 1, 100).remove(0);
+    cluster.run(seconds(2));
+    cluster.stop(0);
+    damage(&cluster, 0, &record);
+    cluster.start(0);
+    cluster.until("mended", seconds(5), |it| it.shows(0, own, &record));
+    cluster.until_ready();
+    cluster.stop(4);
+    cluster.propose(1, &[0, 1, 2, 3]);
+    cluster.until("the map has changed", seconds(20), Cluster::has_changed_map);
+    assert_eq!(cluster.agree(own), 1);
+}
+
+#[test]
 fn a_damaged_large_payload_is_fetched_again() {
     let mut cluster = Cluster::new(3);
     let space = cluster.create_space("depot");
