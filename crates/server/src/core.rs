@@ -10,6 +10,7 @@ use instep_net::Link;
 use instep_node::{Node, Output};
 use instep_wire::{ConnId, Now};
 use tokio::runtime::Handle;
+use tracing::Instrument;
 
 use crate::Error;
 use crate::inbox::{Inbox, Input, Inputs, Lane};
@@ -135,7 +136,9 @@ impl Core {
                     }
                 }
                 Some(Output::Close { conn }) => drop(self.open.remove(&conn)),
-                Some(Output::Dial { dial, node }) => drop(self.runtime.spawn(self.links.clone().dial(dial, node))),
+                Some(Output::Dial { dial, node }) => {
+                    drop(self.runtime.spawn(self.links.clone().dial(dial, node).in_current_span()))
+                }
                 Some(Output::Job(job)) => self.start(job),
                 Some(Output::Fatal(error)) => return Err(error.into()),
             }

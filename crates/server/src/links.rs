@@ -1,5 +1,6 @@
 //! Each connection's task: it parses and checks frames off the core thread, and posts them to the core in order.
 
+use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -8,14 +9,14 @@ use std::sync::{Arc, Mutex, PoisonError, RwLock};
 use bytes::Bytes;
 use foldhash::HashSet;
 use instep_model::{DeviceId, NodeInfo};
-use instep_net::{Connection, Dialer, Endpoint, Link, LinkEvent, Turnstile};
+use instep_net::{Connection, Dialer, Endpoint, Link, LinkError, LinkEvent, Turnstile};
 use instep_node::DialId;
 use instep_wire::{ConnId, limits::DEVICE_FRAME_BYTES};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinHandle;
-use tracing::debug;
+use tracing::{debug, warn};
 
 use crate::inbox::{Inbox, Input, Lane, Room};
 use crate::movable::Movable;
@@ -36,6 +37,8 @@ pub(crate) struct Links {
     inbox: Inbox,
     /// The keys of nodes. Every node dials every other, so dialling keeps this up to date with the map.
     peers: RwLock<HashSet<DeviceId>>,
+    /// The peers whose dials are failing in a way that has been logged.
+    complained_of: Mutex<HashSet<DeviceId>>,
     for_peers: Handle,
     turnstile: Turnstile,
     next_conn: AtomicU64,
@@ -63,6 +66,7 @@ impl Links {
             dialer,
             inbox,
             peers: peers.into(),
+            complained_of: Mutex::default(),
             for_peers,
             turnstile: Turnstile::new(threads.get()),
             next_conn: AtomicU64::new(1),
@@ -73,9 +77,16 @@ impl Links {
     pub(crate) async fn dial(self: Arc<Self>, dial: DialId, node: NodeInfo) {
         self.peers.write().unwrap_or_else(PoisonError::into_inner).insert(node.id);
         match self.endpoint.connect(&*self.dialer, &node.address, node.id).await {
-            Ok(connection) => self.run(connection, Lane::Peers, Some(dial)).await,
+            Ok(connection) => {
+                self.complained_of.lock().unwrap_or_else(PoisonError::into_inner).remove(&node.id);
+                self.run(connection, Lane::Peers, Some(dial)).await;
+            }
             Err(error) => {
-                debug!(peer = node.index, address = node.address, %error, "cannot reach a peer");
+                // A refusal only means that the peer is not running. Anything else may be a mistake in the set-up.
+                let refused = matches!(&error, LinkError::Dial(cause) if cause.kind() == ErrorKind::ConnectionRefused);
+                if !refused && self.complained_of.lock().unwrap_or_else(PoisonError::into_inner).insert(node.id) {
+                    warn!(peer = node.index, address = node.address, %error, "cannot reach a peer; trying again");
+                }
                 self.inbox.post(Lane::Peers, Input::DialFailed(dial));
             }
         }

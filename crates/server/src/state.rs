@@ -1,17 +1,23 @@
 //! Logs the changes in a node's state that an operator cares about.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use instep_model::NodeIndex;
 use instep_node::{Node, Status};
 use instep_wire::Now;
 use tracing::{info, warn};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// Each step of a map change remakes every link. A gap shorter than this is no news.
+const BLIP: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(crate) struct StateLog {
     last: Option<Status>,
     next_look: Now,
+    ready: Steady,
+    peers: BTreeMap<NodeIndex, Steady>,
 }
 
 impl StateLog {
@@ -31,26 +37,43 @@ impl StateLog {
                 "opened"
             ),
         }
+        for peer in &new.peers {
+            match self.peers.entry(peer.index).or_default().observe(peer.connected, now) {
+                Some(true) => info!(peer = peer.index, "peer connected"),
+                Some(false) => warn!(peer = peer.index, "peer lost"),
+                None => {}
+            }
+        }
+        match self.ready.observe(new.ready, now) {
+            Some(true) => info!(spaces = new.spaces, "ready"),
+            Some(false) => warn!(condition = crate::condition(&new), "not ready"),
+            None => {}
+        }
         self.last = Some(new);
     }
 }
 
-fn log_differences(old: &Status, new: &Status) {
-    for peer in &new.peers {
-        match (old.peers.iter().any(|was| was.index == peer.index && was.connected), peer.connected) {
-            (false, true) => info!(peer = peer.index, "peer connected"),
-            (true, false) => warn!(peer = peer.index, "peer lost"),
-            _ => {}
+/// A condition that counts as holding until it has failed for a whole [`BLIP`].
+#[derive(Default)]
+struct Steady {
+    last_held: Option<Now>,
+}
+
+impl Steady {
+    /// The new value, if this changes it.
+    fn observe(&mut self, holds: bool, now: Now) -> Option<bool> {
+        if holds {
+            self.last_held.replace(now).is_none().then_some(true)
+        } else {
+            self.last_held.take_if(|held| now >= *held + BLIP).map(|_| false)
         }
     }
+}
+
+fn log_differences(old: &Status, new: &Status) {
     match (old.recovering, new.recovering) {
         (false, true) => warn!("this disk is older than a peer remembers; reading what it lacks from both peers"),
         (true, false) => info!("recovered"),
-        _ => {}
-    }
-    match (old.ready, new.ready) {
-        (false, true) => info!(spaces = new.spaces, "ready"),
-        (true, false) => warn!(awaited = ?new.awaited, "not ready"),
         _ => {}
     }
     match (old.storage_full, new.storage_full) {
@@ -70,4 +93,12 @@ fn log_differences(old: &Status, new: &Status) {
     if new.removed && !old.removed {
         info!("this node has left the cluster, and can be switched off");
     }
+}
+
+#[test]
+fn only_a_lasting_gap_is_reported() {
+    let mut link = Steady::default();
+    let seen = [false, true, false, false, true, false, false, false, false, true];
+    let observe = |(second, holds)| Some((second, link.observe(holds, Duration::from_secs(second))?));
+    assert_eq!((0..).zip(seen).filter_map(observe).collect::<Vec<_>>(), [(1, true), (7, false), (9, true)]);
 }

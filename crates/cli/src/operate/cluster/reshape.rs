@@ -46,7 +46,8 @@ pub async fn run(folder: &ClusterFolder, reshape: Reshape, wait: bool) -> Result
             note(format_args!("  instep node run --cluster {cluster:?} --key {key:?} --data EMPTY_FOLDER"));
         }
         if wait {
-            watch(folder, &client, &target).await?;
+            let leavers = survey.nodes.values().map(|(node, _)| node).filter(|node| target.node(node.index).is_none());
+            watch(folder, &client, &target, &leavers.collect::<Vec<_>>()).await?;
         }
         let state = if wait { "is in force" } else { "is proposed" };
         Ok(writeln!(io::stdout(), "map version {} {state}, with {} nodes", target.version, target.nodes.len())?)
@@ -140,8 +141,9 @@ fn unused_index(folder: &ClusterFolder, map: &ClusterMap) -> Result<NodeIndex> {
     highest.and_then(|index| index.checked_add(1)).context("no node number is left")
 }
 
-/// Shows progress until `target` is in force on every node that answers, and no node is still moving to it.
-async fn watch(folder: &ClusterFolder, client: &Client, target: &ClusterMap) -> Result<()> {
+/// Shows progress until `target` is in force on every node that answers, and no node is still moving to it or handing
+/// its spaces over.
+async fn watch(folder: &ClusterFolder, client: &Client, target: &ClusterMap, leavers: &[&NodeInfo]) -> Result<()> {
     let style = ProgressStyle::with_template("{bar:30} {bytes}/{total_bytes}, {eta} left  {wide_msg}")?;
     let bar = ProgressBar::new(0).with_style(style);
     loop {
@@ -153,15 +155,25 @@ async fn watch(folder: &ClusterFolder, client: &Client, target: &ClusterMap) -> 
         let statuses = || survey.answers().map(|answer| &answer.status);
         let moving: Vec<_> = statuses().filter_map(|status| status.transition.as_ref()).collect();
         let arrived = statuses().filter(|status| status.map.version >= target.version && status.transition.is_none());
+        let down: Vec<_> =
+            target.nodes.iter().map(|node| node.index).filter(|&node| survey.answer(node).is_none()).collect();
         if arrived.count() * 2 > target.nodes.len() && moving.is_empty() {
+            for leaver in leavers {
+                while has_left(client, leaver).await == Some(false) {
+                    tokio::time::sleep(LOOK_EVERY).await;
+                }
+            }
             bar.finish_and_clear();
+            if !down.is_empty() {
+                note(format_args!(
+                    "warning: nodes {down:?} do not answer, and their spaces lack a copy until they run"
+                ));
+            }
             return Ok(());
         }
         bar.set_length(moving.iter().map(|step| step.total_bytes).sum());
         bar.set_position(moving.iter().map(|step| step.done_bytes).sum());
         let step = if moving.iter().any(|step| step.sealed) { "finishing" } else { "copying" };
-        let down: Vec<_> =
-            target.nodes.iter().map(|node| node.index).filter(|&node| survey.answer(node).is_none()).collect();
         let message = if down.is_empty() { step.into() } else { format!("{step}; no answer from nodes {down:?}") };
         if bar.is_hidden() && bar.message() != message {
             note(format_args!("{message}"));
@@ -171,7 +183,10 @@ async fn watch(folder: &ClusterFolder, client: &Client, target: &ClusterMap) -> 
     }
 }
 
-/// Whether the node says that it has handed everything over.
-pub async fn has_left(client: &Client, node: &NodeInfo) -> bool {
-    matches!(ask(client, node, &AdminRequest::Status).await, Ok(AdminReply::Status(status)) if status.removed)
+/// Whether the node says that it has handed everything over, if it answers.
+pub async fn has_left(client: &Client, node: &NodeInfo) -> Option<bool> {
+    match ask(client, node, &AdminRequest::Status).await {
+        Ok(AdminReply::Status(status)) => Some(status.removed),
+        _ => None,
+    }
 }

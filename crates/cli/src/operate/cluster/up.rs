@@ -116,7 +116,9 @@ impl Nodes {
     /// Stops the nodes that `map` leaves out, once they say that they have handed everything over.
     async fn stop_removed(&mut self, map: &ClusterMap) {
         for (node, process) in self.started.values_mut() {
-            if process.is_some() && map.node(node.index).is_none() && super::reshape::has_left(&self.client, node).await
+            if process.is_some()
+                && map.node(node.index).is_none()
+                && super::reshape::has_left(&self.client, node).await == Some(true)
             {
                 *process = None;
             }
