@@ -26,7 +26,7 @@ impl Config {
             key,
             map,
             beat: Duration::from_secs(1),
-            scrub_pause: Some(Duration::from_millis(250)),
+            scrub_pause: Some(Duration::from_millis(100)),
             overlay_bytes: None,
         }
     }

@@ -17,6 +17,8 @@ use crate::{Commit, Config, Error, Event, Output, Result, Stager, links::Links, 
 
 /// How long received data may go without an fsync. It can be fetched again, so a slow pace costs little and saves flash.
 const LAZY_SYNC: Duration = Duration::from_secs(1);
+/// Commits stay in memory until they are durable, so this many bytes of them start an fsync at once.
+const UNSYNCED_BYTES: u64 = 1 << 20;
 /// The pause after the disk has failed.
 pub(crate) const STORAGE_PAUSE: Duration = Duration::from_millis(500);
 
@@ -149,6 +151,7 @@ impl Core {
             self.durability.told = synced;
             self.tell(Event::Durable(Commit(synced)));
             self.durability.failure = None;
+            self.clock.again();
         }
         while let Some((_, event)) = self.durability.events.pop_front_if(|(commit, _)| *commit <= synced) {
             self.tell(event);
@@ -165,17 +168,27 @@ impl Core {
         false
     }
 
+    fn unsynced_bytes(&self) -> u64 {
+        self.store.committed().saturating_sub(self.store.synced())
+    }
+
+    /// Whether the disk is so far behind that received data should wait.
+    pub fn is_backlogged(&self) -> bool {
+        self.store.is_backlogged() || self.unsynced_bytes() >= 4 * UNSYNCED_BYTES
+    }
+
     /// Starts an fsync if one is due. Whatever is committed while it runs shares the next.
     pub fn start_sync(&mut self) {
+        let unsynced = self.unsynced_bytes();
         let durability = &mut self.durability;
-        if self.store.synced() >= self.store.committed() {
+        if unsynced == 0 {
             durability.unsynced_since = None;
             return;
         }
         let since = *durability.unsynced_since.get_or_insert(self.clock.now);
         let at = match &durability.failure {
             Some(failure) => failure.retry_at,
-            None if durability.awaited > self.store.synced() => since,
+            None if durability.awaited > self.store.synced() || unsynced >= UNSYNCED_BYTES => since,
             None => since + LAZY_SYNC,
         };
         if self.clock.due(at)

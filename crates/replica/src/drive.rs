@@ -5,7 +5,7 @@ use instep_model::ClusterMap;
 use instep_payload::Setback;
 use instep_wire::{ConnId, Now, PayloadMessage, ToDevice, ToNode, limits::OPEN_REQUESTS};
 
-use crate::{Output, Replica, links::Upload, meta, stream::Session};
+use crate::{Output, Replica, links::Upload, meta, space::Space, stream::Session};
 
 /// The driver is asked to stop reading while this much waits to be applied.
 const INBOX_BYTES: usize = 2 << 20;
@@ -86,18 +86,24 @@ impl Replica {
 
     /// Looks at timers and finished jobs, and does one slice of work.
     pub fn tick(&mut self, now: Now) {
+        let was_stirred = self.stirred;
         self.stir(now);
-        self.core.clock.wake_at = None;
         self.collect_store_jobs();
         self.heal();
-        self.apply_inboxes();
-        self.take_turns();
+        self.is_applying = self.apply_inboxes();
+        // Between the slices of one frame, there is mostly nothing else to do.
+        let clock = &mut self.core.clock;
+        self.stirred = was_stirred || !self.is_applying || clock.wake_at.is_some_and(|at| at <= clock.now);
+        if self.stirred {
+            clock.wake_at = None;
+            self.take_turns();
+        }
     }
 
     /// When to call `tick`. A time that has passed means that work is waiting: let readers in, then call it.
     pub fn next_wake(&self) -> Option<Now> {
         let clock = &self.core.clock;
-        let stirred = self.stirred.then_some(clock.now);
+        let stirred = (self.stirred || self.is_applying).then_some(clock.now);
         [stirred, clock.wake_at, self.core.fetcher.next_wake(), self.next_scrub()].into_iter().flatten().min()
     }
 
@@ -122,23 +128,20 @@ impl Replica {
         self.spaces.values().filter_map(|space| space.session.as_ref()).map(|session| session.inbox.bytes).sum()
     }
 
-    /// Gives one slice to the next space that has something to apply.
-    fn apply_inboxes(&mut self) {
+    /// Gives one slice to the next space that has something to apply, and says whether there is more.
+    fn apply_inboxes(&mut self) -> bool {
         // The end of the store's job brings the next tick.
-        if self.core.store.is_backlogged() {
-            return;
+        if self.core.is_backlogged() {
+            return false;
         }
-        let waiting: Vec<_> = (self.spaces.iter_mut())
-            .filter_map(|(id, space)| space.session.as_mut()?.inbox.has_work().then_some(*id))
-            .collect();
-        let Some(&id) = waiting.iter().find(|id| **id > self.last_served).or(waiting.first()) else { return };
-        if waiting.len() > 1 {
-            self.core.clock.again();
-        }
-        self.last_served = id;
-        if let Some(space) = self.spaces.get_mut(&id) {
-            space.guarded(&mut self.core, |space, core| space.apply_inbox(core));
-        }
+        let has_work = |space: &mut Space| space.session.as_mut().is_some_and(|session| session.inbox.has_work());
+        let waiting: Vec<_> =
+            self.spaces.values_mut().filter_map(|space| has_work(space).then_some(space.id)).collect();
+        let next = waiting.iter().find(|id| **id > self.last_served).or(waiting.first());
+        let Some(space) = next.and_then(|id| self.spaces.get_mut(id)) else { return false };
+        self.last_served = space.id;
+        space.guarded(&mut self.core, |space, core| space.apply_inbox(core));
+        waiting.len() > 1 || has_work(space)
     }
 
     fn take_turns(&mut self) {
@@ -259,7 +262,7 @@ impl Replica {
                             space.meter.storage_full = error.kind() == std::io::ErrorKind::StorageFull
                         }
                         Setback::Wrong(conn) => core.close(conn, "a payload failed its hash"),
-                        Setback::Missing(_) => {}
+                        Setback::Missing(_) => space.payload_missing(core, &key),
                     }
                 }
             }

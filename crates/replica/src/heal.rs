@@ -15,14 +15,14 @@ use crate::{
 };
 
 /// The entries that the store checks in one step.
-const SCRUB_TREES: usize = 128;
+const SCRUB_TREES: usize = 48;
 /// The same, once damage has been met.
-const REPAIR_TREES: usize = 1024;
+const REPAIR_TREES: usize = 256;
 /// In one step, the trees searched for large payloads and the chunks of those that are checked.
-const PAYLOAD_TREES: usize = 32;
-const PAYLOAD_CHUNKS: usize = 2;
+const PAYLOAD_TREES: usize = 12;
+const PAYLOAD_CHUNKS: usize = 1;
 /// The rest between two passes, in steps. It keeps an idle device with a small store from reading it without end.
-const REST_STEPS: u32 = 240;
+const REST_STEPS: u32 = 600;
 
 #[derive(Debug, Default)]
 pub(crate) struct Scrub {

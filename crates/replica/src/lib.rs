@@ -2,7 +2,7 @@
 //!
 //! [`Replica`] has no sockets, clocks, threads or randomness of its own. A driver feeds it input, calls
 //! [`Replica::tick`] when [`Replica::next_wake`] says so or a job ends, and after any of those, and after any call that
-//! writes, drains [`Replica::poll`]. Nothing but `open` and `flush` fsyncs, and sync work comes in slices of about a millisecond.
+//! writes, drains [`Replica::poll`]. Nothing but `open` and `flush` fsyncs, and sync work comes in slices of under a millisecond.
 //!
 //! A local write goes through `outbox`: it is stored, offered, and dropped once the index covers it. All that comes from
 //! the cluster goes through `stream`. `read` lays the first over the second.

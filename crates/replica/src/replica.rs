@@ -25,6 +25,8 @@ pub struct Replica {
     pub(crate) scrub: Scrub,
     /// Whether there has been input since the spaces last took their turn.
     pub(crate) stirred: bool,
+    /// Whether an inbox has work for the next slice.
+    pub(crate) is_applying: bool,
     /// The last space whose inbox had a slice.
     pub(crate) last_served: SpaceId,
 }
@@ -76,7 +78,8 @@ impl Replica {
             space.must_reload = undamaged(space.load(&mut core))?.is_none();
             spaces.insert(id, space);
         }
-        let mut replica = Self { core, spaces, scrub, stirred: true, last_served: SpaceId::default() };
+        let mut replica =
+            Self { core, spaces, scrub, stirred: true, is_applying: false, last_served: SpaceId::default() };
         replica.heal();
         Ok(replica)
     }

@@ -1,9 +1,9 @@
 //! Which node a space turns to next, and how long it waits when none will do.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use instep_model::{NodeIndex, OWNERS, SpaceId};
-use instep_wire::Now;
+use instep_wire::{ConnId, Now};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IteratorRandom};
 
 use crate::core::Core;
@@ -14,6 +14,8 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(10);
 const DETOURS: usize = 8;
 /// How many other nodes are tried after a round in which every owner failed.
 const SCOUTS: usize = 3;
+/// How long a device stays with another owner before it tries its own again, so that a restarted node gets its share.
+const HOMING_SECONDS: Range<u64> = 30..120;
 
 /// A jittered pause that grows with the time since things last worked, so that it adds at most a quarter to an outage.
 #[derive(Debug, Default)]
@@ -44,13 +46,23 @@ pub(crate) struct Route {
     /// Attempts since the last that worked. Each owner gets one before there is any pause.
     attempts: usize,
     pub backoff: Backoff,
+    /// When to try the owner of choice again, and the dial that does.
+    homing: Option<(Now, Option<ConnId>)>,
 }
 
 impl Route {
     pub fn new(core: &Core, space: SpaceId) -> Self {
         let mut owners = core.config.map.owners(&space);
         owners.sort_by_cached_key(|node| StdRng::seed_from_u64(core.salt ^ u64::from(*node)).random::<u64>());
-        Self { owners, turn: 0, detour: Vec::new(), relay: None, attempts: 0, backoff: Backoff::default() }
+        Self {
+            owners,
+            turn: 0,
+            detour: Vec::new(),
+            relay: None,
+            attempts: 0,
+            backoff: Backoff::default(),
+            homing: None,
+        }
     }
 
     /// Where to subscribe.
@@ -77,7 +89,26 @@ impl Route {
 
     /// Notes the node whose stream has begun.
     pub fn served_by(&mut self, node: NodeIndex) {
+        self.homing = None;
         self.relay = Some(node).filter(|node| !self.owners.contains(node));
+    }
+
+    /// Whether the owner of choice can be reached again, while another owner serves the space.
+    pub fn may_go_home(&mut self, core: &mut Core) -> bool {
+        if self.relay.is_some() || self.node() == self.owners[0] {
+            return false;
+        }
+        let now = core.clock.now;
+        let (at, dial) =
+            self.homing.get_or_insert_with(|| (now + Duration::from_secs(core.rng.random_range(HOMING_SECONDS)), None));
+        if dial.is_none() && core.clock.due(*at) {
+            *dial = core.dial(self.owners[0]);
+        }
+        let is_up = dial.map(|conn| core.using(conn));
+        if is_up == Some(None) {
+            self.homing = None;
+        }
+        is_up == Some(Some(true))
     }
 
     /// Forgets past failures.

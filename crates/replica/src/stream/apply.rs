@@ -11,7 +11,7 @@ use instep_wire::{ToDevice, TreeRef};
 
 use super::{
     Asked,
-    inbox::{Arrival, Step, Steps},
+    inbox::{Arrival, SIGNATURE_COST, Step, Steps},
 };
 use crate::{
     Result,
@@ -20,34 +20,27 @@ use crate::{
     space::Space,
 };
 
-/// The work in one slice, in units of one stub.
-const SLICE: usize = 400;
-const CHANGE_COST: usize = 3;
-/// A signature that is checked alone.
-const SIGNATURE_COST: usize = 20;
-const MESSAGE_COST: usize = 8;
+/// The work in one slice, in units of one stub, which takes about 4 µs. A local read may have to wait for a whole slice.
+const SLICE: usize = 96;
+const CHANGE_COST: usize = 2;
+const MESSAGE_COST: usize = 4;
 
 impl Space {
-    /// Applies about a millisecond's worth of what has arrived.
+    /// Applies a slice of what has arrived.
     pub fn apply_inbox(&mut self, core: &mut Core) -> Result<()> {
         let mut spent = 0;
-        while let Some(session) = self.session.as_mut().filter(|session| !session.inbox.is_empty()) {
-            if spent >= SLICE {
-                core.clock.again();
-                break;
-            }
-            spent += session.inbox.read_ahead(core, self.id)? / 4;
+        while spent < SLICE
+            && let Some(session) = &mut self.session
+            && session.inbox.has_work()
+        {
+            spent += session.inbox.prepare(core, self.id, SLICE - spent)?;
             let Some(mut arrival) = session.inbox.pop() else { break };
-            let is_done = self.apply_arrival(core, &mut arrival, &mut spent)?;
-            if is_done {
+            if self.apply_arrival(core, &mut arrival, &mut spent)? {
                 spent += MESSAGE_COST;
+                core.clock.again();
                 self.finish(core, arrival)?;
             } else if let Some(session) = &mut self.session {
-                let is_checking = matches!(arrival.steps, Steps::Checking(_));
                 session.inbox.put_back(arrival);
-                if is_checking {
-                    break;
-                }
             }
         }
         Ok(())
@@ -79,7 +72,7 @@ impl Space {
                 self.fail_session(core, why);
                 return Ok(false);
             }
-            Steps::Unread(..) | Steps::Checking(_) => return Ok(false),
+            Steps::Unread(..) | Steps::InJob(_) | Steps::Read { .. } => return Ok(false),
         };
         let live = matches!(arrival.message, ToDevice::Feed { .. });
         while *spent < SLICE

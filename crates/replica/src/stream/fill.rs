@@ -21,7 +21,7 @@ const PAGE_TREES: usize = 16;
 /// A pull is sized for an answer of about this length, which a node does not cut short.
 const PULL_BYTES: usize = 96 << 10;
 /// Stubs scanned in one turn.
-const SCAN_PER_TURN: usize = 4096;
+const SCAN_PER_TURN: usize = 1024;
 /// Nothing more is asked for while this much waits to be applied.
 const INBOX_BYTES: usize = 1 << 20;
 /// Trees are often pending for a moment, so a sweep waits this long. The wait doubles while sweeps do not help.

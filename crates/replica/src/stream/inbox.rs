@@ -1,5 +1,7 @@
-//! Frames that have arrived and wait their turn. Their batches are read a little ahead, so that signatures can be checked
-//! in a job while earlier frames are applied.
+//! Frames that have arrived and wait their turn. Their batches are prepared a little ahead, while earlier ones are applied.
+//!
+//! Reading, hashing and checking signatures happen in jobs. Only finding the trees that changes name by prefix needs the
+//! store, so a batch with such changes takes two jobs, with the look-ups between them.
 
 use std::collections::VecDeque;
 
@@ -12,10 +14,14 @@ use instep_wire::{BatchReader, Item, Malformed, Now, ToDevice, TreeRef};
 use super::Session;
 use crate::{Result, core::Core, meta::undamaged};
 
-/// How many frames are read ahead.
+/// How many frames are prepared ahead.
 const READ_AHEAD: usize = 4;
-/// Up to this many signatures are checked on the spot, which is quicker than a job.
-const FEW_SIGNATURES: usize = 6;
+/// A batch up to this size is read on the spot, and this many signatures are checked on the spot: a job would take longer.
+const SMALL_BATCH_BYTES: usize = 4 << 10;
+const FEW_SIGNATURES: usize = 4;
+/// In units of one stub applied.
+const LOOK_UP_COST: usize = 1;
+pub(super) const SIGNATURE_COST: usize = 10;
 
 /// One item of a batch, ready to be applied.
 #[derive(Debug)]
@@ -27,7 +33,7 @@ pub(super) enum Step {
         change: Option<Box<Change>>,
         heads: Option<Heads>,
     },
-    /// A change to a tree that the index lacked when the batch was read.
+    /// A change that names its tree by a prefix which has not been found in the index yet.
     Unresolved(Box<Item>),
     /// A tree that the node does not have.
     Remove(TreeId),
@@ -49,8 +55,13 @@ impl Step {
 #[derive(Debug)]
 pub(super) enum Steps {
     Unread(TypeName, Bytes),
-    /// The job gives `None` if a signature is wrong.
-    Checking(Ticket<Option<Vec<Step>>>),
+    InJob(Ticket<Steps>),
+    /// Read, with prefixes to look up from the step `next` on.
+    Read {
+        ty: TypeName,
+        steps: Vec<Step>,
+        next: usize,
+    },
     Ready(std::vec::IntoIter<Step>),
     /// The node sent what no honest node would.
     Bad(&'static str),
@@ -76,17 +87,22 @@ impl Inbox {
         self.arrivals.is_empty()
     }
 
-    /// Takes in finished checks, and says whether a slice would find something to do.
+    /// Takes in finished jobs, and says whether a slice would find something to do.
     pub fn has_work(&mut self) -> bool {
-        for arrival in self.arrivals.iter_mut().take(READ_AHEAD) {
-            if let Steps::Checking(ticket) = &arrival.steps
-                && let Some(checked) = ticket.take()
+        let mut has_work = false;
+        for (place, arrival) in self.arrivals.iter_mut().take(READ_AHEAD).enumerate() {
+            if let Steps::InJob(ticket) = &arrival.steps
+                && let Some(steps) = ticket.take()
             {
-                arrival.steps = Steps::checked(checked);
+                arrival.steps = steps;
             }
+            has_work |= match arrival.steps {
+                Steps::InJob(_) => false,
+                Steps::Unread(..) | Steps::Read { .. } => true,
+                Steps::Ready(_) | Steps::Bad(_) => place == 0,
+            };
         }
-        self.arrivals.front().is_some_and(|arrival| !matches!(arrival.steps, Steps::Checking(_)))
-            || self.arrivals.iter().take(READ_AHEAD).any(|arrival| matches!(arrival.steps, Steps::Unread(..)))
+        has_work
     }
 
     pub(super) fn pop(&mut self) -> Option<Arrival> {
@@ -98,64 +114,82 @@ impl Inbox {
         self.arrivals.push_front(arrival);
     }
 
-    /// Reads the next batch. Returns how many items that had.
-    pub(super) fn read_ahead(&mut self, core: &mut Core, space: SpaceId) -> Result<usize> {
-        let mut items = 0;
-        for arrival in self.arrivals.iter_mut().take(READ_AHEAD) {
-            match &arrival.steps {
-                Steps::Unread(..) if items > 0 => core.clock.again(),
-                Steps::Unread(ty, batch) => {
-                    arrival.steps = match read_batch(&core.store, space, ty, batch)? {
-                        Ok(steps) => {
-                            items = steps.len();
-                            check(core, steps)
-                        }
-                        Err(Malformed(why)) => Steps::Bad(why),
-                    };
-                }
-                _ => {}
+    /// Moves the next few batches on, for about `budget` units of work, and gives the units spent.
+    pub(super) fn prepare(&mut self, core: &mut Core, space: SpaceId, budget: usize) -> Result<usize> {
+        let mut spent = 0;
+        for Arrival { steps, .. } in self.arrivals.iter_mut().take(READ_AHEAD) {
+            if let Steps::Unread(ty, batch) = steps {
+                let (ty, batch) = (ty.clone(), std::mem::take(batch));
+                *steps = match batch.len() <= SMALL_BATCH_BYTES {
+                    true => Steps::read(space, ty, &batch),
+                    false => Steps::InJob(
+                        core.spawn("read a batch", move || Steps::read(space, ty, &batch).checked_if_whole()),
+                    ),
+                };
             }
+            let Steps::Read { ty, steps: read, next } = steps else { continue };
+            while spent < budget && *next < read.len() {
+                spent += resolve(&core.store, space, ty, &mut read[*next])?;
+                *next += 1;
+            }
+            if *next < read.len() {
+                break;
+            }
+            let read = std::mem::take(read);
+            *steps = match read.iter().filter_map(Step::change).count() {
+                few @ ..=FEW_SIGNATURES => {
+                    spent += few * SIGNATURE_COST;
+                    Steps::checked(read)
+                }
+                _ => Steps::InJob(core.spawn("check signatures", move || Steps::checked(read))),
+            };
         }
-        Ok(items)
+        Ok(spent)
     }
 }
 
 impl Steps {
-    fn checked(steps: Option<Vec<Step>>) -> Self {
-        steps.map_or(Self::Bad("a change has a wrong signature"), |steps| Self::Ready(steps.into_iter()))
-    }
-}
-
-fn check(core: &mut Core, steps: Vec<Step>) -> Steps {
-    let few = steps.iter().filter_map(Step::change).nth(FEW_SIGNATURES).is_none();
-    let verify = move || verify_changes(steps.iter().filter_map(Step::change)).then_some(steps);
-    if few { Steps::checked(verify()) } else { Steps::Checking(core.spawn("check signatures", verify)) }
-}
-
-fn read_batch(store: &Store, space: SpaceId, ty: &TypeName, batch: &Bytes) -> Result<Result<Vec<Step>, Malformed>> {
-    let items = match BatchReader::new(batch, space, ty) {
-        Ok(items) => items,
-        Err(malformed) => return Ok(Err(malformed)),
-    };
-    let mut steps = Vec::new();
-    for item in items {
-        let step = match item {
-            Ok(item) => match (item.tree, item.body()) {
+    fn read(space: SpaceId, ty: TypeName, batch: &Bytes) -> Self {
+        let open = |item: Result<Item, Malformed>| {
+            let item = item?;
+            match (item.tree, item.body()) {
                 (TreeRef::Id(id), _) => Step::open(item, Some(id)),
                 (TreeRef::Prefix(_), None) => Step::open(item, None),
-                (TreeRef::Prefix(prefix), Some(_)) => match undamaged(store.find_prefix(space, ty, prefix))? {
-                    Some(Found::One(stub)) => Step::open(item, Some(stub.id)),
-                    _ => Ok(Step::Unresolved(Box::new(item))),
-                },
-            },
-            Err(malformed) => Err(malformed),
+                (TreeRef::Prefix(_), Some(_)) => Ok(Step::Unresolved(Box::new(item))),
+            }
         };
-        match step {
-            Ok(step) => steps.push(step),
-            Err(malformed) => return Ok(Err(malformed)),
+        match BatchReader::new(batch, space, &ty).and_then(|items| items.map(open).collect()) {
+            Ok(steps) => Self::Read { ty, steps, next: 0 },
+            Err(Malformed(why)) => Self::Bad(why),
         }
     }
-    Ok(Ok(steps))
+
+    fn checked_if_whole(self) -> Self {
+        match self {
+            Self::Read { steps, .. } if !steps.iter().any(|step| matches!(step, Step::Unresolved(_))) => {
+                Self::checked(steps)
+            }
+            other => other,
+        }
+    }
+
+    fn checked(steps: Vec<Step>) -> Self {
+        match verify_changes(steps.iter().filter_map(Step::change)) {
+            true => Self::Ready(steps.into_iter()),
+            false => Self::Bad("a change has a wrong signature"),
+        }
+    }
+}
+
+/// Hashes a change that names its tree by prefix, if the index has that tree, and gives the cost.
+fn resolve(store: &Store, space: SpaceId, ty: &TypeName, step: &mut Step) -> Result<usize> {
+    let Step::Unresolved(item) = step else { return Ok(0) };
+    if let Some(Found::One(stub)) = undamaged(store.find_prefix(space, ty, item.tree.prefix()))?
+        && let Ok(opened) = Step::open((**item).clone(), Some(stub.id))
+    {
+        *step = opened;
+    }
+    Ok(LOOK_UP_COST)
 }
 
 impl Session {

@@ -140,6 +140,9 @@ impl Space {
             self.subscribe(core);
         } else if !session.started && session.inbox.is_empty() && core.clock.due(session.since + START_PATIENCE) {
             self.fail_session(core, "the stream did not start");
+        } else if session.covers(session.token) && session.requests.is_empty() && self.route.may_go_home(core) {
+            self.end_session(core);
+            self.route.restart();
         } else {
             self.tell_selection(core);
         }

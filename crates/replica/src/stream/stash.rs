@@ -20,6 +20,8 @@ const CHANGE_BYTES: usize = 400;
 const DOWNLOADS: usize = 1024;
 /// A tree with this many changes waiting is busy enough to be pulled without delay.
 const BUSY: usize = 4;
+/// After this many failures to get a payload, its tree is pulled again: a restored cluster may have lost the change.
+const MISSES: u32 = 4;
 
 #[derive(Debug)]
 struct Waiting {
@@ -28,6 +30,8 @@ struct Waiting {
     changes: Vec<Change>,
     ids: HashSet<ChangeId>,
     payloads: Vec<PayloadKey>,
+    /// How often a node has lacked one of them.
+    misses: u32,
 }
 
 #[derive(Debug, Default)]
@@ -82,6 +86,7 @@ impl Stash {
             changes: Vec::with_capacity(1),
             ids: HashSet::default(),
             payloads: Vec::new(),
+            misses: 0,
         });
         if let Some(key) = payload.filter(|key| !waiting.payloads.contains(key)) {
             *self.downloading.entry(ty.clone()).or_default() += usize::from(waiting.payloads.is_empty());
@@ -227,6 +232,16 @@ impl Space {
             self.note_pending(&key.ty, key.tree);
         }
         Ok(())
+    }
+
+    pub fn payload_missing(&mut self, core: &mut Core, key: &PayloadKey) {
+        let Some(waiting) = self.stash.trees.get_mut(&key.tree) else { return };
+        waiting.misses += 1;
+        if waiting.misses >= MISSES {
+            self.needs_nothing(core, &key.ty, key.tree, true);
+            self.note_pending(&key.ty, key.tree);
+            core.clock.again();
+        }
     }
 
     /// Asks the new session's node for every payload that is waited for.

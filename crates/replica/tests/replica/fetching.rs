@@ -159,7 +159,8 @@ fn a_sync_ends_although_something_is_always_pending() {
     world.set_link(office, Link { bits_per_second: 60_000_000, ..Link::LAN });
     shoot(&mut world, 100);
     assert!(world.sync(crew) < secs(3));
-    assert!(world.status(crew).counts.pending > 10);
+    let counts = world.status(crew).counts;
+    assert!(counts.present >= 6 && counts.pending > 0, "the first six are here, and later ones are not: {counts:?}");
 }
 
 #[test]

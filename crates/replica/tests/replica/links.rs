@@ -91,6 +91,18 @@ fn a_reset_moves_the_stream_at_once_and_silence_within_five_seconds() {
 }
 
 #[test]
+fn a_device_goes_back_to_its_node_once_that_has_restarted() {
+    let mut depot = Depot::new(5);
+    let home = depot.home();
+    depot.world.crash_for(home, Crash::Kill, secs(150));
+    depot.world.run_for(secs(149));
+    assert_ne!(depot.home(), home);
+    let compared = depot.world.traffic(depot.crew).comparisons;
+    depot.world.run_for(secs(125));
+    assert_eq!((depot.home(), depot.world.traffic(depot.crew).comparisons), (home, compared));
+}
+
+#[test]
 fn an_idle_space_costs_under_100_bytes_a_second_and_no_writes_to_flash() {
     let mut depot = Depot::new(4);
     depot.publish("order", 5, 100);
