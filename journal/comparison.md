@@ -38,7 +38,7 @@ need no memory between asks. They were kept.
 ## What was left out, and wrong guesses
 
 - The starting design keeps range sums in a prefix tree in memory. That only helps when almost nothing differs, and
-  needs upkeep on every write at both ends. Scanning 3M entries takes 0.1 s, in slices of at most 65,536, so there is
+  needs upkeep on every write at both ends. Scanning 3M entries takes 0.1 s, in slices of at most 32,768, so there is
   no tree. The price is about 1 KB and one scan for a single difference, where negentropy's sorted vector takes 0.01 s.
 - A first version allowed eight asks in flight. That looked ample for a 150 KB pipe, but sparse differences make many
   tiny asks: 39 round trips for 100 differences. The window now counts expected bytes, and that case takes 6.

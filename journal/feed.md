@@ -46,6 +46,14 @@ newest state that a device has seen. The way out was to count: a block of 128 se
 The stall was the scan that rebuilds the history, on a node that nobody had subscribed to since its restart. A large space's
 history now starts with its first change.
 
+## Heads that run ahead
+
+Digests must not wait for content, so at first a device that had been behind for 10 s got heads alone and pulled the rest.
+That collapsed in the baseline run ([baseline.md](baseline.md)). The nodes, not the links, were slow; the whole crowd passed
+10 s together; and each device then asked for pulls and pages, which cost a node many times more than the shared feed. One
+node sent 118 GB, and the slowest tablet took 300 s. A fallback must not be dearer than what it replaces. Now the heads run
+ahead and the content keeps coming from the same shared runs, for 40 bytes more for each changed tree.
+
 ## One connection, not two
 
 The design has a second connection for bulk. On a thin link both share one bottleneck queue, which the second connection

@@ -9,7 +9,7 @@ use instep_model::codec::{Malformed, Reader, put_varint};
 use crate::ranges::{Hashing, Span};
 
 /// The most buckets or spans in an ask.
-pub(crate) const MOST_RANGES: usize = 1024;
+pub(crate) const MOST_RANGES: usize = 512;
 /// An ask for sums has at most two to this power children in all.
 pub(crate) const MOST_CHILD_BITS: u32 = 14;
 /// The most entry hashes for one bucket.

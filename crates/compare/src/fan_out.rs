@@ -3,7 +3,7 @@
 use crate::ask::MOST_CHILD_BITS;
 
 /// A pass starts from slices of at most about this many entries, which bounds the work for one ask.
-pub(crate) const SLICE_ENTRIES: u64 = 64 << 10;
+pub(crate) const SLICE_ENTRIES: u64 = 32 << 10;
 /// A bucket this small is cheaper to settle entry by entry than to split.
 pub(crate) const LEAF_ENTRIES: f64 = 8.0;
 /// No split aims at children smaller than this.

@@ -132,7 +132,8 @@ impl Connection {
         let streams = due.map(|session| if session.behind { Class::CatchUp } else { Class::Live });
         let request =
             self.next_request().map(|at| if self.requests[at].rank() < 2 { Class::CatchUp } else { Class::Bulk });
-        streams.chain(request).min()
+        let trailing = self.sessions.values().any(Session::is_trailing).then_some(Class::CatchUp);
+        streams.chain(request).chain(trailing).min()
     }
 
     /// The place of the first request whose session has started.
@@ -153,19 +154,19 @@ impl Connection {
             self.message_bytes -= frame.len();
             return Ok(Some(frame));
         }
-        let request = self.next_request().filter(|_| class != Class::Live);
         let (channel, step) = if let Some(channel) = self.next_session(Session::has_selected_due) {
             (channel, Step::Selected)
         } else {
-            let round = self.next_session(|session| session.has_round_due(now));
-            match (round, request) {
-                (Some(channel), None) => (channel, Step::Round),
-                (Some(channel), Some(at)) if self.round_lead <= 0 && self.requests[at].rank() > 0 => {
-                    (channel, Step::Round)
-                }
-                (_, Some(at)) => (self.requests[at].channel, Step::Request(at)),
-                (None, None) => return Ok(None),
-            }
+            let round = self.next_session(|session| session.has_round_due(now)).map(|channel| (channel, Step::Round));
+            let request = self.next_request().map(|at| (self.requests[at].channel, Step::Request(at)));
+            let is_urgent = self.next_request().is_some_and(|at| self.requests[at].rank() == 0);
+            let trailing = || self.next_session(Session::is_trailing).map(|channel| (channel, Step::Trailing));
+            let other = request.or_else(trailing).filter(|_| class != Class::Live);
+            let Some(next) = (if self.round_lead <= 0 && !is_urgent { round.or(other) } else { other.or(round) })
+            else {
+                return Ok(None);
+            };
+            next
         };
         self.last_channel = channel;
         match self.take_step(conn, origin, shared, channel, step, now) {
@@ -175,7 +176,7 @@ impl Connection {
                 self.round_lead = match step {
                     Step::Selected => self.round_lead,
                     Step::Round => self.round_lead.min(0) + bytes,
-                    Step::Request(_) => self.round_lead.max(0) - bytes,
+                    Step::Request(_) | Step::Trailing => self.round_lead.max(0) - bytes,
                 };
                 Ok(frame)
             }
@@ -210,6 +211,7 @@ impl Connection {
         let at = match step {
             Step::Selected => return Ok(session.selected_frame(turn)),
             Step::Round => return Ok(session.round_frame(turn)?),
+            Step::Trailing => return Ok(session.trailing_frame(turn)),
             Step::Request(at) => at,
         };
         // A comparison is about one instant. A relay must not pass on content that is ahead of its own history.
@@ -242,5 +244,6 @@ impl Connection {
 enum Step {
     Selected,
     Round,
+    Trailing,
     Request(usize),
 }

@@ -41,7 +41,7 @@ pub struct Config {
     pub page_cache_bytes: usize,
     /// The memory for recent history. A device whose cursor is older than fits has to compare.
     pub history_bytes: usize,
-    /// How long a round may take before selected types, too, flow as heads alone.
+    /// How long a round may take before the heads of selected types run ahead of their content.
     pub content_patience: Duration,
     /// What a node sends to keep one space's devices in step before it has other nodes relay the space.
     pub serve_bytes_per_s: u64,

@@ -2,6 +2,7 @@
 //!
 //! Selected types flow whenever the feed is flushed. Once a beat, a *round* takes every type that has changed to the
 //! end of its history, one after another, and closes with a `Beat`. A round that takes long simply delays the next.
+//! If it takes too long, the selected types' heads run ahead, so that digests can agree, and their content trails.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -12,11 +13,14 @@ use instep_wire::{Channel, Cut, End, Now, ToDevice, limits::SHORTEST_BEAT};
 use crate::{
     Config, Standing,
     feed::FLUSH,
-    history::{Detail, History},
+    history::{Detail, History, Piece},
     origin::Origin,
     round::Round,
     space::{MEMBERS, Space, Spaces},
 };
+
+/// A selected type that is at most this many changes behind keeps its content with its heads.
+const FEW_CHANGES: usize = 128;
 
 /// Where a session is in one type.
 #[derive(Debug)]
@@ -25,6 +29,8 @@ struct Track {
     selected: bool,
     /// Whether the device has been told the type's state at `cursor`.
     stated: bool,
+    /// How far content has got, while the heads run ahead of it.
+    trailing: Option<Offset>,
 }
 
 #[derive(Debug)]
@@ -94,6 +100,7 @@ impl Session {
     pub fn select(&mut self, space: Option<&mut Space>, selection: Selection) {
         for (track, history) in self.tracks.iter_mut().zip(space.iter().flat_map(|space| &space.types)) {
             track.selected = selection.contains(&history.ty);
+            track.trailing = track.trailing.filter(|_| track.selected);
         }
         self.selection = selection;
     }
@@ -183,13 +190,16 @@ impl Session {
             cursor: cursor(history),
             selected: self.selection.contains(&history.ty),
             stated: false,
+            trailing: None,
         }));
     }
 
     /// Whether the device is in step and has all up to `offset`, so that a relay could take over.
     pub fn is_past(&self, space: &Space, offset: Offset) -> bool {
         let mut tracks = self.tracks.iter().zip(&space.types);
-        !self.behind && tracks.all(|(track, history)| track.cursor >= offset.min(history.changed))
+        !self.behind
+            && !self.is_trailing()
+            && tracks.all(|(track, history)| track.cursor >= offset.min(history.changed))
     }
 
     /// Lets out what has gathered in the selected types, and the next part of a paced round.
@@ -214,6 +224,10 @@ impl Session {
 
     pub fn has_round_due(&self, now: Now) -> bool {
         self.is_started() && self.round.as_ref().map_or(now >= self.next_round.0, Round::is_due)
+    }
+
+    pub fn is_trailing(&self) -> bool {
+        self.tracks.iter().any(|track| track.trailing.is_some())
     }
 
     fn has_news(&self, space: &Space, place: usize) -> bool {
@@ -291,28 +305,55 @@ impl Session {
         }
     }
 
+    /// The next frame of content that trails its heads.
+    pub fn trailing_frame(&mut self, turn: &mut Turn<'_, '_>) -> Option<ToDevice> {
+        let (place, cursor) =
+            self.tracks.iter().enumerate().find_map(|(place, track)| Some((place, track.trailing?)))?;
+        let history = &mut turn.space.types[place];
+        if !history.reaches(cursor, Detail::Content) {
+            // The device will pull it, once a frame says that no more is coming.
+            self.tracks[place].trailing = None;
+            return Some(self.frame(turn, place, turn.config.frame_bytes).0);
+        }
+        let piece = history.piece(turn.origin.node.store(), cursor, Detail::Content, turn.config.frame_bytes, true);
+        self.tracks[place].trailing = (piece.behind > 0).then_some(piece.end);
+        Some(self.message(turn, place, piece))
+    }
+
     /// The next frame of one type, its size, and how many entries are left after it.
     fn frame(&mut self, turn: &mut Turn<'_, '_>, place: usize, max_bytes: usize) -> (ToDevice, usize, usize) {
         let (history, track) = (&mut turn.space.types[place], &mut self.tracks[place]);
-        let patient = self.round.as_ref().is_none_or(|round| turn.now < round.began + turn.config.content_patience);
-        let detail = match turn.device {
-            None => Detail::Copy,
-            Some(_) if track.selected && (patient || place == MEMBERS) => Detail::Content,
-            Some(_) => Detail::Heads,
-        };
-        if !history.reaches(track.cursor, detail) {
+        if !history.reaches(track.cursor, if turn.device.is_some() { Detail::Heads } else { Detail::Copy }) {
             // The digest will differ, and the device will compare.
             track.cursor = history.changed;
         }
+        let overdue = self.round.as_ref().is_some_and(|round| turn.now >= round.began + turn.config.content_patience);
+        let may_trail = track.selected && place != MEMBERS && turn.device.is_some();
+        if overdue && may_trail && history.entries_after(track.cursor) > FEW_CHANGES {
+            track.trailing.get_or_insert(track.cursor);
+        }
+        let detail = match turn.device {
+            None => Detail::Copy,
+            Some(_) if track.selected && track.trailing.is_none() => Detail::Content,
+            Some(_) => Detail::Heads,
+        };
         let piece = history.piece(turn.origin.node.store(), track.cursor, detail, max_bytes, self.behind);
-        track.stated = piece.behind == 0;
-        track.cursor = if track.stated { history.changed } else { piece.end };
-        let (state, offset) = track.stated.then(|| turn.origin.state(self.space, &history.ty)).unzip();
-        let cursor = turn.origin.cut(self.space, offset.unwrap_or(piece.end));
-        let bytes = piece.batch.len();
+        let (bytes, behind) = (piece.batch.len(), piece.behind);
         self.live_bytes += if self.behind { 0 } else { bytes };
-        let (channel, ty, behind) = (self.channel, history.ty.clone(), piece.behind as u64);
-        (ToDevice::Feed { channel, ty, batch: piece.batch, cursor, behind, state }, bytes, piece.behind)
+        (self.message(turn, place, piece), bytes, behind)
+    }
+
+    /// Moves a type's cursor past `piece`, and wraps that in a message.
+    fn message(&mut self, turn: &Turn<'_, '_>, place: usize, piece: Piece) -> ToDevice {
+        let (history, track) = (&turn.space.types[place], &mut self.tracks[place]);
+        let at_end = piece.behind == 0;
+        if at_end || piece.end > track.cursor {
+            (track.cursor, track.stated) = (if at_end { history.changed } else { piece.end }, at_end);
+        }
+        let (state, offset) = at_end.then(|| turn.origin.state(self.space, &history.ty)).unzip();
+        let cursor = turn.origin.cut(self.space, offset.unwrap_or(piece.end));
+        let behind = track.trailing.map_or(piece.behind, |trailing| history.entries_after(trailing)) as u64;
+        ToDevice::Feed { channel: self.channel, ty: history.ty.clone(), batch: piece.batch, cursor, behind, state }
     }
 }
 

@@ -4,8 +4,8 @@ use instep_model::{Role, SpaceId, TreeId};
 use instep_node::FeedConfig;
 use instep_sim::{Crash, Host, Link, Options, Tablet, World, ms, secs};
 
-/// A writer with 3,000 orders and as many photos, and a reader of orders on a 2 Mbit/s link, who missed an edit to each.
-fn reader_left_behind() -> (World, Tablet, [Host; 3]) {
+/// A writer with 3,000 orders and as many photos, and a reader of orders on a 2 Mbit/s link, who missed `edits` to each.
+fn reader_left_behind(edits: usize) -> (World, Tablet, [Host; 3]) {
     let mut world = World::new(Options::large(1));
     let space = world.create_space();
     let (writer, reader) = (world.join(space, &["order", "photo"]), world.join(space, &["order"]));
@@ -14,7 +14,7 @@ fn reader_left_behind() -> (World, Tablet, [Host; 3]) {
     world.set_link(reader, Link { delay: ms(20), jitter: ms(0), bits_per_second: 2_000_000 });
     world.isolate(reader);
     world.drop_connections(reader, None);
-    for batch in objects.chunks(100) {
+    for batch in objects.repeat(edits).chunks(100) {
         batch.iter().for_each(|object| _ = world.edit(writer, *object));
         world.run_for(ms(50));
     }
@@ -36,14 +36,14 @@ fn catch_up(world: &mut World, reader: Tablet, meanwhile: impl FnOnce(&mut World
 }
 
 fn undisturbed_bytes() -> usize {
-    let (mut world, reader, _) = reader_left_behind();
+    let (mut world, reader, _) = reader_left_behind(1);
     catch_up(&mut world, reader, |_| {})
 }
 
 #[test]
 fn a_tablet_whose_node_dies_half_way_goes_on_from_there_on_another() {
     let usual = undisturbed_bytes();
-    let (mut world, reader, owners) = reader_left_behind();
+    let (mut world, reader, owners) = reader_left_behind(1);
     let bytes = catch_up(&mut world, reader, |world| {
         let start = world.traffic(reader).bytes_down;
         world.wait_until("half has come", secs(20), |world| world.traffic(reader).bytes_down - start > usual / 2);
@@ -57,7 +57,7 @@ fn a_tablet_whose_node_dies_half_way_goes_on_from_there_on_another() {
 #[test]
 fn a_cursor_outlives_a_restart_of_every_node() {
     let usual = undisturbed_bytes();
-    let (mut world, reader, owners) = reader_left_behind();
+    let (mut world, reader, owners) = reader_left_behind(1);
     owners.into_iter().for_each(|node| world.crash_for(node, Crash::PowerLoss, ms(100)));
     world.run_for(secs(5));
     let bytes = catch_up(&mut world, reader, |_| {});
@@ -153,4 +153,18 @@ fn devices_outlive_their_relay_and_its_owner_without_comparing() {
     hot.readers.clone().into_iter().for_each(|reader| _ = hot.world.sync(reader));
     assert_eq!(hot.comparisons(), comparisons);
     hot.world.settle();
+}
+
+#[test]
+fn on_a_thin_link_digests_agree_while_content_trails_and_nothing_is_pulled() {
+    let (mut world, reader, _) = reader_left_behind(3);
+    world.set_link(reader, Link { delay: ms(20), jitter: ms(0), bits_per_second: 150_000 });
+    let (before, owner) = (world.traffic(reader), world.owners(reader.space)[0]);
+    let digest = world.node(owner).store().space_digest(reader.space);
+    world.heal();
+    world.wait_until("the digests agree", secs(60), |world| world.status(reader).digest == digest);
+    assert!(world.status(reader).counts.pending > 0);
+    world.try_sync(reader, secs(120)).expect("the content arrives");
+    assert_eq!(world.traffic(reader).pulls, before.pulls);
+    world.settle();
 }

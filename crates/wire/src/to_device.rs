@@ -37,9 +37,10 @@ pub enum ToDevice {
         batch: Bytes,
         /// For [`Cut::advance`].
         cursor: Cut,
-        /// About how many changes of the type are still to come.
+        /// About how many changes of the type are still to come. Until this is 0 there is no need to fetch content,
+        /// which may trail the heads, and so follow a frame with a state.
         behind: u64,
-        /// Given when the feed is at its end. If the device's digest now differs, it must compare.
+        /// Given when the heads are at their end. If the device's digest now differs, it must compare.
         state: Option<TypeState>,
     },
     /// A round is complete: every type that had changed when the round began has since reached the end of its feed.

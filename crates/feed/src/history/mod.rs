@@ -174,9 +174,9 @@ impl History {
         (end > self.from).then(|| self.after(end).checked_sub(1))?.filter(|at| self.entries[*at].end == end)
     }
 
-    /// Whether a reader can go on from `cursor`.
+    /// Whether a reader gets all that it wants after `cursor`.
     pub fn reaches(&self, cursor: Offset, detail: Detail) -> bool {
-        cursor >= if detail == Detail::Copy { self.content_from } else { self.from }
+        cursor >= if detail == Detail::Heads { self.from } else { self.content_from }
     }
 
     /// Adds a change that is about to go into the index.
