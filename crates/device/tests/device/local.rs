@@ -52,8 +52,9 @@ fn one_write_can_be_a_chain_that_ends_in_streamed_bytes() {
 #[test]
 fn chains_stay_whole_in_a_batch_that_is_signed_on_several_threads() {
     let (_folder, _, space) = alone();
-    let chain =
-        |n| (1..7).fold(Write::create("note".parse().unwrap(), numbered(0)), |write, k| write.then(numbered(n * k)));
+    let chain = |n: usize| {
+        (1..7).fold(Write::create("note".parse().unwrap(), numbered(0)), |write, k| write.then(numbered(n * k)))
+    };
     for (n, written) in space.batch((0..301).map(chain)).unwrap().into_iter().enumerate() {
         let object = space.get(written.id).unwrap();
         assert_eq!((&object.value["n"], &*object.entry.heads), (&json!(n * 6), &[written.change][..]));
