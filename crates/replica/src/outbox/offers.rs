@@ -51,8 +51,8 @@ pub(crate) struct Offers {
     /// Changes that wait for `rest`.
     resting: Vec<Seq>,
     rest: Backoff,
-    /// When the node first lacked a parent that this device cannot give it.
-    orphaned: BTreeMap<Seq, Now>,
+    /// When the node first and last lacked a parent in each tree that this device cannot give it.
+    orphaned: BTreeMap<TreeId, (Now, Now)>,
     /// Large changes that wait for room among the uploads.
     large: BTreeSet<Seq>,
     /// Changes that wait for an earlier upload to the same tree.
@@ -315,7 +315,12 @@ impl Space {
         {
             return false;
         }
-        core.clock.now > *self.offers.orphaned.entry(seq).or_insert(core.clock.now) + ORPHANED_AFTER
+        let now = core.clock.now;
+        let (first, last) = self.offers.orphaned.entry(queued.tree).or_insert((now, now));
+        if now > std::mem::replace(last, now) + ORPHANED_AFTER {
+            *first = now;
+        }
+        now > *first + ORPHANED_AFTER
     }
 
     /// Offers the resting changes at once, because what they waited for may have come.

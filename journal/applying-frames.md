@@ -1,0 +1,52 @@
+# Applying frames under one lock
+
+**Problem.** The library keeps the replica behind one mutex, and a local read should take about a millisecond while a
+catch-up, a join or a widening runs flat out.
+
+## Slices
+
+The first version (`db8fd5a`) applied 400 stubs a slice, and read and hashed each frame in one go under the lock. On the
+tablet benchmark, with 600,000 objects on a busy machine:
+
+| under the lock | mean | longest |
+|---|---|---|
+| a slice of 400 | 1.5 ms | |
+| reading and hashing a frame | 0.8 ms | 6 ms |
+| taking in one answer of a comparison | 5.7 ms | 23 ms |
+| one turn of the sweep for pending trees | 1.1 ms | |
+
+Reads had a p99 of 5 to 9 ms. Slices of 64, with nothing else changed, took one stage from 5.4 to 3.0 ms for 12% more CPU.
+That CPU is the cost of a commit and of a look at every timer for each slice. So the version kept has slices of 96, skips
+the timers between the slices of one frame, and reads frames in jobs.
+
+A pure decoding step on the socket's thread, as nodes have, does not fit a device. The feed names trees by 8-byte prefixes,
+and a change cannot be hashed until the index has given the full id. So a frame with such changes takes two jobs, with the
+look-ups between them. A frame is not one commit: its cursor goes with the last slice, and applying an item twice is harmless.
+
+## When to fsync
+
+Received data can be fetched again, so it first waited a full second for its fsync, to spare the flash. But the store keeps
+commits in memory until they are durable, and a join on a fast link makes tens of megabytes of them in a second (an
+estimate). A megabyte now starts the fsync, and four pause the inbox.
+
+## Long histories
+
+A history is a chain that can only be walked from its end, and each read walked it all. With 20,000 changes a value took
+58 ms, 21 pages of history 1.1 s, and reading every payload was quadratic. The positions, order and value found by a walk are
+now kept for long trees, and extended as the tree grows. Keeping the changes themselves would have been simpler, but has no
+useful bound at 16 KiB each.
+
+## Finding pending trees
+
+A stored queue of pending trees is ruled out, since a crash could leave a tree off it. Scanning the type whenever something
+is pending costs a pass over a million stubs for one late change. So memory holds up to 32,768 hints for each type, and the
+count in the store's summary says whether they are all. Only if not does a sweep run.
+
+The simulator found two ways for a tree to stay pending for ever, both with a large payload: one was asked of a connection
+that had closed while its frames were still queued, and one belonged to a change that a restored cluster no longer had.
+
+## Coming back to a node
+
+Devices first stayed wherever a failover had put them, so each restart would have left a node nearly empty. They now go
+back after 30 to 120 s, and dial before they let go. A device that slept while all three owners were replaced could not
+come back at all until it also tried the other nodes of its map.

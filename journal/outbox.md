@@ -1,0 +1,47 @@
+# The outbox
+
+**Problem.** Unsaved writes must show in reads and in the digest, never in the wire comparison, and may leave only when
+the index covers them. Nodes can be slow, dead, or restored from a backup.
+
+## When a change leaves
+
+Three signs that the index covers a saved change were on the table:
+
+| sign | works when |
+|---|---|
+| the change is a known head, an ancestor of one in the outbox, or held by a present tree | the feed brings it back: nearly always |
+| a frame with a state follows the verdict on the same connection | the verdict came from the node that serves the stream |
+| a barrier asked for after the verdict has passed, and every digest matched | always, hedges and relays included |
+
+The first and third are built. The third alone would cost a barrier for each write, and each barrier brings the beat
+forward. So it is asked for only when a saved change is still queued after 300 ms. The second would have been a third path
+that covers nothing the others do not.
+
+## Hedging
+
+The first rule was 400 ms without a verdict, plus twice the usual wait. On a link of 500 kbit/s one 64 KB offer takes a
+second, so the device took its own link for a slow node: 2,000 changes (about 1.06 MB) went up as 1.84 MB. Waiting for the
+node's heartbeats to stop was no cure, since they come once a second. The wait now grows with the size of the oldest
+unanswered offer, by up to a second, and the same outbox goes up in under 1.25 times its size. A single sign-off is still
+saved within a second of its node's freezing. Both are tests in `crates/replica/tests`.
+
+## Wrong guesses
+
+- **"A write whose fsync failed can stay queued."** The store keeps such a commit and writes it later, which looked
+  harmless. But the app had been told `storage_full`, so trying again made the object twice. Such writes are now withdrawn.
+  They were never offered, so nobody else has seen them.
+- **"Parent missing always means try again."** The simulator restored a cluster from a backup while the only device with
+  the parent had narrowed it away. The child stayed unsaved and that device's digest never agreed. Refusing it for good
+  would lose work whenever another device brings the parent back later. So after 20 s it goes to the refused list, and it
+  returns to the outbox if the parent turns up. The timer first ran for each change, and a tree with two such branches took
+  47 s; it now runs for each tree.
+
+## A refusal after a restore
+
+A restored cluster may have lost a grant, and would refuse good work for good. Holding all offers until membership has been
+compared would add a round trip to every reconnection. Offers leave at once instead, and "not permitted" is believed only
+for an offer made after the membership was known to agree.
+
+## Not solved
+
+The outbox's order and heads are in memory, and opening reads every record: 1.2 s for 200,000 unsaved changes.
