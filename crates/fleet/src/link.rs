@@ -9,7 +9,9 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes, BytesMut};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use socket2::SockRef;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream};
+use tokio::net::TcpStream;
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -71,7 +73,7 @@ impl Shape {
     }
 
     /// The bytes that may wait in front of the link.
-    pub fn queue_bytes(&self) -> usize {
+    fn queue_bytes(&self) -> usize {
         self.bytes_in(QUEUE, LEAST_QUEUE_BYTES, MOST_QUEUE_BYTES)
     }
 }
@@ -118,21 +120,26 @@ impl Link {
         self.shaping.store(true, Relaxed);
     }
 
-    /// The rate and the delay that it has once shaping has started.
-    pub fn shape(&self) -> Shape {
-        self.shape
-    }
-
     /// The bytes delivered so far, both ways.
     pub fn bytes(&self) -> u64 {
         self.down.delivered.load(Relaxed) + self.up.delivered.load(Relaxed)
     }
 
-    /// Takes the time of a TCP handshake through `gates`.
-    pub async fn handshake(&self, gates: &[Arc<Gate>]) {
-        passable(gates).await;
+    /// Opens a TCP connection over the link and through `gates`, which takes a round trip.
+    pub async fn connect(self: &Arc<Self>, address: &str, gates: Vec<Arc<Gate>>) -> io::Result<DuplexStream> {
+        passable(&gates).await;
         sleep(self.present_shape().one_way * 2).await;
-        passable(gates).await;
+        passable(&gates).await;
+        let socket = TcpStream::connect(address).await?;
+        instep_net::tune(&socket)?;
+        if self.shape.bytes_per_s.is_some() {
+            // The socket's buffer is the queue in front of the link. Below two loopback segments TCP stalls.
+            SockRef::from(&socket).set_recv_buffer_size(self.shape.queue_bytes().max(96 << 10))?;
+        }
+        let (device_end, link_end) = tokio::io::duplex(self.shape.queue_bytes());
+        let link = self.clone();
+        tokio::spawn(async move { link.carry(link_end, socket, &gates).await });
+        Ok(device_end)
     }
 
     /// Carries one connection until both directions have ended, or the near end is gone.
@@ -209,7 +216,7 @@ impl Link {
 
 #[cfg(test)]
 mod tests {
-    use tokio::io::{DuplexStream, duplex};
+    use tokio::io::duplex;
     use tokio::time::timeout;
 
     use super::*;

@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use bytes::Bytes;
+use foldhash::HashSet;
 use instep_model::limits::INLINE_PAYLOAD_BYTES;
-use instep_model::{NodeIndex, OWNERS, SpaceId, TypeName};
+use instep_model::{NodeIndex, OWNERS, Prefix, SpaceId, TypeName};
 use instep_net::{Client, Session};
 use instep_wire::limits::DEFAULT_BEAT;
 use instep_wire::{BatchReader, Channel, Cut, End, ToDevice, ToNode};
@@ -24,6 +25,8 @@ use crate::plan::workload::{Start, TypeSet};
 const CHANNEL: Channel = 1;
 const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(10);
+/// How long it stays with an owner that is not its first choice.
+const VISIT_S: std::ops::Range<f64> = 30.0..120.0;
 /// About how many trees a standard page holds.
 const TREES_PER_PAGE: u64 = 384;
 
@@ -48,13 +51,15 @@ impl Light {
             dial_at: None,
             failing: None,
             detour: None,
-            turn: rand::random_range(0..OWNERS),
+            home: rand::random_range(0..OWNERS),
+            turn: 0,
             stride: rand::random_range(1..OWNERS),
             cursors: BTreeMap::new(),
             trees: BTreeMap::new(),
             unlisted: empty,
             filled: if empty { TypeSet::NONE } else { device.types },
             owed_trees: BTreeMap::new(),
+            lagging: HashSet::default(),
             downloads: Downloads::new(space),
             catching_up: false,
             station,
@@ -91,7 +96,9 @@ struct Actor {
     failing: Option<(usize, Instant)>,
     /// The node that an owner has pointed to.
     detour: Option<NodeIndex>,
-    /// Which owner it turns to, and by how many it moves on, so that a dead node's devices split between the others.
+    /// Its first choice among the owners, how far it has moved on from that, and by how many it moves on, so that a
+    /// dead node's devices split between the others.
+    home: usize,
     turn: usize,
     stride: usize,
     cursors: BTreeMap<TypeName, Cut>,
@@ -102,7 +109,9 @@ struct Actor {
     /// The types whose content it has, or has asked for.
     filled: TypeSet,
     /// Selected trees for which it got heads alone. It knows no ids to pull, so it fetches pages of as many trees.
-    owed_trees: BTreeMap<TypeName, u64>,
+    owed_trees: BTreeMap<TypeName, HashSet<Prefix>>,
+    /// The types of which the feed has more to send.
+    lagging: HashSet<TypeName>,
     downloads: Downloads,
     catching_up: bool,
 }
@@ -131,7 +140,13 @@ impl Actor {
                     Ok(message) => self.receive(message)?,
                     Err(_) => self.give_up_node(),
                 },
-                () = until(self.dial_at) => self.dial(),
+                () = until(self.dial_at) => {
+                    // While it is connected, the only dial that it plans is the one back to its first choice.
+                    if self.connection.is_some() {
+                        self.turn = 0;
+                    }
+                    self.dial();
+                }
                 () = until(paused_until) => {}
             }
             self.advance()?;
@@ -154,7 +169,7 @@ impl Actor {
         self.station.relink();
         self.catching_up = duties.sync.is_some() || (self.catching_up && self.station.condition.is_online());
         if duties.start || (duties.wake && !self.connection.as_ref().is_some_and(|open| open.started)) {
-            self.failing = None;
+            (self.failing, self.turn) = (None, 0);
             self.dial();
         } else if let Some(connection) = self.connection.as_mut().filter(|_| duties.sync.is_some()) {
             (connection.token, connection.covered) = (connection.token + 1, false);
@@ -188,8 +203,9 @@ impl Actor {
         self.hang_up();
         let map = self.client.map();
         let detour = self.detour.and_then(|node| map.node(node));
-        let node =
-            detour.or_else(|| map.node(map.owners(&self.space)[self.turn % OWNERS])).expect("owners are in the map");
+        let node = detour
+            .or_else(|| map.node(map.owners(&self.space)[(self.home + self.turn) % OWNERS]))
+            .expect("owners are in the map");
         let mut session = self.client.session(node);
         session.send(&ToNode::Subscribe {
             channel: CHANNEL,
@@ -199,23 +215,38 @@ impl Actor {
             cursors: self.cursors.clone().into_iter().collect(),
         });
         self.connection = Some(Connection { session, started: false, token: 0, covered: false });
-        self.dial_at = None;
+        let visiting = detour.is_none() && !self.turn.is_multiple_of(OWNERS);
+        self.dial_at = visiting.then(|| Instant::now() + Duration::from_secs_f64(rand::random_range(VISIT_S)));
     }
 
     fn receive(&mut self, message: ToDevice) -> Result<()> {
         let Some(connection) = &mut self.connection else { return Ok(()) };
         match message {
             ToDevice::Started { types, .. } => (connection.started, self.trees) = (true, types.into_iter().collect()),
-            ToDevice::Feed { ty, batch, cursor, state, .. } => {
+            ToDevice::Feed { ty, batch, cursor, state, behind, .. } => {
+                if behind > 0 {
+                    self.lagging.insert(ty.clone());
+                } else {
+                    self.lagging.remove(&ty);
+                }
                 self.look_into(&ty, &batch)?;
                 self.trees.extend(state.map(|state| (ty.clone(), state.trees)));
                 self.cursors.entry(ty).or_default().advance(&cursor);
             }
             ToDevice::Beat { token, .. } => {
-                (connection.covered, self.failing) = (token >= connection.token, None);
-                for (ty, owed) in self.owed_trees.iter_mut().filter(|(_, owed)| **owed >= TREES_PER_PAGE) {
-                    self.downloads.page(ty, self.trees.get(ty).copied().unwrap_or(0), Some(*owed / TREES_PER_PAGE));
-                    *owed %= TREES_PER_PAGE;
+                self.failing = None;
+                let (plan, types) = (&self.station.stage.plan, self.station.types());
+                // Content may still be flowing behind its heads.
+                if self.lagging.iter().filter_map(|ty| plan.kind_of(ty)).any(|kind| types.has(kind)) {
+                    return Ok(());
+                }
+                let newly_covered = token >= connection.token && !std::mem::replace(&mut connection.covered, true);
+                // A tree that changes again while it waits is fetched once, as on a real device.
+                if newly_covered || self.downloads.is_done() {
+                    for (ty, owed) in std::mem::take(&mut self.owed_trees) {
+                        let trees = self.trees.get(&ty).copied().unwrap_or(0);
+                        self.downloads.page(&ty, trees, Some((owed.len() as u64).div_ceil(TREES_PER_PAGE)));
+                    }
                 }
             }
             ToDevice::Ended { why: End::NotAMember, .. } => bail!("a node says that it is not a member"),
@@ -238,18 +269,26 @@ impl Actor {
         let plan = &self.station.stage.plan;
         let Some(kind) = plan.kind_of(ty).filter(|&kind| self.station.types().has(kind)) else { return Ok(()) };
         let may_be_large = plan.workload.types[kind].bytes[1] > INLINE_PAYLOAD_BYTES as u64;
-        let (mut items, mut has_content) = (0, false);
+        let mut owed = self.owed_trees.remove(ty).unwrap_or_default();
+        let (mut bare, mut has_content) = (Vec::new(), false);
         for item in BatchReader::new(batch, self.space, ty)? {
             let item = item?;
-            items += 1;
-            has_content |= item.body().is_some();
+            if item.body().is_none() {
+                bare.push(item.tree.prefix());
+                continue;
+            }
+            has_content = true;
+            owed.remove(&item.tree.prefix());
             large_payload(&item, self.space, ty).inspect(|key| self.downloads.payload(key));
-            if has_content && !may_be_large {
+            if owed.is_empty() && !may_be_large {
                 break;
             }
         }
-        if !has_content && items > 0 {
-            *self.owed_trees.entry(ty.clone()).or_default() += items;
+        if !has_content {
+            owed.extend(bare);
+        }
+        if !owed.is_empty() {
+            self.owed_trees.insert(ty.clone(), owed);
         }
         Ok(())
     }

@@ -2,9 +2,7 @@
 
 use std::sync::Arc;
 
-use instep_net::{Dialer, Dialing, Stream, tune};
-use socket2::SockRef;
-use tokio::net::TcpStream;
+use instep_net::{Dialer, Dialing, Stream};
 use tokio::sync::watch;
 
 use super::Stage;
@@ -184,18 +182,7 @@ impl Dialer for ShapedDialer {
         Box::pin(async move {
             let gates: Vec<_> =
                 [self.gate.clone()].into_iter().chain(self.stage.cluster.device_gate(address)).collect();
-            self.link.handshake(&gates).await;
-            let socket = TcpStream::connect(address).await?;
-            tune(&socket)?;
-            let shape = self.link.shape();
-            if shape.bytes_per_s.is_some() {
-                // The socket's buffer is the queue in front of the link. Below two loopback segments TCP stalls.
-                SockRef::from(&socket).set_recv_buffer_size(shape.queue_bytes().max(96 << 10))?;
-            }
-            let (device_end, link_end) = tokio::io::duplex(shape.queue_bytes());
-            let link = self.link.clone();
-            self.stage.runtime.spawn(async move { link.carry(link_end, socket, &gates).await });
-            Ok(Box::new(device_end) as Stream)
+            Ok(Box::new(self.link.connect(address, gates).await?) as Stream)
         })
     }
 }

@@ -1,0 +1,51 @@
+# The baseline
+
+Later versions are measured against commit `530ebac`, the first to play `workloads/headline.toml` at full size with no
+violation.
+
+```text
+cargo build --release
+target/release/instep-fleet run workloads/headline.toml --dir scratch --report headline.json
+```
+
+One run, seed 2, on a virtual machine with 32 cores and 125 GB. Builds and simulations shared it throughout (load average
+43 to 67), and the run got about a third of its cores. The times show where the system gave way, and are no fair
+measure of its speed.
+
+| measure | samples | p50 | p99 |
+|---|---|---|---|
+| `step_ms`, `returning` | 78 | 62,685 | 299,587 (the maximum) |
+| `content_step_ms`, `returning` | 78 | 32,595 | 243,321 (the maximum) |
+| `step_ms`, `hintless` | 6 | 74,591 | 147,417 (the maximum) |
+| `light_step_ms` | 2,922 | 310,478 | 352,846 |
+| `save_ms`, `on_shift` | 84,033 | 79 | 725 |
+| `save_ms`, `office` | 1,304,587 | 92,998 | 186,583 |
+| `content_lag_ms`, `on_shift` | 27,419 | 65 | 9,292 |
+| `stub_lag_ms`, `on_shift` | 225,654 | 507 | 7,867 |
+
+| | |
+|---|---|
+| bytes to catch up, over the floor | 1.02 with a cursor, 1.27 without |
+| bytes while in step, over the floor | 1.13 (`on_shift`) |
+| writes offered and saved | 5,020.7 a second, both; but only 2,000 to 4,500 were saved in most seconds of play, and the rest after it |
+| `settle_ms` | 207,844, of which about 185,000 went by before the office had made its last write |
+| node CPU | 285, 500 and 274 s |
+| node peak memory | 873, 1,266 and 1,619 MB |
+| node bytes sent | 23.5, 118.6 and 12.8 GB |
+| node disk | 4.53 GB each |
+| evidence | 12.6M trees probed, 2.65M sightings, 420 full listings |
+| the run itself | 78 s to fill, 144 s to bring devices into step, 777 s to read every replica; 41 GB of scratch |
+
+## Where it gave way
+
+- **The crowd's catch-up collapsed.** Each node's core thread was saturated, so rounds outlasted the 10 s after which
+  selected types flow as heads alone. Devices then fetched that content a second way, which took more of the same
+  thread. Most light devices were not in step again until long after play. Part of that load was the runner's: a light
+  device counted a tree again each time it changed, where a real one fetches it once.
+- **Devices piled up on one node,** since none moved back after a restart: it sent three quarters of all bytes.
+- **The office fell three minutes behind.** It alone writes the nine types that tablets skip, 4,400 changes a second.
+  Each write took the device's lock twice, and waited out a slice of the device's own work each time.
+- **Finding a tree by its id alone** tried the filters of every run of every type: 12 to 15% of the devices' CPU.
+- **Reading a tree's payloads** walked its history again for each, which is why the last reading took 13 minutes.
+
+That commit takes 25 minutes for one run. To time it alternately with a later one, scale `objects` down for both.

@@ -1,0 +1,58 @@
+# How the workload runner knows that a run was right
+
+## Playing records, and judging comes later
+
+A run has to be checkable when it is split over hundreds of machines that cannot talk to each other, some of which lose
+power. A checker inside the playing process would know only its own writes.
+
+| option | why not, or why |
+|---|---|
+| compare the product's digests | all replicas can agree on having lost a change. `amnesia.toml` in the tests does just that, and must fail |
+| mirror each device's heads in memory, from its events | exact, but only for one process; an estimated 1 GB for the headline's 32 devices |
+| **record facts, and judge the merged records** | one code path for one process and for many. The headline's record is 570 MB |
+
+Three things keep records small. Preloaded objects follow from the seed, so a final listing holds only what differs from
+the preload. Replicas that show the same share one listing. Ids are kept as 64-bit hashes, except in the writes
+themselves, which give the evidence its names.
+
+## Testing a claim to be in step
+
+The product's `in_step` flag cannot time a step: it wants nothing unsaved, and a tablet that writes 150 times a second
+over a 60 ms link always has something unsaved. The runner starts a sync when the link returns, and the sample ends when
+the device reports it done.
+
+The claim is then tested by reading every tree that changed meanwhile. That takes seconds, during which the device goes on
+receiving, so a claim that was only milliseconds early can escape for the trees read last. The latest changes are read
+first, since they are the ones that an early claim lacks. The reads are not free: about 2 cores for some seconds while
+the headline's crowd returns, and a share of each device's lock. They can only make the measured times worse.
+
+Every part draws the whole stream of writes from the seed and keeps its own share. It therefore knows which preloaded
+trees the other parts are changing, and probes those too.
+
+## Lag is sampled by tree
+
+Reading every change on every device would be 46M reads in the headline. Watching whole trees, chosen by id, keeps
+each watched tree's sequence complete, which the check for backward moves needs. About 300 changes a second gave 2.65M
+sightings and cost about 1 core at the peak. A change counts as saved half the author's round trip before the author
+hears of it. Dating it from the hearing would flatter lag by that much, and weaken the test of claims.
+
+## A part that dies
+
+An intent logged before each write would need an fsync per write, and would still not name a new tree. Instead the record
+is fsynced ten times a second, and a part that was started again recognises its unrecorded changes at the end by their
+signatures. No promise attaches to them, except that every replica has them if one does.
+
+## Cutting nodes from each other
+
+A proxy in front of a node cannot tell who is dialling, and the map is signed, so it cannot give each node other
+addresses. Looking up the caller in `/proc/net/tcp` would work on one machine only. Nodes got a `--route` option, and the
+runner starts a proxy for each ordered pair, only in workloads that isolate a node.
+
+## Wrong guesses
+
+- One thread calling `submit` was expected to manage 4,400 writes a second. It made 2,000 to 4,000 on a busy device
+  (`baseline.md`). A device that is 16 writes behind now makes them as one batch.
+- Reading a device's types in parallel at the end only made threads queue for its lock: 18% of the time went to
+  switching between them.
+- Light devices first fetched one tree's worth of pages for each head that came without content. In an overload that
+  grew without bound, unlike a real device's pending set.
