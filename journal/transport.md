@@ -1,0 +1,46 @@
+# Transport and operator's files
+
+These choices were reasoned, not measured, except where a figure is given.
+
+## Raw keys in place of certificates
+
+A tablet whose clock says 1970 must still connect, and the key that signs a device's changes should be the one that
+opens its link. There were two ways: self-signed X.509 certificates with a verifier that ignores their dates, or raw
+public keys (RFC 7250), which rustls supports at both ends. Raw keys need no certificate generator or parser, since an
+Ed25519 key's encoding is a fixed 12-byte prefix. rustls still asks for the time, so it is given a constant one. The
+cost is that ordinary TLS-terminating proxies cannot stand in front of a node.
+
+The provider is ring, with X25519 alone. rustls marks ring as deprecated because it has no post-quantum key exchange.
+It is kept because it is the simpler one to cross-compile for tablets; the other provider was not tried. Traffic
+recorded today is therefore not safe from a future quantum computer. Sessions are not resumed: 9,000 full handshakes on
+three nodes end in under a second (see [node-driver.md](node-driver.md)), so tickets would buy little.
+
+## Backpressure
+
+The feed makes each frame at the moment that the link can take it, which is only worth doing if the kernel does not then
+sit on megabytes. A small send buffer would cap the rate on long round trips. `TCP_NOTSENT_LOWAT` limits only what is
+not yet sent, so it is set to 32 KiB: 13 ms of a 20 Mbit/s link. A frame counts as flushed when the socket has taken it.
+
+Signs of life during a long frame come for each TLS record, not for each byte. Watching the socket's counter would take a
+timer on every connection. So a link slower than one 16 KiB record in 4 s, about 33 kbit/s, looks dead while it carries
+a long frame.
+
+## Cluster files are checked against their signature
+
+A cluster file with an edited address, or cut off after a whole `[[node]]` table, still parses. It would then place
+spaces on other owners than the rest of the cluster does. Every reader checks the admin's signature, so that becomes an
+error which names the cause. The signature covers the values and not the text, so comments, line endings, quotes and a
+byte order mark do not matter.
+
+## Resizing keeps no state of its own
+
+`add-node`, `remove-node` and `replace-node` could have kept a file of pending steps. Instead they ask the cluster for
+its newest map, and propose a successor only if that map does not already do what was asked. So a command that is
+interrupted or repeated has nothing to get out of step with. The cost: one that dies between writing the new node's key
+and proposing leaves an unused key file, and that number is skipped.
+
+## Children end with their parent
+
+`cluster up` and `demo` must leave no node behind, even when they are killed with SIGKILL. A parent-death signal is
+Linux's alone and needs unsafe code, and a process group does not help once its leader is dead. So each child holds a
+pipe from its parent, and stops when that closes.
