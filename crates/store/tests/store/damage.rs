@@ -176,6 +176,8 @@ fn a_block_that_a_merge_finds_damaged_is_lost_to_readers_that_have_it_cached_too
         let (path, len) = disk.files().into_iter().find(|(path, _)| path.contains("stubs-1-1")).unwrap();
         disk.flip_byte(&path, len - 1 - from_end);
         for version in 2..12 {
+            // Keeps the first run's index in the cache.
+            store.scan(SPACE, &photo, Prefix::MIN).count();
             (0..10).for_each(|number| _ = store.insert(&root(&photo, number), head(version)).unwrap());
             store.commit().unwrap();
             store.run_jobs();
