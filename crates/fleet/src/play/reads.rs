@@ -6,17 +6,20 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use foldhash::HashSet;
-use instep_device::{Error, Space};
+use instep_device::{Error, Query, Space};
 use instep_model::TreeId;
 use rand::seq::IndexedRandom;
 
 use super::Stage;
 use crate::plan::workload::TypeSet;
 use crate::plan::{DevicePlan, Plan};
-use crate::record::{Entry, Mark, Marks, Probe, Sighting, Time};
+use crate::record::{Entry, Mark, Probe, Sighting, Time};
 
-/// How many of the most recently saved trees are read again after a crash.
-pub const TREES_AFTER_CRASH: usize = 2_000;
+/// How many of the most recently saved trees are read before all others, and again after a crash.
+const LATEST_TREES: usize = 2_000;
+/// Listing this many trees costs about as much as looking one up.
+const LISTED_PER_LOOKUP: usize = 40;
+const LIST_PAGE: usize = 1_024;
 /// How many preloaded trees of each type a probe reads besides those that changed, for joins and widenings.
 const PRELOADED_PER_TYPE: usize = 50;
 /// A device in step can still be a beat behind, so a probe reaches back this far before it left.
@@ -80,7 +83,8 @@ pub struct Claim {
     pub types: TypeSet,
     /// The types whose content it claims too.
     pub content: TypeSet,
-    pub most_trees: usize,
+    /// Whether to stop after the most recently saved trees.
+    pub latest_only: bool,
 }
 
 /// Reads one life of a device.
@@ -108,42 +112,76 @@ impl Reader {
     pub fn probe(self, claim: Claim, epoch: Arc<AtomicU64>) -> JoinHandle<()> {
         let began = epoch.load(SeqCst);
         std::thread::spawn(move || {
-            let (plan, space) = (&self.stage.plan, self.device.space);
-            let trail = &self.stage.trails[space];
-            let mut seen = HashSet::default();
-            let changed = trail.back_from(claim.as_of, claim.since.saturating_sub(MARGIN));
-            let mut changed = changed.chain(trail.back_from(claim.as_of + LEAD, claim.as_of));
-            let first: Vec<_> = changed.by_ref().take(TREES_PER_ENTRY).collect();
-            let preloaded = claim.types.iter(plan.types.len()).flat_map(|kind| {
-                let sample = plan.preloaded(space, kind).choose_multiple(&mut rand::rng(), PRELOADED_PER_TYPE);
-                sample.map(move |tree| (kind, tree.id))
-            });
-            let trees = first.into_iter().chain(preloaded).chain(changed);
-            let mut trees =
-                trees.filter(|(kind, tree)| claim.types.has(*kind) && seen.insert(*tree)).take(claim.most_trees);
-            loop {
-                let some = trees.by_ref().take(TREES_PER_ENTRY).map(|(kind, tree)| self.read(kind, tree));
-                let sightings =
-                    some.collect::<Option<Vec<_>>>().filter(|read| !read.is_empty() && epoch.load(SeqCst) == began);
-                let Some(sightings) = sightings else { return };
+            let note = |sightings: Vec<Sighting>| {
                 let probe = Probe { device: self.device.index, as_of: claim.as_of, content: claim.content, sightings };
-                self.stage.recorder.note(&Entry::Probe(probe));
-            }
+                (epoch.load(SeqCst) == began).then(|| self.stage.recorder.note(&Entry::Probe(probe)))
+            };
+            self.read_claimed(claim, note);
         })
+    }
+
+    fn read_claimed(&self, claim: Claim, note: impl Fn(Vec<Sighting>) -> Option<()>) -> Option<()> {
+        let (plan, space) = (&self.stage.plan, self.device.space);
+        let trail = &self.stage.trails[space];
+        let mut seen = HashSet::default();
+        let changed = trail.back_from(claim.as_of, claim.since.saturating_sub(MARGIN));
+        let changed = changed.chain(trail.back_from(claim.as_of + LEAD, claim.as_of));
+        let mut changed = changed.filter(|(kind, tree)| claim.types.has(*kind) && seen.insert(*tree));
+        let read_each = |trees: &[(usize, TreeId)]| {
+            let read = |some: &[(usize, TreeId)]| {
+                some.iter().map(|&(kind, tree)| self.read(kind, tree)).collect::<Option<_>>()
+            };
+            trees.chunks(TREES_PER_ENTRY).try_for_each(|some| note(read(some)?))
+        };
+        read_each(&changed.by_ref().take(LATEST_TREES).collect::<Vec<_>>())?;
+
+        let mut rest: Vec<_> = changed.take_while(|_| !claim.latest_only).collect();
+        for kind in claim.types.iter(plan.types.len()) {
+            let sample = plan.preloaded(space, kind).choose_multiple(&mut rand::rng(), PRELOADED_PER_TYPE);
+            rest.extend(sample.map(|tree| (kind, tree.id)));
+        }
+        rest.sort_unstable();
+        rest.dedup();
+        rest.chunk_by(|a, b| a.0 == b.0).try_for_each(|trees| {
+            let dense = trees.len() * LISTED_PER_LOOKUP > plan.preloaded(space, trees[0].0).len();
+            if dense { self.read_by_listing(trees, &note) } else { read_each(trees) }
+        })
+    }
+
+    /// Reads `trees`, which are of one type and in order, by going through the list of that type.
+    fn read_by_listing(&self, mut trees: &[(usize, TreeId)], note: impl Fn(Vec<Sighting>) -> Option<()>) -> Option<()> {
+        let mut query =
+            Query { ty: Some(self.stage.plan.types[trees[0].0].clone()), limit: LIST_PAGE, ..Query::default() };
+        while !trees.is_empty() {
+            let page = self.unless_stopped(self.space.list(&query))?;
+            let here;
+            (here, trees) =
+                trees.split_at(trees.partition_point(|(_, tree)| page.next.is_none_or(|last| *tree <= last)));
+            let find = |tree| page.items.binary_search_by_key(&tree, |entry| entry.id).ok().map(|at| &page.items[at]);
+            note(here.iter().map(|&(kind, tree)| sighting(kind, tree, find(tree))).collect())?;
+            query.after = page.next;
+        }
+        Some(())
     }
 
     /// What the device shows of a tree; `None` if it has stopped.
     fn read(&self, kind: usize, tree: TreeId) -> Option<Sighting> {
-        let (known, held) = match self.space.entry(tree) {
-            Ok(entry) => (Mark::all(&entry.heads), Mark::all(&entry.held_heads)),
-            Err(Error::NotFound(_) | Error::NotHeld(_)) => (Marks::new(), Marks::new()),
-            Err(Error::Closed) => return None,
-            Err(error) => {
-                self.stage
-                    .fail(format!("{} cannot read {tree}: {error}", self.stage.plan.device_name(self.device.index)));
-                return None;
-            }
+        let entry = match self.space.entry(tree) {
+            Err(Error::NotFound(_) | Error::NotHeld(_)) => None,
+            entry => Some(self.unless_stopped(entry)?),
         };
-        Some(Sighting { kind: kind as u8, tree: tree.prefix(), known, held })
+        Some(sighting(kind, tree, entry.as_ref()))
     }
+
+    fn unless_stopped<T>(&self, read: Result<T, Error>) -> Option<T> {
+        if let Some(error) = read.as_ref().err().filter(|error| !matches!(error, Error::Closed)) {
+            self.stage.fail(format!("{} cannot be read: {error}", self.stage.plan.device_name(self.device.index)));
+        }
+        read.ok()
+    }
+}
+
+fn sighting(kind: usize, tree: TreeId, entry: Option<&instep_device::Entry>) -> Sighting {
+    let (known, held) = entry.map(|entry| (Mark::all(&entry.heads), Mark::all(&entry.held_heads))).unwrap_or_default();
+    Sighting { kind: kind as u8, tree: tree.prefix(), known, held }
 }

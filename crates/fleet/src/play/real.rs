@@ -268,11 +268,11 @@ impl Actor {
         if stage.is_playing() {
             let content = self.station.types();
             let types = if in_step { TypeSet::ALL.without(content) } else { content };
-            let claim = Claim { as_of, since: self.station.behind_since, types, content, most_trees: usize::MAX };
+            let claim = Claim { as_of, since: self.station.behind_since, types, content, latest_only: false };
             let reader = reads::Reader { stage, device: self.station.device, space: space.clone() };
             self.probes.push(reader.probe(claim, self.epoch.clone()));
             if in_step {
-                self.proven = Some(Claim { types: TypeSet::ALL, most_trees: reads::TREES_AFTER_CRASH, ..claim });
+                self.proven = Some(Claim { types: TypeSet::ALL, latest_only: true, ..claim });
             }
         }
     }
