@@ -78,7 +78,6 @@ impl Space {
         while *spent < SLICE
             && let Some(step) = steps.next()
         {
-            arrival.had_changes |= step.change().is_some();
             *spent += self.apply_step(core, &ty, step, live)?;
         }
         Ok(steps.len() == 0)
@@ -163,8 +162,8 @@ impl Space {
         let Some(session) = &mut self.session else { return Ok(()) };
         match arrival.message {
             ToDevice::Started { types, .. } => self.start(core, types),
-            ToDevice::Feed { ty, cursor, state, .. } => {
-                session.types.entry(ty.clone()).or_default().content_flowing = state.is_none() && arrival.had_changes;
+            ToDevice::Feed { ty, cursor, behind, state, .. } => {
+                session.types.entry(ty.clone()).or_default().content_flowing = behind > 0;
                 let stored = self.cursors.entry(ty.clone()).or_default();
                 let before = stored.clone();
                 stored.advance(&cursor);

@@ -72,8 +72,6 @@ pub(super) struct Arrival {
     pub message: ToDevice,
     bytes: usize,
     pub steps: Steps,
-    /// Whether any step so far has carried a change.
-    pub had_changes: bool,
 }
 
 #[derive(Debug, Default)]
@@ -210,7 +208,7 @@ impl Session {
         }
         let bytes = bytes + size_of::<Arrival>();
         self.inbox.bytes += bytes;
-        self.inbox.arrivals.push_back(Arrival { message, bytes, steps, had_changes: false });
+        self.inbox.arrivals.push_back(Arrival { message, bytes, steps });
         is_content
     }
 }

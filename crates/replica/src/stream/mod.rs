@@ -49,7 +49,7 @@ pub(crate) struct Followed {
     state: Option<TypeState>,
     /// Whether the index had the node's digest at that state.
     pub matched: bool,
-    /// Whether the feed is partway through changes, which must not be fetched as well.
+    /// Whether the feed has more changes to come, which must not be fetched as well.
     content_flowing: bool,
     comparing: Comparing,
     pub filler: Filler,
