@@ -51,3 +51,11 @@ From `cargo bench -p instep --bench operations`, one run each, on 32 cores that 
 | gap | cause | change | before | after |
 |---|---|---|---|---|
 | import of 10,000 files, 145 MB | an fsync for each payload over 16 KiB, one after another | 8 threads, with batches of 512 KiB | 8.7 s | 2.4 s |
+| paging through a history of 20,000 changes | every page walked the whole tree | the replica keeps its last walk | 1.1 s | 0.12 s |
+| reading that object's value again | the same | the same | 58 ms | 0.2 ms |
+| import of records | half of the profile was signing, on one thread | the library signs a batch on several | 18,000 a second, of 200,000 | 16,000 a second, of 1,000,000 |
+
+The last row shows no gain, but its two runs are not alike, and every core was taken. Sending several batches of records
+at once was passed over: after a failure the imported records would no longer be the first ones, and `--skip` relies on
+that. A wrong guess: export looked bound by writing files, but two thirds of its profile was in the server, much of it
+looking each object up three times across 67 types. It now takes small payloads from the history that it has read.
