@@ -18,7 +18,10 @@ fn everyday_work_is_the_same_with_and_without_device_run() {
         let _run = is_run.then(|| device.serve());
         let order = device.run(&format!("put order.json --type {name}")).text();
         let short = &order[..8];
-        assert_eq!(device.pipe(&format!("put - --object {short} --wait --json"), r#"{"done": true}"#).json()["saved"], true);
+        assert_eq!(
+            device.pipe(&format!("put - --object {short} --wait --json"), r#"{"done": true}"#).json()["saved"],
+            true
+        );
         assert_eq!(device.run(&format!("get {short}")).json(), json!({"title": "axle", "done": true}));
         assert_eq!(device.run(&format!("ls --type {name}")).text(), format!("{order}  present  {name}"));
 
@@ -41,7 +44,10 @@ fn everyday_work_is_the_same_with_and_without_device_run() {
         device.run(&format!("get {short}")).fails(3, "is deleted");
         let synced = device.sync();
         assert_eq!(synced["unsaved"], 0);
-        assert_eq!(device.run(&format!("status --json --space {}", &device.space[..6])).json()["digest"], synced["digest"]);
+        assert_eq!(
+            device.run(&format!("status --json --space {}", &device.space[..6])).json()["digest"],
+            synced["digest"]
+        );
     }
 }
 
@@ -118,7 +124,9 @@ fn write_offline(cluster: &Cluster, device: &Device) -> (instep_device::Space, i
 fn a_closed_pipe_ends_a_command_quietly() {
     let cluster = Cluster::offline();
     let device = cluster.device("tablet", "--all");
-    device.pipe("import --records - --type log", format!("{{\"line\": \"{}\"}}\n", "x".repeat(200)).repeat(3000)).text();
+    device
+        .pipe("import --records - --type log", format!("{{\"line\": \"{}\"}}\n", "x".repeat(200)).repeat(3000))
+        .text();
     for arguments in ["ls", "ls --json", "export --records - --type log"] {
         let mut process = Process::start(device.command(arguments).stderr(std::process::Stdio::piped()));
         process.lines().next().unwrap().unwrap();
@@ -147,7 +155,10 @@ fn verify_tells_sound_from_damaged() {
         let files = walkdir::WalkDir::new(cluster.path(folder)).into_iter().map(|entry| entry.unwrap().into_path());
         let mut files = files.filter_map(|path| Some((fs::read(&path).ok()?, path)));
         // The third node's copy may still have been on its way.
-        let Some((mut bytes, path)) = files.find(|(bytes, _)| bytes.windows(payload.len()).any(|part| part == payload)) else { continue };
+        let Some((mut bytes, path)) = files.find(|(bytes, _)| bytes.windows(payload.len()).any(|part| part == payload))
+        else {
+            continue;
+        };
         assert_eq!(cluster.run(&format!("verify {folder} --json")).json()["sound"], true);
         bytes[50_000] ^= 1;
         fs::write(path, bytes).unwrap();

@@ -44,7 +44,10 @@ fn sources() -> Files {
         (PathBuf::from(format!("crate-{}/src/{number}.{extension}", number / 50)), size)
     });
     let odd = [".gitignore", "Makefile", "a b/ü.$$$", "new\nline.x\ty", "<b>&amp;.", "...", "back\\slash", "-"];
-    let odd = odd.map(PathBuf::from).into_iter().chain(cfg!(target_os = "linux").then(|| OsStr::from_bytes(b"caf\xe9.\xff").into()));
+    let odd = odd
+        .map(PathBuf::from)
+        .into_iter()
+        .chain(cfg!(target_os = "linux").then(|| OsStr::from_bytes(b"caf\xe9.\xff").into()));
     let all = ordinary.chain(odd.map(|path| (path, 10)));
     all.map(|(path, size)| (path.clone(), noise_bytes(&path.to_string_lossy(), size))).collect()
 }
