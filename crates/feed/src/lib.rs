@@ -56,7 +56,7 @@ impl Default for Config {
             all_links_bytes: 256 << 20,
             request_bytes: 64 << 20,
             page_cache_bytes: 256 << 20,
-            history_bytes: 640 << 20,
+            history_bytes: 768 << 20,
             content_patience: Duration::from_secs(10),
             serve_bytes_per_s: 250_000_000,
         }

@@ -18,7 +18,7 @@ use instep_wire::{BatchWriter, TreeRef};
 use shared::SharedRuns;
 
 /// The memory for one entry, with an allowance for spare capacity and details.
-const ENTRY_BYTES: usize = 160;
+const ENTRY_BYTES: usize = 184;
 /// The memory for one loaded change, besides its payload.
 const CHANGE_BYTES: usize = 320;
 
@@ -211,8 +211,18 @@ impl History {
         }
         (self.changed, self.newest) = (entry.end, None);
         let (slot, entry) = shape.fit(entry);
+        self.make_room(1);
         self.slots.push_back(slot);
         self.entries.push_back(entry);
+    }
+
+    /// Grows by an eighth at a time. A ring comes to touch all its capacity, so doubling would double the memory.
+    fn make_room(&mut self, entries: usize) {
+        if self.entries.len() + entries > self.entries.capacity() {
+            let more = entries.max(self.entries.len() / 8).max(4);
+            self.slots.reserve_exact(more);
+            self.entries.reserve_exact(more);
+        }
     }
 
     fn drop_oldest(&mut self, count: usize) {
@@ -240,7 +250,7 @@ impl History {
             }
         } else {
             self.drop_oldest(self.entries.len().div_ceil(8));
-            if self.entries.capacity() > 2 * self.entries.len() {
+            if self.entries.capacity() > self.entries.len() + self.entries.len() / 2 {
                 self.slots.shrink_to_fit();
                 self.entries.shrink_to_fit();
             }
