@@ -1,0 +1,51 @@
+"""Checks instep's promises from outside: real processes, public interfaces, faults, and a record of it all."""
+
+import argparse
+import shutil
+import signal
+import sys
+import tempfile
+from pathlib import Path
+
+import record
+from rig import Rig, Stalled
+from scenario import Scenario
+from tampering import every_lie_is_caught
+from verdict import judge
+
+
+def play(rig: Rig, seed: int, seconds: float) -> None:
+    try:
+        Scenario(rig, seed).run(seconds)
+    except Stalled as error:
+        rig.note("operator", "failure", why=str(error))
+    finally:
+        for process in rig.processes:
+            process.stop()
+        record.save(rig.entries, rig.folder / "record.jsonl")
+
+
+def main() -> bool:
+    parser = argparse.ArgumentParser(prog="checks/promises", description=__doc__)
+    parser.add_argument("--instep", type=Path, default=Path("target/release/instep"), help="the binary to check")
+    parser.add_argument("--seed", type=int, default=1, help="chooses the faults and the load, but not their timing")
+    parser.add_argument("--seconds", type=float, default=120, help="how long to go on starting faults")
+    parser.add_argument("--record", type=Path, help="judge this record.jsonl instead of making one")
+    options = parser.parse_args()
+    if options.record:
+        entries = record.load(options.record)
+        return judge(entries) and every_lie_is_caught(entries)
+    if not options.instep.is_file():
+        parser.error(f"{options.instep} is missing: run `cargo build --release`, or give --instep")
+
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    rig = Rig(options.instep.resolve(), Path(tempfile.mkdtemp(prefix="instep-promises-")))
+    print(f"seed {options.seed}; unless all holds, the record, logs and data stay in {rig.folder}")
+    play(rig, options.seed, options.seconds)
+    if passed := judge(rig.entries) and every_lie_is_caught(rig.entries):
+        shutil.rmtree(rig.folder)
+    return passed
+
+
+if __name__ == "__main__":
+    sys.exit(0 if main() else 1)

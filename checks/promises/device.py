@@ -1,0 +1,127 @@
+"""Real devices, and recorded calls to them over HTTP and the command line."""
+
+import hashlib
+import http.client
+import json
+from typing import Any
+
+from cluster import Cluster
+from network import HOST, Port
+from record import NO_ANSWER, OK, Entry
+from rig import PATIENCE, Process, wait_for
+
+JSON = "application/json"
+BYTES = "application/octet-stream"
+STATUS_OF_EXIT = {0: OK, 2: 400, 3: 404, 4: 409, 5: 403}
+
+
+def fingerprint(payload: bytes) -> str:
+    return hashlib.sha256(payload).hexdigest()
+
+
+class Device(Process):
+    def __init__(self, cluster: Cluster, name: str, role: str, spaces: dict[str, str]) -> None:
+        super().__init__(cluster.rig, name)
+        self.http = Port()
+        self.spaces = spaces
+        self.id = self.rig.must("device", "init", self.data, "--cluster", cluster.file)
+        for space, space_id in spaces.items():
+            cluster.space("grant", space_id, self.id, "--role", role)
+            self.rig.note(name, "grant", space, id=self.id, role=role)
+
+    def start(self) -> None:
+        self.spawn("device", "run", self.data, "--http", self.http)
+        client = Client(self, next(iter(self.spaces)))
+        wait_for(f"{self.name} to answer", lambda: client.call("status", "GET", "").status != NO_ANSWER)
+
+
+class Client:
+    """Calls one device about one space, one call at a time."""
+
+    def __init__(self, device: Device, space: str) -> None:
+        self.device = device
+        self.rig = device.rig
+        self.space = space
+        self.space_id = device.spaces[space]
+        self._connection = http.client.HTTPConnection(HOST, device.http.number, timeout=PATIENCE + 10)
+
+    def _record(self, op: str, start: float, status: int, asked: dict[str, Any], answer: Any) -> Entry:
+        entry = Entry(self.device.name, self.space, op, start, self.rig.now(), status, asked, answer)
+        self.rig.entries.append(entry)
+        return entry
+
+    def _exchange(self, method: str, path: str, body: bytes, media: str) -> tuple[int, bytes]:
+        try:
+            token = (self.device.data / "token").read_text().strip()
+            headers = {"Authorization": f"Bearer {token}", "Content-Type": media}
+            self._connection.request(method, f"/v1/spaces/{self.space_id}{path}", body, headers)
+            response = self._connection.getresponse()
+            return response.status, response.read()
+        except (OSError, http.client.HTTPException):
+            self._connection.close()
+            return NO_ANSWER, b""
+
+    def call(self, op: str, method: str, path: str, body: bytes = b"", media: str = JSON, **asked: Any) -> Entry:
+        start = self.rig.now()
+        status, data = self._exchange(method, path, body, media)
+        answer = fingerprint(data) if op == "payload" and status == OK else json.loads(data or "null")
+        return self._record(op, start, status, asked, answer)
+
+    def insist(self, op: str, method: str, path: str, body: bytes = b"", **asked: Any) -> Entry:
+        """Repeats a call until the device answers it."""
+        tries: list[Entry] = []
+
+        def answered() -> bool:
+            tries.append(self.call(op, method, path, body, **asked))
+            return tries[-1].status != NO_ANSWER
+
+        wait_for(f"{self.device.name} to answer {op}", answered)
+        return tries[-1]
+
+    def command(self, op: str, *words: str, given: bytes = b"", **asked: Any) -> Entry:
+        start = self.rig.now()
+        where = ("--device", self.device.data, "--space", self.space_id)
+        done = self.rig.command(*words, "--json", *where, given=given)
+        answer = json.loads(done.stdout) if done.returncode == 0 else done.stderr.decode()
+        return self._record(op, start, STATUS_OF_EXIT.get(done.returncode, NO_ANSWER), asked | {"cli": True}, answer)
+
+    def pages(self, op: str, path: str, key: str, **asked: Any) -> Entry:
+        """Reads a whole list, and records it as one entry."""
+        start, after = self.rig.now(), ""
+        items: list[Any] = []
+        while True:
+            status, data = self._exchange("GET", f"{path}limit=200{after}", b"", JSON)
+            page = json.loads(data or "null")
+            if status != OK:
+                return self._record(op, start, status, asked, page)
+            items += page[key]
+            if page["next"] is None:
+                return self._record(op, start, status, asked, items)
+            after = f"&after={page['next']}"
+
+    def select(self, types: list[str] | str) -> Entry:
+        return self.insist("select", "PUT", "", json.dumps({"types": types}).encode(), types=types)
+
+    def sync(self, seconds: float) -> Entry:
+        return self.call("sync", "POST", f"/sync?timeout_ms={int(seconds * 1000)}")
+
+    def objects(self, kind: str | None = None) -> Entry:
+        return self.pages("list", f"/objects?type={kind}&" if kind else "/objects?", "objects", type=kind)
+
+    def read(self, target: str) -> Entry:
+        return self.call("read", "GET", f"/objects/{target}", object=target)
+
+    def history(self, target: str) -> Entry:
+        return self.pages("history", f"/objects/{target}/changes?", "changes", object=target)
+
+    def payload(self, target: str, change: str) -> Entry:
+        return self.call("payload", "GET", f"/objects/{target}/changes/{change}", object=target, change=change)
+
+    def refused(self) -> None:
+        listed = self.pages("refused", "/refused?", "changes")
+        for change in listed.answer if listed.ok else []:
+            self.payload(change["object"], change["id"])
+
+    def wait_until_nothing_is_unsaved(self) -> None:
+        what = f"{self.device.name}'s writes to be saved or refused"
+        wait_for(what, lambda: self.insist("status", "GET", "").answer["unsaved"] == 0)

@@ -1,0 +1,221 @@
+"""The faults. Each heals before it returns, and none goes beyond what the manual says is survived."""
+
+import random
+import shutil
+import signal
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+
+from cluster import Cluster, Node
+from device import Device
+from load import RECEIPT, User
+from network import Link
+from rig import PATIENCE
+
+# A removal that has to do without a node waits this long for it.
+REPLACING_SECONDS = 30
+
+
+class Faults:
+    """`prober` writes only when asked to, and `welcome` enrols a new device."""
+
+    def __init__(
+        self, cluster: Cluster, devices: list[Device], prober: User, welcome: Callable[[], User], seed: int
+    ) -> None:
+        self.cluster = cluster
+        self.rig = cluster.rig
+        self.devices = devices
+        self.prober = prober
+        self.welcome = welcome
+        self.random = random.Random(seed)
+
+    def play(self, seconds: float) -> None:
+        end = self.rig.now() + seconds
+        for node in self.cluster.nodes:
+            self._back_up(node)
+        for fault in (self.revoke, self.lose_quorum, self.lose_machine):
+            self._play(fault)
+        deck: list[Callable[[], None]] = []
+        while self.rig.now() < end:
+            if not deck:
+                deck = [self.kill, self.pause, self.cut_off, self.cut_at_random, self.lose_quorum, self.revoke]
+                deck += [self.wipe, self.rewind, self.rewind_unannounced, self.restart_all, self.lose_machine]
+                deck += [self.kill_devices, self.kill_devices, self.resize, self.resize]
+                deck += [self.replace] * (end - self.rig.now() > 3 * REPLACING_SECONDS)
+                self.random.shuffle(deck)
+            self._play(deck.pop())
+
+    def _play(self, fault: Callable[[], None]) -> None:
+        print(f"{self.rig.now():6.1f} s  {fault.__name__}", flush=True)
+        with self.rig.during("operator", "fault", name=fault.__name__):
+            fault()
+            self.cluster.wait_until_whole()
+        self._linger(0.5)
+
+    def _linger(self, most: float = 2) -> None:
+        time.sleep(self.random.uniform(most / 4, most))
+
+    def _node(self) -> Node:
+        node = self.random.choice(self.cluster.nodes)
+        self.rig.note(node.name, "chosen")
+        return node
+
+    def _probe(self) -> None:
+        with self.rig.during(self.prober.client.device.name, "must_save", self.prober.client.space):
+            self.prober.create(RECEIPT, int(PATIENCE * 1000))
+
+    def _back_up(self, node: Node) -> None:
+        node.stop()
+        shutil.rmtree(node.data.with_suffix(".backup"), ignore_errors=True)
+        shutil.copytree(node.data, node.data.with_suffix(".backup"))
+        node.start()
+        self.cluster.wait_until_whole()
+
+    def _restore(self, *flags: str) -> None:
+        node = self._node()
+        node.stop()
+        shutil.rmtree(node.data)
+        shutil.copytree(node.data.with_suffix(".backup"), node.data)
+        node.start(*flags)
+
+    @contextmanager
+    def _isolated(self, nodes: list[Node], from_devices: bool) -> Iterator[None]:
+        link = self.random.choice([Link.SILENT, Link.RESETTING])
+        for node in nodes:
+            for peer, proxy in node.routes.items():
+                proxy.link = peer.routes[node].link = link
+            if from_devices:
+                node.front.link = link
+        yield
+        self.cluster.network.heal()
+
+    def kill(self) -> None:
+        node = self._node()
+        node.stop()
+        self._probe()
+        self._linger()
+        self._back_up(node)
+
+    def pause(self) -> None:
+        node = self._node()
+        node.send(signal.SIGSTOP)
+        self._probe()
+        self._linger(6)
+        node.send(signal.SIGCONT)
+
+    def cut_off(self) -> None:
+        with self._isolated([self._node()], from_devices=self.random.random() < 0.5):
+            self._probe()
+            self._linger(6)
+
+    def cut_at_random(self) -> None:
+        for _ in range(3):
+            for proxy in self.cluster.network.proxies:
+                proxy.link = self.random.choice(list(Link))
+            self._linger()
+        self.cluster.network.heal()
+
+    def lose_quorum(self) -> None:
+        """No node reaches another, while devices reach them all. Then one of them may lose its disk."""
+        with self._isolated(self.cluster.nodes, from_devices=False):
+            with self.rig.during("operator", "no_quorum"):
+                self.prober.create(RECEIPT, 500)
+                self._linger(3)
+            if self.random.random() < 0.5:
+                self.wipe()
+
+    def wipe(self) -> None:
+        node = self._node()
+        node.stop()
+        shutil.rmtree(node.data)
+        node.start()
+
+    def rewind(self) -> None:
+        self._restore("--recover")
+
+    def rewind_unannounced(self) -> None:
+        self._restore()
+
+    def restart_all(self, losing: Node | None = None) -> None:
+        for node in self.cluster.nodes:
+            node.send(signal.SIGSTOP)
+        for node in self.cluster.nodes:
+            node.stop()
+        if losing:
+            shutil.rmtree(losing.data)
+        for node in self.cluster.nodes:
+            node.start()
+
+    def lose_machine(self) -> None:
+        """All stop at once, so whatever was on the lost one alone has had no time to spread."""
+        self.restart_all(losing=self._node())
+
+    def kill_devices(self) -> None:
+        for device in self.random.sample(self.devices, 3):
+            with self.rig.during(device.name, "restart"):
+                device.stop()
+                device.start()
+            self._linger(0.5)
+
+    def revoke(self) -> None:
+        """A new device works a little, and is revoked either while it runs or while it has offline writes."""
+        guest = self.welcome()
+        client, device = guest.client, guest.client.device
+        client.sync(PATIENCE)
+        for _ in range(10):
+            guest.step()
+        offline = self.random.random() < 0.5
+        if offline:
+            device.stop()
+            guest.put()
+        with self.rig.during(device.name, "revoke", client.space):
+            self.cluster.space("revoke", client.space_id, device.id)
+        if offline:
+            guest.put()
+            device.start()
+        guest.create("order", 500)
+        for _ in range(10):
+            guest.step()
+        client.wait_until_nothing_is_unsaved()
+        client.objects()
+        client.refused()
+        device.verify()
+
+    def resize(self) -> None:
+        """Adds or removes a node, and kills another while the spaces move."""
+        nodes = self.cluster.nodes
+        if len(nodes) > 3:
+            leaving = self._node()
+            self.cluster.operate("remove-node", leaving.number, "--no-wait")
+            self._bounce(self._node())
+            self.cluster.operate("remove-node", leaving.number)
+            leaving.stop()
+            nodes.remove(leaving)
+            self.cluster.operate("status", "--wait", 100)
+        elif self.cluster.spare:
+            self.cluster.operate("add-node", self.cluster.spare[0].front.port, "--no-wait")
+            self._admit(bouncing=self._node())
+
+    def replace(self) -> None:
+        if self.cluster.spare:
+            lost = self._node()
+            lost.stop()
+            self.cluster.nodes.remove(lost)
+            address = self.cluster.spare[0].front.port
+            self.cluster.operate("replace-node", lost.number, "--address", address, "--no-wait")
+            self._admit()
+
+    def _bounce(self, node: Node) -> None:
+        self._linger(0.3)
+        node.stop()
+        node.start()
+
+    def _admit(self, bouncing: Node | None = None) -> None:
+        node = self.cluster.spare.pop(0)
+        node.start()
+        self.cluster.nodes.append(node)
+        if bouncing:
+            self._bounce(bouncing)
+        self.cluster.operate("status", "--wait", 100)
+        self._back_up(node)

@@ -1,0 +1,154 @@
+"""Promises about what became of each write, and about the state at the end."""
+
+from collections.abc import Iterator
+
+from history import AUDITOR, History, shown
+from record import NO_ANSWER, Entry
+
+CONVERGENCE_SECONDS = 60
+
+
+def _is_kept(history: History, write: Entry) -> bool:
+    change = write.answer["change"]
+    kept = history.changes.get(change)
+    return (
+        kept is not None
+        and kept.object == write.answer["id"]
+        and history.is_by(change, write.who)
+        and write.asked["payload"] in (None, history.payloads.get(change))
+        and sorted(write.asked.get("parents") or kept.parents) == sorted(kept.parents)
+    )
+
+
+def _refused(history: History, who: str) -> set[str]:
+    return {change["id"] for entry in history.of("refused", who) if entry.ok for change in entry.answer}
+
+
+def _within(history: History, outer: Entry) -> list[Entry]:
+    return [entry for entry in history.entries if outer.start < entry.start and entry.end < outer.end]
+
+
+def saved_means_safe(history: History) -> Iterator[str]:
+    for write in history.writes.values():
+        if write.answer["saved"] and not _is_kept(history, write):
+            yield f"saved, but not kept as written: {write}"
+
+
+def no_write_is_dropped(history: History) -> Iterator[str]:
+    readable = {(e.who, e.asked["change"]) for e in history.of("payload") if e.ok}
+    refused = {who: _refused(history, who) for who in history.grants}
+    for change, write in history.writes.items():
+        if change not in refused[write.who]:
+            if not _is_kept(history, write):
+                yield f"neither kept nor listed as refused: {write}"
+        elif write.who not in history.revoked:
+            yield f"valid work was refused: {write}"
+        elif change in history.changes:
+            yield f"refused for good, yet in the cluster: {write}"
+        elif write.asked["payload"] and (write.who, change) not in readable:
+            yield f"refused, and not readable: {write}"
+
+
+def nothing_is_invented(history: History) -> Iterator[str]:
+    """Each change is one write that succeeded, or whose answer was lost. Each payload is the one written."""
+    unanswered = [entry for entry in history.of("write") if entry.status == NO_ANSWER]
+    refused = set().union(*(_refused(history, who) for who in history.revoked))
+    for name, change in history.changes.items():
+        if name in history.writes or (name == change.object and len(history.trees[name]) > 1):
+            continue
+        for entry in unanswered:
+            if entry.asked["payload"] == history.payloads.get(name) or (
+                entry.asked["payload"] is None and entry.asked["object"] == change.object
+            ):
+                unanswered.remove(entry)
+                break
+        else:
+            source = history.attempts.get(history.payloads.get(name))
+            yield f"nobody wrote {name} {change}; its payload is that of {source}"
+    for entry in history.of("payload"):
+        write = history.writes.get(entry.asked["change"])
+        if entry.ok and write and write.asked["payload"] not in (None, entry.answer):
+            yield f"{entry} is not what was written by {write}"
+    for entry in history.entries:
+        for item in shown(entry):
+            for head in item["heads"]:
+                own = entry.who in history.revoked and head in refused
+                if not own and (head not in history.changes or history.changes[head].object != item["id"]):
+                    yield f"head {head} of {item['id']} is not in the cluster: {entry}"
+            created = history.writes.get(history.trees.get(item["id"], ["", ""])[-1])
+            if created and created.asked["type"] != item["type"]:
+                yield f"{item} has another type than {created}"
+
+
+def values_are_the_merged_patches(history: History) -> Iterator[str]:
+    for entry in history.of("read"):
+        if entry.ok and entry.who not in history.revoked and entry.answer["state"] != "skipped":
+            deleted, value = history.value(entry.answer["id"], entry.answer["held_heads"])
+            if (entry.answer["deleted"], entry.answer["value"]) != (deleted, None if deleted else value):
+                yield f"expected deleted={deleted} and {value}: {entry}"
+
+
+def replicas_converge(history: History) -> Iterator[str]:
+    """Digests agree in time, and behind them are the same heads: those of the cluster's histories."""
+    (converge,) = history.of("converge")
+    last = history.of("digests")[-1].asked
+    if converge.end - converge.start > CONVERGENCE_SECONDS or len({*last["nodes"], *last["devices"]}) != 1:
+        yield f"after {converge.end - converge.start:.0f} s the digests were {last}"
+    expected = {target: history.heads(target) for target in history.trees}
+    for who in history.members():
+        lists = [entry for entry in history.of("list", who) if entry.start > converge.end]
+        for entry in lists:
+            found = {item["id"]: item["heads"] for item in shown(entry)}
+            if found != expected or len(found) != len(entry.answer):
+                differing = [target for target in found | expected if found.get(target) != expected.get(target)]
+                yield f"{differing[:3]} differ from the cluster in {entry}"
+        if not lists or any(item["state"] == "pending" for item in shown(lists[-1])):
+            yield f"{who} did not end with all that it selects"
+
+
+def nothing_is_saved_by_one_node(history: History) -> Iterator[str]:
+    for outage in history.of("no_quorum"):
+        entries = _within(history, outage)
+        written = {entry.answer["change"]: entry for entry in entries if entry.op == "write" and entry.ok}
+        yield from (f"saved with no quorum: {write}" for write in written.values() if write.answer["saved"])
+        for entry in entries:
+            if entry.op == "sync" and entry.ok:
+                yield f"synced with no quorum: {entry}"
+            for item in shown(entry):
+                if any(head in written and written[head].who != entry.who for head in item["heads"]):
+                    yield f"another device's unsaved change is shown: {item} in {entry}"
+
+
+def saving_goes_on_without_one_node(history: History) -> Iterator[str]:
+    for probe in history.of("must_save"):
+        writes = [entry for entry in _within(history, probe) if entry.op == "write" and entry.who == probe.who]
+        if not any(write.ok and write.answer["saved"] for write in writes):
+            yield f"nothing was saved during {probe}"
+
+
+def revocation_holds(history: History) -> Iterator[str]:
+    for who, revoked in history.revoked.items():
+        for change, payload in history.payloads.items():
+            attempt = history.attempts.get(payload)
+            if attempt and attempt.who == who and attempt.start > revoked:
+                yield f"{change} was saved although written after {revoked:.3f}: {attempt}"
+        later = {change for change, write in history.writes.items() if write.start > revoked and write.who != who}
+        for entry in history.of("read", who) + history.of("list", who):
+            for item in shown(entry):
+                if later.intersection(item["heads"]):
+                    yield f"{item} was written after the revocation at {revoked:.3f}: {entry}"
+
+
+def bad_input_gets_a_named_error(history: History) -> Iterator[str]:
+    for entry in history.entries:
+        if entry.status >= 500:
+            yield f"the device failed: {entry}"
+        elif entry.op == "bad" and entry.status != NO_ANSWER:
+            if entry.status not in (400, 403) or not (entry.answer["error"] and entry.answer["message"]):
+                yield f"not refused as bad: {entry}"
+
+
+def stores_verify(history: History) -> Iterator[str]:
+    if not history.of("verify", AUDITOR):
+        yield "the stores were not verified"
+    yield from (str(entry) for entry in history.of("verify") if entry.asked["code"] != 0)

@@ -1,0 +1,42 @@
+"""The record of a run: every request, answer and fault, with when it began and ended."""
+
+import json
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+NO_ANSWER = 0
+OK = 200
+
+
+@dataclass(frozen=True)
+class Entry:
+    """One thing that was done. `status` is HTTP's; commands and faults use the nearest one."""
+
+    who: str
+    space: str
+    op: str
+    start: float
+    end: float
+    status: int = OK
+    asked: dict[str, Any] = field(default_factory=dict)
+    answer: Any = None
+
+    @property
+    def ok(self) -> bool:
+        return self.status in (200, 202)
+
+    def __str__(self) -> str:
+        when = f"{self.start:.3f}..{self.end:.3f}"
+        return f"[{when} {self.who} {self.op} {self.asked} -> {self.status} {self.answer!s:.500}]"
+
+
+def save(entries: Iterable[Entry], path: Path) -> None:
+    with path.open("w") as file:
+        file.writelines(json.dumps(vars(entry)) + "\n" for entry in entries)
+
+
+def load(path: Path) -> list[Entry]:
+    with path.open() as file:
+        return [Entry(**json.loads(line)) for line in file]

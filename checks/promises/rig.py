@@ -1,0 +1,107 @@
+"""What every part of a run shares: the binary, the folder, the clock, the record and the processes."""
+
+import os
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+from record import Entry
+
+# For waits on which the manual sets no limit: long enough that only a hang exceeds it.
+PATIENCE = 120.0
+
+
+class Stalled(Exception):
+    """Something that has to finish did not, so the run cannot go on."""
+
+
+def wait_for(what: str, done: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + PATIENCE
+    while not done():
+        if time.monotonic() > deadline:
+            raise Stalled(f"waited {PATIENCE:.0f} s for {what}")
+        time.sleep(0.05)
+
+
+class Rig:
+    def __init__(self, binary: Path, folder: Path) -> None:
+        self.binary = binary
+        self.folder = folder
+        self.entries: list[Entry] = []
+        self.processes: list[Process] = []
+        self.environment = {k: v for k, v in os.environ.items() if not k.startswith("INSTEP_")}
+        self._began = time.monotonic()
+
+    def now(self) -> float:
+        return time.monotonic() - self._began
+
+    def note(self, who: str, op: str, space: str = "", **asked: Any) -> None:
+        self.entries.append(Entry(who, space, op, self.now(), self.now(), asked=asked))
+
+    @contextmanager
+    def during(self, who: str, op: str, space: str = "", **asked: Any) -> Iterator[None]:
+        """Records the block as one entry."""
+        start = self.now()
+        try:
+            yield
+        finally:
+            self.entries.append(Entry(who, space, op, start, self.now(), asked=asked))
+
+    def command(self, *words: object, given: bytes = b"") -> subprocess.CompletedProcess[bytes]:
+        line = [str(word) for word in (self.binary, *words)]
+        try:
+            return subprocess.run(
+                line, input=given, capture_output=True, timeout=PATIENCE, env=self.environment, check=False
+            )
+        except subprocess.TimeoutExpired as error:
+            raise Stalled(f"{error} It said: {error.stderr!r}") from error
+
+    def must(self, *words: object) -> str:
+        """Runs a command that has no reason to fail, and returns its output."""
+        with self.during("operator", "command", words=[str(word) for word in words]):
+            done = self.command(*words)
+        if done.returncode != 0:
+            raise Stalled(f"{done.args} failed: {done.stdout.decode()} {done.stderr.decode()}")
+        return done.stdout.decode().strip()
+
+
+class Process:
+    """A node or a device: one folder, and at most one running child."""
+
+    def __init__(self, rig: Rig, name: str) -> None:
+        self.rig = rig
+        self.name = name
+        self.data = rig.folder / name
+        self._child: subprocess.Popen[bytes] | None = None
+        rig.processes.append(self)
+
+    def spawn(self, *words: object) -> None:
+        with (self.rig.folder / f"{self.name}.log").open("a") as log:
+            print(f"== started at {self.rig.now():.3f}", file=log, flush=True)
+            line = [str(word) for word in (self.rig.binary, *words)]
+            self._child = subprocess.Popen(
+                line, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=self.rig.environment
+            )
+
+    def send(self, number: signal.Signals) -> None:
+        if self._child:
+            self._child.send_signal(number)
+
+    def stop(self, number: signal.Signals = signal.SIGKILL) -> None:
+        if not self._child:
+            return
+        if self._child.poll() is not None:
+            self.rig.note(self.name, "failure", why=f"exited by itself with {self._child.returncode}")
+        child = self._child
+        child.send_signal(number)
+        wait_for(f"{self.name} to stop", lambda: child.poll() is not None)
+        self._child = None
+
+    def verify(self) -> None:
+        self.stop(signal.SIGTERM)
+        done = self.rig.command("verify", self.data)
+        self.rig.note(self.name, "verify", code=done.returncode, said=(done.stdout + done.stderr).decode())

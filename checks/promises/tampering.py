@@ -1,0 +1,76 @@
+"""Shows that each promise's check can fail, by making one entry of a sound record tell of a fault."""
+
+from collections.abc import Callable, Iterator
+from dataclasses import replace
+from typing import Any
+
+import outcomes
+import views
+from history import AUDITOR, History
+from record import OK, Entry
+from verdict import PROMISES, Promise, spaces
+
+Lie = tuple[Promise, str, Entry, Entry]
+
+
+def _answering(entry: Entry, **fields: Any) -> Entry:
+    return replace(entry, answer=entry.answer | fields)
+
+
+def _lies(history: History) -> Iterator[Lie]:
+    """Each is a promise, what goes wrong, the true entry and the false one."""
+
+    def last(op: str, who: str | None = None, fits: Callable[[Entry], object] = lambda entry: entry.ok) -> Entry:
+        return next(entry for entry in reversed(history.of(op, who)) if fits(entry))
+
+    saved = last("write", "office", lambda e: e.ok and e.answer["saved"] and "object" not in e.asked)
+    tree = last("history", AUDITOR, lambda e: e.asked["object"] == saved.answer["id"])
+    yield outcomes.saved_means_safe, "a saved object is lost", tree, replace(tree, answer=[])
+    payload = last("payload", AUDITOR, lambda e: e.asked["change"] == saved.answer["change"])
+    yield outcomes.saved_means_safe, "its bytes change", payload, replace(payload, answer="0" * 64)
+    yield outcomes.no_write_is_dropped, "a write vanishes", saved, _answering(saved, change="0" * 64, saved=False)
+    yield outcomes.nothing_is_invented, "a failed write is kept", saved, replace(saved, status=400)
+    yield views.forbidden_writes_are_refused, "a reader writes", saved, replace(saved, who="display")
+    yield views.forbidden_writes_are_refused, "a valid write is refused", saved, replace(saved, status=403)
+    revoke = last("revoke")
+    yield outcomes.revocation_holds, "a revoked device writes", revoke, replace(revoke, who="office", end=0)
+    yield outcomes.revocation_holds, "a revoked device reads", revoke, replace(revoke, who="display", end=0)
+    outage = history.of("no_quorum")[0]
+    alone = last("write", "prober", lambda e: outage.start < e.start < outage.end)
+    yield outcomes.nothing_is_saved_by_one_node, "one node says saved", alone, _answering(alone, saved=True)
+    probe = replace(outage, who="prober", op="must_save")
+    yield outcomes.saving_goes_on_without_one_node, "saving stops", outage, probe
+
+    read = last("read", AUDITOR, lambda e: e.answer["value"])
+    yield outcomes.values_are_the_merged_patches, "a value is wrong", read, _answering(read, value={})
+    yield views.no_tree_is_partial, "present too early", read, _answering(read, held_heads=[read.answer["id"]])
+    yield views.states_follow_the_selection, "selected but skipped", read, _answering(read, state="skipped")
+    yield views.sync_is_a_barrier, "sync leaves content behind", read, _answering(read, held_heads=[])
+    held = last("history", "office")
+    yield views.no_tree_is_partial, "a history has a gap", held, replace(held, answer=held.answer[1:])
+
+    listing = last("list", "office")
+    others = [item for item in listing.answer if item["id"] != saved.answer["id"]]
+    stale = replace(listing, answer=[item | {"heads": [item["id"]]} for item in listing.answer])
+    for promise in (outcomes.replicas_converge, views.heads_never_go_backwards, views.own_writes_are_always_shown):
+        yield promise, "an object goes missing", listing, replace(listing, answer=others)
+        yield promise, "heads are old", listing, stale
+    audit = last("list", AUDITOR)
+    yield views.sync_is_a_barrier, "sync leaves an object out", audit, replace(audit, answer=others)
+    converge = last("converge")
+    yield outcomes.replicas_converge, "it takes 61 s", converge, replace(converge, start=converge.end - 61)
+    bad = last("bad", fits=lambda e: e.status)
+    yield outcomes.bad_input_gets_a_named_error, "bad input is taken", bad, replace(bad, status=OK)
+    verify = last("verify")
+    yield outcomes.stores_verify, "a store is damaged", verify, replace(verify, asked={"code": 1})
+
+
+def every_lie_is_caught(entries: list[Entry]) -> bool:
+    space = spaces(entries)[0]
+    lies = list(_lies(History(entries, space)))
+    missed = [f"{promise.__name__}: never put to the test" for promise in set(PROMISES) - {lie[0] for lie in lies}]
+    for promise, what, true, false in lies:
+        if not any(promise(History([false if entry is true else entry for entry in entries], space))):
+            missed.append(f"{promise.__name__}: {what}")
+    print(*(f"MISSED  {miss}\n" for miss in missed), f"{len(lies)} tampered records, {len(missed)} missed", sep="")
+    return not missed
