@@ -1,7 +1,7 @@
 //! Whole runs with real node processes. They need the `instep` program beside `instep-fleet`, and take a few minutes:
 //!
 //! ```text
-//! cargo build --release && cargo test --release -p instep-fleet --test runs -- --ignored --test-threads=1
+//! cargo build && cargo test -p instep-fleet --test runs -- --ignored --test-threads=1
 //! ```
 
 use std::io::{BufRead, BufReader};

@@ -27,7 +27,8 @@ pub fn waits(pooled: &Pooled) -> Result<String> {
     ];
     let labels = labels.into_iter().filter_map(|(key, label)| {
         let all = pooled.waits.get(key)?;
-        let tail = format!("median {:.1} s, p99 {:.1} s, {} samples", all.p50 / 1e3, all.p99 / 1e3, all.n);
+        let worst = if all.n < 100 { "longest" } else { "p99" };
+        let tail = format!("median {:.1} s, {worst} {:.1} s, {} samples", all.p50 / 1e3, all.p99 / 1e3, all.n);
         Some((format!("{label}: {tail}"), &pooled.samples[key]))
     });
     let labels: Vec<_> = labels.collect();
@@ -85,13 +86,15 @@ fn panel(
 ) -> Result<()> {
     let points = || curves.iter().flat_map(|(_, points)| points);
     let (right, top) = points().fold((1.0, 1.0), |(right, top): (f64, f64), &(x, y)| (right.max(x), top.max(y)));
-    let (right, top) = (right * 1.03, top * 1.15);
+    let (right, top) = (right * 1.03, top * 1.4);
     let mut chart = ChartBuilder::on(area)
         .margin(8)
         .x_label_area_size(if x.is_empty() { 22 } else { 42 })
         .y_label_area_size(72)
         .build_cartesian_2d(0.0..right, 0.0..top)?;
     let short = |value: &f64| ((value * 100.0).round() / 100.0).to_string();
+    // The space above the curves is for the legend, and no percentage lies there.
+    let y_label = |value: &f64| if y.starts_with('%') && *value > 100.0 { String::new() } else { short(value) };
     chart
         .configure_mesh()
         .x_desc(x)
@@ -101,7 +104,7 @@ fn panel(
         .bold_line_style(BLACK.mix(0.08))
         .label_style(FONT)
         .x_label_formatter(&short)
-        .y_label_formatter(&short)
+        .y_label_formatter(&y_label)
         .draw()?;
     for (row, &(at, what)) in faults.iter().enumerate() {
         chart.draw_series(LineSeries::new([(at, 0.0), (at, top)], FAULT.mix(0.5)))?;
@@ -118,6 +121,6 @@ fn panel(
         series.label(label).legend(move |(x, y)| PathElement::new([(x, y), (x + 18, y)], style));
     }
     let mut legend = chart.configure_series_labels();
-    legend.position(SeriesLabelPosition::MiddleLeft).background_style(WHITE.mix(0.8)).label_font(FONT).draw()?;
+    legend.position(SeriesLabelPosition::UpperLeft).background_style(WHITE.mix(0.8)).label_font(FONT).draw()?;
     Ok(())
 }
