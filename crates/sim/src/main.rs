@@ -45,7 +45,7 @@ thread_local! {
 #[derive(Default)]
 struct Results {
     passed: Vec<(u64, Outcome)>,
-    failed: BTreeMap<u64, String>,
+    failed: usize,
 }
 
 fn main() -> ExitCode {
@@ -59,12 +59,10 @@ fn main() -> ExitCode {
     }));
     let started = Instant::now();
     let results = run_all(&arguments);
-    for (seed, failure) in &results.failed {
-        println!("seed {seed} {failure}\nreplay: cargo run --release -p instep-sim -- --first {seed} --trace\n");
-    }
-    println!("{} seeds passed and {} failed in {:.1?}", results.passed.len(), results.failed.len(), started.elapsed());
+
+    println!("{} seeds passed and {} failed in {:.1?}", results.passed.len(), results.failed, started.elapsed());
     summarise(results.passed);
-    if results.failed.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+    if results.failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
 fn run_all(arguments: &Arguments) -> Results {
@@ -76,9 +74,19 @@ fn run_all(arguments: &Arguments) -> Results {
             let mut results = results.lock().expect("nothing panics under this lock");
             match outcome {
                 Ok(outcome) => results.passed.push((seed, outcome)),
-                Err(_) => drop(results.failed.insert(seed, LAST_PANIC.take())),
+                Err(_) => {
+                    results.failed += 1;
+                    let failure = LAST_PANIC.take();
+                    println!(
+                        "seed {seed} {failure}\nreplay: cargo run --release -p instep-sim -- --first {seed} --trace\n"
+                    );
+                }
             }
-            if results.failed.len() >= arguments.max_failures {
+            let done = results.passed.len() + results.failed;
+            if done.is_multiple_of(1000) {
+                eprintln!("{done} of {} seeds run, {} failed", arguments.seeds, results.failed);
+            }
+            if results.failed >= arguments.max_failures {
                 break;
             }
         }
