@@ -24,6 +24,8 @@ pub struct Merged {
     pub ended: Time,
     /// Faults, as they began and ended.
     pub faults: Vec<(Time, String)>,
+    /// How late the parts' timers were, second by second.
+    pub lateness: Vec<(Time, Time)>,
     /// What each node used, if a part ran it.
     pub usage: BTreeMap<usize, Usage>,
     /// Writes that no device could make.
@@ -65,6 +67,7 @@ impl Merged {
         Self {
             ended: plan.duration(),
             faults: Vec::new(),
+            lateness: Vec::new(),
             usage: BTreeMap::new(),
             unwritten: 0,
             writes: Vec::new(),
@@ -96,6 +99,7 @@ impl Merged {
                 (self.part, self.part_alive) = (part, Time::ZERO);
             }
             Entry::Alive { at } => self.part_alive = at,
+            Entry::Late { at, by } => self.lateness.push((at, by)),
             Entry::Resumed => self.crash_part(),
             Entry::Wrote(wrote) => self.writes.push(wrote),
             Entry::Durable { change } => drop(self.durable.insert(change)),

@@ -198,6 +198,7 @@ pub fn play(role: Role<'_>, scratch: &Scratch, runtime: &tokio::runtime::Handle)
         Some(past) => resume(&stage, past, &mut moments, &mut faults, &mut writes)?,
         None => load(&stage, &faults, start)?,
     };
+    runtime.spawn(watch_timers(stage.recorder.clone()));
     let faults = conduct(&stage, &fleet, moments, faults, &mut writes)?;
     eprintln!("play is over");
     let transition = faults.into_transition();
@@ -264,6 +265,20 @@ fn watch_nodes(stage: &Arc<Stage>) {
             std::thread::sleep(Duration::from_millis(500));
         }
     });
+}
+
+/// Records how late timers fire, which shows when the runner, and not the product, is short of CPU.
+async fn watch_timers(recorder: Arc<Recorder>) {
+    const NAP: Duration = Duration::from_millis(20);
+    loop {
+        let mut by = Duration::ZERO;
+        for _ in 0..25 {
+            let due = tokio::time::Instant::now() + NAP;
+            tokio::time::sleep_until(due).await;
+            by = by.max(due.elapsed());
+        }
+        recorder.note(&Entry::Late { at: recorder.now(), by });
+    }
 }
 
 /// Starts the nodes, fills the spaces, brings devices into step, and begins play at `start`.

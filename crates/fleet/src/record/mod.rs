@@ -78,6 +78,8 @@ pub enum Entry {
     Begin { workload: String, part: Part },
     /// The part was still running.
     Alive { at: Time },
+    /// The timers that drive the part's links fired this late, at worst, in the moments before `at`.
+    Late { at: Time, by: Duration },
     /// The part was started again after it had died.
     Resumed,
     /// A device made a change.

@@ -90,6 +90,9 @@ pub struct Second {
     pub worst_lag_ms: f64,
     /// The same for stubs.
     pub worst_stub_lag_ms: f64,
+    /// How late the runner's own timers were, at worst. Links fall short of their rate once it passes 20 ms.
+    #[serde(default)]
+    pub runner_late_ms: f64,
     /// Real devices in step as it began.
     pub in_step: usize,
     /// Light ones.

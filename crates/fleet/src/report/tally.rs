@@ -87,6 +87,10 @@ impl Tally {
         for (at, what) in &run.faults {
             self.second(*at).faults.push(what.clone());
         }
+        for &(at, by) in run.lateness.iter().filter(|(at, _)| *at <= run.ended) {
+            let second = self.second(at);
+            second.runner_late_ms = second.runner_late_ms.max(milliseconds(by));
+        }
         let mut all = Samples::default();
         for group in &self.groups {
             all.traffic += group.traffic;
