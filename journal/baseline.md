@@ -49,3 +49,12 @@ measure of its speed.
 - **Reading a tree's payloads** walked its history again for each, which is why the last reading took 13 minutes.
 
 That commit takes 25 minutes for one run. To time it alternately with a later one, scale `objects` down for both.
+
+## The first full runs of the other workloads
+
+On the same machine, as loaded (load average 80 to 130), one run each and neither with a violation.
+
+| workload | commit | figures |
+|---|---|---|
+| `faults.toml`, seed 4 | `79fce90` | 2,177 saves a second; `step_ms` p50 679, p99 5,799 over 414 samples; settled in 1,137 ms |
+| `widen.toml`, seed 3 | `4016bf9` | `widen_ms` p50 20,559, maximum 53,705 over 12 samples; light devices p50 13,361, p99 23,827 over 488; bystanders' save p99 126 ms and content lag p99 91 ms; node peak memory 1.65 to 1.81 GB |

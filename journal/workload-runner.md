@@ -23,8 +23,9 @@ the device reports it done.
 
 The claim is then tested by reading every tree that changed meanwhile. That takes seconds, during which the device goes on
 receiving, so a claim that was only milliseconds early can escape for the trees read last. The latest changes are read
-first, since they are the ones that an early claim lacks. The reads are not free: about 2 cores for some seconds while
-the headline's crowd returns, and a share of each device's lock. They can only make the measured times worse.
+first, since they are the ones that an early claim lacks. The reads are not free, and can only make the measured times
+worse. Looking each tree up took 10 cores while the headline's crowd returned, so after the latest 2,000 a densely changed
+type is read by listing it. That saving is an estimate (a fifth of the cost), and was not measured.
 
 Every part draws the whole stream of writes from the seed and keeps its own share. It therefore knows which preloaded
 trees the other parts are changing, and probes those too.
@@ -47,6 +48,24 @@ signatures. No promise attaches to them, except that every replica has them if o
 A proxy in front of a node cannot tell who is dialling, and the map is signed, so it cannot give each node other
 addresses. Looking up the caller in `/proc/net/tcp` would work on one machine only. Nodes got a `--route` option, and the
 runner starts a proxy for each ordered pair, only in workloads that isolate a node.
+
+## A shaper that keeps its rate on a busy machine
+
+`cargo run --release -p instep-fleet --example links` floods 1,100 TLS connections of 20 Mbit/s, 2.75 GB/s in all. One
+run each, on 32 cores at a load average of 90 to 100; it uses about 7 cores, the sender included.
+
+| option | GB/s | least, median and most of a link's rate |
+|---|---|---|
+| book the link 20 ms ahead, and start again from now after a late wake-up (`c637e89`) | 2.29 | 77.5%, 83.2%, 88.6% |
+| **the same, but bytes that were already queued follow straight on those before** | 2.71 | 95.0%, 98.4%, 100.2% |
+
+Booking further ahead would also ride out late timers, but lengthens the queue that every urgent frame waits in.
+
+## Light devices are timed too
+
+They were meant as load alone. Their own time to step then showed what the real devices' times hid: in a scaled-down
+headline at `4016bf9` real devices took 14.8 s at the median, and light ones 41.6 s. In the node's scheduler each verdict
+left a connection one more turn in the queue, and only real devices write.
 
 ## Wrong guesses
 

@@ -1,7 +1,7 @@
 //! Shaped, cuttable links: a rate and a delay each way, a bounded queue, and silence while cut.
 //!
 //! A connection is a real TCP socket with an in-memory pipe in front. Bytes are charged to the link in its own time,
-//! not the timer's, so a late wake-up shifts a few milliseconds of data and never lowers the rate.
+//! not the timer's, so a late wake-up delays what is queued without lowering the rate.
 
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -19,6 +19,8 @@ use tokio::time::{Instant, sleep, sleep_until};
 const PIECE: Duration = Duration::from_millis(10);
 /// How far the link may be booked ahead: enough to keep it busy over a late wake-up.
 const BOOK_AHEAD: Duration = Duration::from_millis(20);
+/// The most link time that is made up after a late wake-up.
+const MOST_MADE_UP: Duration = Duration::from_millis(200);
 /// The queue in front of the link, as a router or a modem would have.
 const QUEUE: Duration = Duration::from_millis(50);
 const LEAST_PIECE_BYTES: usize = 1_460;
@@ -99,12 +101,14 @@ impl Lane {
         Self { booked_until: Mutex::new(Instant::now()), delivered: AtomicU64::new(0) }
     }
 
-    /// Books `bytes`, and says when the last of them has left.
-    fn book(&self, bytes: usize, bytes_per_s: Option<f64>) -> Instant {
+    /// Books `bytes`, and says when the last of them has left. If they were `queued`, they follow straight on the bytes
+    /// before them, even if the timer was late to fetch them.
+    fn book(&self, bytes: usize, bytes_per_s: Option<f64>, queued: bool) -> Instant {
         let now = Instant::now();
         let Some(rate) = bytes_per_s else { return now };
         let mut booked_until = self.booked_until.lock().expect("no panic while booking");
-        *booked_until = now.max(*booked_until) + Duration::from_secs_f64(bytes as f64 / rate);
+        let earliest = now.checked_sub(MOST_MADE_UP).filter(|_| queued).unwrap_or(now);
+        *booked_until = earliest.max(*booked_until) + Duration::from_secs_f64(bytes as f64 / rate);
         *booked_until
     }
 }
@@ -179,23 +183,27 @@ impl Link {
         let (send, mut in_flight) = mpsc::unbounded_channel::<(Instant, Bytes, _)>();
         let take = async {
             let send = send;
-            let mut buffer = BytesMut::new();
+            let (mut buffer, mut queued) = (BytesMut::new(), false);
             loop {
                 let piece_bytes = self.present_shape().bytes_in(PIECE, LEAST_PIECE_BYTES, MOST_PIECE_BYTES);
                 if buffer.capacity() < piece_bytes / 2 {
                     buffer = BytesMut::with_capacity(piece_bytes);
                 }
+                let (mut piece, asked) = ((&mut buffer).limit(piece_bytes), Instant::now());
                 // A reset travels like an end of stream.
-                let read = from.read_buf(&mut (&mut buffer).limit(piece_bytes)).await.unwrap_or(0);
+                let read = from.read_buf(&mut piece).await.unwrap_or(0);
                 passable(gates).await;
                 let room = window.acquire_many(read as u32).await;
                 let shape = self.present_shape();
-                let left = lane.book(read, shape.bytes_per_s);
+                // Any wait for data, a gate or the receiver means that the link was idle.
+                queued &= asked.elapsed() < Duration::from_millis(1);
+                let left = lane.book(read, shape.bytes_per_s, queued);
                 if send.send((left + shape.one_way, buffer.split().freeze(), room)).is_err() || read == 0 {
                     return Ok(());
                 }
                 if left > Instant::now() + BOOK_AHEAD {
                     sleep_until(left - BOOK_AHEAD).await;
+                    queued = true;
                 }
             }
         };
@@ -250,6 +258,21 @@ mod tests {
         tokio::join!(transfer(a.1, a.0, 2_500_000), transfer(b.1, b.0, 2_500_000), transfer(c.0, c.1, 5_000_000));
         assert!((2_030..2_035).contains(&began.elapsed().as_millis()), "{:?}", began.elapsed());
         assert_eq!(link.bytes(), 10_000_000);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn late_timers_do_not_lower_the_rate() {
+        let ((device, near), (far, node)) = (duplex(8 << 20), duplex(8 << 20));
+        tokio::spawn(async move { shaped().carry(near, far, &[]).await });
+        let began = Instant::now();
+        let stalls = async {
+            for _ in 0..10 {
+                sleep(Duration::from_millis(100)).await;
+                tokio::time::advance(Duration::from_millis(60)).await;
+            }
+        };
+        tokio::join!(transfer(node, device, 5_000_000), stalls);
+        assert!((2_030..2_035).contains(&began.elapsed().as_millis()), "{:?}", began.elapsed());
     }
 
     #[tokio::test(start_paused = true)]

@@ -90,7 +90,7 @@ pub struct Second {
     pub worst_lag_ms: f64,
     /// The same for stubs.
     pub worst_stub_lag_ms: f64,
-    /// How late the runner's own timers were, at worst. Links fall short of their rate once it passes 20 ms.
+    /// How late the runner's own timers were, at worst. Data on the links can be that much late too.
     #[serde(default)]
     pub runner_late_ms: f64,
     /// Real devices in step as it began.
