@@ -144,11 +144,12 @@ impl Merged {
         }
     }
 
-    /// The devices of a part that died crashed with it.
+    /// The devices of a part that died crashed with it, no sooner than the last that each left on record.
     fn crash_part(&mut self) {
         self.faults.push((self.part_alive, format!("part {} dies", self.part.index)));
         for (device, turns) in self.turns.iter_mut().enumerate().filter(|(device, _)| self.part.has(*device)) {
-            let at = turns.last().map_or(self.part_alive, |last| last.at.max(self.part_alive));
+            let last_seen = self.sightings[device].last().map(|(at, _)| *at);
+            let at = turns.last().map(|last| last.at).into_iter().chain(last_seen).fold(self.part_alive, Ord::max);
             turns.push(Turn { device, at, bytes: 0, what: Happening::Crashed });
         }
     }

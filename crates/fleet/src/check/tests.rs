@@ -225,6 +225,23 @@ fn heads_may_not_move_backwards() {
 }
 
 #[test]
+fn the_death_of_a_part_excuses_only_the_step_back_that_spans_it() {
+    for (expected, dies_between) in [(&[][..], true), (&[Broken::MovedBackwards][..], false)] {
+        assert_caught(expected, |story| {
+            let newer = story.probe().sightings[0].clone();
+            let older = Sighting { known: heads(&[1]), ..newer.clone() };
+            let seen = |ms, sighting| Entry::Sighting { device: CREW, at: at(ms), sighting };
+            let mut entries = vec![Entry::Alive { at: at(5_500) }, seen(5_900, newer), seen(6_000, older)];
+            entries.insert(if dies_between { 2 } else { 1 }, Entry::Resumed);
+            for device in [OFFICE, CREW] {
+                entries.extend([Happening::Back, Happening::InStep].map(|what| turn(device, 7_000, what)));
+            }
+            story.entries.extend(entries);
+        });
+    }
+}
+
+#[test]
 fn only_a_write_that_was_never_fsynced_may_vanish() {
     let vanish = |story: &mut Story, durable: bool| {
         let third = Mark::from(change(3));
