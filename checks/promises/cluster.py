@@ -2,12 +2,16 @@
 
 import http.client
 import json
+import shutil
 from contextlib import closing
 
 from network import HOST, Network, Port, Proxy
 from rig import Process, Rig, wait_for
 
 MOST_NODES = 9
+# Labels of copies of a node's folder: one of any age, and one made under the map in force.
+OLD_COPY = ".old"
+BACKUP = ".backup"
 
 
 class Node(Process):
@@ -26,6 +30,21 @@ class Node(Process):
             *("--data", self.data, "--listen", self.listen, "--http", self.http, "--threads", 1, *flags),
             *(f"--route={peer.front.port}={proxy.port}" for peer, proxy in self.routes.items()),
         )
+
+    def back_up(self, label: str) -> None:
+        self.stop()
+        shutil.rmtree(self.data.with_suffix(label), ignore_errors=True)
+        shutil.copytree(self.data, self.data.with_suffix(label))
+        self.start()
+        wait_for(f"{self.name} to be ready", self.is_whole)
+
+    def wipe(self) -> None:
+        self.stop()
+        shutil.rmtree(self.data)
+
+    def put_back(self, label: str) -> None:
+        self.wipe()
+        shutil.copytree(self.data.with_suffix(label), self.data)
 
     def get(self, path: str) -> str | None:
         """The body of a 200, or None."""
@@ -66,6 +85,10 @@ class Cluster:
     def wait_until_whole(self) -> None:
         for node in self.nodes:
             wait_for(f"{node.name} to be ready", node.is_whole)
+
+    def back_up(self) -> None:
+        for node in self.nodes:
+            node.back_up(BACKUP)
 
     def operate(self, verb: str, *words: object) -> None:
         self.rig.must("cluster", verb, self.folder, *words)

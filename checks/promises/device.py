@@ -3,6 +3,8 @@
 import hashlib
 import http.client
 import json
+import threading
+from contextlib import suppress
 from typing import Any
 
 from cluster import Cluster
@@ -50,12 +52,15 @@ class Client:
         self.rig.entries.append(entry)
         return entry
 
+    def _request(self, method: str, path: str, body: bytes, media: str) -> http.client.HTTPResponse:
+        token = (self.device.data / "token").read_text().strip()
+        headers = {"Authorization": f"Bearer {token}", "Content-Type": media}
+        self._connection.request(method, f"/v1/spaces/{self.space_id}{path}", body, headers)
+        return self._connection.getresponse()
+
     def _exchange(self, method: str, path: str, body: bytes, media: str) -> tuple[int, bytes]:
         try:
-            token = (self.device.data / "token").read_text().strip()
-            headers = {"Authorization": f"Bearer {token}", "Content-Type": media}
-            self._connection.request(method, f"/v1/spaces/{self.space_id}{path}", body, headers)
-            response = self._connection.getresponse()
+            response = self._request(method, path, body, media)
             return response.status, response.read()
         except (OSError, http.client.HTTPException):
             self._connection.close()
@@ -85,6 +90,16 @@ class Client:
         answer = json.loads(done.stdout) if done.returncode == 0 else done.stderr.decode()
         return self._record(op, start, STATUS_OF_EXIT.get(done.returncode, NO_ANSWER), asked | {"cli": True}, answer)
 
+    def batch(self, writes: list[dict[str, Any]]) -> None:
+        """Records each write of the batch by itself."""
+        start = self.rig.now()
+        body = {"writes": [{"object": write["object"], "patch": write["patch"]} for write in writes]}
+        status, data = self._exchange("POST", "/batch", json.dumps(body).encode(), JSON)
+        answer = json.loads(data or "null")
+        for place, write in enumerate(writes):
+            asked = write | {"batch": [other["type"] for other in writes]}
+            self._record("write", start, status, asked, answer["writes"][place] if status == OK else answer)
+
     def pages(self, op: str, path: str, key: str, **asked: Any) -> Entry:
         """Reads a whole list, and records it as one entry."""
         start, after = self.rig.now(), ""
@@ -98,6 +113,30 @@ class Client:
             if page["next"] is None:
                 return self._record(op, start, status, asked, items)
             after = f"&after={page['next']}"
+
+    def listen(self) -> None:
+        """Gives this client over to recording events until the device stops."""
+        stream = self._request("GET", "/events", b"", JSON)
+
+        def record_events() -> None:
+            with suppress(OSError, http.client.HTTPException):
+                for line in stream:
+                    if line.startswith(b"data:"):
+                        self._record("event", self.rig.now(), OK, {}, json.loads(line[5:]))
+
+        threading.Thread(target=record_events, daemon=True).start()
+
+    def read_everything(self) -> None:
+        self.select("all")
+        self.sync(PATIENCE)
+        for listed in self.objects().answer:
+            self.read(listed["id"])
+            history = self.history(listed["id"])
+            for change in history.answer[1:] if history.ok else []:
+                self.payload(listed["id"], change["id"])
+
+    def wait_for_payload(self, target: str, change: str) -> None:
+        wait_for(f"{self.device.name} to mend {change}", lambda: self.payload(target, change).ok)
 
     def select(self, types: list[str] | str) -> Entry:
         return self.insist("select", "PUT", "", json.dumps({"types": types}).encode(), types=types)

@@ -1,20 +1,19 @@
 """The faults. Each heals before it returns, and none goes beyond what the manual says is survived."""
 
 import random
-import shutil
 import signal
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
-from cluster import Cluster, Node
+from cluster import OLD_COPY, Cluster, Node
 from device import Device
 from load import RECEIPT, User
 from network import Link
 from rig import PATIENCE
 
-# A removal that has to do without a node waits this long for it.
-REPLACING_SECONDS = 30
+# Replacing a dead node can wait 30 s for it, so only a run with this long left tries.
+SECONDS_TO_REPLACE = 60
 
 
 class Faults:
@@ -33,7 +32,8 @@ class Faults:
     def play(self, seconds: float) -> None:
         end = self.rig.now() + seconds
         for node in self.cluster.nodes:
-            self._back_up(node)
+            node.back_up(OLD_COPY)
+        self.cluster.back_up()
         for fault in (self.revoke, self.lose_quorum, self.lose_machine):
             self._play(fault)
         deck: list[Callable[[], None]] = []
@@ -42,7 +42,7 @@ class Faults:
                 deck = [self.kill, self.pause, self.cut_off, self.cut_at_random, self.lose_quorum, self.revoke]
                 deck += [self.wipe, self.rewind, self.rewind_unannounced, self.restart_all, self.lose_machine]
                 deck += [self.kill_devices, self.kill_devices, self.resize, self.resize]
-                deck += [self.replace] * (end - self.rig.now() > 3 * REPLACING_SECONDS)
+                deck += [self.replace] * (end - self.rig.now() > SECONDS_TO_REPLACE)
                 self.random.shuffle(deck)
             self._play(deck.pop())
 
@@ -65,18 +65,9 @@ class Faults:
         with self.rig.during(self.prober.client.device.name, "must_save", self.prober.client.space):
             self.prober.create(RECEIPT, int(PATIENCE * 1000))
 
-    def _back_up(self, node: Node) -> None:
-        node.stop()
-        shutil.rmtree(node.data.with_suffix(".backup"), ignore_errors=True)
-        shutil.copytree(node.data, node.data.with_suffix(".backup"))
-        node.start()
-        self.cluster.wait_until_whole()
-
     def _restore(self, *flags: str) -> None:
         node = self._node()
-        node.stop()
-        shutil.rmtree(node.data)
-        shutil.copytree(node.data.with_suffix(".backup"), node.data)
+        node.put_back(OLD_COPY)
         node.start(*flags)
 
     @contextmanager
@@ -95,7 +86,7 @@ class Faults:
         node.stop()
         self._probe()
         self._linger()
-        self._back_up(node)
+        node.back_up(OLD_COPY)
 
     def pause(self) -> None:
         node = self._node()
@@ -127,8 +118,7 @@ class Faults:
 
     def wipe(self) -> None:
         node = self._node()
-        node.stop()
-        shutil.rmtree(node.data)
+        node.wipe()
         node.start()
 
     def rewind(self) -> None:
@@ -143,7 +133,7 @@ class Faults:
         for node in self.cluster.nodes:
             node.stop()
         if losing:
-            shutil.rmtree(losing.data)
+            losing.wipe()
         for node in self.cluster.nodes:
             node.start()
 
@@ -192,7 +182,7 @@ class Faults:
             self.cluster.operate("remove-node", leaving.number)
             leaving.stop()
             nodes.remove(leaving)
-            self.cluster.operate("status", "--wait", 100)
+            self._finish_moving()
         elif self.cluster.spare:
             self.cluster.operate("add-node", self.cluster.spare[0].front.port, "--no-wait")
             self._admit(bouncing=self._node())
@@ -217,5 +207,9 @@ class Faults:
         self.cluster.nodes.append(node)
         if bouncing:
             self._bounce(bouncing)
+        self._finish_moving()
+        node.back_up(OLD_COPY)
+
+    def _finish_moving(self) -> None:
         self.cluster.operate("status", "--wait", 100)
-        self._back_up(node)
+        self.cluster.back_up()

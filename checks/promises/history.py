@@ -9,6 +9,7 @@ from typing import Any
 from record import Entry
 
 AUDITOR = "auditor"
+AFTER_RESTORE = "after-restore"
 
 
 @dataclass(frozen=True)
@@ -42,10 +43,16 @@ def shown(entry: Entry) -> list[dict[str, Any]]:
 
 
 class History:
-    """`changes` and `payloads` are what the auditor found in the cluster at the end."""
+    """`changes` and `payloads` are what the auditor found in the cluster at the end.
+
+    `entries` stop where the whole cluster is restored, since most promises end there.
+    """
 
     def __init__(self, entries: list[Entry], space: str) -> None:
-        self.entries = sorted((e for e in entries if e.space in (space, "")), key=lambda e: e.start)
+        ours = sorted((e for e in entries if e.space in (space, "")), key=lambda e: e.start)
+        restored = next((place for place, entry in enumerate(ours) if entry.op == "restore_cluster"), len(ours))
+        self.entries, self.after_restore = ours[:restored], ours[restored:]
+        self.types = {item["id"]: item["type"] for entry in self.of("list", AUDITOR) for item in shown(entry)}
         self.grants = {e.who: e.asked for e in self.of("grant")}
         self.revoked = {e.who: e.end for e in self.of("revoke")}
         self.writes = {e.answer["change"]: e for e in self.of("write") if e.ok}

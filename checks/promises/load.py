@@ -42,6 +42,7 @@ class User:
         self.actions: dict[Callable[[], object], int] = {
             self.create: 12,
             self.edit: 30,
+            self.edit_several: 4,
             self.delete: 1,
             self.read: 25,
             self.read_content: 10,
@@ -94,6 +95,10 @@ class User:
             parents = shown.answer["held_heads"][: self.random.choice([1, 8])]
             path += f"parents={','.join(parents)}&"
         self._write(path, kind, self.random.choice([0, 0, 500]), object=target, parents=parents)
+
+    def edit_several(self) -> None:
+        chosen = [self._object() for _ in range(2)]
+        self.client.batch([self._patch()[1] | {"object": target, "type": kind} for target, kind in chosen])
 
     def delete(self) -> None:
         target, kind = self.random.choice(self.known[-12:])

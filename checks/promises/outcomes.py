@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from history import AUDITOR, History, shown
+from history import AFTER_RESTORE, AUDITOR, History, shown
 from record import NO_ANSWER, Entry
 
 CONVERGENCE_SECONDS = 60
@@ -139,13 +139,35 @@ def revocation_holds(history: History) -> Iterator[str]:
                     yield f"{item} was written after the revocation at {revoked:.3f}: {entry}"
 
 
-def bad_input_gets_a_named_error(history: History) -> Iterator[str]:
+def errors_are_the_documented_ones(history: History) -> Iterator[str]:
+    """Bad input is named as such. No disk fails here, and damage is to be answered with `not_held`."""
     for entry in history.entries:
         if entry.status >= 500:
             yield f"the device failed: {entry}"
         elif entry.op == "bad" and entry.status != NO_ANSWER:
             if entry.status not in (400, 403) or not (entry.answer["error"] and entry.answer["message"]):
                 yield f"not refused as bad: {entry}"
+
+
+def events_tell_of_everything(history: History) -> Iterator[str]:
+    for who in {entry.who for entry in history.of("event")}:
+        events = [entry.answer for entry in history.of("event", who)]
+        changed = {target for event in events if event["event"] == "changed" for target in event["objects"]}
+        saved = {event["change"] for event in events if event["event"] == "saved"}
+        yield from (f"{who} had no event for object {target}" for target in history.trees.keys() - changed)
+        for change, write in history.writes.items():
+            if write.who == who and change not in saved:
+                yield f"no event said that this was saved: {write}"
+
+
+def held_content_outlives_a_restore(history: History) -> Iterator[str]:
+    """The office never changes its selection, and held all of it when the cluster was restored."""
+    selected = history.of("select", "office")[-1].asked["types"]
+    found = {e.asked["change"]: e.answer for e in history.after_restore if (e.who, e.op) == (AFTER_RESTORE, "payload")}
+    for change, payload in history.payloads.items():
+        target = history.changes[change].object
+        if (selected == "all" or history.types[target] in selected) and found.get(change) != payload:
+            yield f"change {change} of {target} did not come back"
 
 
 def stores_verify(history: History) -> Iterator[str]:

@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from random import Random
 from typing import Any
 
 from record import Entry
@@ -100,6 +101,16 @@ class Process:
         child.send_signal(number)
         wait_for(f"{self.name} to stop", lambda: child.poll() is not None)
         self._child = None
+
+    def damage(self, pattern: str, chance: Random) -> None:
+        """Flips one byte in each of up to three files of the stopped process."""
+        files = sorted(path for path in self.data.glob(pattern) if path.is_file() and path.stat().st_size)
+        for path in chance.sample(files, min(3, len(files))):
+            data = bytearray(path.read_bytes())
+            offset = chance.randrange(max(1, len(data.rstrip(b"\0"))))
+            data[offset] ^= 0xFF
+            path.write_bytes(data)
+            self.rig.note(self.name, "damage", path=str(path), offset=offset)
 
     def verify(self) -> None:
         self.stop(signal.SIGTERM)

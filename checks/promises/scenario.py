@@ -1,14 +1,17 @@
-"""One run: load under faults, then quiet, then an audit by a device that has seen nothing before."""
+"""One run: load under faults, quiet, an audit by a new device, and then disasters."""
 
 import itertools
+import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from random import Random
 
-from cluster import Cluster
+from cluster import BACKUP, Cluster, Node
 from device import Client, Device
 from faults import Faults
-from history import AUDITOR
+from history import AFTER_RESTORE, AUDITOR, History
 from load import RECEIPT, TYPES, User
+from network import Link
 from rig import PATIENCE, Rig, wait_for
 
 SPACES = ["north", "south"]
@@ -33,6 +36,7 @@ class Scenario:
             self._enrol("display", "reader", [[], ["order"]]),
         ]
         self.prober = self._single_user("prober", SPACES[0], [RECEIPT])
+        Client(self.prober.client.device, SPACES[0]).listen()
 
     def _enrol(self, name: str, role: str, selections: list[list[str] | str], roams: bool = False) -> Device:
         device = Device(self.cluster, name, role, self.spaces)
@@ -66,6 +70,9 @@ class Scenario:
             work.result()
         self._settle()
         self._audit()
+        self._lose_two_owners()
+        self._damage()
+        self._restore_cluster()
 
     def _settle(self) -> None:
         """Only watches: no call here prompts a device to catch up."""
@@ -88,20 +95,77 @@ class Scenario:
     def _wait_until_in_step(self, client: Client) -> None:
         wait_for(f"{client.device.name} to be in step", lambda: client.insist("status", "GET", "").answer["in_step"])
 
+    def _witness(self, name: str, spaces: list[str]) -> None:
+        """A new device, which reads all that the nodes have."""
+        witness = Device(self.cluster, name, "reader", {space: self.spaces[space] for space in spaces})
+        witness.start()
+        for space in spaces:
+            Client(witness, space).read_everything()
+        witness.verify()
+
     def _audit(self) -> None:
         """The other devices stop first, so all that the auditor gets is what the nodes kept."""
         for device in [*self.devices, self.prober.client.device]:
             device.verify()
-        auditor = Device(self.cluster, AUDITOR, "reader", self.spaces)
-        auditor.start()
+        self._witness(AUDITOR, SPACES)
+        for node in self.cluster.nodes:
+            node.verify()
+
+    def _owners(self) -> list[Node]:
+        return [node for node in self.cluster.nodes if node.digest(self.spaces[SPACES[0]])]
+
+    def _lose_two_owners(self) -> None:
+        """The third has everything by now, and no device is running to help."""
+        print(f"{self.rig.now():6.1f} s  lose_two_owners", flush=True)
+        for node in self.cluster.nodes:
+            node.start()
+        self.cluster.wait_until_whole()
+        lost = Random(self.seed).sample(self._owners(), 2)
+        for node in lost:
+            node.wipe()
+        for node in lost:
+            node.start()
+        self.cluster.wait_until_whole()
+        self._witness("after-two-losses", SPACES[:1])
+
+    def _damage(self) -> None:
+        """Harms a node, and reads everything through it alone. Then harms the office, and reads all that it had."""
+        print(f"{self.rig.now():6.1f} s  damage", flush=True)
+        chance = Random(self.seed)
+        harmed = chance.choice(self._owners())
+        harmed.stop()
+        for pattern in ("store/log/*", "payloads/**/*"):
+            harmed.damage(pattern, chance)
+        harmed.start()
+        self.cluster.wait_until_whole()
+        for node in self.cluster.nodes:
+            node.front.link = Link.OPEN if node is harmed else Link.RESETTING
+        self._witness("after-damage", SPACES[:1])
+        self.cluster.network.heal()
+
+        office = self.devices[0]
+        for pattern in ("store/content/**/*", "payloads/**/*"):
+            office.damage(pattern, chance)
+        office.start()
         for space in SPACES:
-            client = Client(auditor, space)
-            client.select("all")
-            client.sync(PATIENCE)
-            for listed in client.objects().answer:
-                client.read(listed["id"])
-                history = client.history(listed["id"])
-                for change in history.answer[1:] if history.ok else []:
-                    client.payload(listed["id"], change["id"])
-        for process in [auditor, *self.cluster.nodes]:
-            process.verify()
+            client, history = Client(office, space), History(self.rig.entries, space)
+            for name in history.payloads:
+                target = history.changes[name].object
+                if space == SPACES[0] or history.types[target] != RECEIPT:
+                    client.wait_for_payload(target, name)
+        office.stop(signal.SIGTERM)
+
+    def _restore_cluster(self) -> None:
+        print(f"{self.rig.now():6.1f} s  restore_cluster", flush=True)
+        self.rig.note("operator", "restore_cluster")
+        for node in self.cluster.nodes:
+            node.put_back(BACKUP)
+        for node in self.cluster.nodes:
+            node.start("--recover")
+        for device in self.devices:
+            device.start()
+        clients = [user.client for user in self.users]
+        wait_for("equal digests after the restore", lambda: all(self._agree(space, clients) for space in SPACES))
+        for client in clients:
+            self._wait_until_in_step(client)
+        self._witness(AFTER_RESTORE, SPACES)

@@ -18,7 +18,9 @@ PROMISES: list[Promise] = [
     outcomes.values_are_the_merged_patches,
     outcomes.replicas_converge,
     outcomes.revocation_holds,
-    outcomes.bad_input_gets_a_named_error,
+    outcomes.errors_are_the_documented_ones,
+    outcomes.events_tell_of_everything,
+    outcomes.held_content_outlives_a_restore,
     outcomes.stores_verify,
     views.no_tree_is_partial,
     views.states_follow_the_selection,
@@ -52,7 +54,7 @@ def judge(entries: list[Entry]) -> bool:
     held = True
     for promise in PROMISES:
         found = [f"{space}: {breach}" for space, history in histories.items() for breach in promise(history)]
-        print(f"{'BROKEN' if found else 'held':6}  {promise.__name__}", f"({len(found)} times)" if found else "")
+        print(f"{'BROKEN' if found else 'held':6}  {promise.__name__}" + (f" ({len(found)} times)" if found else ""))
         for breach in found[:3]:
             print(f"        {breach}")
         held &= not found

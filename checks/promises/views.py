@@ -21,7 +21,7 @@ def calls(history: History, who: str) -> Iterator[tuple[Entry, Selection]]:
     """Each of a device's entries, with the selection and pins in force at its end."""
     selection = Selection()
     for entry in history.entries:
-        if entry.who != who:
+        if entry.who != who or entry.op == "event":
             continue
         if entry.ok and entry.op == "select":
             selection.types = entry.asked["types"]
@@ -38,7 +38,6 @@ class Floor:
     def __init__(self, history: History) -> None:
         self.history = history
         self.bits: dict[str, int] = defaultdict(int)
-        self.types = {item["id"]: item["type"] for entry in history.of("list") for item in shown(entry)}
 
     def add(self, target: str, changes: list[str]) -> None:
         self.bits[target] |= self.history.past(changes)
@@ -52,7 +51,7 @@ class Floor:
             yield f"the object is missing in {entry}"
         if entry.op == "list" and entry.ok:
             for target in self.bits.keys() - {item["id"] for item in items}:
-                if entry.asked["type"] in (None, self.types.get(target)):
+                if entry.asked["type"] in (None, self.history.types.get(target)):
                     yield f"{target} is missing from {entry}"
 
 
@@ -103,7 +102,7 @@ def sync_is_a_barrier(history: History) -> Iterator[str]:
         synced: set[str] = set()
         for entry, selection in calls(history, who):
             if entry.op == "sync" and entry.ok:
-                synced = set(floor.types.values())
+                synced = set(history.types.values())
                 while saved and saved[-1][0] < entry.start:
                     change = saved.pop()[1]
                     floor.add(history.changes[change].object, [change])
@@ -127,7 +126,8 @@ def forbidden_writes_are_refused(history: History) -> Iterator[str]:
         for entry, selection in calls(history, who):
             if entry.op != "write":
                 continue
-            allowed = selection.has(entry.asked["type"]) and grant["role"] != "reader"
+            kinds = entry.asked.get("batch", [entry.asked["type"]])
+            allowed = all(map(selection.has, kinds)) and grant["role"] != "reader"
             if entry.ok and not allowed:
                 yield f"a {grant['role']} with {selection} wrote {entry}"
             if entry.status == 403 and allowed and who not in history.revoked:
