@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use instep_model::{ChangeId, Payload, SpaceId};
+use instep_model::{ChangeId, DeviceId, Payload, SpaceId};
 use instep_store::{Offset, Result};
 use instep_wire::{ConnId, Now, PayloadKey, Record, Refusal, ToDevice, Verdict};
 
@@ -64,6 +64,8 @@ struct Upload {
 
 #[derive(Default)]
 struct Load {
+    /// The key at the other end of the connection.
+    sender: DeviceId,
     waiting_bytes: usize,
     uploads: usize,
 }
@@ -91,11 +93,12 @@ pub(crate) struct Intake {
 }
 
 impl Intake {
-    pub fn offer(&mut self, shared: &mut Shared, peers: &mut Peers, conn: ConnId, offer: Offer) {
+    pub fn offer(&mut self, shared: &mut Shared, peers: &mut Peers, conn: ConnId, sender: DeviceId, offer: Offer) {
         let Offer { space, signed, forged, bytes } = offer;
         shared.counters.offered += (signed.len() + forged.len()) as u64;
         answer_all(shared, conn, space, &forged, Verdict::Refused(Refusal::Invalid));
-        let (place, load) = (shared.place(space), self.loads.entry(conn).or_default());
+        let (place, load) =
+            (shared.place(space), self.loads.entry(conn).or_insert_with(|| Load { sender, ..Load::default() }));
         let cost = bytes + (signed.len() + 1) * WAITING_OVERHEAD_BYTES;
         if !place.is_owner(shared.me()) {
             shared.to_devices.push((conn, ToDevice::Map(shared.ledger.layout.map.clone())));
@@ -155,7 +158,7 @@ impl Intake {
         let (mut start, mut encoded) = (shared.log.end(), Vec::new());
         for record in records {
             let id = record.change.id();
-            match self.decide(shared, space, &record, held).unwrap_or(Outcome::Now(Verdict::Unavailable)) {
+            match self.decide(shared, conn, space, &record, held).unwrap_or(Outcome::Now(Verdict::Unavailable)) {
                 Outcome::Logged => {
                     record.encode(&mut encoded);
                     later.push((id, Verdict::Saved));
@@ -181,6 +184,7 @@ impl Intake {
     fn decide(
         &self,
         shared: &mut Shared,
+        conn: ConnId,
         space: SpaceId,
         record: &Record,
         held: Option<&PayloadKey>,
@@ -191,13 +195,21 @@ impl Intake {
         if matches!(placed, Placed::Held) {
             return Ok(Outcome::Then(Verdict::Saved));
         }
+        let admin = shared.ledger.layout.map.admin;
         let members = &shared.log.members(space)?.logged;
         let creates = || {
             let mut with_it = members.clone();
             with_it.apply(&record.change);
             record.ty.is_members() && with_it.name().is_some()
         };
-        if !members.may_write(&record.change.author, &record.ty) {
+        // Devices hold others' changes only once they are saved. So a writer that offers a former writer's change is
+        // bringing back what a restored cluster has lost, and with it all the later work that descends from it.
+        let sender = self.loads.get(&conn).map(|load| load.sender).filter(|sender| *sender != admin);
+        let is_vouched_for = || {
+            sender.is_some_and(|sender| members.may_write(&sender, &record.ty))
+                && members.ever_allowed(&record.change.author, &record.ty)
+        };
+        if !members.may_write(&record.change.author, &record.ty) && !is_vouched_for() {
             return refuse(Refusal::NotPermitted);
         }
         if record.ty.is_members()

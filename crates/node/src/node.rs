@@ -122,7 +122,7 @@ impl Node {
         }
         match frame {
             Frame::Heartbeat => {}
-            Frame::Offer(offer) => self.intake.offer(&mut self.shared, &mut self.peers, conn, offer),
+            Frame::Offer(offer) => self.intake.offer(&mut self.shared, &mut self.peers, conn, id, offer),
             Frame::Device(ToNode::Admin(request)) => self.answer_operator(conn, id, &request),
             Frame::Device(ToNode::Payload(answer @ (PayloadMessage::Part { .. } | PayloadMessage::Missing { .. }))) => {
                 self.payloads.fetcher.received(conn, answer, now);
