@@ -45,8 +45,8 @@ pub(crate) struct Connection {
     last_channel: Channel,
     /// Bytes handed to the driver and not yet on the socket.
     pub link_bytes: usize,
-    /// The scheduler's queue that it waits in.
-    pub queued: Option<Class>,
+    /// For each class, whether it has a place in the scheduler's queue. It never has two in one.
+    pub queued: [bool; 3],
     pub heard_at: Now,
     pub sent_at: Now,
     pub paged_at: Option<Now>,
@@ -63,7 +63,7 @@ impl Connection {
             round_lead: 0,
             last_channel: 0,
             link_bytes: 0,
-            queued: None,
+            queued: [false; 3],
             heard_at: now,
             sent_at: now,
             paged_at: None,

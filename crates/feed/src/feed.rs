@@ -321,12 +321,12 @@ impl Feed {
                 _ => Class::Live,
             };
             let (class, conn) = self.scheduler.pop(lowest)?;
-            let Some(connection) =
-                self.connections.get_mut(&conn).filter(|connection| connection.queued == Some(class))
-            else {
+            let Some(connection) = self.connections.get_mut(&conn) else { continue };
+            connection.queued[class as usize] = false;
+            if connection.class(&self.shared.config, now) != Some(class) {
+                self.schedule(conn);
                 continue;
-            };
-            connection.queued = None;
+            }
             let origin = &mut Origin { node: source, mirrors: &mut self.mirrors };
             match connection.next_frame(conn, origin, &mut self.shared, class, now) {
                 Err(reason) => self.disconnect(conn, reason),
@@ -391,8 +391,7 @@ impl Feed {
 
 fn enqueue(scheduler: &mut Scheduler, conn: ConnId, connection: &mut Connection, config: &Config, now: Now) {
     let Some(class) = connection.class(config, now) else { return };
-    if connection.queued.is_none_or(|queued| class < queued) {
-        connection.queued = Some(class);
+    if !std::mem::replace(&mut connection.queued[class as usize], true) {
         scheduler.push(class, conn);
     }
 }
