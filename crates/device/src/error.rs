@@ -90,6 +90,7 @@ impl From<io::Error> for Error {
     fn from(error: io::Error) -> Self {
         match error.kind() {
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::StorageFull,
+            _ if instep_replica::DamagedPayload::caused(&error) => instep_replica::Error::Damaged.into(),
             _ => Self::Io(error),
         }
     }

@@ -65,8 +65,27 @@ pub(crate) fn is_damage(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof)
 }
 
+/// The cause inside an [`io::Error`] that comes from reading a damaged payload.
+#[derive(Debug)]
+pub struct DamagedPayload(TreeId);
+
+impl DamagedPayload {
+    /// Whether this is what caused `error`.
+    pub fn caused(error: &io::Error) -> bool {
+        error.get_ref().is_some_and(|cause| cause.is::<Self>())
+    }
+}
+
+impl std::fmt::Display for DamagedPayload {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "a payload of object {} is damaged", self.0)
+    }
+}
+
+impl std::error::Error for DamagedPayload {}
+
 fn damage(key: &PayloadKey) -> io::Error {
-    io::Error::new(ErrorKind::InvalidData, format!("a payload of object {} is damaged", key.tree))
+    io::Error::new(ErrorKind::InvalidData, DamagedPayload(key.tree))
 }
 
 /// The file's list of chunk hashes, checked against the key.

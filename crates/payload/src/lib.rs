@@ -11,6 +11,6 @@ mod stream;
 mod window;
 
 pub use fetcher::{Fetcher, Output, Setback};
-pub use files::Files;
+pub use files::{DamagedPayload, Files};
 pub use stream::{Draft, Reader, Writer};
 pub use window::{Flight, Window};

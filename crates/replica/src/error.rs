@@ -67,6 +67,7 @@ impl From<io::Error> for Error {
         match error.kind() {
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::StorageFull,
             io::ErrorKind::FileTooLarge => Self::TooLarge(error.to_string()),
+            _ if instep_payload::DamagedPayload::caused(&error) => Self::Damaged,
             _ => Self::Storage(error),
         }
     }

@@ -26,6 +26,8 @@ pub(crate) enum Table {
     Outbox = b'o',
     /// A change id; one byte for the reason, then an encoded `Record`.
     Refused = b'r',
+    /// The id of a refused change that the application has discarded; nothing.
+    Discarded = b'd',
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -12,6 +12,7 @@ use crate::{
     ChangeInfo, Entry, Error, Filter, Object, Page, PayloadReader, Refused, Replica, Result, SaveState, State, Status,
     content::Source,
     core::Core,
+    meta::Table,
     outbox::{RefusedList, read_record},
     replay::{Merged, Replay},
     space::Space,
@@ -275,6 +276,12 @@ impl Replica {
         Ok(match space.refused.changes.get(&change) {
             Some(rejection) => SaveState::Refused(rejection.view(change).reason),
             None if space.outbox.is_unsaved(&change) => SaveState::Unsaved,
+            None if space.refused.withdrawn.contains(&change) => {
+                SaveState::Refused("the disk failed to store it".into())
+            }
+            None if self.core.store.meta(&Table::Discarded.key(space.id, &change.0))?.is_some() => {
+                SaveState::Refused("it was refused, and has been discarded".into())
+            }
             None => SaveState::Saved,
         })
     }

@@ -1,6 +1,6 @@
 //! Changes that the cluster refused for good. They stay readable, outside the heads and the digest.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashSet;
 use instep_model::{ChangeId, SpaceId, TreeId, TypeName, replay_order};
@@ -58,6 +58,8 @@ impl Rejection {
 #[derive(Debug, Default)]
 pub(crate) struct RefusedList {
     pub changes: BTreeMap<ChangeId, Rejection>,
+    /// Writes taken back after a failed fsync. The application never had them confirmed, so a restart may forget them.
+    pub withdrawn: BTreeSet<ChangeId>,
     /// The parents of the changes whose parents are lost, each with its tree.
     lost_parents: BTreeMap<ChangeId, TreeId>,
 }
@@ -152,7 +154,10 @@ impl Space {
 
     pub fn discard_refused(&mut self, core: &mut Core, id: ChangeId) -> Result<Commit> {
         let rejection = self.refused.changes.get(&id).ok_or(Error::NotFound("refused change"))?;
-        let (commit, ()) = core.transact(|core| Table::Refused.remove(&mut core.store, self.id, &id.0))?;
+        let (commit, ()) = core.transact(|core| {
+            Table::Discarded.put(&mut core.store, self.id, &id.0, &())?;
+            Table::Refused.remove(&mut core.store, self.id, &id.0)
+        })?;
         self.reclaim.note_payload(rejection.large.as_deref());
         self.refused.changes.remove(&id);
         self.meter.moved = true;

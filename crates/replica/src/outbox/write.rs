@@ -104,6 +104,7 @@ impl Space {
         let mut trees = BTreeMap::<_, Vec<_>>::new();
         for (seq, queued) in failed.into_iter().flat_map(|(_, first)| self.outbox.changes.range(first..)) {
             trees.entry(queued.tree).or_default().push(*seq);
+            self.refused.withdrawn.insert(queued.id);
             self.reclaim.note_payload(queued.large.as_deref());
         }
         for (tree, seqs) in trees {

@@ -96,6 +96,29 @@ fn discarding_a_refused_change_frees_its_payload() {
     world.call(crew, |replica, _| replica.discard_refused(space, made.change)).unwrap();
     world.wait_until("the disk is freed", secs(1), |world| world.disk(crew).used_bytes() < 400_000);
     assert_eq!(world.status(crew).refused, 0);
+    assert!(matches!(world.replica(crew).save_state(space, made.change), Ok(instep_replica::SaveState::Refused(_))));
+}
+
+#[test]
+fn a_restored_cluster_takes_back_a_revoked_writers_saved_change_and_the_work_on_top_of_it() {
+    let Depot { mut world, crew, space, .. } = Depot::new(6);
+    let order = world.create(crew, "order").object;
+    world.settle();
+    let backups = world.back_up_cluster();
+    let retired = world.join(space, &["order"]);
+    world.sync(retired);
+    world.edit(retired, order);
+    world.sync(retired);
+    world.sync(crew);
+    let last = world.edit(crew, order);
+    let revocation = world.grant(&[retired], None);
+    world.wait_saved(revocation);
+    world.sync(crew);
+
+    world.restore_cluster(&backups);
+    world.run_for(secs(40));
+    assert_eq!((world.heads(crew, order).to_vec(), world.status(crew).refused), (vec![last], 0));
+    assert!(world.status(crew).in_step);
 }
 
 #[test]
