@@ -1,6 +1,7 @@
 //! Reads paths and queries, so that every mistake in a request becomes an `invalid` error that names it.
 
 use std::{
+    error::Error as _,
     fmt::Display,
     num::{IntErrorKind, ParseIntError},
     str::FromStr,
@@ -40,7 +41,10 @@ impl<T: de::DeserializeOwned> FromRequestParts<Api> for Query<T> {
 
     async fn from_request_parts(parts: &mut Parts, _: &Api) -> Result<Self> {
         let query = axum::extract::Query::try_from_uri(&parts.uri);
-        query.map(|query| Self(query.0)).map_err(|rejection| Code::Invalid.because(rejection.body_text()))
+        query.map(|query| Self(query.0)).map_err(|rejection| {
+            let cause = rejection.source().map_or_else(|| rejection.body_text(), ToString::to_string);
+            Code::Invalid.because(format!("the query is wrong: {cause}"))
+        })
     }
 }
 

@@ -8,7 +8,9 @@ pub mod limits;
 mod routes;
 mod server;
 mod streams;
+mod text;
 
 pub use error::{ApiError, Code};
 pub use routes::openapi;
 pub use server::Server;
+pub use text::as_utf8;

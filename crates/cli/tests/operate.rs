@@ -142,7 +142,8 @@ fn nodes_are_added_replaced_and_removed_and_every_space_keeps_its_members() {
         shell.run(&format!("space grant s{space} {device} --role reader {ACCESS}"));
     }
     fs::copy(shell.path("c/cluster.toml"), shell.path("first.toml")).unwrap();
-    shell.fails("cluster remove-node c 0", "a cluster needs 3");
+    shell.fails("cluster remove-node c 0", "a cluster needs 3 nodes; run `add-node` first");
+    shell.fails("cluster status c/cluster.toml", "is not a folder");
     shell.fails("cluster remove-node c 9", "there is no node 9");
 
     let (_reservation, address) = reserve_port();
@@ -230,7 +231,9 @@ fn devices_are_enrolled_from_a_file_or_not_at_all() {
         .unwrap();
     shell.run(&grant);
     assert_eq!(members(), format!("{a} writer\n{b} writer\n"));
-    shell.run(&format!("space revoke north {a} {ACCESS}"));
+    let from_powershell = format!("\u{feff}{a}\r\n").encode_utf16().flat_map(u16::to_le_bytes).collect::<Vec<_>>();
+    fs::write(shell.path("list"), from_powershell).unwrap();
+    shell.run(&format!("space revoke {} --from list {ACCESS}", &id[..8]));
     assert_eq!(
         shell.json(&format!("space members north {ACCESS}"))["members"],
         json!([{"device": b, "role": "writer"}])
@@ -239,6 +242,11 @@ fn devices_are_enrolled_from_a_file_or_not_at_all() {
     assert_eq!(json!([listed[0]["id"], listed[0]["name"], listed[1]]), json!([id.trim(), "north", null]));
 
     shell.fails(&format!("space grant nroth {a} --role reader {ACCESS}"), "space \"nroth\": the space does not exist");
+    // A name wins over the start of an id.
+    shell.run(&format!("space create {} {ACCESS}", &id[..8]));
+    assert_eq!(shell.run(&format!("space members {} {ACCESS}", &id[..8])), "");
+    shell.run(&format!("space revoke north {a} {ACCESS}"));
+    shell.fails(&format!("space members nroth {ACCESS}"), "`instep space list`");
     shell.fails("space create south --cluster c/cluster.toml --admin c/node-0.key", "not this cluster's admin key");
     shell.fails(&format!("space create {a} {ACCESS}"), "taken for an id");
 }

@@ -23,6 +23,7 @@ use crate::{
     limits,
     server::Api,
     streams::Upload,
+    text::as_utf8,
 };
 
 /// A wait for the quorum gives up its thread this often, so that one whose client has left does not keep it.
@@ -97,7 +98,10 @@ async fn write_body(
     };
     let mut body = upload(headers, body, limit)?;
     let write = move |space: device::Space| {
-        let written = space.write(place(Content::stream(kind, &mut body)));
+        let written = match kind {
+            Kind::Patch => space.write(place(Content::stream(kind, &mut as_utf8(&mut body)))),
+            _ => space.write(place(Content::stream(kind, &mut body))),
+        };
         written.map_err(|error| body.failure.take().unwrap_or(error.into()))
     };
     space.call(write).await

@@ -13,7 +13,11 @@ use anyhow::Result;
 use clap::{Args, Subcommand};
 
 use self::space::Target;
-pub use self::{device::DeviceCommand, space::Space, sync::wait_until_synced};
+pub use self::{
+    device::DeviceCommand,
+    space::{SHORTEST_SPACE_PREFIX, Space},
+    sync::wait_until_synced,
+};
 use crate::{output::Format, signals::Meaning, transfer};
 
 /// What one command does.

@@ -11,7 +11,7 @@ use anyhow::Result;
 use clap::Args;
 use instep_api::{
     Code,
-    bodies::{Changes, Content, Contents, DeviceInfo, Entries, Refusals, Resolved, Status},
+    bodies::{Changes, Content, Contents, DeviceInfo, Entries, Refusals, Resolved, Status, Types},
 };
 use instep_device::{ChangeId, SpaceId, TreeId};
 use serde::de::DeserializeOwned;
@@ -25,7 +25,7 @@ use crate::{
 };
 
 /// A name that is a short run of hex digits, such as `db`, is not taken for the start of an id.
-const SHORTEST_SPACE_PREFIX: usize = 4;
+pub const SHORTEST_SPACE_PREFIX: usize = 4;
 
 /// The options that say what a command works on.
 #[derive(Args)]
@@ -50,11 +50,11 @@ impl Target {
         let space = |id| Space { client: client.clone(), id, joined: spaces.contains(&id), given: self.space.clone() };
         let several = |among: &[SpaceId]| {
             let names = among.iter().map(|&id| match space(id).status().ok().and_then(|status| status.name) {
-                Some(name) => plain(&name).into_owned(),
-                None => id.to_string(),
+                Some(name) => format!("\n  {}", plain(&name)),
+                None => format!("\n  {id} (never reached; if mistyped, `instep select --none` in it sets it aside)"),
             });
-            let names = names.collect::<Vec<_>>().join(", ");
-            failure(Code::Invalid, format!("say which space with --space or INSTEP_SPACE: {names}"))
+            let names: String = names.collect();
+            failure(Code::Invalid, format!("say which space with --space or INSTEP_SPACE:{names}"))
         };
         let Some(given) = self.space.as_deref().filter(|given| !given.is_empty()) else {
             return match spaces[..] {
@@ -63,7 +63,11 @@ impl Target {
                     Code::Invalid,
                     "the device has no space yet; `instep select --all --space NAME` joins one",
                 )),
-                _ => Err(several(&spaces)),
+                _ => match spaces.iter().copied().filter(|&id| !space(id).is_set_aside()).collect::<Vec<_>>()[..] {
+                    [only] => Ok(space(only)),
+                    [] => Err(several(&spaces)),
+                    ref in_use => Err(several(in_use)),
+                },
             };
         };
         if let Ok(id) = given.parse() {
@@ -105,6 +109,15 @@ impl Space {
         let name = self.given.as_deref().unwrap_or_default();
         let message = format!("the device has not joined the space {name}; `instep select --all --space {name}` does");
         if self.joined { Ok(()) } else { Err(failure(Code::NotFound, message)) }
+    }
+
+    /// Whether the device has never reached the space, selects nothing in it, and has written nothing there.
+    fn is_set_aside(&self) -> bool {
+        self.status().is_ok_and(|status| {
+            status.name.is_none()
+                && status.unsaved == 0
+                && matches!(&status.types, Types::Only(types) if types.is_empty())
+        })
     }
 
     /// A request for a route of the space. `rest` is empty, or starts with a slash.

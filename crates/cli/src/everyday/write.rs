@@ -10,7 +10,10 @@ use std::{
 use anyhow::{Context, Result};
 use clap::{ArgGroup, Args, ValueEnum};
 use indicatif::ProgressBar;
-use instep_api::{Code, bodies::Written};
+use instep_api::{
+    Code, as_utf8,
+    bodies::{Object, Written},
+};
 use instep_model::limits::{PATCH_BYTES, PAYLOAD_BYTES};
 use serde::de::IgnoredAny;
 use ureq::{SendBody, http::Method};
@@ -20,7 +23,7 @@ use crate::{
     exit::failure,
     link::Request,
     output::{Format, byte_bar, note},
-    transfer::{as_utf8, open_input},
+    transfer::open_input,
 };
 
 pub const PUT_EXAMPLES: &str = "\
@@ -86,8 +89,9 @@ impl Waiting {
 
 impl Action for Put {
     fn run(self, space: &Space, format: Format) -> Result<()> {
-        let request = match &self.object {
-            Some(object) => space.request(Method::POST, &format!("/objects/{}/changes", space.object(object)?)),
+        let object = self.object.as_deref().map(|object| space.object(object)).transpose()?;
+        let request = match object {
+            Some(object) => space.request(Method::POST, &format!("/objects/{object}/changes")),
             None => space.request(Method::POST, "/objects"),
         };
         let request = self.waiting.request(request.query_if("type", self.ty).query_if("parents", self.parents));
@@ -97,16 +101,23 @@ impl Action for Put {
         let written = match self.kind.map_or_else(|| guess_kind(&self.file, &mut file), Ok)? {
             Kind::Json => {
                 let text = json_text(&file)?;
+                let is_bad = text.len() as u64 > PATCH_BYTES || serde_json::from_slice::<IgnoredAny>(&text).is_err();
+                let how = if is_bad { " as JSON (--as bytes stores it as it is)" } else { "" };
                 space
                     .client
                     .write(request.header("content-type", "application/json"), text)
-                    .with_context(|| format!("cannot put {name} as JSON (--as bytes stores it as it is)"))?
+                    .with_context(|| format!("cannot put {name}{how}"))?
             }
             Kind::Bytes => {
                 let bar = byte_bar("storing", file.metadata()?.len());
                 space.upload(request, file, &bar).with_context(|| format!("cannot put {name}"))?
             }
         };
+        if let Some(id) = object
+            && space.client.call(space.get(&format!("/objects/{id}"))).is_ok_and(|object: Object| object.deleted)
+        {
+            note("warning: the object is deleted, and stays so; the change is only in its history");
+        }
         self.waiting.report(space, &written, format)
     }
 }

@@ -1,17 +1,19 @@
 //! `instep space`: creating spaces, and enrolling devices in them.
 
 use std::collections::BTreeSet;
-use std::io::{self, BufRead, BufWriter, Write};
+use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::{Args, Subcommand, ValueEnum};
+use instep_api::as_utf8;
 use instep_model::{DeviceId, OWNERS, Role, SpaceId};
 use instep_net::{Client, ClientError, read_cluster, read_key};
 use serde_json::json;
 
 use super::survey::{Depth, SpaceSummary, Survey, read_admin_key};
+use crate::everyday::SHORTEST_SPACE_PREFIX;
 use crate::output::{Format, note, plain};
 
 const NAME_BYTES_MAX: usize = 200;
@@ -61,7 +63,7 @@ pub enum Command {
     },
     /// List a space's devices and their roles
     Members {
-        /// The space's name or id
+        /// The space's name, id or id prefix
         space: String,
         #[command(flatten)]
         access: Access,
@@ -85,7 +87,7 @@ pub struct Access {
 
 #[derive(Args)]
 pub struct Whom {
-    /// The space's name or id
+    /// The space's name, id or id prefix
     space: String,
     /// Device ids, as `instep device init` prints them
     #[arg(value_name = "DEVICE", required_unless_present = "from")]
@@ -143,12 +145,28 @@ fn parse_name(name: &str) -> Result<String> {
     Ok(name.into())
 }
 
-fn space_id(client: &Client, name_or_id: &str) -> SpaceId {
-    name_or_id.parse().unwrap_or_else(|_| SpaceId::named(&client.map().admin, name_or_id))
+/// The space with this id or name or, failing that, the one whose id starts so. Only the cluster's admin can list
+/// spaces, so for other keys a prefix is just a name.
+async fn space_id(client: &Client, given: &str) -> Result<SpaceId> {
+    if let Ok(id) = given.parse() {
+        return Ok(id);
+    }
+    let named = SpaceId::named(&client.map().admin, given);
+    let may_be_prefix = given.len() >= SHORTEST_SPACE_PREFIX && given.chars().all(|c| c.is_ascii_hexdigit());
+    if !may_be_prefix || !matches!(client.members(named).await, Err(ClientError::NoSuchSpace)) {
+        return Ok(named);
+    }
+    let spaces = Survey::take(client, Depth::Spaces).await.spaces();
+    let found: Vec<_> = spaces.iter().map(|space| space.id).filter(|id| id.to_string().starts_with(given)).collect();
+    ensure!(found.len() <= 1, "the ids of {} spaces start with {given}; give more digits, or the name", found.len());
+    Ok(found.first().copied().unwrap_or(named))
 }
 
 fn in_space(space: &str) -> impl Fn(ClientError) -> anyhow::Error {
-    move |error| anyhow::Error::new(error).context(format!("space {space:?}"))
+    move |error| match error {
+        ClientError::NoSuchSpace => anyhow!("space {space:?}: {error}; `instep space list` shows the spaces"),
+        _ => anyhow::Error::new(error).context(format!("space {space:?}")),
+    }
 }
 
 async fn set_role(client: &Client, whom: Whom, role: Option<Role>) -> Result<()> {
@@ -158,7 +176,8 @@ async fn set_role(client: &Client, whom: Whom, role: Option<Role>) -> Result<()>
     }
     ensure!(!devices.contains(&client.map().admin), "the cluster's admin key always has every right");
     let devices = Vec::from_iter(devices);
-    let before = client.set_role(space_id(client, &whom.space), &devices, role).await.map_err(in_space(&whom.space))?;
+    let space = space_id(client, &whom.space).await?;
+    let before = client.set_role(space, &devices, role).await.map_err(in_space(&whom.space))?;
     let unchanged = devices.iter().filter(|device| before.role(device) == role).count();
     let (done, already) =
         if role.is_some() { ("granted", "already had that role") } else { ("revoked", "were not members") };
@@ -167,22 +186,20 @@ async fn set_role(client: &Client, whom: Whom, role: Option<Role>) -> Result<()>
 }
 
 fn read_devices(path: &Path) -> Result<Vec<DeviceId>> {
-    let input: Box<dyn BufRead> = if path == Path::new("-") {
-        Box::new(io::stdin().lock())
-    } else {
-        Box::new(io::BufReader::new(std::fs::File::open(path)?))
-    };
+    let input: Box<dyn Read> =
+        if path == Path::new("-") { Box::new(io::stdin().lock()) } else { Box::new(std::fs::File::open(path)?) };
     let mut devices = Vec::new();
-    for (number, line) in (1..).zip(input.lines()) {
+    for (number, line) in (1..).zip(BufReader::new(as_utf8(input)).lines()) {
         let line = line.with_context(|| format!("line {number} cannot be read as UTF-8 text"))?;
-        // Spreadsheets add a byte order mark, quotes, and separators for empty cells.
+        // Spreadsheets add quotes and separators for empty cells, and joined files keep their byte order marks.
         let padding = |c: char| c.is_whitespace() || "\u{feff}\",;".contains(c);
         let entry = line.split('#').next().unwrap_or_default().trim_matches(padding);
         match entry.parse() {
             Ok(device) => devices.push(device),
             Err(_) if entry.is_empty() => {}
             Err(_) => bail!(
-                "line {number} is not one device id of 64 hex digits: {:?} (put `#` before titles and notes)",
+                "line {number} is not one device id of 64 hex digits: {:?} (put `#` before titles and notes; \
+                 `cut` takes one column of a table)",
                 entry.chars().take(80).collect::<String>()
             ),
         }
@@ -211,7 +228,7 @@ async fn list_spaces(access: &Access, format: Format) -> Result<()> {
 }
 
 async fn list_members(client: &Client, space: &str, format: Format) -> Result<()> {
-    let id = space_id(client, space);
+    let id = space_id(client, space).await?;
     let members = client.members(id).await.map_err(in_space(space))?;
     let mut out = BufWriter::new(io::stdout().lock());
     if format.json {

@@ -7,14 +7,14 @@ use std::{
 
 use anyhow::{Context, Result};
 use instep_api::{
-    Code,
+    Code, as_utf8,
     bodies::{BatchWrite, Status},
 };
 use instep_device::TypeName;
 use instep_model::limits::PATCH_BYTES;
 use serde_json::{Value, json, value::RawValue};
 
-use super::{Summary, as_utf8, batches::Batches, ensure_selected, open_input};
+use super::{Summary, batches::Batches, ensure_selected, open_input};
 use crate::{
     everyday::Space,
     exit::failure,

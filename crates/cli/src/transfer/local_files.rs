@@ -2,13 +2,12 @@
 
 use std::{
     fs::{self, File, Permissions},
-    io::{self, BufWriter, Read, Write},
+    io::{self, BufWriter, Write},
     os::{fd::AsFd, unix::fs::PermissionsExt},
     path::Path,
 };
 
 use anyhow::{Context, Result};
-use encoding_rs_io::DecodeReaderBytesBuilder;
 use instep_api::Code;
 
 use crate::{exit::failure, signals};
@@ -23,11 +22,6 @@ pub fn open_input(path: &Path) -> Result<File> {
     }
     let file = if path == "-" { io::stdin().as_fd().try_clone_to_owned().map(File::from) } else { File::open(path) };
     file.map_err(|error| failure(Code::Invalid, format!("cannot read {}: {error}", path.display())))
-}
-
-/// Text as UTF-8 without a byte order mark. UTF-16 with a mark, as Windows saves it, is converted.
-pub fn as_utf8(text: impl Read) -> impl Read {
-    DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(text)
 }
 
 /// Lets `fill` write a file. A plain file appears, or replaces the old one, only once it is whole.

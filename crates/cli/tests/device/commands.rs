@@ -81,6 +81,35 @@ fn mistakes_say_what_to_do_next() {
 }
 
 #[test]
+fn a_mistyped_space_can_be_set_aside() {
+    let cluster = Cluster::offline();
+    let device = cluster.device("tablet", "order");
+    device.run("select --all --space dpeot").text();
+    device.run("status").fails(2, "select --none");
+    device.run("select --none --space dpeot").text();
+    assert_eq!(device.run("status --json").json()["id"], device.space);
+
+    device.run("select order --space yard").text();
+    device.pipe("put - --type order --space yard", "{}").text();
+    device.run("select --none --space yard").text();
+    device.run("status").fails(2, "say which space");
+}
+
+#[test]
+fn put_blames_the_payload_only_when_it_is_bad_and_warns_of_a_deleted_object() {
+    let cluster = Cluster::offline();
+    let device = cluster.device("tablet", "order");
+    device.pipe("put - --type order --as json", "{").fails(2, "--as bytes");
+    device.pipe("put - --type photo", "{}").fails(5, "cannot put -: the type");
+
+    let id = device.pipe("put - --type order", "{}").text();
+    let warns = || device.pipe(&format!("put - --object {id}"), "{}").notes.contains("is deleted");
+    assert!(!warns());
+    device.run(&format!("rm {id}")).text();
+    assert!(warns());
+}
+
+#[test]
 fn a_revoked_devices_writes_are_refused_listed_and_readable() {
     let cluster = Cluster::start();
     let device = cluster.device("tablet", "--all");

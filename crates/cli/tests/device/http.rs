@@ -81,7 +81,9 @@ fn bad_requests_name_their_cause_and_change_nothing() {
     for line in ["GET /objects?limit=0", "GET /objects?state=lost", "GET /objects/3fa9", "GET /events?after=x"] {
         api.call(line).fails(400, "invalid");
     }
-    api.call(&format!("GET /v1/spaces/{unknown}")).fails(404, "not_found");
+    assert_eq!(api.send("POST /objects", JSON, "{}").json(400)["message"], "the query is wrong: missing field `type`");
+    let unjoined = api.call(&format!("GET /v1/spaces/{unknown}")).json(404);
+    assert!(unjoined["error"] == "not_found" && unjoined["message"].as_str().unwrap().ends_with("joins it"));
     api.call(&format!("GET /objects/{unknown}")).fails(409, "not_held");
     api.call("POST /sync?timeout_ms=1").fails(409, "timed_out");
     let declared = raw(&api, "content-length: 9000000000\r\nexpect: 100-continue\r\n\r\n");
@@ -137,6 +139,23 @@ fn a_skipped_object_has_heads_and_can_be_pinned() {
     tablet.call(&format!("DELETE /objects/{id}")).fails(403, "type_not_selected");
     assert_eq!(tablet.call(&format!("DELETE /objects/{id}/pin")).json(200)["state"], "skipped");
     tablet.call(&payload).fails(409, "not_held");
+}
+
+#[test]
+fn json_is_read_as_windows_saves_it_and_bytes_are_left_alone() {
+    let cluster = Cluster::offline();
+    let api = cluster.device("tablet", "order").serve();
+    let text = "\u{feff}{\"crew\": \"Süd\"}\r\n";
+    let utf16: Vec<_> = text.encode_utf16().flat_map(u16::to_le_bytes).collect();
+    for saved in [text.as_bytes(), &utf16] {
+        let write = |headers| api.send("POST /objects?type=order", headers, saved).json(200);
+        let id = write(JSON)["id"].take();
+        let object = api.call(&format!("GET /objects/{}", id.as_str().unwrap())).json(200);
+        assert_eq!(object["value"], json!({"crew": "Süd"}));
+        let opaque = write(&[]);
+        let [id, change] = ["id", "change"].map(|field| opaque[field].as_str().unwrap());
+        assert_eq!(api.call(&format!("GET /objects/{id}/changes/{change}")).bytes(200), saved);
+    }
 }
 
 #[test]

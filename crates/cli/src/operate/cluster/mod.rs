@@ -122,6 +122,11 @@ pub fn init(folder: &ClusterFolder, places: &[String]) -> Result<ClusterMap> {
 
 /// A client with the folder's admin key.
 pub fn admin_client(folder: &ClusterFolder) -> Result<Client> {
+    ensure!(
+        folder.0.is_dir(),
+        "{} is not a folder; give the one that `instep cluster init` or `up` wrote",
+        folder.0.display()
+    );
     let map = read_cluster(&folder.cluster_file())?;
     Ok(Client::new(read_admin_key(&folder.admin_key(), &map)?, map))
 }

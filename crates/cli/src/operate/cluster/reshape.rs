@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
-use instep_model::{ClusterMap, NodeIndex, NodeInfo, SecretKey};
+use instep_model::{ClusterMap, NodeIndex, NodeInfo, OWNERS, SecretKey};
 use instep_net::{Client, ClusterFolder, generate_key, read_key, write_cluster, write_key};
 use instep_node::{AdminReply, AdminRequest};
 
@@ -71,7 +71,13 @@ async fn start(folder: &ClusterFolder, client: &Client, survey: &Survey, reshape
             note(format_args!("Node {index} is already out of the map."));
             return Ok(newest.clone());
         }
-        Reshape::Remove(index) => (Some(*index), None),
+        Reshape::Remove(index) => {
+            ensure!(
+                newest.nodes.len() > OWNERS,
+                "nothing was changed: a cluster needs {OWNERS} nodes; run `add-node` first, or `replace-node` instead"
+            );
+            (Some(*index), None)
+        }
         Reshape::Replace(index, place) => {
             let same_place = newest.node(*index).map(|old| format!("{}@{}", old.address, old.zone));
             (Some(*index), place.clone().or(same_place))
