@@ -6,7 +6,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 /// Text that is not an id.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-#[error("not a {0}: expected 64 hex digits")]
+#[error("not {0}: expected 64 hex digits")]
 pub struct ParseIdError(&'static str);
 
 macro_rules! id {
@@ -56,32 +56,32 @@ macro_rules! id {
 id!(
     /// A space: the hash of its cluster's admin key and its name.
     SpaceId,
-    "space id"
+    "a space id"
 );
 id!(
     /// The Ed25519 public key of a device, a node or the cluster's admin.
     DeviceId,
-    "device id"
+    "a device id"
 );
 id!(
     /// A tree, or object: the hash of its root.
     TreeId,
-    "object id"
+    "an object id"
 );
 id!(
     /// A change: the hash of all of it but the signature.
     ChangeId,
-    "change id"
+    "a change id"
 );
 id!(
     /// The hash of a payload.
     PayloadHash,
-    "payload hash"
+    "a payload hash"
 );
 id!(
     /// A summary of the heads of every tree in a type or a space.
     Digest,
-    "digest"
+    "a digest"
 );
 
 /// The first eight bytes of a tree id, which order as the ids do. Two trees can share one.

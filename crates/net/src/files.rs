@@ -25,6 +25,12 @@ pub enum FileError {
     /// The file does not hold a key.
     #[error("{} is not a key file: it should hold 64 hex digits", .0.display())]
     NotKey(PathBuf),
+    /// A key file was given for a cluster file. A syntax error would quote the key.
+    #[error("{} is a key file; give the cluster file, cluster.toml", .0.display())]
+    KeyForMap(PathBuf),
+    /// A folder was given for a cluster file.
+    #[error("{} is a folder; give the cluster file, such as {}", .0.display(), .0.join("cluster.toml").display())]
+    FolderForMap(PathBuf),
     /// The file does not hold a cluster map.
     #[error("{} is not a usable cluster file: {}", .0.display(), .1)]
     NotMap(PathBuf, MapError),
@@ -58,7 +64,14 @@ pub fn write_key(path: &Path, key: &SecretKey) -> Result<(), FileError> {
 
 /// Reads a cluster file, and checks that it is as the admin key named in it signed it.
 pub fn read_cluster(path: &Path) -> Result<ClusterMap, FileError> {
-    let map = ClusterMap::from_toml(&read_text(path)?).map_err(|error| FileError::NotMap(path.into(), error))?;
+    if path.is_dir() {
+        return Err(FileError::FolderForMap(path.into()));
+    }
+    let text = read_text(path)?;
+    if text.trim().parse::<SecretKey>().is_ok() {
+        return Err(FileError::KeyForMap(path.into()));
+    }
+    let map = ClusterMap::from_toml(&text).map_err(|error| FileError::NotMap(path.into(), error))?;
     if map.is_signed_by(&map.admin) { Ok(map) } else { Err(FileError::Edited(path.into())) }
 }
 

@@ -39,6 +39,16 @@ fn an_edited_cut_or_recoded_cluster_file_is_refused_with_the_cause() {
 }
 
 #[test]
+fn a_key_or_a_folder_in_place_of_the_cluster_file_is_named_and_the_key_is_not_shown() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("admin.key");
+    write_key(&path, &generate_key()).unwrap();
+    let cause = read_cluster(&path).unwrap_err().to_string();
+    assert!(cause.contains("is a key file") && !cause.contains(fs::read_to_string(&path).unwrap().trim()), "{cause}");
+    assert!(read_cluster(folder.path()).unwrap_err().to_string().contains("is a folder"));
+}
+
+#[test]
 fn a_key_file_is_never_overwritten() {
     let (folder, key) = (tempfile::tempdir().unwrap(), generate_key());
     let path = folder.path().join("a.key");

@@ -82,6 +82,7 @@ fn bad_requests_name_their_cause_and_change_nothing() {
         api.call(line).fails(400, "invalid");
     }
     assert_eq!(api.send("POST /objects", JSON, "{}").json(400)["message"], "the query is wrong: missing field `type`");
+    assert!(api.call("GET /objects/3fa9").json(400)["message"].as_str().unwrap().contains("not an object id"));
     let unjoined = api.call(&format!("GET /v1/spaces/{unknown}")).json(404);
     assert!(unjoined["error"] == "not_found" && unjoined["message"].as_str().unwrap().ends_with("joins it"));
     api.call(&format!("GET /objects/{unknown}")).fails(409, "not_held");
