@@ -155,7 +155,7 @@ impl Space {
     /// the change stays queued.
     pub fn wait_saved(&self, written: &Written, timeout: Duration) -> Result<()> {
         let wait = self.driver.inspect(|core, _| match core.replica.save_state(self.id, written.change)? {
-            SaveState::Saved => Ok(None),
+            SaveState::Saved => ensure_made(&core.replica, self.id, written).map(|()| None),
             SaveState::Refused(reason) => Err(Error::Refused(reason)),
             SaveState::Unsaved => Ok(Some(core.waiters.begin(Topic::Saved(written.change)))),
         })?;
@@ -171,6 +171,16 @@ impl Space {
     pub fn discard_refused(&self, change: ChangeId) -> Result<()> {
         self.driver.commit(|replica, _| Ok((replica.discard_refused(self.id, change)?, ())))
     }
+}
+
+/// The replica calls every change saved that it has no record of. One that was never made here shows by being absent
+/// from its object.
+fn ensure_made(replica: &Replica, space: SpaceId, written: &Written) -> Result<()> {
+    let entry = replica.entry(space, written.id)?;
+    if entry.state == State::Present && !entry.heads.has(&written.change) {
+        replica.payload(space, written.id, written.change)?;
+    }
+    Ok(())
 }
 
 /// # Reading
