@@ -93,8 +93,15 @@ impl Shared {
 
     /// Makes the ledger durable now, for a fact that the node is about to act on. If that fails, the node stops.
     pub fn save_ledger(&mut self) {
-        if let Err(error) = self.ledger_file.save(&self.ledger) {
+        if let Err(error) = self.try_save_ledger() {
             self.fatal = Some(Error::Ledger(error));
         }
+    }
+
+    /// [`Shared::save_ledger`], for a fact that can wait if the disk fails.
+    pub fn try_save_ledger(&mut self) -> std::io::Result<()> {
+        // The cursors describe the log as far as it is durable now, so any shorter log has to show as a loss.
+        self.ledger.synced = self.log.synced();
+        self.ledger_file.save(&self.ledger)
     }
 }

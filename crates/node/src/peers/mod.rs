@@ -244,7 +244,7 @@ impl Peers {
         }
         // A node that has reported itself recovered should not be found recovering again after a restart.
         if shared.ledger.owed.len() < owed
-            && let Err(error) = shared.ledger_file.save(&shared.ledger)
+            && let Err(error) = shared.try_save_ledger()
         {
             tracing::warn!(%error, "cannot yet record the progress of the recovery");
         }
