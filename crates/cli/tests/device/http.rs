@@ -219,6 +219,19 @@ fn events_resume_where_they_left_off_or_say_that_they_cannot() {
 }
 
 #[test]
+fn a_grant_is_not_told_as_a_changed_object() {
+    let cluster = Cluster::start();
+    let device = cluster.device("tablet", "--all");
+    let api = device.serve();
+    let mut events = events(&api, &[]);
+    assert_eq!(events.next().unwrap().1["event"], "ready");
+    cluster.device("other", "--all");
+    device.sync();
+    let (id, _) = api.patch("/objects?type=order", "{}");
+    assert_eq!(events.find(|(_, event)| event["event"] == "changed").unwrap().1["objects"], json!([id]));
+}
+
+#[test]
 fn widening_reports_its_progress() {
     let cluster = Cluster::start();
     let office = cluster.device("office", "--all");

@@ -107,7 +107,10 @@ impl Waiters {
             }
             Told::Changed { space, ty, objects } => {
                 let topics: Vec<_> = self.awaited_objects().filter(|object| objects.contains(object)).collect();
-                self.publish(space, Event::Changed { ty, objects });
+                // The members are no object of the app's: no list or count has them.
+                if !ty.is_members() {
+                    self.publish(space, Event::Changed { ty, objects });
+                }
                 topics.into_iter().for_each(|object| self.end(Topic::Changed(object), || Ok(())));
             }
             Told::Saved { space, object, change } => {
