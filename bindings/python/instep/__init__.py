@@ -1,10 +1,11 @@
 """An offline-first, selective replica of shared spaces.
 
 All of it is generated from crates/ffi. This file adds names that type checkers can follow for the generated errors
-and events, and `patch`.
+and events, `patch`, and checks on the arguments that are easiest to get wrong.
 """
 
 import json
+from datetime import timedelta
 from typing import Any
 
 from ._native import instep as _native
@@ -37,6 +38,23 @@ from ._native.instep import (
 def patch(value: Any) -> Content:
     """Returns `value` as a JSON merge patch, in which `None` removes a field."""
     return _native.UniffiEnumVariantContentJson(json.dumps(value, ensure_ascii=False, separators=(",", ":")))
+
+
+def _require(converter: Any, kinds: type | tuple[type, ...], expected: str) -> None:
+    """Makes a generated converter check its argument's type. Unchecked, a string passes for a list of its letters."""
+    generated = converter.check_lower
+
+    def check(value: Any) -> None:
+        if not isinstance(value, kinds):
+            raise TypeError(f"expected {expected}, not {type(value).__name__}")
+        generated(value)
+
+    converter.check_lower = staticmethod(check)
+
+
+_require(_native._UniffiFfiConverterSequenceString, (list, tuple, set, frozenset), "a list of strings")
+_require(_native._UniffiFfiConverterTypeContent, Content, "a Content, such as patch({...}) or Content.BYTES(...)")
+_require(_native._UniffiFfiConverterDuration, timedelta, "a timedelta")
 
 
 def _error(name: str) -> type[InstepError]:

@@ -76,6 +76,17 @@ def test_a_thread_that_waits_for_events_sees_another_devices_change(site: Site) 
         assert set(changed.result()) == {note.id}
 
 
+def test_an_argument_of_the_wrong_type_is_named_and_changes_nothing(site: Site) -> None:
+    space = site.join(site.enrol("tablet"), ["note"], offline=True)
+    with pytest.raises(TypeError, match="a list of strings"):
+        space.select("photo")  # type: ignore[arg-type]
+    with pytest.raises(TypeError, match="patch"):
+        space.create("note", {"n": 1})  # type: ignore[arg-type]
+    with pytest.raises(TypeError, match="timedelta"):
+        space.sync(30)  # type: ignore[arg-type]
+    assert (space.status().types, space.status().unsaved) == (["note"], 0)
+
+
 def test_bad_input_names_its_cause_and_changes_nothing(site: Site) -> None:
     space = site.join(site.enrol("tablet"), ["note"], offline=True)
     with pytest.raises(instep.TypeNotSelected, match="photo"):
