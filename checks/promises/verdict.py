@@ -40,7 +40,7 @@ def judge(entries: list[Entry]) -> bool:
     failures = [entry for entry in entries if entry.op == "failure"]
     for failure in failures:
         print(f"BROKEN  a process exited or something never finished: {failure}")
-    if failures:
+    if any(failure.who == "operator" for failure in failures):
         return False
     histories = {space: History(entries, space) for space in spaces(entries)}
     for space, history in histories.items():
@@ -51,7 +51,7 @@ def judge(entries: list[Entry]) -> bool:
             f"({saved} answered as saved, {merges} joining heads), {sum(e.ok for e in history.of('sync'))} syncs, "
             f"converged in {sum(e.end - e.start for e in history.of('converge')):.1f} s"
         )
-    held = True
+    held = not failures
     for promise in PROMISES:
         found = [f"{space}: {breach}" for space, history in histories.items() for breach in promise(history)]
         print(f"{'BROKEN' if found else 'held':6}  {promise.__name__}" + (f" ({len(found)} times)" if found else ""))
