@@ -61,7 +61,7 @@ does nothing to shorten, and every device would cost the node two handshakes. Wh
 that bulk is pulled in a window of about two round trips, and that little is ever queued ahead of the socket.
 
 For the same reason a beat is paced. A second's skipped heads are 177 KB, or 70 ms of a 20 Mbit/s link; sent at once they
-would hold up 7% of verdicts. They now go in slices over a third of the beat.
+would hold up 7% of verdicts. They now go in slices over two thirds of the beat.
 
 ## Left out
 

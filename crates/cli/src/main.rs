@@ -56,6 +56,10 @@ enum Command {
     },
 }
 
+/// Frames are made on one thread and freed on another, which the system's allocator is slow at.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn main() -> ExitCode {
     let Arguments { command, logging } = Arguments::parse();
     let is_service = matches!(command, Command::Operate(_) | Command::Device(_));

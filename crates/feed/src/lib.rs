@@ -50,7 +50,7 @@ pub struct Config {
 impl Default for Config {
     fn default() -> Self {
         Self {
-            frame_bytes: 48 << 10,
+            frame_bytes: 112 << 10,
             page_bytes: 160 << 10,
             link_bytes: 128 << 10,
             all_links_bytes: 256 << 20,

@@ -32,9 +32,9 @@ impl Round {
         Self { token, began: now, types, pace_bytes: None, allowance_bytes: 0, whole: true }
     }
 
-    /// Spreads about `entries` over a third of the `beat`.
+    /// Spreads about `entries` over two thirds of the `beat`.
     pub fn pace(&mut self, entries: usize, beat: Duration) {
-        let flushes = (beat.as_millis() / 3 / FLUSH.as_millis()).clamp(1, 12) as usize;
+        let flushes = (beat.as_millis() * 2 / 3 / FLUSH.as_millis()).clamp(1, 12) as usize;
         self.pace_bytes = Some((entries * STUB_BYTES / flushes).max(LEAST_PACE_BYTES));
         self.flush();
     }

@@ -22,6 +22,10 @@ use crate::{
 /// A selected type that is at most this many changes behind keeps its content with its heads.
 const FEW_CHANGES: usize = 128;
 
+/// How often a device that is catching up gets what has gathered in its selected types. A small frame costs the node
+/// nearly as much as a full one.
+const FLUSH_WHILE_BEHIND: Duration = Duration::from_millis(500);
+
 /// Where a session is in one type.
 #[derive(Debug)]
 struct Track {
@@ -48,8 +52,8 @@ pub(crate) struct Session {
     tracks: Vec<Track>,
     /// The membership's `changed` when the device's role was last checked.
     admitted_at: Offset,
-    /// The space's version at the last flush.
-    flushed: u64,
+    /// The space's version at the last flush of the selected types, and the time of that.
+    flushed: (u64, Now),
     /// The first type to look at for selected changes; past the last if none are due.
     flushing: usize,
     round: Option<Round>,
@@ -80,7 +84,7 @@ impl Session {
             token: 0,
             tracks: Vec::new(),
             admitted_at: Offset::MAX,
-            flushed: 0,
+            flushed: (0, Now::ZERO),
             flushing: usize::MAX,
             round: None,
             next_round: (Now::ZERO, false),
@@ -205,8 +209,9 @@ impl Session {
     /// Lets out what has gathered in the selected types, and the next part of a paced round.
     pub fn flush(&mut self, space: &mut Space, now: Now) {
         space.followed_at = now;
-        if std::mem::replace(&mut self.flushed, space.version) != space.version && self.flushing >= self.tracks.len() {
-            self.flushing = 0;
+        let is_time = !self.behind || now >= self.flushed.1 + FLUSH_WHILE_BEHIND;
+        if is_time && self.flushed.0 != space.version && self.flushing >= self.tracks.len() {
+            (self.flushing, self.flushed) = (0, (space.version, now));
         }
         if let Some(round) = &mut self.round {
             round.flush();

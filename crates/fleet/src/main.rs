@@ -132,6 +132,10 @@ struct PoolArgs {
     group: Option<String>,
 }
 
+/// As in `instep`.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn main() -> ExitCode {
     // Each device takes a socket and a real one takes files too. If the limit cannot be raised, a large run says so.
     let files = getrlimit(Resource::Nofile);

@@ -18,6 +18,10 @@ const WRITERS: usize = 12;
 const WINDOW: usize = 1024;
 const CHANGES_PER_OBJECT: usize = 3;
 
+/// As in `instep`.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn main() {
     let argument = |at, usual| std::env::args().nth(at).map_or(usual, |text| text.parse().expect("a number"));
     let (changes, per_offer): (usize, usize) = (argument(1, 3_000_000), argument(2, 128));

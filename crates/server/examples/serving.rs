@@ -20,6 +20,10 @@ use tokio::task::JoinSet;
 const TREES: u64 = 200_000;
 const PHASE: Duration = Duration::from_secs(8);
 
+/// As in `instep`.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn main() {
     let argument = |at, default| std::env::args().nth(at).map_or(default, |text| text.parse().expect("a number"));
     let (readers, storm): (usize, usize) = (argument(1, 1000), argument(2, 9000));

@@ -15,7 +15,7 @@ const SWEEPS: u32 = 5;
 impl Detail {
     /// About as many entries as fill a frame.
     pub(super) fn block_entries(self) -> usize {
-        if self == Self::Heads { 1024 } else { 128 }
+        if self == Self::Heads { 2048 } else { 256 }
     }
 }
 
