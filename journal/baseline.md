@@ -52,9 +52,10 @@ That commit takes 25 minutes for one run. To time it alternately with a later on
 
 ## The first full runs of the other workloads
 
-On the same machine, as loaded (load average 80 to 130), one run each and neither with a violation.
+On the same machine, as loaded (load average 80 to 130), one run each and none with a violation.
 
 | workload | commit | figures |
 |---|---|---|
 | `faults.toml`, seed 4 | `79fce90` | 2,177 saves a second; `step_ms` p50 679, p99 5,799 over 414 samples; settled in 1,137 ms |
 | `widen.toml`, seed 3 | `4016bf9` | `widen_ms` p50 20,559, maximum 53,705 over 12 samples; light devices p50 13,361, p99 23,827 over 488; bystanders' save p99 126 ms and content lag p99 91 ms; node peak memory 1.65 to 1.81 GB |
+| `larkspur-tenth.toml`, seed 5 | `96d152f` | 30 nodes and one added, 2,000 spaces, 502 real and 3,500 light devices, 829 saves a second; `step_ms` p50 274, p99 1,365 over 186 samples; settled in 1,137 ms. The hot space's three owners used 237 to 292 CPU seconds and the other first 27 nodes 32 to 43, so the busiest had 4.8 times the mean |

@@ -22,7 +22,7 @@ fn refusal(text: &str) -> String {
 #[test]
 fn every_shipped_workload_unrolls_and_survives_its_record_form() {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
-    for name in ["smoke", "headline", "faults", "widen", "larkspur"] {
+    for name in ["smoke", "headline", "faults", "widen", "larkspur", "larkspur-tenth"] {
         let workload = Workload::read(&folder.join(name).with_extension("toml")).unwrap();
         assert_eq!(Workload::from_json(&workload.to_json()).unwrap().to_json(), workload.to_json());
         assert!(!unroll(&Plan::new(workload).unwrap()).unwrap().is_empty());
