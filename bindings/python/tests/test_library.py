@@ -18,12 +18,14 @@ WAIT = timedelta(seconds=30)
 def test_a_tablet_agrees_on_a_photo_that_it_skips_and_then_fetches_it(site: Site, tmp_path: Path) -> None:
     pixels = random.Random(1).randbytes(1_000_000)
     (tmp_path / "in.jpg").write_bytes(pixels)
-    office = site.join(site.enrol("office"), None)
+    # Both are enrolled first, since a grant changes the digest too.
+    office_folder, tablet_folder = site.enrol("office"), site.enrol("tablet")
+    office = site.join(office_folder, None)
     photo = office.create("photo", Content.FILE(str(tmp_path / "in.jpg")))
     order = office.create("work_order", instep.patch({"title": "Weiche prüfen 🚧"}))
     office.sync(WAIT)
 
-    tablet = site.join(site.enrol("tablet"), ["work_order"])
+    tablet = site.join(tablet_folder, ["work_order"])
     tablet.sync(WAIT)
     status = tablet.status()
     assert (status.digest, status.present, status.skipped) == (office.status().digest, 1, 1)
