@@ -33,4 +33,4 @@ pub use incoming::{Incoming, decode};
 pub use instep_feed::{Config as FeedConfig, Stats as FeedStats};
 pub use node::Node;
 pub use status::{AdminReply, AdminRequest, Counters, PeerStatus, SpaceStatus, Status, Transition};
-pub use verify::{is_node_folder, verify};
+pub use verify::{is_node_folder, stored_address, verify};

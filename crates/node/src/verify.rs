@@ -21,6 +21,12 @@ pub fn is_node_folder(disk: &dyn Disk) -> bool {
     ledger::COPIES.iter().any(|path| disk.open(path).is_ok())
 }
 
+/// The address of the node that has run in this folder, by its own maps. They list it for as long as it is leaving.
+pub fn stored_address(disk: &dyn Disk) -> Option<String> {
+    let ledger = ledger::LedgerFile::open(disk).ok()?.1?;
+    ledger.layout.nodes().find(|node| node.id == ledger.id).map(|node| node.address.clone())
+}
+
 /// Checks a stopped node's folder in full, large payloads included. The node's next start fetches what is wrong again.
 pub fn verify(disk: Arc<dyn Disk>) -> Result<Report, Error> {
     let mut report = instep_store::verify(disk.clone(), &mut |_, _, _| None)?;

@@ -89,14 +89,16 @@ pub async fn run(Command::Run(run): Command) -> Result<()> {
 fn options(run: &Run) -> Result<Options> {
     let (map, key) = (read_cluster(&run.cluster)?, read_key(&run.key)?);
     ensure!(key.id() != map.admin, "{} is the admin key; a node needs its own node-N.key", run.key.display());
-    let listed = map.node_with_id(&key.id()).with_context(|| {
+    // A node that is being removed has already left the cluster file, and may still have to hand over.
+    let leaving = || instep_node::stored_address(&RealDisk::open(Some(&run.data).filter(|data| data.is_dir())?).ok()?);
+    let listed = map.node_with_id(&key.id()).map(|node| node.address.clone()).or_else(leaving).with_context(|| {
         format!(
             "{} is not the key of any node in {}; is the cluster file up to date?",
             run.key.display(),
             run.cluster.display()
         )
     })?;
-    let address = run.listen.as_ref().unwrap_or(&listed.address);
+    let address = run.listen.as_ref().unwrap_or(&listed);
     let listener =
         listen(address).with_context(|| format!("cannot listen on {address} (--listen sets another address)"))?;
     let serve = |address: &String| listen(address).with_context(|| format!("cannot serve HTTP on {address}"));
