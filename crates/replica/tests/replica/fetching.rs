@@ -160,7 +160,7 @@ fn a_sync_ends_although_something_is_always_pending() {
     shoot(&mut world, 100);
     assert!(world.sync(crew) < secs(3));
     let counts = world.status(crew).counts;
-    assert!(counts.present >= 6 && counts.pending > 0, "the first six are here, and later ones are not: {counts:?}");
+    assert!(counts.present >= 6 && counts.pending > 5, "the first six are here, and later ones are not: {counts:?}");
 }
 
 #[test]

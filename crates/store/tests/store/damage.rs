@@ -211,6 +211,9 @@ fn a_block_that_goes_bad_after_a_merge_has_read_it_leaves_the_counts_true() {
     }
     let stubs = store.scan(SPACE, &photo, Prefix::MIN).count();
     assert_eq!((Model::read(&store).trees.len(), store.summary(SPACE, &photo).trees), (stubs, stubs as u64));
+    let is_current = |tree: &Tree| tree.known == head(if u128::from_le_bytes(tree.root.nonce) < 60 { 2 } else { 1 });
+    assert!(stubs >= 90 && Model::read(&store).trees.values().all(is_current));
+    assert_eq!(store.take_damage().is_empty(), stubs == 100);
 }
 
 #[test]
