@@ -34,7 +34,7 @@ BLOCK = re.compile(
 )
 
 
-def script_of(page, scratch):
+def script_of(page: Path, scratch: str) -> tuple[str, int, int]:
     """Returns the page's examples as one script, with the counts of blocks run and skipped."""
     text = page.read_text(encoding="utf-8")
     parts, skipped = [], 0
@@ -60,7 +60,7 @@ def script_of(page, scratch):
     return "".join(parts), len(parts), skipped
 
 
-def stop_group(group):
+def stop_group(group: int) -> None:
     """Stops the process group that one page's shell led, and waits until it is empty."""
     deadline = time.monotonic() + STOP_TIMEOUT_SECONDS
     try:
@@ -73,7 +73,7 @@ def stop_group(group):
         pass
 
 
-def run_page(page, environment):
+def run_page(page: Path, environment: dict[str, str]) -> bool:
     """Runs one page, and returns whether all its examples succeeded."""
     with tempfile.TemporaryDirectory() as scratch, tempfile.TemporaryFile() as output:
         script, ran, skipped = script_of(page, scratch)
@@ -101,7 +101,7 @@ def run_page(page, environment):
         return passed
 
 
-def main():
+def main() -> None:
     if len(sys.argv) < 3:
         sys.exit(__doc__)
     environment = {name: value for name, value in os.environ.items() if not name.startswith("INSTEP_")}

@@ -111,5 +111,7 @@ def test_metrics_pass_promtool_and_match_the_alerts_and_the_manual(cluster):
     samples = set(re.findall(r"^instep_\w+", metrics, re.MULTILINE))
     assert set(re.findall(r"instep_\w+", (CHECKOUT / "deploy/alerts.yml").read_text())) <= samples
     manual = (CHECKOUT / "docs/operations.md").read_text().split("## Metrics")[1].split("\n## ")[0]
-    documented = {name for row in re.findall(r"^\| (`.*?) \|", manual, re.MULTILINE) for name in re.findall(r"`(\w+)", row)}
+    documented = {
+        name for row in re.findall(r"^\| (`.*?) \|", manual, re.MULTILINE) for name in re.findall(r"`(\w+)", row)
+    }
     assert documented == set(re.findall(r"^# TYPE instep_(\w+)", metrics, re.MULTILINE))
