@@ -68,6 +68,10 @@ impl Source for Node {
         &self.store
     }
 
+    fn me(&self) -> instep_model::NodeIndex {
+        0
+    }
+
     fn map(&self) -> &ClusterMap {
         &self.map
     }

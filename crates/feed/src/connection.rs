@@ -18,6 +18,9 @@ use crate::{
     space::Spaces,
 };
 
+/// A relay's window is this many times a device's, since it is acknowledged from the far end.
+const RELAY_WINDOWS: usize = 16;
+
 /// What all connections share.
 #[derive(Debug, Default)]
 pub(crate) struct Shared {
@@ -46,7 +49,7 @@ pub(crate) struct Connection {
     /// Bytes handed to the driver and not yet on the socket.
     pub link_bytes: usize,
     /// For each class, whether it has a place in the scheduler's queue. It never has two in one.
-    pub queued: [bool; 3],
+    pub queued: [bool; 4],
     pub heard_at: Now,
     pub sent_at: Now,
     pub paged_at: Option<Now>,
@@ -63,7 +66,7 @@ impl Connection {
             round_lead: 0,
             last_channel: 0,
             link_bytes: 0,
-            queued: [false; 3],
+            queued: [false; 4],
             heard_at: now,
             sent_at: now,
             paged_at: None,
@@ -122,14 +125,19 @@ impl Connection {
 
     /// The most urgent kind of work for which the link has room.
     pub fn class(&self, config: &Config, now: Now) -> Option<Class> {
-        if !self.messages.is_empty() && self.link_bytes < 4 * config.link_bytes {
-            return Some(Class::Live);
+        let window = config.link_bytes * if self.device.is_some() { 1 } else { RELAY_WINDOWS };
+        if !self.messages.is_empty() && self.link_bytes < 4 * window {
+            return Some(Class::Urgent);
         }
-        if !self.messages.is_empty() || self.link_bytes >= config.link_bytes {
+        if !self.messages.is_empty() || self.link_bytes >= window {
             return None;
         }
         let due = self.sessions.values().filter(|session| session.has_selected_due() || session.has_round_due(now));
-        let streams = due.map(|session| if session.behind { Class::CatchUp } else { Class::Live });
+        let streams = due.map(|session| match self.device {
+            None => Class::Urgent,
+            Some(_) if session.behind => Class::CatchUp,
+            Some(_) => Class::Live,
+        });
         let request =
             self.next_request().map(|at| if self.requests[at].rank() < 2 { Class::CatchUp } else { Class::Bulk });
         let trailing = self.sessions.values().any(Session::is_trailing).then_some(Class::CatchUp);
@@ -161,7 +169,7 @@ impl Connection {
             let request = self.next_request().map(|at| (self.requests[at].channel, Step::Request(at)));
             let is_urgent = self.next_request().is_some_and(|at| self.requests[at].rank() == 0);
             let trailing = || self.next_session(Session::is_trailing).map(|channel| (channel, Step::Trailing));
-            let other = request.or_else(trailing).filter(|_| class != Class::Live);
+            let other = request.or_else(trailing).filter(|_| class > Class::Live);
             let Some(next) = (if self.round_lead <= 0 && !is_urgent { round.or(other) } else { other.or(round) })
             else {
                 return Ok(None);

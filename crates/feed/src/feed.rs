@@ -19,7 +19,7 @@ use crate::{
     origin::Origin,
     relay::{self, Balance, Mirrors, Note},
     request::{Request, Want},
-    scheduler::{Class, Scheduler},
+    scheduler::{Brake, Class, Scheduler},
     session::Session,
 };
 
@@ -42,6 +42,7 @@ pub struct Feed {
     pub(crate) live_bytes_per_s: u64,
     pub(crate) connections: BTreeMap<ConnId, Connection>,
     scheduler: Scheduler,
+    pub(crate) brake: Brake,
     /// Connections with a session that waits for a barrier.
     waiting: BTreeSet<ConnId>,
     closed: VecDeque<(ConnId, &'static str)>,
@@ -298,7 +299,9 @@ impl Feed {
             }
             if now < connection.sent_at + HEARTBEAT {
                 due = due.min(connection.sent_at + HEARTBEAT);
-            } else if connection.link_bytes == 0 && connection.class(&self.shared.config, now) != Some(Class::Live) {
+            } else if connection.link_bytes == 0
+                && connection.class(&self.shared.config, now).is_none_or(|class| class > Class::Live)
+            {
                 connection.push_frame(Bytes::new());
             }
             enqueue(&mut self.scheduler, *conn, connection, &self.shared.config, now);
@@ -316,6 +319,10 @@ impl Feed {
                 return Some(Output::Close(conn, reason));
             }
             let lowest = match self.all_links_bytes / self.shared.config.all_links_bytes.div_ceil(2).max(1) {
+                _ if self.brake.holds(now) => {
+                    self.flush_by(now);
+                    Class::Urgent
+                }
                 0 => Class::Bulk,
                 1 => Class::CatchUp,
                 _ => Class::Live,
@@ -343,6 +350,7 @@ impl Feed {
                     self.all_links_bytes += frame.len();
                     self.shared.totals.sent_bytes += frame.len() as u64;
                     self.scheduler.charge(class, frame.len());
+                    self.brake.charge(frame.len(), now);
                     self.after_turn(conn);
                     match relay::node_of(conn) {
                         Some(node) => self.mirrors.outbox.push_back((node, Note::Down(frame))),

@@ -1,16 +1,20 @@
 //! Which connection gets the next frame: by class in fixed shares, and within a class in turn.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
-use instep_wire::ConnId;
+use instep_wire::{ConnId, Now};
 
 /// What making a frame costs besides its bytes, in bytes.
 const FRAME_COST: u64 = 2048;
+/// How much unused time a brake saves up.
+const BURST: Duration = Duration::from_millis(50);
 
 /// Kinds of work, most urgent first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Class {
-    /// Verdicts, and the feeds of devices that are in step.
+    /// Short messages such as verdicts, and the feeds of relays, each of which stands for hundreds of devices.
+    Urgent,
+    /// The feeds of devices that are in step.
     Live,
     /// Feeds of devices that are behind, and comparisons.
     CatchUp,
@@ -19,19 +23,19 @@ pub(crate) enum Class {
 }
 
 impl Class {
-    const ALL: [Self; 3] = [Self::Live, Self::CatchUp, Self::Bulk];
+    const SHARING: [Self; 3] = [Self::Live, Self::CatchUp, Self::Bulk];
 
     /// When all three have work, they get bytes in the ratio 16 : 4 : 1.
     fn cost(self, bytes: usize) -> u64 {
-        (bytes as u64 + FRAME_COST) << (2 * self as u32)
+        (bytes as u64 + FRAME_COST) << (2 * (self as u32).saturating_sub(1))
     }
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct Scheduler {
-    queues: [VecDeque<ConnId>; 3],
+    queues: [VecDeque<ConnId>; 4],
     /// What each class has used. The one that has used least goes next.
-    used: [u64; 3],
+    used: [u64; 4],
     /// What the class served last had used by then. A class that was idle saves up nothing beyond it.
     floor: u64,
 }
@@ -43,8 +47,11 @@ impl Scheduler {
 
     /// The next connection among the classes up to `lowest`.
     pub fn pop(&mut self, lowest: Class) -> Option<(Class, ConnId)> {
+        if let Some(conn) = self.queues[Class::Urgent as usize].pop_front() {
+            return Some((Class::Urgent, conn));
+        }
         let waiting =
-            Class::ALL.into_iter().filter(|class| *class <= lowest && !self.queues[*class as usize].is_empty());
+            Class::SHARING.into_iter().filter(|class| *class <= lowest && !self.queues[*class as usize].is_empty());
         let class = waiting.min_by_key(|class| self.used[*class as usize].max(self.floor))?;
         self.floor = self.floor.max(self.used[class as usize]);
         Some((class, self.queues[class as usize].pop_front()?))
@@ -55,21 +62,63 @@ impl Scheduler {
     }
 }
 
+/// Holds what a node sends to a rate, if one is set.
+#[derive(Debug, Default)]
+pub(crate) struct Brake {
+    pub bytes_per_s: Option<u64>,
+    /// When all that was sent would have left at that rate.
+    free_at: Now,
+}
+
+impl Brake {
+    pub fn holds(&self, now: Now) -> bool {
+        self.bytes_per_s.is_some() && self.free_at > now + BURST
+    }
+
+    pub fn charge(&mut self, bytes: usize, now: Now) {
+        if let Some(rate) = self.bytes_per_s {
+            self.free_at = self.free_at.max(now) + Duration::from_secs_f64(bytes as f64 / rate.max(1) as f64);
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
+    fn what_is_urgent_goes_first_and_is_never_held_back() {
+        let mut scheduler = Scheduler::default();
+        scheduler.push(Class::Live, ConnId(0));
+        scheduler.push(Class::Urgent, ConnId(1));
+        assert_eq!(scheduler.pop(Class::Urgent), Some((Class::Urgent, ConnId(1))));
+        assert_eq!(scheduler.pop(Class::Urgent), None);
+    }
+
+    #[test]
+    fn a_brake_lets_its_rate_through_and_saves_up_no_more_than_a_burst() {
+        let mut brake = Brake { bytes_per_s: Some(1_000_000), ..Brake::default() };
+        let mut bytes = 0;
+        for now in (10_000..=11_000).step_by(40).map(Now::from_millis) {
+            while !brake.holds(now) {
+                brake.charge(1000, now);
+                bytes += 1000;
+            }
+        }
+        assert_eq!(bytes, 1_051_000);
+    }
+
+    #[test]
     fn every_class_keeps_its_share_under_overload() {
         let mut scheduler = Scheduler::default();
-        Class::ALL.into_iter().for_each(|class| scheduler.push(class, ConnId(0)));
-        let mut frames = [0; 3];
+        Class::SHARING.into_iter().for_each(|class| scheduler.push(class, ConnId(0)));
+        let mut frames = [0; 4];
         for _ in 0..2100 {
             let (class, conn) = scheduler.pop(Class::Bulk).unwrap();
             scheduler.charge(class, 50_000);
             scheduler.push(class, conn);
             frames[class as usize] += 1;
         }
-        assert_eq!(frames, [1600, 400, 100]);
+        assert_eq!(frames, [0, 1600, 400, 100]);
     }
 }

@@ -21,6 +21,8 @@ use crate::{
 
 /// A selected type that is at most this many changes behind keeps its content with its heads.
 const FEW_CHANGES: usize = 128;
+/// A relay's copy starts this far back in the log, so that it can take devices that have already fallen behind.
+const RELAY_BACKLOG_BYTES: Offset = 32 << 20;
 
 /// How often a device that is catching up gets what has gathered in its selected types. A small frame costs the node
 /// nearly as much as a full one.
@@ -30,9 +32,13 @@ const FLUSH_WHILE_BEHIND: Duration = Duration::from_millis(500);
 #[derive(Debug)]
 struct Track {
     cursor: Offset,
+    /// Where `cursor` was at first.
+    began: Offset,
     selected: bool,
     /// Whether the device has been told the type's state at `cursor`.
     stated: bool,
+    /// Whether the device holds `cursor`: it brought it, or has been sent a frame.
+    shared: bool,
     /// How far content has got, while the heads run ahead of it.
     trailing: Option<Offset>,
 }
@@ -61,8 +67,9 @@ pub(crate) struct Session {
     next_round: (Now, bool),
     /// Whether the device is catching up, rather than being kept in step.
     pub behind: bool,
-    /// What keeping it in step has taken since this was last read.
+    /// What keeping it in step has taken since this was last read, and what catching up has.
     pub live_bytes: usize,
+    pub late_bytes: usize,
 }
 
 impl Session {
@@ -90,6 +97,7 @@ impl Session {
             next_round: (Now::ZERO, false),
             behind: true,
             live_bytes: 0,
+            late_bytes: 0,
         }
     }
 
@@ -160,7 +168,8 @@ impl Session {
         let (store, mirror) = (origin.node.store(), origin.mirrors.get(self.space));
         let mut memory_bytes = spaces.memory_bytes;
         let space = spaces.follow(store, self.space, now);
-        self.add_tracks(space, |history| history.changed);
+        let backlog = for_relay.then(|| origin.node.frontier(self.space).saturating_sub(RELAY_BACKLOG_BYTES));
+        self.add_tracks(space, |history| backlog.map_or(history.changed, |offset| history.nearest_whole(offset)));
         let cursors =
             cursors.iter().filter_map(|(ty, cursor)| Some((space.place(ty)?, origin.locate(self.space, cursor))));
         // A relay checks devices' roles itself, so it needs the whole membership tree.
@@ -171,6 +180,7 @@ impl Session {
                 history.extend_back(store, cursor, track.selected, room).map_err(|_| End::Unavailable)?;
                 memory_bytes = (memory_bytes + history.memory_bytes()).saturating_sub(before);
                 track.cursor = cursor.min(history.changed);
+                (track.began, track.shared) = (track.cursor, true);
             }
             if let Some(mirror) = mirror.filter(|_| cursor.is_none_or(|cursor| !history.reaches(cursor, Detail::Heads)))
             {
@@ -192,18 +202,26 @@ impl Session {
         let new = space.types.iter().skip(self.tracks.len());
         self.tracks.extend(new.map(|history| Track {
             cursor: cursor(history),
+            began: cursor(history),
             selected: self.selection.contains(&history.ty),
             stated: false,
+            shared: false,
             trailing: None,
         }));
     }
 
-    /// Whether the device is in step and has all up to `offset`, so that a relay could take over.
-    pub fn is_past(&self, space: &Space, offset: Offset) -> bool {
-        let mut tracks = self.tracks.iter().zip(&space.types);
-        !self.behind
+    /// For a relay, where its copy of each type's history begins.
+    pub fn beginnings(&self) -> Vec<Offset> {
+        self.tracks.iter().map(|track| track.began).collect()
+    }
+
+    /// Whether a relay with these `beginnings` could take over. The device need not be in step, since on an overloaded
+    /// node none is.
+    pub fn is_past(&self, beginnings: &[Offset]) -> bool {
+        self.is_started()
             && !self.is_trailing()
-            && tracks.all(|(track, history)| track.cursor >= offset.min(history.changed))
+            && self.tracks.len() >= beginnings.len()
+            && self.tracks.iter().zip(beginnings).all(|(track, began)| track.shared && track.cursor >= *began)
     }
 
     /// Lets out what has gathered in the selected types, and the next part of a paced round.
@@ -344,7 +362,7 @@ impl Session {
         };
         let piece = history.piece(turn.origin.node.store(), track.cursor, detail, max_bytes, self.behind);
         let (bytes, behind) = (piece.batch.len(), piece.behind);
-        self.live_bytes += if self.behind { 0 } else { bytes };
+        *(if self.behind { &mut self.late_bytes } else { &mut self.live_bytes }) += bytes;
         (self.message(turn, place, piece), bytes, behind)
     }
 
@@ -354,6 +372,7 @@ impl Session {
         let at_end = piece.behind == 0;
         if at_end || piece.end > track.cursor {
             (track.cursor, track.stated) = (if at_end { history.changed } else { piece.end }, at_end);
+            track.shared = true;
         }
         let (state, offset) = at_end.then(|| turn.origin.state(self.space, &history.ty)).unzip();
         let cursor = turn.origin.cut(self.space, offset.unwrap_or(piece.end));

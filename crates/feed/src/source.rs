@@ -1,7 +1,7 @@
 //! What the feed needs from the rest of the node.
 
 use bytes::Bytes;
-use instep_model::{ClusterMap, DeviceId, Role, SpaceId};
+use instep_model::{ClusterMap, DeviceId, NodeIndex, Role, SpaceId};
 use instep_store::{Offset, Store};
 use instep_wire::{Cut, End, PayloadKey, PayloadPart};
 
@@ -20,6 +20,9 @@ pub enum Standing {
 pub trait Source {
     /// The store, whose index holds exactly the visible changes. Damage that the feed runs into shows there.
     fn store(&self) -> &Store;
+
+    /// This node.
+    fn me(&self) -> NodeIndex;
 
     /// The current cluster map.
     fn map(&self) -> &ClusterMap;

@@ -97,6 +97,10 @@ impl Source for Served<'_> {
         &self.shared.log.store
     }
 
+    fn me(&self) -> instep_model::NodeIndex {
+        self.shared.me()
+    }
+
     fn map(&self) -> &ClusterMap {
         &self.shared.ledger.layout.map
     }

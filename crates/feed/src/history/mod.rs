@@ -179,6 +179,12 @@ impl History {
         cursor >= if detail == Detail::Heads { self.from } else { self.content_from }
     }
 
+    /// The cursor of a reader that has all up to `offset`, or else the earliest after which every change has an entry.
+    pub fn nearest_whole(&self, offset: Offset) -> Offset {
+        let last = self.after(offset).checked_sub(1).map_or(0, |at| self.entries[at].end);
+        last.max(self.content_from).min(self.changed)
+    }
+
     /// Adds a change that is about to go into the index.
     pub fn record(&mut self, store: &Store, logged: &Logged) -> Result<()> {
         if logged.end <= self.changed {

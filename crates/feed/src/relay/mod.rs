@@ -1,7 +1,7 @@
 //! Serving a space from more nodes than own it.
 //!
-//! An owner that sends too much for one space invites other nodes to relay it, and hands them devices that are in
-//! step. A relay subscribes to that owner much as a device does, through the nodes' own link, keeps a copy of the
+//! An owner that sends too much for one space invites other nodes to relay it, and hands them some of its
+//! devices. A relay subscribes to that owner much as a device does, through the nodes' own link, keeps a copy of the
 //! owner's recent history in memory, and makes frames from it with the owner's cursors. It stores nothing and never
 //! votes. Barriers, pulls and payloads go on to the owner, pages are cached, and comparisons are sent to the owner.
 
@@ -11,9 +11,9 @@ mod mirror;
 use std::collections::BTreeMap;
 
 pub(crate) use balance::Balance;
-use balance::{Load, Move};
+use balance::{Load, Meter, Move};
 use bytes::Bytes;
-use instep_model::{Members, NodeIndex, OWNERS, Selection, SpaceId};
+use instep_model::{Members, NodeIndex, Selection, SpaceId};
 use instep_wire::{ConnId, End, Malformed, Now, PayloadMessage, ToDevice, ToNode};
 use mirror::Mirror;
 pub(crate) use mirror::{Forwarded, Mirrors};
@@ -27,6 +27,8 @@ use crate::{
 
 /// How often a relay's own stream beats.
 const RELAY_BEAT_MS: u32 = 500;
+/// No node's link is taken to be slower than this.
+const LEAST_BRAKE_BYTES_PER_S: u64 = 12_500_000;
 
 /// What two nodes' feeds say to each other.
 #[derive(Debug, Serialize, Deserialize)]
@@ -86,7 +88,7 @@ impl Feed {
             Note::Invite(space) => self.invited(source, node, space),
             Note::Decline(space) => self.balances.entry(space).or_default().rest(node, now),
             Note::Load(space, load) if self.relay_channel(node, space).is_some() => {
-                self.balances.entry(space).or_default().reported(node, load, source.frontier(space), now);
+                self.balances.entry(space).or_default().reported(node, load, now);
             }
             Note::Load(..) => {}
             Note::Up(message) => {
@@ -211,27 +213,31 @@ impl Feed {
         let now = self.now;
         self.drop_mirrors(source, |mirror| mirror.is_stale(now));
         let known = self.balances.keys().chain(self.mirrors.spaces.keys());
-        let mut loads: BTreeMap<SpaceId, Load> = known.map(|space| (*space, Load::default())).collect();
+        let mut meters: BTreeMap<SpaceId, Meter> = known.map(|space| (*space, Meter::default())).collect();
         let devices = self.connections.values_mut().filter(|connection| connection.device.is_some());
         for session in devices.flat_map(|connection| connection.sessions.values_mut()) {
-            let load = loads.entry(session.space).or_default();
-            load.devices += 1;
-            load.bytes_per_s += (std::mem::take(&mut session.live_bytes) as f64 / elapsed.as_secs_f64()) as u64;
+            let [live, late] = [&mut session.live_bytes, &mut session.late_bytes].map(std::mem::take);
+            meters.entry(session.space).or_default().add(session.behind, live, late);
         }
+        let loads: BTreeMap<_, _> = meters.into_iter().map(|(space, meter)| (space, meter.load(elapsed))).collect();
         self.live_bytes_per_s = loads.values().map(|load| load.bytes_per_s).sum();
         let limit = self.shared.config.serve_bytes_per_s;
+        let mut shedding = false;
         for (space, load) in loads {
             if let Some(mirror) = self.mirrors.get(space) {
                 let report = mirror.is_ready().then_some((mirror.owner, Note::Load(space, load)));
                 self.mirrors.outbox.extend(report);
                 self.shared.spaces.follow_copy(space, now);
             } else if load.bytes_per_s > limit || self.balances.contains_key(&space) {
-                let ranking = source.map().ranking(&space);
-                for step in self.balances.entry(space).or_default().plan(load, limit, &ranking[OWNERS..], now) {
+                let candidates = balance::candidates(&source.map().ranking(&space), source.me());
+                for step in self.balances.entry(space).or_default().plan(load, limit, &candidates, now) {
                     self.make_move(source, space, step);
                 }
+                shedding |= load.bytes_per_s > limit && self.balances.get(&space).is_some_and(Balance::has_help);
             }
         }
+        // On a full link a relay's stream gets no more than each of thousands of devices, and so could never take them.
+        self.brake.bytes_per_s = shedding.then(|| limit.saturating_mul(2).max(LEAST_BRAKE_BYTES_PER_S));
         self.balances.retain(|_, balance| !balance.is_idle());
     }
 
@@ -242,8 +248,9 @@ impl Feed {
                 Vec::from_iter(self.relay_channel(node, space).map(|channel| (conn_of(node), channel))),
                 End::Unavailable,
             ),
-            Move::Hand(node, count, from) => {
-                let Some(histories) = self.shared.spaces.get(space) else { return };
+            Move::Hand(node, count) => {
+                let Some(channel) = self.relay_channel(node, space) else { return };
+                let beginnings = self.connections[&conn_of(node)].sessions[&channel].beginnings();
                 let idle = self
                     .connections
                     .iter()
@@ -251,7 +258,7 @@ impl Feed {
                 let sessions =
                     idle.flat_map(|(conn, connection)| connection.sessions.iter().map(|session| (*conn, session)));
                 let movable =
-                    sessions.filter(|(_, (_, session))| session.space == space && session.is_past(histories, from));
+                    sessions.filter(|(_, (_, session))| session.space == space && session.is_past(&beginnings));
                 (movable.map(|(conn, (channel, _))| (conn, *channel)).take(count).collect(), End::Redirect(vec![node]))
             }
         };
