@@ -22,7 +22,7 @@ use crate::{
 /// A selected type that is at most this many changes behind keeps its content with its heads.
 const FEW_CHANGES: usize = 128;
 /// A relay's copy starts this far back in the log, so that it can take devices that have already fallen behind.
-const RELAY_BACKLOG_BYTES: Offset = 32 << 20;
+const RELAY_BACKLOG_BYTES: Offset = 12 << 20;
 
 /// How often a device that is catching up gets what has gathered in its selected types. A small frame costs the node
 /// nearly as much as a full one.

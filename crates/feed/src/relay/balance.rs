@@ -90,6 +90,13 @@ impl Balance {
         self.helpers.insert(node, (Helper::Relaying(load), now));
     }
 
+    /// An invited node is counted on for as long as it is reading its backlog.
+    pub fn reading(&mut self, node: NodeIndex, now: Now) {
+        if let Some((Helper::Invited, at)) = self.helpers.get_mut(&node) {
+            *at = now;
+        }
+    }
+
     pub fn rest(&mut self, node: NodeIndex, now: Now) {
         self.helpers.entry(node).and_modify(|helper| *helper = (Helper::Resting, now));
     }

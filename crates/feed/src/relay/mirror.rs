@@ -139,6 +139,13 @@ impl Mirror {
         Ok(())
     }
 
+    /// The first beat comes behind the backlog, so until then any frame shows that the owner is there.
+    pub fn heard(&mut self, now: Now) {
+        if !self.is_ready() {
+            self.beat_at = now;
+        }
+    }
+
     pub fn beat(&mut self, token: u64, now: Now) {
         (self.passed, self.beat_at) = (self.passed.max(Some(token)), now);
     }

@@ -95,7 +95,10 @@ impl Feed {
                 self.connections.entry(conn).or_insert_with(|| Connection::new(None, now));
                 self.handle(source, conn, message, now);
             }
-            Note::Read(bytes) => self.sent(conn, bytes),
+            Note::Read(bytes) => {
+                self.balances.values_mut().for_each(|balance| balance.reading(node, now));
+                self.sent(conn, bytes);
+            }
             Note::Down(frame) if frame.is_empty() => {}
             Note::Down(frame) => {
                 self.mirrors.outbox.push_back((node, Note::Read(frame.len())));
@@ -172,6 +175,7 @@ impl Feed {
         let Some((&space, mirror)) = mirrors.find(|(_, mirror)| mirror.channel == channel) else { return Ok(()) };
         match message {
             ToDevice::Feed { ty, batch, cursor, state, .. } => {
+                mirror.heard(self.now);
                 mirror.feed(self.shared.spaces.follow_copy(space, self.now), ty, &batch, cursor, state)?;
                 self.flush_by(Now::ZERO);
             }
