@@ -46,6 +46,21 @@ newest state that a device has seen. The way out was to count: a block of 128 se
 The stall was the scan that rebuilds the history, on a node that nobody had subscribed to since its restart. A large space's
 history now starts with its first change.
 
+## Frames cost more than bytes
+
+With shared runs, the first run on an idle machine still gave only about 0.46 GB/s from each node, where the crowd wants
+1.25: real tablets took 12.1 s at the median, and light ones 26.6 s. Two faults hid in that.
+
+- The gap between real and light devices was a bug that flattered the result. Each verdict left a spare place in the
+  scheduler's queue, so devices that write, which are the real ones, got many times their share.
+- The benchmark above has no sockets, and so missed what a frame costs to allocate, to wake a writer for, and to
+  acknowledge. Three frames in four were 40 ms flushes of selected types to devices that were still catching up. Those now
+  go every 500 ms, full frames are twice as large, and the binaries use mimalloc, since the system's allocator took about 15%
+  of the core thread. On a loaded machine, at a tenth of the objects, the light devices' median fell from 43.7 s to 14.8 s in one
+  run and 19.9 s in another. [main-job.md](main-job.md) has the runs on an idle one.
+
+Not tried: sending a shared run without copying it into each frame. That copy is about an eighth of the core thread.
+
 ## Heads that run ahead
 
 Digests must not wait for content, so at first a device that had been behind for 10 s got heads alone and pulled the rest.
