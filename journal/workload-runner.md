@@ -75,3 +75,7 @@ left a connection one more turn in the queue, and only real devices write.
   switching between them.
 - Light devices first fetched one tree's worth of pages for each head that came without content. In an overload that
   grew without bound, unlike a real device's pending set.
+- Links first had no delay while devices were brought into step. A device sizes its fetch window by the quickest answer on
+  the connection, so those that never reconnected kept the smallest window. Four tablets widening by 400,000 trees took
+  33.7 to 38.9 s; with the delay there from the start they took 11.8 to 11.9 s. The widening times in `baseline.md` are
+  from before this. The weakness is the product's too, wherever a path slows without breaking the connection.

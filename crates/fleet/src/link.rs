@@ -114,12 +114,13 @@ impl Lane {
 }
 
 impl Link {
-    /// A link that passes everything at once until [`Link::start_shaping`].
+    /// A link with no limit on its rate until [`Link::start_shaping`]. It has its delay from the start, since a device
+    /// sizes its windows by the quickest answer that a connection has given.
     pub fn new(shape: Shape) -> Self {
         Self { shape, shaping: AtomicBool::new(false), down: Lane::new(), up: Lane::new() }
     }
 
-    /// Applies the rate and the delay from now on, to open connections too.
+    /// Applies the rate from now on, to open connections too.
     pub fn start_shaping(&self) {
         self.shaping.store(true, Relaxed);
     }
@@ -166,7 +167,7 @@ impl Link {
     }
 
     fn present_shape(&self) -> Shape {
-        if self.shaping.load(Relaxed) { self.shape } else { Shape::default() }
+        if self.shaping.load(Relaxed) { self.shape } else { Shape { bytes_per_s: None, ..self.shape } }
     }
 
     async fn pipe(
