@@ -117,13 +117,18 @@ pub(crate) fn part_bytes(key: &PayloadKey, part: PayloadPart) -> u64 {
 }
 
 /// How many chunks at the start of a `.part` file are sound, or `None` if its list of hashes is not. Slow.
+///
+/// What is sound is written again. An earlier process may have died between a failed fsync and removing the file, and
+/// the system then reads back bytes that no later fsync would take to the disk.
 pub(crate) fn count_sound_chunks(file: &dyn File, key: &PayloadKey) -> io::Result<Option<u32>> {
     let mut sound = None;
     let mut buffer = Vec::new();
-    let checked = read_hashes(file, key).and_then(|_| {
+    let checked = read_hashes(file, key).and_then(|hashes| {
+        file.write_at(key.len, &hashes)?;
         (0..chunk_count(key.len) as u32).try_for_each(|chunk| {
             sound = Some(chunk);
-            read_chunk(file, key, chunk, &mut buffer)
+            read_chunk(file, key, chunk, &mut buffer)?;
+            file.write_at(chunk_span(key, chunk).0, &buffer)
         })
     });
     match checked {

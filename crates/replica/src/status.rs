@@ -84,10 +84,15 @@ impl Space {
     /// When the last beat stops being recent, if it matched and nothing is pending or queued.
     fn in_step_until(&self, core: &Core) -> Option<Now> {
         let session = self.session.as_ref().filter(|session| core.links.open.contains_key(&session.conn))?;
+        // A new type has trees from its first item on, and is followed only once its first frame is applied.
+        let is_followed = |ty, trees| trees == 0 || session.types.contains_key(ty);
         let is_whole = session.covers(0)
             && !core.store.needs_scrub()
             && self.outbox.changes.is_empty()
-            && session.types.keys().all(|ty| self.pending(core, ty) == 0);
+            && core
+                .store
+                .types(self.id)
+                .all(|(ty, summary)| is_followed(ty, summary.trees) && self.pending(core, ty) == 0);
         session.beat.filter(|_| is_whole).map(|(_, at)| at + 3 * core.config.beat + BEAT_GRACE)
     }
 
