@@ -51,6 +51,9 @@ pub(crate) struct Ledger {
     pub witnessed: BTreeMap<NodeIndex, Position>,
     /// The peers not yet read since data was lost. A space shared with any of them is recovering.
     pub owed: BTreeSet<NodeIndex>,
+    /// Whether data was lost and has not all been read back. After a seal it cannot be, for spaces that the node is
+    /// leaving, so it then stays set until the change of map is over.
+    pub lossy: bool,
     /// Own boots that this disk lacks all or part of, and that `owed` has already been raised for. Newest last.
     pub lost_boots: Vec<BootId>,
     /// The unreadable parts of the log that streams have passed, by where they start.
@@ -88,6 +91,7 @@ impl Ledger {
             cursors: BTreeMap::new(),
             witnessed: BTreeMap::new(),
             owed: BTreeSet::new(),
+            lossy: false,
             lost_boots: Vec::new(),
             holes: BTreeMap::new(),
             dropped: BTreeMap::new(),
@@ -100,6 +104,11 @@ impl Ledger {
     /// The other nodes of the layout.
     pub fn peers(&self) -> impl Iterator<Item = NodeIndex> {
         self.layout.nodes().map(|node| node.index).filter(|index| *index != self.index)
+    }
+
+    /// Notes that a loss is made up for, if it is.
+    pub fn review_loss(&mut self) {
+        self.lossy &= !self.owed.is_empty() || self.layout.is_sealed();
     }
 
     pub fn has_open_holes(&self) -> bool {

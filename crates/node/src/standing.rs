@@ -17,6 +17,11 @@ pub(crate) struct Standing {
     pub awaited: Vec<NodeIndex>,
     /// After a seal: the lanes that it has read to the end, from peers that awaited no old owner.
     pub sealed_reads: Vec<(NodeIndex, Lane)>,
+    /// Whether the node has lost data. After a seal it no longer follows the spaces that it is leaving, so it cannot get
+    /// those back, and its log proves nothing about them.
+    pub lossy: bool,
+    /// The old nodes among the `sealed_reads` that were lossy.
+    pub lossy_reads: Vec<NodeIndex>,
 }
 
 impl Standing {
@@ -29,6 +34,7 @@ impl Standing {
         // A change saved under the old map is in the logs of two old owners, so any two sealed logs include it.
         let has_log_of = |old: &&NodeIndex| match **old == node {
             true => !awaits_any(&place.old),
+            false if self.lossy_reads.contains(old) && !place.is_owner(**old) => false,
             false => place.lane(node, **old).is_some_and(|lane| self.sealed_reads.contains(&(**old, lane))),
         };
         !place.has_moved() || place.old.iter().filter(has_log_of).count() >= QUORUM

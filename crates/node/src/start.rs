@@ -32,6 +32,7 @@ pub(crate) fn open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) ->
         ledger.start_over();
     }
     if lost {
+        ledger.lossy = true;
         ledger.owed = ledger.peers().collect();
         // A backup taken file by file may lack payloads that its ledger counts on.
         ledger.payloads_held = 0;
@@ -69,6 +70,7 @@ pub(crate) fn catch_up_index(shared: &mut Shared, anew: bool) -> Result<bool, Er
     if holes {
         tracing::warn!("part of the log is unreadable; reading the peers' logs again from their starts");
         shared.ledger.start_over();
+        shared.ledger.lossy = true;
         shared.ledger.boots.renew(shared.log.end());
     }
     Ok(holes)

@@ -98,7 +98,12 @@ impl Node {
         let old = ledger.layout.origin().nodes.iter().map(|node| node.index);
         let read_enough = match old.filter(|node| !has_read(*node)).collect::<Vec<_>>()[..] {
             [] => true,
-            [absent] => self.is_absent(absent, LINKS_UP),
+            // Beside a node that has lost data, the absent one may have the only copy of a change.
+            [absent] => {
+                self.is_absent(absent, LINKS_UP)
+                    && standing.lossy_reads.is_empty()
+                    && !(standing.lossy && is_old(&ledger.index))
+            }
             _ => false,
         };
         read_enough && self.payloads.has_all_that_can_be_had()
@@ -179,6 +184,7 @@ impl Node {
         (ledger.confirmed, ledger.settled) = (true, false);
         let peers: BTreeSet<_> = ledger.peers().collect();
         ledger.owed.retain(|peer| peers.contains(peer));
+        ledger.review_loss();
         ledger.cursors.retain(|(peer, _), _| peers.contains(peer));
         ledger.witnessed.retain(|peer, _| peers.contains(peer));
         ledger.dropped.extend(dropped.iter().map(|space| (*space, log_end)));

@@ -98,11 +98,13 @@ impl Peers {
         self.read.clear();
         self.absorbed.reads.clear();
         self.standing.sealed_reads.clear();
+        self.standing.lossy_reads.clear();
         self.update_standing(shared);
     }
 
     fn update_standing(&mut self, shared: &Shared) {
         self.standing.awaited = self.starting.union(&shared.ledger.owed).copied().collect();
+        self.standing.lossy = shared.ledger.lossy;
     }
 
     fn has_read(&self, peer: NodeIndex) -> bool {
@@ -117,6 +119,8 @@ impl Peers {
             tracing::warn!(awaited = ?unread, "changes may be missing here; recovering them from the peers");
         }
         shared.ledger.owed.extend(unread);
+        shared.ledger.lossy = true;
+        shared.ledger.review_loss();
         shared.save_ledger();
         self.update_standing(shared);
     }
@@ -258,6 +262,7 @@ impl Peers {
             && !self.standing.sealed_reads.contains(&lane)
         {
             self.standing.sealed_reads.push(lane);
+            self.standing.lossy_reads.extend((pong.standing.lossy && is_old(&peer)).then_some(peer));
         }
         if lane.1 == Lane::Copy {
             shared.ledger.copied.insert(peer, pong.covers);
@@ -268,6 +273,7 @@ impl Peers {
             self.read_since_start.insert(peer);
             self.starting.remove(&peer);
             shared.ledger.owed.remove(&peer);
+            shared.ledger.review_loss();
             self.update_standing(shared);
         }
     }

@@ -61,3 +61,28 @@ fn any_one_node_may_crash_at_any_write_of_a_change_of_map() {
         world.settle();
     }
 }
+
+#[test]
+fn a_leaving_node_that_is_restored_after_the_seal_does_not_vouch_for_what_it_has_lost() {
+    let (mut world, space, [a, b, c]) = cluster(Options::small(3));
+    let (writer, reader) = (world.join(space, &["order"]), world.join(space, &["order"]));
+    world.settle();
+    let backup = world.disk(a).snapshot();
+    let d = world.change_map(true, Some(a)).unwrap();
+    world.set_paused(d, true);
+    world.run_for(secs(2));
+    world.isolate(c);
+    world.isolate(reader);
+    let only_on_a_and_b = world.create(writer, "order");
+    world.wait_saved(only_on_a_and_b.change);
+    world.set_paused(d, false);
+    world.wait_until("the seal", secs(10), |world| world.node(a).status().transition.is_some_and(|step| step.sealed));
+    world.restore(a, &backup, true);
+    world.crash_for(a, Crash::Kill, ms(1));
+
+    world.heal();
+    world.separate(c, &[b]);
+    world.reach_only(reader, c);
+    assert_eq!(world.try_sync(reader, secs(20)), None, "c has read no log that holds the change");
+    world.settle();
+}
