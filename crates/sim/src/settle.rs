@@ -35,7 +35,8 @@ impl World {
             if self.machines[tablet.host.0].corrupted {
                 self.wait_until("a damaged tablet can be read in full", CONVERGENCE, |world| {
                     let failures = world.failed_reads.get();
-                    world.check_device(tablet);
+                    // Twice, since the first reading may find in a cache what it then pushes out.
+                    (0..2).for_each(|_| world.check_device(tablet));
                     world.failed_reads.get() == failures && world.is_at_rest()
                 });
             }

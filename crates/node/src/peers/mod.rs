@@ -183,10 +183,22 @@ impl Peers {
     /// How far the records of a space are saved: durable here, and acknowledged by a co-owner on its current link.
     pub fn frontier(&self, me: NodeIndex, synced: Offset, place: &Placement) -> Offset {
         match place.is_owner(me) {
+            true if place.has_moved() && !self.is_old_quorum_sealed(me, place) => 0,
             true => self.sinks(me, place).map(|shipper| shipper.acked.min(synced)).max().unwrap_or(0),
             false if place.is_gained_by(me) => synced,
             false => 0,
         }
+    }
+
+    /// Whether two old owners are known to have sealed. Until then the others could still pass a barrier under the old
+    /// map, which would miss a change saved under the new one.
+    fn is_old_quorum_sealed(&self, me: NodeIndex, place: &Placement) -> bool {
+        let has_sealed = |old: &&NodeIndex| {
+            **old == me
+                || self.shippers.contains_key(&(**old, Lane::Kept))
+                || self.standing.sealed_reads.iter().any(|(peer, _)| peer == *old)
+        };
+        place.old.iter().filter(has_sealed).count() >= crate::standing::QUORUM
     }
 
     /// Where each owner would go on from, for a device that has the space as far as `offset` in this log.

@@ -86,3 +86,30 @@ fn a_leaving_node_that_is_restored_after_the_seal_does_not_vouch_for_what_it_has
     assert_eq!(world.try_sync(reader, secs(20)), None, "c has read no log that holds the change");
     world.settle();
 }
+
+#[test]
+fn nothing_is_saved_under_a_new_map_while_two_old_owners_could_still_serve_the_old_one() {
+    for cut_after_ms in (0..400).step_by(4) {
+        let (mut world, space, [a, b, c]) = crate::spread_cluster(4);
+        let (writer, reader) = (world.join(space, &["order"]), world.join(space, &["order"]));
+        world.reach_only(writer, b);
+        world.reach_only(reader, a);
+        world.sync(writer);
+        world.sync(reader);
+        let d = world.change_map(true, Some(a)).unwrap();
+        // The new node is the last to finish copying, and for some moment only `b` gets to hear of that.
+        world.set_link(d, instep_sim::Link::LAN);
+        world.set_paused(d, true);
+        world.run_for(secs(3));
+        world.set_link(b, instep_sim::Link::LAN);
+        world.set_paused(d, false);
+        for _ in 0..cut_after_ms / 4 {
+            world.create(writer, "order");
+            world.run_for(ms(4));
+        }
+        [b, d].into_iter().for_each(|node| world.separate(node, &[a, c]));
+        world.run_for(ms(300));
+        // The world checks that a sync which ends has all that was saved.
+        world.try_sync(reader, ms(500));
+    }
+}
