@@ -308,7 +308,13 @@ impl Log {
 
     /// The offset before which every record is durable and in the index.
     pub fn all_visible_to(&self) -> Offset {
-        self.unsaved.keys().map(|space| self.visible_to(*space)).fold(self.synced(), Offset::min)
+        self.visible_to_among(|_| true)
+    }
+
+    /// [`Log::all_visible_to`], for the chosen spaces.
+    pub fn visible_to_among(&self, chosen: impl Fn(SpaceId) -> bool) -> Offset {
+        let spaces = self.unsaved.keys().copied().filter(|space| chosen(*space));
+        spaces.map(|space| self.visible_to(space)).fold(self.synced(), Offset::min)
     }
 
     pub fn unsaved_count(&self) -> u64 {

@@ -181,8 +181,14 @@ impl Scrub {
             shared.busy = true;
         } else if self.hurried_passes == 0
             && repairs.has_done_what_it_can()
-            && *self.mended_at.get_or_insert(shared.log.end()) <= shared.log.all_visible_to()
+            && let mended_at = *self.mended_at.get_or_insert(shared.log.end())
+            && mended_at <= shared.log.visible_to_among(|space| !is_leaving(shared, space))
         {
+            // What a node logged of a space just before leaving it never becomes visible there, and so is never checked.
+            if mended_at > shared.log.all_visible_to() {
+                shared.ledger.lossy = true;
+                peers.update_standing(shared);
+            }
             shared.ledger.holes.values_mut().for_each(|hole| *hole = Hole::Mended);
             peers.shippers.values_mut().for_each(|shipper| shipper.forget_pings());
         }
@@ -243,4 +249,9 @@ impl Scrub {
             shared.outputs.push_back(Output::Job(job));
         }
     }
+}
+
+/// Whether the seal has taken a space away from this node.
+fn is_leaving(shared: &Shared, space: instep_model::SpaceId) -> bool {
+    shared.ledger.layout.is_sealed() && !shared.peek_place(space).is_owner(shared.me())
 }

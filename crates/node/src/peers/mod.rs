@@ -102,7 +102,7 @@ impl Peers {
         self.update_standing(shared);
     }
 
-    fn update_standing(&mut self, shared: &Shared) {
+    pub fn update_standing(&mut self, shared: &Shared) {
         self.standing.awaited = self.starting.union(&shared.ledger.owed).copied().collect();
         self.standing.lossy = shared.ledger.lossy;
     }
