@@ -30,6 +30,8 @@ pub(crate) struct Shared {
     pub totals: Totals,
     /// The size of all waiting requests.
     pub request_bytes: usize,
+    /// Whether the brake held frames back before the last measurement.
+    pub braking: bool,
 }
 
 #[derive(Debug)]
@@ -212,7 +214,8 @@ impl Connection {
     ) -> Result<Option<ToDevice>, Failure> {
         let session = self.sessions.get_mut(&channel).ok_or(End::Unavailable)?;
         let space = shared.spaces.get(session.space).ok_or(End::Unavailable)?;
-        let turn = &mut Turn { origin, space, device: self.device, config: &shared.config, now };
+        let turn =
+            &mut Turn { origin, space, device: self.device, config: &shared.config, braking: shared.braking, now };
         if let Some(frame) = session.members_frame(turn)? {
             return Ok(Some(frame));
         }

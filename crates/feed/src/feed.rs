@@ -320,6 +320,7 @@ impl Feed {
             }
             let lowest = match self.all_links_bytes / self.shared.config.all_links_bytes.div_ceil(2).max(1) {
                 _ if self.brake.holds(now) => {
+                    self.brake.has_held = true;
                     self.flush_by(now);
                     Class::Urgent
                 }

@@ -66,6 +66,8 @@ impl Scheduler {
 #[derive(Debug, Default)]
 pub(crate) struct Brake {
     pub bytes_per_s: Option<u64>,
+    /// Whether it has held a frame back since this was last read.
+    pub has_held: bool,
     /// When all that was sent would have left at that rate.
     free_at: Now,
 }

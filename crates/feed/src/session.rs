@@ -21,7 +21,7 @@ use crate::{
 
 /// A selected type that is at most this many changes behind keeps its content with its heads.
 const FEW_CHANGES: usize = 128;
-/// A relay's copy starts this far back in the log, so that it can take devices that have already fallen behind.
+/// A relay's copy starts at least this far back in the log, so that it can take devices that have fallen behind.
 const RELAY_BACKLOG_BYTES: Offset = 12 << 20;
 
 /// How often a device that is catching up gets what has gathered in its selected types. A small frame costs the node
@@ -169,7 +169,11 @@ impl Session {
         let mut memory_bytes = spaces.memory_bytes;
         let space = spaces.follow(store, self.space, now);
         let backlog = for_relay.then(|| origin.node.frontier(self.space).saturating_sub(RELAY_BACKLOG_BYTES));
-        self.add_tracks(space, |history| backlog.map_or(history.changed, |offset| history.nearest_whole(offset)));
+        let laggard = |history: &History| space.laggards.get(space.place(&history.ty)?).copied();
+        self.add_tracks(space, |history| match backlog {
+            Some(offset) => history.nearest_whole(offset.min(laggard(history).unwrap_or(offset))),
+            None => history.changed,
+        });
         let cursors =
             cursors.iter().filter_map(|(ty, cursor)| Some((space.place(ty)?, origin.locate(self.space, cursor))));
         // A relay checks devices' roles itself, so it needs the whole membership tree.
@@ -208,6 +212,11 @@ impl Session {
             shared: false,
             trailing: None,
         }));
+    }
+
+    /// How far it has got in the type at `place`.
+    pub fn cursor(&self, place: usize) -> Option<Offset> {
+        self.tracks.get(place).map(|track| track.cursor)
     }
 
     /// For a relay, where its copy of each type's history begins.
@@ -352,7 +361,8 @@ impl Session {
         }
         let overdue = self.round.as_ref().is_some_and(|round| turn.now >= round.began + turn.config.content_patience);
         let may_trail = track.selected && place != MEMBERS && turn.device.is_some();
-        if overdue && may_trail && history.entries_after(track.cursor) > FEW_CHANGES {
+        // A device whose content trails cannot be handed to a relay, which is the only way out for a braking owner.
+        if overdue && may_trail && !turn.braking && history.entries_after(track.cursor) > FEW_CHANGES {
             track.trailing.get_or_insert(track.cursor);
         }
         let detail = match turn.device {
@@ -388,5 +398,6 @@ pub(crate) struct Turn<'a, 'o> {
     /// `None` for a relay.
     pub device: Option<DeviceId>,
     pub config: &'a Config,
+    pub braking: bool,
     pub now: Now,
 }

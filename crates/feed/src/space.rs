@@ -25,11 +25,13 @@ pub(crate) struct Space {
     /// Grows with each change shown.
     pub version: u64,
     pub followed_at: Now,
+    /// For each type, a cursor that most devices had passed when a relay was last invited.
+    pub laggards: Vec<Offset>,
 }
 
 impl Space {
     fn new(id: SpaceId, now: Now) -> Self {
-        Self { id, types: Vec::new(), places: BTreeMap::new(), version: 0, followed_at: now }
+        Self { id, types: Vec::new(), places: BTreeMap::new(), version: 0, followed_at: now, laggards: Vec::new() }
     }
 
     pub fn place(&self, ty: &TypeName) -> Option<usize> {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 /// A node that has not answered for this long is not counted on.
 const ANSWER: Duration = Duration::from_secs(3);
 /// A node that declined, or fell silent, is left alone for this long.
-const REST: Duration = Duration::from_secs(20);
+const REST: Duration = Duration::from_secs(5);
 /// The load must fit on fewer nodes for this long before a relay is let go.
 const COOLING: Duration = Duration::from_secs(10);
 

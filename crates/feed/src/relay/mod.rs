@@ -226,6 +226,7 @@ impl Feed {
         let loads: BTreeMap<_, _> = meters.into_iter().map(|(space, meter)| (space, meter.load(elapsed))).collect();
         self.live_bytes_per_s = loads.values().map(|load| load.bytes_per_s).sum();
         let limit = self.shared.config.serve_bytes_per_s;
+        self.shared.braking = std::mem::take(&mut self.brake.has_held);
         let mut shedding = false;
         for (space, load) in loads {
             if let Some(mirror) = self.mirrors.get(space) {
@@ -245,9 +246,28 @@ impl Feed {
         self.balances.retain(|_, balance| !balance.is_idle());
     }
 
+    /// Notes how far back a new relay's copy must start if it is to take seven devices in eight.
+    fn note_laggards(&mut self, space: SpaceId) {
+        let Some(histories) = self.shared.spaces.get(space) else { return };
+        let devices = self.connections.values().filter(|connection| connection.device.is_some());
+        let sessions: Vec<_> = devices
+            .flat_map(|connection| connection.sessions.values())
+            .filter(|session| session.space == space)
+            .collect();
+        let laggard = |place| {
+            let mut cursors: Vec<_> = sessions.iter().filter_map(|session| session.cursor(place)).collect();
+            cursors.sort_unstable();
+            cursors.get(cursors.len() / 8).copied().unwrap_or(u64::MAX)
+        };
+        histories.laggards = (0..histories.types.len()).map(laggard).collect();
+    }
+
     fn make_move(&mut self, source: &impl Source, space: SpaceId, step: Move) {
         let (ended, why) = match step {
-            Move::Invite(node) => return self.mirrors.outbox.push_back((node, Note::Invite(space))),
+            Move::Invite(node) => {
+                self.note_laggards(space);
+                return self.mirrors.outbox.push_back((node, Note::Invite(space)));
+            }
             Move::Release(node) => (
                 Vec::from_iter(self.relay_channel(node, space).map(|channel| (conn_of(node), channel))),
                 End::Unavailable,
