@@ -38,6 +38,17 @@ Each of these was in code that passed its own tests. Rates are from the run that
 | comparisons waited behind a device's own bulk requests: 51 s to converge | 25,000 |
 | a relay dropped a payload request, and the fetch hung | 20,000 |
 | after a cluster restore, a tree waited for a payload that no longer existed | 20,000 |
+| a ledger saved with a stale length hid the loss of a log's end | 15,000 |
+| `in_step` was true while the first frame of a new type had left trees pending | 100,000 |
+| a payload whose fsync had failed was resumed from the page cache, and lost at a power cut | 100,000 |
+| a leaving node, restored after the seal, vouched for a space that it no longer followed | 100,000 |
+| a change was saved under a new map while two old owners still passed barriers under the old one | 100,000 |
+| a leaving node with a hole in its log held up the change of map for ever | 100,000 |
+
+The last five came from the first run of 100,000 seeds, after 20,000 had passed. Three are in the change of map, the one
+place where the starting design's joint quorum was replaced on paper alone. A fix that changes the size of a frame
+changes every seed's course, so a seed that then passes proves nothing: the two wrong answers there each got a scenario that
+fails without its fix.
 
 Scenarios found two more: a device compared for ever against one wrong digest, and a new cluster reported ready up to a
 second before that was durable.
