@@ -205,6 +205,9 @@ pub(crate) struct LedgerFile {
 struct Copies {
     /// The one to overwrite next comes first.
     files: [Arc<dyn File>; 2],
+    /// The other one as it was read at opening, until that is known to be durable. After a failed fsync it may be in the
+    /// system's cache alone, and then the one to overwrite is the only sound copy on the disk.
+    unproven: Option<Vec<u8>>,
     generation: u64,
 }
 
@@ -221,7 +224,8 @@ impl LedgerFile {
         }
         let newest = found.into_iter().flatten().max_by_key(|(generation, _)| *generation);
         let generation = generations[0].max(generations[1]);
-        let copies = Arc::new(Mutex::new(Copies { files, generation }));
+        let unproven = newest.as_ref().map(|(generation, ledger)| frame(*generation, ledger));
+        let copies = Arc::new(Mutex::new(Copies { files, unproven, generation }));
         Ok((Self { copies, generation }, newest.map(|(_, ledger)| ledger)))
     }
 
@@ -244,6 +248,11 @@ impl LedgerFile {
             let mut copies = copies.lock().unwrap_or_else(PoisonError::into_inner);
             if generation < copies.generation {
                 return Ok(());
+            }
+            if let Some(newest) = &copies.unproven {
+                copies.files[1].write_at(0, newest)?;
+                copies.files[1].sync()?;
+                copies.unproven = None;
             }
             if copies.files[0].len()? < bytes.len() as u64 {
                 bytes.resize((2 * bytes.len()).next_multiple_of(ROOM_BYTES), 0);
@@ -272,5 +281,26 @@ fn parse(bytes: &[u8]) -> io::Result<Option<(u64, Ledger)>> {
     match instep_wire::decode(body) {
         Ok((FORMAT, generation, ledger)) => Ok(Some((generation, ledger))),
         _ => Err(io::Error::new(io::ErrorKind::InvalidData, "it was written by another version of instep")),
+    }
+}
+
+#[test]
+fn failed_fsyncs_in_two_lives_and_a_power_cut_leave_a_sound_copy() {
+    use instep_model::{ClusterMap, NodeInfo, SecretKey};
+    let node =
+        |index| NodeInfo { index, id: DeviceId([index as u8; 32]), address: format!("n:{index}"), zone: String::new() };
+    let map = ClusterMap::new(&SecretKey::from_seed([9; 32]), (0..3).map(node).collect()).unwrap();
+    for seed in 0..200 {
+        let disk = instep_disk::SimDisk::new(seed);
+        let mut ledger = Ledger::new(DeviceId::default(), 0, Layout::steady(map.clone(), false));
+        for life in 0..3 {
+            let (mut file, _) = LedgerFile::open(&*disk.shared()).unwrap();
+            disk.fail_syncs(life.min(1));
+            ledger.synced = 1 << (8 * life);
+            assert_eq!(file.save(&ledger).is_ok(), life == 0);
+            disk.kill();
+        }
+        disk.power_loss();
+        assert!(LedgerFile::open(&*disk.shared()).unwrap().1.is_some(), "seed {seed}");
     }
 }

@@ -23,7 +23,7 @@ pub fn is_node_folder(disk: &dyn Disk) -> bool {
 
 /// The address of the node that has run in this folder, by its own maps. They list it for as long as it is leaving.
 pub fn stored_address(disk: &dyn Disk) -> Option<String> {
-    let ledger = ledger::LedgerFile::open(disk).ok()?.1?;
+    let ledger = is_node_folder(disk).then(|| LedgerFile::open(disk))?.ok()?.1?;
     ledger.layout.nodes().find(|node| node.id == ledger.id).map(|node| node.address.clone())
 }
 
