@@ -100,9 +100,10 @@ impl Mirror {
         cut
     }
 
+    /// A relay does not know the owner's earlier boots, and each change of map adds one, so it takes the offset on trust.
+    /// If that is wrong the digest differs, and the device goes to the owner to compare.
     pub fn locate(&self, cursor: &Cut) -> Option<Offset> {
-        let boot = self.cuts.back()?.1.position(self.owner)?.boot;
-        cursor.position(self.owner).filter(|position| position.boot == boot).map(|position| position.offset)
+        cursor.position(self.owner).map(|position| position.offset)
     }
 
     /// Takes in one of the owner's feed frames. Devices see its entries only once the type is at its end.
