@@ -130,7 +130,7 @@ impl Disk for RealDisk {
     fn lock(&self) -> io::Result<Lock> {
         let file = self.open_file(LOCK_FILE, true).map_err(|error| naming(&self.root, error))?;
         match file.try_lock() {
-            Ok(()) => Ok(Lock { _guard: Box::new(file) }),
+            Ok(()) => Ok(Lock { _guard: Box::new(Locked(file)) }),
             Err(fs::TryLockError::WouldBlock) => Err(io::Error::new(
                 ErrorKind::WouldBlock,
                 format!("{} is in use by another process", self.root.display()),
@@ -141,6 +141,16 @@ impl Disk for RealDisk {
 }
 
 const LOCK_FILE: &str = ".lock";
+
+/// Unlocks when dropped. Closing is not enough: a child that another thread is just starting shares the open file.
+#[derive(Debug)]
+struct Locked(fs::File);
+
+impl Drop for Locked {
+    fn drop(&mut self) {
+        let _ = self.0.unlock();
+    }
+}
 
 #[derive(Debug)]
 struct RealFile(fs::File);
@@ -165,4 +175,16 @@ impl File for RealFile {
     fn sync(&self) -> io::Result<()> {
         self.0.sync_data()
     }
+}
+
+#[test]
+fn a_lock_ends_although_a_copy_of_its_file_is_still_open() {
+    let folder = tempfile::tempdir().unwrap();
+    let file = fs::File::create(folder.path().join(LOCK_FILE)).unwrap();
+    file.lock().unwrap();
+    let _inherited = file.try_clone().unwrap();
+    let disk = RealDisk::open(folder.path()).unwrap();
+    assert!(disk.lock().is_err());
+    drop(Locked(file));
+    assert!(disk.lock().is_ok());
 }
