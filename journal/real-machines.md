@@ -1,0 +1,61 @@
+# What real machines showed
+
+[docs/scale.md](../docs/scale.md) has the machines and the figures. Saving, recovery and placement held in every run.
+Relays did not, and nothing on one machine had shown it: in the simulator, work takes no time and links are not shared.
+
+## Relays, in five rounds
+
+The load is 10,000 tablets on one space of a 30-node cluster, with 5,000 changes/s that start all at once. That is 30 Gbit/s,
+and a machine sends 9.
+
+| round | what was seen | cause | change |
+|---|---|---|---|
+| 1 | No relay took a device. Three owners were at 90% of their core thread, and the space saved about 1,900 changes/s. | Only devices in step counted as load or could be moved, and under overload none is. | Count and move those that are behind. Each owner invites its own third of the nodes first. |
+| 2 | Relays came and went. Owners sent up to 8.7 Gbit/s and lost their peers. Save p99 was 38 s. | On a full link a relay's stream is one TCP flow among 3,000. It got 2 to 8 Mbit/s, needed about 16, and went stale. | Relay streams and verdicts go first, in a wider window. An owner that sheds load brakes at twice its limit. |
+| 3 | The brake held and saves kept up, but almost nobody moved. | Selected content took the whole allowance, so the cursors of skipped types stood still, before the point where a relay's copy began. | A relay's copy starts some way back, at an entry of each type. |
+| 4 (5b63ce7) | Two owners shed their load within 10 s. The third kept 1,300 lagging tablets for 75 s. | Those were further back than the fixed 12 MB, or their content had begun to trail, which rules out a move. | The copy starts where seven devices in eight are. Content does not trail under the brake. A silent relay rests 5 s, not 20. |
+| 5 (1338c9a) | All 40,000 devices of Larkspur were in step 10 s after the start, and the owners recovered from the loss of one of them. | | |
+
+Rounds 2 to 4 used `hot-30.toml`. At 5b63ce7 it broke no promise, with save p99 at 3.7 s and the slowest returning tablet at 39 s.
+
+Wrong guesses: round 1's diagnosis, that the core thread was the limit, was half of it, and giving relays priority inside
+the node did nothing for the queue on the link. In round 3 the backlog was first cut at a plain log offset, which put it
+ahead of the cursor of any type that rarely changes.
+
+## Still broken: a new map under a hot space
+
+Both full Larkspur runs collapsed when the map with the added node came into force, and stayed so until after play. At 5b63ce7 that
+broke a promise: digests agreed 62.4 s after the last write, and 151 s after play. With round 5 no promise was broken, but only because the 60 s count from the last
+save: digests agreed 192 s after play.
+
+Round 5 was meant to cure this, on the guess that the devices were too far behind. It did not. The second run showed all the
+relays up and receiving their streams, with few or no devices, while about 4,000 devices were between connections. The
+likely cause, from reading the code and not yet reproduced:
+
+- Each stage of a map change drops the relays, so all the devices fall back on the owners. They recovered from the first stage in 10 s.
+- A node that gives up spaces under a new map also renews its boot id. An owner understands cursors from its earlier boots, but a relay knows only the
+  current one (`Mirror::locate`), and sends a device back if any of its cursors is older.
+- The overloaded owner never reaches the skipped types, so those cursors stay old, and it hands the same devices over again.
+
+The brake makes it worse, since it holds the owners to less than half of what they could send. The cure to try is for a relay to learn the
+owner's earlier boots, with a simulator scenario that moves a lagging device after a map change. Keeping relays through the stages
+would remove the trigger too.
+
+## A check that was wrong
+
+The first fault run reported `moved_backwards`: a device showed a head at 35.869 s, lost power, and came back with its parent.
+A crash may take a device back to its last fsync, and the checker allows for that. But it dated the crash by the part's last
+sign of life, 35.5 s, which was before the sighting. It now dates the crash no earlier than the device's last sighting, and a test shows
+that a step back after the restart is still caught. That record was not checked again, since the format had changed meanwhile. The two
+later runs, each with two such power cuts, used the corrected check.
+
+Two runs each have content lags of minutes that stand alone: 311 s for a change reported saved a second after a part restarted,
+and 458 s for one in the first second of play. Both mean that a device was never seen to show a change that it did hold at the end. The runner
+records nothing before its own part begins play, and loses its last block in a power cut, which would explain both. That was not confirmed.
+
+## Other limits that were met
+
+- **Many joins at once.** Listing a 3M-object index keeps an owner's core thread full, and about 40% of that is hashing roots to check
+  their ids. 100 tablets joined in 110 s. With 200 the load did not finish in the 190 s allowed, so the runs use 100.
+- **Refilling an owner of the busy space** took 114 s for 8.1M changes, under overload, with its core thread full.
+- **`malloc`** was 11 to 14% of an overloaded owner's core thread. Another allocator was not tried.
