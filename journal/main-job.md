@@ -35,6 +35,16 @@ In the first run, tablets with no type selected took 10.7 to 13.3 s, though thei
 took 5.4 s against 2.7 s alone. Selected content arrives close to its floor. So the rest is spent waiting for the two
 surviving nodes to serve stubs, not on the link. That is an inference; these runs were not profiled.
 
+## What to try next
+
+None of this has been tried.
+
+- The scheduler gives a connection one frame a turn, whatever its size. A comparison is hundreds of small answers, and
+  their number doubled when slices were halved, while the crowd's frames doubled in size. That would explain the wait with
+  no cursor. Turns should be counted in bytes.
+- A tablet that was in step on the node that dies needs a second's worth of changes, yet queues with the crowd.
+- Each shared run is copied into each frame on the core thread, and one thread makes all of a node's frames.
+
 ## A wrong guess
 
 Real tablets' widenings ranged from 12 to 41 s, and seemed to slow as the run went on. But a report's samples are sorted, not
