@@ -22,7 +22,7 @@ Wrong guesses: round 1's diagnosis, that the core thread was the limit, was half
 the node did nothing for the queue on the link. In round 3 the backlog was first cut at a plain log offset, which put it
 ahead of the cursor of any type that rarely changes.
 
-## Still broken: a new map under a hot space
+## A new map under a hot space
 
 Both full Larkspur runs collapsed when the map with the added node came into force, and stayed so until after play. At 5b63ce7 that
 broke a promise: digests agreed 62.4 s after the last write, and 151 s after play. With round 5 no promise was broken, but only because the 60 s count from the last
@@ -30,16 +30,23 @@ save: digests agreed 192 s after play.
 
 Round 5 was meant to cure this, on the guess that the devices were too far behind. It did not. The second run showed all the
 relays up and receiving their streams, with few or no devices, while about 4,000 devices were between connections. The
-likely cause, from reading the code and not yet reproduced:
+cause, from reading the code:
 
 - Each stage of a map change drops the relays, so all the devices fall back on the owners. They recovered from the first stage in 10 s.
-- A node that gives up spaces under a new map also renews its boot id. An owner understands cursors from its earlier boots, but a relay knows only the
-  current one (`Mirror::locate`), and sends a device back if any of its cursors is older.
+- A node that gives up spaces under a new map also renews its boot id. An owner understands cursors from its earlier boots, but a relay knew only the
+  current one (`Mirror::locate`), and sent a device back if any of its cursors was older.
 - The overloaded owner never reaches the skipped types, so those cursors stay old, and it hands the same devices over again.
 
-The brake makes it worse, since it holds the owners to less than half of what they could send. The cure to try is for a relay to learn the
-owner's earlier boots, with a simulator scenario that moves a lagging device after a map change. Keeping relays through the stages
-would remove the trigger too.
+The brake made it worse, since it holds the owners to less than half of what they could send. In 644a808 a relay takes cursors from its
+owner's earlier boots. `hot-grow.toml` tries that at a quarter of the size, with both builds running at once on separate machines:
+
+| build | stub lag p99 | save p99 | digests agreed after play |
+|---|---|---|---|
+| from the time of 5b63ce7 | 86.5 s | 34.6 s | 45.5 s |
+| d54cda7 | 3.9 s | 98 ms | 1.3 s |
+
+The older build also lacks round 5, so this does not separate the two changes; the full run had shown round 5 alone not to be enough.
+Larkspur itself was not run again. Keeping relays through the stages of a map change would remove the remaining pause.
 
 ## A check that was wrong
 
