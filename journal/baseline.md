@@ -59,3 +59,23 @@ On the same machine, as loaded (load average 80 to 130), one run each and none w
 | `faults.toml`, seed 4 | `79fce90` | 2,177 saves a second; `step_ms` p50 679, p99 5,799 over 414 samples; settled in 1,137 ms |
 | `widen.toml`, seed 3 | `4016bf9` | `widen_ms` p50 20,559, maximum 53,705 over 12 samples; light devices p50 13,361, p99 23,827 over 488; bystanders' save p99 126 ms and content lag p99 91 ms; node peak memory 1.65 to 1.81 GB |
 | `larkspur-tenth.toml`, seed 5 | `96d152f` | 30 nodes and one added, 2,000 spaces, 502 real and 3,500 light devices, 829 saves a second; `step_ms` p50 274, p99 1,365 over 186 samples; settled in 1,137 ms. The hot space's three owners used 237 to 292 CPU seconds and the other first 27 nodes 32 to 43, so the busiest had 4.8 times the mean |
+
+## `faults.toml` on seeds 1 to 20
+
+The seeds were chosen beforehand, each ran once, and none broke a promise. The data was on tmpfs, and two to four runs
+shared the machine with other work (load average 130 to 260).
+
+Seeds 1 to 14 ran on `5b63ce7` and were starved of CPU: the runner's own timers were up to 1.1 s late, saves stalled for
+up to 105 s, and settling took up to 50 s. They count for their checks alone. Seeds 15 to 20 ran on `cb4b3cf` at a raised
+priority, with timers at most 55 ms late, and settled in 1.2 to 1.4 s. Their slowest save among those due from a second
+before each fault to four seconds after it, returning tablets' saves included:
+
+| fault | median of 6, ms | worst, ms | target, ms |
+|---|---|---|---|
+| killed | 527 | 585 | 1,000 |
+| rewound | 556 | 584 | 1,000 |
+| wiped | 1,206 | 1,601 | 1,000 |
+| paused | 1,878 | 4,122 | 2,500 |
+| cut from nodes | 1,174 | 3,167 | 2,500 |
+| cut from devices | 2,228 | 4,269 | 2,500 |
+| cut from all | 2,426 | 4,370 | 2,500 |
