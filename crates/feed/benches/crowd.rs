@@ -131,7 +131,7 @@ fn step(node: &mut Node, feed: &mut Feed, devices: &mut [Device], now: Now) -> D
         let Some(Output::Send(conn, frame)) = output else { return busy };
         let device = &mut devices[conn.0 as usize];
         (device.on_link, device.bytes) = (device.on_link + frame.len(), device.bytes + frame.len());
-        match decode(&frame) {
+        match decode(&frame.joined()) {
             Ok(ToDevice::Beat { .. }) => device.in_step_at = device.in_step_at.or(Some(now)),
             Ok(ToDevice::Feed { ty, state: Some(state), .. }) if !ty.is_members() => {
                 device.digests[usize::from(ty != node.types[0].0)] = state.digest

@@ -4,9 +4,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use bytes::Bytes;
 use instep_model::DeviceId;
-use instep_wire::{Channel, ConnId, End, Fetch, Now, PayloadMessage, ToDevice};
+use instep_wire::{Channel, ConnId, End, Fetch, Frame, Now, PayloadMessage, ToDevice};
 
 use crate::{
     Config, Source, Totals,
@@ -40,7 +39,7 @@ pub(crate) struct Connection {
     pub device: Option<DeviceId>,
     pub sessions: BTreeMap<Channel, Session>,
     /// Frames that go out before all else.
-    messages: VecDeque<Bytes>,
+    messages: VecDeque<Frame>,
     pub message_bytes: usize,
     /// In order of rank.
     requests: VecDeque<Request>,
@@ -75,13 +74,13 @@ impl Connection {
         }
     }
 
-    pub fn push_frame(&mut self, frame: Bytes) {
+    pub fn push_frame(&mut self, frame: Frame) {
         self.message_bytes += frame.len();
         self.messages.push_back(frame);
     }
 
     pub fn push(&mut self, message: &ToDevice) {
-        self.push_frame(instep_wire::encode(message));
+        self.push_frame(Frame::of(message));
     }
 
     pub fn open_requests(&self) -> usize {
@@ -159,7 +158,7 @@ impl Connection {
         shared: &mut Shared,
         class: Class,
         now: Now,
-    ) -> Result<Option<Bytes>, &'static str> {
+    ) -> Result<Option<Frame>, &'static str> {
         if let Some(frame) = self.messages.pop_front() {
             self.message_bytes -= frame.len();
             return Ok(Some(frame));
@@ -181,8 +180,8 @@ impl Connection {
         self.last_channel = channel;
         match self.take_step(conn, origin, shared, channel, step, now) {
             Ok(message) => {
-                let frame = message.as_ref().map(instep_wire::encode);
-                let bytes = frame.as_ref().map_or(0, Bytes::len) as isize;
+                let frame = message.as_ref().map(Frame::of);
+                let bytes = frame.as_ref().map_or(0, Frame::len) as isize;
                 self.round_lead = match step {
                     Step::Selected => self.round_lead,
                     Step::Round => self.round_lead.min(0) + bytes,

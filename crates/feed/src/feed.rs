@@ -5,11 +5,10 @@ use std::{
     time::Duration,
 };
 
-use bytes::Bytes;
 use instep_model::{DeviceId, SpaceId, limits::TYPES_PER_SPACE};
 use instep_store::{Logged, Store};
 use instep_wire::{
-    ConnId, Fetch, Now, PayloadMessage, ToDevice, ToNode,
+    ConnId, Fetch, Frame, Now, PayloadMessage, ToDevice, ToNode,
     limits::{CHANNELS, DEVICE_SILENCE, HEARTBEAT, OPEN_REQUESTS, PULL_TREES},
 };
 
@@ -302,7 +301,7 @@ impl Feed {
             } else if connection.link_bytes == 0
                 && connection.class(&self.shared.config, now).is_none_or(|class| class > Class::Live)
             {
-                connection.push_frame(Bytes::new());
+                connection.push_frame(Frame::default());
             }
             enqueue(&mut self.scheduler, *conn, connection, &self.shared.config, now);
             next = Some(next.map_or(due, |next| next.min(due)));
@@ -354,7 +353,7 @@ impl Feed {
                     self.brake.charge(frame.len(), now);
                     self.after_turn(conn);
                     match relay::node_of(conn) {
-                        Some(node) => self.mirrors.outbox.push_back((node, Note::Down(frame))),
+                        Some(node) => self.mirrors.outbox.push_back((node, Note::Down(frame.joined()))),
                         None => return Some(Output::Send(conn, frame)),
                     }
                 }

@@ -19,9 +19,8 @@ mod space;
 
 use std::time::Duration;
 
-use bytes::Bytes;
 pub use feed::Feed;
-use instep_wire::ConnId;
+use instep_wire::{ConnId, Frame};
 pub use source::{Source, Standing};
 
 /// Sizes and budgets. The defaults suit a node with 2 GB of memory.
@@ -67,7 +66,7 @@ impl Default for Config {
 #[derive(Debug)]
 pub enum Output {
     /// Send this frame, and report it to [`Feed::sent`] when it has left.
-    Send(ConnId, Bytes),
+    Send(ConnId, Frame),
     /// Close this connection, for this reason. The feed has forgotten it.
     Close(ConnId, &'static str),
 }

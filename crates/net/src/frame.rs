@@ -4,6 +4,7 @@ use std::io::{self, IoSlice};
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
+use instep_wire::Frame;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::Instant;
 
@@ -43,10 +44,10 @@ pub(crate) async fn read<F: Future<Output = ()>>(
 }
 
 /// Writes `frames` as one gathered write, so that small ones share a TLS record and a system call, and flushes.
-pub(crate) async fn write(stream: &mut (impl AsyncWrite + Unpin), frames: &[Bytes]) -> Result<(), LinkError> {
+pub(crate) async fn write(stream: &mut (impl AsyncWrite + Unpin), frames: &[Frame]) -> Result<(), LinkError> {
     let lengths = frames.iter().map(length_prefix).collect::<Result<Vec<_>, _>>()?;
-    let mut slices: Vec<_> =
-        lengths.iter().zip(frames).flat_map(|(length, frame)| [IoSlice::new(length), IoSlice::new(frame)]).collect();
+    let parts = lengths.iter().zip(frames).flat_map(|(length, frame)| [&length[..]].into_iter().chain(frame.parts()));
+    let mut slices: Vec<_> = parts.filter(|part| !part.is_empty()).map(IoSlice::new).collect();
     let mut unwritten = &mut slices[..];
     while !unwritten.is_empty() {
         match stream.write_vectored(unwritten).await? {
@@ -57,7 +58,7 @@ pub(crate) async fn write(stream: &mut (impl AsyncWrite + Unpin), frames: &[Byte
     Ok(stream.flush().await?)
 }
 
-fn length_prefix(frame: &Bytes) -> Result<[u8; 4], LinkError> {
+fn length_prefix(frame: &Frame) -> Result<[u8; 4], LinkError> {
     let too_large = |_| LinkError::FrameTooLarge { bytes: frame.len(), limit: u32::MAX as usize };
     Ok(u32::try_from(frame.len()).map_err(too_large)?.to_le_bytes())
 }

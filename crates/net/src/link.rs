@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use instep_model::DeviceId;
+use instep_wire::Frame;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{mpsc, oneshot};
 use tokio_rustls::TlsStream;
@@ -39,7 +40,7 @@ pub enum LinkEvent {
 /// The sending side of a link. Dropping it gives queued frames a moment to leave, and then closes the link.
 #[derive(Debug)]
 pub struct Link {
-    frames: mpsc::UnboundedSender<Bytes>,
+    frames: mpsc::UnboundedSender<Frame>,
     queued_bytes: Arc<AtomicUsize>,
     stop: Option<oneshot::Sender<LinkError>>,
 }
@@ -47,7 +48,7 @@ pub struct Link {
 /// The far end of a [`Link`]'s queue, for [`Connection::run`].
 #[derive(Debug)]
 pub struct Outgoing {
-    frames: mpsc::UnboundedReceiver<Bytes>,
+    frames: mpsc::UnboundedReceiver<Frame>,
     queued_bytes: Arc<AtomicUsize>,
     stop: oneshot::Receiver<LinkError>,
 }
@@ -63,7 +64,8 @@ impl Link {
     }
 
     /// Queues a frame, from any thread, without blocking. On a closed link it is dropped.
-    pub fn send(&mut self, frame: Bytes) {
+    pub fn send(&mut self, frame: impl Into<Frame>) {
+        let frame = frame.into();
         if self.queued_bytes.fetch_add(frame.len(), Relaxed) > QUEUED_BYTES_MAX
             && let Some(stop) = self.stop.take()
         {
@@ -106,7 +108,7 @@ impl Connection {
 
     /// Sends frames, and returns once the socket has taken them.
     pub async fn send(&mut self, frames: &[Bytes]) -> Result<(), LinkError> {
-        frame::write(&mut self.stream, frames).await
+        frame::write(&mut self.stream, &frames.iter().cloned().map(Frame::from).collect::<Vec<_>>()).await
     }
 
     /// Waits for the next frame. If the wait is cancelled, the connection must be dropped.
@@ -184,7 +186,7 @@ async fn read_frames<F: Future<Output = ()>>(
 
 async fn write_frames<F: Future<Output = ()>>(
     mut stream: impl AsyncWrite + Unpin,
-    mut queue: mpsc::UnboundedReceiver<Bytes>,
+    mut queue: mpsc::UnboundedReceiver<Frame>,
     queued_bytes: &AtomicUsize,
     turnstile: Option<Turnstile>,
     report: &impl Fn(LinkEvent) -> F,

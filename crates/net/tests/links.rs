@@ -75,7 +75,7 @@ async fn frames_queued_before_a_close_arrive_whole_and_in_order() {
 async fn nothing_counts_as_flushed_while_the_other_end_does_not_read() {
     let (near, _deaf) = connected().await;
     let (mut link, mut events) = spawn(near);
-    link.send(vec![0; 20_000].into());
+    link.send(Bytes::from(vec![0; 20_000]));
     tokio::time::sleep(Duration::from_secs(60)).await;
     assert!(matches!(events.try_recv(), Ok(LinkEvent::Connected(_))));
     assert!(events.try_recv().is_err());
@@ -98,7 +98,7 @@ async fn an_oversized_frame_ends_the_link() {
     let (near, far) = connected().await;
     let (mut link, _near_events) = spawn(near);
     let (_far_link, mut events) = spawn(far);
-    link.send(vec![0; 100 << 20].into());
+    link.send(Bytes::from(vec![0; 100 << 20]));
     assert!(matches!(cause_of_closure(&mut events).await, LinkError::FrameTooLarge { .. }));
 }
 
@@ -150,7 +150,7 @@ async fn a_slowly_arriving_frame_gives_signs_of_life() {
     let (caller, node) = (Endpoint::new(&caller_key), Endpoint::new(&node_key));
     let (near, far) = tokio::join!(caller.connect(&dialer, "node:1", node_key.id()), node.accept(Box::new(node_end)));
     let ((mut link, _near_events), (_far_link, mut events)) = (spawn(near.unwrap()), spawn(far.unwrap()));
-    link.send(vec![7; 400_000].into());
+    link.send(Bytes::from(vec![7; 400_000]));
     let started = tokio::time::Instant::now();
     loop {
         let event = tokio::time::timeout(Duration::from_secs(2), events.recv()).await.expect("a sign of life");

@@ -2,10 +2,9 @@
 
 use std::io;
 
-use bytes::Bytes;
 use instep_disk::Job;
 use instep_model::{ClusterMap, DeviceId, NodeInfo};
-use instep_wire::ConnId;
+use instep_wire::{ConnId, Frame};
 
 /// How to run a node.
 #[derive(Debug, Clone)]
@@ -56,7 +55,7 @@ pub enum Output {
         /// Where.
         conn: ConnId,
         /// One message; empty for a heartbeat.
-        frame: Bytes,
+        frame: Frame,
     },
     /// Close a connection, after a short try at sending what is queued. The node has already forgotten it.
     Close {

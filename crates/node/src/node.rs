@@ -278,7 +278,7 @@ impl Node {
     fn poll_relay(&mut self) -> Option<Output> {
         std::iter::from_fn(|| self.feed.poll_relay()).find_map(|(peer, note)| {
             let conn = self.peers.shippers.get(&(peer, Lane::Kept))?.conn;
-            Some(Output::Send { conn, frame: Message::Relay(note).frame() })
+            Some(Output::Send { conn, frame: Message::Relay(note).frame().into() })
         })
     }
 

@@ -77,7 +77,7 @@ impl Shared {
     }
 
     pub fn send_frame(&mut self, conn: ConnId, frame: Bytes) {
-        self.outputs.push_back(Output::Send { conn, frame });
+        self.outputs.push_back(Output::Send { conn, frame: frame.into() });
     }
 
     /// Notes, before a stream passes it, a part of the log that cannot be read and has no copy yet.

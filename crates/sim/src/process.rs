@@ -66,7 +66,7 @@ impl Process {
     pub(crate) fn poll(&mut self, now: Now) -> Option<Action> {
         Some(match self {
             Self::Node(node) => match node.poll(now)? {
-                instep_node::Output::Send { conn, frame } => Action::Send(conn, frame),
+                instep_node::Output::Send { conn, frame } => Action::Send(conn, frame.joined()),
                 instep_node::Output::Close { conn } => Action::Close(conn),
                 instep_node::Output::Dial { dial, node } => Action::Dial(dial.0, node.index),
                 instep_node::Output::Job(job) => Action::Job(job),

@@ -7,6 +7,7 @@
 
 mod batch;
 mod cut;
+mod frame;
 pub mod limits;
 mod payload;
 mod record;
@@ -18,6 +19,7 @@ use std::time::Duration;
 pub use batch::{BatchReader, BatchWriter, Item, TreeRef};
 use bytes::Bytes;
 pub use cut::{BootId, Cut, Position};
+pub use frame::Frame;
 pub use instep_model::codec::Malformed;
 pub use payload::{PayloadKey, PayloadMessage, PayloadPart};
 pub use record::Record;

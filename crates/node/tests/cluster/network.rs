@@ -249,6 +249,7 @@ impl Cluster {
         while let Some(output) = node.poll(self.now) {
             match output {
                 Output::Send { conn, frame } => {
+                    let frame = frame.joined();
                     node.sent(conn, frame.len(), self.now);
                     self.send(conn, frame);
                 }
