@@ -12,7 +12,7 @@ use instep_fleet::check::{Merged, check};
 use instep_fleet::cluster::{Placement, write_files};
 use instep_fleet::plan::workload::Workload;
 use instep_fleet::plan::{Part, Plan};
-use instep_fleet::play::{Role, Scratch, play};
+use instep_fleet::play::{Cache, Role, Scratch, play};
 use instep_fleet::report::{Report, plot, pool};
 use instep_net::ClusterFolder;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -30,6 +30,9 @@ enum Command {
         /// Write the report here, as JSON
         #[arg(long, value_name = "FILE")]
         report: Option<PathBuf>,
+        /// Keep the loaded spaces here, and start from them when a later run has the same seed and objects
+        #[arg(long, value_name = "DIR")]
+        cache: Option<PathBuf>,
     },
     /// Play one part of a run that is split over machines, and write its record. Repeat the command if the part dies
     Part(PartArgs),
@@ -156,7 +159,9 @@ impl Command {
     /// Returns whether every promise held.
     fn execute(self) -> Result<bool> {
         let output = match self {
-            Self::Run { workload, scratch, report } => return run(workload.plan()?, &scratch, report.as_deref()),
+            Self::Run { workload, scratch, report, cache } => {
+                return run(workload.plan()?, &scratch, report.as_deref(), cache.as_deref());
+            }
             Self::Merge { records, report, skew_ms } => {
                 return publish(
                     &check(&Merged::read(&records, None)?, Duration::from_millis(skew_ms)),
@@ -176,15 +181,23 @@ impl Command {
     }
 }
 
-fn run(plan: Arc<Plan>, scratch: &ScratchArgs, report: Option<&Path>) -> Result<bool> {
+fn run(plan: Arc<Plan>, scratch: &ScratchArgs, report: Option<&Path>, cache: Option<&Path>) -> Result<bool> {
     if let Some(folder) = report.and_then(Path::parent).filter(|folder| !folder.as_os_str().is_empty()) {
         std::fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))?;
     }
-    let placement = Placement::local(&plan, scratch.program()?)?;
+    let mut placement = Placement::local(&plan, scratch.program()?)?;
+    let cache = cache.map(|folder| Cache::new(folder, &plan));
+    if let Some(cache) = &cache {
+        placement.addresses = cache.addresses()?.unwrap_or(placement.addresses);
+    }
     let (runtime, scratch) =
         scratch.open(&format!("instep-fleet-{}-{:04x}", std::process::id(), rand::random::<u16>()))?;
     let record = scratch.path().join("record");
-    play(Role { plan: plan.clone(), part: Part::WHOLE, placement, start: None, record: &record }, &scratch, runtime)?;
+    play(
+        Role { plan: plan.clone(), part: Part::WHOLE, placement, start: None, record: &record, cache },
+        &scratch,
+        runtime,
+    )?;
     scratch.stop_nodes();
     publish(&check(&Merged::read(&[record], Some(plan))?, Duration::ZERO), report)
 }
@@ -234,7 +247,7 @@ impl PartArgs {
             .checked_add(Duration::from_secs(self.start_at))
             .context("--start-at is too large")?;
         let (runtime, scratch) = self.scratch.open(&format!("instep-fleet-{}-part-{}", self.start_at, part.index))?;
-        play(Role { plan, part, placement, start: Some(start), record: &self.record }, &scratch, runtime)
+        play(Role { plan, part, placement, start: Some(start), record: &self.record, cache: None }, &scratch, runtime)
     }
 }
 

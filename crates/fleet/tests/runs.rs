@@ -66,6 +66,19 @@ fn the_smoke_workload_keeps_every_promise() {
 
 #[test]
 #[ignore = "needs the instep program"]
+fn a_second_run_starts_from_the_cache_and_keeps_every_promise() {
+    let folder = tempdir().unwrap();
+    for fills in [true, false] {
+        let mut command = fleet("run", "tests/workloads/short.toml", &folder);
+        let output = command.arg("--cache").arg(folder.path().join("cache")).output().unwrap();
+        let log = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success(), "{log}");
+        assert_eq!(log.contains("filling the spaces"), fills, "{log}");
+    }
+}
+
+#[test]
+#[ignore = "needs the instep program"]
 fn every_event_works_beside_the_others() {
     let folder = tempdir().unwrap();
     let report = report_of(&mut fleet("run", "tests/workloads/every-event.toml", &folder), &folder);

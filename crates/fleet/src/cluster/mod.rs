@@ -99,6 +99,11 @@ impl Cluster {
         self.nodes.iter().enumerate().filter_map(|(index, node)| Some((index, node.process.as_ref()?)))
     }
 
+    /// The address of every node, those added during play included.
+    pub fn addresses(&self) -> Vec<&str> {
+        self.nodes.iter().map(|node| node.info.address.as_str()).collect()
+    }
+
     /// What cuts devices from the node at `address`.
     pub fn device_gate(&self, address: &str) -> Option<Arc<Gate>> {
         self.nodes.iter().find(|node| node.info.address == address).map(|node| node.from_devices.clone())

@@ -76,6 +76,18 @@ impl NodeProcess {
         }
     }
 
+    /// Has it shut down cleanly, and waits until it is gone.
+    pub fn stop(&self) {
+        let child = self.state().child.take();
+        // Waiting closes its input first. It fails only if the process has ended already.
+        let _ = child.map(|mut child| child.wait());
+    }
+
+    /// The folder that is its disk.
+    pub fn data(&self) -> &Path {
+        &self.data
+    }
+
     /// Kills it for good.
     pub fn retire(&self) {
         self.state().retired = true;

@@ -314,6 +314,12 @@ impl GroupTable {
 #[derive(Clone, Copy, Debug, Deserialize, PartialEq, Eq, Serialize)]
 pub struct TypeSet(u64);
 
+impl std::fmt::LowerHex for TypeSet {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
 impl TypeSet {
     /// The selection `all`, which differs from a list that names every type.
     pub const ALL: Self = Self(u64::MAX);

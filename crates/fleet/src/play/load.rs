@@ -1,6 +1,6 @@
 //! The load phase: creating the spaces, granting the devices, and saving the preloaded objects.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use foldhash::HashMap;
@@ -8,8 +8,9 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use instep_model::Role;
 use instep_wire::Record;
 
-use super::Stage;
-use crate::plan::Plan;
+use super::{Cache, Stage};
+use crate::cluster::Faults;
+use crate::plan::{Plan, SpacePlan};
 
 /// Objects are made and offered in lots of about this many bytes.
 const LOT_BYTES: f64 = 8e6;
@@ -25,13 +26,49 @@ struct Lot {
     objects: std::ops::Range<u64>,
 }
 
-/// Loads the spaces that fall to this part.
-pub async fn fill(stage: &Stage) -> Result<()> {
+/// Starts the nodes, and gives them the spaces with their members and objects: by way of `cache`, if there is one.
+pub fn prepare(stage: &Stage, faults: &Faults, cache: Option<&Cache>, deadline: Instant) -> Result<()> {
+    let start_nodes = || {
+        faults.bring_all_in_line()?;
+        stage.step("starting the nodes", deadline, async {
+            stage.cluster.await_ready().await;
+            Ok(())
+        })
+    };
+    if !cache.is_some_and(Cache::is_complete) {
+        start_nodes()?;
+        stage.step("filling the spaces", deadline, async {
+            create_all(stage).await?;
+            fill(stage).await?;
+            let hosts = stage.cluster.processes().next().is_some();
+            await_filled(stage, &if hosts { (0..stage.plan.spaces.len()).collect() } else { stage.spaces() }).await
+        })?;
+        cache.map_or(Ok(()), |cache| stage.step("making the cache", deadline, async { cache.make(stage) }))?;
+    }
+    let Some(cache) = cache else { return Ok(()) };
+    stage.step("copying from the cache", deadline, async { cache.hand_out(stage) })?;
+    start_nodes()?;
+    // The cache may have been made for other devices.
+    stage.step("granting the devices", deadline, async {
+        create_all(stage).await?;
+        await_agreement(stage).await;
+        Ok(())
+    })
+}
+
+fn own_spaces(stage: &Stage) -> impl Iterator<Item = usize> {
+    (0..stage.plan.spaces.len()).filter(|&space| stage.part.has(space))
+}
+
+async fn create_all(stage: &Stage) -> Result<()> {
+    stream::iter(own_spaces(stage)).map(Ok).try_for_each_concurrent(SPACES_AT_ONCE, |space| create(stage, space)).await
+}
+
+/// Saves the objects of the spaces that fall to this part.
+async fn fill(stage: &Stage) -> Result<()> {
     let plan = &stage.plan;
-    let spaces = || (0..plan.spaces.len()).filter(|&space| stage.part.has(space));
-    stream::iter(spaces()).map(Ok).try_for_each_concurrent(SPACES_AT_ONCE, |space| create(stage, space)).await?;
     let at_once = std::thread::available_parallelism().map_or(1, usize::from).clamp(3, MOST_LOTS_AT_ONCE);
-    let offers = spaces().flat_map(|space| lots(plan, space)).map(|lot| {
+    let offers = own_spaces(stage).flat_map(|space| lots(plan, space)).map(|lot| {
         let (plan, admin) = (plan.clone(), stage.cluster.admin.clone());
         tokio::spawn(async move {
             let (records, large) = tokio::task::block_in_place(|| lot.sign(&plan));
@@ -83,8 +120,24 @@ impl Lot {
     }
 }
 
+/// Waits until the owners of each space have the same digest.
+async fn await_agreement(stage: &Stage) {
+    let map = stage.cluster.map_in_force();
+    loop {
+        let held = stage.cluster.spaces().await;
+        let agree = |space: &SpacePlan| {
+            let digests = map.owners(&space.id).map(|node| held.get(&(node, space.id)).map(|held| held.digest));
+            digests.iter().all(|digest| digest.is_some() && *digest == digests[0])
+        };
+        if stage.plan.spaces.iter().all(agree) {
+            return;
+        }
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+}
+
 /// Waits until all owners of each of `spaces` have its members and its objects, whichever part loads them.
-pub async fn await_filled(stage: &Stage, spaces: &[usize]) -> Result<()> {
+async fn await_filled(stage: &Stage, spaces: &[usize]) -> Result<()> {
     let (plan, cluster) = (&stage.plan, &stage.cluster);
     let map = cluster.map_in_force();
     let mut waiting: Vec<_> = spaces.iter().map(|&space| &plan.spaces[space]).collect();

@@ -1,6 +1,7 @@
 //! Playing one part of a run: load, play, settle, and the last reading of its replicas. It leaves a record, and no verdict.
 
 mod audit;
+mod cache;
 mod downloads;
 mod light;
 mod load;
@@ -23,9 +24,9 @@ use instep_model::ChangeId;
 use rayon::prelude::*;
 use tokio::sync::watch;
 
-pub use self::scratch::Scratch;
 use self::station::{Cue, Station};
 use self::{audit::Audit, light::Light, reads::Trail, real::Real, writes::Job, writes::Writes};
+pub use self::{cache::Cache, scratch::Scratch};
 use crate::cluster::{Cluster, Faults, Placement};
 use crate::plan::event::{NodePick, Verb};
 use crate::plan::schedule::{self, Action, Condition, DeviceAction, Moment};
@@ -50,6 +51,8 @@ pub struct Role<'a> {
     pub start: Option<SystemTime>,
     /// Where its record goes. If that holds the start of a record, the part died, and goes on from there.
     pub record: &'a Path,
+    /// Where a run in one process finds its spaces loaded, or else leaves them.
+    pub cache: Option<Cache>,
 }
 
 /// What all threads of a part share.
@@ -71,6 +74,10 @@ pub struct Stage {
 impl Stage {
     fn is_playing(&self) -> bool {
         self.playing.load(SeqCst)
+    }
+
+    fn device_folder(&self, device: usize) -> PathBuf {
+        self.folder.join(format!("device-{device}"))
     }
 
     /// Records that a node or a device failed by itself. During the load that ends the run.
@@ -196,7 +203,7 @@ pub fn play(role: Role<'_>, scratch: &Scratch, runtime: &tokio::runtime::Handle)
     let mut moments = &moments[..];
     let fleet = match &past {
         Some(past) => resume(&stage, past, &mut moments, &mut faults, &mut writes)?,
-        None => load(&stage, &faults, start)?,
+        None => load(&stage, &faults, start, role.cache.as_ref())?,
     };
     runtime.spawn(watch_timers(stage.recorder.clone()));
     let faults = conduct(&stage, &fleet, moments, faults, &mut writes)?;
@@ -282,19 +289,10 @@ async fn watch_timers(recorder: Arc<Recorder>) {
 }
 
 /// Starts the nodes, fills the spaces, brings devices into step, and begins play at `start`.
-fn load(stage: &Arc<Stage>, faults: &Faults, start: Option<Instant>) -> Result<Fleet> {
+fn load(stage: &Arc<Stage>, faults: &Faults, start: Option<Instant>, cache: Option<&Cache>) -> Result<Fleet> {
     let (plan, deadline) = (&stage.plan, start.unwrap_or(Instant::now() + LOAD_LIMIT));
     ensure!(deadline > Instant::now(), "the start time has passed");
-    faults.bring_all_in_line()?;
-    stage.step("starting the nodes", deadline, async {
-        stage.cluster.await_ready().await;
-        Ok(())
-    })?;
-    stage.step("filling the spaces", deadline, async {
-        load::fill(stage).await?;
-        let hosts = stage.cluster.processes().next().is_some();
-        load::await_filled(stage, &if hosts { (0..plan.spaces.len()).collect() } else { stage.spaces() }).await
-    })?;
+    load::prepare(stage, faults, cache, deadline)?;
     let rewinds: Vec<_> = plan.workload.events.iter().filter(|event| event.verb == Verb::RewindNode).collect();
     for (node, process) in stage.cluster.processes().filter(|(node, _)| *node < plan.workload.nodes) {
         if rewinds.iter().any(|event| !matches!(event.node, Some(NodePick::Index(other)) if other != node)) {

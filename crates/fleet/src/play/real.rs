@@ -47,7 +47,7 @@ impl Real {
         let (commands, inbox) = mpsc::channel();
         let (index, in_step, stage) = (station.device.index, station.watch(), station.stage.clone());
         let actor = Actor {
-            folder: stage.folder.join(format!("device-{index}")),
+            folder: stage.device_folder(index),
             // A part that is started again must not write the same bytes once more.
             rng: stage.plan.rng(Stream::Payloads, stage.recorder.now().as_secs() << 32 | index as u64),
             station,
