@@ -160,6 +160,15 @@ fn put_changes<'a>(
     }
 }
 
+/// A tree's stub, and whether another tree has the same prefix.
+pub(crate) fn find(StoredType { store, space, ty }: StoredType<'_>, tree: TreeId) -> Result<(Option<Stub>, bool)> {
+    Ok(match store.find_prefix(space, ty, tree.prefix())? {
+        Found::None => (None, false),
+        Found::One(stub) if stub.id == tree => (Some(stub), false),
+        _ => (store.stub(space, ty, tree)?, true),
+    })
+}
+
 /// Answers `request` for what `trees` lack, up to about `max_bytes`.
 pub(crate) fn pull(
     index: StoredType<'_>,
@@ -175,10 +184,7 @@ pub(crate) fn pull(
         if batch.len() >= max_bytes {
             break;
         }
-        let (stub, ambiguous) = match store.find_prefix(space, ty, tree.prefix())? {
-            Found::One(stub) if stub.id == *tree => (Some(stub), false),
-            _ => (store.stub(space, ty, *tree)?, true),
-        };
+        let (stub, ambiguous) = find(index, *tree)?;
         match stub.map(|stub| store.changes_after(space, ty, *tree, &stub.held, held, max_bytes - batch.len())) {
             None => diverged.extend(held.first().map(|_| *tree)),
             // The store has noted the damage, and the tree stays pending on the device until it is mended.

@@ -23,11 +23,13 @@ use crate::{
 };
 
 /// Changes to selected types gather for at most this long, so that a busy space costs few frames.
-pub(crate) const FLUSH: Duration = Duration::from_millis(60);
+pub(crate) const FLUSH: Duration = Duration::from_millis(80);
 /// How often memory is measured and freed.
 const TIDY: Duration = Duration::from_secs(1);
 /// A device that lets this many bytes of verdicts and the like pile up is disconnected.
 const MOST_MESSAGE_BYTES: usize = 32 << 20;
+/// What a step of a comparison counts as, in bytes. Its answer is short, but it scans thousands of entries.
+const COMPARISON_STEP_COST: usize = 16 << 10;
 /// A device counts as widening for this long after a page.
 const WIDENING: Duration = Duration::from_secs(3);
 
@@ -335,13 +337,13 @@ impl Feed {
                 continue;
             }
             let origin = &mut Origin { node: source, mirrors: &mut self.mirrors };
-            match connection.next_frame(conn, origin, &mut self.shared, class, now) {
+            let steps = self.shared.totals.comparison_steps;
+            let outcome = connection.next_frame(conn, origin, &mut self.shared, class, now);
+            let work = if self.shared.totals.comparison_steps > steps { COMPARISON_STEP_COST } else { 0 };
+            match outcome {
                 Err(reason) => self.disconnect(conn, reason),
                 Ok(None) => {
-                    let pushed_bytes = connection.message_bytes;
-                    if pushed_bytes > 0 {
-                        self.scheduler.charge(class, pushed_bytes);
-                    }
+                    self.scheduler.charge(class, work + connection.message_bytes);
                     self.after_turn(conn);
                 }
                 Ok(Some(frame)) => {
@@ -349,7 +351,7 @@ impl Feed {
                     connection.sent_at = now;
                     self.all_links_bytes += frame.len();
                     self.shared.totals.sent_bytes += frame.len() as u64;
-                    self.scheduler.charge(class, frame.len());
+                    self.scheduler.charge(class, work + frame.len());
                     self.brake.charge(frame.len(), now);
                     self.after_turn(conn);
                     match relay::node_of(conn) {

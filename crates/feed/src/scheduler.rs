@@ -1,4 +1,7 @@
-//! Which connection gets the next frame: by class in fixed shares, and within a class in turn.
+//! Which connection gets the next frame: by class in fixed shares, and within a class in turns of equal size.
+//!
+//! A turn is counted in bytes. So a device that needs many small frames gets them as fast as a crowd gets its large
+//! ones, and they reach its socket together.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -6,6 +9,8 @@ use instep_wire::{ConnId, Now};
 
 /// What making a frame costs besides its bytes, in bytes.
 const FRAME_COST: u64 = 2048;
+/// A connection keeps its turn until it has cost this much.
+const TURN_BYTES: u64 = 64 << 10;
 /// How much unused time a brake saves up.
 const BURST: Duration = Duration::from_millis(50);
 
@@ -26,8 +31,8 @@ impl Class {
     const SHARING: [Self; 3] = [Self::Live, Self::CatchUp, Self::Bulk];
 
     /// When all three have work, they get bytes in the ratio 16 : 4 : 1.
-    fn cost(self, bytes: usize) -> u64 {
-        (bytes as u64 + FRAME_COST) << (2 * (self as u32).saturating_sub(1))
+    fn weigh(self, cost: u64) -> u64 {
+        cost << (2 * (self as u32).saturating_sub(1))
     }
 }
 
@@ -38,11 +43,17 @@ pub(crate) struct Scheduler {
     used: [u64; 4],
     /// What the class served last had used by then. A class that was idle saves up nothing beyond it.
     floor: u64,
+    /// The connection whose turn it is, in which class, and what that has cost so far.
+    turn: Option<(ConnId, Class, u64)>,
 }
 
 impl Scheduler {
     pub fn push(&mut self, class: Class, conn: ConnId) {
-        self.queues[class as usize].push_back(conn);
+        let queue = &mut self.queues[class as usize];
+        match self.turn {
+            Some(turn) if (turn.0, turn.1) == (conn, class) => queue.push_front(conn),
+            _ => queue.push_back(conn),
+        }
     }
 
     /// The next connection among the classes up to `lowest`.
@@ -50,15 +61,28 @@ impl Scheduler {
         if let Some(conn) = self.queues[Class::Urgent as usize].pop_front() {
             return Some((Class::Urgent, conn));
         }
+        if let Some((conn, class, _)) = self.turn.filter(|(_, class, _)| *class <= lowest)
+            && self.queues[class as usize].pop_front_if(|first| *first == conn).is_some()
+        {
+            return Some((class, conn));
+        }
         let waiting =
             Class::SHARING.into_iter().filter(|class| *class <= lowest && !self.queues[*class as usize].is_empty());
         let class = waiting.min_by_key(|class| self.used[*class as usize].max(self.floor))?;
         self.floor = self.floor.max(self.used[class as usize]);
-        Some((class, self.queues[class as usize].pop_front()?))
+        let conn = self.queues[class as usize].pop_front()?;
+        self.turn = Some((conn, class, 0));
+        Some((class, conn))
     }
 
+    /// Notes what the last [`Scheduler::pop`] has led to, even if that was nothing.
     pub fn charge(&mut self, class: Class, bytes: usize) {
-        self.used[class as usize] = self.floor + class.cost(bytes);
+        let cost = bytes as u64 + FRAME_COST;
+        self.used[class as usize] = self.used[class as usize].max(self.floor) + class.weigh(cost);
+        if let Some((_, _, spent)) = self.turn.as_mut().filter(|turn| turn.1 == class) {
+            *spent += cost;
+            self.turn.take_if(|(_, _, spent)| *spent >= TURN_BYTES);
+        }
     }
 }
 
@@ -95,6 +119,20 @@ mod tests {
         scheduler.push(Class::Urgent, ConnId(1));
         assert_eq!(scheduler.pop(Class::Urgent), Some((Class::Urgent, ConnId(1))));
         assert_eq!(scheduler.pop(Class::Urgent), None);
+    }
+
+    #[test]
+    fn a_device_with_small_frames_keeps_up_with_a_crowd_with_large_ones() {
+        let mut scheduler = Scheduler::default();
+        (0..100).for_each(|conn| scheduler.push(Class::CatchUp, ConnId(conn)));
+        let mut frames = [0; 100];
+        for _ in 0..10 * (99 + 16) {
+            let (class, conn) = scheduler.pop(Class::Bulk).unwrap();
+            scheduler.charge(class, if conn.0 == 7 { 2048 } else { 64 << 10 });
+            scheduler.push(class, conn);
+            frames[conn.0 as usize] += 1;
+        }
+        assert_eq!((frames[0], frames[7], frames[99]), (10, 160, 10));
     }
 
     #[test]

@@ -12,15 +12,21 @@ use std::{collections::VecDeque, ops::Range};
 
 use bytes::Bytes;
 pub(crate) use copying::Copied;
+use instep_compare::StoredType;
 use instep_model::{Change, ChangeId, DeviceId, Heads, Nonce, Payload, Prefix, SpaceId, TreeId, TypeName};
-use instep_store::{Found, Logged, Offset, Result, Store};
+use instep_store::{Logged, Offset, Result, Store};
 use instep_wire::{BatchWriter, TreeRef};
 use shared::SharedRuns;
+
+use crate::content::find;
 
 /// The memory for one entry, with an allowance for spare capacity and details.
 const ENTRY_BYTES: usize = 184;
 /// The memory for one loaded change, besides its payload.
 const CHANGE_BYTES: usize = 320;
+
+/// One entry in this many has its end in [`History::marks`].
+const MARK_ENTRIES: usize = 8;
 
 /// What a reader wants of each entry.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -117,6 +123,8 @@ pub(crate) struct History {
     pub changed: Offset,
     slots: VecDeque<Slot>,
     entries: VecDeque<Entry>,
+    /// Where each full group of entries ends, so that a search touches little memory.
+    marks: Vec<Offset>,
     loaded_bytes: usize,
     runs: SharedRuns,
     /// The last piece that reached the end, with its cursor. Devices in step all want it.
@@ -137,6 +145,7 @@ impl History {
             changed,
             slots: VecDeque::new(),
             entries: VecDeque::new(),
+            marks: Vec::new(),
             loaded_bytes: 0,
             runs: SharedRuns::default(),
             newest: None,
@@ -154,16 +163,16 @@ impl History {
 
     /// The place of the first entry after `cursor`.
     fn after(&self, cursor: Offset) -> usize {
-        // Most cursors are near the end, so the search starts there and touches little memory.
-        let (mut low, mut high, mut stride) = (self.entries.len(), self.entries.len(), 16);
-        while low > 0 && self.entries[low - 1].end > cursor {
-            (low, high, stride) = (low.saturating_sub(stride), low - 1, stride * 8);
-        }
-        while low < high {
-            let middle = low.midpoint(high);
-            if self.entries[middle].end <= cursor { low = middle + 1 } else { high = middle }
-        }
-        low
+        // Most cursors are near the end.
+        let recent = self.marks.len().saturating_sub(512);
+        let from = if self.marks.get(recent).is_some_and(|end| *end <= cursor) { recent } else { 0 };
+        let first = (from + self.marks[from..].partition_point(|end| *end <= cursor)) * MARK_ENTRIES;
+        first + self.entries.range(first..).take(MARK_ENTRIES).filter(|entry| entry.end <= cursor).count()
+    }
+
+    /// Sets the marks again, after entries have come or gone at the front.
+    fn mark_all(&mut self) {
+        self.marks = self.entries.iter().skip(MARK_ENTRIES - 1).step_by(MARK_ENTRIES).map(|entry| entry.end).collect();
     }
 
     pub fn entries_after(&self, cursor: Offset) -> usize {
@@ -190,11 +199,7 @@ impl History {
         if logged.end <= self.changed {
             return Ok(());
         }
-        let (before, ambiguous) = match store.find_prefix(self.space, &self.ty, logged.tree.prefix())? {
-            Found::None => (None, false),
-            Found::One(stub) if stub.id == logged.tree => (Some(stub), false),
-            _ => (store.stub(self.space, &self.ty, logged.tree)?, true),
-        };
+        let (before, ambiguous) = find(StoredType { store, space: self.space, ty: &self.ty }, logged.tree)?;
         let (supersedes, created) = before.map_or((0, 0), |before| (before.changed, before.created));
         let place = (logged.tip.last, logged.end);
         let root = logged.root.as_ref().map(|root| (root.author, root.nonce));
@@ -220,6 +225,9 @@ impl History {
         self.make_room(1);
         self.slots.push_back(slot);
         self.entries.push_back(entry);
+        if self.entries.len().is_multiple_of(MARK_ENTRIES) {
+            self.marks.push(self.changed);
+        }
     }
 
     /// Grows by an eighth at a time. A ring comes to touch all its capacity, so doubling would double the memory.
@@ -239,6 +247,7 @@ impl History {
         }
         self.content_from = self.content_from.max(self.from);
         (self.newest, self.runs) = Default::default();
+        self.mark_all();
     }
 
     /// Frees about an eighth of the memory: first what is cheap to make or read again.

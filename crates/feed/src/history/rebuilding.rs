@@ -93,6 +93,7 @@ impl History {
             self.entries.push_front(entry);
         }
         (self.from, self.content_from) = (from, content_from);
+        self.mark_all();
         Ok(())
     }
 }
