@@ -122,6 +122,7 @@ impl Intake {
             let patience = match peers.has_quorum(shared, &place) {
                 _ if self.paused => Duration::ZERO,
                 true => LONGEST_WAIT,
+                false if peers.awaits_co_owner(&place) || peers.is_cut_off(shared, &place) => Duration::ZERO,
                 false => QUORUM_WAIT,
             };
             let (now, mut budget) = (shared.now, share);
@@ -244,6 +245,8 @@ impl Intake {
         let taken =
             load.uploads < CONN_UPLOADS && self.total.uploads < UPLOADS && payloads.fetcher.want(key, conn, false);
         if taken {
+            // Any earlier source may have fallen silent, which is why the change is offered again.
+            payloads.fetcher.turn_to(key, conn);
             load.uploads += 1;
             self.total.uploads += 1;
             self.uploads.entry(key.clone()).or_default().offers.push((conn, record));
@@ -298,7 +301,10 @@ impl Intake {
 
     /// Asks again for second copies that have not come, or gives up if there is nobody to ask.
     pub fn keep_time(&mut self, shared: &mut Shared, peers: &Peers, payloads: &Payloads) {
-        let overdue = self.uploads.iter().filter(|(_, it)| it.asked.is_some_and(|at| shared.now >= at + HOLD_AGAIN));
+        let is_overdue = |key: &PayloadKey, asked: Now| {
+            shared.now >= asked + HOLD_AGAIN || peers.is_cut_off(shared, &shared.peek_place(key.space))
+        };
+        let overdue = self.uploads.iter().filter(|(key, it)| it.asked.is_some_and(|asked| is_overdue(key, asked)));
         for key in overdue.map(|(key, _)| key.clone()).collect::<Vec<_>>() {
             let place = shared.place(key.space);
             match peers.has_quorum(shared, &place) && payloads.files.has(&key) {

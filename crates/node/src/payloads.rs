@@ -69,8 +69,10 @@ impl Payloads {
         if self.holds.len() < HOLDS
             && shared.place(key.space).is_owner(shared.me())
             && self.fetcher.want(&key, conn, true)
+            && self.holds.entry(key.clone()).or_default().insert(conn)
         {
-            self.holds.entry(key).or_default().insert(conn);
+            // An owner that asked earlier may have frozen since, which is why the device has gone to this one.
+            self.fetcher.turn_to(&key, conn);
         }
     }
 

@@ -50,7 +50,7 @@ pub(crate) struct Barriers {
 }
 
 impl Barriers {
-    /// Moves on the barriers that sessions wait for, or `all` of them. Returns whether one of the former passed.
+    /// Moves on the barriers that sessions wait for, or `all` of them. Returns whether one of the former is decided.
     pub fn advance(&mut self, shared: &mut Shared, peers: &Peers, all: bool) -> bool {
         let spaces: Vec<_> =
             if all { self.spaces.keys().copied().collect() } else { self.awaited.iter().copied().collect() };
@@ -69,7 +69,9 @@ impl Barriers {
             }
             let patience = || if peers.has_quorum(shared, &place) { STALE } else { QUORUM_WAIT };
             let waited = shared.now.saturating_sub(barrier.waiting_since);
-            barrier.hopeless = barrier.passed < barrier.wanted && waited >= QUORUM_WAIT && waited >= patience();
+            barrier.hopeless = barrier.passed < barrier.wanted
+                && (peers.awaits_co_owner(&place) || waited >= QUORUM_WAIT && waited >= patience());
+            news |= barrier.hopeless;
             if barrier.passed >= barrier.wanted {
                 self.awaited.remove(&space);
             }

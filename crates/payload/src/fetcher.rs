@@ -177,6 +177,25 @@ impl Fetcher {
         true
     }
 
+    /// Asks `source` for all that a wanted payload still lacks, without waiting for other sources to answer.
+    pub fn turn_to(&mut self, key: &PayloadKey, source: ConnId) {
+        let Some(&attempt) = self.attempts.get(key) else { return };
+        let Some(fetch) = self.fetches.get_mut(&attempt) else { return };
+        let Some(place) = fetch.sources.iter().position(|conn| *conn == source).filter(|place| *place > 0) else {
+            return;
+        };
+        fetch.sources.rotate_left(place);
+        for conn in fetch.sources.iter().skip(1) {
+            let Some(link) = self.links.get_mut(conn) else { continue };
+            for (_, (_, part, flight)) in link.requests.extract_if(.., |_, (of, ..)| *of == attempt) {
+                link.window.lost(flight);
+                fetch.parts.iter_mut().for_each(|parts| parts.put_back(part));
+            }
+            self.ready.insert(*conn);
+        }
+        self.advance(attempt, true);
+    }
+
     /// Stops fetching a payload. What has arrived stays on disk for a later fetch, until [`Files::remove`].
     pub fn cancel(&mut self, key: &PayloadKey) {
         let Some(&attempt) = self.attempts.get(key) else { return };

@@ -18,9 +18,7 @@ impl Replica {
     /// The dial of `conn` succeeded.
     pub fn connected(&mut self, conn: ConnId, now: Now) {
         self.stir(now);
-        if let Some(link) = self.core.links.open.get_mut(&conn) {
-            (link.up, link.heard) = (true, self.core.clock.now);
-        }
+        self.core.links.connected(conn, self.core.clock.now);
     }
 
     /// A frame arrived. Most are only queued; `tick` does the work.
@@ -223,11 +221,14 @@ impl Replica {
             while let Some(link) = core.links.open.get_mut(&conn).filter(|link| link.unsent < UPLOAD_UNSENT_BYTES)
                 && let Some(Upload { request, key, part }) = link.uploads.pop_front()
             {
+                // A payload that has gone to another owner since must not go up twice.
+                let Some(space) = self.spaces.get_mut(&key.space).filter(|space| space.is_uploading(&key, conn)) else {
+                    core.send(conn, &ToNode::Payload(PayloadMessage::Missing { request }));
+                    continue;
+                };
                 let answer = core.files.serve(request, &key, part);
                 let is_missing = matches!(answer, PayloadMessage::Missing { .. });
-                let bytes = core.send(conn, &ToNode::Payload(answer));
-                let Some(space) = self.spaces.get_mut(&key.space) else { continue };
-                space.meter.sent += bytes;
+                space.meter.sent += core.send(conn, &ToNode::Payload(answer));
                 if is_missing {
                     space.guarded(core, |space, core| space.payload_lost(core, &key));
                 }

@@ -20,6 +20,8 @@ const DIAL_STEP: Duration = Duration::from_millis(500);
 const DIAL_STEPS: u32 = 8;
 /// A connection that no space has used for this long is closed.
 const UNUSED: Duration = Duration::from_secs(30);
+/// A dial that has taken this long is raced by one to the next owner.
+const SLOW_DIAL: Duration = Duration::from_millis(500);
 /// A healthy connection is never quiet for this long.
 const QUIET: Duration = HEARTBEAT.saturating_add(Duration::from_millis(300));
 
@@ -50,7 +52,12 @@ pub(crate) struct Connection {
 
 impl Connection {
     pub fn is_quiet(&self, now: Now) -> bool {
-        !self.up || now > self.heard + QUIET
+        !self.up || now >= self.heard + QUIET
+    }
+
+    /// When another node is worth trying as well, unless this one is heard first.
+    pub fn doubtful_at(&self) -> Now {
+        self.heard + if self.up { QUIET } else { SLOW_DIAL }
     }
 }
 
@@ -64,6 +71,15 @@ pub(crate) struct Links {
 impl Links {
     pub fn to(&self, node: NodeIndex) -> Option<(ConnId, &Connection)> {
         self.open.iter().find(|(_, link)| link.node == node).map(|(conn, link)| (*conn, link))
+    }
+
+    pub fn connected(&mut self, conn: ConnId, now: Now) {
+        let Some(link) = self.open.get_mut(&conn) else { return };
+        // The network is quick, so earlier time-outs were the fault of a node.
+        if now < link.heard + SLOW_DIAL {
+            self.dial_timeouts = 0;
+        }
+        (link.up, link.heard) = (true, now);
     }
 }
 

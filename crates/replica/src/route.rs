@@ -46,6 +46,8 @@ pub(crate) struct Route {
     /// Attempts since the last that worked. Each owner gets one before there is any pause.
     attempts: usize,
     pub backoff: Backoff,
+    /// The dial that races a slow first one.
+    rival: Option<ConnId>,
     /// When to try the owner of choice again, and the dial that does.
     homing: Option<(Now, Option<ConnId>)>,
 }
@@ -61,6 +63,7 @@ impl Route {
             relay: None,
             attempts: 0,
             backoff: Backoff::default(),
+            rival: None,
             homing: None,
         }
     }
@@ -111,9 +114,20 @@ impl Route {
         is_up == Some(Some(true))
     }
 
+    /// Races the slow dial `conn` with one to the next owner, and says whether that has won. Only a first attempt is
+    /// raced, so a device without a network dials no more often for it.
+    pub fn is_overtaken(&mut self, core: &mut Core, conn: ConnId) -> bool {
+        let is_slow = core.links.open.get(&conn).is_some_and(|link| core.clock.due(link.doubtful_at()));
+        if is_slow && self.rival.is_none() && self.attempts == 0 && self.detour.is_empty() {
+            self.rival = core.dial(self.owner(1));
+        }
+        let rival = self.rival.and_then(|rival| core.links.open.get(&rival));
+        is_slow && rival.is_some_and(|link| link.node == self.owner(1) && !link.is_quiet(core.clock.now))
+    }
+
     /// Forgets past failures.
     pub fn worked(&mut self) {
-        (self.attempts, self.backoff) = (0, Backoff::default());
+        (self.attempts, self.backoff, self.rival) = (0, Backoff::default(), None);
     }
 
     /// Moves on from `node`, unless the route has moved on already.

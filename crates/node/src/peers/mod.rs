@@ -175,6 +175,17 @@ impl Peers {
         self.is_clear(shared, place) && self.sources(shared.me(), place).any(is_clear)
     }
 
+    /// Whether this node has yet to read a co-owner's log, which after a loss of data takes as long as the refill.
+    pub fn awaits_co_owner(&self, place: &Placement) -> bool {
+        place.owners().iter().any(|owner| self.standing.awaited.contains(owner))
+    }
+
+    /// Whether no co-owner has been heard for a while. A link that is only being made again does not count as that.
+    pub fn is_cut_off(&self, shared: &Shared, place: &Placement) -> bool {
+        let heard = |follower: &Follower| follower.link.as_ref().map_or(follower.away_since, |link| link.heard);
+        self.sources(shared.me(), place).all(|follower| shared.now >= heard(follower) + LULL)
+    }
+
     /// Whether a co-owner is there to acknowledge changes of the space.
     pub fn has_sink(&self, shared: &Shared, place: &Placement) -> bool {
         self.sinks(shared.me(), place).any(|shipper| shared.now < shipper.heard + LULL)

@@ -6,7 +6,7 @@ use std::{
 };
 
 use instep_model::{ChangeId, OWNERS, TreeId};
-use instep_wire::{ConnId, Now, Refusal, ToNode, Verdict};
+use instep_wire::{ConnId, Now, PayloadKey, Refusal, ToNode, Verdict};
 
 use super::{Reason, Seq};
 use crate::{Result, core::Core, meta::Table, route::Backoff, space::Space};
@@ -104,7 +104,7 @@ impl Offers {
         self.again.extend(self.blocked.remove(&tree).into_iter().flatten());
     }
 
-    fn recall(&mut self, which: impl Fn(&Sent) -> bool) {
+    fn recall(&mut self, mut which: impl FnMut(&Sent) -> bool) {
         let seqs: Vec<_> = self.sent.iter().filter(|(_, sent)| which(sent)).map(|(seq, _)| *seq).collect();
         for seq in seqs {
             self.forget(seq);
@@ -136,6 +136,9 @@ impl Offers {
             self.recall(|sent| !sent.large);
             self.hedge(core);
         }
+        if self.uploads > 0 {
+            self.recall_silent_uploads(core);
+        }
         if self.sent.is_empty() {
             self.conns.clear();
             if self.resting.is_empty() && self.again.is_empty() {
@@ -146,6 +149,18 @@ impl Offers {
             let uploaded = |sent: &Sent| core.links.open.get(&sent.conn).filter(|_| sent.large).map(|l| l.uploaded);
             self.recall(|sent| sent.at.max(uploaded(sent).unwrap_or_default()) + FORGOTTEN_AFTER < now);
             self.conns = self.sent.values().map(|sent| sent.conn).collect();
+        }
+    }
+
+    /// Takes back the large changes of a node that has missed a heartbeat. An upload starts over at the next owner, so the
+    /// longer it has run, the longer it waits.
+    fn recall_silent_uploads(&mut self, core: &mut Core) {
+        for conn in self.conns.clone() {
+            let Some(link) = core.links.open.get(&conn).filter(|link| core.clock.due(link.doubtful_at())) else {
+                continue;
+            };
+            let give_up_at = |sent: &Sent| link.doubtful_at() + link.heard.saturating_sub(sent.at) / 2;
+            self.recall(|sent| sent.large && sent.conn == conn && core.clock.due(give_up_at(sent)));
         }
     }
 }
@@ -172,7 +187,7 @@ impl Space {
         Ok(())
     }
 
-    /// The connection to offer on, if there is something to offer and it is up.
+    /// The connection to offer on, if there is something to offer and its node is heard.
     fn saver(&mut self, core: &mut Core) -> Option<ConnId> {
         let offers = &mut self.offers;
         let now = core.clock.now;
@@ -197,7 +212,21 @@ impl Space {
         if offers.saver.is_none() && core.clock.due(offers.redial.until) {
             offers.saver = core.dial(self.route.owner(offers.hedges));
         }
-        offers.saver.filter(|conn| core.using(*conn) == Some(true))
+        let conn = offers.saver?;
+        let is_up = core.using(conn)?;
+        if core.clock.due(core.links.open[&conn].doubtful_at()) {
+            offers.hedge(core);
+            core.clock.again();
+            return None;
+        }
+        is_up.then_some(conn)
+    }
+
+    /// Whether a change with this payload waits for its verdict on `conn`.
+    pub fn is_uploading(&self, key: &PayloadKey, conn: ConnId) -> bool {
+        self.outbox.of_tree(key.tree).any(|(seq, queued)| {
+            queued.large.as_deref() == Some(key) && self.offers.sent.get(&seq).is_some_and(|sent| sent.conn == conn)
+        })
     }
 
     fn next_offer(&mut self, core: &mut Core, conn: ConnId) -> Result<Vec<u8>> {

@@ -134,6 +134,9 @@ impl Space {
         }
         let Some(session) = &self.session else { return };
         if core.using(session.conn) != Some(true) {
+            if self.route.is_overtaken(core, session.conn) {
+                self.fail_session(core, "the next owner answered first");
+            }
             return;
         }
         if !session.subscribed {

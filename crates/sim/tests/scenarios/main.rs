@@ -7,6 +7,7 @@ mod field_cases;
 mod maps;
 mod recovery;
 mod seeds;
+mod stalls;
 mod syncing;
 mod traps;
 
