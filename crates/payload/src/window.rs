@@ -12,11 +12,15 @@ const MAX_REQUESTS: usize = instep_wire::limits::OPEN_REQUESTS / 4;
 const SLACK: Duration = Duration::from_millis(10);
 /// A rate is remembered for at least this many of its round trips.
 const EPOCH_ROUND_TRIPS: u32 = 4;
+/// The path is measured afresh after this many times what an answer takes. That idles the link for one round trip.
+const PROBE_ROUND_TRIPS: u32 = 64;
 
 /// Limits the answers outstanding on one connection to about twice its bandwidth-delay product.
 ///
 /// The bandwidth is the best recent rate of delivery, and the delay is the quickest answer. Until the link is full, each
 /// round trip doubles the limit. Two requests are always allowed, so that the link does not idle between answers.
+///
+/// A path that has become longer looks just like a queue. So now and then the window empties, and times a probe.
 #[derive(Debug, Clone)]
 pub struct Window {
     max_bytes: u64,
@@ -27,6 +31,8 @@ pub struct Window {
     /// The best bytes per second in this epoch and the one before.
     rates: [f64; 2],
     epoch_start: Now,
+    /// When the path was last measured by a request that queued behind no other. `None` if that is due again.
+    probed_at: Option<Now>,
 }
 
 /// One outstanding request. Hand it back through [`Window::answered`] or [`Window::lost`].
@@ -36,6 +42,7 @@ pub struct Flight {
     sent_at: Now,
     delivered_before: u64,
     alone: bool,
+    is_probe: bool,
 }
 
 impl Window {
@@ -49,6 +56,7 @@ impl Window {
             quickest: None,
             rates: [0.0; 2],
             epoch_start: Now::ZERO,
+            probed_at: None,
         }
     }
 
@@ -65,6 +73,9 @@ impl Window {
 
     /// Whether another request may be sent.
     pub fn has_room(&self) -> bool {
+        if self.probed_at.is_none() {
+            return self.requests == 0;
+        }
         self.requests < 2 || (self.requests < MAX_REQUESTS && self.expected_bytes < self.limit_bytes())
     }
 
@@ -72,14 +83,21 @@ impl Window {
     pub fn sent(&mut self, expected_bytes: u64, now: Now) -> Flight {
         self.requests += 1;
         self.expected_bytes += expected_bytes;
-        Flight { expected_bytes, sent_at: now, delivered_before: self.delivered_bytes, alone: self.requests == 1 }
+        let alone = self.requests == 1;
+        let is_probe = alone && self.probed_at.is_none();
+        if is_probe {
+            self.probed_at = Some(now);
+        }
+        Flight { expected_bytes, sent_at: now, delivered_before: self.delivered_bytes, alone, is_probe }
     }
 
     /// Takes in an answer of `bytes`, and learns from it.
     pub fn answered(&mut self, flight: Flight, bytes: u64, now: Now) {
         self.delivered_bytes += bytes;
         let took = now.saturating_sub(flight.sent_at).max(Duration::from_micros(10));
+        self.probed_at.take_if(|at| now.saturating_sub(*at) > PROBE_ROUND_TRIPS * (took + SLACK));
         self.quickest = Some(match self.quickest {
+            Some(quickest) if took > quickest && flight.is_probe => self.lengthened(quickest, took, bytes),
             // Only a request that queued behind no other can show that the path has become longer.
             Some(quickest) if took > quickest && flight.alone => quickest + (took - quickest).min(quickest) / 8,
             Some(quickest) => quickest.min(took),
@@ -91,6 +109,17 @@ impl Window {
         let rate = self.delivered_bytes.saturating_sub(flight.delivered_before) as f64 / took.as_secs_f64();
         self.rates[0] = self.rates[0].max(rate);
         self.lost(flight);
+    }
+
+    /// The path's delay, after a probe whose answer of `bytes` took longer than the quickest.
+    fn lengthened(&mut self, quickest: Duration, took: Duration, bytes: u64) -> Duration {
+        let sending = Duration::try_from_secs_f64(bytes as f64 / self.rate()).unwrap_or(took);
+        let (delay, most) = (took.saturating_sub(sending), 2 * quickest + SLACK);
+        // One slow answer may be the other end's hiccup, so a leap is taken in steps, each with a probe of its own.
+        if delay > most {
+            self.probed_at = None;
+        }
+        delay.clamp(quickest, most)
     }
 
     /// Gives up on a request, or takes in an answer that says nothing about the link.

@@ -199,6 +199,25 @@ fn the_window_fills_a_link_and_keeps_its_queue_short() {
 }
 
 #[test]
+fn the_window_follows_a_path_whose_round_trip_changes_under_it() {
+    let (_, source) = sim_files(0);
+    let key = store(&source, &noise(0, 400 * MIB));
+    for (megabits, before_ms, after_ms) in [(50.0, 1, 60), (20.0, 1, 300), (80.0, 60, 160), (50.0, 150, 20)] {
+        let mut rig = Rig::new(&source, &sim_files(0).1, megabits, before_ms);
+        rig.fetcher.want(&key, ConnId(1), false);
+        rig.run(2.0);
+        rig.round_trip = Duration::from_millis(after_ms);
+        rig.run(25.0);
+        (rig.bytes_received, rig.longest_queue) = (0, Duration::ZERO);
+        rig.run(10.0);
+        let share = rig.link_time(rig.bytes_received).as_secs_f64() / 10.0;
+        let allowed = 2 * rig.round_trip + Duration::from_millis(10) + rig.link_time(3 * CHUNK_BYTES);
+        println!("{megabits} Mbit/s, {before_ms} then {after_ms} ms: share {share:.3}, queue {:?}", rig.longest_queue);
+        assert!(share > 0.9 && rig.longest_queue <= allowed);
+    }
+}
+
+#[test]
 fn a_gigabyte_resumes_over_a_link_that_drops_every_five_seconds_and_holds_up_no_small_payload() {
     let folder = tempfile::tempdir().unwrap();
     let real =
