@@ -1,13 +1,17 @@
 //! The JSON that the API takes and gives. Rust clients can use these types too.
 
-use std::collections::BTreeMap;
+use std::{borrow::Cow, collections::BTreeMap};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use instep_device as device;
+pub use instep_device::State;
 use instep_model::{ChangeId, DeviceId, Digest, Heads, Kind, Selection, SpaceId, TreeId, TypeName};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use serde_json::{Value, value::RawValue};
-use utoipa::ToSchema;
+use utoipa::{
+    PartialSchema, ToSchema,
+    openapi::{self, ObjectBuilder, RefOr, Schema},
+};
 
 /// An id or a digest: 32 bytes in lowercase hex.
 #[derive(ToSchema)]
@@ -199,26 +203,24 @@ pub struct Progress {
     pub seconds_left: Option<f64>,
 }
 
-/// How much of an object a device has.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "lowercase")]
-pub enum State {
-    /// Its whole history.
-    Present,
-    /// It is wanted, and some content has yet to arrive. An older complete version may be readable.
-    Pending,
-    /// Its heads alone: its type is not selected.
-    Skipped,
+/// Every [`State`].
+pub(crate) const STATES: [State; 3] = [State::Present, State::Pending, State::Skipped];
+
+/// Describes a [`State`].
+pub(crate) struct StateName;
+
+impl PartialSchema for StateName {
+    fn schema() -> RefOr<Schema> {
+        let text = ObjectBuilder::new().schema_type(openapi::Type::String);
+        text.description(Some("How much of an object a device has."))
+            .enum_values(Some(STATES.map(State::as_str)))
+            .into()
+    }
 }
 
-impl State {
-    /// The word that JSON has for it.
-    pub fn as_str(self) -> &'static str {
-        match self {
-            Self::Present => "present",
-            Self::Pending => "pending",
-            Self::Skipped => "skipped",
-        }
+impl ToSchema for StateName {
+    fn name() -> Cow<'static, str> {
+        "State".into()
     }
 }
 
@@ -233,6 +235,7 @@ pub struct Entry {
     #[schema(value_type = String)]
     pub ty: TypeName,
     /// How much of it is here.
+    #[schema(value_type = StateName)]
     pub state: State,
     /// Its current heads, sorted.
     #[schema(value_type = Vec<Id>)]
@@ -241,20 +244,26 @@ pub struct Entry {
 
 impl From<device::Entry> for Entry {
     fn from(entry: device::Entry) -> Self {
-        let state = match entry.state {
-            device::State::Present => State::Present,
-            device::State::Pending => State::Pending,
-            device::State::Skipped => State::Skipped,
-        };
-        Self { id: entry.id, ty: entry.ty, state, heads: entry.heads }
+        Self { id: entry.id, ty: entry.ty, state: entry.state, heads: entry.heads }
     }
+}
+
+/// An object in a list.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Listed {
+    /// Its id, type, state and heads.
+    #[serde(flatten)]
+    pub entry: Entry,
+    /// Whether a tombstone is held. It is there only if `with=deleted` asked for it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deleted: Option<bool>,
 }
 
 /// A page of objects, ordered by type and then id.
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct Entries {
     /// The objects.
-    pub objects: Vec<Entry>,
+    pub objects: Vec<Listed>,
     /// The next `after`, or null at the end.
     #[schema(value_type = Option<Id>)]
     pub next: Option<TreeId>,
@@ -294,6 +303,7 @@ pub struct Content {
     #[schema(value_type = String)]
     pub ty: TypeName,
     /// How much of it is here.
+    #[schema(value_type = StateName)]
     pub state: State,
     /// Whether a tombstone is held. A deleted object has neither `json` nor `bytes`.
     pub deleted: bool,

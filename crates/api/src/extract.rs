@@ -36,10 +36,10 @@ impl<T: de::DeserializeOwned + Send> FromRequestParts<Api> for Path<T> {
 /// A request's query parameters.
 pub struct Query<T>(pub T);
 
-impl<T: de::DeserializeOwned> FromRequestParts<Api> for Query<T> {
+impl<T: de::DeserializeOwned, S: Sync> FromRequestParts<S> for Query<T> {
     type Rejection = ApiError;
 
-    async fn from_request_parts(parts: &mut Parts, _: &Api) -> Result<Self> {
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
         let query = axum::extract::Query::try_from_uri(&parts.uri);
         query.map(|query| Self(query.0)).map_err(|rejection| {
             let cause = rejection.source().map_or_else(|| rejection.body_text(), ToString::to_string);

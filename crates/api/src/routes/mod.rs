@@ -2,13 +2,17 @@
 
 mod contents;
 mod events;
+mod parameters;
 mod reads;
 mod spaces;
 mod writes;
 
+use std::sync::Arc;
+
 use axum::{
     Router,
     http::{Method, Uri},
+    middleware,
     routing::get,
 };
 use utoipa::openapi::{
@@ -63,7 +67,9 @@ fn described() -> OpenApiRouter<Api> {
 }
 
 pub fn router() -> Router<Api> {
-    Router::from(described())
+    let (routes, described) = described().split_for_parts();
+    routes
+        .route_layer(middleware::from_fn_with_state(Arc::new(described.paths), parameters::refuse_unknown))
         .route("/v1/openapi.json", get(async || axum::Json(description())))
         .fallback(async |uri: Uri| Code::NotFound.because(format!("there is no route {}", uri.path())))
         .method_not_allowed_fallback(async |method: Method| {

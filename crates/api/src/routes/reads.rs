@@ -18,7 +18,7 @@ use utoipa::IntoParams;
 use super::writes::Binary;
 use crate::{
     ApiError, Code,
-    bodies::{self, Changes, Entries, Refusal, Refusals, Resolved, State},
+    bodies::{self, Changes, Entries, Listed, Refusal, Refusals, Resolved, STATES, StateName},
     error::Result,
     extract::{ChangePath, Joined, ObjectPath, Paging, Path, Patience, Query, SpacePath, optional},
     streams::download,
@@ -33,33 +33,67 @@ pub struct Filter {
     #[param(value_type = Option<bodies::Type>)]
     ty: Option<TypeName>,
     /// Only objects in this state.
-    #[param(value_type = Option<State>)]
+    #[param(value_type = Option<StateName>)]
     state: Option<String>,
 }
 
 impl Filter {
     /// The library's form of one page of the list.
     pub fn query(self, paging: &Paging) -> Result<device::Query> {
-        let state = match self.state.as_deref() {
-            None | Some("") => None,
-            Some("present") => Some(device::State::Present),
-            Some("pending") => Some(device::State::Pending),
-            Some("skipped") => Some(device::State::Skipped),
-            Some(_) => return Err(Code::Invalid.because("`state` must be present, pending or skipped")),
+        let named = |name: String| {
+            let state = STATES.into_iter().find(|state| state.as_str() == name);
+            state.ok_or_else(|| Code::Invalid.because("`state` must be present, pending or skipped"))
         };
+        let state = self.state.filter(|name| !name.is_empty()).map(named).transpose()?;
         Ok(device::Query { ty: self.ty, state, after: paging.after.map(|id| TreeId(id.0)), limit: paging.limit() })
     }
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Extra {
+    /// `deleted` adds that field to each object, for which its history is read.
+    #[param(pattern = "^deleted$")]
+    with: Option<String>,
+}
+
 /// Lists objects, skipped ones included, ordered by type and then id.
 #[utoipa::path(
-    get, path = "/v1/spaces/{space}/objects", tag = "objects", params(SpacePath, Filter, Paging),
+    get, path = "/v1/spaces/{space}/objects", tag = "objects", params(SpacePath, Filter, Paging, Extra),
     responses((status = 200, description = "A page", body = Entries)),
 )]
-pub async fn list_objects(space: Joined, filter: Query<Filter>, paging: Query<Paging>) -> Result<Json<Entries>> {
+pub async fn list_objects(
+    space: Joined,
+    filter: Query<Filter>,
+    paging: Query<Paging>,
+    Query(Extra { with }): Query<Extra>,
+) -> Result<Json<Entries>> {
     let query = filter.0.query(&paging.0)?;
-    let page = space.call(move |space| Ok(space.list(&query)?)).await?;
-    Ok(Json(Entries { objects: page.items.into_iter().map(Into::into).collect(), next: page.next }))
+    let with_deleted = match with.as_deref() {
+        None | Some("") => false,
+        Some("deleted") => true,
+        Some(_) => return Err(Code::Invalid.because("`with` must be `deleted`")),
+    };
+    let list = move |space: device::Space| {
+        let page = space.list(&query)?;
+        let listed = |entry: device::Entry| {
+            let deleted = with_deleted.then(|| is_deleted(&space, &entry)).transpose()?;
+            Ok(Listed { entry: entry.into(), deleted })
+        };
+        Ok(Json(Entries { objects: page.items.into_iter().map(listed).collect::<Result<_>>()?, next: page.next }))
+    };
+    space.call(list).await
+}
+
+fn is_deleted(space: &device::Space, entry: &device::Entry) -> Result<bool> {
+    if entry.held_heads.is_empty() {
+        return Ok(false);
+    }
+    match space.get(entry.id) {
+        // Its content has gone since it was listed, or is damaged and will come again.
+        Err(device::Error::NotHeld(_)) => Ok(false),
+        object => Ok(object?.deleted),
+    }
 }
 
 /// An object's state, heads and value.

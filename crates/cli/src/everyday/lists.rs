@@ -8,7 +8,7 @@ use std::{
 use anyhow::Result;
 use clap::Args;
 use instep_api::{
-    bodies::{Changes, Entries, Refusals},
+    bodies::{Changes, Entries, Listed, Refusals},
     limits::PAGE_ITEMS,
 };
 use instep_device::ChangeId;
@@ -72,8 +72,11 @@ impl Action for List {
         }
         let mut listing = Listing::new(format, "objects");
         let request = space.get("/objects").query_if("type", self.ty).query_if("state", self.state);
-        space.each_page(request.query("limit", PAGE_ITEMS), |page: Entries| {
-            listing.add(&page.objects, |entry| format!("{}  {}  {}", entry.id, entry.state.as_str(), entry.ty))
+        space.each_page(request.query("with", "deleted").query("limit", PAGE_ITEMS), |page: Entries| {
+            listing.add(&page.objects, |Listed { entry, deleted }| {
+                let mark = if *deleted == Some(true) { "  (deleted)" } else { "" };
+                format!("{}  {}  {}{mark}", entry.id, entry.state, entry.ty)
+            })
         })?;
         listing.finish()
     }

@@ -42,6 +42,8 @@ fn everyday_work_is_the_same_with_and_without_device_run() {
 
         device.run(&format!("rm {short}")).text();
         device.run(&format!("get {short}")).fails(3, "is deleted");
+        assert_eq!(device.run(&format!("ls --type {name}")).text(), format!("{order}  present  {name}  (deleted)"));
+        assert_eq!(device.run(&format!("ls --type {name} --json")).json()["objects"][0]["deleted"], true);
         let synced = device.sync();
         assert_eq!(synced["unsaved"], 0);
         assert_eq!(

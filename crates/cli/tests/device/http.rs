@@ -68,6 +68,8 @@ fn bad_requests_name_their_cause_and_change_nothing() {
         ("POST /objects?type=order", "{", 400, "invalid"),
         ("POST /objects?type=order&wait=yes", "{}", 400, "invalid"),
         ("POST /objects?type=order&wait=saved&timeout_ms=-1", "{}", 400, "invalid"),
+        ("POST /objects?type=order&wiat=saved", "{}", 400, "invalid"),
+        ("PATCH /objects?wiat=saved", "{}", 405, "method_not_allowed"),
         ("POST /objects?type=order", &long_patch, 413, "too_large"),
         (&format!("POST /objects/{id}/changes?parents=xyz"), "{}", 400, "invalid"),
         (&format!("POST /objects/{unknown}/changes"), "{}", 409, "not_held"),
@@ -80,6 +82,13 @@ fn bad_requests_name_their_cause_and_change_nothing() {
     }
     for line in ["GET /objects?limit=0", "GET /objects?state=lost", "GET /objects/3fa9", "GET /events?after=x"] {
         api.call(line).fails(400, "invalid");
+    }
+    for (line, message) in [
+        ("GET /refused?limit=1&sta%74e=", "there is no query parameter `state`: this route takes `limit`, `after`"),
+        ("GET ?limit=1", "there is no query parameter `limit`: this route takes none"),
+        ("GET /objects?with=value", "`with` must be `deleted`"),
+    ] {
+        assert_eq!(api.call(line).json(400)["message"], message);
     }
     assert_eq!(api.send("POST /objects", JSON, "{}").json(400)["message"], "the query is wrong: missing field `type`");
     assert!(api.call("GET /objects/3fa9").json(400)["message"].as_str().unwrap().contains("not an object id"));
