@@ -3,6 +3,9 @@
 use std::{io, process::ExitCode};
 
 use instep_api::{ApiError, Code};
+use instep_model::MapError;
+use instep_net::{ClientError, FileError};
+use instep_wire::Refusal;
 
 use crate::{output::note, signals};
 
@@ -11,9 +14,24 @@ pub fn failure(code: Code, message: impl ToString) -> anyhow::Error {
     code.because(message).into()
 }
 
+/// A failure for which the arguments, or what they name, are to blame.
+pub fn bad_input(message: impl ToString) -> anyhow::Error {
+    failure(Code::Invalid, message)
+}
+
 /// The kind of cause of a failure, if it has one.
 pub fn code_of(error: &anyhow::Error) -> Option<Code> {
     error.downcast_ref::<ApiError>().map(|error| error.error)
+}
+
+/// The exit code of a failure that did not come through the API, as those of the operator's commands.
+fn other_exit_code(error: &anyhow::Error) -> u8 {
+    let is_bad_file = error.downcast_ref().is_some_and(|error| !matches!(error, FileError::Write(..)));
+    match error.downcast_ref() {
+        Some(ClientError::Refused(_, Refusal::NotPermitted)) => 5,
+        _ if is_bad_file || error.is::<MapError>() => 2,
+        _ => 1,
+    }
 }
 
 /// Tells the user how a command ended.
@@ -47,7 +65,7 @@ pub fn report(outcome: anyhow::Result<()>) -> ExitCode {
         ),
         Some(Code::TimedOut) => (6, Some("`instep status` shows whether the device is connected")),
         Some(Code::StorageFull) => (1, Some("free some space, or keep fewer types with `instep select --remove TYPE`")),
-        _ => (1, None),
+        _ => (other_exit_code(&error), None),
     };
     note(format_args!("error: {error:#}"));
     if let Some(hint) = hint {

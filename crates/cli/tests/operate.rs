@@ -52,10 +52,10 @@ impl Shell {
     }
 
     #[track_caller]
-    fn fails(&self, line: &str, cause: &str) {
+    fn fails(&self, code: i32, line: &str, cause: &str) {
         let Output { status, stderr, .. } = self.command(line).output().unwrap();
         let stderr = String::from_utf8_lossy(&stderr);
-        assert!(matches!(status.code(), Some(1 | 2)) && stderr.contains(cause), "{line}: {status}: {stderr}");
+        assert!(status.code() == Some(code) && stderr.contains(cause), "{line}: {status}: {stderr}");
     }
 
     /// Starts a command, and returns once it has printed a line that starts with `last`.
@@ -119,7 +119,7 @@ fn a_local_cluster_stops_with_its_command_however_that_ends_and_keeps_its_data()
         let mut up = shell.start("cluster up c", "ready");
         shell.run(&format!("space create {name} {ACCESS}"));
         assert_eq!(shell.json("cluster status c --wait 30")["spaces"], round + 1);
-        shell.fails("cluster up c", "running already");
+        shell.fails(1, "cluster up c", "running already");
         assert_eq!((up.nodes.len(), up.end_with(name)), (3, code));
         assert!(code.is_none() || !up.nodes.iter().any(|&node| signal("0", node)));
         for node in read_cluster(&shell.path("c/cluster.toml")).unwrap().nodes {
@@ -128,8 +128,8 @@ fn a_local_cluster_stops_with_its_command_however_that_ends_and_keeps_its_data()
             wait_for("its folder to be free", || data.lock().ok());
         }
     }
-    shell.fails("cluster status c", "no node answers");
-    shell.fails("cluster up c --nodes 4", "has 3 nodes");
+    shell.fails(1, "cluster status c", "no node answers");
+    shell.fails(2, "cluster up c --nodes 4", "has 3 nodes");
 }
 
 #[test]
@@ -142,9 +142,9 @@ fn nodes_are_added_replaced_and_removed_and_every_space_keeps_its_members() {
         shell.run(&format!("space grant s{space} {device} --role reader {ACCESS}"));
     }
     fs::copy(shell.path("c/cluster.toml"), shell.path("first.toml")).unwrap();
-    shell.fails("cluster remove-node c 0", "a cluster needs 3 nodes; run `add-node` first");
-    shell.fails("cluster status c/cluster.toml", "is not a folder");
-    shell.fails("cluster remove-node c 9", "there is no node 9");
+    shell.fails(2, "cluster remove-node c 0", "a cluster needs 3 nodes; run `add-node` first");
+    shell.fails(2, "cluster status c/cluster.toml", "is not a folder");
+    shell.fails(3, "cluster remove-node c 9", "there is no node 9");
 
     let (_reservation, address) = reserve_port();
     shell.run(&format!("cluster add-node c {address} --no-wait"));
@@ -153,7 +153,7 @@ fn nodes_are_added_replaced_and_removed_and_every_space_keeps_its_members() {
 
     assert!(signal("KILL", up.nodes[1]));
     wait_for("the node to die", || (!signal("0", up.nodes[1])).then_some(()));
-    shell.fails("cluster status c --wait 0", "not healthy");
+    shell.fails(1, "cluster status c --wait 0", "not healthy");
     let status = shell.json("cluster status c");
     assert_eq!((&status["nodes"][1]["up"], &status["spaces"]), (&json!(false), &json!(8)));
     let map = read_cluster(&shell.path("c/cluster.toml")).unwrap();
@@ -178,10 +178,10 @@ fn nodes_are_added_replaced_and_removed_and_every_space_keeps_its_members() {
 fn init_keeps_keys_private_and_never_overwrites() {
     let shell = Shell::new();
     for third in ["c", "c:0", ":1", "http://c:1", "0.0.0.0:1"] {
-        shell.fails(&format!("cluster init c --node a:1 --node b:1 --node {third}"), "HOST:PORT");
+        shell.fails(2, &format!("cluster init c --node a:1 --node b:1 --node {third}"), "HOST:PORT");
     }
-    shell.fails("cluster init c --node a:1 --node b:1 --node a:1", "the same");
-    shell.fails("cluster init c --node a:1 --node b:1", "a cluster needs 3");
+    shell.fails(2, "cluster init c --node a:1 --node b:1 --node a:1", "the same");
+    shell.fails(2, "cluster init c --node a:1 --node b:1", "a cluster needs 3");
     assert!(!shell.path("c").exists());
 
     let init = "cluster init c --node a:1@east --node [::1]:2 --node c:1";
@@ -190,7 +190,7 @@ fn init_keeps_keys_private_and_never_overwrites() {
     assert_eq!(["admin.key", "node-2.key", "cluster.toml"].map(mode), [0o600, 0o600, 0o644]);
     let map = read_cluster(&shell.path("c/cluster.toml")).unwrap();
     assert_eq!((&*map.nodes[0].address, &*map.nodes[0].zone), ("a:1", "east"));
-    shell.fails(init, "exists already");
+    shell.fails(2, init, "exists already");
     assert_eq!(read_cluster(&shell.path("c/cluster.toml")).unwrap(), map);
 }
 
@@ -200,14 +200,16 @@ fn a_node_names_what_keeps_it_from_starting() {
     let shell = Shell::beside(&cluster);
     let run = |key: &str, rest: &str| format!("node run --cluster c/cluster.toml --key {key} --data {rest}");
     instep_net::write_key(&shell.path("stranger.key"), &generate_key()).unwrap();
-    shell.fails(&run("c/admin.key", "d"), "is the admin key");
-    shell.fails(&run("stranger.key", "d"), "not the key of any node");
-    shell.fails(&run("c/cluster.toml", "d"), "is not a key file");
-    shell.fails(&run("c/node-0.key", "d"), "cannot listen on 127.0.0.1");
+    shell.fails(2, &run("c/admin.key", "d"), "is the admin key");
+    shell.fails(2, &run("stranger.key", "d"), "not the key of any node");
+    shell.fails(2, &run("c/cluster.toml", "d"), "is not a key file");
+    shell.fails(1, &run("c/node-0.key", "d"), "cannot listen on 127.0.0.1");
+    shell.fails(2, &run("c/node-0.key", "d --listen 127.0.0.1"), "cannot listen on 127.0.0.1");
+    shell.fails(2, &run("no.key", "d"), "cannot read no.key");
     assert!(!shell.path("d").exists());
-    shell.fails(&run("c/node-0.key", "c/node-0 --listen 127.0.0.1:0"), "in use");
+    shell.fails(1, &run("c/node-0.key", "c/node-0 --listen 127.0.0.1:0"), "in use");
     cluster.stop(1);
-    shell.fails(&run("c/node-0.key", "c/node-1 --listen 127.0.0.1:0"), "belongs to another node");
+    shell.fails(1, &run("c/node-0.key", "c/node-1 --listen 127.0.0.1:0"), "belongs to another node");
 }
 
 #[test]
@@ -224,7 +226,7 @@ fn devices_are_enrolled_from_a_file_or_not_at_all() {
         [(format!("{a}\n\n{b}0\n"), "line 3"), (format!("{a},{b}\n"), "line 1"), ("# none\n".into(), "no device")]
     {
         fs::write(shell.path("list"), list).unwrap();
-        shell.fails(&grant, cause);
+        shell.fails(2, &grant, cause);
     }
     assert_eq!(members(), "");
     fs::write(shell.path("list"), format!("\u{feff}# crew\r\n\"{a}\",,\r\n\r\n {} # Ben\r\n{a}", b.to_uppercase()))
@@ -241,14 +243,22 @@ fn devices_are_enrolled_from_a_file_or_not_at_all() {
     let listed = shell.json(&format!("space list {ACCESS}"));
     assert_eq!(json!([listed[0]["id"], listed[0]["name"], listed[1]]), json!([id.trim(), "north", null]));
 
-    shell.fails(&format!("space grant nroth {a} --role reader {ACCESS}"), "space \"nroth\": the space does not exist");
+    shell.fails(
+        3,
+        &format!("space grant nroth {a} --role reader {ACCESS}"),
+        "space \"nroth\": the space does not exist",
+    );
     // A name wins over the start of an id.
     shell.run(&format!("space create {} {ACCESS}", &id[..8]));
     assert_eq!(shell.run(&format!("space members {} {ACCESS}", &id[..8])), "");
     shell.run(&format!("space revoke north {a} {ACCESS}"));
-    shell.fails(&format!("space members nroth {ACCESS}"), "`instep space list`");
-    shell.fails("space create south --cluster c/cluster.toml --admin c/node-0.key", "not this cluster's admin key");
-    shell.fails(&format!("space create {a} {ACCESS}"), "taken for an id");
+    shell.fails(3, &format!("space members nroth {ACCESS}"), "`instep space list`");
+    shell.fails(2, "space create south --cluster c/cluster.toml --admin c/node-0.key", "not this cluster's admin key");
+    let writer = generate_key();
+    instep_net::write_key(&shell.path("writer.key"), &writer).unwrap();
+    shell.run(&format!("space grant north {} --role writer {ACCESS}", writer.id()));
+    shell.fails(5, &format!("space revoke north {b} --cluster c/cluster.toml --admin writer.key"), "does not allow it");
+    shell.fails(2, &format!("space create {a} {ACCESS}"), "taken for an id");
 }
 
 #[test]

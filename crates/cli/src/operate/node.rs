@@ -1,6 +1,7 @@
 //! `instep node run`: one sync node in this process.
 
 use std::io;
+use std::net::TcpListener;
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use instep_server::{Options, Server, listen};
 use tokio::sync::oneshot;
 
 use super::signals::StopSignals;
+use crate::exit::bad_input;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -88,20 +90,23 @@ pub async fn run(Command::Run(run): Command) -> Result<()> {
 
 fn options(run: &Run) -> Result<Options> {
     let (map, key) = (read_cluster(&run.cluster)?, read_key(&run.key)?);
-    ensure!(key.id() != map.admin, "{} is the admin key; a node needs its own node-N.key", run.key.display());
+    ensure!(
+        key.id() != map.admin,
+        bad_input(format!("{} is the admin key; a node needs its own node-N.key", run.key.display()))
+    );
     // A node that is being removed has already left the cluster file, and may still have to hand over.
     let leaving = || instep_node::stored_address(&RealDisk::open(Some(&run.data).filter(|data| data.is_dir())?).ok()?);
-    let listed = map.node_with_id(&key.id()).map(|node| node.address.clone()).or_else(leaving).with_context(|| {
-        format!(
+    let listed = map.node_with_id(&key.id()).map(|node| node.address.clone()).or_else(leaving).ok_or_else(|| {
+        bad_input(format!(
             "{} is not the key of any node in {}; is the cluster file up to date?",
             run.key.display(),
             run.cluster.display()
-        )
+        ))
     })?;
     let address = run.listen.as_ref().unwrap_or(&listed);
     let listener =
-        listen(address).with_context(|| format!("cannot listen on {address} (--listen sets another address)"))?;
-    let serve = |address: &String| listen(address).with_context(|| format!("cannot serve HTTP on {address}"));
+        bind(address).with_context(|| format!("cannot listen on {address} (--listen sets another address)"))?;
+    let serve = |address: &String| bind(address).with_context(|| format!("cannot serve HTTP on {address}"));
     let http = run.http.as_ref().map(serve).transpose()?;
     let disk = Arc::new(RealDisk::open(&run.data).context("cannot open the data folder")?);
 
@@ -118,6 +123,11 @@ fn options(run: &Run) -> Result<Options> {
         options.config.feed.serve_bytes_per_s = u64::from(mbit_s.get()) * 1_000_000 / 8;
     }
     Ok(options)
+}
+
+fn bind(address: &str) -> Result<TcpListener> {
+    listen(address)
+        .map_err(|error| if error.kind() == io::ErrorKind::InvalidInput { bad_input(error) } else { error.into() })
 }
 
 async fn end_of_stdin() {

@@ -5,15 +5,16 @@ use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand, ValueEnum};
-use instep_api::as_utf8;
+use instep_api::{Code, as_utf8};
 use instep_model::{DeviceId, OWNERS, Role, SpaceId};
 use instep_net::{Client, ClientError, read_cluster, read_key};
 use serde_json::json;
 
 use super::survey::{Depth, SpaceSummary, Survey, read_admin_key};
 use crate::everyday::SHORTEST_SPACE_PREFIX;
+use crate::exit::{bad_input, failure};
 use crate::output::{Format, note, plain};
 
 const NAME_BYTES_MAX: usize = 200;
@@ -158,13 +159,18 @@ async fn space_id(client: &Client, given: &str) -> Result<SpaceId> {
     }
     let spaces = Survey::take(client, Depth::Spaces).await.spaces();
     let found: Vec<_> = spaces.iter().map(|space| space.id).filter(|id| id.to_string().starts_with(given)).collect();
-    ensure!(found.len() <= 1, "the ids of {} spaces start with {given}; give more digits, or the name", found.len());
+    ensure!(
+        found.len() <= 1,
+        bad_input(format!("the ids of {} spaces start with {given}; give more digits, or the name", found.len()))
+    );
     Ok(found.first().copied().unwrap_or(named))
 }
 
 fn in_space(space: &str) -> impl Fn(ClientError) -> anyhow::Error {
     move |error| match error {
-        ClientError::NoSuchSpace => anyhow!("space {space:?}: {error}; `instep space list` shows the spaces"),
+        ClientError::NoSuchSpace => {
+            failure(Code::NotFound, format!("space {space:?}: {error}; `instep space list` shows the spaces"))
+        }
         _ => anyhow::Error::new(error).context(format!("space {space:?}")),
     }
 }
@@ -172,9 +178,10 @@ fn in_space(space: &str) -> impl Fn(ClientError) -> anyhow::Error {
 async fn set_role(client: &Client, whom: Whom, role: Option<Role>) -> Result<()> {
     let mut devices = BTreeSet::from_iter(whom.devices);
     if let Some(path) = &whom.from {
-        devices.extend(read_devices(path).with_context(|| format!("nothing was changed: {}", path.display()))?);
+        let unusable = |error| bad_input(format!("nothing was changed: {}: {error:#}", path.display()));
+        devices.extend(read_devices(path).map_err(unusable)?);
     }
-    ensure!(!devices.contains(&client.map().admin), "the cluster's admin key always has every right");
+    ensure!(!devices.contains(&client.map().admin), bad_input("the cluster's admin key always has every right"));
     let devices = Vec::from_iter(devices);
     let space = space_id(client, &whom.space).await?;
     let before = client.set_role(space, &devices, role).await.map_err(in_space(&whom.space))?;

@@ -13,12 +13,14 @@ use serde::Serialize;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
+use crate::exit::bad_input;
+
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 
 /// Reads a key file that must hold the cluster's admin key.
 pub fn read_admin_key(path: &Path, map: &ClusterMap) -> Result<SecretKey> {
     let key = read_key(path)?;
-    ensure!(key.id() == map.admin, "{} is not this cluster's admin key", path.display());
+    ensure!(key.id() == map.admin, bad_input(format!("{} is not this cluster's admin key", path.display())));
     Ok(key)
 }
 

@@ -14,6 +14,7 @@ use instep_net::{Client, ClusterFolder, generate_key, read_cluster};
 
 use self::reshape::Reshape;
 use super::survey::read_admin_key;
+use crate::exit::bad_input;
 use crate::output::note;
 
 #[derive(Subcommand)]
@@ -114,7 +115,10 @@ pub fn init(folder: &ClusterFolder, places: &[String]) -> Result<ClusterMap> {
     let map = ClusterMap::new(&admin, nodes.collect::<Result<_>>()?)?;
     let key_files = map.nodes.iter().map(|node| folder.node_key(node.index));
     for path in [folder.cluster_file(), folder.admin_key()].into_iter().chain(key_files) {
-        ensure!(!path.exists(), "{} exists already; a new cluster needs a folder of its own", path.display());
+        ensure!(
+            !path.exists(),
+            bad_input(format!("{} exists already; a new cluster needs a folder of its own", path.display()))
+        );
     }
     folder.create(&map, &admin, &keys)?;
     Ok(map)
@@ -124,8 +128,10 @@ pub fn init(folder: &ClusterFolder, places: &[String]) -> Result<ClusterMap> {
 pub fn admin_client(folder: &ClusterFolder) -> Result<Client> {
     ensure!(
         folder.0.is_dir(),
-        "{} is not a folder; give the one that `instep cluster init` or `up` wrote",
-        folder.0.display()
+        bad_input(format!(
+            "{} is not a folder; give the one that `instep cluster init` or `up` wrote",
+            folder.0.display()
+        ))
     );
     let map = read_cluster(&folder.cluster_file())?;
     Ok(Client::new(read_admin_key(&folder.admin_key(), &map)?, map))
@@ -138,8 +144,10 @@ fn node_at(place: &str, index: NodeIndex, id: instep_model::DeviceId) -> Result<
     let is_ip = address.parse::<std::net::SocketAddr>().ok().map(|address| !address.ip().is_unspecified());
     ensure!(
         is_ip.unwrap_or(is_name) && port.parse::<std::num::NonZeroU16>().is_ok(),
-        "{address:?} is not a HOST:PORT that others can dial, such as sync1.example.com:7400, 10.0.0.5:7400 or [fd00::5]:7400"
+        bad_input(format!(
+            "{address:?} is not a HOST:PORT that others can dial, such as sync1.example.com:7400, 10.0.0.5:7400 or [fd00::5]:7400"
+        ))
     );
-    ensure!(!zone.contains(char::is_control), "a zone's name has no control characters");
+    ensure!(!zone.contains(char::is_control), bad_input("a zone's name has no control characters"));
     Ok(NodeInfo { index, id, address: address.into(), zone: zone.into() })
 }

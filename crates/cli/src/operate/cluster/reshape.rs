@@ -10,11 +10,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
+use instep_api::Code;
 use instep_model::{ClusterMap, NodeIndex, NodeInfo, OWNERS, SecretKey};
 use instep_net::{Client, ClusterFolder, generate_key, read_key, write_cluster, write_key};
 use instep_node::{AdminReply, AdminRequest};
 
 use super::{admin_client, node_at};
+use crate::exit::{bad_input, failure};
 use crate::operate::signals::StopSignals;
 use crate::operate::survey::{Depth, Survey, ask};
 use crate::output::note;
@@ -66,7 +68,7 @@ async fn start(folder: &ClusterFolder, client: &Client, survey: &Survey, reshape
         Reshape::Remove(index) | Reshape::Replace(index, _) if newest.node(*index).is_none() => {
             ensure!(
                 *index < unused_index(folder, newest)?,
-                "there is no node {index}; `instep cluster status` lists them"
+                failure(Code::NotFound, format!("there is no node {index}; `instep cluster status` lists them"))
             );
             note(format_args!("Node {index} is already out of the map."));
             return Ok(newest.clone());
@@ -74,7 +76,9 @@ async fn start(folder: &ClusterFolder, client: &Client, survey: &Survey, reshape
         Reshape::Remove(index) => {
             ensure!(
                 newest.nodes.len() > OWNERS,
-                "nothing was changed: a cluster needs {OWNERS} nodes; run `add-node` first, or `replace-node` instead"
+                bad_input(format!(
+                    "nothing was changed: a cluster needs {OWNERS} nodes; run `add-node` first, or `replace-node` instead"
+                ))
             );
             (Some(*index), None)
         }
@@ -89,7 +93,7 @@ async fn start(folder: &ClusterFolder, client: &Client, survey: &Survey, reshape
         let key = generate_key();
         let node = node_at(&place, unused_index(folder, newest)?, key.id())?;
         if let Some(there) = nodes.iter().find(|other| other.address == node.address) {
-            ensure!(leaver.is_none(), "{} is the address of node {}", there.address, there.index);
+            ensure!(leaver.is_none(), bad_input(format!("{} is the address of node {}", there.address, there.index)));
             note(format_args!("{} is already in the map, as node {}.", there.address, there.index));
             return Ok(newest.clone());
         }

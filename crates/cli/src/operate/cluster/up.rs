@@ -5,12 +5,13 @@ use std::io::{self, Write};
 use std::process::Stdio;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::Args;
 use instep_model::{ClusterMap, NodeIndex, NodeInfo, OWNERS, limits};
 use instep_net::{Client, ClusterFolder, read_cluster};
 
 use super::{Folder, admin_client, init};
+use crate::exit::bad_input;
 use crate::operate::process::{NodeProcess, data_folder, free_local_addresses};
 use crate::operate::signals::StopSignals;
 use crate::operate::survey::{Depth, Survey};
@@ -40,8 +41,10 @@ pub async fn run(up: Up) -> Result<()> {
     let count = client.map().nodes.len();
     ensure!(
         up.nodes.is_none_or(|asked| usize::from(asked) == count),
-        "the cluster in {} has {count} nodes; leave out --nodes, and resize it with add-node or remove-node",
-        folder.0.display()
+        bad_input(format!(
+            "the cluster in {} has {count} nodes; leave out --nodes, and resize it with add-node or remove-node",
+            folder.0.display()
+        ))
     );
     // Otherwise nodes that somebody else started could answer for this command's own, and pass for ready.
     if let Some(answer) = Survey::take(&client, Depth::Nodes).await.answers().next() {
@@ -101,7 +104,9 @@ impl Nodes {
             }
             // A replacement may take over its predecessor's port.
             self.started.retain(|_, (earlier, _)| earlier.address != node.address);
-            let port = |first: u16| first.checked_add(node.index).context("--http leaves no port for every node");
+            let port = |first: u16| {
+                first.checked_add(node.index).ok_or_else(|| bad_input("--http leaves no port for every node"))
+            };
             let http = self.http.map(port).transpose()?.map(|port| format!("127.0.0.1:{port}"));
             let arguments: Vec<_> = http.iter().map(|address| format!("--http={address}")).collect();
             let process = NodeProcess::start(&self.folder, node.index, &arguments, Stdio::inherit())?;
