@@ -23,7 +23,7 @@ pub struct SyncId(pub u64);
 /// Something that has happened in a space.
 ///
 /// What it tells of is durable, except that changes from the cluster are told as soon as they are readable. Their fsync
-/// follows within a second, and a crash before it only means that they are fetched again.
+/// follows within a second, and a power cut before it only means that they are fetched again.
 #[derive(Debug, Clone, PartialEq, Serialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 #[non_exhaustive]

@@ -30,6 +30,8 @@ pub(crate) struct Uncommitted {
     changed: BTreeMap<TypeName, Vec<TreeId>>,
     /// These also wait for the fsync.
     pub events: Vec<Event>,
+    /// Whether the writes show something from the cluster, which the death of the process must not take back.
+    pub is_received: bool,
 }
 
 impl Uncommitted {
@@ -165,11 +167,15 @@ impl Space {
     fn commit(&mut self, core: &mut Core) -> Result<()> {
         self.refresh_overlays(core, true)?;
         let before = core.store.committed();
-        core.store.commit()?;
+        if self.uncommitted.is_received {
+            core.store.commit_written()?;
+        } else {
+            core.store.commit()?;
+        }
         if core.store.committed() > before {
             (self.meter.moved, self.meter.storage_full) = (true, false);
         }
-        let Uncommitted { changed, events } = std::mem::take(&mut self.uncommitted);
+        let Uncommitted { changed, events, .. } = std::mem::take(&mut self.uncommitted);
         changed.into_iter().for_each(|(ty, objects)| core.tell(Event::Changed { space: self.id, ty, objects }));
         events.into_iter().for_each(|event| core.tell_durably(event));
         Ok(())

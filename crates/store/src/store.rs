@@ -8,7 +8,7 @@ use crate::{
     Config, Error, Result,
     folder::Folder,
     history::Chains,
-    index::Index,
+    index::{Index, Reach},
     node_log::{self, NodeLog},
     scrub::{Scrub, Suspects},
 };
@@ -62,18 +62,24 @@ impl Store {
 
     /// Makes the writes since the last commit atomic. Not yet durable. On failure they are rolled back.
     pub fn commit(&mut self) -> Result<()> {
-        self.commit_with(false)
+        self.commit_with(Reach::Memory)
+    }
+
+    /// Commits, then writes all commits without an fsync: they outlast the process, but maybe not a power cut.
+    /// On failure the last writes are rolled back.
+    pub fn commit_written(&mut self) -> Result<()> {
+        self.commit_with(Reach::System)
     }
 
     /// Commits, then makes all commits durable, with one fsync. On failure the last writes are rolled back.
     pub fn commit_durably(&mut self) -> Result<()> {
-        self.commit_with(true)
+        self.commit_with(Reach::Disk)
     }
 
-    fn commit_with(&mut self, durably: bool) -> Result<()> {
+    fn commit_with(&mut self, reach: Reach) -> Result<()> {
         self.index.collect();
         let mark = self.log.as_ref().filter(|_| self.index.has_writes()).map(|log| log.put_mark(&mut self.index));
-        self.index.commit(durably).inspect_err(|_| self.rollback())?;
+        self.index.commit(reach).inspect_err(|_| self.rollback())?;
         if let Some((log, mark)) = self.log.as_mut().zip(mark) {
             log.marked = mark;
         }

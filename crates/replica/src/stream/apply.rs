@@ -85,6 +85,7 @@ impl Space {
 
     /// Applies one step, and gives its cost. Trees that the `live` feed leaves pending are noted for pulling.
     fn apply_step(&mut self, core: &mut Core, ty: &TypeName, step: Step, live: bool) -> Result<usize> {
+        self.uncommitted.is_received = true;
         match step {
             Step::Ready { tree, root, change, heads } => {
                 let cost = if change.is_some() { CHANGE_COST } else { 1 };

@@ -169,6 +169,7 @@ impl Space {
         }
         let was_present = stub.is_present();
         self.store_change(core, ty, stub, change)?;
+        self.uncommitted.is_received = true;
         if was_present {
             stub.known = stub.held.heads.clone();
         }

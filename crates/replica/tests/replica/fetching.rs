@@ -185,3 +185,17 @@ fn a_pinned_object_follows_its_edits_and_unpinning_frees_it() {
     let states = photos.iter().map(|photo| world.replica(crew).entry(space, *photo).unwrap().state);
     assert_eq!(Vec::from_iter(states), [State::Present, State::Skipped, State::Skipped]);
 }
+
+#[test]
+fn a_killed_device_still_shows_all_that_it_had_received() {
+    let mut depot = Depot::new(5);
+    let (crew, space) = (depot.crew, depot.space);
+    for _ in 0..5 {
+        let object = depot.world.try_create(depot.office, "order", Some(100)).unwrap().object;
+        let state = |world: &instep_sim::World| world.replica(crew).entry(space, object).map(|entry| entry.state).ok();
+        depot.world.wait_until("it is shown", secs(5), |world| state(world) == Some(State::Present));
+        depot.world.crash(crew, Crash::Kill);
+        depot.world.start(crew);
+        assert_eq!(state(&depot.world), Some(State::Present));
+    }
+}

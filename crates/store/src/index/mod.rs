@@ -75,6 +75,16 @@ pub fn last_number(bytes: &[u8]) -> u64 {
     u64::from_be_bytes(bytes.last_chunk().copied().unwrap_or_default())
 }
 
+/// How far a commit has got when it returns.
+#[derive(Debug, Clone, Copy)]
+pub enum Reach {
+    Memory,
+    /// It outlasts the process.
+    System,
+    /// It outlasts a power cut.
+    Disk,
+}
+
 /// What waits for the commit being made, apart from the tables and the catalog.
 #[derive(Debug, Default)]
 struct Uncommitted {
@@ -268,15 +278,15 @@ impl Index {
         !self.draft.bytes.is_empty() || self.uncommitted.must_settle
     }
 
-    pub fn commit(&mut self, durably: bool) -> Result<()> {
-        let result = self.try_commit(durably);
+    pub fn commit(&mut self, reach: Reach) -> Result<()> {
+        let result = self.try_commit(reach);
         if result.is_err() {
             self.rollback();
         }
         result
     }
 
-    fn try_commit(&mut self, durably: bool) -> Result<()> {
+    fn try_commit(&mut self, reach: Reach) -> Result<()> {
         if self.has_writes() && self.jobs.overflowing {
             return Err(Error::Full);
         }
@@ -297,7 +307,12 @@ impl Index {
             });
             self.written = true;
         }
-        if durably && let Err(error) = self.commits.sync() {
+        let reached = match reach {
+            Reach::Memory => Ok(()),
+            Reach::System => self.commits.write_ahead(),
+            Reach::Disk => self.commits.sync(),
+        };
+        if let Err(error) = reached {
             self.commits.take_back(end);
             return Err(error.into());
         }

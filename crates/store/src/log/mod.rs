@@ -1,7 +1,8 @@
 //! An append-only log of checksummed records. A node's changes are in one, and every store's commits in another.
 //!
 //! An append only reaches memory. The bytes stay there until a write and an fsync of them have both succeeded, so a
-//! full disk or a failed fsync is mended by writing them again.
+//! full disk or a failed fsync is mended by writing them again. They can be written ahead of their fsync, to outlast
+//! the process.
 
 mod frame;
 mod segments;
@@ -24,16 +25,19 @@ struct Shared {
     segments: Arc<Segments>,
     synced: AtomicU64,
     /// Held from a write to the end of its fsync, because the system reports a lost write to one fsync only.
-    writing: Mutex<()>,
+    /// True once the disk has failed. From then on what was written ahead is not trusted, and is written again.
+    has_failed: Mutex<bool>,
 }
 
 impl Shared {
-    fn save(&self, start: Offset, bytes: &[u8]) -> io::Result<()> {
-        let _writing = locked(&self.writing);
+    /// Makes `bytes`, which lie at `start` and have been written up to `written`, durable.
+    fn save(&self, start: Offset, bytes: &[u8], written: Offset) -> io::Result<()> {
+        let mut has_failed = locked(&self.has_failed);
         let (synced, end) = (self.synced.load(Ordering::Acquire), start + bytes.len() as u64);
         if synced < end {
-            self.segments.write(synced, &bytes[(synced - start) as usize..])?;
-            self.segments.sync(synced..end)?;
+            let from = if *has_failed { synced } else { synced.max(written) };
+            let written = self.segments.write(from, &bytes[(from - start) as usize..]);
+            written.and_then(|()| self.segments.sync(synced..end)).inspect_err(|_| *has_failed = true)?;
             self.synced.store(end, Ordering::Release);
         }
         Ok(())
@@ -47,6 +51,8 @@ pub struct Log {
     /// The last bytes: all that are not durable, and some before them.
     tail: Vec<u8>,
     tail_start: Offset,
+    /// The end of what has been written ahead of its fsync.
+    written: Offset,
     /// How many durable bytes stay in `tail`, to spare readers who are nearly up to date the disk.
     keep_bytes: usize,
 }
@@ -83,8 +89,8 @@ impl Log {
         // What follows `synced` may be in the system's cache alone, so it counts as not yet written.
         let mut tail = vec![0; (end - synced) as usize];
         segments.read(synced, &mut tail)?;
-        let shared = Arc::new(Shared { segments, synced: synced.into(), writing: Mutex::default() });
-        let mut log = Self { shared, salt, tail, tail_start: synced, keep_bytes };
+        let shared = Arc::new(Shared { segments, synced: synced.into(), has_failed: Mutex::default() });
+        let mut log = Self { shared, salt, tail, tail_start: synced, written: synced, keep_bytes };
         if let Err(error) = log.sync() {
             tracing::warn!(%error, "the end of a log is readable but not yet durable");
         }
@@ -117,8 +123,10 @@ impl Log {
     /// Takes back the records from `end` on, which no [`Log::saver`] has been given and which are not durable.
     pub fn take_back(&mut self, end: Offset) {
         self.tail.truncate((end - self.tail_start) as usize);
+        self.written = self.written.min(end);
         // If this fails too, a restart may find the record. That is allowed: its commit was never confirmed.
-        let _writing = locked(&self.shared.writing);
+        let mut has_failed = locked(&self.shared.has_failed);
+        *has_failed = true;
         if self.shared.segments.stored_end().is_ok_and(|stored| stored > end) {
             self.shared.segments.truncate(end).ok();
         }
@@ -135,16 +143,24 @@ impl Log {
         }
     }
 
+    /// Hands all of the log to the system, so that it outlasts the process. Does not wait for an fsync that is running.
+    pub fn write_ahead(&mut self) -> io::Result<()> {
+        let from = self.written.max(self.synced());
+        self.segments().write(from, &self.tail[(from - self.tail_start) as usize..])?;
+        self.written = self.end();
+        Ok(())
+    }
+
     /// Makes all of the log durable.
     pub fn sync(&mut self) -> io::Result<()> {
-        self.shared.save(self.tail_start, &self.tail)?;
+        self.shared.save(self.tail_start, &self.tail, self.written)?;
         self.trim();
         Ok(())
     }
 
     /// Writes, without syncing, what is not yet durable, if that needs no further file to be opened.
     pub fn write_last(&self) -> io::Result<()> {
-        let _writing = locked(&self.shared.writing);
+        let _writing = locked(&self.shared.has_failed);
         let (segments, synced) = (self.segments(), self.synced());
         let bytes = &self.tail[(synced - self.tail_start) as usize..];
         if segments.is_open(synced, bytes.len()) { segments.write(synced, bytes) } else { Ok(()) }
@@ -157,8 +173,8 @@ impl Log {
 
     /// [`Log::sync`] for another thread.
     pub fn saver(&self) -> impl FnOnce() -> io::Result<()> + Send + use<> {
-        let (shared, start) = (self.shared.clone(), self.synced());
+        let (shared, start, written) = (self.shared.clone(), self.synced(), self.written);
         let bytes = self.tail[(start - self.tail_start) as usize..].to_vec();
-        move || shared.save(start, &bytes)
+        move || shared.save(start, &bytes, written)
     }
 }

@@ -217,3 +217,39 @@ fn a_sync_job_makes_the_commits_before_it_durable() {
     disk.lose_unsynced();
     assert_eq!(Model::read(&device(&disk, 1 << 20)).meta.into_keys().collect::<Vec<_>>(), [b"early"]);
 }
+
+#[test]
+fn a_written_commit_outlasts_a_kill_and_one_that_cannot_be_written_is_undone() {
+    let disk = SimDisk::new(0);
+    let mut store = device(&disk, 1 << 20);
+    let syncs = disk.syncs();
+    store.put_meta(b"only in memory so far", b"").and_then(|()| store.commit()).unwrap();
+    hold(&mut store, &root(&ty("order"), 0), "text").and_then(|_| store.commit_written()).unwrap();
+    assert_eq!(disk.syncs(), syncs);
+    let model = Model::read(&store);
+    disk.kill();
+    let mut store = device(&disk, 1 << 20);
+    assert_eq!(Model::read(&store), model);
+
+    disk.set_capacity(Some(disk.used_bytes()));
+    store.put_meta(b"no room", b"").unwrap();
+    assert!(matches!(store.commit_written(), Err(Error::Full)));
+    assert_eq!(Model::read(&store), model);
+}
+
+#[test]
+fn commits_written_ahead_of_an_fsync_that_fails_are_written_again() {
+    for seed in 0..10 {
+        let disk = SimDisk::new(seed);
+        let mut store = device(&disk, 1 << 20);
+        store.put_meta(b"before the job", b"").and_then(|()| store.commit_written()).unwrap();
+        let job = store.sync_job().unwrap();
+        store.put_meta(b"during the job", b"").and_then(|()| store.commit_written()).unwrap();
+        disk.fail_syncs(1);
+        job.run();
+        store.sync().unwrap();
+        let model = Model::read(&store);
+        disk.lose_unsynced();
+        assert_eq!(Model::read(&device(&disk, 1 << 20)), model);
+    }
+}
