@@ -22,6 +22,8 @@ pub(crate) struct Round {
     pace_bytes: Option<usize>,
     /// What may still be sent before the next flush.
     allowance_bytes: usize,
+    /// When pacing ends, whatever is left.
+    paced_until: Now,
     /// Whether every type so far has reached its end.
     pub whole: bool,
 }
@@ -29,14 +31,15 @@ pub(crate) struct Round {
 impl Round {
     pub fn new(token: u64, types: Vec<usize>, now: Now) -> Self {
         let types = types.into_iter().map(|place| (place, None)).collect();
-        Self { token, began: now, types, pace_bytes: None, allowance_bytes: 0, whole: true }
+        Self { token, began: now, types, pace_bytes: None, allowance_bytes: 0, paced_until: now, whole: true }
     }
 
-    /// Spreads about `entries` over two thirds of the `beat`.
+    /// Spreads about `entries` over most of the `beat`.
     pub fn pace(&mut self, entries: usize, beat: Duration) {
-        let flushes = (beat.as_millis() * 2 / 3 / FLUSH.as_millis()).clamp(1, 12) as usize;
-        self.pace_bytes = Some((entries * STUB_BYTES / flushes).max(LEAST_PACE_BYTES));
-        self.flush();
+        let flushes = (beat.as_millis() * 5 / 6 / FLUSH.as_millis()).clamp(1, 12) as u32;
+        self.pace_bytes = Some((entries * STUB_BYTES / flushes as usize).max(LEAST_PACE_BYTES));
+        self.paced_until = self.began + FLUSH * flushes;
+        self.flush(self.began);
     }
 
     /// Lets the rest go as fast as the link takes it.
@@ -44,7 +47,10 @@ impl Round {
         self.pace_bytes = None;
     }
 
-    pub fn flush(&mut self) {
+    pub fn flush(&mut self, now: Now) {
+        if now >= self.paced_until {
+            self.hurry();
+        }
         self.allowance_bytes = self.pace_bytes.unwrap_or(0);
     }
 
@@ -71,5 +77,22 @@ impl Round {
             self.whole &= !losing;
             self.types.pop_front();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_round_that_was_paced_too_slowly_still_ends_within_its_beat() {
+        let mut round = Round::new(0, vec![1], Now::ZERO);
+        round.pace(10, Duration::from_secs(1));
+        round.flush(FLUSH);
+        assert_eq!(round.next(100_000), Some((1, LEAST_PACE_BYTES)));
+        round.account(LEAST_PACE_BYTES, 2000);
+        assert!(!round.is_due());
+        round.flush(Duration::from_millis(850));
+        assert_eq!(round.next(100_000), Some((1, 100_000)));
     }
 }

@@ -63,6 +63,8 @@ pub(crate) struct Session {
     /// The first type to look at for selected changes; past the last if none are due.
     flushing: usize,
     round: Option<Round>,
+    /// How many changes the skipped types had had when the last round began.
+    skipped_changes: u64,
     /// When the next round is due, and whether it is a regular beat after a round that ended in time.
     next_round: (Now, bool),
     /// Whether the device is catching up, rather than being kept in step.
@@ -94,6 +96,7 @@ impl Session {
             flushed: (0, Now::ZERO),
             flushing: usize::MAX,
             round: None,
+            skipped_changes: 0,
             next_round: (Now::ZERO, false),
             behind: true,
             live_bytes: 0,
@@ -241,7 +244,7 @@ impl Session {
             (self.flushing, self.flushed) = (0, (space.version, now));
         }
         if let Some(round) = &mut self.round {
-            round.flush();
+            round.flush(now);
         }
     }
 
@@ -330,10 +333,13 @@ impl Session {
     fn begin_round(&mut self, space: &Space, now: Now) {
         let mut types: Vec<_> = (0..self.tracks.len()).filter(|place| self.has_news(space, *place)).collect();
         types.sort_by_key(|place| !self.tracks[*place].selected);
-        let entries = types.iter().map(|place| space.types[*place].entries_after(self.tracks[*place].cursor)).sum();
+        // Types go on growing until their turn, so the last beat says more about this one than what is waiting now.
+        let skipped = space.types.iter().zip(&self.tracks).filter(|(_, track)| !track.selected);
+        let changes: u64 = skipped.map(|(history, _)| history.added).sum();
+        let entries = changes - std::mem::replace(&mut self.skipped_changes, changes).min(changes);
         let round = self.round.insert(Round::new(self.token, types, now));
         if self.next_round.1 {
-            round.pace(entries, self.beat);
+            round.pace(entries as usize, self.beat);
         }
     }
 

@@ -121,6 +121,8 @@ pub(crate) struct History {
     too_much_content_before: Offset,
     /// Where the type's last change ends.
     pub changed: Offset,
+    /// How many changes have ever been added at the end.
+    pub added: u64,
     slots: VecDeque<Slot>,
     entries: VecDeque<Entry>,
     /// Where each full group of entries ends, so that a search touches little memory.
@@ -143,6 +145,7 @@ impl History {
             too_much_before: 0,
             too_much_content_before: 0,
             changed,
+            added: 0,
             slots: VecDeque::new(),
             entries: VecDeque::new(),
             marks: Vec::new(),
@@ -220,7 +223,7 @@ impl History {
             first.heads = shape.heads.clone();
             self.runs.changed(at);
         }
-        (self.changed, self.newest) = (entry.end, None);
+        (self.changed, self.added, self.newest) = (entry.end, self.added + 1, None);
         let (slot, entry) = shape.fit(entry);
         self.make_room(1);
         self.slots.push_back(slot);
