@@ -301,6 +301,15 @@ fn an_interrupted_wait_goes_on_and_a_withdrawn_one_gives_no_sample() {
 }
 
 #[test]
+fn a_save_is_charged_to_the_last_fault_before_its_end() {
+    let mut story = Story::honest();
+    story.entries.extend([1_001, 9_000].map(|ms| Entry::Fault { at: at(ms), what: "node 0 killed".into() }));
+    let report = story.report();
+    let worst: Vec<_> = report.stalls.iter().map(|stall| stall.worst_save_ms).collect();
+    assert!(worst == [report.measures.save_ms.max, 0.0] && worst[0] > 0.0, "{worst:?}");
+}
+
+#[test]
 fn reports_pool_and_plot() {
     let json = serde_json::to_string(&Story::honest().report()).unwrap();
     let mut reports: [Report; 2] = [(); 2].map(|()| serde_json::from_str(&json).unwrap());

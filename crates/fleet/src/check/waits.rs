@@ -169,7 +169,9 @@ pub(super) fn tally_saves(run: &Merged, ledger: &Ledger, lives: &[Life], tally: 
         let acknowledged = change.acknowledged.unwrap_or(run.ended);
         let lost_in_crash = change.acknowledged.is_none() && !run.durable.contains(&change.mark);
         if change.wrote.online && !lost_in_crash {
-            tally.sample(&run.plan.devices[author], Measure::Save, planned, life.present_in(planned..acknowledged));
+            let waited = life.present_in(planned..acknowledged);
+            tally.sample(&run.plan.devices[author], Measure::Save, planned, waited);
+            tally.charge_save(acknowledged, waited);
         }
         if change.acknowledged.is_none() && !lost_in_crash {
             findings.add(Broken::TimedOut, || format!("{} was fsynced and never saved", ledger.describe(change)));

@@ -34,7 +34,20 @@ pub struct Report {
     pub node_disk_bytes: Vec<u64>,
     pub checked: Checked,
     pub by_group: BTreeMap<String, Measures>,
+    #[serde(default)]
+    pub stalls: Vec<Stall>,
     pub timeline: Vec<Second>,
+}
+
+/// How long saving stalled after a node's fault began or ended.
+#[derive(Debug, Deserialize, Serialize)]
+pub struct Stall {
+    /// Seconds since play began.
+    pub at_s: f64,
+    /// What happened.
+    pub fault: String,
+    /// The slowest of the saves that ended between this and the next.
+    pub worst_save_ms: f64,
 }
 
 /// The distributions and byte totals of some devices.
@@ -172,6 +185,13 @@ impl fmt::Display for Report {
             if floor > 0 {
                 writeln!(f, "{key:<16} {bytes}, {:.2} times the floor", bytes as f64 / floor as f64)?;
             }
+        }
+        if let Some(stall) = self.stalls.iter().max_by(|one, other| one.worst_save_ms.total_cmp(&other.worst_save_ms)) {
+            writeln!(
+                f,
+                "longest stall    {:.0} ms, after {} at {:.0} s",
+                stall.worst_save_ms, stall.fault, stall.at_s
+            )?;
         }
         let (offered, saved) = (self.offered_per_s, self.saved_per_s);
         writeln!(f, "offered {offered:.1}/s, saved {saved:.1}/s, settled in {:.0} ms", self.settle_ms)?;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::{Checked, Distribution, Measures, Report, Second, Traffic};
+use super::{Checked, Distribution, Measures, Report, Second, Stall, Traffic};
 use crate::check::Merged;
 use crate::plan::DevicePlan;
 use crate::record::{Time, Usage, Violation};
@@ -30,6 +30,7 @@ struct Samples {
 pub(crate) struct Tally {
     groups: Vec<Samples>,
     timeline: Vec<Second>,
+    stalls: BTreeMap<Time, Stall>,
     written: u64,
     saved: u64,
 }
@@ -37,7 +38,10 @@ pub(crate) struct Tally {
 impl Tally {
     pub fn new(run: &Merged) -> Self {
         let seconds = 0..=run.ended.as_secs() as usize;
+        let of_nodes = run.faults.iter().filter(|(_, what)| what.starts_with("node"));
+        let stall = |at: Time, what: &String| Stall { at_s: at.as_secs_f64(), fault: what.clone(), worst_save_ms: 0.0 };
         Self {
+            stalls: of_nodes.map(|(at, what)| (*at, stall(*at, what))).collect(),
             groups: vec![Samples::default(); run.plan.workload.groups.len()],
             timeline: seconds.map(|second| Second { second, ..Second::default() }).collect(),
             written: 0,
@@ -62,6 +66,13 @@ impl Tally {
             _ => return,
         };
         *worst = worst.max(ms);
+    }
+
+    /// Lays a save that ended at `at` to the charge of the last fault of a node before it.
+    pub fn charge_save(&mut self, at: Time, waited: Duration) {
+        if let Some((_, stall)) = self.stalls.range_mut(..at).next_back() {
+            stall.worst_save_ms = stall.worst_save_ms.max(milliseconds(waited));
+        }
     }
 
     pub fn count_write(&mut self, saved: Option<Time>) {
@@ -118,6 +129,7 @@ impl Tally {
             node_disk_bytes: usage.iter().map(|node| node.disk_bytes).collect(),
             checked: Checked { probed_trees, sightings, listings },
             by_group: names.zip(self.groups.into_iter().map(Samples::into_measures)).collect(),
+            stalls: self.stalls.into_values().collect(),
             timeline: self.timeline,
         }
     }
