@@ -18,6 +18,10 @@ use crate::{
 const SUSPECT_HISTORIES: usize = 100_000;
 /// After a type of this many trees, the pass stores how far it is, so that restarts do not starve the later types.
 const MARKED_TREES: u64 = 10_000;
+/// The entries in one spot check.
+const SPOT_TREES: usize = 4;
+/// The way from one spot check to the next, as a share of 2^64: the golden ratio, which leaves the smallest gaps.
+const SPOT_STRIDE: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// A node that commits nothing for this many scrub steps flushes its overlay, to give the memory back,
 const IDLE_STEPS: u32 = 32;
@@ -44,6 +48,8 @@ pub(crate) struct Scrub {
     urgent: Option<u64>,
     /// The slow pass is at the first type whose number is at least this.
     next_type: u64,
+    /// Where the last spot check was, as a share of all entries.
+    spot: u64,
     /// Whether the commit log has a damaged record, which every opening would meet until a flush retires it.
     pub lost_commit: bool,
     /// Whether a half-written pair has made every type suspect since the slow pass last ran.
@@ -240,6 +246,9 @@ impl Store {
             self.commit()?;
             self.scrub.lost_commit = false;
         }
+        if self.log.is_none() {
+            self.check_a_spot()?;
+        }
         while *budget > 0 && !self.scrub.alerted {
             let Some((number, trees)) = self.next_to_check(self.scrub.next_type) else {
                 self.check_metadata()?;
@@ -257,6 +266,28 @@ impl Store {
             }
         }
         Ok(false)
+    }
+
+    /// Looks at a few pairs far from the last. A pass over a large store takes an hour or more, while these find damage to
+    /// a hundredth of it in about a hundred steps, wherever that lies.
+    fn check_a_spot(&mut self) -> Result<()> {
+        let sizes = || self.index.catalog.from(0).map(|(number, state)| (number, u128::from(state.summary.trees)));
+        self.scrub.spot = self.scrub.spot.wrapping_add(SPOT_STRIDE);
+        // In units of 2^-64 trees.
+        let mut place = u128::from(self.scrub.spot).saturating_mul(sizes().map(|(_, trees)| trees).sum());
+        for (number, trees) in sizes() {
+            if let Some(beyond) = place.checked_sub(trees << 64) {
+                place = beyond;
+                continue;
+            }
+            let mut from = Recount::default();
+            from.next.0[..8].copy_from_slice(&((place / trees) as u64).to_be_bytes());
+            if !self.inspect(number, &mut from, &mut { SPOT_TREES }, &mut Quiet { content: false })?.0.is_empty() {
+                self.suspect_type(number);
+            }
+            break;
+        }
+        Ok(())
     }
 
     /// The number and size of the first type from `first` on.

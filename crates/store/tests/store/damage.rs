@@ -67,6 +67,20 @@ fn a_stub_without_its_skip_record_is_not_trusted_by_reads() {
 }
 
 #[test]
+fn spot_checks_find_a_damaged_thirtieth_long_before_the_pass_gets_there() {
+    for half in [Half::Stub, Half::SkipRecord] {
+        let mut store = device(&SimDisk::new(0), 1 << 20);
+        let [_, mut ids] = ["order", "photo"].map(|name| {
+            Vec::from_iter((0..4500).map(|number| store.insert(&root(&ty(name), number), head(1)).unwrap()))
+        });
+        ids.sort();
+        store.harm(SPACE, &ty("photo"), &ids[4200..], half, Harm::Remove).unwrap();
+        let is_found = (0..60).any(|_| !store.scrub(1).unwrap() && store.needs_scrub());
+        assert!(is_found, "{half:?}");
+    }
+}
+
+#[test]
 fn the_first_half_written_pair_makes_the_scrub_hurry_through_every_type() {
     let mut store = device(&SimDisk::new(0), 1 << 20);
     for name in ["order", "photo"] {
