@@ -66,11 +66,11 @@ fn longest_save(fault: Fault, victim: usize, story: Story) -> Duration {
             unsaved.push((world.try_create(writer, "order", story.bytes).unwrap().change, since));
         }
         if since == story.lead {
-            fault.strike(&mut world, owners[victim], writer);
             if story.restarts {
                 world.crash(writer, Crash::Kill);
                 world.start(writer);
             }
+            fault.strike(&mut world, owners[victim], writer);
         }
         world.run_for(began + since + tick - world.now());
         unsaved.retain(|(change, written)| {
@@ -145,10 +145,13 @@ fn a_payload_goes_up_once_over_a_slow_link_and_through_a_hiccup_of_its_node() {
 fn syncs_after_restart(round_trip_ms: u64, fault: impl Fn(&mut World, Host)) -> [Duration; 3] {
     let mut times = [0, 1, 2].map(|victim| {
         let (mut world, writer, _) = writer_at_home(20.0, round_trip_ms);
+        // It starts before the three runs differ, so it ranks the owners alike in each.
         world.crash(writer, Crash::Kill);
+        world.start(writer);
+        world.set_paused(writer, true);
         let victim = world.nodes()[victim];
         fault(&mut world, victim);
-        world.start(writer);
+        world.set_paused(writer, false);
         world.sync(writer)
     });
     times.sort();
