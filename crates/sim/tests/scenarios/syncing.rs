@@ -55,10 +55,13 @@ fn through_widening_narrowing_writes_and_crashes_each_selected_tree_is_whole_or_
         let objects = TYPES.map(|ty| fill(&mut world, writer, ty, 8, Some(3000))).concat();
         world.set_link(tablet, link(1.0, 20));
         world.sync(tablet);
-        let mut agreed_while_pending = false;
+        let digest = |world: &instep_sim::World, tablet| world.status(tablet).digest;
+        // Whether there has been no write and no crash since the digests were last seen to agree.
+        let (mut at_rest, mut agreed_while_pending) = (true, false);
         for _ in 0..60 {
             let ty = TYPES.choose(&mut random).unwrap();
-            match random.random_range(0..6) {
+            let step = random.random_range(0..6);
+            match step {
                 0 | 1 => world.select(tablet, &Vec::from_iter(TYPES.into_iter().filter(|_| random.random()))),
                 2 => _ = world.edit(writer, *objects.choose(&mut random).unwrap()),
                 3 => assert!(matches!(world.try_create(tablet, ty, None), Ok(_) | Err(Error::TypeNotSelected(_)))),
@@ -68,13 +71,16 @@ fn through_widening_narrowing_writes_and_crashes_each_selected_tree_is_whole_or_
                 }
                 _ => {
                     // Unlike content, heads are never more than a beat behind.
-                    let digest = |world: &instep_sim::World, tablet| world.status(tablet).digest;
                     world.wait_until("digests agree", secs(3), |world| digest(world, tablet) == digest(world, writer));
                     agreed_while_pending |= world.status(tablet).counts.pending > 0;
                 }
             }
-            world.run_for(ms(random.random_range(0..60)));
-            world.check_device(tablet);
+            at_rest = step == 5 || (at_rest && step < 2);
+            for pause in [ms(0), ms(random.random_range(0..60))] {
+                world.run_for(pause);
+                world.check_device(tablet);
+                assert!(!at_rest || digest(&world, tablet) == digest(&world, writer), "content moved a digest");
+            }
         }
         assert!(agreed_while_pending, "seed {seed} never compared digests during a widening");
         world.settle();
@@ -110,7 +116,15 @@ fn ten_times_more_widening_than_the_nodes_have_room_for_slows_only_the_widening(
 
     crowd.iter().for_each(|tablet| world.select(*tablet, &["cad"]));
     let start = world.now();
+    let mut progress = vec![(u64::MAX, start); crowd.len()];
     while crowd.iter().any(|tablet| world.status(*tablet).counts.pending > 0) {
+        for (tablet, (pending, since)) in crowd.iter().zip(&mut progress) {
+            let now_pending = world.status(*tablet).counts.pending;
+            if std::mem::replace(pending, now_pending) != now_pending || now_pending == 0 {
+                *since = world.now();
+            }
+            assert!(world.now() - *since < secs(15), "a device is passed over");
+        }
         assert!(lag(&mut world) <= 2 * usual + ms(50));
         assert!(owners.iter().all(|node| world.queued_bytes(*node) <= BUDGET_BYTES));
         assert!(world.now() - start < secs(120), "some device makes no progress");
