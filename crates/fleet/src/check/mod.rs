@@ -3,6 +3,7 @@
 //! It knows what was written from the record and the seed alone. The product's digests only time the settling.
 
 mod endings;
+mod fills;
 mod ledger;
 mod merged;
 mod sightings;

@@ -162,6 +162,25 @@ fn an_honest_record_passes_and_is_measured() {
 }
 
 #[test]
+fn a_join_and_a_widening_are_set_against_what_they_had_to_bring() {
+    let mut story = Story::honest();
+    let first = story.entries.iter().position(|entry| matches!(entry, Entry::Turn(_))).unwrap();
+    story.entries.splice(first..first, [turn(CREW, 0, Happening::Joined), turn(CREW, 500, Happening::InStep)]);
+    story.entries.extend([
+        turn(CREW, 6_000, Happening::Selected(TypeSet::NONE.with(0))),
+        turn(CREW, 6_500, Happening::Crashed),
+        turn(CREW, 7_000, Happening::Back),
+        turn(CREW, 7_500, Happening::InStep),
+    ]);
+    let report = story.report();
+    let [join, widening] = report.by_group["crew"].fills[..] else { panic!("{:?}", report.measures.fills) };
+    assert_eq!((join.is_join, join.ms, join.trees, join.bytes, join.floor_bytes), (true, 500.0, 2, 100, 200));
+    assert_eq!((widening.is_join, widening.ms, widening.away_ms), (false, 1_500.0, 500.0));
+    assert_eq!((widening.trees, widening.bytes, widening.floor_bytes), (3, 300, 5 * 160));
+    assert_eq!(report.widened_trees_per_s, 2.0);
+}
+
+#[test]
 fn a_wrong_stub_is_caught_although_the_digests_agree() {
     assert_caught(&[Broken::LostChange], |story| story.listing(STUBS)[0].heads = heads(&[1]));
     assert_caught(&[Broken::WrongHeads], |story| story.listing(STUBS)[0].heads = heads(&[1, 2]));

@@ -4,26 +4,27 @@ use foldhash::HashSet;
 use rayon::prelude::*;
 
 use super::Merged;
+use super::fills::{self, Stock};
 use super::ledger::Ledger;
 use super::waits::{Doing, Life, Stretch};
 use crate::record::Time;
 use crate::report::{Tally, Traffic};
 
-const SELECTED_CHANGE_BYTES: u64 = 150;
-const SKIPPED_TREE_BYTES: u64 = 36;
-const NEW_TREE_BYTES: u64 = 64;
+pub(super) const SELECTED_CHANGE_BYTES: u64 = 150;
+pub(super) const SKIPPED_TREE_BYTES: u64 = 36;
+pub(super) const NEW_TREE_BYTES: u64 = 64;
 
 /// A saved change, with what its cost depends on.
-struct Save {
-    at: Time,
-    kind: usize,
+pub(super) struct Save {
+    pub at: Time,
+    pub kind: usize,
     tree: u64,
-    payload_bytes: u64,
-    starts_tree: bool,
+    pub payload_bytes: u64,
+    pub starts_tree: bool,
 }
 
 pub(super) fn tally(run: &Merged, ledger: &Ledger, lives: &[Life], tally: &mut Tally) {
-    for (space, trees) in run.plan.spaces.iter().zip(&ledger.spaces) {
+    for (index, (space, trees)) in run.plan.spaces.iter().zip(&ledger.spaces).enumerate() {
         let mut saves = Vec::new();
         for (prefix, tree) in trees {
             let root = tree.id.as_change().into();
@@ -36,6 +37,10 @@ pub(super) fn tally(run: &Merged, ledger: &Ledger, lives: &[Life], tally: &mut T
         let real = space.devices.par_iter().map(|&device| &run.plan.devices[device]).filter(|device| !device.light);
         let totals: Vec<_> = real.map(|device| (device, total(run, &lives[device.index], &saves))).collect();
         totals.into_iter().for_each(|(device, traffic)| tally.count_traffic(device, traffic));
+        let stock = Stock::of(&run.plan, index);
+        let devices = space.devices.par_iter().map(|&device| &run.plan.devices[device]);
+        let fills = devices.map(|device| (device, fills::list(run, device, &lives[device.index], &stock, &saves)));
+        fills.collect::<Vec<_>>().into_iter().for_each(|(device, fills)| tally.count_fills(device, fills));
     }
 }
 
@@ -58,7 +63,7 @@ fn total(run: &Merged, life: &Life, saves: &[Save]) -> Traffic {
 }
 
 /// A skipped tree counts once in a catch-up, and once for each second in which it changed while in step.
-fn floor(stretch: &Stretch, saves: &[Save]) -> u64 {
+pub(super) fn floor(stretch: &Stretch, saves: &[Save]) -> u64 {
     let [first, end] = [stretch.time.start, stretch.time.end].map(|at| saves.partition_point(|save| save.at < at));
     let mut counted = HashSet::default();
     let cost = |save: &Save| {

@@ -41,6 +41,7 @@ struct Wait {
 pub(super) struct Life {
     pub stretches: Vec<Stretch>,
     pub crashes: Vec<Time>,
+    pub joined: Option<Time>,
     away: Vec<Range<Time>>,
     waits: Vec<Wait>,
 }
@@ -56,6 +57,7 @@ impl Life {
             let (mut doing, mut types) = (stretch.doing, stretch.types);
             match what {
                 Happening::Joined => {
+                    life.joined = Some(at);
                     life.begin(Measure::Join, at, TypeSet::NONE);
                     doing = Doing::Filling;
                 }
@@ -116,7 +118,7 @@ impl Life {
     }
 
     /// The length of `time`, less what the device spent offline or dead.
-    fn present_in(&self, time: Range<Time>) -> Time {
+    pub fn present_in(&self, time: Range<Time>) -> Time {
         let away = self.away.iter().map(|away| away.end.min(time.end).saturating_sub(away.start.max(time.start)));
         time.end.saturating_sub(time.start).saturating_sub(away.sum())
     }

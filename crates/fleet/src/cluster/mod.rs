@@ -19,7 +19,7 @@ use tokio::net::TcpStream;
 use tokio::time::Instant;
 
 pub(crate) use self::faults::Faults;
-pub use self::process::{NodeProcess, remove_folder};
+pub use self::process::{NodeProcess, peak_rss_mb, remove_folder};
 use crate::link::{Gate, Link, Shape, passable};
 use crate::plan::Plan;
 use crate::plan::event::{CutFrom, Verb};
@@ -110,7 +110,7 @@ impl Cluster {
     }
 
     /// The path of a file with `map`, for a node to start from.
-    fn map_file(&self, map: &ClusterMap) -> Result<PathBuf> {
+    pub fn map_file(&self, map: &ClusterMap) -> Result<PathBuf> {
         let path = self.folder.0.join(format!("cluster-{}.toml", map.version));
         if !path.exists() {
             write_cluster(&path, map)?;

@@ -195,7 +195,8 @@ fn cpu_s(pid: u32) -> Option<f64> {
     Some(ticks.map(|ticks| ticks.parse::<f64>().ok()).sum::<Option<f64>>()? / TICKS_PER_S)
 }
 
-fn peak_rss_mb(pid: u32) -> Option<f64> {
+/// The most memory that a process has had resident.
+pub fn peak_rss_mb(pid: u32) -> Option<f64> {
     let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
     let kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?.split_whitespace().next()?;
     Some(kib.parse::<f64>().ok()? * 1024.0 / 1e6)

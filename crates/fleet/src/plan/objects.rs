@@ -23,6 +23,10 @@ pub struct Preloaded {
     pub head: Mark,
     /// Its id, history and payloads.
     pub content: Fingerprint,
+    /// Its changes after the root.
+    pub changes: u64,
+    /// The length of all their payloads.
+    pub payload_bytes: u64,
 }
 
 /// A preloaded object in full.
@@ -78,8 +82,10 @@ impl Plan {
         let summarise = |index| {
             let object = self.object(space, kind, index, false);
             let id = object.root.id();
-            let mut summary = Preloaded { id, head: Mark::of(&id.0), content: Fingerprint::of_stub(id) };
+            let (head, content, changes) = (Mark::of(&id.0), Fingerprint::of_stub(id), object.changes.len() as u64);
+            let mut summary = Preloaded { id, head, content, changes, payload_bytes: 0 };
             for (change, bytes) in &object.changes {
+                summary.payload_bytes += bytes.len() as u64;
                 summary.head = change.id().into();
                 summary.content.add(summary.head, &Mark::all(&change.parents), Mark::of(bytes));
             }

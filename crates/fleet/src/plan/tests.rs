@@ -22,11 +22,21 @@ fn refusal(text: &str) -> String {
 #[test]
 fn every_shipped_workload_unrolls_and_survives_its_record_form() {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
-    for name in ["smoke", "headline", "faults", "widen", "larkspur", "larkspur-tenth"] {
+    let targets = ["targets/overload", "targets/refetch", "targets/widen-twin"];
+    for name in ["smoke", "headline", "faults", "widen", "larkspur", "larkspur-tenth"].into_iter().chain(targets) {
         let workload = Workload::read(&folder.join(name).with_extension("toml")).unwrap();
         assert_eq!(Workload::from_json(&workload.to_json()).unwrap().to_json(), workload.to_json());
         assert!(!unroll(&Plan::new(workload).unwrap()).unwrap().is_empty());
     }
+}
+
+#[test]
+fn the_twin_of_the_widening_workload_differs_only_in_that_nobody_widens() {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
+    let [mut widen, twin] =
+        ["widen.toml", "targets/widen-twin.toml"].map(|name| Workload::read(&folder.join(name)).unwrap());
+    widen.events[0].types = Some(widen.groups[1].types.clone());
+    assert_eq!(widen.to_json(), twin.to_json());
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! The report of a run: its JSON form, the tally that builds it, pooling over runs, and plots.
 
+mod fill;
 pub mod plot;
 pub mod pool;
 mod tally;
@@ -11,7 +12,8 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::tally::{Measure, Tally};
+pub use self::fill::Fill;
+pub(crate) use self::tally::{Measure, Tally, milliseconds};
 use crate::record::Violation;
 
 /// What a run measured, and which promises it broke. docs/workloads.md explains each key.
@@ -25,6 +27,8 @@ pub struct Report {
     pub settle_ms: f64,
     pub offered_per_s: f64,
     pub saved_per_s: f64,
+    #[serde(default)]
+    pub widened_trees_per_s: f64,
     pub unwritten: u64,
     pub devices: usize,
     pub light_devices: usize,
@@ -65,6 +69,8 @@ pub struct Measures {
     pub light_widen_ms: Distribution,
     #[serde(flatten)]
     pub traffic: Traffic,
+    #[serde(default)]
+    pub fills: Vec<Fill>,
     /// Every sample of the waits of real devices, by the key of their distribution, for pooling and plotting.
     pub samples: BTreeMap<String, Vec<f64>>,
 }
@@ -192,6 +198,17 @@ impl fmt::Display for Report {
                 "longest stall    {:.0} ms, after {} at {:.0} s",
                 stall.worst_save_ms, stall.fault, stall.at_s
             )?;
+        }
+        for (name, group) in &self.by_group {
+            for (is_join, verb) in [(true, "joining"), (false, "widening")] {
+                let fills: Vec<_> = group.fills.iter().filter(|fill| fill.is_join == is_join).collect();
+                if !fills.is_empty() {
+                    writeln!(f, "{name}, {verb}: {}", fill::Ranges(fills))?;
+                }
+            }
+        }
+        if self.widened_trees_per_s > 0.0 {
+            writeln!(f, "widened {:.0} trees/s", self.widened_trees_per_s)?;
         }
         let (offered, saved) = (self.offered_per_s, self.saved_per_s);
         writeln!(f, "offered {offered:.1}/s, saved {saved:.1}/s, settled in {:.0} ms", self.settle_ms)?;

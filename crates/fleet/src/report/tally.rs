@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::{Checked, Distribution, Measures, Report, Second, Stall, Traffic};
+use super::fill::widened_trees_per_s;
+use super::{Checked, Distribution, Fill, Measures, Report, Second, Stall, Traffic};
 use crate::check::Merged;
 use crate::plan::DevicePlan;
 use crate::record::{Time, Usage, Violation};
@@ -25,10 +26,13 @@ pub(crate) enum Measure {
 struct Samples {
     ms: BTreeMap<(Measure, bool), Vec<f64>>,
     traffic: Traffic,
+    /// Those of real devices.
+    fills: Vec<Fill>,
 }
 
 pub(crate) struct Tally {
     groups: Vec<Samples>,
+    light_fills: Vec<Fill>,
     timeline: Vec<Second>,
     stalls: BTreeMap<Time, Stall>,
     written: u64,
@@ -43,6 +47,7 @@ impl Tally {
         Self {
             stalls: of_nodes.map(|(at, what)| (*at, stall(*at, what))).collect(),
             groups: vec![Samples::default(); run.plan.workload.groups.len()],
+            light_fills: Vec::new(),
             timeline: seconds.map(|second| Second { second, ..Second::default() }).collect(),
             written: 0,
             saved: 0,
@@ -87,6 +92,10 @@ impl Tally {
         self.groups[device.group].traffic += traffic;
     }
 
+    pub fn count_fills(&mut self, device: &DevicePlan, fills: Vec<Fill>) {
+        if device.light { &mut self.light_fills } else { &mut self.groups[device.group].fills }.extend(fills);
+    }
+
     pub fn count_in_step(&mut self, device: &DevicePlan, was_in_step: impl Fn(Time) -> bool) {
         for second in self.timeline.iter_mut().filter(|second| was_in_step(Time::from_secs(second.second as u64))) {
             *if device.light { &mut second.light_in_step } else { &mut second.in_step } += 1;
@@ -105,6 +114,7 @@ impl Tally {
         let mut all = Samples::default();
         for group in &self.groups {
             all.traffic += group.traffic;
+            all.fills.extend(&group.fills);
             group.ms.iter().for_each(|(key, ms)| all.ms.entry(*key).or_default().extend(ms));
         }
         let usage: Vec<Usage> =
@@ -116,6 +126,7 @@ impl Tally {
         Report {
             seed: plan.workload.seed,
             violations,
+            widened_trees_per_s: widened_trees_per_s(all.fills.iter().chain(&self.light_fills)),
             measures: all.into_measures(),
             settle_ms: milliseconds(settle),
             offered_per_s: per_s(self.written),
@@ -155,11 +166,12 @@ impl Samples {
             light_step_ms: sum_up(Measure::Step, true, None),
             light_widen_ms: sum_up(Measure::Widen, true, None),
             traffic: self.traffic,
+            fills: self.fills,
             samples,
         }
     }
 }
 
-fn milliseconds(time: Duration) -> f64 {
+pub(crate) fn milliseconds(time: Duration) -> f64 {
     time.as_micros() as f64 / 1_000.0
 }
