@@ -57,6 +57,7 @@ impl Node {
             voters.node(me).is_some() && self.peers.standing.awaited.iter().all(|peer| voters.node(*peer).is_none());
         let mut news = may_vote && ledger.agreement.vote(me);
         if !self.shared.ledger.settled && self.has_finished_step() {
+            news |= self.note_if_new();
             let ledger = &mut self.shared.ledger;
             ledger.settled = ledger.layout.is_sealed();
             news |= ledger.agreement.done.insert(me) || ledger.settled;
@@ -68,6 +69,21 @@ impl Node {
         if let Some(layout) = self.next_layout() {
             self.adopt(layout);
         }
+    }
+
+    /// An empty node has to assume that it has lost its disk, and would wait for ever for a peer that was dead before it
+    /// joined. But it cannot have vouched for anything until two old nodes had sealed, so once it has found all but one of
+    /// them still copying, it knows that it is new. Returns whether that is news.
+    fn note_if_new(&mut self) -> bool {
+        let ledger = &mut self.shared.ledger;
+        let is_joining = !ledger.layout.is_sealed() && ledger.layout.origin().node(ledger.index).is_none();
+        let news = is_joining && ledger.lost_boots.is_empty() && !ledger.owed.is_empty();
+        if news {
+            ledger.owed.clear();
+            ledger.review_loss();
+            self.peers.update_standing(&self.shared);
+        }
+        news
     }
 
     pub(crate) fn hear(&mut self, agreement: Agreement) {
@@ -156,7 +172,9 @@ impl Node {
         let may_drop = layout.phase == Phase::Steady { complete: true } && finishes && !ledger.is_removed();
         let mut dropped = BTreeSet::new();
         for space in shared.log.spaces() {
-            let (held, holds) = (before.place(&space).is_holder(me), layout.place(&space).is_holder(me));
+            let (place, held) = (layout.place(&space), before.place(&space).is_holder(me));
+            // A node that has missed some stages may have lost the space in one of them.
+            let (holds, held) = (place.is_holder(me), held && (continues || !place.is_gained_by(me)));
             if !holds {
                 shared.log.discard(space);
             }

@@ -128,6 +128,11 @@ impl World {
     /// Starts a change of map that adds a new node, removes one, or both. Returns the new node.
     pub fn change_map(&mut self, add: bool, remove: Option<Host>) -> Option<Host> {
         assert!(self.is_map_in_force(), "one change of map at a time");
+        self.propose_map(add, remove)
+    }
+
+    /// [`World::change_map`], although some node may not have seen the last change through.
+    pub fn propose_map(&mut self, add: bool, remove: Option<Host>) -> Option<Host> {
         let mut nodes = self.map().nodes.clone();
         nodes.retain(|node| Some(self.nodes[usize::from(node.index)]) != remove);
         nodes.extend(add.then(|| self.add_node_machine()));

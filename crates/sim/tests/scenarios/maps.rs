@@ -113,3 +113,56 @@ fn nothing_is_saved_under_a_new_map_while_two_old_owners_could_still_serve_the_o
         world.try_sync(reader, ms(500));
     }
 }
+
+#[test]
+fn a_node_that_missed_losing_a_space_does_not_take_its_unsaved_changes_for_part_of_a_later_copy() {
+    let mut stranded = 0;
+    for cut_after_ms in (0..100).step_by(10) {
+        let (mut world, space, owners) = crate::spread_cluster(6);
+        let writer = world.join(space, &["order"]);
+        let passing = world.change_map(true, None).unwrap();
+        world.set_paused(passing, true);
+        let (staying, leaving): (Vec<_>, Vec<_>) = owners.iter().partition(|node| world.owners(space).contains(node));
+        let away = leaving[0];
+        world.reach_only(writer, away);
+        world.run_for(secs(2));
+        world.sync(writer);
+        let change = world.create(writer, "order").change;
+        world.run_for(ms(cut_after_ms));
+        world.isolate(away);
+        world.crash(writer, Crash::Kill);
+        world.set_paused(passing, false);
+        world.wait_until("the others have gone on", secs(60), |world| {
+            let status = world.node(staying[0]).status();
+            status.map.version == 2 && status.transition.is_none()
+        });
+        stranded += usize::from(world.is_durable_on(change, away) && !world.is_durable_on(change, staying[0]));
+
+        world.propose_map(false, Some(passing));
+        world.wait_until("the next change", secs(20), |world| world.node(staying[0]).status().transition.is_some());
+        world.heal();
+        world.wait_until("the space is back", secs(60), World::is_map_in_force);
+        world.run_for(secs(5));
+        let digest = |node| world.node(node).store().space_digest(space);
+        assert_eq!(digest(away), digest(staying[0]), "cut after {cut_after_ms} ms");
+        world.settle();
+    }
+    assert!(stranded > 0);
+}
+
+#[test]
+fn a_destroyed_node_can_be_removed_after_a_fourth_was_added_in_its_place() {
+    let (mut world, space, [a, b, _]) = cluster(Options::small(7));
+    let writer = world.join(space, &["order"]);
+    fill(&mut world, writer, "order", 3, None);
+    world.settle();
+    world.destroy(a);
+    world.change_map(true, None);
+    world.wait_until("the others have gone on", secs(90), |world| {
+        let status = world.node(b).status();
+        status.map.version == 2 && status.transition.is_none()
+    });
+    world.propose_map(false, Some(a));
+    write_until_the_map_is_in_force(&mut world, &[writer]);
+    world.settle();
+}
