@@ -54,6 +54,7 @@ pub(crate) struct Connection {
     pub heard_at: Now,
     pub sent_at: Now,
     pub paged_at: Option<Now>,
+    pub compared_at: Option<Now>,
 }
 
 impl Connection {
@@ -71,6 +72,7 @@ impl Connection {
             heard_at: now,
             sent_at: now,
             paged_at: None,
+            compared_at: None,
         }
     }
 
@@ -237,8 +239,10 @@ impl Connection {
         let space = session.space;
         let request = self.requests.remove(at).ok_or(End::Unavailable)?;
         shared.request_bytes -= request.bytes();
-        if matches!(request.want, Want::Fetch(_, Fetch::Page { .. })) {
-            self.paged_at = Some(now);
+        match request.want {
+            Want::Fetch(_, Fetch::Page { .. }) => self.paged_at = Some(now),
+            Want::Fetch(_, Fetch::Compare(_)) => self.compared_at = Some(now),
+            _ => {}
         }
         let Some(before) = before else { return request.answer(conn, origin, shared, space, now) };
         // Both go out together, since the next change would reopen the feed.

@@ -112,7 +112,7 @@ impl Feed {
 
     /// The index of `space` has changed other than as told to [`Feed::showing`], or is gone. Its sessions end.
     pub fn reset(&mut self, source: &impl Source, space: SpaceId, why: &instep_wire::End) {
-        self.forget_mirror(space);
+        self.forget_relaying(space);
         self.shared.spaces.forget(space);
         self.shared.pages.forget(space);
         for conn in self.connections.keys().copied().collect::<Vec<_>>() {
@@ -239,6 +239,7 @@ impl Feed {
         for conn in std::mem::take(&mut self.waiting) {
             self.pass_barriers(source, conn);
         }
+        self.tend_relays(source);
         if self.next_flush.is_some_and(|time| time <= now) {
             self.flush();
         }

@@ -42,8 +42,12 @@ pub struct Config {
     pub history_bytes: usize,
     /// How long a round may take before the heads of selected types run ahead of their content.
     pub content_patience: Duration,
-    /// What a node sends to keep one space's devices in step before it has other nodes relay the space.
+    /// What a node sends for one space before it shares the devices, if they are many, with nodes that send far less.
+    pub spread_bytes_per_s: u64,
+    /// What it sends for one space before it has other nodes relay the space, however few the devices.
     pub serve_bytes_per_s: u64,
+    /// While it waits for relays it holds itself to twice that, but not to less than this.
+    pub least_link_bytes_per_s: u64,
 }
 
 impl Default for Config {
@@ -57,7 +61,9 @@ impl Default for Config {
             page_cache_bytes: 256 << 20,
             history_bytes: 768 << 20,
             content_patience: Duration::from_secs(10),
+            spread_bytes_per_s: 1_250_000,
             serve_bytes_per_s: 250_000_000,
+            least_link_bytes_per_s: 12_500_000,
         }
     }
 }

@@ -313,7 +313,8 @@ impl Node {
         self.intake.withdraw(&mut self.shared, has_left);
         self.barriers.forget(|space| has_left(&self.shared, *space));
         for space in self.feed.subscriptions().into_keys() {
-            if has_left(&self.shared, space) {
+            let goes_on_relaying = self.feed.relays(space) && !self.shared.place(space).is_holder(self.shared.me());
+            if has_left(&self.shared, space) && !goes_on_relaying {
                 let why = End::Redirect(self.shared.place(space).owners().to_vec());
                 let (feed, source) = self.feed_and_source();
                 feed.reset(&source, space, &why);

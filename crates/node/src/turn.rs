@@ -10,6 +10,7 @@ use instep_wire::{ConnId, End, Now, PayloadKey, ToDevice};
 
 use crate::{
     Node, Output,
+    layout::Lane,
     ledger::Ledger,
     log::Revealed,
     message::{Message, TreeName},
@@ -76,10 +77,12 @@ impl Node {
         let beat = is_due(&mut self.timers.beat_at, now, HEARTBEAT);
         self.collect_jobs();
         self.peers.keep_time(&mut self.shared);
-        for (conn, (peer, _)) in std::mem::take(&mut self.peers.ended) {
+        for (conn, (peer, lane)) in std::mem::take(&mut self.peers.ended) {
             self.forget_source(conn, Vec::new());
-            let (feed, mut source) = self.feed_and_source();
-            feed.node_lost(&mut source, peer);
+            if lane == Lane::Kept {
+                let (feed, mut source) = self.feed_and_source();
+                feed.node_lost(&mut source, peer, now);
+            }
         }
 
         self.peers.take_in(&mut self.shared);

@@ -1,7 +1,5 @@
-//! Stories about the node's feed: cursors that outlive nodes, and relays.
+//! Stories about the node's feed: cursors that outlive nodes.
 
-use instep_model::{Role, SpaceId, TreeId};
-use instep_node::FeedConfig;
 use instep_sim::{Crash, Host, Link, Options, Tablet, World, ms, secs};
 
 /// A writer with 3,000 orders and as many photos, and a reader of orders on a 2 Mbit/s link, who missed `edits` to each.
@@ -62,97 +60,6 @@ fn a_cursor_outlives_a_restart_of_every_node() {
     world.run_for(secs(5));
     let bytes = catch_up(&mut world, reader, |_| {});
     assert!(bytes < usual + usual / 10, "{bytes} against {usual}");
-}
-
-/// Six nodes, and twelve readers of a space that is far too hot for three.
-struct HotSpace {
-    world: World,
-    space: SpaceId,
-    writer: Tablet,
-    readers: Vec<Tablet>,
-    objects: Vec<TreeId>,
-}
-
-impl HotSpace {
-    fn new() -> Self {
-        let feed = FeedConfig { serve_bytes_per_s: 3000, ..FeedConfig::default() };
-        let mut world = World::new(Options { nodes: 6, feed, ..Options::large(3) });
-        let space = world.create_space();
-        let writer = world.join(space, &["order", "photo"]);
-        let readers = (0..12).map(|_| world.join(space, &["order"])).collect();
-        let mut objects: Vec<_> = (0..40).map(|at| world.create(writer, ["order", "photo"][at % 2]).object).collect();
-        objects.push(world.try_create(writer, "photo", Some(300_000)).unwrap().object);
-        world.settle();
-        let mut hot = Self { world, space, writer, readers, objects };
-        hot.write_for(10);
-        assert!(hot.relayed().len() >= 4, "{:?}", hot.relayed());
-        hot
-    }
-
-    fn write_for(&mut self, seconds: usize) {
-        for object in self.objects.iter().cycle().take(20 * seconds) {
-            self.world.edit(self.writer, *object);
-            self.world.run_for(ms(50));
-        }
-    }
-
-    /// The readers that are served by a node that does not own the space, and that node.
-    fn relayed(&self) -> Vec<(Tablet, usize)> {
-        let owners = self.world.map().owners(&self.space);
-        let statuses = self.readers.iter().map(|reader| (*reader, self.world.status(*reader)));
-        let served = statuses.filter_map(|(reader, status)| match status.link {
-            instep_replica::Link::Connected(node) => Some((reader, node)),
-            _ => None,
-        });
-        served.filter(|(_, node)| !owners.contains(node)).map(|(reader, node)| (reader, node.into())).collect()
-    }
-
-    fn comparisons(&self) -> usize {
-        self.readers.iter().map(|reader| self.world.traffic(*reader).comparisons).sum()
-    }
-}
-
-#[test]
-fn relays_take_a_hot_space_and_give_it_back_and_no_device_has_to_compare() {
-    let mut hot = HotSpace::new();
-    let comparisons = hot.comparisons();
-    hot.write_for(5);
-    hot.world.run_for(secs(30));
-    assert_eq!((hot.relayed().len(), hot.comparisons()), (0, comparisons));
-    assert!(hot.world.nodes().iter().all(|node| hot.world.node(*node).feed_stats().relayed_spaces == 0));
-    hot.world.settle();
-}
-
-#[test]
-fn a_device_on_a_relay_writes_syncs_and_widens_and_is_cut_off_when_revoked() {
-    let mut hot = HotSpace::new();
-    let [(busy, _), (revoked, _), ..] = hot.relayed()[..] else { unreachable!() };
-    let made = hot.world.create(busy, "order");
-    hot.world.wait_saved(made.change);
-    hot.world.select(busy, &["order", "photo"]);
-    hot.world.sync(busy);
-    assert_eq!(hot.world.status(busy).counts.present, 42);
-    assert!(hot.relayed().iter().any(|(reader, _)| *reader == busy));
-
-    let revocation = hot.world.grant(&[revoked], None::<Role>);
-    hot.world.wait_saved(revocation);
-    let secret = hot.world.create(hot.writer, "order");
-    hot.write_for(3);
-    assert!(hot.world.list(revoked).unwrap().iter().all(|entry| entry.id != secret.object));
-    hot.world.settle();
-}
-
-#[test]
-fn devices_outlive_their_relay_and_its_owner_without_comparing() {
-    let mut hot = HotSpace::new();
-    let comparisons = hot.comparisons();
-    for node in [hot.world.nodes()[hot.relayed()[0].1], hot.world.owners(hot.space)[0]] {
-        hot.world.crash(node, Crash::Kill);
-        hot.write_for(5);
-    }
-    hot.readers.clone().into_iter().for_each(|reader| _ = hot.world.sync(reader));
-    assert_eq!(hot.comparisons(), comparisons);
-    hot.world.settle();
 }
 
 #[test]

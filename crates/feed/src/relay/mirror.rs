@@ -5,15 +5,19 @@ use std::{
     time::Duration,
 };
 
-use instep_model::{Members, NodeIndex, SetHash, SpaceId, TypeName};
+use instep_model::{Members, NodeIndex, Selection, SetHash, SpaceId, TypeName};
 use instep_store::Offset;
-use instep_wire::{Channel, ConnId, Cut, End, Fetch, Malformed, Now, RequestId, ToNode, TypeState};
+use instep_wire::{Channel, ConnId, Cut, End, Fetch, Malformed, Now, Position, RequestId, ToNode, TypeState};
 
 use super::Note;
 use crate::{Standing, history::Copied, space::Space};
 
 /// A relay that has had no beat for this long gives its devices up.
 const STALE: Duration = Duration::from_secs(3);
+/// So does one whose link to the owner is not back within this time.
+const GRACE: Duration = Duration::from_secs(1);
+/// How often a relay's own stream beats.
+const BEAT_MS: u32 = 500;
 /// How many of the owner's cuts are remembered, one for every few frames.
 const CUTS: usize = 4096;
 /// The least distance between remembered cuts.
@@ -31,10 +35,21 @@ pub(crate) struct Forwarded {
     pub page: Option<(TypeName, Fetch)>,
 }
 
+/// How the subscription to the owner stands.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Stream {
+    Asked,
+    Flowing,
+    /// The link was lost at this time, and the owner has not been heard since.
+    Lost(Now),
+}
+
 #[derive(Debug)]
 pub(crate) struct Mirror {
     pub owner: NodeIndex,
+    /// A new one for each link, so that nothing sent on an earlier one counts.
     pub channel: Channel,
+    pub stream: Stream,
     pub members: Members,
     /// Each type as of its last complete frame, and the offset of that.
     states: BTreeMap<TypeName, (TypeState, Offset)>,
@@ -58,6 +73,7 @@ impl Mirror {
         Self {
             owner,
             channel,
+            stream: Stream::Asked,
             members,
             states,
             partial,
@@ -76,7 +92,43 @@ impl Mirror {
     }
 
     pub fn is_stale(&self, now: Now) -> bool {
-        self.obsolete || now >= self.beat_at + STALE
+        self.obsolete || self.silent_owner(now).is_some()
+    }
+
+    /// The owner, if it has been waited for long enough.
+    pub fn silent_owner(&self, now: Now) -> Option<NodeIndex> {
+        let is_lost = matches!(self.stream, Stream::Lost(at) if now >= at + GRACE);
+        (is_lost || now >= self.beat_at + STALE).then_some(self.owner)
+    }
+
+    /// The link is lost. What has arrived of unfinished types will come again, on a new `channel`.
+    pub fn interrupt(&mut self, channel: Channel, now: Now) {
+        if !matches!(self.stream, Stream::Lost(_)) {
+            self.stream = Stream::Lost(now);
+        }
+        self.channel = channel;
+        self.partial.clear();
+    }
+
+    /// The request for the owner's stream, from where the `copy` ends, unless it is flowing.
+    pub fn subscribe(&mut self, space: SpaceId, copy: &Space) -> Option<ToNode> {
+        if self.stream == Stream::Flowing {
+            return None;
+        }
+        self.stream = Stream::Asked;
+        let latest = self.cuts.back().and_then(|(_, cut)| cut.position(self.owner));
+        let cursors = copy
+            .types
+            .iter()
+            .filter_map(|it| Some((it.ty.clone(), Cut(vec![Position { offset: it.changed, ..latest? }]))));
+        let (channel, selection) = (self.channel, Selection::All);
+        Some(ToNode::Subscribe { channel, space, selection, beat_ms: BEAT_MS, cursors: cursors.collect() })
+    }
+
+    /// The stream has begun. Returns the request for a barrier that may have been lost with the one before.
+    pub fn started(&mut self) -> Option<ToNode> {
+        (self.stream, self.asked) = (Stream::Flowing, self.wanted);
+        (self.wanted > self.passed.unwrap_or(0)).then_some(ToNode::Sync { channel: self.channel, token: self.wanted })
     }
 
     /// Sends a device to the owner, for what a relay cannot do.
@@ -167,6 +219,8 @@ pub(crate) struct Mirrors {
     pub outbox: VecDeque<(NodeIndex, Note)>,
     /// The last number used for a channel or a request.
     pub numbered: u64,
+    /// The owner that last gave its figures, as it does ahead of an invitation, and what it sends each second.
+    pub inviting: Option<(NodeIndex, u64)>,
 }
 
 impl Mirrors {

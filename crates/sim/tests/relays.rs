@@ -1,0 +1,259 @@
+//! Stories about spaces that are served by more nodes than own them.
+
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
+
+use instep_model::{Role, SpaceId, TreeId};
+use instep_node::FeedConfig;
+use instep_sim::{Crash, Link, Options, Tablet, World, ms, secs};
+use instep_wire::ToDevice;
+
+/// A space with one writer, and readers of its orders.
+struct HotSpace {
+    world: World,
+    space: SpaceId,
+    writer: Tablet,
+    readers: Vec<Tablet>,
+    objects: Vec<TreeId>,
+    orders: u64,
+    /// Each reader that has been sent away by its node, in turn.
+    moves: Rc<RefCell<Vec<Tablet>>>,
+}
+
+impl HotSpace {
+    fn quiet(nodes: usize, readers: usize, feed: FeedConfig) -> Self {
+        let mut world = World::new(Options { nodes, feed, ..Options::large(3) });
+        let space = world.create_space();
+        let writer = world.join(space, &["order", "photo"]);
+        let readers: Vec<_> = (0..readers).map(|_| world.join(space, &["order"])).collect();
+        let mut objects: Vec<_> = (0..40).map(|at| world.create(writer, ["order", "photo"][at % 2]).object).collect();
+        objects.push(world.try_create(writer, "photo", Some(300_000)).unwrap().object);
+        world.settle();
+        let moves = Rc::<RefCell<Vec<_>>>::default();
+        for (reader, moves) in readers.iter().map(|reader| (*reader, moves.clone())) {
+            world.intercept(reader, move |message| {
+                moves.borrow_mut().extend(matches!(message, ToDevice::Ended { .. }).then_some(reader));
+            });
+        }
+        Self { world, space, writer, readers, objects, orders: 20, moves }
+    }
+
+    /// Six nodes, and twelve readers of a space that is far too hot for three.
+    fn new() -> Self {
+        let mut hot = Self::quiet(6, 12, FeedConfig { serve_bytes_per_s: 3000, ..FeedConfig::default() });
+        hot.write_for(10);
+        assert!(hot.relayed().len() >= 4, "{:?}", hot.relayed());
+        hot
+    }
+
+    fn write_for(&mut self, seconds: usize) {
+        for object in self.objects.iter().cycle().take(20 * seconds) {
+            self.world.edit(self.writer, *object);
+            self.world.run_for(ms(50));
+        }
+    }
+
+    /// Makes orders that take each reader 100 KB a second, and a few changes to photos.
+    fn flood_for(&mut self, seconds: usize) {
+        for _ in 0..seconds {
+            self.world.edit(self.writer, self.objects[1]);
+            for _ in 0..20 {
+                self.world.try_create(self.writer, "order", Some(5000)).unwrap();
+                self.orders += 1;
+                self.world.run_for(ms(50));
+            }
+        }
+    }
+
+    fn node_of(&self, reader: Tablet) -> Option<usize> {
+        let instep_replica::Link::Connected(node) = self.world.status(reader).link else { return None };
+        Some(node.into())
+    }
+
+    /// The readers that are served by a node that does not own the space, and that node.
+    fn relayed(&self) -> Vec<(Tablet, usize)> {
+        let owners = self.world.map().owners(&self.space).map(usize::from);
+        let served = self.readers.iter().filter_map(|reader| Some((*reader, self.node_of(*reader)?)));
+        served.filter(|(_, node)| !owners.contains(node)).collect()
+    }
+
+    /// How many readers each node has, if any.
+    fn spread(&self) -> BTreeMap<usize, usize> {
+        let mut counts = BTreeMap::new();
+        self.readers.iter().filter_map(|it| self.node_of(*it)).for_each(|node| *counts.entry(node).or_default() += 1);
+        counts
+    }
+
+    fn comparisons(&self) -> usize {
+        self.readers.iter().map(|reader| self.world.traffic(*reader).comparisons).sum()
+    }
+
+    /// Checks that most readers are on relays, and that none lacks more than a second's orders.
+    fn assert_keeping_up(&self) {
+        let present = self.readers.iter().map(|reader| self.world.status(*reader).counts.present);
+        let lacking = self.orders - present.min().unwrap();
+        assert!(lacking <= 20 && self.relayed().len() >= 16, "{lacking} orders behind, {:?}", self.spread());
+    }
+
+    fn send_readers_away(&mut self) {
+        for reader in &self.readers {
+            self.world.isolate(*reader);
+            self.world.drop_connections(*reader, None);
+        }
+    }
+
+    fn bring_readers_back(&mut self) {
+        self.world.heal();
+        self.readers.iter().for_each(|reader| self.world.call(*reader, |replica, now| replica.wake(now)));
+    }
+
+    /// Adds a node, and goes on with `write` until the new map is in force.
+    fn add_node(&mut self, write: fn(&mut Self, usize)) {
+        self.world.change_map(true, None);
+        for _ in 0..30 {
+            write(self, 1);
+            if self.world.is_map_in_force() {
+                return;
+            }
+        }
+        panic!("the change of map does not end");
+    }
+}
+
+#[test]
+fn relays_take_a_hot_space_and_give_it_back_and_no_device_has_to_compare() {
+    let mut hot = HotSpace::new();
+    let comparisons = hot.comparisons();
+    hot.write_for(5);
+    hot.world.run_for(secs(30));
+    assert_eq!((hot.relayed().len(), hot.comparisons()), (0, comparisons));
+    assert!(hot.world.nodes().iter().all(|node| hot.world.node(*node).feed_stats().relayed_spaces == 0));
+    hot.world.settle();
+}
+
+#[test]
+fn a_device_on_a_relay_writes_syncs_and_widens_and_is_cut_off_when_revoked() {
+    let mut hot = HotSpace::new();
+    let [(busy, _), (revoked, _), ..] = hot.relayed()[..] else { unreachable!() };
+    let made = hot.world.create(busy, "order");
+    hot.world.wait_saved(made.change);
+    hot.world.select(busy, &["order", "photo"]);
+    hot.world.sync(busy);
+    assert_eq!(hot.world.status(busy).counts.present, 42);
+    assert!(hot.relayed().iter().any(|(reader, _)| *reader == busy));
+
+    let revocation = hot.world.grant(&[revoked], None::<Role>);
+    hot.world.wait_saved(revocation);
+    let secret = hot.world.create(hot.writer, "order");
+    hot.write_for(3);
+    assert!(hot.world.list(revoked).unwrap().iter().all(|entry| entry.id != secret.object));
+    hot.world.settle();
+}
+
+#[test]
+fn devices_outlive_their_relay_and_its_owner_without_comparing() {
+    let mut hot = HotSpace::new();
+    let comparisons = hot.comparisons();
+    for node in [hot.world.nodes()[hot.relayed()[0].1], hot.world.owners(hot.space)[0]] {
+        hot.world.crash(node, Crash::Kill);
+        hot.write_for(5);
+    }
+    hot.readers.clone().into_iter().for_each(|reader| _ = hot.world.sync(reader));
+    assert_eq!(hot.comparisons(), comparisons);
+    hot.world.settle();
+}
+
+#[test]
+fn a_space_far_below_the_limit_is_shared_with_idle_nodes_and_so_are_a_dead_owners_devices() {
+    let mut hot = HotSpace::quiet(6, 240, FeedConfig { spread_bytes_per_s: 10_000, ..FeedConfig::default() });
+    hot.write_for(6);
+    let spread = hot.spread();
+    assert!(spread.len() == 6 && spread.values().all(|readers| *readers <= 65), "{spread:?}");
+
+    let owners = hot.world.owners(hot.space);
+    hot.world.crash(owners[0], Crash::Kill);
+    hot.write_for(2);
+    let on_owners = hot.readers.len() - hot.relayed().len();
+    assert!(hot.spread().values().sum::<usize>() == 240 && on_owners <= 90, "{:?}", hot.spread());
+}
+
+#[test]
+fn relays_keep_their_devices_through_a_change_of_map() {
+    let mut hot = HotSpace::new();
+    let (relayed, comparisons) = (hot.relayed(), hot.comparisons());
+    hot.moves.take();
+    let owners = hot.world.owners(hot.space);
+    hot.add_node(HotSpace::write_for);
+    assert_eq!(hot.world.owners(hot.space), owners, "this story needs a space that stays where it is");
+    hot.write_for(3);
+    let moved = hot.moves.take();
+    assert!(relayed.iter().all(|(reader, relay)| hot.node_of(*reader) == Some(*relay) && !moved.contains(reader)));
+    assert_eq!(hot.comparisons(), comparisons);
+    hot.world.settle();
+}
+
+#[test]
+fn a_relay_that_loses_its_link_at_any_moment_misses_no_change_and_no_request() {
+    let mut hot = HotSpace::new();
+    let (reader, relay) = hot.relayed()[0];
+    hot.moves.take();
+    for after_ms in (0..40).step_by(3) {
+        let made = hot.world.create(hot.writer, "order");
+        hot.world.wait_saved(made.change);
+        hot.world.select(reader, if after_ms % 2 == 0 { &["order", "photo"] } else { &["order"] });
+        hot.world.try_sync(reader, ms(after_ms));
+        for owner in hot.world.owners(hot.space) {
+            hot.world.drop_connections(hot.world.nodes()[relay], Some(owner));
+        }
+        assert!(hot.world.sync(reader) < secs(2));
+        hot.write_for(1);
+    }
+    assert!(hot.node_of(reader) == Some(relay) && !hot.moves.take().contains(&reader));
+    hot.world.settle();
+}
+
+/// Owners that can send 600 KB/s, to readers who want 800 KB/s from each. With its two relays, each is well able to.
+fn overloaded() -> HotSpace {
+    let feed = FeedConfig { serve_bytes_per_s: 300_000, least_link_bytes_per_s: 0, ..FeedConfig::default() };
+    let mut hot = HotSpace::quiet(9, 24, feed);
+    hot.readers
+        .iter()
+        .for_each(|reader| hot.world.set_link(*reader, Link { bits_per_second: 3_000_000, ..Link::WIFI }));
+    hot
+}
+
+#[test]
+fn devices_whose_cursors_are_from_before_a_change_of_map_do_not_weigh_their_owner_down() {
+    let mut hot = overloaded();
+    // Owners take a new boot id when they give up any space.
+    (0..40).for_each(|_| _ = hot.world.create_space());
+    hot.flood_for(10);
+    hot.send_readers_away();
+    hot.add_node(HotSpace::flood_for);
+    hot.flood_for(15);
+    hot.bring_readers_back();
+    hot.flood_for(14);
+    hot.assert_keeping_up();
+    hot.world.settle();
+}
+
+#[test]
+fn new_relays_take_a_crowd_that_is_far_behind_and_has_long_been_held_back() {
+    let mut hot = overloaded();
+    hot.send_readers_away();
+    hot.flood_for(30);
+    // More of the log than a relay's copy reaches back by itself.
+    (0..1000).for_each(|_| _ = hot.world.try_create(hot.writer, "photo", Some(14_000)).unwrap());
+    hot.world.sync(hot.writer);
+    let owners = hot.world.owners(hot.space);
+    let others: Vec<_> = hot.world.nodes().iter().copied().filter(|node| !owners.contains(node)).collect();
+    others.iter().for_each(|node| hot.world.set_paused(*node, true));
+    hot.bring_readers_back();
+    // Longer than it takes for content to begin to trail its heads.
+    hot.flood_for(12);
+    others.iter().for_each(|node| hot.world.set_paused(*node, false));
+    hot.flood_for(6);
+    assert!(hot.relayed().len() >= 16, "{:?}", hot.spread());
+    hot.flood_for(20);
+    hot.assert_keeping_up();
+    hot.world.settle();
+}
