@@ -1,7 +1,7 @@
 //! A table's recent writes, in memory: sorted pages of small slots over one arena of keys and values.
 //!
-//! A lookup here is bound by cache misses. It reads one page, whose loads do not depend on each other, and then one
-//! place in the arena.
+//! A lookup here is bound by cache misses. Most keys are hashes, so it guesses the slot from the page's range, and
+//! reads only the slots around that guess and then one place in the arena.
 
 use super::key::rank;
 
@@ -62,11 +62,26 @@ impl Overlay {
         }
         let at = after.saturating_sub(1);
         let Some(page) = self.pages.get(at) else { return (0, 0) };
-        let mut slot = page.iter().filter(|slot| slot.rank() < own).count();
+        let mut slot = self.guess(at, own, page.len());
+        while slot > 0 && page[slot - 1].rank() >= own {
+            slot -= 1;
+        }
+        while page.get(slot).is_some_and(|slot| slot.rank() < own) {
+            slot += 1;
+        }
         while page.get(slot).is_some_and(|slot| slot.rank() == own && self.read(slot).0 < key) {
             slot += 1;
         }
         (at, slot)
+    }
+
+    /// Where a key of this rank would be among a page's `len` slots, if they were spread evenly. At most `len`.
+    #[inline]
+    fn guess(&self, page: usize, own: u128, len: usize) -> usize {
+        let Some(&[first, next]) = self.firsts[page..].first_chunk() else { return len };
+        // The lower half of a rank is where hashes begin. A wrong guess only costs steps.
+        let share = own.wrapping_sub(first) as u64 as f32 / next.wrapping_sub(first) as u64 as f32;
+        len.min((share * len as f32) as usize)
     }
 
     #[inline]
@@ -127,11 +142,13 @@ impl Overlay {
             Some(new) => std::mem::replace(&mut slots[slot], new),
             None => slots.remove(slot),
         };
-        if let Some(first) = slots.first() {
-            self.firsts[page] = first.rank();
-        } else {
-            self.pages.remove(page);
-            self.firsts.remove(page);
+        match slots.first() {
+            Some(first) if slot == 0 => self.firsts[page] = first.rank(),
+            Some(_) => {}
+            None => {
+                self.pages.remove(page);
+                self.firsts.remove(page);
+            }
         }
         Some(before)
     }
@@ -153,7 +170,9 @@ impl Overlay {
             }
         }
         self.pages[page].insert(slot, new);
-        self.firsts[page] = self.pages[page][0].rank();
+        if slot == 0 {
+            self.firsts[page] = new.rank();
+        }
     }
 
     /// Keeps the writes so far, whatever is rolled back later.
