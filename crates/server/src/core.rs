@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use instep_disk::Job;
-use instep_net::Link;
 use instep_node::{Node, Output};
 use instep_wire::{ConnId, Now};
 use tokio::runtime::Handle;
@@ -16,6 +15,7 @@ use crate::Error;
 use crate::inbox::{Inbox, Input, Inputs, Lane};
 use crate::links::Links;
 use crate::metrics::Timings;
+use crate::outlet::Outlet;
 use crate::state::StateLog;
 
 /// How long the core stays with one lane, or with the node's outputs, while others may be waiting. A save takes three
@@ -28,7 +28,7 @@ pub(crate) struct Core {
     inputs: Inputs,
     inbox: Inbox,
     links: Arc<Links>,
-    open: HashMap<ConnId, Link>,
+    open: HashMap<ConnId, Outlet>,
     runtime: Handle,
     timings: Timings,
     state_log: StateLog,
@@ -100,16 +100,21 @@ impl Core {
 
     fn apply(&mut self, input: Input, now: Now) -> Result<(), Error> {
         match input {
-            Input::Connected { conn, peer, dial, link } => {
-                self.open.insert(conn, link);
+            Input::Connected { conn, peer, dial, outlet } => {
+                self.open.insert(conn, outlet);
                 self.node.connected(conn, peer, dial, now);
             }
             Input::DialFailed(dial) => self.node.dial_failed(dial, now),
             Input::Received(conn, incoming, _room) if self.open.contains_key(&conn) => {
                 self.node.received(conn, incoming, now);
             }
-            Input::Sent(conn, bytes) if self.open.contains_key(&conn) => self.node.sent(conn, bytes, now),
-            Input::Received(..) | Input::Sent(..) => {}
+            Input::Received(..) => {}
+            Input::Sent(conn, bytes) => {
+                if let Some(outlet) = self.open.get_mut(&conn) {
+                    outlet.reported(bytes);
+                    self.node.sent(conn, bytes, now);
+                }
+            }
             Input::Closed(conn) => {
                 if self.open.remove(&conn).is_some() {
                     self.node.closed(conn, now);
@@ -131,8 +136,8 @@ impl Core {
             match self.node.poll(now) {
                 None => return Ok(true),
                 Some(Output::Send { conn, frame }) => {
-                    if let Some(link) = self.open.get_mut(&conn) {
-                        link.send(frame);
+                    if let Some(outlet) = self.open.get_mut(&conn) {
+                        outlet.send(frame);
                     }
                 }
                 Some(Output::Close { conn }) => drop(self.open.remove(&conn)),

@@ -8,10 +8,11 @@ use std::thread::{self, Thread};
 use std::time::Duration;
 
 use instep_model::DeviceId;
-use instep_net::Link;
 use instep_node::{DialId, Incoming, Node};
 use instep_wire::ConnId;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
+
+use crate::outlet::Outlet;
 
 /// A frame's share of its connection's budget and of its lane's, given back when the core has taken the frame.
 pub(crate) type Room = [OwnedSemaphorePermit; 2];
@@ -30,7 +31,7 @@ pub(crate) enum Input {
         conn: ConnId,
         peer: DeviceId,
         dial: Option<DialId>,
-        link: Link,
+        outlet: Outlet,
     },
     DialFailed(DialId),
     Received(ConnId, Incoming, Room),
@@ -65,10 +66,15 @@ pub(crate) fn new() -> (Inbox, Inputs) {
 impl Inbox {
     /// Once the core has stopped, the input is dropped.
     pub(crate) fn post(&self, lane: Lane, input: Input) {
-        let _ = self.lanes[lane as usize].send(input);
+        self.leave(lane, input);
         if let Some(core) = self.core.get() {
             core.unpark();
         }
+    }
+
+    /// [`Inbox::post`], for what can wait until the core wakes for another reason.
+    pub(crate) fn leave(&self, lane: Lane, input: Input) {
+        let _ = self.lanes[lane as usize].send(input);
     }
 
     /// Looks at the node from its own thread. `None` if it has stopped.

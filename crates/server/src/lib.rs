@@ -11,6 +11,7 @@ mod inbox;
 mod links;
 mod metrics;
 mod movable;
+mod outlet;
 mod state;
 #[cfg(feature = "testing")]
 pub mod testing;
@@ -97,6 +98,7 @@ impl Server {
         let address = listener.local_addr()?;
         let http_address = http.as_ref().map(TcpListener::local_addr).transpose()?;
         let peers = config.map.nodes.iter().map(|node| node.id).collect();
+        let window_bytes = config.feed.link_bytes;
         let node = Node::open(disk, config, rand::random(), Duration::ZERO)?;
         let span = tracing::info_span!("node", index = node.status().index);
 
@@ -105,8 +107,15 @@ impl Server {
         let (inbox, inputs) = inbox::new();
         let endpoint = Endpoint::new(&key);
         let timings = Timings::new();
-        let links =
-            Arc::new(Links::new(endpoint.clone(), dialer, inbox.clone(), peers, for_peers.handle().clone(), threads));
+        let links = Arc::new(Links::new(
+            endpoint.clone(),
+            dialer,
+            inbox.clone(),
+            peers,
+            for_peers.handle().clone(),
+            threads,
+            window_bytes,
+        ));
         {
             let _in_runtime = for_devices.enter();
             for_devices.spawn(accept::accept_all(accept::in_runtime(listener)?, links.clone(), threads));

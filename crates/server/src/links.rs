@@ -20,9 +20,12 @@ use tracing::{debug, warn};
 
 use crate::inbox::{Inbox, Input, Lane, Room};
 use crate::movable::Movable;
+use crate::outlet::Outlet;
 
 /// A frame up to this long holds a few signatures at most, and is checked on the spot.
 const QUICK_FRAME_BYTES: usize = 2 << 10;
+/// The same for a peer's frame, whose changes are only hashed.
+const QUICK_PEER_FRAME_BYTES: usize = 32 << 10;
 /// What any frame costs while it waits, beyond its bytes.
 const FRAME_OVERHEAD_BYTES: usize = 256;
 /// Bytes read and not yet taken by the core: for one connection, and for a whole lane. Beyond them reading stops, and
@@ -43,6 +46,8 @@ pub(crate) struct Links {
     turnstile: Turnstile,
     next_conn: AtomicU64,
     budgets: [LaneBudget; 2],
+    /// How much the node sends to a device before it waits for the socket.
+    window_bytes: usize,
 }
 
 struct LaneBudget {
@@ -58,6 +63,7 @@ impl Links {
         peers: HashSet<DeviceId>,
         for_peers: Handle,
         threads: NonZeroUsize,
+        window_bytes: usize,
     ) -> Self {
         let budget =
             || LaneBudget { bytes: Semaphore::new(LANE_BYTES).into(), decoders: Semaphore::new(threads.get()).into() };
@@ -71,6 +77,7 @@ impl Links {
             turnstile: Turnstile::new(threads.get()),
             next_conn: AtomicU64::new(1),
             budgets: [budget(), budget()],
+            window_bytes,
         }
     }
 
@@ -116,7 +123,9 @@ impl Links {
     async fn run(&self, connection: Connection, lane: Lane, dial: Option<DialId>) {
         let (conn, peer) = (ConnId(self.next_conn.fetch_add(1, Relaxed)), connection.peer());
         let (link, outgoing) = Link::new();
-        self.inbox.post(lane, Input::Connected { conn, peer, dial, link });
+        let (outlet, pressure) = Outlet::new(link, self.window_bytes);
+        let pressure = &pressure;
+        self.inbox.post(lane, Input::Connected { conn, peer, dial, outlet });
         let bytes = Semaphore::new(CONNECTION_BYTES).into();
         let relay = &Relay { links: self, conn, lane, bytes, last_posting: Mutex::new(None) };
         let report = |event| async move {
@@ -124,7 +133,8 @@ impl Links {
                 LinkEvent::Connected(_) => debug!(conn = conn.0, %peer, "connected"),
                 LinkEvent::Frame(frame) => relay.frame(frame).await,
                 LinkEvent::Flushed(0) => {}
-                LinkEvent::Flushed(bytes) => self.inbox.post(lane, Input::Sent(conn, bytes)),
+                LinkEvent::Flushed(bytes) if pressure.is_high() => self.inbox.post(lane, Input::Sent(conn, bytes)),
+                LinkEvent::Flushed(bytes) => self.inbox.leave(lane, Input::Sent(conn, bytes)),
                 LinkEvent::Closed(cause) => {
                     debug!(conn = conn.0, %cause, "disconnected");
                     relay.post(Input::Closed(conn));
@@ -152,7 +162,7 @@ impl Relay<'_> {
         let lane_cost = (frame.len() + FRAME_OVERHEAD_BYTES).min(LANE_BYTES) as u32;
         let room = [acquire(&self.bytes, cost).await, acquire(&budget.bytes, lane_cost).await];
         let conn = self.conn;
-        if frame.len() <= QUICK_FRAME_BYTES {
+        if frame.len() <= if self.lane == Lane::Peers { QUICK_PEER_FRAME_BYTES } else { QUICK_FRAME_BYTES } {
             return self.post(decode(conn, frame, room));
         }
         let decoder = acquire(&budget.decoders, 1).await;
