@@ -3,10 +3,13 @@
 use std::fmt;
 
 use bytes::Bytes;
-use instep_model::{SpaceId, codec::Reader, verify_changes};
+use instep_model::{SpaceId, TypeName, codec::Reader, verify_changes};
 use instep_wire::{Malformed, Record, ToNode, limits};
 
 use crate::message::{Batch, MARK, Message};
+
+/// How many type names the records of one batch may share.
+const SHARED_TYPES: usize = 32;
 
 /// A frame that has been parsed, hashed and checked.
 pub struct Incoming(pub(crate) Frame);
@@ -75,12 +78,19 @@ fn verify_offer(space: SpaceId, bytes: &Bytes) -> Result<Offer, Malformed> {
 }
 
 fn records(space: SpaceId, bytes: &Bytes, limit: usize) -> Result<Vec<Record>, Malformed> {
-    let (mut input, mut records) = (Reader::sharing(bytes), Vec::new());
+    let (mut input, mut records, mut types) = (Reader::sharing(bytes), Vec::new(), Vec::<TypeName>::new());
     while !input.is_empty() {
         if records.len() == limit {
             return Err(Malformed("too many changes in one offer"));
         }
-        records.push(Record::decode(&mut input, space)?);
+        let mut record = Record::decode(&mut input, space)?;
+        // Records that share their type's name spare the node's thread a cold read and a free for each.
+        match types.iter().find(|ty| **ty == record.ty) {
+            Some(ty) => record.ty.clone_from(ty),
+            None if types.len() < SHARED_TYPES => types.push(record.ty.clone()),
+            None => {}
+        }
+        records.push(record);
     }
     Ok(records)
 }

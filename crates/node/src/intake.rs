@@ -15,7 +15,7 @@ use instep_wire::{ConnId, Now, PayloadKey, Record, Refusal, ToDevice, Verdict};
 
 use crate::{
     incoming::Offer,
-    log::{BATCH_BYTES, Placed},
+    log::{BATCH_BYTES, Placed, TURN_CHANGES},
     message::Message,
     payloads::Payloads,
     peers::{Peers, Round},
@@ -36,8 +36,6 @@ const QUORUM_WAIT: Duration = Duration::from_secs(1);
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
 /// How often the co-owners are asked again to hold a payload.
 const HOLD_AGAIN: Duration = Duration::from_secs(1);
-/// About how many changes one turn logs.
-const TURN_CHANGES: usize = 4096;
 
 struct Waiting {
     conn: ConnId,
@@ -106,6 +104,9 @@ impl Intake {
             load.waiting_bytes += cost;
             self.total.waiting_bytes += cost;
             self.offered.insert(space);
+            if !self.waiting.is_empty() || !self.decided.is_empty() {
+                peers.offers_overlap(shared.now);
+            }
             let round = peers.begin_round(shared.me(), &place);
             let waiting = Waiting { conn, records: signed, cost, round, since: shared.now };
             return self.waiting.entry(space).or_default().push_back(waiting);
@@ -157,16 +158,16 @@ impl Intake {
     ) {
         let (mut later, mut at_once) = (Vec::new(), Vec::new());
         let (mut start, mut encoded) = (shared.log.end(), Vec::new());
-        for record in records {
+        for record in &records {
             let id = record.change.id();
-            match self.decide(shared, conn, space, &record, held).unwrap_or(Outcome::Now(Verdict::Unavailable)) {
+            match self.decide(shared, conn, space, record, held).unwrap_or(Outcome::Now(Verdict::Unavailable)) {
                 Outcome::Logged => {
                     record.encode(&mut encoded);
                     later.push((id, Verdict::Saved));
                 }
                 Outcome::Then(verdict) => later.push((id, verdict)),
                 Outcome::Now(verdict) => at_once.push((id, verdict)),
-                Outcome::Upload(key) if self.upload(payloads, conn, &key, record) => {}
+                Outcome::Upload(key) if self.upload(payloads, conn, &key, record.clone()) => {}
                 Outcome::Upload(_) => at_once.push((id, Verdict::Unavailable)),
             }
             if encoded.len() >= BATCH_BYTES {
@@ -231,7 +232,7 @@ impl Intake {
         if let Some(key) = record.large_payload(space).filter(|key| Some(key) != held) {
             return Ok(Outcome::Upload(key));
         }
-        shared.log.append(space, record.clone(), &tip, None)?;
+        shared.log.append(space, record, &tip, None)?;
         Ok(Outcome::Logged)
     }
 

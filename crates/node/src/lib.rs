@@ -25,6 +25,7 @@ mod start;
 mod status;
 mod transition;
 mod turn;
+mod unsaved;
 mod upkeep;
 mod verify;
 

@@ -6,12 +6,14 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map};
 
 use bytes::Bytes;
-use foldhash::HashMap;
-use instep_model::{Body, Change, ChangeId, DeviceId, Heads, Members, SpaceId, TreeId, TypeName, limits};
+use instep_model::{Body, Change, DeviceId, Heads, Members, SpaceId, TreeId, TypeName, limits};
 use instep_store::{self as store, Entry, Fit, Logged, Offset, Result, Store, Tip};
 use instep_wire::{BootId, Position, Record};
 
-use crate::message::{Batch, TreeName};
+use crate::{
+    message::{Batch, TreeName},
+    unsaved::Unsaved,
+};
 
 /// The metadata key of the offset before which the index has every record.
 const INDEXED: &[u8] = b"indexed";
@@ -19,9 +21,12 @@ const INDEXED: &[u8] = b"indexed";
 const TAIL_BYTES: usize = 32 << 20;
 /// About how many bytes of changes go in one batch.
 pub(crate) const BATCH_BYTES: usize = 256 << 10;
-/// How many changes go into the index in one commit.
-pub(crate) const COMMIT_CHANGES: usize = 4096;
-/// What an unsaved change takes in memory, apart from its record.
+/// About how many changes one turn logs from devices, and from each peer. A save takes several turns on two nodes, and
+/// a turn's messages leave only at its end, so long turns leave the nodes waiting for each other.
+pub(crate) const TURN_CHANGES: usize = 256;
+/// How many changes go into the index in one commit: more than one turn logs.
+const COMMIT_CHANGES: usize = 4 * TURN_CHANGES;
+/// What an unsaved change takes in memory at most, with spare capacity.
 const UNSAVED_OVERHEAD_BYTES: u64 = 700;
 
 /// How a change relates to the log.
@@ -49,13 +54,6 @@ pub(crate) struct Revealed {
     pub more: bool,
 }
 
-#[derive(Default)]
-struct Unsaved {
-    changes: VecDeque<(Logged, Change)>,
-    /// Types that the index does not have yet.
-    new_types: BTreeSet<TypeName>,
-}
-
 /// A space's members, twice.
 pub(crate) struct Membership {
     /// By the saved changes. It decides who reads.
@@ -64,20 +62,11 @@ pub(crate) struct Membership {
     pub logged: Members,
 }
 
-struct Newest {
-    space: SpaceId,
-    ty: TypeName,
-    tip: Tip,
-}
-
 pub(crate) struct Log {
     pub store: Store,
     admin: DeviceId,
     unsaved: BTreeMap<SpaceId, Unsaved>,
-    unsaved_ids: HashMap<ChangeId, SpaceId>,
     unsaved_bytes: u64,
-    /// The trees that have unsaved changes.
-    newest: HashMap<TreeId, Newest>,
     /// Only for spaces in use.
     members: BTreeMap<SpaceId, Membership>,
     tail: VecDeque<Shipment>,
@@ -86,6 +75,10 @@ pub(crate) struct Log {
 
 pub(crate) fn start_of(logged: &Logged) -> Offset {
     logged.tip.last.unwrap_or(0)
+}
+
+fn weight(logged: &Logged) -> u64 {
+    logged.end - start_of(logged) + UNSAVED_OVERHEAD_BYTES
 }
 
 /// The record for a change read from the log.
@@ -101,9 +94,7 @@ impl Log {
             store,
             admin,
             unsaved: BTreeMap::new(),
-            unsaved_ids: HashMap::default(),
             unsaved_bytes: 0,
-            newest: HashMap::default(),
             members: BTreeMap::new(),
             tail: VecDeque::new(),
             tail_bytes: 0,
@@ -162,22 +153,19 @@ impl Log {
                 return Ok(());
             }
         }
-        self.track(logged, change);
+        self.track(logged, &change);
         Ok(())
     }
 
     /// The end of a tree's logged history.
     pub fn tip(&self, space: SpaceId, ty: &TypeName, tree: TreeId) -> Result<Tip> {
-        match self.newest.get(&tree) {
-            Some(newest) if newest.space == space && newest.ty == *ty => Ok(newest.tip.clone()),
+        match self.unsaved.get(&space).and_then(|unsaved| unsaved.newest(&tree)) {
+            Some(newest) if newest.ty == *ty => Ok(newest.tip.clone()),
             _ => Ok(self.store.stub(space, ty, tree)?.map(|stub| stub.held).unwrap_or_default()),
         }
     }
 
     pub fn place(&self, space: SpaceId, record: &Record) -> Result<Placed> {
-        if self.unsaved_ids.get(&record.change.id()) == Some(&space) {
-            return Ok(Placed::Held);
-        }
         let tip = self.tip(space, &record.ty, record.change.tree())?;
         Ok(match self.store.fit(space, &record.ty, &tip, &record.change)? {
             Fit::Held => Placed::Held,
@@ -187,7 +175,7 @@ impl Log {
     }
 
     /// Logs a change that is [`Placed::New`]. Follow a run of these with [`Log::keep_for_shipping`].
-    pub fn append(&mut self, space: SpaceId, record: Record, tip: &Tip, via: Option<BootId>) -> Result<()> {
+    pub fn append(&mut self, space: SpaceId, record: &Record, tip: &Tip, via: Option<BootId>) -> Result<()> {
         let (root, tag) = (record.root(space), via.map_or(0, |boot| boot.0));
         let logged = self.store.log_change(space, &record.ty, root.as_ref(), tip, &record.change, tag)?;
         if record.ty.is_members()
@@ -195,27 +183,17 @@ impl Log {
         {
             members.logged.apply(&record.change);
         }
-        self.track(logged, record.change);
+        self.track(logged, &record.change);
         Ok(())
     }
 
-    fn track(&mut self, logged: Logged, change: Change) {
+    fn track(&mut self, logged: Logged, change: &Change) {
         let unsaved = self.unsaved.entry(logged.space).or_default();
         if logged.root.is_some() && self.store.summary(logged.space, &logged.ty).trees == 0 {
             unsaved.new_types.insert(logged.ty.clone());
         }
-        self.newest.insert(logged.tree, Newest { space: logged.space, ty: logged.ty.clone(), tip: logged.tip.clone() });
-        self.unsaved_ids.insert(logged.id, logged.space);
-        self.unsaved_bytes += logged.end - start_of(&logged);
-        unsaved.changes.push_back((logged, change));
-    }
-
-    fn untrack(&mut self, logged: &Logged) {
-        if self.newest.get(&logged.tree).is_some_and(|newest| newest.tip.last == logged.tip.last) {
-            self.newest.remove(&logged.tree);
-        }
-        self.unsaved_ids.remove(&logged.id);
-        self.unsaved_bytes -= logged.end - start_of(logged);
+        self.unsaved_bytes += weight(&logged);
+        unsaved.push(logged, change);
     }
 
     /// Remembers that `records` include all that was logged since `start`, to ship that without reading it back.
@@ -256,18 +234,17 @@ impl Log {
     ) -> Result<Revealed> {
         let (mut counts, mut indexed) = (Vec::new(), tracked.min(self.synced()));
         let share = (COMMIT_CHANGES / self.unsaved.len().max(1)).max(64);
-        for (space, Unsaved { changes, .. }) in &self.unsaved {
-            let frontier = frontier(*space);
-            let count = changes.partition_point(|(logged, _)| logged.end <= frontier).min(share);
-            indexed = changes.get(count).map_or(indexed, |(logged, _)| indexed.min(start_of(logged)));
+        for (space, unsaved) in &self.unsaved {
+            let count = unsaved.count_to(frontier(*space)).min(share);
+            indexed = unsaved.changes().get(count).map_or(indexed, |logged| indexed.min(start_of(logged)));
             counts.extend((count > 0).then_some((*space, count)));
         }
         if counts.is_empty() {
             return Ok(Revealed { count: 0, more: false });
         }
         let more = counts.iter().any(|(_, count)| *count == share);
-        let mut due = counts.iter().flat_map(|(space, count)| self.unsaved[space].changes.range(..count));
-        let index = |(logged, _): &(Logged, Change)| {
+        let mut due = counts.iter().flat_map(|(space, count)| self.unsaved[space].changes().range(..*count));
+        let index = |logged: &Logged| {
             showing(&self.store, logged);
             self.store.index_change(logged)
         };
@@ -275,35 +252,31 @@ impl Log {
             .and_then(|()| self.store.put_meta(INDEXED, &indexed.to_le_bytes()))
             .and_then(|()| self.store.commit())
             .inspect_err(|_| self.store.rollback())?;
-        let mut revealed = Vec::with_capacity(counts.iter().map(|(_, count)| count).sum());
-        for (space, count) in counts {
+        for &(space, count) in &counts {
             let Some(unsaved) = self.unsaved.get_mut(&space) else { continue };
-            revealed.extend(unsaved.changes.drain(..count));
+            self.unsaved_bytes -= unsaved.changes().range(..count).map(weight).sum::<u64>();
+            unsaved.drop_first(count, |change| {
+                self.members.entry(space).and_modify(|members| members.saved.apply(&change));
+            });
             unsaved.new_types.retain(|ty| self.store.summary(space, ty).trees == 0);
-            if unsaved.changes.is_empty() {
+            if unsaved.changes().is_empty() {
                 self.unsaved.remove(&space);
             }
         }
-        for (logged, change) in &revealed {
-            self.untrack(logged);
-            if logged.ty.is_members() {
-                self.members.entry(logged.space).and_modify(|members| members.saved.apply(change));
-            }
-        }
-        Ok(Revealed { count: revealed.len(), more })
+        Ok(Revealed { count: counts.iter().map(|(_, count)| count).sum(), more })
     }
 
     /// Forgets a space's unsaved changes.
     pub fn discard(&mut self, space: SpaceId) {
         self.members.remove(&space);
-        let changes = self.unsaved.remove(&space).map(|unsaved| unsaved.changes);
-        changes.iter().flatten().for_each(|(logged, _)| self.untrack(logged));
+        self.unsaved_bytes -=
+            self.unsaved.remove(&space).map_or(0, |unsaved| unsaved.changes().iter().map(weight).sum());
     }
 
     /// The offset before which every record of the space is in the index.
     pub fn visible_to(&self, space: SpaceId) -> Offset {
-        let first = self.unsaved.get(&space).and_then(|unsaved| unsaved.changes.front());
-        first.map_or(self.end(), |(logged, _)| start_of(logged))
+        let first = self.unsaved.get(&space).and_then(|unsaved| unsaved.changes().front());
+        first.map_or(self.end(), start_of)
     }
 
     /// The offset before which every record is durable and in the index.
@@ -318,12 +291,12 @@ impl Log {
     }
 
     pub fn unsaved_count(&self) -> u64 {
-        self.unsaved_ids.len() as u64
+        self.unsaved.values().map(|unsaved| unsaved.changes().len() as u64).sum()
     }
 
-    /// About how much memory the unsaved changes take.
+    /// The size of the unsaved changes, in the log and in memory.
     pub fn unsaved_bytes(&self) -> u64 {
-        self.unsaved_bytes + self.unsaved_count() * UNSAVED_OVERHEAD_BYTES
+        self.unsaved_bytes
     }
 
     /// The spaces with saved or unsaved changes.
@@ -355,8 +328,8 @@ impl Log {
             saved.apply(&stored?.change);
         }
         let mut logged = saved.clone();
-        let unsaved = self.unsaved.get(&space).into_iter().flat_map(|unsaved| &unsaved.changes);
-        unsaved.filter(|(it, _)| it.ty.is_members()).for_each(|(_, change)| logged.apply(change));
+        let unsaved = self.unsaved.get(&space).into_iter().flat_map(Unsaved::of_members);
+        unsaved.for_each(|change| logged.apply(change));
         Ok(entry.insert(Membership { saved, logged }))
     }
 
@@ -373,8 +346,7 @@ impl Log {
     /// Frees the members of the spaces that are neither `busy` nor waiting for a change to be saved.
     pub fn sweep(&mut self, busy: impl Fn(&SpaceId) -> bool) {
         self.members.retain(|space, _| busy(space) || self.unsaved.contains_key(space));
-        self.newest.shrink_to(COMMIT_CHANGES);
-        self.unsaved_ids.shrink_to(COMMIT_CHANGES);
+        self.unsaved.values_mut().for_each(Unsaved::shrink);
     }
 
     /// The oldest logged changes of a tree that `held` does not cover, and whether there are more.
@@ -390,8 +362,8 @@ impl Log {
     }
 
     fn nonce(&self, tree: &TreeName) -> Result<instep_model::Nonce> {
-        let unsaved = self.unsaved.get(&tree.space).into_iter().flat_map(|unsaved| &unsaved.changes);
-        let mut roots = unsaved.filter(|(logged, _)| logged.tree == tree.id).map(|(logged, _)| logged.root.clone());
+        let unsaved = self.unsaved.get(&tree.space).into_iter().flat_map(Unsaved::changes);
+        let mut roots = unsaved.filter(|logged| logged.tree == tree.id).map(|logged| logged.root.clone());
         let root = self.store.root(tree.space, &tree.ty, tree.id)?.or_else(|| roots.find_map(|root| root));
         root.map(|root| root.nonce).ok_or(store::Error::Damaged("a tree has lost its root"))
     }

@@ -79,6 +79,11 @@ impl Barriers {
         news
     }
 
+    /// Whether any session is waiting for one.
+    pub fn are_awaited(&self) -> bool {
+        !self.awaited.is_empty()
+    }
+
     /// Forgets the chosen spaces. Their sessions, if they have any, end.
     pub fn forget(&mut self, chosen: impl Fn(&SpaceId) -> bool) {
         self.spaces.retain(|space, _| !chosen(space));

@@ -88,7 +88,7 @@ impl Node {
         self.peers.take_in(&mut self.shared);
         self.intake.admit(&mut self.shared, &self.peers, &mut self.payloads);
         self.sync_log();
-        self.peers.send_out(&mut self.shared);
+        self.peers.send_out(&mut self.shared, self.barriers.are_awaited());
         self.reveal();
         self.intake.conclude(&mut self.shared);
 

@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     layout::Lane,
-    log::Placed,
+    log::{Placed, TURN_CHANGES},
     message::{Batch, Message, Pong, TreeName},
     shared::Shared,
 };
@@ -25,8 +25,6 @@ const INBOX_BYTES: usize = 4 * WINDOW_BYTES;
 pub(crate) const STALL_REQUEST: u64 = 0;
 /// How long a stream that cannot go on waits before it tries again.
 const RETRY: Duration = Duration::from_millis(50);
-/// About how many changes one turn takes in.
-const TURN_CHANGES: usize = 4096;
 
 pub(crate) struct Follower {
     pub peer: NodeIndex,
@@ -211,9 +209,11 @@ impl Follower {
             while budget > 0
                 && let Some(run) = runs.front_mut()
             {
-                budget = budget.saturating_sub(run.records.len());
-                if !covered(shared, &run.batch) && !link.log_run(shared, run, position, done) {
-                    break;
+                if !covered(shared, &run.batch) {
+                    budget = budget.saturating_sub(run.records.len());
+                    if !link.log_run(shared, run, position, done) {
+                        break;
+                    }
                 }
                 link.inbox_bytes -= run.batch.records.len();
                 runs.pop_front();
@@ -307,7 +307,7 @@ fn log_record(
     let placed = shared.log.place(space, record)?;
     if let Placed::New(tip) = &placed {
         let start = shared.log.end();
-        shared.log.append(space, record.clone(), tip, via)?;
+        shared.log.append(space, record, tip, via)?;
         done.payloads.extend(record.large_payload(space).map(|key| (key, start)));
     }
     Ok(!matches!(placed, Placed::Orphan))

@@ -35,6 +35,11 @@ const LULL: Duration = Duration::from_secs(1);
 pub(crate) const SILENCE: Duration = Duration::from_secs(3);
 /// How long a starting node with no sign of loss waits for a peer that it cannot reach.
 const START_WAIT: Duration = Duration::from_secs(2);
+/// The least time between rounds while offers overlap. A round, its shipments and its fsyncs cost as much as some
+/// twenty changes, so those of a busy node should share them. A lone writer never waits for this.
+const ROUND_GAP: Duration = Duration::from_millis(4);
+/// How long one overlap keeps the rounds apart.
+const CROWDED_FOR: Duration = Duration::from_millis(50);
 
 /// Names one stream in either direction.
 pub(crate) type LaneOf = (NodeIndex, Lane);
@@ -62,6 +67,9 @@ pub(crate) struct Peers {
     /// Peers that have the same guess at the layout, and nothing better.
     guessing: BTreeSet<NodeIndex>,
     pinged: Round,
+    pinged_at: Now,
+    /// Until when rounds are kept apart.
+    crowded_until: Now,
     heartbeat_at: Now,
     dials: u64,
 }
@@ -81,6 +89,8 @@ impl Peers {
             started: shared.now,
             guessing: BTreeSet::new(),
             pinged: 0,
+            pinged_at: shared.now,
+            crowded_until: shared.now,
             heartbeat_at: shared.now,
             dials: 0,
         };
@@ -148,7 +158,18 @@ impl Peers {
         self.holders(place).count() + 1 >= place.holders().count()
     }
 
-    /// Has the space's co-owners pinged at the end of this turn. All who ask in one turn share the `Ping`.
+    /// An offer has come while another was being saved.
+    pub fn offers_overlap(&mut self, now: Now) {
+        self.crowded_until = now + CROWDED_FOR;
+    }
+
+    /// When the `Ping` that somebody is waiting for may go.
+    fn ping_at(&self) -> Option<Now> {
+        let is_wanted = self.followers.values().any(|follower| follower.wants_ping);
+        is_wanted.then(|| self.crowded_until.min(self.pinged_at + ROUND_GAP))
+    }
+
+    /// Has the space's co-owners pinged, mostly at the end of this turn. All who ask until then share the `Ping`.
     pub fn begin_round(&mut self, me: NodeIndex, place: &Placement) -> Round {
         for lane in place.co_owners(me).filter_map(|peer| Some((peer, place.lane(me, peer)?))) {
             self.followers.entry(lane).and_modify(|follower| follower.wants_ping = true);
@@ -301,11 +322,11 @@ impl Peers {
         }
     }
 
-    /// Ships what has been logged, and sends the turn's `Ping`.
-    pub fn send_out(&mut self, shared: &mut Shared) {
+    /// Ships what has been logged, and sends the turn's `Ping`. It is in a `hurry` if a reader waits for all of the log.
+    pub fn send_out(&mut self, shared: &mut Shared, hurry: bool) {
         let mut failed = Vec::new();
         for shipper in self.shippers.values_mut() {
-            if let Err(error) = shipper.pump(shared) {
+            if let Err(error) = shipper.pump(shared, hurry) {
                 tracing::error!(peer = shipper.follower, %error, "cannot read the log to ship it");
                 failed.push(shipper.conn);
             }
@@ -313,9 +334,10 @@ impl Peers {
         failed.into_iter().for_each(|conn| self.close(shared, conn));
 
         let heartbeat = shared.now >= self.heartbeat_at;
-        if heartbeat || self.followers.values().any(|follower| follower.wants_ping) {
-            self.pinged += 1;
-            let absorbed = self.covers(shared.log.end()).take(if heartbeat { usize::MAX } else { 0 }).collect();
+        if heartbeat || self.ping_at().is_some_and(|at| at <= shared.now) {
+            (self.pinged, self.pinged_at) = (self.pinged + 1, shared.now);
+            let tells_all = heartbeat || refill::all_share_all(shared);
+            let absorbed = self.covers(shared.log.end()).take(if tells_all { usize::MAX } else { 0 }).collect();
             let ping = Message::Ping { number: self.pinged, synced: shared.log.synced(), absorbed }.frame();
             for follower in self.followers.values_mut() {
                 if (std::mem::take(&mut follower.wants_ping) || heartbeat)
@@ -348,7 +370,7 @@ impl Peers {
     pub fn next_wake(&self, now: Now) -> Now {
         let followers = self.followers.values().filter_map(|follower| follower.next_wake(now));
         let shippers = self.shippers.values().filter_map(|shipper| shipper.next_wake(now));
-        followers.chain(shippers).fold(self.heartbeat_at, Now::min)
+        followers.chain(shippers).chain(self.ping_at()).fold(self.heartbeat_at, Now::min)
     }
 
     /// For how long the peer has been out of reach.

@@ -22,6 +22,8 @@ pub(crate) const WINDOW_FRAMES: usize = 1024;
 const SCAN_BYTES: u64 = 1 << 20;
 /// Beyond this many waiting answers, each new one replaces the last, which it also answers.
 const PONGS: usize = 64;
+/// How long records that came from other nodes may wait for company. No device's save depends on them.
+const LINGER: Duration = Duration::from_millis(10);
 
 pub(crate) struct Shipper {
     pub conn: ConnId,
@@ -44,6 +46,8 @@ pub(crate) struct Shipper {
     absorbed: Vec<Position>,
     /// How far the spaces that it copied from each source cover this log.
     copied: Vec<(NodeIndex, Offset)>,
+    /// What the stream has passed since `told`.
+    load: Load,
     /// A copy sends nothing before this time.
     paced_until: Now,
 }
@@ -53,8 +57,14 @@ pub(crate) struct Shipper {
 struct Load {
     batches: Vec<Batch>,
     bytes: usize,
-    /// Whether any record passed needs the follower's acknowledgement, sent or not.
-    matters: bool,
+    /// When it has to leave, if any record passed needs the follower's acknowledgement, sent or not.
+    due: Option<Now>,
+}
+
+impl Load {
+    fn leave_by(&mut self, latest: Now) {
+        self.due = Some(self.due.map_or(latest, |due| due.min(latest)));
+    }
 }
 
 impl Shipper {
@@ -76,6 +86,7 @@ impl Shipper {
             pongs: VecDeque::new(),
             absorbed: follow.absorbed.clone(),
             copied: copied.collect(),
+            load: Load::default(),
             paced_until: shared.now,
         };
         let cursor = follow.cursor.iter().filter_map(|position| shared.resolve(position)).max().unwrap_or(0);
@@ -134,41 +145,45 @@ impl Shipper {
 
     /// How much of the log is not yet looked at, or sent and not yet acknowledged.
     pub fn unacknowledged_bytes(&self, shared: &Shared) -> u64 {
-        shared.log.end() - self.next + self.in_flight_bytes as u64
+        shared.log.end() - self.next + (self.load.bytes + self.in_flight_bytes) as u64
     }
 
     fn has_room(&self) -> bool {
         self.in_flight_bytes < WINDOW_BYTES && self.in_flight.len() < WINDOW_FRAMES
     }
 
-    /// When a paced copy can go on.
+    /// When a paced copy can go on, or a waiting load is due.
     pub fn next_wake(&self, now: Now) -> Option<Now> {
-        Some(self.paced_until).filter(|until| *until > now)
+        [Some(self.paced_until), self.load.due].into_iter().flatten().filter(|at| *at > now).min()
     }
 
-    /// Sends what it can, then the answers that are due.
-    pub fn pump(&mut self, shared: &mut Shared) -> Result<()> {
+    /// Sends what it can, then the answers that are due. In a `hurry`, nothing waits for company.
+    pub fn pump(&mut self, shared: &mut Shared, hurry: bool) -> Result<()> {
         let (limit, mut scanned) = (self.limit(shared), 0);
         while self.next < limit && self.has_room() && self.paced_until <= shared.now {
             if scanned >= SCAN_BYTES {
                 shared.busy = true;
                 break;
             }
-            let mut load = Load::default();
-            while self.next < limit && load.bytes < BATCH_BYTES && scanned < SCAN_BYTES {
-                if !self.load_kept(shared, limit, &mut load) {
-                    scanned += self.load_stored(shared, limit, &mut load)?;
+            while self.next < limit && self.load.bytes < BATCH_BYTES && scanned < SCAN_BYTES {
+                if !self.load_kept(shared, limit) {
+                    scanned += self.load_stored(shared, limit)?;
                 }
             }
-            if load.matters || scanned > 0 {
-                self.ship(shared, load);
+            if self.load.bytes >= BATCH_BYTES || scanned > 0 {
+                self.ship(shared);
             }
+        }
+        if self.load.due.is_some_and(|due| hurry || due <= shared.now) && self.has_room() {
+            self.ship(shared);
         }
         if let Some((_, mut pong)) =
             std::iter::from_fn(|| self.pongs.pop_front_if(|(after, _)| *after <= self.next)).last()
         {
-            if self.told < self.next {
-                self.ship(shared, Load::default());
+            // A load with nothing in it only asks for an acknowledgement, and will leave by itself.
+            self.drop_needless(shared);
+            if self.told < self.next && (self.load.due.is_none() || !self.load.batches.is_empty()) {
+                self.ship(shared);
             }
             if shared.ledger.has_open_holes() {
                 // The stream may lack a change that this node has vouched for, so the answer must not count as a vote.
@@ -185,29 +200,35 @@ impl Shipper {
     }
 
     /// Takes the next run of records from memory, if it is there.
-    fn load_kept(&mut self, shared: &mut Shared, limit: Offset, load: &mut Load) -> bool {
+    fn load_kept(&mut self, shared: &mut Shared, limit: Offset) -> bool {
         let Some(kept) = shared.log.shipment(self.next).filter(|kept| kept.end <= limit) else { return false };
-        let (batch, via) = (kept.batch.clone(), kept.via);
-        self.next = kept.end;
-        let Some(floor) = self.floor(shared, batch.space) else { return true };
-        load.matters = true;
-        let place = shared.place(batch.space);
-        let has_origin = batch.origin.is_some_and(|origin| {
-            origin.boot == self.boot
-                || place.lane(self.follower, origin.node) == Some(Lane::Kept)
-                    && self.absorbed.iter().any(|has| has.boot == origin.boot && has.offset >= origin.offset)
-        });
-        if self.next > floor && via != Some(self.boot) && !has_origin {
-            load.bytes += batch.records.len();
-            load.batches.push(batch);
+        let (start, space, via) = (std::mem::replace(&mut self.next, kept.end), kept.batch.space, kept.via);
+        let Some(floor) = self.floor(shared, space) else { return true };
+        let can_wait = via.is_some() && self.lane == Lane::Kept;
+        self.load.leave_by(if can_wait { shared.now + LINGER } else { shared.now });
+        if self.next > floor
+            && via != Some(self.boot)
+            && let Some(kept) = shared.log.shipment(start).filter(|kept| !self.has_by_origin(shared, &kept.batch))
+        {
+            self.load.bytes += kept.batch.records.len();
+            self.load.batches.push(kept.batch.clone());
         }
         true
     }
 
+    /// Whether the follower is known to have a batch from the node that first logged it.
+    fn has_by_origin(&self, shared: &Shared, batch: &Batch) -> bool {
+        batch.origin.is_some_and(|origin| {
+            origin.boot == self.boot
+                || self.absorbed.iter().any(|has| has.boot == origin.boot && has.offset >= origin.offset)
+                    && shared.peek_place(batch.space).lane(self.follower, origin.node) == Some(Lane::Kept)
+        })
+    }
+
     /// Takes records from the disk until the load is full or memory has the rest. Returns how much it read.
-    fn load_stored(&mut self, shared: &mut Shared, limit: Offset, load: &mut Load) -> Result<u64> {
+    fn load_stored(&mut self, shared: &mut Shared, limit: Offset) -> Result<u64> {
         let start = self.next;
-        let stop = limit.min(start + (BATCH_BYTES - load.bytes) as u64);
+        let stop = limit.min(start + (BATCH_BYTES - self.load.bytes) as u64);
         let stored = shared.log.store.read_log(start).take_while(|read| !read.as_ref().is_ok_and(|r| r.offset >= stop));
         let stored = stored.collect::<Result<Vec<_>>>()?;
         let mut runs: Vec<(SpaceId, Vec<u8>)> = Vec::new();
@@ -235,8 +256,8 @@ impl Shipper {
             record.encode(&mut runs[run].1);
         }
         for (space, records) in runs {
-            load.bytes += records.len();
-            load.batches.push(Batch { space, origin: None, records: records.into() });
+            self.load.bytes += records.len();
+            self.load.batches.push(Batch { space, origin: None, records: records.into() });
         }
         match self.next - start {
             0 => Err(instep_store::Error::Damaged("the log has no record where a peer left off")),
@@ -244,8 +265,17 @@ impl Shipper {
         }
     }
 
-    fn ship(&mut self, shared: &mut Shared, load: Load) {
-        let Load { batches, bytes, .. } = load;
+    /// Takes out of the load what the follower has got from elsewhere while it waited.
+    fn drop_needless(&mut self, shared: &Shared) {
+        let mut batches = std::mem::take(&mut self.load.batches);
+        batches.retain(|batch| !self.has_by_origin(shared, batch));
+        self.load.bytes = batches.iter().map(|batch| batch.records.len()).sum();
+        self.load.batches = batches;
+    }
+
+    fn ship(&mut self, shared: &mut Shared) {
+        self.drop_needless(shared);
+        let Load { batches, bytes, .. } = std::mem::take(&mut self.load);
         shared.send(self.conn, &Message::Ship { batches, upto: self.next, log_end: shared.log.end() });
         shared.counters.shipped_bytes += bytes as u64;
         (self.told, self.spoke) = (self.next, shared.now);

@@ -1,0 +1,71 @@
+//! One space's changes that are logged and not yet in the index, in log order.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use foldhash::HashMap;
+use instep_model::{Change, TreeId, TypeName};
+use instep_store::{Logged, Offset};
+
+#[derive(Default)]
+pub(crate) struct Unsaved {
+    changes: VecDeque<Logged>,
+    /// How many changes have left. The change at `changes[at]` has the number `left + at`.
+    left: usize,
+    /// The number of each tree's last change. Trees whose changes have all left are swept out in bulk, which is
+    /// cheaper than finding each.
+    newest: HashMap<TreeId, usize>,
+    /// The changes of the space's members, which alone are needed whole.
+    of_members: VecDeque<Change>,
+    /// Types that the index does not have yet.
+    pub new_types: BTreeSet<TypeName>,
+}
+
+impl Unsaved {
+    pub fn push(&mut self, logged: Logged, change: &Change) {
+        if logged.ty.is_members() {
+            self.of_members.push_back(change.clone());
+        }
+        self.newest.insert(logged.tree, self.left + self.changes.len());
+        self.changes.push_back(logged);
+    }
+
+    /// Forgets the first `count` changes. `of_members` is given those among them that change the members.
+    pub fn drop_first(&mut self, count: usize, mut of_members: impl FnMut(Change)) {
+        for logged in self.changes.drain(..count) {
+            if logged.ty.is_members() {
+                self.of_members.pop_front().into_iter().for_each(&mut of_members);
+            }
+        }
+        self.left += count;
+        if self.newest.len() > 2 * self.changes.len() {
+            self.newest.retain(|_, number| *number >= self.left);
+        }
+    }
+
+    pub fn changes(&self) -> &VecDeque<Logged> {
+        &self.changes
+    }
+
+    pub fn of_members(&self) -> impl Iterator<Item = &Change> {
+        self.of_members.iter()
+    }
+
+    /// A tree's last change, if that is here.
+    pub fn newest(&self, tree: &TreeId) -> Option<&Logged> {
+        self.changes.get(self.newest.get(tree)?.checked_sub(self.left)?)
+    }
+
+    /// How many of the changes end by `frontier`.
+    pub fn count_to(&self, frontier: Offset) -> usize {
+        match self.changes.front() {
+            Some(first) if first.end <= frontier => self.changes.partition_point(|logged| logged.end <= frontier),
+            _ => 0,
+        }
+    }
+
+    /// Frees the memory that a burst has left unused.
+    pub fn shrink(&mut self) {
+        self.changes.shrink_to(2 * self.changes.len());
+        self.newest.shrink_to(2 * self.newest.len());
+    }
+}
