@@ -158,8 +158,7 @@ impl Intake {
     ) {
         let (mut later, mut at_once) = (Vec::new(), Vec::new());
         let (mut start, mut encoded) = (shared.log.end(), Vec::new());
-        for (at, record) in records.iter().enumerate() {
-            shared.log.look_ahead(space, at, records[at..].iter());
+        for record in &records {
             let id = record.change.id();
             match self.decide(shared, conn, space, record, held).unwrap_or(Outcome::Now(Verdict::Unavailable)) {
                 Outcome::Logged => {

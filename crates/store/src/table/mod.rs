@@ -32,8 +32,6 @@ use crate::Result;
 
 /// The longest key.
 pub const KEY_BYTES: usize = 4 << 10;
-/// How many keys are worth warming at a time.
-pub const WARMED_KEYS: usize = 64;
 
 /// What never changes about a table.
 #[derive(Debug, Clone)]
@@ -137,11 +135,6 @@ impl Table {
         self.overlays().skip(skip).for_each(|overlay| cursor.add_overlay(overlay, from));
         self.runs.iter().for_each(|run| cursor.add_run(run, from));
         cursor
-    }
-
-    /// Speeds up the coming lookups, or the `inserting`, of keys whose first 16 bytes are these numbers.
-    pub fn warm(&self, ranks: &[u128], inserting: bool) {
-        self.overlays().take(if inserting { 1 } else { 2 }).for_each(|overlay| overlay.warm(ranks, inserting));
     }
 
     /// Reads the value of `key`.
