@@ -32,7 +32,7 @@ pub(crate) struct App {
     pub(crate) saved_at_join: usize,
     /// Writes not yet reported durable.
     unsynced: Vec<(Commit, ChangeId)>,
-    /// The saved changes that each object's heads have covered since the process started.
+    /// The saved changes that each object's heads have covered since the last power cut.
     pub(crate) seen: BTreeMap<TreeId, BTreeSet<ChangeId>>,
     /// Calls of `sync` that have not ended.
     syncs: BTreeMap<SyncToken, SyncCall>,
@@ -231,7 +231,8 @@ impl World {
             assert!(allowed || machine.corrupted, "{} has the selection {kept:?} after {app:?}", machine.name);
             let selections = Vec::from_iter(kept.map(|selection| (None, selection)));
             let App { saved_at_join, synced, .. } = *app;
-            *app = App { selections, saved_at_join, synced, ..App::default() };
+            let seen = std::mem::take(&mut app.seen);
+            *app = App { selections, saved_at_join, synced, seen, ..App::default() };
             self.check_has_saved(tablet, synced, false);
             self.check_device_now(tablet);
         }

@@ -27,6 +27,9 @@ impl World {
         self.trace(host, format_args!("CRASH {how:?}"));
         self.abandon_connections(host, how == Crash::Kill);
         let machine = &mut self.machines[host.0];
+        if how != Crash::Kill || machine.fails_syncs {
+            self.apps.iter_mut().filter(|(tablet, _)| tablet.host == host).for_each(|(_, app)| app.seen.clear());
+        }
         match how {
             Crash::Kill => machine.disk.kill(),
             Crash::PowerLoss => machine.disk.power_loss(),

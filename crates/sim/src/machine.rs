@@ -73,6 +73,8 @@ pub(crate) struct Machine {
     pub(crate) planned_crash: (Crash, Duration),
     /// Its disk was harmed, so reads may fail and unsaved writes may be lost.
     pub(crate) corrupted: bool,
+    /// Its disk has failed fsyncs, after which the system may drop what was written.
+    pub(crate) fails_syncs: bool,
     /// It has left the cluster for good.
     pub(crate) retired: bool,
     pub(crate) last_error: Option<String>,
@@ -103,6 +105,7 @@ impl World {
             held_jobs: Vec::new(),
             planned_crash: (Crash::PowerLoss, secs(1)),
             corrupted: false,
+            fails_syncs: false,
             retired: false,
             last_error: None,
         });

@@ -399,6 +399,7 @@ impl Run {
                 let count = self.pick(&[1, 1, 3]);
                 self.world.trace(host, format_args!("WILL FAIL {count} fsyncs"));
                 self.world.disk(host).fail_syncs(count);
+                self.world.machines[host.0].fails_syncs = true;
             }
             Fault::FullDisk => {
                 let free = self.pick(&[0, 100, 3000, 50_000]);

@@ -4,7 +4,7 @@ use std::io::Read;
 
 use instep_model::{Heads, Role};
 use instep_replica::{Error, SaveState};
-use instep_sim::{Crash, Options, ms, secs};
+use instep_sim::{Crash, Link, Options, ms, secs};
 
 use crate::{cluster, fill, link};
 
@@ -164,7 +164,7 @@ fn saves_stay_fast_while_200_empty_devices_join() {
     assert!(saves > 10);
 }
 
-/// The same at a full gigabyte, on real files, is among the tests of `instep-payload`.
+/// The same at a full gigabyte, with real nodes and a limit on memory, is `instep-device`'s test `huge_payload`.
 #[test]
 fn a_huge_payload_resumes_over_a_dropping_link_and_holds_up_no_small_object() {
     const HUGE_BYTES: usize = 40 << 20;
@@ -262,26 +262,40 @@ fn the_offline_edits_of_a_revoked_device_are_refused_listed_and_readable() {
 }
 
 /// A local call waits for at most one `tick`, so what matters is that no tick takes on much.
-#[test]
-fn a_big_pull_is_applied_in_small_slices_between_which_local_calls_go_through() {
-    const TREES: u64 = 10_000;
+fn make_local_calls_during_a_widening(trees: u64) {
     let (mut world, space, _) = cluster(Options::large(13));
     let (writer, tablet) = (world.join(space, &["log"]), world.join(space, &["order"]));
-    fill(&mut world, writer, "log", TREES as usize, None);
-    let own = fill(&mut world, tablet, "order", 1, None)[0];
+    world.set_link(writer, Link::LAN);
+    for _ in 0..trees / 2000 {
+        (0..2000).for_each(|_| _ = world.create(writer, "log"));
+        world.wait_until("they are saved", secs(10), |world| world.status(writer).unsaved == 0);
+    }
+    world.wipe(writer);
+    world.sync(tablet);
     world.select(tablet, &["order", "log"]);
 
-    let (mut pending, mut largest_slice, mut calls) = (TREES, 0, 0);
+    let (mut pending, mut largest_slice, mut calls) = (trees, 0, 0);
     while pending > 0 {
         world.run_for(std::time::Duration::from_micros(10));
         let left = world.status(tablet).counts.pending;
         if left < pending {
-            let edit = world.edit(tablet, own);
-            assert_eq!(world.replica(tablet).object(space, own).unwrap().entry.heads, Heads::one(edit));
+            let own = world.create(tablet, "order");
+            assert_eq!(world.replica(tablet).object(space, own.object).unwrap().entry.heads, Heads::one(own.change));
             (largest_slice, pending, calls) = (largest_slice.max(pending - left), left, calls + 1);
         }
         assert!(world.now() < secs(60));
     }
-    assert!(largest_slice <= 600 && calls > 15, "one tick applied {largest_slice} trees");
+    assert!(largest_slice <= 600 && calls >= trees / 600, "one tick applied {largest_slice} trees");
     world.settle();
+}
+
+#[test]
+fn a_big_pull_is_applied_in_small_slices_between_which_local_calls_go_through() {
+    make_local_calls_during_a_widening(10_000);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn local_calls_go_through_a_pull_of_400_000_trees() {
+    make_local_calls_during_a_widening(400_000);
 }
