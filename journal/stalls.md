@@ -1,0 +1,45 @@
+# Stalls in saving
+
+**Problem.** In `faults.toml` a frozen or cut-off node stalled saves for up to 4.4 s, against a target of 2.5 s, and a wipe
+for 1.6 s, against 1 s. The simulator's scenario for this passed, because it wrote only small changes from a connected device.
+
+## Finding the causes
+
+`crates/sim/tests/scenarios/stalls.rs` now strikes each owner in six ways, at thirteen moments in the save of a 300 KB photo,
+and with a writer that has just restarted (60 ms, 50 Mbit/s). The longest saves:
+
+| fault | writing | before | after 34745fb |
+|---|---|---:|---:|
+| killed or wiped | small; photo | 0.35; 0.67 s | the same |
+| frozen | small | 0.66 s | the same |
+| frozen | small, after a restart | 1.72 s | 0.72 s |
+| frozen | photo | 4.88 s | 1.98 s |
+| cut off from its peers | photo | 4.17 s | 1.98 s |
+
+| cause | cure |
+|---|---|
+| a large change moved only when its connection closed, after 4 s | it moves after one missed heartbeat, and the first node is sent no more of it |
+| a co-owner that had begun to fetch the payload from the silent node went on waiting for it, until that link closed at 3 s | a node turns to the newest source that offers a payload |
+| a first dial to a frozen node got 1.5 s, and more after each time-out, for ever | it is raced after 0.5 s, and a quick dial resets the patience |
+| a node that was refilling, or had heard no peer for a second, held each device for another second | it answers at once |
+
+## Options
+
+A shorter `NODE_SILENCE` was the obvious cure, and was not built. It would drop whole streams at any hiccup of a busy node,
+which is when a crowd can least afford to reconnect, and it would cure only the first cause. Moving offers costs a handshake
+and closes nothing, so heartbeats and idle traffic are as they were.
+
+An upload starts over at the next owner, so a rule of 1.3 s alone would throw away minutes of a large one for a hiccup. The
+wait grows by half of the time that the upload has run.
+
+## A catch-up whose node is killed
+
+In `workloads/targets/scaled.toml` on a loaded machine, eight tablets had their streams again 270 to 305 ms after the reset:
+about 150 ms for the dial, and 135 ms from `Subscribe` to `Started`, which takes 68 ms on quiet nodes. No back-off is
+involved, and none had anything left to apply. A spare connection would save the dial, for a handshake and heartbeats from every
+tablet that returns. It was not built.
+
+## Wrong guess
+
+A short run showed a save of 1.9 s two seconds after a kill. The timeline files a save under the second in which it was due;
+this device had gone offline with it, and came back while another node was frozen. The report's `stalls` go by when a save ends.
