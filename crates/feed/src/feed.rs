@@ -265,9 +265,11 @@ impl Feed {
             match outcome {
                 Ok(started) => {
                     // A device on a relay offers its writes to the owners, so it must know them.
-                    if connection.sessions.get(&channel).is_some_and(|session| {
-                        self.mirrors.get(session.space).is_some() || self.mirrors.followed.contains_key(&session.space)
-                    }) {
+                    if connection
+                        .sessions
+                        .get(&channel)
+                        .is_some_and(|session| self.mirrors.get(session.space).is_some())
+                    {
                         connection.push(&ToDevice::Map(source.map().clone()));
                     }
                     connection.push(&started);

@@ -23,12 +23,6 @@ pub use feed::Feed;
 use instep_wire::{ConnId, Frame};
 pub use source::{Source, Standing};
 
-/// A prototype, for measurement: with `INSTEP_FOLLOWERS` set, an invited node takes a whole copy of the space from the
-/// owner's log and serves that, in place of relaying. Each owner has one follower, which is never let go, and the map
-/// must not change.
-pub static FOLLOWERS: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var_os("INSTEP_FOLLOWERS").is_some());
-
 /// Sizes and budgets. The defaults suit a node with 2 GB of memory.
 #[derive(Debug, Clone)]
 pub struct Config {

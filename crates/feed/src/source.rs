@@ -46,11 +46,6 @@ pub trait Source {
     /// The offset that `cursor` gives for this node, if its boot is in this node's chain and got that far.
     fn locate(&self, cursor: &Cut) -> Option<Offset>;
 
-    /// Starts copying `space` from `owner`, if this node is to follow it there. Says whether the copy has caught up.
-    fn follow(&mut self, _space: SpaceId, _owner: NodeIndex) -> Option<bool> {
-        None
-    }
-
     /// A checked part of a large payload, if it is here.
     fn payload_part(&mut self, key: &PayloadKey, part: PayloadPart) -> Option<Bytes>;
 }

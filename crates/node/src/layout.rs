@@ -93,9 +93,7 @@ impl Layout {
     pub fn place(&self, space: &SpaceId) -> Placement {
         let old = self.origin().owners(space);
         let new = if self.extra_lane().is_some() { self.target().owners(space) } else { old };
-        let ranking = if *instep_feed::FOLLOWERS { self.map.ranking(space) } else { Vec::new() };
-        let followers = std::array::from_fn(|place| ranking.get(OWNERS + place).map(|node| (*node, ranking[place])));
-        Placement { old, new, sealed: self.is_sealed(), followers }
+        Placement { old, new, sealed: self.is_sealed() }
     }
 }
 
@@ -105,8 +103,6 @@ pub(crate) struct Placement {
     pub old: Owners,
     pub new: Owners,
     sealed: bool,
-    /// Each node that may follow the space, and the owner that it follows.
-    followers: [Option<(NodeIndex, NodeIndex)>; OWNERS],
 }
 
 impl Placement {
@@ -131,11 +127,7 @@ impl Placement {
     }
 
     pub fn is_holder(&self, node: NodeIndex) -> bool {
-        self.old.contains(&node) || self.new.contains(&node) || self.followed_by(node).is_some()
-    }
-
-    pub fn followed_by(&self, node: NodeIndex) -> Option<NodeIndex> {
-        self.followers.iter().flatten().find(|(follower, _)| *follower == node).map(|(_, owner)| *owner)
+        self.old.contains(&node) || self.new.contains(&node)
     }
 
     pub fn is_gained_by(&self, node: NodeIndex) -> bool {
@@ -154,9 +146,7 @@ impl Placement {
 
     /// The lane on which `follower` gets this space from `shipper`, if it does.
     pub fn lane(&self, follower: NodeIndex, shipper: NodeIndex) -> Option<Lane> {
-        if let Some(owner) = self.followed_by(follower) {
-            (owner == shipper).then_some(Lane::Copy)
-        } else if !self.is_owner(follower) {
+        if !self.is_owner(follower) {
             (self.is_gained_by(follower) && shipper == self.source()).then_some(Lane::Copy)
         } else if self.old.contains(&follower) && self.old.contains(&shipper) {
             Some(Lane::Kept)

@@ -16,7 +16,6 @@ use instep_store::{Offset, Store};
 use instep_wire::{Cut, End, Now, PayloadKey, PayloadMessage, PayloadPart};
 
 use crate::{
-    layout::Lane,
     peers::{Peers, Round},
     shared::Shared,
 };
@@ -100,12 +99,6 @@ pub(crate) struct Served<'a> {
     pub files: &'a Files,
 }
 
-impl Served<'_> {
-    fn followed(&mut self, space: SpaceId) -> Option<instep_model::NodeIndex> {
-        self.shared.place(space).followed_by(self.shared.me()).filter(|owner| self.peers.followed.contains(owner))
-    }
-}
-
 impl Source for Served<'_> {
     fn store(&self) -> &Store {
         &self.shared.log.store
@@ -122,7 +115,7 @@ impl Source for Served<'_> {
     fn barrier(&mut self, space: SpaceId) -> u64 {
         let (place, me) = (self.shared.place(space), self.shared.me());
         let round = self.peers.begin_round(me, &place);
-        if place.is_owner(me) || self.followed(space).is_some() {
+        if place.is_owner(me) {
             let barrier = self.barriers.spaces.entry(space).or_default();
             barrier.wanted = round;
             if self.barriers.awaited.insert(space) {
@@ -134,7 +127,7 @@ impl Source for Served<'_> {
 
     fn standing(&mut self, space: SpaceId, round: Option<u64>) -> Standing {
         let (place, now) = (self.shared.place(space), self.shared.now);
-        if !place.is_owner(self.shared.me()) && self.followed(space).is_none() {
+        if !place.is_owner(self.shared.me()) {
             return Standing::Ended(End::Redirect(place.owners().to_vec()));
         }
         let unavailable = Standing::Ended(End::Unavailable);
@@ -163,18 +156,7 @@ impl Source for Served<'_> {
     }
 
     fn locate(&self, cursor: &Cut) -> Option<Offset> {
-        let own = cursor.position(self.shared.me()).and_then(|position| self.shared.resolve(&position));
-        let translated = self.peers.followed.iter().filter_map(|owner| {
-            self.peers.followers.get(&(*owner, Lane::Copy))?.marks.within(cursor.position(*owner)?.offset)
-        });
-        translated.chain(own).max()
-    }
-
-    fn follow(&mut self, space: SpaceId, owner: instep_model::NodeIndex) -> Option<bool> {
-        self.shared.place(space).followed_by(self.shared.me()).filter(|followed| *followed == owner)?;
-        self.peers.followed.insert(owner);
-        let copy = self.peers.followers.get(&(owner, Lane::Copy))?;
-        Some(copy.pong.is_some() && copy.behind_bytes() < 4 << 20)
+        self.shared.resolve(&cursor.position(self.shared.me())?)
     }
 
     fn payload_part(&mut self, key: &PayloadKey, part: PayloadPart) -> Option<Bytes> {

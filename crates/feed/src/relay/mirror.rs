@@ -219,8 +219,6 @@ pub(crate) struct Mirrors {
     pub outbox: VecDeque<(NodeIndex, Note)>,
     /// The last number used for a channel or a request.
     pub numbered: u64,
-    /// The spaces that this node follows, and from whom.
-    pub followed: BTreeMap<SpaceId, NodeIndex>,
     /// The owner that last gave its figures, as it does ahead of an invitation, and what it sends each second.
     pub inviting: Option<(NodeIndex, u64)>,
 }

@@ -92,9 +92,6 @@ impl Feed {
             }
             Note::Load(space, load) => match self.relay_channel(node, space) {
                 Some(channel) => self.relay_reported(node, channel, space, load),
-                None if *crate::FOLLOWERS && !self.mirrors.followed.contains_key(&space) => {
-                    self.balances.entry(space).and_modify(|balance| balance.reported(node, load, Vec::new, now));
-                }
                 None => self.owner_reported(source, node, space, load),
             },
             Note::Up(message) => {
@@ -127,7 +124,7 @@ impl Feed {
 
     /// Measures each space's load over the `elapsed` time, reports it for those relayed, and spreads the others.
     pub(crate) fn balance(&mut self, source: &mut impl Source, elapsed: Now) {
-        let known = self.balances.keys().chain(self.mirrors.spaces.keys()).chain(self.mirrors.followed.keys()).copied();
+        let known = self.balances.keys().chain(self.mirrors.spaces.keys()).copied();
         let loads = load::measure(self.connections.values_mut(), known, elapsed);
         self.live_bytes_per_s = loads.values().map(|load| load.bytes_per_s).sum();
         self.shared.braking = std::mem::take(&mut self.brake.has_held);
@@ -137,11 +134,6 @@ impl Feed {
                 let report = mirror.is_ready().then_some((mirror.owner, Note::Load(space, load)));
                 self.mirrors.outbox.extend(report);
                 self.shared.spaces.follow_copy(space, self.now);
-            } else if let Some(&owner) = self.mirrors.followed.get(&space) {
-                let note =
-                    if source.follow(space, owner) == Some(true) { Note::Load(space, load) } else { Note::Read(0) };
-                self.mirrors.outbox.push_back((owner, note));
-                self.shared.spaces.follow(source.store(), space, self.now);
             } else {
                 self.spread(source, space, load);
             }

@@ -18,13 +18,6 @@ const REPEAT_MS: u32 = 100;
 
 impl Feed {
     pub(super) fn invited(&mut self, source: &mut impl Source, owner: NodeIndex, space: SpaceId) {
-        if *crate::FOLLOWERS {
-            match source.follow(space, owner) {
-                Some(_) => drop(self.mirrors.followed.insert(space, owner)),
-                None => self.mirrors.outbox.push_back((owner, Note::Decline(space))),
-            }
-            return;
-        }
         let owner_sends = self.mirrors.inviting.take().filter(|(node, _)| *node == owner).map(|(_, sends)| sends);
         if self.mirrors.get(space).is_none_or(|mirror| mirror.owner != owner) {
             let is_stranger = matches!(source.standing(space, None), Standing::Ended(End::Redirect(_)));

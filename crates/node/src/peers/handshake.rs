@@ -34,8 +34,7 @@ impl Peers {
         let put_off = self.put_off(shared);
         let due = self.followers.iter_mut().filter(|(_, it)| it.link.is_none() && it.dial_at <= shared.now);
         for (lane, follower) in due {
-            let is_uninvited = *instep_feed::FOLLOWERS && lane.1 == Lane::Copy && !self.followed.contains(&lane.0);
-            if put_off == Some(lane.0) || is_uninvited {
+            if put_off == Some(lane.0) {
                 follower.dial_at = shared.now + REDIAL;
                 continue;
             }

@@ -42,11 +42,6 @@ impl Marks {
         Some(self.0[after.checked_sub(1)?].1)
     }
 
-    /// The longest that the own log was while it covered no more of the peer's than `offset`.
-    pub fn within(&self, offset: Offset) -> Option<Offset> {
-        Some(self.0[self.0.partition_point(|(_, position)| position.offset <= offset).checked_sub(1)?].0)
-    }
-
     pub fn latest(&self) -> Option<Position> {
         self.0.back().map(|(_, position)| *position)
     }

@@ -66,8 +66,6 @@ pub(crate) struct Peers {
     started: Now,
     /// Peers that have the same guess at the layout, and nothing better.
     guessing: BTreeSet<NodeIndex>,
-    /// The owners whose spaces this node has been invited to follow.
-    pub followed: BTreeSet<NodeIndex>,
     pinged: Round,
     pinged_at: Now,
     /// Until when rounds are kept apart.
@@ -90,7 +88,6 @@ impl Peers {
             starting: shared.ledger.peers().collect(),
             started: shared.now,
             guessing: BTreeSet::new(),
-            followed: BTreeSet::new(),
             pinged: 0,
             pinged_at: shared.now,
             crowded_until: shared.now,
@@ -103,11 +100,7 @@ impl Peers {
 
     /// Sets up the lanes of a new stage. No link may be open.
     pub fn restart(&mut self, shared: &Shared) {
-        let lanes = || {
-            [Some(Lane::Kept), shared.ledger.layout.extra_lane(), instep_feed::FOLLOWERS.then_some(Lane::Copy)]
-                .into_iter()
-                .flatten()
-        };
+        let lanes = || [Some(Lane::Kept), shared.ledger.layout.extra_lane()].into_iter().flatten();
         let peers: BTreeSet<_> = shared.ledger.peers().filter(|_| !shared.ledger.is_removed()).collect();
         let all = peers.iter().flat_map(|peer| lanes().map(move |lane| (*peer, lane)));
         self.followers = all.map(|(peer, lane)| ((peer, lane), Follower::new(shared, peer, lane))).collect();
@@ -143,8 +136,7 @@ impl Peers {
     }
 
     pub fn is_clear(&self, shared: &Shared, place: &Placement) -> bool {
-        shared.ledger.confirmed
-            && (self.standing.is_clear(shared.me(), place) || place.followed_by(shared.me()).is_some())
+        shared.ledger.confirmed && self.standing.is_clear(shared.me(), place)
     }
 
     /// The streams on which this node gets a space from its co-owners.
@@ -225,7 +217,7 @@ impl Peers {
         match place.is_owner(me) {
             true if place.has_moved() && !self.is_old_quorum_sealed(me, place) => 0,
             true => self.sinks(me, place).map(|shipper| shipper.acked.min(synced)).max().unwrap_or(0),
-            false if place.is_gained_by(me) || place.followed_by(me).is_some() => synced,
+            false if place.is_gained_by(me) => synced,
             false => 0,
         }
     }

@@ -281,7 +281,7 @@ impl Shipper {
         (self.told, self.spoke) = (self.next, shared.now);
         self.in_flight.push_back((self.next, bytes));
         self.in_flight_bytes += bytes;
-        if self.lane == Lane::Copy && !*instep_feed::FOLLOWERS {
+        if self.lane == Lane::Copy {
             let takes = Duration::from_secs_f64(bytes as f64 / shared.config.copy_bytes_per_s.max(1) as f64);
             self.paced_until = self.paced_until.max(shared.now.saturating_sub(HEARTBEAT)) + takes;
         }
