@@ -14,9 +14,11 @@ from tampering import every_lie_is_caught
 from verdict import judge
 
 
-def play(rig: Rig, seed: int, seconds: float) -> None:
+def play(rig: Rig, options: argparse.Namespace) -> None:
     try:
-        Scenario(rig, seed).run(seconds)
+        scenario = Scenario(rig, options.seed, options.relays)
+        rig.binary = options.instep.resolve()
+        scenario.run(options.seconds)
     except Stalled as error:
         rig.note("operator", "failure", why=str(error))
     finally:
@@ -30,6 +32,8 @@ def main() -> bool:
     parser.add_argument("--instep", type=Path, default=Path("target/release/instep"), help="the binary to check")
     parser.add_argument("--seed", type=int, default=1, help="chooses the faults and the load, but not their timing")
     parser.add_argument("--seconds", type=float, default=120, help="how long to go on starting faults")
+    parser.add_argument("--upgrade-from", type=Path, help="begin with this binary, and upgrade one process at a time")
+    parser.add_argument("--relays", action="store_true", help="run five nodes, which serve so little that they relay")
     parser.add_argument("--record", type=Path, help="judge this record.jsonl instead of making one")
     options = parser.parse_args()
     if options.record:
@@ -37,11 +41,14 @@ def main() -> bool:
         return judge(entries) and every_lie_is_caught(entries)
     if not options.instep.is_file():
         parser.error(f"{options.instep} is missing: run `cargo build --release`, or give --instep")
+    first = options.upgrade_from or options.instep
+    if not first.is_file():
+        parser.error(f"{first} is missing")
 
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    rig = Rig(options.instep.resolve(), Path(tempfile.mkdtemp(prefix="instep-promises-")))
+    rig = Rig(first.resolve(), Path(tempfile.mkdtemp(prefix="instep-promises-")))
     print(f"seed {options.seed}; unless all holds, the record, logs and data stay in {rig.folder}")
-    play(rig, options.seed, options.seconds)
+    play(rig, options)
     if passed := judge(rig.entries) and every_lie_is_caught(rig.entries):
         shutil.rmtree(rig.folder)
     return passed

@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import re
 import shutil
 from contextlib import closing
 
@@ -15,9 +16,10 @@ BACKUP = ".backup"
 
 
 class Node(Process):
-    def __init__(self, rig: Rig, network: Network, number: int) -> None:
+    def __init__(self, rig: Rig, network: Network, number: int, flags: list[str]) -> None:
         super().__init__(rig, f"node-{number}")
         self.number = number
+        self.flags = flags
         self.listen = Port()
         self.http = Port()
         self.front = network.proxy(self.listen)
@@ -28,6 +30,7 @@ class Node(Process):
         self.spawn(
             *("node", "run", "--cluster", cluster / "cluster.toml", "--key", cluster / f"{self.name}.key"),
             *("--data", self.data, "--listen", self.listen, "--http", self.http, "--threads", 1, *flags),
+            *self.flags,
             *(f"--route={peer.front.port}={proxy.port}" for peer, proxy in self.routes.items()),
         )
 
@@ -60,21 +63,30 @@ class Node(Process):
         """The manual's test of whether a node still counts as having lost data."""
         return self.get("/readyz") is not None and "\ninstep_missing_payloads 0\n" in (self.get("/metrics") or "")
 
+    def relayed(self, space_ids: list[str]) -> int:
+        """How many devices' streams it serves beyond those of the spaces that it owns."""
+        streams = re.search(r"^instep_subscriptions (\d+)", self.get("/metrics") or "", re.MULTILINE)
+        owned = sum(json.loads(body)["devices"] for space in space_ids if (body := self.get(f"/v1/spaces/{space}")))
+        return max(0, int(streams[1]) - owned) if streams else 0
+
     def digest(self, space_id: str) -> str | None:
         body = self.get(f"/v1/spaces/{space_id}")
         return json.loads(body)["digest"] if body else None
 
 
 class Cluster:
-    def __init__(self, rig: Rig) -> None:
+    def __init__(self, rig: Rig, relays: bool) -> None:
         self.rig = rig
+        self.relays = relays
+        self.least = 5 if relays else 3
         self.network = Network()
         self.folder = rig.folder / "cluster"
         self.file = self.folder / "cluster.toml"
-        everyone = [Node(rig, self.network, number) for number in range(MOST_NODES)]
+        flags = ["--serve-mbit-s=1"] * relays
+        everyone = [Node(rig, self.network, number, flags) for number in range(MOST_NODES)]
         for node in everyone:
             node.routes = {peer: self.network.proxy(peer.listen) for peer in everyone if peer is not node}
-        self.nodes, self.spare = everyone[:3], everyone[3:]
+        self.nodes, self.spare = everyone[: self.least], everyone[self.least :]
 
     def start(self) -> None:
         self.rig.must("cluster", "init", self.folder, *(f"--node={node.front.port}" for node in self.nodes))

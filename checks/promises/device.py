@@ -86,7 +86,7 @@ class Client:
     def command(self, op: str, *words: str, given: bytes = b"", **asked: Any) -> Entry:
         start = self.rig.now()
         where = ("--device", self.device.data, "--space", self.space_id)
-        done = self.rig.command(*words, "--json", *where, given=given)
+        done = self.rig.command(*words, "--json", *where, given=given, binary=self.device.binary)
         answer = json.loads(done.stdout) if done.returncode == 0 else done.stderr.decode()
         return self._record(op, start, STATUS_OF_EXIT.get(done.returncode, NO_ANSWER), asked | {"cli": True}, answer)
 

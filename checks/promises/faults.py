@@ -4,7 +4,7 @@ import random
 import signal
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 
 from cluster import OLD_COPY, Cluster, Node
 from device import Device
@@ -14,6 +14,7 @@ from rig import PATIENCE
 
 # Replacing a dead node can wait 30 s for it, so only a run with this long left tries.
 SECONDS_TO_REPLACE = 60
+SECONDS_TO_RELAY = 5
 
 
 class Faults:
@@ -37,7 +38,12 @@ class Faults:
         for fault in (self.revoke, self.lose_quorum, self.lose_machine):
             self._play(fault)
         deck: list[Callable[[], None]] = []
-        while self.rig.now() < end:
+        outdated = self._outdated()
+        pause = seconds / (len(outdated) + 1)
+        while self.rig.now() < end or outdated:
+            if outdated and end - self.rig.now() < len(outdated) * pause:
+                self._upgrade(outdated.pop(0))
+                continue
             if not deck:
                 deck = [self.kill, self.pause, self.cut_off, self.cut_at_random, self.lose_quorum, self.revoke]
                 deck += [self.wipe, self.rewind, self.rewind_unannounced, self.restart_all, self.lose_machine]
@@ -47,11 +53,42 @@ class Faults:
             self._play(deck.pop())
 
     def _play(self, fault: Callable[[], None]) -> None:
-        print(f"{self.rig.now():6.1f} s  {fault.__name__}", flush=True)
-        with self.rig.during("operator", "fault", name=fault.__name__):
+        relayed = self._relayed()
+        print(f"{self.rig.now():6.1f} s  {fault.__name__}" + f", with {relayed} on relays" * bool(relayed), flush=True)
+        with self.rig.during("operator", "fault", name=fault.__name__, relayed=relayed):
             fault()
             self.cluster.wait_until_whole()
         self._linger(0.5)
+
+    def _relayed(self) -> int:
+        """How many streams are on relays. If there are to be any, it gives them some seconds to form."""
+        spaces, deadline = list(self.devices[0].spaces.values()), self.rig.now() + SECONDS_TO_RELAY
+        while self.cluster.relays and self.rig.now() < deadline:
+            if relayed := sum(node.relayed(spaces) for node in self.cluster.nodes):
+                return relayed
+            time.sleep(0.2)
+        return 0
+
+    def _outdated(self) -> list[Node | Device]:
+        """Two devices go before the nodes and the others after them, so that each version meets the other."""
+        devices = self.random.sample(self.devices, len(self.devices))
+        order: list[Node | Device] = [*devices[:2], *self.cluster.nodes, *devices[2:]]
+        return [process for process in order if process.binary != self.rig.binary]
+
+    def _upgrade(self, process: Node | Device) -> None:
+        """As the manual says, except that the old process may be killed. Nodes that join later are new too."""
+        if isinstance(process, Node) and process not in self.cluster.nodes:
+            return
+        print(f"{self.rig.now():6.1f} s  upgrade {process.name}", flush=True)
+        with self._restarting(process):
+            process.stop(self.random.choice([signal.SIGTERM, signal.SIGKILL]))
+            process.binary = self.rig.binary
+            process.start()
+        self.cluster.operate("status", "--wait", 100)
+        self.cluster.wait_until_whole()
+
+    def _restarting(self, process: Node | Device) -> AbstractContextManager[None]:
+        return self.rig.during(process.name, "restart", outdated=process.binary != self.rig.binary)
 
     def _linger(self, most: float = 2) -> None:
         time.sleep(self.random.uniform(most / 4, most))
@@ -143,7 +180,7 @@ class Faults:
 
     def kill_devices(self) -> None:
         for device in self.random.sample(self.devices, 3):
-            with self.rig.during(device.name, "restart"):
+            with self._restarting(device):
                 device.stop()
                 device.start()
             self._linger(0.5)
@@ -175,7 +212,7 @@ class Faults:
     def resize(self) -> None:
         """Adds or removes a node, and kills another while the spaces move."""
         nodes = self.cluster.nodes
-        if len(nodes) > 3:
+        if len(nodes) > self.cluster.least:
             leaving = self._node()
             self.cluster.operate("remove-node", leaving.number, "--no-wait")
             self._bounce(self._node())
@@ -203,6 +240,7 @@ class Faults:
 
     def _admit(self, bouncing: Node | None = None) -> None:
         node = self.cluster.spare.pop(0)
+        node.binary = self.rig.binary
         node.start()
         self.cluster.nodes.append(node)
         if bouncing:

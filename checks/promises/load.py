@@ -72,11 +72,11 @@ class User:
         body = json.dumps(patch).encode()
         return body, {"patch": patch, "payload": fingerprint(body)}
 
-    def _write(self, path: str, kind: str, wait_ms: int, **asked: Any) -> Entry:
+    def _write(self, path: str, kind: str, wait_ms: int, size: int = 0, **asked: Any) -> Entry:
         body, described = self._patch()
         media = JSON
-        if self.random.random() < (0.4 if kind in ("photo", RECEIPT) else 0.03):
-            body, media = self.random.randbytes(self.random.choice(SIZES)), BYTES
+        if size or self.random.random() < (0.4 if kind in ("photo", RECEIPT) else 0.03):
+            body, media = self.random.randbytes(size or self.random.choice(SIZES)), BYTES
             described = {"payload": fingerprint(body), "size": len(body)}
         path += f"wait=saved&timeout_ms={wait_ms}" if wait_ms else ""
         return self.client.call("write", "POST", path, body, media, type=kind, **described, **asked)
@@ -87,6 +87,10 @@ class User:
         written = self._write(f"/objects?type={kind}&", kind, wait_ms)
         if written.ok:
             self.known.append((written.answer["id"], kind))
+
+    def flood(self) -> None:
+        """An order with the largest payload that travels in the stream, so that the space is hot."""
+        self._write("/objects?type=order&", "order", 0, size=16 << 10)
 
     def edit(self) -> None:
         target, kind = self._object()

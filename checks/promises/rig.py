@@ -52,8 +52,10 @@ class Rig:
         finally:
             self.entries.append(Entry(who, space, op, start, self.now(), asked=asked))
 
-    def command(self, *words: object, given: bytes = b"") -> subprocess.CompletedProcess[bytes]:
-        line = [str(word) for word in (self.binary, *words)]
+    def command(
+        self, *words: object, given: bytes = b"", binary: Path | None = None
+    ) -> subprocess.CompletedProcess[bytes]:
+        line = [str(word) for word in (binary or self.binary, *words)]
         try:
             return subprocess.run(
                 line, input=given, capture_output=True, timeout=PATIENCE, env=self.environment, check=False
@@ -71,19 +73,20 @@ class Rig:
 
 
 class Process:
-    """A node or a device: one folder, and at most one running child."""
+    """A node or a device: one folder, and at most one running child. It keeps its binary until it is upgraded."""
 
     def __init__(self, rig: Rig, name: str) -> None:
         self.rig = rig
         self.name = name
         self.data = rig.folder / name
+        self.binary = rig.binary
         self._child: subprocess.Popen[bytes] | None = None
         rig.processes.append(self)
 
     def spawn(self, *words: object) -> None:
         with (self.rig.folder / f"{self.name}.log").open("a") as log:
             print(f"== started at {self.rig.now():.3f}", file=log, flush=True)
-            line = [str(word) for word in (self.rig.binary, *words)]
+            line = [str(word) for word in (self.binary, *words)]
             self._child = subprocess.Popen(
                 line, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=self.rig.environment
             )
@@ -114,5 +117,5 @@ class Process:
 
     def verify(self) -> None:
         self.stop(signal.SIGTERM)
-        done = self.rig.command("verify", self.data)
+        done = self.rig.command("verify", self.data, binary=self.binary)
         self.rig.note(self.name, "verify", code=done.returncode, said=(done.stdout + done.stderr).decode())

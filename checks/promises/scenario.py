@@ -12,16 +12,16 @@ from faults import Faults
 from history import AFTER_RESTORE, AUDITOR, History
 from load import RECEIPT, TYPES, User
 from network import Link
-from rig import PATIENCE, Rig, wait_for
+from rig import PATIENCE, Rig, Stalled, wait_for
 
 SPACES = ["north", "south"]
 
 
 class Scenario:
-    def __init__(self, rig: Rig, seed: int) -> None:
+    def __init__(self, rig: Rig, seed: int, relays: bool) -> None:
         self.rig = rig
         self.seed = seed
-        self.cluster = Cluster(rig)
+        self.cluster = Cluster(rig, relays)
         self.cluster.start()
         self.spaces = {name: self.cluster.space("create", name) for name in SPACES}
         self.known: dict[str, list[tuple[str, str]]] = {name: [] for name in SPACES}
@@ -35,6 +35,7 @@ class Scenario:
             self._enrol("engineer", "writer", [["drawing"]] * 2, roams=True),
             self._enrol("display", "reader", [[], ["order"]]),
         ]
+        self.users[0].actions[self.users[0].flood] = 50 * relays
         self.prober = self._single_user("prober", SPACES[0], [RECEIPT])
         Client(self.prober.client.device, SPACES[0]).listen()
 
@@ -68,6 +69,8 @@ class Scenario:
                 stop.set()
         for work in working:
             work.result()
+        if self.cluster.relays and not any(e.op == "fault" and e.asked["relayed"] for e in self.rig.entries):
+            raise Stalled("no fault began while a device was on a relay")
         self._settle()
         self._audit()
         self._lose_two_owners()

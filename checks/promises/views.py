@@ -56,8 +56,9 @@ class Floor:
 
 
 def heads_never_go_backwards(history: History) -> Iterator[str]:
+    """Kills included, except those of a release that is being upgraded from, which may not have promised that."""
     for who in history.members():
-        restarts, floor = history.of("restart", who), Floor(history)
+        restarts, floor = [e for e in history.of("restart", who) if e.asked["outdated"]], Floor(history)
         latest = 0.0
         for entry, _ in calls(history, who):
             if entry.op not in ("read", "list"):
