@@ -7,10 +7,10 @@ from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
 
 from cluster import OLD_COPY, Cluster, Node
-from device import Device
+from device import Client, Device
 from load import RECEIPT, User
 from network import Link
-from rig import PATIENCE
+from rig import PATIENCE, Stalled
 
 # Replacing a dead node can wait 30 s for it, so only a run with this long left tries.
 SECONDS_TO_REPLACE = 60
@@ -18,15 +18,22 @@ SECONDS_TO_RELAY = 5
 
 
 class Faults:
-    """`prober` writes only when asked to, and `welcome` enrols a new device."""
+    """`prober` writes and `watcher` reads only when asked to, and `welcome` enrols a new device."""
 
     def __init__(
-        self, cluster: Cluster, devices: list[Device], prober: User, welcome: Callable[[], User], seed: int
+        self,
+        cluster: Cluster,
+        devices: list[Device],
+        prober: User,
+        watcher: Client,
+        welcome: Callable[[], User],
+        seed: int,
     ) -> None:
         self.cluster = cluster
         self.rig = cluster.rig
         self.devices = devices
         self.prober = prober
+        self.watcher = watcher
         self.welcome = welcome
         self.random = random.Random(seed)
 
@@ -35,7 +42,7 @@ class Faults:
         for node in self.cluster.nodes:
             node.back_up(OLD_COPY)
         self.cluster.back_up()
-        for fault in (self.revoke, self.lose_quorum, self.lose_machine):
+        for fault in (self.revoke, self.lose_quorum, self.lose_machine, self.kill_watcher):
             self._play(fault)
         deck: list[Callable[[], None]] = []
         outdated = self._outdated()
@@ -47,7 +54,7 @@ class Faults:
             if not deck:
                 deck = [self.kill, self.pause, self.cut_off, self.cut_at_random, self.lose_quorum, self.revoke]
                 deck += [self.wipe, self.rewind, self.rewind_unannounced, self.restart_all, self.lose_machine]
-                deck += [self.kill_devices, self.kill_devices, self.resize, self.resize]
+                deck += [self.kill_devices, self.kill_devices, self.kill_watcher, self.resize, self.resize]
                 deck += [self.replace] * (end - self.rig.now() > SECONDS_TO_REPLACE)
                 self.random.shuffle(deck)
             self._play(deck.pop())
@@ -184,6 +191,22 @@ class Faults:
                 device.stop()
                 device.start()
             self._linger(0.5)
+
+    def kill_watcher(self) -> None:
+        """It has fsynced nothing for a write of its own, and comes back with no node to hide what it has lost."""
+        device = self.watcher.device
+        self.watcher.sync(PATIENCE)
+        self._linger(0.5)
+        self.watcher.objects()
+        with self._restarting(device):
+            device.stop()
+            for node in self.cluster.nodes:
+                node.front.link = Link.SILENT
+            device.start()
+        self.watcher.insist("status", "GET", "")
+        if not (listed := self.watcher.objects()).ok:
+            raise Stalled(f"a restarted device lists nothing: {listed}")
+        self.cluster.network.heal()
 
     def revoke(self) -> None:
         """A new device works a little, and is revoked either while it runs or while it has offline writes."""

@@ -56,6 +56,7 @@ class Scenario:
         return self._single_user(f"guest-{number}", SPACES[number % 2], ["order", "photo"])
 
     def run(self, seconds: float) -> None:
+        watcher = self._single_user("watcher", SPACES[0], ["order"]).client
         for user in self.users:
             user.client.sync(PATIENCE)
         for user, kind in itertools.product(self.users[: len(SPACES)], TYPES):
@@ -64,22 +65,22 @@ class Scenario:
         with ThreadPoolExecutor(len(self.users)) as pool:
             working = [pool.submit(user.work, stop) for user in self.users]
             try:
-                Faults(self.cluster, self.devices, self.prober, self._welcome, self.seed).play(seconds)
+                Faults(self.cluster, self.devices, self.prober, watcher, self._welcome, self.seed).play(seconds)
             finally:
                 stop.set()
         for work in working:
             work.result()
         if self.cluster.relays and not any(e.op == "fault" and e.asked["relayed"] for e in self.rig.entries):
             raise Stalled("no fault began while a device was on a relay")
-        self._settle()
-        self._audit()
+        clients = [*(user.client for user in self.users), self.prober.client, watcher]
+        self._settle(clients)
+        self._audit([*self.devices, self.prober.client.device, watcher.device])
         self._lose_two_owners()
         self._damage()
         self._restore_cluster()
 
-    def _settle(self) -> None:
+    def _settle(self, clients: list[Client]) -> None:
         """Only watches: no call here prompts a device to catch up."""
-        clients = [user.client for user in [*self.users, self.prober]]
         with self.rig.during("operator", "converge"):
             wait_for("equal digests", lambda: all(self._agree(space, clients) for space in SPACES))
         for client in clients:
@@ -106,9 +107,9 @@ class Scenario:
             Client(witness, space).read_everything()
         witness.verify()
 
-    def _audit(self) -> None:
+    def _audit(self, devices: list[Device]) -> None:
         """The other devices stop first, so all that the auditor gets is what the nodes kept."""
-        for device in [*self.devices, self.prober.client.device]:
+        for device in devices:
             device.verify()
         self._witness(AUDITOR, SPACES)
         for node in self.cluster.nodes:

@@ -48,6 +48,8 @@ def _lies(history: History) -> Iterator[Lie]:
     yield views.sync_is_a_barrier, "sync leaves content behind", read, _answering(read, held_heads=[])
     held = last("history", "office")
     yield views.no_tree_is_partial, "a history has a gap", held, replace(held, answer=held.answer[1:])
+    first = history.of("payload", AUDITOR)[0]
+    yield views.no_tree_is_partial, "a payload is missing", first, replace(first, status=409)
 
     listing = last("list", "office")
     others = [item for item in listing.answer if item["id"] != saved.answer["id"]]

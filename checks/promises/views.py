@@ -139,7 +139,7 @@ def no_tree_is_partial(history: History) -> Iterator[str]:
     for who in history.members():
         restarts = history.of("restart", who)
         before: Entry | None = None
-        for entry, _ in calls(history, who):
+        for entry, selection in calls(history, who):
             if entry.op == "read" and entry.ok:
                 if entry.answer["state"] == "present" and entry.answer["held_heads"] != entry.answer["heads"]:
                     yield f"present, but not held up to its heads: {entry}"
@@ -147,7 +147,7 @@ def no_tree_is_partial(history: History) -> Iterator[str]:
                 yield from _gaps(history, entry)
             undisturbed = before and not any(r.start < entry.end and r.end > before.start for r in restarts)
             if before and undisturbed and entry.status and before.asked.get("object") == entry.asked.get("object"):
-                yield from _unreadable(before, entry)
+                yield from _unreadable(history, selection, before, entry)
             before = entry
 
 
@@ -163,10 +163,15 @@ def _gaps(history: History, entry: Entry) -> Iterator[str]:
         seen.add(change["id"])
 
 
-def _unreadable(before: Entry, entry: Entry) -> Iterator[str]:
+def _unreadable(history: History, selection: Selection, before: Entry, entry: Entry) -> Iterator[str]:
     if before.ok and (before.op, entry.op) == ("read", "history") and before.answer["state"] != "skipped":
         listed = {change["id"] for change in entry.answer} if entry.ok else set()
         if not listed.issuperset(before.answer["held_heads"]):
             yield f"{entry} lacks the held heads of {before}"
     if before.ok and (before.op, entry.op) == ("history", "payload") and not entry.ok:
-        yield f"a change in the history has no payload: {entry}"
+        # A device's own write to an object that it has since skipped is let go at the moment that it is saved.
+        target, change = entry.asked["object"], entry.asked["change"]
+        wanted = selection.has(history.types.get(target, "")) or target in selection.pins
+        has_own = any(history.is_by(listed["id"], entry.who) for listed in before.answer)
+        if wanted or not has_own or entry.status != 409 or change not in history.changes:
+            yield f"a change in the history has no payload: {entry}"
