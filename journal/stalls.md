@@ -32,6 +32,10 @@ and closes nothing, so heartbeats and idle traffic are as they were.
 An upload starts over at the next owner, so a rule of 1.3 s alone would throw away minutes of a large one for a hiccup. The
 wait grows by half of the time that the upload has run.
 
+The race first began after a fixed 0.5 s. In a full run of `faults.toml` the slowest save after a node's *return* then took 853 ms,
+probably because a starting node listens before it answers: 0.5 s plus four round trips of 80 ms is about that. A fixed 0.3 s would
+race every dial on a link of 150 ms, so the wait now also follows the last dial that worked.
+
 ## A catch-up whose node is killed
 
 In `workloads/targets/scaled.toml` on a loaded machine, eight tablets had their streams again 270 to 305 ms after the reset:

@@ -20,8 +20,8 @@ const DIAL_STEP: Duration = Duration::from_millis(500);
 const DIAL_STEPS: u32 = 8;
 /// A connection that no space has used for this long is closed.
 const UNUSED: Duration = Duration::from_secs(30);
-/// A dial that has taken this long is raced by one to the next owner.
-const SLOW_DIAL: Duration = Duration::from_millis(500);
+/// A dial is raced by one to the next owner once it has taken this long, and half as long again as the last that worked.
+const SLOW_DIAL: Duration = Duration::from_millis(300);
 /// A healthy connection is never quiet for this long.
 const QUIET: Duration = HEARTBEAT.saturating_add(Duration::from_millis(300));
 
@@ -39,6 +39,8 @@ pub(crate) struct Connection {
     pub up: bool,
     /// When the last frame came, or else when the dial began.
     pub heard: Now,
+    /// How long its dial may take before it is raced.
+    slow_dial: Duration,
     spoke: Now,
     used: Now,
     /// Bytes given to the driver that the socket has not yet taken.
@@ -57,7 +59,7 @@ impl Connection {
 
     /// When another node is worth trying as well, unless this one is heard first.
     pub fn doubtful_at(&self) -> Now {
-        self.heard + if self.up { QUIET } else { SLOW_DIAL }
+        self.heard + if self.up { QUIET } else { self.slow_dial }
     }
 }
 
@@ -66,6 +68,8 @@ pub(crate) struct Links {
     pub open: BTreeMap<ConnId, Connection>,
     last: u64,
     pub dial_timeouts: u32,
+    /// How long the last dial that worked took.
+    dial_time: Duration,
 }
 
 impl Links {
@@ -75,8 +79,9 @@ impl Links {
 
     pub fn connected(&mut self, conn: ConnId, now: Now) {
         let Some(link) = self.open.get_mut(&conn) else { return };
+        self.dial_time = now.saturating_sub(link.heard);
         // The network is quick, so earlier time-outs were the fault of a node.
-        if now < link.heard + SLOW_DIAL {
+        if self.dial_time < DIAL_PATIENCE / 2 {
             self.dial_timeouts = 0;
         }
         (link.up, link.heard) = (true, now);
@@ -97,6 +102,7 @@ impl Core {
             node,
             up: false,
             heard: now,
+            slow_dial: SLOW_DIAL.max(self.links.dial_time * 3 / 2),
             spoke: now,
             used: now,
             unsent: 0,

@@ -159,11 +159,11 @@ fn syncs_after_restart(round_trip_ms: u64, fault: impl Fn(&mut World, Host)) -> 
 }
 
 #[test]
-fn a_frozen_first_choice_costs_a_starting_device_half_a_second_even_on_a_slow_link() {
+fn a_frozen_first_choice_costs_a_starting_device_a_third_of_a_second_even_on_a_slow_link() {
     for round_trip_ms in [60, 600] {
         let [usual, _, slowest] = syncs_after_restart(round_trip_ms, |world, node| world.set_paused(node, true));
-        assert!(usual < ms(4 * round_trip_ms) && slowest > usual + ms(400), "{usual:?} {slowest:?}");
-        assert!(slowest < usual + ms(650), "{usual:?} {slowest:?}");
+        assert!(usual < ms(4 * round_trip_ms) && slowest > usual + ms(200), "{usual:?} {slowest:?}");
+        assert!(slowest < usual + ms(450), "{usual:?} {slowest:?}");
     }
 }
 
