@@ -4,8 +4,8 @@ use instep_model::{Digest, Heads, Prefix, Root, SetHash, SpaceId, TreeId, TypeNa
 
 use crate::{
     Error, Result, Store, Stub, Summary,
-    index::TableId,
-    stub::{decode_root, encode_root, prefix_key, tree_key, tree_of},
+    index::{SkipRecord, TableId},
+    stub::{prefix_key, tree_of},
     table::Cursor,
 };
 
@@ -89,8 +89,7 @@ impl Store {
     /// A tree's skip record, checked against its id.
     pub fn root(&self, space: SpaceId, ty: &TypeName, id: TreeId) -> Result<Option<Root>> {
         let Some(number) = self.index.catalog.number(space, ty) else { return Ok(None) };
-        let decode = |bytes: &[u8]| decode_root(space, ty, id, bytes);
-        match self.index.table(TableId::Roots).get(&tree_key(number, id), decode)?.flatten() {
+        match self.index.root(number, id)? {
             None => self.index.stub(number, id)?.map_or(Ok(None), |stub| self.lacks_root(number, &stub)),
             root => Ok(root),
         }
@@ -112,14 +111,6 @@ impl Store {
         })
     }
 
-    /// A type's number, and a cursor on its part of `table`.
-    fn scan_table(&self, table: TableId, space: SpaceId, ty: &TypeName, from: Prefix) -> (u64, Cursor<'_>) {
-        match self.index.catalog.number(space, ty) {
-            Some(number) => (number, self.index.table(table).scan(&number.to_be_bytes(), &prefix_key(number, from))),
-            None => (0, Cursor::new(&[], false)),
-        }
-    }
-
     /// A type's stubs in id order, from the first whose prefix is not less than `from`.
     pub fn scan<'a>(
         &'a self,
@@ -127,8 +118,11 @@ impl Store {
         ty: &TypeName,
         from: Prefix,
     ) -> impl Iterator<Item = Result<Stub>> + use<'a> {
-        let (number, entries) = self.scan_table(TableId::Stubs, space, ty, from);
-        self.stubs(entries, number, self.index.catalog.get(number).map_or(0, |state| state.content.start))
+        let Some((number, state)) = self.index.catalog.find(space, ty) else {
+            return self.stubs(Cursor::new(&[], false), 0, 0);
+        };
+        let entries = self.index.table(TableId::Stubs).scan(&number.to_be_bytes(), &prefix_key(number, from));
+        self.stubs(entries, number, state.content.start)
     }
 
     /// [`Store::scan`] with roots. It passes over a stub whose root is lost.
@@ -138,14 +132,19 @@ impl Store {
         ty: &TypeName,
         from: Prefix,
     ) -> impl Iterator<Item = Result<(Stub, Root)>> + use<'a> {
-        let (stubs, (number, mut roots)) =
-            (self.scan(space, ty, from), self.scan_table(TableId::Roots, space, ty, from));
-        let ty = ty.clone();
+        let (stubs, found) = (self.scan(space, ty, from), self.index.catalog.find(space, ty));
+        let (mut roots, mut taken, mut records) = (None, None, Vec::<SkipRecord>::new());
         let mut join = move |stub: Stub| {
-            let key = tree_key(number, stub.id);
-            while roots.key() < &key[..] && roots.advance()? {}
-            let record = roots.value().filter(|_| roots.key() == key);
-            let root = match record.and_then(|bytes| decode_root(space, &ty, stub.id, bytes)) {
+            let Some((number, state)) = found else { return Ok(None) };
+            let roots = match &mut roots {
+                Some(roots) => roots,
+                None => roots.insert(self.index.roots(number, state, from)?),
+            };
+            if taken.replace(stub.id.prefix()) != taken {
+                roots.take(stub.id.prefix(), &mut records)?;
+            }
+            let mut own = records.iter_mut().filter(|record| record.id == stub.id);
+            let root = match own.find_map(|record| record.root.take()) {
                 None => self.lacks_root(number, &stub)?,
                 root => root,
             };
@@ -170,11 +169,7 @@ impl Store {
 
     /// Stores a skip record, unless it is `likely` to be there already and turns out to be.
     pub(crate) fn put_root(&mut self, number: u64, id: TreeId, root: &Root, likely: bool) -> Result<()> {
-        let (key, record) = (tree_key(number, id), encode_root(root));
-        if !likely || self.index.table(TableId::Roots).get(&key, |stored| stored == record)? != Some(true) {
-            self.index.put(TableId::Roots, &key, Some(&record));
-        }
-        Ok(())
+        self.index.put_root(number, id, root, likely)
     }
 
     /// Replaces the stub of a tree that has an entry. The summary and digest follow. Cheapest right after looking it up.
@@ -201,8 +196,7 @@ impl Store {
     pub(crate) fn remove_entry(&mut self, number: u64, id: TreeId) -> Result<()> {
         let old = self.index.stub(number, id)?;
         self.index.put_stub(number, id, old.as_ref(), None)?;
-        self.index.put(TableId::Roots, &tree_key(number, id), None);
-        Ok(())
+        self.index.remove_root(number, id)
     }
 
     /// Removes all of a space's entries, and on a device its content. Metadata stays.

@@ -11,7 +11,8 @@ use crate::{
 
 const FORMAT_PATH: &str = "store/format";
 const MAGIC: u64 = u64::from_le_bytes(*b"instep\0\0");
-const VERSION: u64 = 1;
+/// Format 2 adds short skip records, which only devices write. So a node's store stays at format 1.
+const VERSION: u64 = 2;
 /// A small file repeats its content this often: without it a device cannot open, and copies cost next to nothing.
 const COPIES: usize = 8;
 
@@ -54,6 +55,8 @@ pub struct Folder {
     pub layout: Layout,
     pub salt: u64,
     pub overlay_bytes: usize,
+    /// Whether it is marked as format 2, so that no program that knows only format 1 takes them for damage.
+    pub has_short_roots: bool,
     _lock: Arc<Lock>,
 }
 
@@ -65,7 +68,7 @@ impl Folder {
             other => Arc::new(other?),
         };
         let stored = read_format(&*disk)?;
-        let (layout, salt) = stored.unwrap_or((config.layout, config.seed));
+        let (layout, salt, version) = stored.unwrap_or((config.layout, config.seed, VERSION));
         if layout != config.layout {
             return Err(Error::Format(format!("it holds the store of a {layout:?}").to_lowercase()));
         }
@@ -81,12 +84,19 @@ impl Folder {
                 }
             }
         }
-        Ok((Self { disk, layout, salt, overlay_bytes: config.overlay_bytes, _lock: lock }, stored.is_none()))
+        let has_short_roots = layout == Layout::Device;
+        let mut folder = Self { disk, layout, salt, overlay_bytes: config.overlay_bytes, has_short_roots, _lock: lock };
+        // On a full disk the store stays at format 1 until it is next opened.
+        if has_short_roots && version == 1 {
+            folder.has_short_roots = folder.write_format().is_ok();
+        }
+        Ok((folder, stored.is_none()))
     }
 
     /// Marks the store as made.
     pub fn write_format(&self) -> Result<()> {
-        write_numbers(&*self.disk, FORMAT_PATH, &[MAGIC, VERSION, self.layout as u64, self.salt])
+        let version = if self.has_short_roots { VERSION } else { 1 };
+        write_numbers(&*self.disk, FORMAT_PATH, &[MAGIC, version, self.layout as u64, self.salt])
     }
 
     pub fn is_node(&self) -> bool {
@@ -94,14 +104,14 @@ impl Folder {
     }
 }
 
-/// The layout and salt of the store, if there is one.
-pub fn read_format(disk: &dyn Disk) -> Result<Option<(Layout, u64)>> {
+/// The layout, salt and format of the store, if there is one.
+pub fn read_format(disk: &dyn Disk) -> Result<Option<(Layout, u64, u64)>> {
     match read_numbers(disk, FORMAT_PATH)?.as_deref() {
         None => Ok(None),
-        Some(&[MAGIC, VERSION, 0, salt]) => Ok(Some((Layout::Node, salt))),
-        Some(&[MAGIC, VERSION, 1, salt]) => Ok(Some((Layout::Device, salt))),
-        Some(&[MAGIC, version, ..]) if version != VERSION => {
-            Err(Error::Format(format!("it has format {version}, and this program reads format {VERSION}")))
+        Some(&[MAGIC, version @ 1..=VERSION, 0, salt]) => Ok(Some((Layout::Node, salt, version))),
+        Some(&[MAGIC, version @ 1..=VERSION, 1, salt]) => Ok(Some((Layout::Device, salt, version))),
+        Some(&[MAGIC, version, ..]) if !(1..=VERSION).contains(&version) => {
+            Err(Error::Format(format!("it has format {version}, and this program reads formats 1 to {VERSION}")))
         }
         Some(_) => Err(Error::Format(format!("{FORMAT_PATH} is not the file that instep writes"))),
     }

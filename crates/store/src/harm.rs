@@ -2,7 +2,7 @@
 
 use instep_model::{SpaceId, TreeId, TypeName};
 
-use crate::{Error, Result, Store, index::TableId, stub::tree_key};
+use crate::{Error, Result, Store, index::TableId};
 
 /// One half of a tree's entry.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -28,11 +28,13 @@ impl Store {
         let number = self.index.catalog.number(space, ty).ok_or(Error::Invalid("there is no such type"))?;
         let table = if half == Half::Stub { TableId::Stubs } else { TableId::Roots };
         for &id in trees {
-            let key = tree_key(number, id);
-            let Some(mut bytes) = self.index.table(table).get(&key, <[u8]>::to_vec)? else { continue };
-            // In a stub this is part of the first head, and in a skip record part of the author.
-            bytes.iter_mut().skip(20).take(1).for_each(|byte| *byte ^= 0x55);
-            self.index.put(table, &key, (harm == Harm::Garble).then_some(&bytes));
+            // A stub's key is among those that a skip record can have.
+            for key in self.index.root_keys(number, id) {
+                let Some(mut bytes) = self.index.table(table).get(&key, <[u8]>::to_vec)? else { continue };
+                // In a stub this is part of the first head, and in a skip record part of the author or the nonce.
+                bytes.iter_mut().skip(12).take(1).for_each(|byte| *byte ^= 0x55);
+                self.index.put(table, &key, (harm == Harm::Garble).then_some(&bytes));
+            }
         }
         self.index.forget_recent();
         // Otherwise opening would count these writes into the summary.

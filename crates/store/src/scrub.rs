@@ -11,7 +11,8 @@ use crate::{
     Damage, Error, Result, Store, Stub, Tip,
     index::{Index, Recount, Section, TableId, Tally, last_number},
     locked,
-    stub::{decode_root, tree_key, tree_of},
+    stub::{tree_key, tree_of},
+    table::Cursor,
 };
 
 /// More damaged histories than this are left for the slow pass to find again.
@@ -377,39 +378,42 @@ impl Store {
         witness: &mut dyn Witness,
     ) -> Result<(Vec<Flaw>, bool)> {
         let Some(state) = self.index.catalog.get(number) else { return Ok((Vec::new(), true)) };
-        let scan = |table| self.index.table(table).scan(&number.to_be_bytes(), &tree_key(number, recount.next));
-        let mut halves = [scan(TableId::Stubs), scan(TableId::Roots)];
-        let mut more = [halves[0].advance()?, halves[1].advance()?];
-        let (mut flaws, is_node) = (Vec::new(), self.log.is_some());
-        *budget = budget.saturating_sub(usize::from(more == [false; 2]));
-        while let Some(id) = (0..2).filter(|&half| more[half]).map(|half| tree_of(halves[half].key())).min() {
+        let mut stubs = self.index.table(TableId::Stubs).scan(&number.to_be_bytes(), &tree_key(number, recount.next));
+        let advance = |stubs: &mut Cursor<'_>| Ok::<_, Error>(stubs.advance()?.then(|| tree_of(stubs.key())));
+        let (mut next, mut roots) = (advance(&mut stubs)?, self.index.roots(number, state, recount.next.prefix())?);
+        let (mut flaws, mut records, is_node) = (Vec::new(), Vec::new(), self.log.is_some());
+        *budget = budget.saturating_sub(usize::from(next.is_none() && roots.next_prefix().is_none()));
+        while let Some(prefix) = next.map(|id| id.prefix()).into_iter().chain(roots.next_prefix()).min() {
             if *budget == 0 {
-                recount.next = id;
+                recount.next = TreeId::default();
+                recount.next.0[..8].copy_from_slice(&prefix.0.to_be_bytes());
                 return Ok((flaws, false));
             }
-            let [stub, root] = halves.each_ref().map(|half| half.value().filter(|_| tree_of(half.key()) == id));
-            let found = [stub.is_some(), root.is_some()];
-            let rooted = root.and_then(|bytes| decode_root(state.space, &state.ty, id, bytes)).is_some();
+            roots.take(prefix, &mut records)?;
             let mut changes = 0;
-            match stub.and_then(|bytes| Stub::decode(id, bytes, state.content.start).ok()) {
-                None => flaws.push(Flaw::NoStub(id)),
-                Some(stub) if !rooted && !is_node => flaws.push(Flaw::NoRoot(stub)),
-                Some(mut stub) => {
-                    flaws.extend((!rooted).then(|| Flaw::NoRoot(stub.clone())));
-                    if witness.reads_content() && stub.held.last.is_some() {
-                        let mut each = |change| (changes += 1, witness.change(change)).0;
-                        if let Some(why) = self.history_flaw(number, &stub, &mut each)? {
-                            flaws.push(Flaw::History(stub.clone(), why));
-                            stub.held = if is_node { stub.held } else { Tip::default() };
+            while let Some(id) = next.filter(|id| id.prefix() == prefix) {
+                let rooted = records.iter().any(|record| record.id == id && record.root.is_some());
+                // An unsound record is taken for this tree's, and goes when that is mended.
+                records.retain(|record| record.id != id && (rooted || record.root.is_some()));
+                match stubs.value().and_then(|bytes| Stub::decode(id, bytes, state.content.start).ok()) {
+                    None => flaws.push(Flaw::NoStub(id)),
+                    Some(stub) if !rooted && !is_node => flaws.push(Flaw::NoRoot(stub)),
+                    Some(mut stub) => {
+                        flaws.extend((!rooted).then(|| Flaw::NoRoot(stub.clone())));
+                        if witness.reads_content() && stub.held.last.is_some() {
+                            let mut each = |change| (changes += 1, witness.change(change)).0;
+                            if let Some(why) = self.history_flaw(number, &stub, &mut each)? {
+                                flaws.push(Flaw::History(stub.clone(), why));
+                                stub.held = if is_node { stub.held } else { Tip::default() };
+                            }
                         }
+                        recount.tally.count(None, Some(&stub));
                     }
-                    recount.tally.count(None, Some(&stub));
                 }
+                next = advance(&mut stubs)?;
             }
+            flaws.extend(records.iter().map(|record| Flaw::NoStub(record.id)));
             *budget = budget.saturating_sub(changes.max(1));
-            for half in (0..2).filter(|&half| found[half]) {
-                more[half] = halves[half].advance()?;
-            }
         }
         Ok((flaws, true))
     }

@@ -1,11 +1,14 @@
-//! The two halves of a tree's entry, and their stored forms.
+//! The hot half of a tree's entry, its stored form, and the keys of both halves.
 
 use instep_model::{
-    ChangeId, DeviceId, Heads, Prefix, Root, SpaceId, TreeId, TypeName,
+    ChangeId, Heads, Prefix, TreeId,
     codec::{Malformed, Reader, put_varint},
 };
 
 use crate::Offset;
+
+/// The length of a [`prefix_key`].
+pub const PREFIX_KEY_BYTES: usize = 16;
 
 const PINNED: u8 = 1;
 const HELD: u8 = 2;
@@ -94,21 +97,6 @@ impl Stub {
     }
 }
 
-/// A skip record: what the key does not say of a root.
-pub fn encode_root(root: &Root) -> [u8; 48] {
-    let mut bytes = [0; 48];
-    bytes[..32].copy_from_slice(&root.author.0);
-    bytes[32..].copy_from_slice(&root.nonce);
-    bytes
-}
-
-/// The root in a skip record, if it hashes to `id`.
-pub fn decode_root(space: SpaceId, ty: &TypeName, id: TreeId, bytes: &[u8]) -> Option<Root> {
-    let (author, nonce) = bytes.split_first_chunk()?;
-    Some(Root { space, ty: ty.clone(), author: DeviceId(*author), nonce: nonce.try_into().ok()? })
-        .filter(|root| root.id() == id)
-}
-
 /// The key of both halves: the type's number, then the id.
 #[inline]
 pub fn tree_key(number: u64, id: TreeId) -> [u8; 40] {
@@ -119,7 +107,7 @@ pub fn tree_key(number: u64, id: TreeId) -> [u8; 40] {
 }
 
 /// The start of the [`tree_key`] of every id with this prefix.
-pub fn prefix_key(number: u64, prefix: Prefix) -> [u8; 16] {
+pub fn prefix_key(number: u64, prefix: Prefix) -> [u8; PREFIX_KEY_BYTES] {
     (u128::from(number) << 64 | u128::from(prefix.0)).to_be_bytes()
 }
 

@@ -6,6 +6,7 @@ use instep_disk::{Job, Ticket};
 
 use super::{
     Index, TableId,
+    authors::AUTHORS_NUMBER,
     open::{checkpoint_path, index_dir},
     operation::{self, Operation},
 };
@@ -199,7 +200,8 @@ impl Index {
         self.jobs.flush_wanted = !flush && (flush_wanted || self.jobs.flush_wanted);
         if flush {
             let jobs = &mut self.jobs;
-            let live = Some(Arc::new(self.catalog.from(0).map(|(number, _)| number).collect()));
+            let numbers = self.catalog.from(0).map(|(number, _)| number);
+            let live = Some(Arc::new(numbers.chain([AUTHORS_NUMBER]).collect()));
             jobs.generation += 1;
             let freeze = |table: TableId| {
                 self.tables[table as usize].freeze(jobs.generation, live.clone().filter(|_| table != TableId::Meta))

@@ -3,11 +3,13 @@
 //! A type's hash is 2 KiB, too much for every commit. So the catalog is stored only by *settled* commits, and opening
 //! works out the effect of the few commits after the last of those from the stubs that they replace.
 
+mod authors;
 mod catalog;
 mod jobs;
 mod open;
 mod operation;
 mod recent;
+mod roots;
 
 use std::{
     collections::BTreeSet,
@@ -21,6 +23,7 @@ use jobs::{Cleanup, Jobs};
 pub use jobs::{SyncJob, sync_job};
 use operation::{Draft, Operation};
 use recent::Recent;
+pub use roots::SkipRecord;
 
 use crate::{
     Error, Result, Stub,
@@ -60,6 +63,7 @@ pub enum Section {
     ScrubMark = 5,
     Caller = 6,
     Loss = 7,
+    Author = 8,
 }
 
 impl Section {
@@ -110,6 +114,7 @@ pub struct Index {
     /// Raised when a damaged block or hash is first met.
     pub alarm: Arc<AtomicBool>,
     recent: Mutex<Recent>,
+    authors: Mutex<authors::Cache>,
     scratch: Vec<u8>,
     /// Whether anything has been committed since opening.
     written: bool,
@@ -136,6 +141,7 @@ impl Index {
 
     pub fn forget_recent(&mut self) {
         locked(&self.recent).clear();
+        locked(&self.authors).clear();
     }
 
     /// The stub with this prefix, in a type that has no twins. One that does not decode is absent.

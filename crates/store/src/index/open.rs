@@ -14,13 +14,11 @@ use crate::{
     folder::{Folder, read_numbers, write_numbers},
     log::{Log, Segments},
     plausible,
-    stub::tree_of,
+    stub::{PREFIX_KEY_BYTES, tree_of},
     table::{Shape, Table},
 };
 
 const COMMIT_SEGMENT_BYTES: u64 = 4 << 20;
-/// The filters of stubs and roots cover a type's number and a prefix.
-const FILTERED_TREE_KEY_BYTES: usize = 16;
 
 pub fn index_dir(edition: u64) -> String {
     format!("store/index-{edition}")
@@ -70,7 +68,7 @@ impl Index {
             };
             Table::open(shape, generation)
         };
-        let trees = FILTERED_TREE_KEY_BYTES;
+        let trees = PREFIX_KEY_BYTES;
         // Roots are written once and seldom read, so merging them gains least.
         let tables = [table("stubs", trees, 24)?, table("roots", trees, 64)?, table("meta", usize::MAX, 24)?];
 
@@ -81,13 +79,13 @@ impl Index {
             settled.extend((body[0] == operation::SETTLED).then_some(offset));
         })?;
         let last_settled = settled.into_iter().rfind(|&offset| offset < commits.end());
-        let (catalog, draft, uncommitted, unsettled, scratch) = Default::default();
+        let (catalog, draft, uncommitted, unsettled, authors, scratch) = Default::default();
         let recent = Recent::new(folder.overlay_bytes).into();
         let (folder, jobs) = (folder.clone(), Jobs::new(generation, flushed));
         #[rustfmt::skip]
         let mut index = Self {
             folder, edition, tables, commits, catalog, draft, uncommitted, unsettled, unsettled_stubs: 0, jobs, alarm,
-            recent, scratch, written: false,
+            recent, authors, scratch, written: false,
         };
         let lost = index.replay(flushed, last_settled)?;
         if !index.folder.is_node() {

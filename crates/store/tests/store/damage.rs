@@ -277,3 +277,19 @@ fn any_one_bad_byte_or_missing_file_is_harmless_or_reported() {
     }
     assert!(reported > 50, "{reported}");
 }
+
+#[test]
+fn either_copy_of_an_author_serves_all_its_skip_records() {
+    for table in ["meta", "roots"] {
+        let (disk, photo) = (SimDisk::new(0), ty("photo"));
+        let mut store = device(&disk, 1);
+        fill(&mut store, 500, 1);
+        drop(store);
+        assert!(flip(&disk, &format!("store/index-1/{table}"), &KEY.id().0) > 0);
+        let store = device(&disk, 1);
+        let mut ids: Vec<_> = (0..500).map(|number| root(&photo, number).id()).collect();
+        // The block of roots that has the author has the last few ids too.
+        ids.sort();
+        assert!(ids[..300].iter().all(|id| store.root(SPACE, &photo, *id).unwrap().is_some()), "{table}");
+    }
+}

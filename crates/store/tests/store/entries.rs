@@ -164,3 +164,21 @@ fn a_store_whose_jobs_never_run_refuses_commits_before_it_fills_memory() {
     store.run_jobs();
     put(&mut store, refused).unwrap();
 }
+
+#[test]
+fn authors_whose_keys_start_alike_keep_their_own_roots() {
+    let (disk, photo) = (SimDisk::new(0), ty("photo"));
+    let mut store = device(&disk, 1 << 20);
+    let mut roots = [root(&photo, 0), root(&photo, 1)];
+    roots[1].author.0[31] ^= 1;
+    // An author that was stored and rolled back is stored again.
+    for root in [&roots[0], &roots[0]] {
+        store.insert(root, head(1)).unwrap();
+    }
+    store.rollback();
+    roots.iter().for_each(|root| _ = store.insert(root, head(1)).unwrap());
+    store.commit_durably().unwrap();
+    disk.power_loss();
+    let store = device(&disk, 1 << 20);
+    assert_eq!(roots.each_ref().map(|root| store.root(SPACE, &photo, root.id()).unwrap().unwrap()), roots);
+}

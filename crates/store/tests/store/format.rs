@@ -25,8 +25,8 @@ fn write_sample(layout: &str, disk: &SimDisk) -> Model {
     Model::read(&store)
 }
 
-fn fixture_dir(layout: &str) -> std::path::PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/format-1").join(layout)
+fn fixture_dir(format: u8, layout: &str) -> std::path::PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/format-{format}")).join(layout)
 }
 
 fn load(from: &Path, path: &str, disk: &SimDisk) {
@@ -39,10 +39,10 @@ fn load(from: &Path, path: &str, disk: &SimDisk) {
 }
 
 #[test]
-fn stores_of_format_1_open() {
-    for layout in ["node", "device"] {
+fn stores_of_every_format_open() {
+    for (format, layout) in [(1, "node"), (1, "device"), (2, "device")] {
         let disk = SimDisk::new(0);
-        load(&fixture_dir(layout), "store", &disk);
+        load(&fixture_dir(format, layout), "store", &disk);
         let store = if layout == "node" { node(&disk, 4 << 10) } else { device(&disk, 4 << 10) };
         assert_eq!(Model::read(&store), write_sample(layout, &SimDisk::new(0)));
         drop(store);
@@ -50,17 +50,50 @@ fn stores_of_format_1_open() {
     }
 }
 
+fn stored_format(disk: &SimDisk) -> u8 {
+    disk.shared().read("store/format").unwrap().unwrap()[8]
+}
+
 #[test]
-#[ignore = "writes the fixtures; run it once for each new format"]
-fn write_fixtures() {
-    for layout in ["node", "device"] {
-        let disk = SimDisk::new(0);
-        write_sample(layout, &disk);
-        for (path, _) in disk.files() {
-            let to = fixture_dir(layout).join(path.strip_prefix("store/").unwrap());
-            fs::create_dir_all(to.parent().unwrap()).unwrap();
-            fs::write(to, disk.shared().read(&path).unwrap().unwrap()).unwrap();
+fn a_device_of_format_1_moves_to_format_2_once_there_is_room_and_mixes_both_forms() {
+    let (disk, photo) = (SimDisk::new(0), ty("photo"));
+    load(&fixture_dir(1, "device"), "store", &disk);
+    disk.set_capacity(Some(disk.used_bytes()));
+    for (format, numbers) in [(1, 10..40), (2, 30..300)] {
+        let mut store = device(&disk, 4 << 10);
+        disk.set_capacity(None);
+        store.remove(SPACE, &photo, root(&photo, format.into()).id()).unwrap();
+        for number in numbers {
+            store.insert(&root(&photo, number), head(1)).unwrap();
+            store.commit_durably().unwrap();
+            store.run_jobs();
         }
+        let model = Model::read(&store);
+        disk.power_loss();
+        assert_eq!(stored_format(&disk), format);
+        assert_eq!(Model::read(&device(&disk.snapshot(), 4 << 10)), model);
+    }
+    disk.set_capacity(None);
+    let report = verify(disk.shared(), &mut |_, _, _| None).unwrap();
+    assert_eq!((report.trees, report.problem_count), (6 + 298, 0));
+}
+
+#[test]
+fn a_node_stays_at_format_1() {
+    let disk = SimDisk::new(0);
+    write_sample("node", &disk);
+    assert_eq!(stored_format(&disk), 1);
+}
+
+#[test]
+#[ignore = "writes the fixture; run it once for each new format"]
+fn write_fixture() {
+    let disk = SimDisk::new(0);
+    write_sample("device", &disk);
+    for (path, _) in disk.files() {
+        let to = fixture_dir(2, "device").join(path.strip_prefix("store/").unwrap());
+        fs::create_dir_all(to.parent().unwrap()).unwrap();
+        fs::write(to, disk.shared().read(&path).unwrap().unwrap()).unwrap();
     }
 }
 
@@ -78,10 +111,10 @@ fn a_folder_of_another_kind_is_refused_and_left_alone() {
     assert!(refusal(Config::node(1)).ends_with("it holds the store of a device"));
 
     let mut format = disk.shared().read("store/format").unwrap().unwrap()[..32].to_vec();
-    format[8] = 2;
+    format[8] = 3;
     format.extend(xxhash_rust::xxh3::xxh3_64(&format).to_le_bytes());
     disk.shared().replace("store/format", &format.repeat(8)).unwrap();
-    assert!(refusal(Config::device(1)).ends_with("it has format 2, and this program reads format 1"));
+    assert!(refusal(Config::device(1)).ends_with("it has format 3, and this program reads formats 1 to 2"));
 
     disk.shared().remove("store/format").unwrap();
     assert!(refusal(Config::device(1)).ends_with("store/format is missing"));
