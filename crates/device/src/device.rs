@@ -59,14 +59,16 @@ impl Device {
 
     /// [`Device::open`], with options.
     pub fn open_with(dir: impl AsRef<Path>, options: Options) -> Result<Self> {
+        let waiting = Arc::default();
         let (endpoint, replica) = folder::open(dir.as_ref(), |disk, key, cluster| {
             let endpoint = Endpoint::new(&key);
             let mut config = Config::new(key, cluster);
             config.beat = options.beat.unwrap_or(config.beat);
+            config.waiting = Some(Arc::clone(&waiting));
             Ok((endpoint, Replica::open(disk, config, rand::random(), Now::ZERO)?))
         })?;
         let (id, admin) = (replica.id(), replica.map().admin);
-        Ok(Self { driver: Arc::new(Driver::start(replica, endpoint, options)?), id, admin })
+        Ok(Self { driver: Arc::new(Driver::start(replica, endpoint, waiting, options)?), id, admin })
     }
 
     /// The public key, which a space's admin grants access to.

@@ -1,6 +1,9 @@
 //! What a replica is told when it opens.
 
-use std::time::Duration;
+use std::{
+    sync::{Arc, atomic::AtomicUsize},
+    time::Duration,
+};
 
 use instep_model::{ClusterMap, SecretKey};
 
@@ -17,6 +20,9 @@ pub struct Config {
     pub scrub_pause: Option<Duration>,
     /// How much of the index is kept in memory before it is written out. `None` leaves that to the store.
     pub overlay_bytes: Option<usize>,
+    /// The driver's count of the threads that wait for the replica. With it, slices of work are long, and end early
+    /// while it is not zero. Without it they are of one length, and the replica is deterministic.
+    pub waiting: Option<Arc<AtomicUsize>>,
 }
 
 impl Config {
@@ -28,6 +34,7 @@ impl Config {
             beat: Duration::from_secs(1),
             scrub_pause: Some(Duration::from_millis(100)),
             overlay_bytes: None,
+            waiting: None,
         }
     }
 }

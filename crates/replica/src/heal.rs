@@ -39,7 +39,8 @@ pub(crate) struct Scrub {
 impl Scrub {
     pub fn new(now: Now, pause: Option<Duration>) -> Self {
         let first = now + pause.unwrap_or_default();
-        Self { store_at: first, payloads_at: first, ..Self::default() }
+        // The two kinds of step take turns, so that a local call waits for one at most.
+        Self { store_at: first, payloads_at: first + pause.unwrap_or_default() / 2, ..Self::default() }
     }
 }
 

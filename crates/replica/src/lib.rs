@@ -35,7 +35,7 @@ pub use content::{Content, PayloadReader, Stager};
 pub use error::{Error, Result};
 pub use event::{Commit, Event, Output, SyncToken};
 pub use instep_payload::DamagedPayload;
-pub use instep_store::Report;
+pub use instep_store::{FSYNC_JOB, Report};
 pub use instep_wire::{ConnId, Now};
 pub use outbox::{Edit, Target, Written};
 pub use replica::Replica;

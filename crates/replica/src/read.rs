@@ -31,15 +31,17 @@ impl Space {
         if let Some(edited) = self.outbox.trees.get(&tree) {
             return Ok((edited.ty.clone(), core.store.stub(self.id, &edited.ty, tree)?));
         }
-        // Each miss costs a probe of every run of the index, and most reads are of selected types.
-        let types = || core.store.types(self.id).map(|(ty, _)| ty);
+        // Each miss costs a probe of every run of the index. Most reads are of the type read last, or of a selected one.
+        let mut last = self.last_located.lock().unwrap_or_else(PoisonError::into_inner);
+        let first = last.clone();
+        let types = || core.store.types(self.id).map(|(ty, _)| ty).filter(|ty| first.as_ref() != Some(ty));
         let is_selected = |ty: &&TypeName| self.joined.selection.contains(ty) && !ty.is_members();
-        for ty in types().filter(is_selected).chain(types().filter(|ty| !is_selected(ty))) {
+        for ty in first.iter().chain(types().filter(is_selected)).chain(types().filter(|ty| !is_selected(ty))) {
             // Only the root says that the tree has this type.
             if let Some(stub) = core.store.stub(self.id, ty, tree)?
                 && core.store.root(self.id, ty, tree)?.is_some()
             {
-                return Ok((ty.clone(), Some(stub)));
+                return Ok((last.insert(ty.clone()).clone(), Some(stub)));
             }
         }
         Err(match self.is_index_complete(core) {

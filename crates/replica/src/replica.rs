@@ -90,6 +90,11 @@ impl Replica {
         Ok(self.core.store.sync()?)
     }
 
+    /// Has the next `poll` tell of an fsync that has ended, without the slice of work that a `tick` would do first.
+    pub fn collect_fsync(&mut self) {
+        self.stirred = true;
+    }
+
     /// Joins a space or changes its selection.
     pub fn select(&mut self, space: SpaceId, selection: Selection, now: Now) -> Result<Commit> {
         self.stir(now);

@@ -2,7 +2,7 @@
 //!
 //! Sync code changes memory and the store together. If anything fails before the commit, both go back to the last commit.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Mutex, time::Duration};
 
 use instep_model::{Change, Heads, Members, SpaceId, TreeId, TypeName};
 use instep_store::Stub;
@@ -53,6 +53,8 @@ pub(crate) struct Space {
     pub members: Members,
     pub outbox: Outbox,
     pub refused: RefusedList,
+    /// The type of the tree that was last found by its id alone.
+    pub last_located: Mutex<Option<TypeName>>,
 
     pub route: Route,
     pub session: Option<Session>,
@@ -83,6 +85,7 @@ impl Space {
             members: Members::new(id, core.config.map.admin),
             outbox: Outbox::default(),
             refused: RefusedList::default(),
+            last_located: Mutex::default(),
             route: Route::new(core, id),
             session: None,
             denied: None,

@@ -155,16 +155,22 @@ impl Store {
 
     /// Stores a skip record and sets the tree's known heads, keeping the rest of its stub if it has one.
     pub fn insert(&mut self, root: &Root, known: Heads) -> Result<TreeId> {
+        let id = root.id();
+        self.insert_hashed(id, root, known).map(|()| id)
+    }
+
+    /// [`Store::insert`], for a caller that has hashed `root` to `id` itself.
+    pub fn insert_hashed(&mut self, id: TreeId, root: &Root, known: Heads) -> Result<()> {
+        debug_assert_eq!(id, root.id());
         self.index.check_room()?;
-        let (number, id) = (self.index.add_type(root.space, &root.ty), root.id());
+        let number = self.index.add_type(root.space, &root.ty);
         let old = self.index.stub(number, id)?;
         self.put_root(number, id, root, old.is_some())?;
         let new = Stub { id, known, ..old.clone().unwrap_or_default() };
         if old.as_ref() != Some(&new) {
             self.index.put_stub(number, id, old.as_ref(), Some(new))?;
         }
-
-        Ok(id)
+        Ok(())
     }
 
     /// Stores a skip record, unless it is `likely` to be there already and turns out to be.

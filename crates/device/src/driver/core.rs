@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
+use instep_disk::Job;
 use instep_model::SpaceId;
 use instep_net::LinkEvent;
 use instep_replica::{Commit, Now, Output, Replica};
 use tokio::runtime::Handle;
 
 use super::{
-    Signal, Waiters,
+    Signal, Waiters, is_fsync,
     links::{Input, Links},
     waiters::OnDurable,
 };
@@ -55,21 +56,28 @@ impl Core {
 
     /// Does all that the replica asks for.
     pub(super) fn drain(&mut self, now: Now) {
+        self.drain_but_fsync(now).into_iter().for_each(|job| self.spawn(job));
+    }
+
+    fn spawn(&self, job: Job) {
+        let signal = self.signal.clone();
+        self.jobs.spawn_blocking(move || signal.run(job));
+    }
+
+    /// [`Core::drain`], except that an fsync of the commits is left to the caller. One at most is out at a time.
+    pub(super) fn drain_but_fsync(&mut self, now: Now) -> Option<Job> {
+        let mut fsync = None;
         while let Some(output) = self.replica.poll(now) {
             match output {
                 Output::Dial { conn, node } => self.links.dial(conn, node),
                 Output::Send { conn, frame } => self.links.send(conn, frame),
                 Output::Close { conn } => self.links.close(conn),
                 Output::Event(event) => self.waiters.tell(event, &self.replica, now),
-                Output::Job(job) => {
-                    let signal = self.signal.clone();
-                    self.jobs.spawn_blocking(move || {
-                        signal.guard(|| job.run());
-                        signal.work.notify_one();
-                    });
-                }
+                Output::Job(job) if fsync.is_none() && is_fsync(&job) => fsync = Some(job),
+                Output::Job(job) => self.spawn(job),
             }
         }
+        fsync
     }
 
     /// Makes every commit durable, and tells those who wait for that. No other work is started.

@@ -1,8 +1,8 @@
 //! Runs a [`Replica`]: one thread for its timers and input, a small pool for its jobs, and one lock around it.
 //!
 //! An app's threads call the replica themselves, under the lock, which is fair and is held for one slice of work at a
-//! time. Nobody waits under it: a writer leaves a note in [`Waiters`] and sleeps outside, so all who write during one
-//! fsync share the next.
+//! time; a slice ends early for a thread that waits. Nobody waits under it: a writer leaves a note in [`Waiters`], and
+//! outside either does the fsync or sleeps, so all who write during one fsync share the next.
 
 mod core;
 mod links;
@@ -13,16 +13,20 @@ use std::{
     panic::{self, AssertUnwindSafe},
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{
+            AtomicU64, AtomicUsize,
+            Ordering::{Relaxed, SeqCst},
+        },
         mpsc,
     },
     thread::{self, JoinHandle, ThreadId},
     time::{Duration, Instant},
 };
 
+use instep_disk::Job;
 use instep_net::Endpoint;
 use instep_replica::{Commit, Now, Replica, Stager};
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::{Mutex, MutexGuard, RwLock};
 use tokio::{
     runtime::{Builder, Runtime},
     sync::Notify,
@@ -69,6 +73,8 @@ struct Shared {
     opened: Instant,
     /// How often the app has asked for the lock.
     calls: AtomicU64,
+    /// Shared by the app's threads while they run a job, which stopping has to wait for.
+    app_jobs: RwLock<()>,
 }
 
 /// How other threads get the driver's thread to look at the replica, or to stop.
@@ -76,9 +82,24 @@ struct Shared {
 struct Signal {
     work: Notify,
     stop: OnceLock<Stop>,
+    /// The threads that wait for the lock, plus `unseen_fsyncs`.
+    waiting: Arc<AtomicUsize>,
+    /// The fsyncs that have ended since the last slice began. Writers wait to hear of them.
+    unseen_fsyncs: AtomicUsize,
 }
 
 impl Signal {
+    /// Runs a job, and has the driver's thread take in its result.
+    fn run(&self, job: Job) {
+        let is_fsync = is_fsync(&job);
+        self.guard(|| job.run());
+        if is_fsync {
+            self.waiting.fetch_add(1, SeqCst);
+            self.unseen_fsyncs.fetch_add(1, SeqCst);
+        }
+        self.work.notify_one();
+    }
+
     fn stop(&self, how: Stop) {
         let _ = self.stop.set(how);
         self.work.notify_one();
@@ -95,7 +116,12 @@ impl Signal {
 }
 
 impl Driver {
-    pub(crate) fn start(replica: Replica, endpoint: Endpoint, options: Options) -> Result<Self> {
+    pub(crate) fn start(
+        replica: Replica,
+        endpoint: Endpoint,
+        waiting: Arc<AtomicUsize>,
+        options: Options,
+    ) -> Result<Self> {
         let mut builder = Builder::new_current_thread();
         if options.runtime.is_none() {
             builder.enable_io();
@@ -106,10 +132,12 @@ impl Driver {
         let jobs = Builder::new_current_thread().max_blocking_threads(JOB_THREADS).thread_name("instep-job").build()?;
         let jobs = OwnRuntime(Some(jobs));
         let (links, inbox) = Links::new(endpoint, &options, runtime.get().handle());
-        let (stager, events, signal) = (replica.stager(), Arc::new(EventLog::new()), Arc::<Signal>::default());
+        let (stager, events) = (replica.stager(), Arc::new(EventLog::new()));
+        let signal = Arc::new(Signal { waiting, ..Signal::default() });
         let waiters = Waiters::new(options.observer, events.clone());
         let core = Core::new(replica, links, waiters, jobs.get().handle().clone(), signal.clone());
-        let shared = Arc::new(Shared { core: Mutex::new(Some(core)), signal, opened: Instant::now(), calls: 0.into() });
+        let (core, (calls, app_jobs)) = (Mutex::new(Some(core)), Default::default());
+        let shared = Arc::new(Shared { core, signal, opened: Instant::now(), calls, app_jobs });
         let thread = thread::Builder::new().name("instep-device".into()).spawn({
             let shared = shared.clone();
             move || shared.run(runtime, jobs, inbox)
@@ -124,7 +152,7 @@ impl Driver {
     /// Uses the core without giving the replica anything to do.
     pub(crate) fn inspect<T>(&self, look: impl FnOnce(&mut Core, Now) -> Result<T>) -> Result<T> {
         self.shared.calls.fetch_add(1, Relaxed);
-        let mut core = self.shared.core.lock();
+        let mut core = self.shared.lock();
         let core = core.as_mut().filter(|_| self.shared.is_running()).ok_or(Error::Closed)?;
         look(core, self.shared.opened.elapsed())
     }
@@ -145,11 +173,24 @@ impl Driver {
     /// Makes a commit, and waits until it is durable.
     pub(crate) fn commit<T>(&self, change: impl FnOnce(&mut Replica, Now) -> Result<(Commit, T)>) -> Result<T> {
         let (tell, told) = mpsc::sync_channel(1);
-        let value = self.update(|core, now| {
+        let shared = &*self.shared;
+        shared.calls.fetch_add(1, Relaxed);
+        let made = shared.update(|core, now| {
             let (commit, value) = change(&mut core.replica, now)?;
             core.when_durable(commit, Box::new(move |outcome| drop(tell.send(outcome))));
-            Ok(value)
-        })?;
+            Ok((value, core.drain_but_fsync(now).map(|job| (job, shared.app_jobs.read()))))
+        });
+        let (value, fsync) = made.inspect_err(|_| shared.signal.work.notify_one())?;
+        // This thread would only sleep meanwhile, and waking others takes about as long as the fsync.
+        if let Some((job, running)) = fsync {
+            shared.signal.guard(|| job.run());
+            drop(running);
+            let _ = shared.update(|core, _| {
+                core.replica.collect_fsync();
+                Ok(())
+            });
+        }
+        shared.signal.work.notify_one();
         told.recv().unwrap_or(Err(Error::Closed))?;
         Ok(value)
     }
@@ -189,8 +230,17 @@ impl Shared {
         self.signal.stop.get().is_none()
     }
 
+    fn lock(&self) -> MutexGuard<'_, Option<Core>> {
+        self.core.try_lock().unwrap_or_else(|| {
+            self.signal.waiting.fetch_add(1, SeqCst);
+            let locked = self.core.lock();
+            self.signal.waiting.fetch_sub(1, SeqCst);
+            locked
+        })
+    }
+
     fn update<T>(&self, change: impl FnOnce(&mut Core, Now) -> Result<T>) -> Result<T> {
-        let mut locked = self.core.lock();
+        let mut locked = self.lock();
         let core = locked.as_mut().filter(|_| self.is_running()).ok_or(Error::Closed)?;
         let now = self.opened.elapsed();
         let result = self.signal.guard(|| {
@@ -215,15 +265,17 @@ impl Shared {
         let replica = core.into_replica();
         // Jobs that are running still write to the folder, so its lock, which the replica holds, outlasts them.
         jobs.finish();
+        drop(self.app_jobs.write());
         drop(replica);
         outcome
     }
 
     async fn serve(&self, mut inbox: Inbox) {
         let mut arrived = Vec::new();
-        while let Ok((began, calls, next_wake)) =
-            self.update(|core, now| Ok((now, self.calls.load(Relaxed), core.step(arrived.drain(..), now))))
-        {
+        while let Ok((began, calls, next_wake)) = self.update(|core, now| {
+            self.signal.waiting.fetch_sub(self.signal.unseen_fsyncs.swap(0, SeqCst), SeqCst);
+            Ok((now, self.calls.load(Relaxed), core.step(arrived.drain(..), now)))
+        }) {
             self.give_way(calls, self.opened.elapsed() - began);
             let pause = next_wake.map_or(IDLE, |at| at.saturating_sub(self.opened.elapsed()).min(IDLE));
             if pause.is_zero() {
@@ -268,6 +320,10 @@ impl Drop for OwnRuntime {
     fn drop(&mut self) {
         self.0.take().into_iter().for_each(Runtime::shutdown_background);
     }
+}
+
+fn is_fsync(job: &Job) -> bool {
+    job.label() == instep_replica::FSYNC_JOB
 }
 
 fn panicked() -> Error {

@@ -12,6 +12,7 @@ use instep_wire::{ToDevice, TreeRef};
 use super::{
     Asked,
     inbox::{Arrival, SIGNATURE_COST, Step, Steps},
+    slice::Slice,
 };
 use crate::{
     Result,
@@ -20,23 +21,22 @@ use crate::{
     space::Space,
 };
 
-/// The work in one slice, in units of one stub, which takes about 4 µs. A local read may have to wait for a whole slice.
-const SLICE: usize = 96;
+/// In units of one stub.
 const CHANGE_COST: usize = 2;
 const MESSAGE_COST: usize = 4;
 
 impl Space {
     /// Applies a slice of what has arrived.
     pub fn apply_inbox(&mut self, core: &mut Core) -> Result<()> {
-        let mut spent = 0;
-        while spent < SLICE
+        let mut slice = Slice::new(&core.config);
+        while slice.lasts()
             && let Some(session) = &mut self.session
             && session.inbox.has_work()
         {
-            spent += session.inbox.prepare(core, self.id, SLICE - spent)?;
+            session.inbox.prepare(core, self.id, &mut slice)?;
             let Some(mut arrival) = session.inbox.pop() else { break };
-            if self.apply_arrival(core, &mut arrival, &mut spent)? {
-                spent += MESSAGE_COST;
+            if self.apply_arrival(core, &mut arrival, &mut slice)? {
+                slice.spent += MESSAGE_COST;
                 core.clock.again();
                 self.finish(core, arrival)?;
             } else if let Some(session) = &mut self.session {
@@ -47,7 +47,7 @@ impl Space {
     }
 
     /// Applies an arrival's steps while the slice lasts, and says whether none is left.
-    fn apply_arrival(&mut self, core: &mut Core, arrival: &mut Arrival, spent: &mut usize) -> Result<bool> {
+    fn apply_arrival(&mut self, core: &mut Core, arrival: &mut Arrival, slice: &mut Slice) -> Result<bool> {
         let Some(session) = &self.session else { return Ok(false) };
         let ty = match &arrival.message {
             ToDevice::Feed { ty, .. } => Some(ty),
@@ -63,7 +63,7 @@ impl Space {
             && let Some(steps) = self.take_answer(core, *request, answer)?
         {
             arrival.steps = steps;
-            *spent += SLICE;
+            slice.end();
         }
         let steps = match &mut arrival.steps {
             Steps::Ready(steps) => steps,
@@ -75,10 +75,10 @@ impl Space {
             Steps::Unread(..) | Steps::InJob(_) | Steps::Read { .. } => return Ok(false),
         };
         let live = matches!(arrival.message, ToDevice::Feed { .. });
-        while *spent < SLICE
+        while slice.lasts()
             && let Some(step) = steps.next()
         {
-            *spent += self.apply_step(core, &ty, step, live)?;
+            slice.spent += self.apply_step(core, &ty, step, live)?;
         }
         Ok(steps.len() == 0)
     }
@@ -87,7 +87,8 @@ impl Space {
     fn apply_step(&mut self, core: &mut Core, ty: &TypeName, step: Step, live: bool) -> Result<usize> {
         self.uncommitted.is_received = true;
         match step {
-            Step::Ready { tree, root, change, heads } => {
+            Step::Ready { tree, root, change, heads, foreseen } => {
+                foreseen.into_iter().for_each(|foreseen| core.store.prime(foreseen));
                 let cost = if change.is_some() { CHANGE_COST } else { 1 };
                 self.apply_item(core, ty, tree, (root.as_deref(), change.map(|change| *change), heads), live)?;
                 Ok(cost)
@@ -130,11 +131,11 @@ impl Space {
         (root, change, heads): (Option<&Root>, Option<Change>, Option<Heads>),
         live: bool,
     ) -> Result<()> {
-        let (mut stub, is_new) = match (self.look_up(core, ty, tree)?, root, &heads) {
+        let (mut stub, is_new) = match (self.look_up(core, ty, tree)?, tree, root, &heads) {
             (Some(stub), ..) => (stub, false),
             // A space has one membership tree, whose root is fixed.
-            (None, Some(root), Some(heads)) if !ty.is_members() || root.id() == self.members.tree() => {
-                let id = core.store.insert(root, heads.clone())?;
+            (None, TreeRef::Id(id), Some(root), Some(heads)) if !ty.is_members() || id == self.members.tree() => {
+                core.store.insert_hashed(id, root, heads.clone())?;
                 (Stub { id, known: heads.clone(), ..Stub::default() }, true)
             }
             _ => return Ok(()),

@@ -1,15 +1,12 @@
 //! Checking a type's digest against the node's, and comparing ranges while they differ.
 
 use bytes::Bytes;
-use instep_compare::{AskId, Comparison, Error as CompareError, Repairs, StoredType};
+use instep_compare::{AskId, Comparison, Error as CompareError, StoredType};
 use instep_model::TypeName;
-use instep_wire::{Fetch, RequestId, TreeRef, TypeState};
+use instep_wire::{Fetch, RequestId, TypeState};
 use rand::Rng;
 
-use super::{
-    Asked, Request,
-    inbox::{Step, Steps},
-};
+use super::{Asked, Request, inbox::Steps};
 use crate::{Result, core::Core, space::Space};
 
 /// The most asks in flight, over all types.
@@ -99,7 +96,7 @@ impl Space {
     }
 
     /// The steps that an answer calls for, or `None` if they have been given already.
-    pub(super) fn take_answer(&mut self, core: &Core, id: RequestId, answer: &Bytes) -> Result<Option<Steps>> {
+    pub(super) fn take_answer(&mut self, core: &mut Core, id: RequestId, answer: &Bytes) -> Result<Option<Steps>> {
         let Some(session) = &mut self.session else { return Ok(None) };
         let Some(Request { ty, asked: Asked::Compare(ask), .. }) = session.requests.get(&id) else {
             return Ok(Some(Steps::Bad("an answer of the wrong kind")));
@@ -108,21 +105,12 @@ impl Space {
         let is_new = comparing.applying.replace(id) != Some(id);
         let Some(comparison) = comparing.comparison.as_mut().filter(|_| is_new) else { return Ok(None) };
         let index = StoredType { store: &core.store, space: self.id, ty };
-        let Repairs { items, remove } = match comparison.answered(&index, *ask, answer) {
+        let repairs = match comparison.answered(&index, *ask, answer) {
             Ok(repairs) => repairs,
             Err(CompareError::Store(error)) => return Err(error.into()),
             Err(CompareError::Malformed(malformed)) => return Ok(Some(Steps::Bad(malformed.0))),
         };
-        let mut steps: Vec<_> = remove.into_iter().map(Step::Remove).collect();
-        steps.reserve(items.len());
-        for item in items {
-            let id = if let TreeRef::Id(id) = item.tree { Some(id) } else { None };
-            match Step::open(item, id) {
-                Ok(step) if step.change().is_none() => steps.push(step),
-                _ => return Ok(Some(Steps::Bad("a comparison carried a change"))),
-            }
-        }
-        Ok(Some(Steps::Ready(steps.into_iter())))
+        Ok(Some(Steps::repairing(core, self.id, ty, repairs)))
     }
 
     /// After an answer: the feed is at its end, so the last state still holds, and the digest says whether to go on.

@@ -1,17 +1,18 @@
 //! Frames that have arrived and wait their turn. Their batches are prepared a little ahead, while earlier ones are applied.
 //!
-//! Reading, hashing and checking signatures happen in jobs. Only finding the trees that changes name by prefix needs the
-//! store, so a batch with such changes takes two jobs, with the look-ups between them.
+//! Reading, hashing, checking signatures and fetching stubs from the disk happen in a job. A change that names a very new
+//! tree by prefix needs the store itself, so a batch with such changes takes two jobs, with the look-ups between them.
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use instep_compare::Repairs;
 use instep_disk::Ticket;
-use instep_model::{Change, Heads, Root, SpaceId, TreeId, TypeName, verify_changes};
-use instep_store::{Found, Store};
+use instep_model::{Change, Heads, Prefix, Root, SpaceId, TreeId, TypeName, verify_changes};
+use instep_store::{Foreseen, Found, LookAhead, Store};
 use instep_wire::{BatchReader, Item, Malformed, Now, ToDevice, TreeRef};
 
-use super::Session;
+use super::{Session, slice::Slice};
 use crate::{Result, core::Core, meta::undamaged};
 
 /// How many frames are prepared ahead.
@@ -19,6 +20,7 @@ const READ_AHEAD: usize = 4;
 /// A batch up to this size is read on the spot, and this many signatures are checked on the spot: a job would take longer.
 const SMALL_BATCH_BYTES: usize = 4 << 10;
 const FEW_SIGNATURES: usize = 4;
+const FEW_REPAIRS: usize = 64;
 /// In units of one stub applied.
 const LOOK_UP_COST: usize = 1;
 pub(super) const SIGNATURE_COST: usize = 10;
@@ -32,6 +34,7 @@ pub(super) enum Step {
         /// Its signature is checked before the step is applied.
         change: Option<Box<Change>>,
         heads: Option<Heads>,
+        foreseen: Option<Foreseen>,
     },
     /// A change that names its tree by a prefix which has not been found in the index yet.
     Unresolved(Box<Item>),
@@ -44,7 +47,24 @@ impl Step {
     pub fn open(mut item: Item, id: Option<TreeId>) -> Result<Self, Malformed> {
         let (tree, root) = (id.map_or(item.tree, TreeRef::Id), item.root.take().map(Box::new));
         let (change, heads) = item.open(id.unwrap_or_default())?;
-        Ok(Self::Ready { tree, root, change: change.map(Box::new), heads })
+        Ok(Self::Ready { tree, root, change: change.map(Box::new), heads, foreseen: None })
+    }
+
+    fn prefix(&self) -> Prefix {
+        match self {
+            Self::Ready { tree, .. } => tree.prefix(),
+            Self::Unresolved(item) => item.tree.prefix(),
+            Self::Remove(tree) => tree.prefix(),
+        }
+    }
+
+    /// Hashes a change that named its tree by prefix.
+    fn resolve(&mut self, id: TreeId) {
+        if let Self::Unresolved(item) = self
+            && let Ok(opened) = Self::open((**item).clone(), Some(id))
+        {
+            *self = opened;
+        }
     }
 
     pub fn change(&self) -> Option<&Change> {
@@ -112,22 +132,23 @@ impl Inbox {
         self.arrivals.push_front(arrival);
     }
 
-    /// Moves the next few batches on, for about `budget` units of work, and gives the units spent.
-    pub(super) fn prepare(&mut self, core: &mut Core, space: SpaceId, budget: usize) -> Result<usize> {
-        let mut spent = 0;
+    /// Moves the next few batches on while the slice lasts.
+    pub(super) fn prepare(&mut self, core: &mut Core, space: SpaceId, slice: &mut Slice) -> Result<()> {
         for Arrival { steps, .. } in self.arrivals.iter_mut().take(READ_AHEAD) {
             if let Steps::Unread(ty, batch) = steps {
                 let (ty, batch) = (ty.clone(), std::mem::take(batch));
                 *steps = match batch.len() <= SMALL_BATCH_BYTES {
                     true => Steps::read(space, ty, &batch),
-                    false => Steps::InJob(
-                        core.spawn("read a batch", move || Steps::read(space, ty, &batch).checked_if_whole()),
-                    ),
+                    false => {
+                        let index = core.store.look_ahead(space, &ty);
+                        let read = move || Steps::read(space, ty, &batch).foreseen(index).checked_if_whole();
+                        Steps::InJob(core.spawn("read a batch", read))
+                    }
                 };
             }
             let Steps::Read { ty, steps: read, next } = steps else { continue };
-            while spent < budget && *next < read.len() {
-                spent += resolve(&core.store, space, ty, &mut read[*next])?;
+            while slice.lasts() && *next < read.len() {
+                slice.spent += resolve(&core.store, space, ty, &mut read[*next])?;
                 *next += 1;
             }
             if *next < read.len() {
@@ -136,13 +157,13 @@ impl Inbox {
             let read = std::mem::take(read);
             *steps = match read.iter().filter_map(Step::change).count() {
                 few @ ..=FEW_SIGNATURES => {
-                    spent += few * SIGNATURE_COST;
+                    slice.spent += few * SIGNATURE_COST;
                     Steps::checked(read)
                 }
                 _ => Steps::InJob(core.spawn("check signatures", move || Steps::checked(read))),
             };
         }
-        Ok(spent)
+        Ok(())
     }
 }
 
@@ -160,6 +181,44 @@ impl Steps {
             Ok(steps) => Self::Read { ty, steps, next: 0 },
             Err(Malformed(why)) => Self::Bad(why),
         }
+    }
+
+    /// The steps for what a comparison has found.
+    pub fn repairing(core: &mut Core, space: SpaceId, ty: &TypeName, repairs: Repairs) -> Self {
+        let ty = ty.clone();
+        if repairs.items.len() <= FEW_REPAIRS {
+            return Self::of_repairs(ty, repairs).checked_if_whole();
+        }
+        let index = core.store.look_ahead(space, &ty);
+        Self::InJob(
+            core.spawn("read repairs", move || Self::of_repairs(ty, repairs).foreseen(index).checked_if_whole()),
+        )
+    }
+
+    fn of_repairs(ty: TypeName, Repairs { items, remove }: Repairs) -> Self {
+        let mut steps: Vec<_> = remove.into_iter().map(Step::Remove).collect();
+        steps.reserve_exact(items.len());
+        for item in items {
+            let id = if let TreeRef::Id(id) = item.tree { Some(id) } else { None };
+            match Step::open(item, id) {
+                Ok(step) if step.change().is_none() => steps.push(step),
+                _ => return Self::Bad("a comparison carried a change"),
+            }
+        }
+        Self::Read { ty, steps, next: 0 }
+    }
+
+    fn foreseen(mut self, index: Option<LookAhead>) -> Self {
+        if let (Self::Read { steps, .. }, Some(index)) = (&mut self, index) {
+            let found = index.find(steps.iter().map(Step::prefix));
+            for (step, found) in steps.iter_mut().zip(found) {
+                found.iter().filter_map(Foreseen::id).for_each(|id| step.resolve(id));
+                if let Step::Ready { foreseen, .. } = step {
+                    *foreseen = found;
+                }
+            }
+        }
+        self
     }
 
     fn checked_if_whole(self) -> Self {
@@ -182,10 +241,8 @@ impl Steps {
 /// Hashes a change that names its tree by prefix, if the index has that tree, and gives the cost.
 fn resolve(store: &Store, space: SpaceId, ty: &TypeName, step: &mut Step) -> Result<usize> {
     let Step::Unresolved(item) = step else { return Ok(0) };
-    if let Some(Found::One(stub)) = undamaged(store.find_prefix(space, ty, item.tree.prefix()))?
-        && let Ok(opened) = Step::open((**item).clone(), Some(stub.id))
-    {
-        *step = opened;
+    if let Some(Found::One(stub)) = undamaged(store.find_prefix(space, ty, item.tree.prefix()))? {
+        step.resolve(stub.id);
     }
     Ok(LOOK_UP_COST)
 }

@@ -7,6 +7,7 @@ mod apply;
 mod compare;
 mod fill;
 mod inbox;
+mod slice;
 mod stash;
 
 use std::{collections::BTreeMap, time::Duration};

@@ -27,6 +27,9 @@ const HASH_LOAD_BYTES: usize = 512;
 /// Commits that nobody asks to have synced are synced at this size, which frees their memory.
 const UNSYNCED_BYTES: u64 = 1 << 20;
 
+/// The label of the job that makes commits durable.
+pub const FSYNC_JOB: &str = "sync commits";
+
 /// A job that makes a log durable, while it is out.
 pub type SyncJob = Option<Ticket<io::Result<()>>>;
 
@@ -248,6 +251,7 @@ impl Index {
             new_runs.extend(jobs.merge_backoff.note(result, 4096, &mut jobs.error));
         }
         for (table, run) in new_runs {
+            self.era += 1;
             jobs.cleanup.push(Cleanup::Remains(self.tables[table as usize].install(run)));
         }
         if let Some(result) = finished(&mut jobs.syncing) {
@@ -267,7 +271,7 @@ impl Index {
 
     pub fn sync_job(&mut self) -> Option<Job> {
         self.collect();
-        sync_job("sync commits", &self.folder, &self.commits, &mut self.jobs.syncing)
+        sync_job(FSYNC_JOB, &self.folder, &self.commits, &mut self.jobs.syncing)
     }
 
     /// `mended` says whether the loss of every damaged block met so far has been counted.
@@ -309,7 +313,7 @@ impl Index {
             }));
         }
         let due = self.commits.end() - self.commits.synced() >= UNSYNCED_BYTES && jobs.flushing.is_none();
-        due.then(|| sync_job("sync commits", &self.folder, &self.commits, &mut jobs.syncing))?
+        due.then(|| sync_job(FSYNC_JOB, &self.folder, &self.commits, &mut jobs.syncing))?
     }
 
     fn merge_job(&mut self, mended: bool) -> Option<Job> {

@@ -6,6 +6,7 @@
 mod authors;
 mod catalog;
 mod jobs;
+mod look_ahead;
 mod open;
 mod operation;
 mod recent;
@@ -20,7 +21,8 @@ use catalog::{Catalog, moves_digest, rehash};
 pub use catalog::{Recount, Summary, Tally, TypeState};
 use instep_model::{Prefix, SetHash, SpaceId, TreeId, TypeName};
 use jobs::{Cleanup, Jobs};
-pub use jobs::{SyncJob, sync_job};
+pub use jobs::{FSYNC_JOB, SyncJob, sync_job};
+pub use look_ahead::{Foreseen, LookAhead};
 use operation::{Draft, Operation};
 use recent::Recent;
 pub use roots::SkipRecord;
@@ -114,6 +116,8 @@ pub struct Index {
     /// Raised when a damaged block or hash is first met.
     pub alarm: Arc<AtomicBool>,
     recent: Mutex<Recent>,
+    /// Grows whenever what was read from the runs, and is not in an overlay, may have stopped being true.
+    era: u64,
     authors: Mutex<authors::Cache>,
     scratch: Vec<u8>,
     /// Whether anything has been committed since opening.
@@ -142,6 +146,7 @@ impl Index {
     pub fn forget_recent(&mut self) {
         locked(&self.recent).clear();
         locked(&self.authors).clear();
+        self.era += 1;
     }
 
     /// The stub with this prefix, in a type that has no twins. One that does not decode is absent.

@@ -69,8 +69,9 @@ impl Index {
             Table::open(shape, generation)
         };
         let trees = PREFIX_KEY_BYTES;
-        // Roots are written once and seldom read, so merging them gains least.
-        let tables = [table("stubs", trees, 24)?, table("roots", trees, 64)?, table("meta", usize::MAX, 24)?];
+        // Roots are written once, so merging them gains least. But a device's are short, and every read checks one.
+        let root_runs = if folder.is_node() { 64 } else { 24 };
+        let tables = [table("stubs", trees, 24)?, table("roots", trees, root_runs)?, table("meta", usize::MAX, 24)?];
 
         let files = Segments::new(disk.clone(), format!("{dir}/commits"), COMMIT_SEGMENT_BYTES);
         files.drop_before(flushed)?;
@@ -85,7 +86,7 @@ impl Index {
         #[rustfmt::skip]
         let mut index = Self {
             folder, edition, tables, commits, catalog, draft, uncommitted, unsettled, unsettled_stubs: 0, jobs, alarm,
-            recent, authors, scratch, written: false,
+            recent, era: 0, authors, scratch, written: false,
         };
         let lost = index.replay(flushed, last_settled)?;
         if !index.folder.is_node() {

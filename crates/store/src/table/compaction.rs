@@ -24,14 +24,14 @@ pub type LiveTypes = Option<Arc<BTreeSet<u64>>>;
 /// What a new run has replaced.
 #[derive(Debug)]
 pub struct Remains {
-    _runs: Vec<Run>,
+    _runs: Vec<Arc<Run>>,
     _overlay: Option<Arc<Overlay>>,
 }
 
 /// The writing of one run, which any thread can do.
 #[derive(Debug, Clone)]
 pub struct Rewrite {
-    shape: Shape,
+    shape: Arc<Shape>,
     overlay: Option<Arc<Overlay>>,
     /// Newest first.
     runs: Vec<((u64, u64), Arc<RunFile>)>,
@@ -97,7 +97,7 @@ impl Table {
     pub fn freeze(&mut self, generation: u64, live: LiveTypes) -> Rewrite {
         self.frozen = Some(Arc::new(std::mem::take(&mut self.overlay)));
 
-        self.runs.iter_mut().for_each(Run::evict);
+        self.runs.iter_mut().filter_map(Arc::get_mut).for_each(Run::evict);
         let (shape, overlay) = (self.shape.clone(), self.frozen.clone());
         Rewrite { shape, overlay, runs: Vec::new(), generations: (generation, generation), live, known_holes: 0 }
     }
@@ -111,7 +111,7 @@ impl Table {
             self.shape.alarm.store(true, Ordering::Release);
         }
         let frozen = self.frozen.take_if(|_| replaced.is_empty());
-        self.runs.insert(self.runs.partition_point(|other| other.generations.0 > last), run);
+        self.runs.insert(self.runs.partition_point(|other| other.generations.0 > last), Arc::new(run));
         Remains { _runs: replaced, _overlay: frozen }
     }
 
@@ -132,7 +132,7 @@ impl Table {
         } else if self.runs.len() > self.shape.most_runs {
             // The newest runs, up to one that is much larger than they are.
             let mut bytes = 0;
-            let joins = |(index, run): &(usize, &Run)| {
+            let joins = |(index, run): &(usize, &Arc<Run>)| {
                 let joins = *index < FEWEST_MERGED || 2 * run.file.bytes <= bytes;
                 bytes += run.file.bytes;
                 joins

@@ -3,27 +3,29 @@
 const BITS_PER_KEY: usize = 10;
 const LINE_BYTES: usize = 32;
 
-/// One bit in each four bytes of the key's line.
+/// The key's line, of `lines`, and one bit in each of its four-byte words.
 #[inline]
-fn bits(hash: u64, filter_bytes: usize) -> impl Iterator<Item = (usize, u8)> {
-    let line = (((hash >> 32) * (filter_bytes / LINE_BYTES) as u64) >> 32) as usize * LINE_BYTES;
+fn bits(hash: u64, lines: usize) -> (usize, [u32; 8]) {
     let mixed = hash.wrapping_mul(0x9e37_79b9_7f4a_7c15);
-    (0..8).map(move |word| {
-        let bit = (mixed >> (24 + 5 * word) & 31) as usize;
-        (line + 4 * word + bit / 8, 1 << (bit % 8))
-    })
+    ((((hash >> 32) * lines as u64) >> 32) as usize, std::array::from_fn(|word| 1 << (mixed >> (24 + 5 * word) & 31)))
 }
 
 pub fn build(hashes: &[u64]) -> Vec<u8> {
-    let mut filter = vec![0; (hashes.len() * BITS_PER_KEY / 8).next_multiple_of(LINE_BYTES)];
+    let mut lines = vec![[0u32; 8]; (hashes.len() * BITS_PER_KEY / 8).div_ceil(LINE_BYTES)];
     for &hash in hashes {
-        bits(hash, filter.len()).for_each(|(byte, mask)| filter[byte] |= mask);
+        let (line, masks) = bits(hash, lines.len());
+        lines[line].iter_mut().zip(masks).for_each(|(word, mask)| *word |= mask);
     }
-    filter
+    lines.as_flattened().iter().flat_map(|word| word.to_le_bytes()).collect()
 }
 
-/// An empty filter rules out nothing.
+/// An empty filter rules out nothing. No branch depends on the line, so the loads of several probes can overlap.
 #[inline]
 pub fn may_have(filter: &[u8], hash: u64) -> bool {
-    filter.len() < LINE_BYTES || bits(hash, filter.len()).all(|(byte, mask)| filter[byte] & mask != 0)
+    let lines = filter.as_chunks::<LINE_BYTES>().0;
+    let (line, masks) = bits(hash, lines.len());
+    lines.get(line).is_none_or(|line| {
+        let words = line.as_chunks().0.iter().map(|word| u32::from_le_bytes(*word));
+        words.zip(masks).fold(0, |missing, (word, mask)| missing | mask & !word) == 0
+    })
 }

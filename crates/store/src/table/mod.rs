@@ -10,6 +10,7 @@ mod key;
 mod overlay;
 mod run;
 mod run_cursor;
+mod snapshot;
 mod writer;
 
 use std::{
@@ -26,6 +27,7 @@ pub use key::shared_len;
 use overlay::Overlay;
 pub use run::Run;
 use run::{Probe, RunFile};
+pub use snapshot::Snapshot;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Result;
@@ -62,12 +64,12 @@ impl Shape {
 
 #[derive(Debug)]
 pub struct Table {
-    shape: Shape,
+    shape: Arc<Shape>,
     overlay: Overlay,
     /// The previous overlay, while a job writes it out.
     frozen: Option<Arc<Overlay>>,
     /// Newest first.
-    runs: Vec<Run>,
+    runs: Vec<Arc<Run>>,
 }
 
 impl Table {
@@ -102,13 +104,13 @@ impl Table {
             if file.is_lost() {
                 file.note_hole(0);
             }
-            runs.push(Run::new(range, Arc::new(file)));
+            runs.push(Arc::new(Run::new(range, Arc::new(file))));
         }
         if !stale.is_empty() {
             disk.sync_dir(&shape.dir)?;
             stale.iter().try_for_each(|path| disk.remove(path))?;
         }
-        Ok(Self { shape, overlay: Overlay::default(), frozen: None, runs })
+        Ok(Self { shape: Arc::new(shape), overlay: Overlay::default(), frozen: None, runs })
     }
 
     /// The memory that the overlay takes, without one that is set aside.

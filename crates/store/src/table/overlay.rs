@@ -6,6 +6,9 @@
 use super::key::rank;
 
 const PAGE_SLOTS: usize = 48;
+/// An arena that outgrows the first size reserves the second at once, which takes no memory until it is written.
+/// Doubling would leave a trail of freed buffers, and glibc keeps those unless they are over 32 MiB.
+const ARENA_BYTES: [usize; 2] = [128 << 10, 33 << 20];
 const REMOVED: u32 = u32::MAX;
 
 /// An entry in the arena: two bytes of key length, the key, then the value unless it is a removal.
@@ -117,6 +120,10 @@ impl Overlay {
     pub fn put(&mut self, key: &[u8], value: Option<&[u8]>) {
         let (own, value_len) = (rank(key), value.map_or(REMOVED, |value| value.len() as u32));
         let slot = Slot { rank: [(own >> 64) as u64, own as u64], start: self.arena.len() as u32, value_len };
+        if self.arena.len() > ARENA_BYTES[0] && self.arena.capacity() < ARENA_BYTES[1] {
+            // Where address space is short, it goes on doubling.
+            self.arena.try_reserve_exact(ARENA_BYTES[1]).ok();
+        }
         self.arena.extend_from_slice(&(key.len() as u16).to_le_bytes());
         self.arena.extend_from_slice(key);
         self.arena.extend_from_slice(value.unwrap_or_default());

@@ -4,7 +4,7 @@
 use std::{
     collections::BTreeSet,
     io::{self, ErrorKind},
-    ops::Range,
+    ops::{DerefMut, Range},
     sync::{
         Arc, Mutex, OnceLock,
         atomic::{AtomicBool, Ordering},
@@ -97,7 +97,7 @@ impl RunFile {
 
     /// How many damaged blocks have been met.
     pub fn holes(&self) -> usize {
-        locked(&self.holes).len()
+        if self.is_holed() { locked(&self.holes).len() } else { 0 }
     }
 
     pub fn note_hole(&self, offset: u64) {
@@ -177,6 +177,9 @@ pub enum Probe<T> {
     Unsure,
 }
 
+/// The last block that a probe read, and its offset: probes in key order mostly want it again.
+pub type LastBlock = Option<(u64, Block)>;
+
 /// A run and what is cached of it.
 #[derive(Debug)]
 pub struct Run {
@@ -188,8 +191,7 @@ pub struct Run {
     /// The ranks of the groups' fences, then that of the last key.
     ranks: Vec<u128>,
     groups: Vec<CachedGroup>,
-    /// The last block that a probe read, and its offset: probes in key order mostly want it again.
-    recent: Mutex<Option<(u64, Block)>>,
+    recent: Mutex<LastBlock>,
 }
 
 impl Run {
@@ -216,7 +218,9 @@ impl Run {
             return Ok(None);
         }
         let cached = &self.groups[at];
-        cached.used.store(true, Ordering::Relaxed);
+        if !cached.used.load(Ordering::Relaxed) {
+            cached.used.store(true, Ordering::Relaxed);
+        }
         if cached.index.get().is_none()
             && let Some(index) = self.file.child(&self.file.top, at, Vec::new())?
         {
@@ -237,11 +241,46 @@ impl Run {
         }
     }
 
+    /// For each (start, filter hash), in ascending order: whether [`Run::probe`] could say anything but "absent".
+    pub fn sift<'a>(&self, sought: impl Iterator<Item = (&'a [u8; 16], u64)>, out: &mut Vec<bool>) -> io::Result<()> {
+        out.clear();
+        // The ranks that lie strictly inside the last group met, and its filter.
+        let (mut inside, mut bits) = (0..0, &[][..]);
+        for (start, hash) in sought {
+            let own = rank(start);
+            if !inside.contains(&own) {
+                let at = self.group_of(start);
+                let Some((at, group)) = at.zip(at.map_or(Ok(None), |at| self.group(at))?) else {
+                    out.push(at.is_some());
+                    continue;
+                };
+                (inside, bits) = (self.ranks[at].saturating_add(1)..self.ranks[at + 1], group.extra());
+            }
+            out.push(filter::may_have(bits, hash));
+        }
+        if self.file.is_holed() {
+            out.fill(true);
+        }
+        Ok(())
+    }
+
     /// Reads the first entry whose key starts with `start`, which has the filter hash `hash`. `read` gets the key in
-    /// two parts.
+    /// two parts, and must not use this run.
     #[inline]
     pub fn probe<T>(
         &self,
+        start: &[u8],
+        hash: u64,
+        read: impl FnOnce([&[u8]; 2], Option<&[u8]>) -> T,
+    ) -> io::Result<Probe<T>> {
+        self.probe_with(|| locked(&self.recent), start, hash, read)
+    }
+
+    /// [`Run::probe`], with the caller's own place for the last block.
+    #[inline]
+    pub fn probe_with<T, Last: DerefMut<Target = LastBlock>>(
+        &self,
+        last_block: impl FnOnce() -> Last,
         start: &[u8],
         hash: u64,
         read: impl FnOnce([&[u8]; 2], Option<&[u8]>) -> T,
@@ -255,7 +294,7 @@ impl Run {
             return Ok(Probe::Absent);
         }
         let in_group = group.seek(start, true).saturating_sub(1);
-        let (offset, mut recent) = (place(group, in_group).start, locked(&self.recent));
+        let (offset, mut recent) = (place(group, in_group).start, last_block());
         if recent.as_ref().is_none_or(|(held, _)| *held != offset) {
             let buffer = recent.take().map(|(_, block)| block.into_bytes()).unwrap_or_default();
             *recent = self.file.child(group, in_group, buffer)?.map(|block| (offset, block));

@@ -64,7 +64,7 @@ impl Output {
 
 pub struct RunWriter {
     out: Output,
-    shape: Shape,
+    shape: Arc<Shape>,
     block: BlockBuilder,
     group: BlockBuilder,
     top: BlockBuilder,
@@ -76,7 +76,7 @@ pub struct RunWriter {
 }
 
 impl RunWriter {
-    pub fn new(file: Arc<dyn File>, shape: Shape, filtered: bool) -> Self {
+    pub fn new(file: Arc<dyn File>, shape: Arc<Shape>, filtered: bool) -> Self {
         Self {
             out: Output { file, salt: shape.salt, buffer: Vec::new(), written: 0, synced: 0 },
             shape,

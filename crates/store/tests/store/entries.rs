@@ -182,3 +182,34 @@ fn authors_whose_keys_start_alike_keep_their_own_roots() {
     let store = device(&disk, 1 << 20);
     assert_eq!(roots.each_ref().map(|root| store.root(SPACE, &photo, root.id()).unwrap().unwrap()), roots);
 }
+
+#[test]
+fn looking_ahead_changes_no_answer_whatever_happens_before_it_is_used() {
+    let mut found = 0;
+    for seed in 0..12 {
+        let (mut store, mut model) =
+            (device(&SimDisk::new(seed), [1 << 10, 8 << 10][seed as usize % 2]), Model::default());
+        let (mut workload, mut foreseen) = (Workload::new(seed, 100), Vec::new());
+        for _ in 0..150 {
+            for (ty, _) in store.types(SPACE) {
+                let ids: Vec<_> = (0..100).map(|number| root(ty, number).id()).collect();
+                let ahead = store.look_ahead(SPACE, ty).unwrap().find(ids.iter().map(|id| id.prefix()));
+                foreseen.extend(ids.into_iter().zip(ahead).filter_map(|(id, ahead)| Some((ty.clone(), id, ahead?))));
+            }
+            workload.write(&mut store, &mut model).unwrap();
+            store.commit().unwrap();
+            if workload.random.random() {
+                store.run_jobs();
+            }
+            if workload.random.random_ratio(1, 3) {
+                for (ty, id, foreseen) in foreseen.drain(..) {
+                    found += u32::from(foreseen.id().is_some());
+                    let stub = store.stub(SPACE, &ty, id).unwrap();
+                    store.prime(foreseen);
+                    assert_eq!(store.stub(SPACE, &ty, id).unwrap(), stub, "seed {seed}");
+                }
+            }
+        }
+    }
+    assert!(found > 10_000, "{found}");
+}

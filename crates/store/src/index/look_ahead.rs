@@ -1,0 +1,77 @@
+//! Looking up stubs on another thread, ahead of the calls that will need them.
+
+use std::sync::atomic::Ordering;
+
+use instep_model::{Prefix, SpaceId, TreeId, TypeName};
+
+use super::TableId;
+use crate::{
+    Offset, Store, Stub, locked,
+    stub::{prefix_key, tree_of},
+    table::Snapshot,
+};
+
+/// The part of one type's index that is on the disk, as it was at [`Store::look_ahead`].
+#[derive(Debug)]
+pub struct LookAhead {
+    runs: Snapshot,
+    era: u64,
+    number: u64,
+    content_start: Offset,
+}
+
+/// What a [`LookAhead`] found for one prefix. It may be out of date, which [`Store::prime`] can tell.
+#[derive(Debug)]
+pub struct Foreseen {
+    era: u64,
+    number: u64,
+    prefix: Prefix,
+    stub: Option<Stub>,
+}
+
+impl Foreseen {
+    /// The tree that had the prefix.
+    pub fn id(&self) -> Option<TreeId> {
+        self.stub.as_ref().map(|stub| stub.id)
+    }
+}
+
+impl LookAhead {
+    /// Reads the disk for each of `prefixes`. `None` leaves a prefix, and any failure, to the store's own lookup.
+    pub fn find(&self, prefixes: impl Iterator<Item = Prefix>) -> Vec<Option<Foreseen>> {
+        let Self { era, number, content_start, .. } = *self;
+        let mut sorted: Vec<_> = prefixes.zip(0..).collect();
+        sorted.sort_unstable();
+        let starts: Vec<_> = sorted.iter().map(|(prefix, _)| prefix_key(number, *prefix)).collect();
+        let mut found: Vec<_> = sorted.iter().map(|_| None).collect();
+        let read = self.runs.sole_each(&starts, |at, entry| {
+            let (prefix, place): (_, usize) = sorted[at];
+            let stub = entry.map(|(key, bytes)| Stub::decode(tree_of(key), bytes, content_start)).transpose();
+            found[place] = stub.ok().map(|stub| Foreseen { era, number, prefix, stub });
+        });
+        if let Err(error) = read {
+            tracing::debug!(%error, "cannot look ahead in the index");
+        }
+        found
+    }
+}
+
+impl Store {
+    /// A way to do the slow part of many lookups in a type on another thread, unless that would gain nothing.
+    pub fn look_ahead(&self, space: SpaceId, ty: &TypeName) -> Option<LookAhead> {
+        let (number, state) = self.index.catalog.find(space, ty).filter(|(_, state)| !state.has_twins)?;
+        let runs = self.index.table(TableId::Stubs).snapshot();
+        Some(LookAhead { runs, era: self.index.era, number, content_start: state.content.start })
+    }
+
+    /// Makes the next lookup of a prefix cheap, if what was foreseen still holds. It changes no answer.
+    pub fn prime(&self, foreseen: Foreseen) {
+        let (index, Foreseen { era, number, prefix, stub }) = (&self.index, foreseen);
+        if era == index.era
+            && !index.alarm.load(Ordering::Acquire)
+            && !index.table(TableId::Stubs).overlays_have(&prefix_key(number, prefix))
+        {
+            locked(&index.recent).set(number, prefix, stub);
+        }
+    }
+}

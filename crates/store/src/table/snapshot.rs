@@ -1,0 +1,65 @@
+//! A table's runs as they were at one moment, in which any thread can look up many keys at once.
+//!
+//! One lookup probes a filter in each run, and waits for memory every time. Taking all keys through one run before the
+//! next lets those waits overlap.
+
+use std::{io, sync::Arc};
+
+use super::{
+    Shape, Table,
+    key::Key,
+    run::{Probe, Run},
+};
+
+#[derive(Debug)]
+pub struct Snapshot {
+    shape: Arc<Shape>,
+    /// Newest first.
+    runs: Vec<Arc<Run>>,
+}
+
+impl Table {
+    pub fn snapshot(&self) -> Snapshot {
+        Snapshot { shape: self.shape.clone(), runs: self.runs.clone() }
+    }
+
+    /// Whether some key with this start has been written or removed since the runs were made.
+    pub fn overlays_have(&self, start: &[u8]) -> bool {
+        self.overlays().any(|overlay| overlay.first(start).is_some())
+    }
+}
+
+impl Snapshot {
+    /// [`Table::sole`] for each of `starts`, fastest if they ascend. `answer` gets its place, and the key and value if
+    /// there is an entry. It is not called where damage or a removal leaves the answer to a cursor.
+    pub fn sole_each(
+        &self,
+        starts: &[[u8; 16]],
+        mut answer: impl FnMut(usize, Option<(&[u8], &[u8])>),
+    ) -> io::Result<()> {
+        let mut open: Vec<_> = starts.iter().map(|start| (start, self.shape.hash(start))).enumerate().collect();
+        let (mut suspects, mut block) = (Vec::new(), None);
+        for run in &self.runs {
+            run.sift(open.iter().map(|(_, sought)| *sought), &mut suspects)?;
+            let mut failure = Ok(());
+            let mut suspects = suspects.iter();
+            open.retain(|&(place, (start, hash))| {
+                if suspects.next() != Some(&true) {
+                    return true;
+                }
+                let found = |[shared, rest]: [&[u8]; 2], value: Option<&[u8]>| {
+                    let mut key = Key::from_slice(shared);
+                    key.extend_from_slice(rest);
+                    value.into_iter().for_each(|value| answer(place, Some((&key, value))));
+                };
+                let probe = run.probe_with(|| &mut block, start, hash, found);
+                matches!(probe.map_err(|error| failure = Err(error)), Ok(Probe::Absent))
+            });
+            failure?;
+            // Its offset means nothing in the next run.
+            block = None;
+        }
+        open.into_iter().for_each(|(place, _)| answer(place, None));
+        Ok(())
+    }
+}
