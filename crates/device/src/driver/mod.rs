@@ -26,7 +26,7 @@ use std::{
 use instep_disk::Job;
 use instep_net::Endpoint;
 use instep_replica::{Commit, Now, Replica, Stager};
-use parking_lot::{Mutex, MutexGuard, RwLock};
+use parking_lot::{Mutex, MutexGuard, RwLock, RwLockReadGuard};
 use tokio::{
     runtime::{Builder, Runtime},
     sync::Notify,
@@ -183,12 +183,7 @@ impl Driver {
         let (value, fsync) = made.inspect_err(|_| shared.signal.work.notify_one())?;
         // This thread would only sleep meanwhile, and waking others takes about as long as the fsync.
         if let Some((job, running)) = fsync {
-            shared.signal.guard(|| job.run());
-            drop(running);
-            let _ = shared.update(|core, _| {
-                core.replica.collect_fsync();
-                Ok(())
-            });
+            shared.fsync(job, running);
         }
         shared.signal.work.notify_one();
         told.recv().unwrap_or(Err(Error::Closed))?;
@@ -251,6 +246,19 @@ impl Shared {
         // Hands the lock to whoever waits, or a busy device would take it back before a reader had woken.
         MutexGuard::unlock_fair(locked);
         result
+    }
+
+    /// Does an fsync on an app's thread, and tells those who wait for it. A panic has stopped the device, which ends
+    /// their waits with an error.
+    fn fsync(&self, job: Job, running: RwLockReadGuard<'_, ()>) {
+        let _ = panic::catch_unwind(AssertUnwindSafe(|| {
+            self.signal.guard(|| job.run());
+            drop(running);
+            self.update(|core, _| {
+                core.replica.collect_fsync();
+                Ok(())
+            })
+        }));
     }
 
     /// The driver's thread.

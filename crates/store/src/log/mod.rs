@@ -11,7 +11,7 @@ use std::{
     io,
     sync::{
         Arc, Mutex,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
 };
 
@@ -25,22 +25,30 @@ struct Shared {
     segments: Arc<Segments>,
     synced: AtomicU64,
     /// Held from a write to the end of its fsync, because the system reports a lost write to one fsync only.
-    /// True once the disk has failed. From then on what was written ahead is not trusted, and is written again.
-    has_failed: Mutex<bool>,
+    writing: Mutex<()>,
+    /// Set, under `writing`, once the disk has failed. From then on what was written ahead is written again.
+    has_failed: AtomicBool,
 }
 
 impl Shared {
-    /// Makes `bytes`, which lie at `start` and have been written up to `written`, durable.
-    fn save(&self, start: Offset, bytes: &[u8], written: Offset) -> io::Result<()> {
-        let mut has_failed = locked(&self.has_failed);
+    /// Makes the log durable up to the end of `bytes`, which lie at `start`. What is before them has been written.
+    fn save(&self, start: Offset, bytes: &[u8]) -> io::Result<()> {
+        let _writing = locked(&self.writing);
         let (synced, end) = (self.synced.load(Ordering::Acquire), start + bytes.len() as u64);
         if synced < end {
-            let from = if *has_failed { synced } else { synced.max(written) };
+            if synced < start && self.has_failed.load(Ordering::Acquire) {
+                return Err(io::Error::other("the fsync before this one failed"));
+            }
+            let from = synced.max(start);
             let written = self.segments.write(from, &bytes[(from - start) as usize..]);
-            written.and_then(|()| self.segments.sync(synced..end)).inspect_err(|_| *has_failed = true)?;
+            self.note(written.and_then(|()| self.segments.sync(synced..end)))?;
             self.synced.store(end, Ordering::Release);
         }
         Ok(())
+    }
+
+    fn note(&self, outcome: io::Result<()>) -> io::Result<()> {
+        outcome.inspect_err(|_| self.has_failed.store(true, Ordering::Release))
     }
 }
 
@@ -89,7 +97,8 @@ impl Log {
         // What follows `synced` may be in the system's cache alone, so it counts as not yet written.
         let mut tail = vec![0; (end - synced) as usize];
         segments.read(synced, &mut tail)?;
-        let shared = Arc::new(Shared { segments, synced: synced.into(), has_failed: Mutex::default() });
+        let (writing, has_failed) = Default::default();
+        let shared = Arc::new(Shared { segments, synced: synced.into(), writing, has_failed });
         let mut log = Self { shared, salt, tail, tail_start: synced, written: synced, keep_bytes };
         if let Err(error) = log.sync() {
             tracing::warn!(%error, "the end of a log is readable but not yet durable");
@@ -125,10 +134,9 @@ impl Log {
         self.tail.truncate((end - self.tail_start) as usize);
         self.written = self.written.min(end);
         // If this fails too, a restart may find the record. That is allowed: its commit was never confirmed.
-        let mut has_failed = locked(&self.shared.has_failed);
-        *has_failed = true;
+        let _writing = locked(&self.shared.writing);
         if self.shared.segments.stored_end().is_ok_and(|stored| stored > end) {
-            self.shared.segments.truncate(end).ok();
+            self.shared.note(self.shared.segments.truncate(end)).ok();
         }
     }
 
@@ -151,16 +159,24 @@ impl Log {
         Ok(())
     }
 
+    /// The bytes that have to be written before the next fsync, and where they start.
+    fn unwritten(&self) -> (Offset, &[u8]) {
+        let trusted = if self.shared.has_failed.load(Ordering::Acquire) { 0 } else { self.written };
+        let start = trusted.max(self.synced());
+        (start, &self.tail[(start - self.tail_start) as usize..])
+    }
+
     /// Makes all of the log durable.
     pub fn sync(&mut self) -> io::Result<()> {
-        self.shared.save(self.tail_start, &self.tail, self.written)?;
+        let (start, bytes) = self.unwritten();
+        self.shared.save(start, bytes)?;
         self.trim();
         Ok(())
     }
 
     /// Writes, without syncing, what is not yet durable, if that needs no further file to be opened.
     pub fn write_last(&self) -> io::Result<()> {
-        let _writing = locked(&self.shared.has_failed);
+        let _writing = locked(&self.shared.writing);
         let (segments, synced) = (self.segments(), self.synced());
         let bytes = &self.tail[(synced - self.tail_start) as usize..];
         if segments.is_open(synced, bytes.len()) { segments.write(synced, bytes) } else { Ok(()) }
@@ -173,8 +189,8 @@ impl Log {
 
     /// [`Log::sync`] for another thread.
     pub fn saver(&self) -> impl FnOnce() -> io::Result<()> + Send + use<> {
-        let (shared, start, written) = (self.shared.clone(), self.synced(), self.written);
-        let bytes = self.tail[(start - self.tail_start) as usize..].to_vec();
-        move || shared.save(start, &bytes, written)
+        let (start, bytes) = self.unwritten();
+        let (shared, bytes) = (self.shared.clone(), bytes.to_vec());
+        move || shared.save(start, &bytes)
     }
 }
