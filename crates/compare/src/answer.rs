@@ -8,7 +8,7 @@ use instep_store::Result;
 use instep_wire::{BatchWriter, TreeRef};
 
 use crate::{
-    Error, Index,
+    Error, Rooted,
     ask::{Ask, Buckets},
     fan_out::SLICE_ENTRIES,
     ranges::{Hashing, Span, bucket_of, scan_spans},
@@ -22,7 +22,7 @@ const MOST_CANDIDATES: usize = 16 << 10;
 const BATCH_BYTES: usize = 128 << 10;
 
 /// Answers one ask of a [`crate::Comparison`].
-pub fn answer(index: &impl Index, ask: &[u8]) -> Result<Bytes, Error> {
+pub fn answer(index: &impl Rooted, ask: &[u8]) -> Result<Bytes, Error> {
     let mut out = Vec::new();
     match Ask::decode(ask)? {
         Ask::Sums { hashing, buckets, split } => sums(index, hashing, &buckets, split, &mut out)?,
@@ -32,7 +32,7 @@ pub fn answer(index: &impl Index, ask: &[u8]) -> Result<Bytes, Error> {
     Ok(out.into())
 }
 
-fn sums(index: &impl Index, hashing: Hashing, buckets: &Buckets, split: u32, out: &mut Vec<u8>) -> Result<()> {
+fn sums(index: &impl Rooted, hashing: Hashing, buckets: &Buckets, split: u32, out: &mut Vec<u8>) -> Result<()> {
     let mut sums = vec![0u64; buckets.numbers.len() << split];
     let (mut done, mut scanned) = (buckets.numbers.len(), 0);
     scan_spans(index, &buckets.spans(), |at, tree, heads| {
@@ -56,7 +56,7 @@ pub(crate) fn child(at: usize, tree: &TreeId, depth: u32, split: u32) -> usize {
 }
 
 fn missing(
-    index: &impl Index,
+    index: &impl Rooted,
     hashing: Hashing,
     buckets: &Buckets,
     hashes: &[Vec<u64>],
@@ -97,7 +97,7 @@ fn missing(
     Ok(())
 }
 
-fn list(index: &impl Index, spans: &[Span], out: &mut Vec<u8>) -> Result<()> {
+fn list(index: &impl Rooted, spans: &[Span], out: &mut Vec<u8>) -> Result<()> {
     let mut batch = BatchWriter::default();
     let (mut done, mut resume) = (0, 0);
     while let Some(span) = spans.get(done).filter(|_| resume == 0 && batch.len() < BATCH_BYTES) {

@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use instep_model::{TreeId, codec::Reader};
+use instep_model::{Prefix, TreeId, codec::Reader};
 use instep_wire::{BatchReader, Item, Malformed, TreeRef};
 
 use crate::{
@@ -102,6 +102,15 @@ impl Comparison {
         if let Some(ask) = self.in_flight.remove(&id) {
             self.queued.push_front(ask);
         }
+    }
+
+    /// The first and last prefix that [`Comparison::answered`] looks at for this ask, if it is in flight.
+    pub fn range(&self, id: AskId) -> Option<(Prefix, Prefix)> {
+        let spans = match self.in_flight.get(&id)? {
+            Ask::Sums { buckets, .. } | Ask::Missing { buckets, .. } => &buckets.spans(),
+            Ask::List(spans) => spans,
+        };
+        Some((Prefix(spans.first()?.first), Prefix(spans.last()?.last)))
     }
 
     /// Takes in an answer. `index` must hold all that came before it in the stream.

@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 
 use instep_model::{Heads, Prefix, Root, SpaceId, TreeId, TypeName};
-use instep_store::{Result, Store};
+use instep_store::{Result, Store, StubRange};
 
 /// The entries of one type, in order of id.
 pub trait Index {
@@ -15,6 +15,10 @@ pub trait Index {
     fn trees(&self) -> u64;
     /// Visits the known heads of each tree from the prefix `from` on.
     fn scan(&self, from: Prefix, visit: impl FnMut(&TreeId, &Heads) -> ControlFlow<()>) -> Result<()>;
+}
+
+/// An index with its roots, which answering needs.
+pub trait Rooted: Index {
     /// [`Index::scan`], with roots.
     fn scan_with_roots(&self, from: Prefix, visit: impl FnMut(&TreeId, &Heads, &Root) -> ControlFlow<()>)
     -> Result<()>;
@@ -49,7 +53,9 @@ impl Index for StoredType<'_> {
     fn scan(&self, from: Prefix, mut visit: impl FnMut(&TreeId, &Heads) -> ControlFlow<()>) -> Result<()> {
         until_break(self.store.scan(self.space, self.ty, from), |stub| visit(&stub.id, &stub.known))
     }
+}
 
+impl Rooted for StoredType<'_> {
     fn scan_with_roots(
         &self,
         from: Prefix,
@@ -62,6 +68,41 @@ impl Index for StoredType<'_> {
 
     fn root(&self, tree: TreeId) -> Result<Option<Root>> {
         self.store.root(self.space, self.ty, tree)
+    }
+}
+
+/// One range of one type of a store, as it was at one moment. Any thread can read it.
+#[derive(Debug)]
+pub struct StoredRange {
+    space: SpaceId,
+    ty: TypeName,
+    trees: u64,
+    stubs: StubRange,
+}
+
+impl StoredType<'_> {
+    /// The trees with prefixes in `range`, both ends included.
+    pub fn range(&self, range: (Prefix, Prefix)) -> StoredRange {
+        let stubs = self.store.stub_range(self.space, self.ty, range);
+        StoredRange { space: self.space, ty: self.ty.clone(), trees: self.trees(), stubs }
+    }
+}
+
+impl Index for StoredRange {
+    fn space(&self) -> SpaceId {
+        self.space
+    }
+
+    fn ty(&self) -> &TypeName {
+        &self.ty
+    }
+
+    fn trees(&self) -> u64 {
+        self.trees
+    }
+
+    fn scan(&self, from: Prefix, mut visit: impl FnMut(&TreeId, &Heads) -> ControlFlow<()>) -> Result<()> {
+        until_break(self.stubs.scan(from), |stub| visit(&stub.id, &stub.known))
     }
 }
 

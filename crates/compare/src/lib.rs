@@ -15,7 +15,7 @@ mod ranges;
 
 pub use answer::answer;
 pub use comparison::{AskId, Comparison, Repairs};
-pub use index::{Index, StoredType};
+pub use index::{Index, Rooted, StoredRange, StoredType};
 
 /// Why a step of a comparison failed.
 #[derive(Debug, thiserror::Error)]

@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use instep_compare::{Comparison, Index, Repairs, answer};
+use instep_compare::{Comparison, Index, Repairs, Rooted, answer};
 use instep_model::{ChangeId, DeviceId, Heads, Nonce, Prefix, Root, SpaceId, TreeId, TypeName};
 use instep_store::Result;
 use instep_wire::TreeRef;
@@ -83,7 +83,9 @@ impl Index for Memory {
         let _ = self.from(from).try_for_each(|(tree, entry)| visit(tree, &entry.2));
         Ok(())
     }
+}
 
+impl Rooted for Memory {
     fn scan_with_roots(
         &self,
         from: Prefix,

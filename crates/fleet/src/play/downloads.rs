@@ -229,18 +229,6 @@ impl Index for Nothing {
     fn scan(&self, _: Prefix, _: impl FnMut(&TreeId, &Heads) -> ControlFlow<()>) -> instep_store::Result<()> {
         Ok(())
     }
-
-    fn scan_with_roots(
-        &self,
-        _: Prefix,
-        _: impl FnMut(&TreeId, &Heads, &Root) -> ControlFlow<()>,
-    ) -> instep_store::Result<()> {
-        Ok(())
-    }
-
-    fn root(&self, _: TreeId) -> instep_store::Result<Option<Root>> {
-        Ok(None)
-    }
 }
 
 /// The name of an item's payload, if it is large.

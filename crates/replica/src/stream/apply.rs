@@ -37,6 +37,10 @@ impl Space {
             let Some(mut arrival) = session.inbox.pop() else { break };
             if self.apply_arrival(core, &mut arrival, &mut slice)? {
                 slice.spent += MESSAGE_COST;
+                if matches!(arrival.message, ToDevice::Compared { .. }) {
+                    // The asks that follow from it go out before the next answer takes the comparison to a job.
+                    slice.end();
+                }
                 core.clock.again();
                 self.finish(core, arrival)?;
             } else if let Some(session) = &mut self.session {
@@ -59,11 +63,8 @@ impl Space {
         let Some(ty) = ty.cloned() else { return Ok(true) };
         if !session.started {
             arrival.steps = Steps::Bad("a frame came before the stream began");
-        } else if let ToDevice::Compared { request, answer } = &arrival.message
-            && let Some(steps) = self.take_answer(core, *request, answer)?
-        {
-            arrival.steps = steps;
-            slice.end();
+        } else if let ToDevice::Compared { request, answer } = &arrival.message {
+            self.take_answer(core, *request, answer, &mut arrival.steps)?;
         }
         let steps = match &mut arrival.steps {
             Steps::Ready(steps) => steps,
@@ -72,7 +73,7 @@ impl Space {
                 self.fail_session(core, why);
                 return Ok(false);
             }
-            Steps::Unread(..) | Steps::InJob(_) | Steps::Read { .. } => return Ok(false),
+            Steps::Unread(..) | Steps::InJob(_) | Steps::Read { .. } | Steps::Compared(_) => return Ok(false),
         };
         let live = matches!(arrival.message, ToDevice::Feed { .. });
         while slice.lasts()

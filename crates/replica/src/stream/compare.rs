@@ -23,6 +23,8 @@ pub(super) struct Comparing {
     settled: bool,
     /// The request whose answer is being applied.
     applying: Option<RequestId>,
+    /// Whether a job has the comparison.
+    is_in_job: bool,
 }
 
 impl Comparing {
@@ -76,7 +78,7 @@ impl Space {
         let mut asks = session.requests.values().filter(|request| matches!(request.asked, Asked::Compare(_))).count();
         for ty in types {
             while asks < ASKS
-                && let Some(followed) = session.types.get_mut(&ty)
+                && let Some(followed) = session.types.get_mut(&ty).filter(|followed| !followed.comparing.is_in_job)
             {
                 let (trees, comparing) = (followed.state.map_or(0, |state| state.trees), &mut followed.comparing);
                 let comparison = (comparing.comparison)
@@ -95,22 +97,45 @@ impl Space {
         Ok(())
     }
 
-    /// The steps that an answer calls for, or `None` if they have been given already.
-    pub(super) fn take_answer(&mut self, core: &mut Core, id: RequestId, answer: &Bytes) -> Result<Option<Steps>> {
-        let Some(session) = &mut self.session else { return Ok(None) };
-        let Some(Request { ty, asked: Asked::Compare(ask), .. }) = session.requests.get(&id) else {
-            return Ok(Some(Steps::Bad("an answer of the wrong kind")));
+    /// Turns an answer into the `steps` that it calls for. That scans a range of the index, so it takes a job, which has
+    /// the comparison meanwhile. Nothing later in the stream is applied until then.
+    pub(super) fn take_answer(
+        &mut self,
+        core: &mut Core,
+        id: RequestId,
+        answer: &Bytes,
+        steps: &mut Steps,
+    ) -> Result<()> {
+        let Some(session) = &mut self.session else { return Ok(()) };
+        let Some(&Request { ref ty, asked: Asked::Compare(ask), .. }) = session.requests.get(&id) else {
+            *steps = Steps::Bad("an answer of the wrong kind");
+            return Ok(());
         };
         let comparing = &mut session.types.entry(ty.clone()).or_default().comparing;
-        let is_new = comparing.applying.replace(id) != Some(id);
-        let Some(comparison) = comparing.comparison.as_mut().filter(|_| is_new) else { return Ok(None) };
-        let index = StoredType { store: &core.store, space: self.id, ty };
-        let repairs = match comparison.answered(&index, *ask, answer) {
-            Ok(repairs) => repairs,
-            Err(CompareError::Store(error)) => return Err(error.into()),
-            Err(CompareError::Malformed(malformed)) => return Ok(Some(Steps::Bad(malformed.0))),
-        };
-        Ok(Some(Steps::repairing(core, self.id, ty, repairs)))
+        if comparing.applying.replace(id) == Some(id) {
+            match std::mem::replace(steps, Steps::Bad("")) {
+                Steps::Compared(outcome) => {
+                    (comparing.comparison, comparing.is_in_job) = (Some(outcome.0), false);
+                    *steps = outcome.1?;
+                }
+                other => *steps = other,
+            }
+            return Ok(());
+        }
+        let Some(mut comparison) = comparing.comparison.take() else { return Ok(()) };
+        comparing.is_in_job = true;
+        let range = comparison.range(ask).unwrap_or_default();
+        let index = StoredType { store: &core.store, space: self.id, ty }.range(range);
+        let (ahead, ty, answer) = (core.store.look_ahead(self.id, ty), ty.clone(), answer.clone());
+        *steps = Steps::InJob(core.spawn("take in an answer", move || {
+            let steps = match comparison.answered(&index, ask, &answer) {
+                Ok(repairs) => Ok(Steps::repairing(ty, repairs, ahead)),
+                Err(CompareError::Malformed(malformed)) => Ok(Steps::Bad(malformed.0)),
+                Err(CompareError::Store(error)) => Err(error),
+            };
+            Steps::Compared(Box::new((comparison, steps)))
+        }));
+        Ok(())
     }
 
     /// After an answer: the feed is at its end, so the last state still holds, and the digest says whether to go on.

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use instep_compare::Repairs;
+use instep_compare::{Comparison, Repairs};
 use instep_disk::Ticket;
 use instep_model::{Change, Heads, Prefix, Root, SpaceId, TreeId, TypeName, verify_changes};
 use instep_store::{Foreseen, Found, LookAhead, Store};
@@ -20,7 +20,6 @@ const READ_AHEAD: usize = 4;
 /// A batch up to this size is read on the spot, and this many signatures are checked on the spot: a job would take longer.
 const SMALL_BATCH_BYTES: usize = 4 << 10;
 const FEW_SIGNATURES: usize = 4;
-const FEW_REPAIRS: usize = 64;
 /// In units of one stub applied.
 const LOOK_UP_COST: usize = 1;
 pub(super) const SIGNATURE_COST: usize = 10;
@@ -82,6 +81,8 @@ pub(super) enum Steps {
         steps: Vec<Step>,
         next: usize,
     },
+    /// A comparison has taken in an answer, and has to be put back before the steps are applied.
+    Compared(Box<(Comparison, Result<Steps, instep_store::Error>)>),
     Ready(std::vec::IntoIter<Step>),
     /// The node sent what no honest node would.
     Bad(&'static str),
@@ -117,7 +118,7 @@ impl Inbox {
             has_work |= match arrival.steps {
                 Steps::InJob(_) => false,
                 Steps::Unread(..) | Steps::Read { .. } => true,
-                Steps::Ready(_) | Steps::Bad(_) => place == 0,
+                Steps::Compared(_) | Steps::Ready(_) | Steps::Bad(_) => place == 0,
             };
         }
         has_work
@@ -184,15 +185,8 @@ impl Steps {
     }
 
     /// The steps for what a comparison has found.
-    pub fn repairing(core: &mut Core, space: SpaceId, ty: &TypeName, repairs: Repairs) -> Self {
-        let ty = ty.clone();
-        if repairs.items.len() <= FEW_REPAIRS {
-            return Self::of_repairs(ty, repairs).checked_if_whole();
-        }
-        let index = core.store.look_ahead(space, &ty);
-        Self::InJob(
-            core.spawn("read repairs", move || Self::of_repairs(ty, repairs).foreseen(index).checked_if_whole()),
-        )
+    pub fn repairing(ty: TypeName, repairs: Repairs, index: Option<LookAhead>) -> Self {
+        Self::of_repairs(ty, repairs).foreseen(index).checked_if_whole()
     }
 
     fn of_repairs(ty: TypeName, Repairs { items, remove }: Repairs) -> Self {

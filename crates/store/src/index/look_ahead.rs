@@ -1,4 +1,4 @@
-//! Looking up stubs on another thread, ahead of the calls that will need them.
+//! Reading stubs on another thread: lookups ahead of the calls that will need them, and scans of one range.
 
 use std::sync::atomic::Ordering;
 
@@ -6,9 +6,9 @@ use instep_model::{Prefix, SpaceId, TreeId, TypeName};
 
 use super::TableId;
 use crate::{
-    Offset, Store, Stub, locked,
+    Offset, Result, Store, Stub, locked,
     stub::{prefix_key, tree_of},
-    table::Snapshot,
+    table::{Excerpt, Snapshot},
 };
 
 /// The part of one type's index that is on the disk, as it was at [`Store::look_ahead`].
@@ -56,7 +56,37 @@ impl LookAhead {
     }
 }
 
+/// One type's stubs in a range of prefixes, as they were at [`Store::stub_range`].
+#[derive(Debug)]
+pub struct StubRange {
+    /// `None` for an unknown type.
+    entries: Option<(Excerpt, u64, Offset)>,
+    last: Prefix,
+}
+
+impl StubRange {
+    /// [`Store::scan`], from a prefix in the range to its end.
+    pub fn scan(&self, from: Prefix) -> impl Iterator<Item = Result<Stub>> {
+        let stubs = self.entries.as_ref().map(|(excerpt, number, content_start)| {
+            excerpt.scan(&number.to_be_bytes(), &prefix_key(*number, from)).map(|key, value| {
+                Stub::decode(tree_of(key), value, *content_start).inspect_err(|_| excerpt.raise_alarm()).ok()
+            })
+        });
+        stubs.into_iter().flatten().take_while(|stub| !stub.as_ref().is_ok_and(|stub| stub.id.prefix() > self.last))
+    }
+}
+
 impl Store {
+    /// A type's stubs with prefixes from `first` to `last`, to be scanned on any thread. Reads nothing from the disk.
+    pub fn stub_range(&self, space: SpaceId, ty: &TypeName, (first, last): (Prefix, Prefix)) -> StubRange {
+        let entries = self.index.catalog.find(space, ty).map(|(number, state)| {
+            let excerpt =
+                self.index.table(TableId::Stubs).excerpt(&prefix_key(number, first), &prefix_key(number, last));
+            (excerpt, number, state.content.start)
+        });
+        StubRange { entries, last }
+    }
+
     /// A way to do the slow part of many lookups in a type on another thread, unless that would gain nothing.
     pub fn look_ahead(&self, space: SpaceId, ty: &TypeName) -> Option<LookAhead> {
         let (number, state) = self.index.catalog.find(space, ty).filter(|(_, state)| !state.has_twins)?;

@@ -22,7 +22,7 @@ pub use catalog::{Recount, Summary, Tally, TypeState};
 use instep_model::{Prefix, SetHash, SpaceId, TreeId, TypeName};
 use jobs::{Cleanup, Jobs};
 pub use jobs::{FSYNC_JOB, SyncJob, sync_job};
-pub use look_ahead::{Foreseen, LookAhead};
+pub use look_ahead::{Foreseen, LookAhead, StubRange};
 use operation::{Draft, Operation};
 use recent::Recent;
 pub use roots::SkipRecord;

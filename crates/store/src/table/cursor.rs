@@ -1,6 +1,6 @@
 //! One ordered view of overlays and runs, in which the newest entry for a key wins.
 
-use std::io;
+use std::{io, sync::Arc};
 
 use super::{
     key::{Key, rank},
@@ -45,6 +45,20 @@ impl<'a> Cursor<'a> {
         let span = u128::MAX.checked_shr(8 * within.len() as u32).unwrap_or(0);
         let inner_ranks = rank(within).saturating_add(1)..rank(within) | span;
         Self { within: Key::from_slice(within), inner_ranks, sources, queue, current: None, started: 0, holes, strict }
+    }
+
+    /// A cursor on these layers, newest first.
+    pub fn over(
+        overlays: impl Iterator<Item = &'a Overlay>,
+        runs: &'a [Arc<Run>],
+        (within, from): (&[u8], &[u8]),
+        strict: bool,
+    ) -> Self {
+        let mut cursor = Self::new(within, strict);
+        cursor.sources.reserve(runs.len() + 2);
+        overlays.for_each(|overlay| cursor.add_overlay(overlay, from));
+        runs.iter().for_each(|run| cursor.add_run(run, from));
+        cursor
     }
 
     /// Adds an overlay that is older than all added so far.

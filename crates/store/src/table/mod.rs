@@ -27,7 +27,7 @@ pub use key::shared_len;
 use overlay::Overlay;
 pub use run::Run;
 use run::{Probe, RunFile};
-pub use snapshot::Snapshot;
+pub use snapshot::{Excerpt, Snapshot};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Result;
@@ -133,10 +133,7 @@ impl Table {
     }
 
     fn scan_below<'a>(&'a self, skip: usize, within: &[u8], from: &[u8]) -> Cursor<'a> {
-        let mut cursor = Cursor::new(within, self.shape.strict);
-        self.overlays().skip(skip).for_each(|overlay| cursor.add_overlay(overlay, from));
-        self.runs.iter().for_each(|run| cursor.add_run(run, from));
-        cursor
+        Cursor::over(self.overlays().skip(skip), &self.runs, (within, from), self.shape.strict)
     }
 
     /// Reads the value of `key`.

@@ -1,13 +1,17 @@
-//! A table's runs as they were at one moment, in which any thread can look up many keys at once.
+//! A table's runs as they were at one moment, in which any thread can scan, or look up many keys at once.
 //!
 //! One lookup probes a filter in each run, and waits for memory every time. Taking all keys through one run before the
 //! next lets those waits overlap.
 
-use std::{io, sync::Arc};
+use std::{
+    io,
+    sync::{Arc, atomic::Ordering},
+};
 
 use super::{
-    Shape, Table,
+    Cursor, Shape, Table,
     key::Key,
+    overlay::Overlay,
     run::{Probe, Run},
 };
 
@@ -18,7 +22,39 @@ pub struct Snapshot {
     runs: Vec<Arc<Run>>,
 }
 
+/// All of one range of a table, as it was at one moment.
+#[derive(Debug)]
+pub struct Excerpt {
+    overlay: Overlay,
+    frozen: Option<Arc<Overlay>>,
+    snapshot: Snapshot,
+}
+
+impl Excerpt {
+    /// [`Table::scan`]. Entries beyond the range may be out of date.
+    pub fn scan<'a>(&'a self, within: &[u8], from: &[u8]) -> Cursor<'a> {
+        let overlays = std::iter::once(&self.overlay).chain(self.frozen.as_deref());
+        Cursor::over(overlays, &self.snapshot.runs, (within, from), self.snapshot.shape.strict)
+    }
+
+    /// Reports damage that only the reader can see.
+    pub fn raise_alarm(&self) {
+        self.snapshot.shape.alarm.store(true, Ordering::Release);
+    }
+}
+
 impl Table {
+    /// The keys whose starts are from `first` to `last`. It takes time for those in the overlay alone.
+    pub fn excerpt(&self, first: &[u8], last: &[u8]) -> Excerpt {
+        let (mut overlay, mut place) = (Overlay::default(), self.overlay.seek(first));
+        while let Some((key, value)) =
+            self.overlay.next(&mut place).filter(|(key, _)| *key <= last || key.starts_with(last))
+        {
+            overlay.put(key, value);
+        }
+        Excerpt { overlay, frozen: self.frozen.clone(), snapshot: self.snapshot() }
+    }
+
     pub fn snapshot(&self) -> Snapshot {
         Snapshot { shape: self.shape.clone(), runs: self.runs.clone() }
     }

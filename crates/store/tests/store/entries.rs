@@ -213,3 +213,21 @@ fn looking_ahead_changes_no_answer_whatever_happens_before_it_is_used() {
     }
     assert!(found > 10_000, "{found}");
 }
+
+#[test]
+fn a_range_of_stubs_stays_as_it_was_taken() {
+    let (mut store, mut model, photo) = (device(&SimDisk::new(0), 8 << 10), Model::default(), ty("photo"));
+    let (mut workload, mut seen) = (Workload::new(0, 100), 0);
+    for _ in 0..300 {
+        let mut ends = [0; 2].map(|_| root(&photo, workload.random.random_range(0..100)).id().prefix());
+        ends.sort();
+        let stubs = store.scan(SPACE, &photo, ends[0]).map(Result::unwrap);
+        let expected: Vec<_> = stubs.take_while(|stub| stub.id.prefix() <= ends[1]).collect();
+        let range = store.stub_range(SPACE, &photo, ends.into());
+        store.run_jobs();
+        workload.write(&mut store, &mut model).and_then(|()| store.commit()).unwrap();
+        assert_eq!(range.scan(ends[0]).collect::<Result<Vec<_>>>().unwrap(), expected);
+        seen += expected.len();
+    }
+    assert!(seen > 1000, "{seen}");
+}
