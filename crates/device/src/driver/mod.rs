@@ -55,6 +55,8 @@ const CALL_GAP: Duration = Duration::from_micros(50);
 pub(crate) enum Stop {
     Cleanly,
     Abruptly,
+    /// Abruptly, and closing says so.
+    Panicked,
 }
 
 /// The handle that an app's `Device` and `Space`s share. Dropping it stops the thread.
@@ -109,7 +111,7 @@ impl Signal {
     /// who wait get an error in place of waiting for ever.
     fn guard<T>(&self, work: impl FnOnce() -> T) -> T {
         panic::catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|cause| {
-            self.stop(Stop::Abruptly);
+            self.stop(Stop::Panicked);
             panic::resume_unwind(cause)
         })
     }
@@ -267,8 +269,8 @@ impl Shared {
         let mut core = self.core.lock().take().ok_or(Error::Closed)?;
         let outcome = match (served, self.signal.stop.get()) {
             (Ok(()), Some(Stop::Cleanly)) => core.flush(self.opened.elapsed()),
+            (Err(_), _) | (_, Some(Stop::Panicked)) => Err(panicked()),
             (Ok(()), _) => Ok(()),
-            (Err(_), _) => Err(panicked()),
         };
         let replica = core.into_replica();
         // Jobs that are running still write to the folder, so its lock, which the replica holds, outlasts them.
