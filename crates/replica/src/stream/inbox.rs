@@ -26,6 +26,7 @@ pub(super) const SIGNATURE_COST: usize = 10;
 
 /// One item of a batch, ready to be applied.
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "nearly all steps are ready")]
 pub(super) enum Step {
     Ready {
         tree: TreeRef,

@@ -241,25 +241,24 @@ impl Run {
         }
     }
 
-    /// For each (start, filter hash), in ascending order: whether [`Run::probe`] could say anything but "absent".
-    pub fn sift<'a>(&self, sought: impl Iterator<Item = (&'a [u8; 16], u64)>, out: &mut Vec<bool>) -> io::Result<()> {
-        out.clear();
+    /// The places of those (start, filter hash) of which [`Run::probe`] could say anything but "absent".
+    pub fn sift(&self, sought: &[(&[u8; 16], u64)], places: &mut Vec<usize>) -> io::Result<()> {
+        places.clear();
+        places.extend(0..sought.len());
         // The ranks that lie strictly inside the last group met, and its filter.
-        let (mut inside, mut bits) = (0..0, &[][..]);
-        for (start, hash) in sought {
-            let own = rank(start);
-            if !inside.contains(&own) {
-                let at = self.group_of(start);
-                let Some((at, group)) = at.zip(at.map_or(Ok(None), |at| self.group(at))?) else {
-                    out.push(at.is_some());
-                    continue;
-                };
-                (inside, bits) = (self.ranks[at].saturating_add(1)..self.ranks[at + 1], group.extra());
+        let (mut inside, mut bits, mut kept) = (0..0, &[][..], 0);
+        for (place, &(start, hash)) in sought.iter().enumerate() {
+            places[kept] = place;
+            if !inside.contains(&rank(start)) {
+                let Some(at) = self.group_of(start) else { continue };
+                inside = self.ranks[at].saturating_add(1)..self.ranks[at + 1];
+                bits = self.group(at)?.map_or(&[], Block::extra);
             }
-            out.push(filter::may_have(bits, hash));
+            kept += usize::from(filter::may_have(bits, hash));
         }
+        places.truncate(kept);
         if self.file.is_holed() {
-            out.fill(true);
+            *places = (0..sought.len()).collect();
         }
         Ok(())
     }

@@ -73,29 +73,25 @@ impl Snapshot {
         starts: &[[u8; 16]],
         mut answer: impl FnMut(usize, Option<(&[u8], &[u8])>),
     ) -> io::Result<()> {
-        let mut open: Vec<_> = starts.iter().map(|start| (start, self.shape.hash(start))).enumerate().collect();
-        let (mut suspects, mut block) = (Vec::new(), None);
+        let sought: Vec<_> = starts.iter().map(|start| (start, self.shape.hash(start))).collect();
+        let (mut is_settled, mut suspects) = (vec![false; starts.len()], Vec::new());
         for run in &self.runs {
-            run.sift(open.iter().map(|(_, sought)| *sought), &mut suspects)?;
-            let mut failure = Ok(());
-            let mut suspects = suspects.iter();
-            open.retain(|&(place, (start, hash))| {
-                if suspects.next() != Some(&true) {
-                    return true;
+            let mut block = None;
+            run.sift(&sought, &mut suspects)?;
+            for &place in &suspects {
+                if is_settled[place] {
+                    continue;
                 }
                 let found = |[shared, rest]: [&[u8]; 2], value: Option<&[u8]>| {
                     let mut key = Key::from_slice(shared);
                     key.extend_from_slice(rest);
                     value.into_iter().for_each(|value| answer(place, Some((&key, value))));
                 };
-                let probe = run.probe_with(|| &mut block, start, hash, found);
-                matches!(probe.map_err(|error| failure = Err(error)), Ok(Probe::Absent))
-            });
-            failure?;
-            // Its offset means nothing in the next run.
-            block = None;
+                let (start, hash) = sought[place];
+                is_settled[place] = !matches!(run.probe_with(|| &mut block, start, hash, found)?, Probe::Absent);
+            }
         }
-        open.into_iter().for_each(|(place, _)| answer(place, None));
+        (0..starts.len()).filter(|place| !is_settled[*place]).for_each(|place| answer(place, None));
         Ok(())
     }
 }
