@@ -1,11 +1,12 @@
 //! What the headline space costs one tablet, on Linux: memory, CPU, flash, disk and the time of local calls.
 //!
 //! ```text
-//! cargo build --release && cargo bench -p instep-device --bench tablet [-- WORKLOAD]
+//! cargo build --release && cargo bench -p instep-device --bench tablet [-- WORKLOAD [OPTIONS OF instep-fleet run]]
 //! ```
 //!
 //! `instep-fleet` runs the nodes and the writes. Each stage of the tablet's life runs in a process of its own, which
 //! ends without closing the device, so that the next one opens it after a crash. Links are not shaped.
+//! A stage either has one of the index's rare, large merges or not, so a second tablet stays in step through a whole cycle of them.
 //! The tablet's folder is under `target/tmp`, and the nodes' are in the temporary folder.
 
 mod meters;
@@ -20,7 +21,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use instep_device::{Device, Role, SpaceId};
 use instep_net::{Client, ClusterFolder, read_cluster, read_key};
 use instep_server::testing::block_on;
@@ -32,21 +33,26 @@ const AWAY: Duration = Duration::from_secs(60);
 fn main() -> Result<()> {
     let arguments: Vec<_> = env::args().skip(1).filter(|argument| argument != "--bench").collect();
     match &arguments[..] {
-        [] => run_all(&Path::new(env!("CARGO_MANIFEST_DIR")).join("benches/tablet/space.toml")),
-        [workload] => run_all(Path::new(workload)),
-        [stage, folder] => stages::run(stage, Path::new(folder)),
-        _ => bail!("give a workload file, or a stage and a device folder"),
+        [] => run_all(&Path::new(env!("CARGO_MANIFEST_DIR")).join("benches/tablet/space.toml"), &[]),
+        [flag, stage, folder] if flag == "--stage" => stages::run(stage, Path::new(folder)),
+        [workload, options @ ..] => run_all(Path::new(workload), options),
     }
 }
 
-fn run_all(workload: &Path) -> Result<()> {
+fn run_all(workload: &Path, options: &[String]) -> Result<()> {
     let scratch = TempDir::new_in(env!("CARGO_TARGET_TMPDIR"))?;
-    let fleet = Fleet::start(workload)?;
-    let (tablet, idler) = (scratch.path().join("tablet"), scratch.path().join("idler"));
-    fleet.enrol(&[&tablet, &idler])?;
+    let fleet = Fleet::start(workload, options)?;
+    let [tablet, steady, idler] = ["tablet", "steady", "idler"].map(|name| scratch.path().join(name));
+    fleet.enrol(&[&tablet, &steady, &idler])?;
+    let stage = |stage: &str, folder: &Path| {
+        let status = Command::new(env::current_exe()?).args(["--stage", stage]).arg(folder).status()?;
+        ensure!(status.success(), "{stage} failed");
+        Ok(())
+    };
+    stage("join", &tablet)?;
+    stage("join", &steady)?;
     let now = Duration::ZERO;
-    for (away, stage, folder) in [
-        (now, "join", &tablet),
+    let life = [
         (now, "in-step", &tablet),
         (AWAY, "catch-up", &tablet),
         (AWAY, "compare", &tablet),
@@ -55,11 +61,15 @@ fn run_all(workload: &Path) -> Result<()> {
         (now, "idle", &idler),
         (now, "writers", &idler),
         (now, "batch", &idler),
-    ] {
-        thread::sleep(away);
-        ensure!(Command::new(env::current_exe()?).arg(stage).arg(folder).status()?.success(), "{stage} failed");
-    }
-    Ok(())
+    ];
+    thread::scope(|scope| {
+        let cycle = scope.spawn(|| stage("cycle", &steady));
+        for (away, name, folder) in life {
+            thread::sleep(away);
+            stage(name, folder)?;
+        }
+        cycle.join().ok().context("a thread panicked")?
+    })
 }
 
 /// A fleet run that has begun to play.
@@ -69,11 +79,11 @@ struct Fleet {
 }
 
 impl Fleet {
-    fn start(workload: &Path) -> Result<Self> {
+    fn start(workload: &Path, options: &[String]) -> Result<Self> {
         let scratch = TempDir::new()?;
         let program = env::current_exe()?.ancestors().nth(2).context("no target folder")?.join("instep-fleet");
         let mut command = Command::new(&program);
-        command.arg("run").arg(workload).arg("--dir").arg(scratch.path()).stderr(Stdio::piped());
+        command.arg("run").arg(workload).args(options).arg("--dir").arg(scratch.path()).stderr(Stdio::piped());
         let process =
             command.spawn().with_context(|| format!("cannot run {program:?}: cargo build --release first"))?;
         let mut fleet = Self { process, scratch };

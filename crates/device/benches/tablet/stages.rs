@@ -21,6 +21,8 @@ const READ_GAP: Duration = Duration::from_millis(2);
 const WRITE_GAP: Duration = Duration::from_millis(20);
 const SCREEN_GAP: Duration = Duration::from_millis(250);
 const WRITES_PER_THREAD: usize = 1000;
+/// At the headline rate, a little longer than from one merge of all stubs to the next.
+const CYCLE_S: u64 = 450;
 const BATCH: usize = 20_000;
 
 pub fn run(stage: &str, folder: &Path) -> Result<()> {
@@ -33,6 +35,7 @@ pub fn run(stage: &str, folder: &Path) -> Result<()> {
     match stage {
         "join" => join(&device)?,
         "in-step" => in_step(&device, &busy()?, folder)?,
+        "cycle" => cycle(&busy()?, folder)?,
         "catch-up" | "compare" => catch_up(stage, &busy()?, opened)?,
         "widen" => widen(&device, &busy()?)?,
         "disk" => disk(&busy()?, folder)?,
@@ -69,6 +72,22 @@ fn in_step(device: &Device, space: &Space, folder: &Path) -> Result<()> {
     println!("  writes: {}", time_writes(&quiet(device)?, lasting(15))?);
     println!("  a bare fsync: {}", Timings::of(WRITE_GAP, lasting(15), &mut fsync)?);
     Ok(space.sync(PATIENCE)?)
+}
+
+/// Stays in step with no local calls, and watches the disk.
+fn cycle(space: &Space, folder: &Path) -> Result<()> {
+    space.sync(PATIENCE)?;
+    let (usage, is_over, mut sizes) = (Usage::now(space)?, lasting(CYCLE_S), Vec::new());
+    while !is_over() {
+        // A file may be deleted under the count.
+        sizes.extend(disk_bytes(folder).ok());
+        thread::sleep(SCREEN_GAP);
+    }
+    println!("a second tablet, in step for long: {}", usage.since(space)?);
+    sizes.sort_unstable();
+    let mb = |percent: usize| sizes[(sizes.len() - 1) * percent / 100] as f64 / 1e6;
+    println!("  its disk over that time: least {:.0} MB, p99 {:.0} MB, most {:.0} MB", mb(0), mb(99), mb(100));
+    disk(space, folder)
 }
 
 fn catch_up(stage: &str, space: &Space, opened: Instant) -> Result<()> {
