@@ -23,7 +23,7 @@ use crate::{
 };
 
 /// Changes to selected types gather for at most this long, so that a busy space costs few frames.
-pub(crate) const FLUSH: Duration = Duration::from_millis(80);
+pub(crate) const FLUSH: Duration = Duration::from_millis(60);
 /// How often memory is measured and freed.
 const TIDY: Duration = Duration::from_secs(1);
 /// A device that lets this many bytes of verdicts and the like pile up is disconnected.

@@ -36,7 +36,7 @@ impl Round {
 
     /// Spreads about `entries` over most of the `beat`.
     pub fn pace(&mut self, entries: usize, beat: Duration) {
-        let flushes = (beat.as_millis() * 5 / 6 / FLUSH.as_millis()).clamp(1, 12) as u32;
+        let flushes = (beat.as_millis() * 5 / 6 / FLUSH.as_millis()).clamp(1, 14) as u32;
         self.pace_bytes = Some((entries * STUB_BYTES / flushes as usize).max(LEAST_PACE_BYTES));
         self.paced_until = self.began + FLUSH * flushes;
         self.flush(self.began);
