@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use bytes::Bytes;
 use instep_compare::{AskId, Comparison, Index};
-use instep_model::{Heads, Prefix, Root, SpaceId, TreeId, TypeName, chunk_count};
+use instep_model::{Heads, Prefix, SpaceId, TreeId, TypeName, chunk_count};
 use instep_wire::{Channel, Fetch, Item, PayloadKey, PayloadMessage, PayloadPart, RequestId, ToDevice, ToNode};
 use tokio::time::Instant;
 
