@@ -28,12 +28,13 @@ impl Store {
         let number = self.index.catalog.number(space, ty).ok_or(Error::Invalid("there is no such type"))?;
         let table = if half == Half::Stub { TableId::Stubs } else { TableId::Roots };
         for &id in trees {
-            // A stub's key is among those that a skip record can have.
-            for key in self.index.root_keys(number, id) {
+            // A stub's key is the last that a skip record can have. A shorter one may be another tree's.
+            for key in self.index.root_keys(number, id).rev() {
                 let Some(mut bytes) = self.index.table(table).get(&key, <[u8]>::to_vec)? else { continue };
                 // In a stub this is part of the first head, and in a skip record part of the author or the nonce.
                 bytes.iter_mut().skip(12).take(1).for_each(|byte| *byte ^= 0x55);
                 self.index.put(table, &key, (harm == Harm::Garble).then_some(&bytes));
+                break;
             }
         }
         self.index.forget_recent();

@@ -85,7 +85,7 @@ impl Index {
     }
 
     /// The keys that a tree's skip record can have, the likelier first.
-    pub fn root_keys(&self, number: u64, id: TreeId) -> impl Iterator<Item = SmallVec<[u8; 40]>> + use<> {
+    pub fn root_keys(&self, number: u64, id: TreeId) -> impl DoubleEndedIterator<Item = SmallVec<[u8; 40]>> + use<> {
         let (whole, is_device) = (tree_key(number, id), !self.folder.is_node());
         let lens = is_device.then_some(PREFIX_KEY_BYTES).into_iter().chain([whole.len()]);
         lens.map(move |len| SmallVec::from_slice(&whole[..len]))

@@ -2,7 +2,7 @@
 
 use instep_disk::{Job, SimDisk};
 use instep_model::{Prefix, SetHash};
-use instep_store::{Error, Found, Result, Store, Stub, Summary, Tip};
+use instep_store::{Error, Found, Half, Harm, Result, Store, Stub, Summary, Tip};
 use rand::Rng;
 
 use crate::world::*;
@@ -230,4 +230,41 @@ fn a_range_of_stubs_stays_as_it_was_taken() {
         seen += expected.len();
     }
     assert!(seen > 1000, "{seen}");
+}
+
+#[test]
+fn trees_that_share_a_prefix_keep_their_own_entries_and_are_mended_apart() {
+    let photo = ty("photo");
+    // Found by a birthday search.
+    let mut twins = [7004714955124515755, 14241173557233281428].map(|number| root(&photo, number));
+    assert_eq!(twins[0].id().prefix(), twins[1].id().prefix());
+    let harms = [(Half::Stub, Harm::Remove), (Half::SkipRecord, Harm::Remove), (Half::SkipRecord, Harm::Garble)];
+    for (overlay_bytes, (half, harm)) in [1, 1 << 20].into_iter().flat_map(|bytes| harms.map(|harm| (bytes, harm))) {
+        for lost in [0, 1, 1, 0] {
+            twins.rotate_left(lost);
+            let mut store = device(&SimDisk::new(0), overlay_bytes);
+            let roots = |store: &Store| {
+                let scanned = store.scan_with_roots(SPACE, &photo, Prefix::MIN).map(|entry| entry.unwrap().1);
+                let scanned: Vec<_> = scanned.collect();
+                twins.each_ref().map(|twin| {
+                    assert_eq!(store.root(SPACE, &photo, twin.id()).unwrap().is_some(), scanned.contains(twin));
+                    scanned.contains(twin)
+                })
+            };
+            for twin in &twins {
+                store.insert(twin, head(1)).and_then(|_| store.commit()).unwrap();
+                store.run_jobs();
+            }
+            scrub_all(&mut store);
+            assert_eq!((roots(&store), store.take_damage()), ([true; 2], vec![]));
+            assert_eq!(store.find_prefix(SPACE, &photo, twins[0].id().prefix()).unwrap(), Found::Many);
+
+            store.harm(SPACE, &photo, &[twins[lost].id()], half, harm).unwrap();
+            scrub_all(&mut store);
+            assert_eq!((roots(&store), store.take_damage().len()), ([lost != 0, lost != 1], 1));
+            store.insert(&twins[lost], head(1)).and_then(|_| store.commit()).unwrap();
+            scrub_all(&mut store);
+            assert_eq!((roots(&store), store.take_damage()), ([true; 2], vec![]));
+        }
+    }
 }
