@@ -9,7 +9,6 @@ use instep_disk::Job;
 use instep_node::{Node, Output};
 use instep_wire::{ConnId, Now};
 use tokio::runtime::Handle;
-use tracing::Instrument;
 
 use crate::Error;
 use crate::inbox::{Inbox, Input, Inputs, Lane};
@@ -141,9 +140,7 @@ impl Core {
                     }
                 }
                 Some(Output::Close { conn }) => drop(self.open.remove(&conn)),
-                Some(Output::Dial { dial, node }) => {
-                    drop(self.runtime.spawn(self.links.clone().dial(dial, node).in_current_span()))
-                }
+                Some(Output::Dial { dial, node }) => self.links.dial(dial, node),
                 Some(Output::Job(job)) => self.start(job),
                 Some(Output::Fatal(error)) => return Err(error.into()),
             }

@@ -1,7 +1,7 @@
 //! Runs a sync node on real sockets, disks and threads.
 //!
-//! One thread, the *core*, owns the [`Node`] state machine and does nothing else. Two tokio runtimes around it do TLS,
-//! parse frames and check their signatures: one for devices and HTTP, and one for peers and disk jobs, so that a crowd
+//! One thread, the *core*, owns the [`Node`] state machine and does nothing else. Tokio runtimes around it do TLS,
+//! parse frames and check their signatures: one for devices and HTTP, and others for peers and disk jobs, so that a crowd
 //! of devices cannot slow the round trips that a save takes. They meet in the core's inbox.
 
 mod accept;
@@ -102,8 +102,9 @@ impl Server {
         let node = Node::open(disk, config, rand::random(), Duration::ZERO)?;
         let span = tracing::info_span!("node", index = node.status().index);
 
-        let (for_devices, for_peers) =
-            (runtime("instep-devices", threads.get())?, runtime("instep-peers", threads.get().div_ceil(2))?);
+        let for_devices = runtime("instep-devices", threads.get())?;
+        let for_peers = (0..threads.get().div_ceil(2)).map(|_| runtime("instep-peers", 1));
+        let for_peers = for_peers.collect::<io::Result<Vec<_>>>()?;
         let (inbox, inputs) = inbox::new();
         let endpoint = Endpoint::new(&key);
         let timings = Timings::new();
@@ -112,7 +113,7 @@ impl Server {
             dialer,
             inbox.clone(),
             peers,
-            for_peers.handle().clone(),
+            for_peers.iter().map(|it| it.handle().clone()).collect(),
             threads,
             window_bytes,
         ));
@@ -126,12 +127,12 @@ impl Server {
             }
         }
         let (alive, running) = watch::channel(());
-        let core = Core::new(node, inputs, inbox.clone(), links, for_peers.handle().clone(), timings);
+        let core = Core::new(node, inputs, inbox.clone(), links, for_peers[0].handle().clone(), timings);
         let core = thread::Builder::new().name("instep-core".into()).spawn(move || {
             let _in_span = span.enter();
             tracing::info!(%address, http = http_address.map(tracing::field::display), "listening");
             // The runtimes go before the node does: that waits for running jobs, which still use the node's folder.
-            let (mut core, _runtimes, _alive) = (core, [for_devices, for_peers], alive);
+            let (mut core, _runtimes, _alive) = (core, (for_devices, for_peers), alive);
             core.run()
         })?;
         Ok(Self { inbox, address, http_address, running, core: Some(core) })

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, PoisonError, RwLock};
 
 use bytes::Bytes;
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use instep_model::{DeviceId, NodeInfo};
 use instep_net::{Connection, Dialer, Endpoint, Link, LinkError, LinkEvent, Turnstile};
 use instep_node::DialId;
@@ -16,7 +16,7 @@ use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinHandle;
-use tracing::{debug, warn};
+use tracing::{Instrument, debug, warn};
 
 use crate::inbox::{Inbox, Input, Lane, Room};
 use crate::movable::Movable;
@@ -26,6 +26,8 @@ use crate::outlet::Outlet;
 const QUICK_FRAME_BYTES: usize = 2 << 10;
 /// The same for a peer's frame, whose changes are only hashed.
 const QUICK_PEER_FRAME_BYTES: usize = 32 << 10;
+/// How many nodes share a thread before the next is used. A message to all of them then takes one wake-up.
+const PEERS_PER_THREAD: usize = 4;
 /// What any frame costs while it waits, beyond its bytes.
 const FRAME_OVERHEAD_BYTES: usize = 256;
 /// Bytes read and not yet taken by the core: for one connection, and for a whole lane. Beyond them reading stops, and
@@ -38,11 +40,12 @@ pub(crate) struct Links {
     endpoint: Endpoint,
     dialer: Arc<dyn Dialer>,
     inbox: Inbox,
-    /// The keys of nodes. Every node dials every other, so dialling keeps this up to date with the map.
-    peers: RwLock<HashSet<DeviceId>>,
+    /// The keys of nodes, numbered. Every node dials every other, so dialling keeps this up to date with the map.
+    peers: RwLock<HashMap<DeviceId, usize>>,
     /// The peers whose dials are failing in a way that has been logged.
     complained_of: Mutex<HashSet<DeviceId>>,
-    for_peers: Handle,
+    /// One thread each: the workers of a larger runtime wake each other for every frame.
+    for_peers: Vec<Handle>,
     turnstile: Turnstile,
     next_conn: AtomicU64,
     budgets: [LaneBudget; 2],
@@ -60,8 +63,8 @@ impl Links {
         endpoint: Endpoint,
         dialer: Arc<dyn Dialer>,
         inbox: Inbox,
-        peers: HashSet<DeviceId>,
-        for_peers: Handle,
+        peers: Vec<DeviceId>,
+        for_peers: Vec<Handle>,
         threads: NonZeroUsize,
         window_bytes: usize,
     ) -> Self {
@@ -71,7 +74,7 @@ impl Links {
             endpoint,
             dialer,
             inbox,
-            peers: peers.into(),
+            peers: RwLock::new(peers.into_iter().zip(0..).collect()),
             complained_of: Mutex::default(),
             for_peers,
             turnstile: Turnstile::new(threads.get()),
@@ -81,8 +84,25 @@ impl Links {
         }
     }
 
-    pub(crate) async fn dial(self: Arc<Self>, dial: DialId, node: NodeInfo) {
-        self.peers.write().unwrap_or_else(PoisonError::into_inner).insert(node.id);
+    /// Where the links with a peer run, or `None` if the key is no node's.
+    fn runtime_for(&self, peer: &DeviceId) -> Option<&Handle> {
+        let number = *self.peers.read().unwrap_or_else(PoisonError::into_inner).get(peer)?;
+        self.for_peers.get(number / PEERS_PER_THREAD % self.for_peers.len())
+    }
+
+    /// Starts to connect to a node, which counts as a peer from now on.
+    pub(crate) fn dial(self: &Arc<Self>, dial: DialId, node: NodeInfo) {
+        {
+            let mut peers = self.peers.write().unwrap_or_else(PoisonError::into_inner);
+            let next = peers.len();
+            peers.entry(node.id).or_insert(next);
+        }
+        if let Some(runtime) = self.runtime_for(&node.id) {
+            runtime.spawn(self.clone().connect(dial, node).in_current_span());
+        }
+    }
+
+    async fn connect(self: Arc<Self>, dial: DialId, node: NodeInfo) {
         match self.endpoint.connect(&*self.dialer, &node.address, node.id).await {
             Ok(connection) => {
                 self.complained_of.lock().unwrap_or_else(PoisonError::into_inner).remove(&node.id);
@@ -109,10 +129,9 @@ impl Links {
             Err(error) => return debug!(%from, %error, "turned a caller away"),
         };
         drop(handshake);
-        let is_peer = self.peers.read().unwrap_or_else(PoisonError::into_inner).contains(&connection.peer());
-        if is_peer {
+        if let Some(runtime) = self.runtime_for(&connection.peer()).cloned() {
             mover.release();
-            self.for_peers.clone().spawn(async move { self.run(connection, Lane::Peers, None).await });
+            runtime.spawn(async move { self.run(connection, Lane::Peers, None).await });
         } else {
             connection.limit_frames(DEVICE_FRAME_BYTES);
             connection.take_turns(self.turnstile.clone());
