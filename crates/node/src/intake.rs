@@ -104,8 +104,8 @@ impl Intake {
             load.waiting_bytes += cost;
             self.total.waiting_bytes += cost;
             self.offered.insert(space);
-            if !self.waiting.is_empty() || !self.decided.is_empty() {
-                peers.offers_overlap(shared.now);
+            if !self.waiting.is_empty() || !self.decided.is_empty() || shared.log.has_unsaved(space) {
+                peers.pace.offers_overlap(shared.now);
             }
             let round = peers.begin_round(shared.me(), &place);
             let waiting = Waiting { conn, records: signed, cost, round, since: shared.now };

@@ -304,6 +304,10 @@ impl Log {
         self.store.spaces().filter(|space| self.has_saved(*space)).chain(self.unsaved.keys().copied()).collect()
     }
 
+    pub fn has_unsaved(&self, space: SpaceId) -> bool {
+        self.unsaved.contains_key(&space)
+    }
+
     pub fn has_saved(&self, space: SpaceId) -> bool {
         self.store.types(space).any(|(_, summary)| summary.trees > 0)
     }

@@ -5,6 +5,7 @@
 mod follower;
 mod handshake;
 mod marks;
+mod pace;
 mod refill;
 mod shipper;
 
@@ -17,6 +18,7 @@ pub(crate) use follower::{Absorbed, Follower, STALL_REQUEST};
 use instep_model::{NodeIndex, SpaceId};
 use instep_store::Offset;
 use instep_wire::{ConnId, Cut, Now, Position};
+use pace::Pace;
 use shipper::Shipper;
 
 use crate::{
@@ -35,11 +37,6 @@ const LULL: Duration = Duration::from_secs(1);
 pub(crate) const SILENCE: Duration = Duration::from_secs(3);
 /// How long a starting node with no sign of loss waits for a peer that it cannot reach.
 const START_WAIT: Duration = Duration::from_secs(2);
-/// The least time between rounds while offers overlap. A round, its shipments and its fsyncs cost as much as some
-/// twenty changes, so those of a busy node should share them. A lone writer never waits for this.
-const ROUND_GAP: Duration = Duration::from_millis(4);
-/// How long one overlap keeps the rounds apart.
-const CROWDED_FOR: Duration = Duration::from_millis(50);
 
 /// Names one stream in either direction.
 pub(crate) type LaneOf = (NodeIndex, Lane);
@@ -67,9 +64,7 @@ pub(crate) struct Peers {
     /// Peers that have the same guess at the layout, and nothing better.
     guessing: BTreeSet<NodeIndex>,
     pinged: Round,
-    pinged_at: Now,
-    /// Until when rounds are kept apart.
-    crowded_until: Now,
+    pub pace: Pace,
     heartbeat_at: Now,
     dials: u64,
 }
@@ -89,8 +84,7 @@ impl Peers {
             started: shared.now,
             guessing: BTreeSet::new(),
             pinged: 0,
-            pinged_at: shared.now,
-            crowded_until: shared.now,
+            pace: Pace::default(),
             heartbeat_at: shared.now,
             dials: 0,
         };
@@ -158,15 +152,10 @@ impl Peers {
         self.holders(place).count() + 1 >= place.holders().count()
     }
 
-    /// An offer has come while another was being saved.
-    pub fn offers_overlap(&mut self, now: Now) {
-        self.crowded_until = now + CROWDED_FOR;
-    }
-
     /// When the `Ping` that somebody is waiting for may go.
     fn ping_at(&self) -> Option<Now> {
         let is_wanted = self.followers.values().any(|follower| follower.wants_ping);
-        is_wanted.then(|| self.crowded_until.min(self.pinged_at + ROUND_GAP))
+        is_wanted.then(|| self.pace.next_round())
     }
 
     /// Has the space's co-owners pinged, mostly at the end of this turn. All who ask until then share the `Ping`.
@@ -258,6 +247,7 @@ impl Peers {
 
     /// Takes a `Ping` from the follower on `lane`.
     pub fn pinged(&mut self, shared: &Shared, lane: LaneOf, number: u64, absorbed: Vec<Position>) {
+        self.pace.peer_began_round(shared.now);
         let Some(after) = self.shippers.get(&lane).map(|shipper| shipper.limit(shared)) else { return };
         let covers = match lane.1 {
             Lane::Copy => self.covers(after).chain([shared.position(after)]).collect(),
@@ -335,7 +325,8 @@ impl Peers {
 
         let heartbeat = shared.now >= self.heartbeat_at;
         if heartbeat || self.ping_at().is_some_and(|at| at <= shared.now) {
-            (self.pinged, self.pinged_at) = (self.pinged + 1, shared.now);
+            self.pinged += 1;
+            self.pace.round_began(shared.now);
             let tells_all = heartbeat || refill::all_share_all(shared);
             let absorbed = self.covers(shared.log.end()).take(if tells_all { usize::MAX } else { 0 }).collect();
             let ping = Message::Ping { number: self.pinged, synced: shared.log.synced(), absorbed }.frame();

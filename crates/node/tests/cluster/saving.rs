@@ -220,3 +220,39 @@ fn devices_beyond_the_limit_are_closed_and_peers_still_get_in() {
     cluster.until_ready();
     assert_eq!(conns.map(|conn| cluster.is_open(conn)), [true, false]);
 }
+
+#[test]
+fn overlapping_offers_share_rounds_and_a_lone_writer_waits_for_none() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    let time_write = |cluster: &mut Cluster| {
+        let before = cluster.now;
+        cluster.write(0, space, 1, 10);
+        cluster.now - before
+    };
+    cluster.run(seconds(1));
+    let alone = time_write(&mut cluster);
+    (0..20).for_each(|_| assert!(time_write(&mut cluster) <= alone));
+
+    let (syncs, mut offered) = (cluster.status(0).counters.log_syncs, Vec::new());
+    for at in 0..600 {
+        let record = cluster.client.create(&writer(), space, 10);
+        offered.push((cluster.offer(at % 3, space, std::slice::from_ref(&record)), record));
+        cluster.run(Duration::from_millis(1));
+    }
+    cluster.run(alone + Duration::from_millis(4));
+    assert!(offered.iter().all(|(conn, record)| cluster.verdict(*conn, record) == Some(Verdict::Saved)));
+    let syncs = cluster.status(0).counters.log_syncs - syncs;
+    assert!(syncs < 400, "{syncs} fsyncs for 600 offers");
+}
+
+#[test]
+fn an_owner_cut_off_from_the_writers_node_soon_has_the_change_from_the_third() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    cluster.cut(0, 2);
+    for _ in 0..20 {
+        let record = cluster.write(0, space, 1, 10).remove(0);
+        cluster.until("it is forwarded", Duration::from_millis(30), |it| it.shows(2, space, &record));
+    }
+}
