@@ -4,13 +4,15 @@
 //! the current ones. So a reader that is far behind pays for each changed tree once, and can stop anywhere. It is also
 //! only a cache: the index records where each tree was created and last changed, which is enough to build it again.
 
+mod chunks;
 mod copying;
 mod rebuilding;
 mod shared;
 
-use std::{collections::VecDeque, ops::Range};
+use std::ops::Range;
 
 use bytes::Bytes;
+use chunks::Chunks;
 pub(crate) use copying::Copied;
 use instep_compare::StoredType;
 use instep_model::{Change, ChangeId, DeviceId, Heads, Nonce, Payload, Prefix, SpaceId, TreeId, TypeName};
@@ -123,8 +125,8 @@ pub(crate) struct History {
     pub changed: Offset,
     /// How many changes have ever been added at the end.
     pub added: u64,
-    slots: VecDeque<Slot>,
-    entries: VecDeque<Entry>,
+    slots: Chunks<Slot>,
+    entries: Chunks<Entry>,
     /// Where each full group of entries ends, so that a search touches little memory.
     marks: Vec<Offset>,
     loaded_bytes: usize,
@@ -146,8 +148,8 @@ impl History {
             too_much_content_before: 0,
             changed,
             added: 0,
-            slots: VecDeque::new(),
-            entries: VecDeque::new(),
+            slots: Chunks::new(),
+            entries: Chunks::new(),
             marks: Vec::new(),
             loaded_bytes: 0,
             runs: SharedRuns::default(),
@@ -170,12 +172,13 @@ impl History {
         let recent = self.marks.len().saturating_sub(512);
         let from = if self.marks.get(recent).is_some_and(|end| *end <= cursor) { recent } else { 0 };
         let first = (from + self.marks[from..].partition_point(|end| *end <= cursor)) * MARK_ENTRIES;
-        first + self.entries.range(first..).take(MARK_ENTRIES).filter(|entry| entry.end <= cursor).count()
+        first + (first..self.entries.len()).take(MARK_ENTRIES).filter(|at| self.entries[*at].end <= cursor).count()
     }
 
     /// Sets the marks again, after entries have come or gone at the front.
     fn mark_all(&mut self) {
-        self.marks = self.entries.iter().skip(MARK_ENTRIES - 1).step_by(MARK_ENTRIES).map(|entry| entry.end).collect();
+        self.marks =
+            (MARK_ENTRIES - 1..self.entries.len()).step_by(MARK_ENTRIES).map(|at| self.entries[at].end).collect();
     }
 
     pub fn entries_after(&self, cursor: Offset) -> usize {
@@ -225,7 +228,6 @@ impl History {
         }
         (self.changed, self.added, self.newest) = (entry.end, self.added + 1, None);
         let (slot, entry) = shape.fit(entry);
-        self.make_room(1);
         self.slots.push_back(slot);
         self.entries.push_back(entry);
         if self.entries.len().is_multiple_of(MARK_ENTRIES) {
@@ -233,18 +235,8 @@ impl History {
         }
     }
 
-    /// Grows by an eighth at a time. A ring comes to touch all its capacity, so doubling would double the memory.
-    fn make_room(&mut self, entries: usize) {
-        if self.entries.len() + entries > self.entries.capacity() {
-            let more = entries.max(self.entries.len() / 8).max(4);
-            self.slots.reserve_exact(more);
-            self.entries.reserve_exact(more);
-        }
-    }
-
     fn drop_oldest(&mut self, count: usize) {
-        self.slots.drain(..count);
-        for entry in self.entries.drain(..count) {
+        for (_, entry) in (0..count).map_while(|_| self.slots.pop_front().zip(self.entries.pop_front())) {
             self.loaded_bytes -= entry.change.as_deref().map_or(0, loaded_bytes);
             self.from = entry.end;
         }
@@ -260,7 +252,7 @@ impl History {
             self.runs = SharedRuns::default();
         } else if self.loaded_bytes > self.memory_bytes() / 4 {
             let entry_bytes = self.memory_bytes() - self.loaded_bytes;
-            for entry in &mut self.entries {
+            for entry in self.entries.iter_mut() {
                 self.loaded_bytes -= entry.change.take().as_deref().map_or(0, loaded_bytes);
                 if entry_bytes + self.loaded_bytes <= goal {
                     break;
@@ -268,10 +260,8 @@ impl History {
             }
         } else {
             self.drop_oldest(self.entries.len().div_ceil(8));
-            if self.entries.capacity() > self.entries.len() + self.entries.len() / 2 {
-                self.slots.shrink_to_fit();
-                self.entries.shrink_to_fit();
-            }
+            self.slots.shrink_to_fit();
+            self.entries.shrink_to_fit();
         }
     }
 

@@ -87,7 +87,6 @@ impl History {
         }
         older.sort_unstable_by_key(|(_, entry)| entry.end);
         self.drop_oldest(self.after(kept_from));
-        self.make_room(older.len());
         for (slot, entry) in older.into_iter().rev() {
             self.slots.push_front(slot);
             self.entries.push_front(entry);
