@@ -17,7 +17,7 @@ tablet benchmark, with 600,000 objects on a busy machine:
 
 Reads had a p99 of 5 to 9 ms. Slices of 64, with nothing else changed, took one stage from 5.4 to 3.0 ms for 12% more CPU.
 That CPU is the cost of a commit and of a look at every timer for each slice. So the version kept has slices of 96, skips
-the timers between the slices of one frame, and reads frames in jobs.
+the timers between the slices of one frame, and reads frames in jobs. Later, slices came to [end when a caller waits](tablet-costs.md#local-calls).
 
 A pure decoding step on the socket's thread, as nodes have, does not fit a device. The feed names trees by 8-byte prefixes,
 and a change cannot be hashed until the index has given the full id. So a frame with such changes takes two jobs, with the

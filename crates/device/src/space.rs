@@ -108,6 +108,7 @@ impl Space {
     }
 
     /// Makes all of the writes or none, with one fsync. The cluster saves them one by one.
+    /// Other calls wait while it is stored, so keep it to about a hundred writes where reads must stay quick.
     pub fn batch<'a>(&self, writes: impl IntoIterator<Item = Write<'a>>) -> Result<Vec<Written>> {
         let staged = self.stage(writes)?;
         self.driver.commit(|replica, now| staged.apply(replica, now))
