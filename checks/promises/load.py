@@ -67,7 +67,8 @@ class User:
         return self.random.choice(self.random.choice([self.known[:8], self.known[-12:], self.known]))
 
     def _patch(self) -> tuple[bytes, dict[str, Any]]:
-        value = self.random.choice([None, self.random.randrange(99), {self.random.choice("xy"): "é"}, {"x": None}, [1]])
+        number = self.random.choice([self.random.randrange(99), self.random.random()])
+        value = self.random.choice([None, number, {self.random.choice("xy"): "é"}, {"x": None}, [1]])
         patch = {self.random.choice("abc"): value, "unique": self.random.randbytes(8).hex()}
         body = json.dumps(patch).encode()
         return body, {"patch": patch, "payload": fingerprint(body)}

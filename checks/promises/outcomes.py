@@ -140,8 +140,11 @@ def revocation_holds(history: History) -> Iterator[str]:
 
 
 def errors_are_the_documented_ones(history: History) -> Iterator[str]:
-    """Bad input is named as such. No disk fails here, and damage is to be answered with `not_held`."""
+    """Bad input is named as such. No disk fails here, damage is answered with `not_held`, and 503 needs a stop."""
+    restarts = history.of("restart")
     for entry in history.entries:
+        if entry.status == 503 and any(r.who == entry.who and r.start < entry.end < r.end for r in restarts):
+            continue
         if entry.status >= 500:
             yield f"the device failed: {entry}"
         elif entry.op == "bad" and entry.status != NO_ANSWER:
