@@ -158,7 +158,8 @@ impl Intake {
     ) {
         let (mut later, mut at_once) = (Vec::new(), Vec::new());
         let (mut start, mut encoded) = (shared.log.end(), Vec::new());
-        for record in &records {
+        for (at, record) in records.iter().enumerate() {
+            shared.log.look_ahead(space, at, records[at..].iter());
             let id = record.change.id();
             match self.decide(shared, conn, space, record, held).unwrap_or(Outcome::Now(Verdict::Unavailable)) {
                 Outcome::Logged => {

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map};
 
 use bytes::Bytes;
 use instep_model::{Body, Change, DeviceId, Heads, Members, SpaceId, TreeId, TypeName, limits};
-use instep_store::{self as store, Entry, Fit, Logged, Offset, Result, Store, Tip};
+use instep_store::{self as store, Entry, Fit, Logged, Offset, Result, Store, Tip, WARMED_TREES};
 use instep_wire::{BootId, Position, Record};
 
 use crate::{
@@ -165,6 +165,13 @@ impl Log {
         }
     }
 
+    /// Speeds up [`Log::place`] for the records that are `coming`, once in every so many that are `done`.
+    pub fn look_ahead<'a>(&self, space: SpaceId, done: usize, coming: impl Iterator<Item = &'a Record>) {
+        if done.is_multiple_of(WARMED_TREES) {
+            self.store.warm_lookups(space, coming.take(WARMED_TREES).map(|record| (&record.ty, record.change.tree())));
+        }
+    }
+
     pub fn place(&self, space: SpaceId, record: &Record) -> Result<Placed> {
         let tip = self.tip(space, &record.ty, record.change.tree())?;
         Ok(match self.store.fit(space, &record.ty, &tip, &record.change)? {
@@ -243,12 +250,17 @@ impl Log {
             return Ok(Revealed { count: 0, more: false });
         }
         let more = counts.iter().any(|(_, count)| *count == share);
-        let mut due = counts.iter().flat_map(|(space, count)| self.unsaved[space].changes().range(..*count));
-        let index = |logged: &Logged| {
-            showing(&self.store, logged);
-            self.store.index_change(logged)
+        let index = |&(space, count): &(SpaceId, usize)| {
+            let changes = self.unsaved[&space].changes();
+            changes.range(..count).enumerate().try_for_each(|(at, logged)| {
+                if at % WARMED_TREES == 0 {
+                    self.store.warm_indexing(space, changes.range(at..count).take(WARMED_TREES));
+                }
+                showing(&self.store, logged);
+                self.store.index_change(logged)
+            })
         };
-        due.try_for_each(index)
+        (counts.iter().try_for_each(index))
             .and_then(|()| self.store.put_meta(INDEXED, &indexed.to_le_bytes()))
             .and_then(|()| self.store.commit())
             .inspect_err(|_| self.store.rollback())?;

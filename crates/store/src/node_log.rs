@@ -6,7 +6,8 @@ use std::{
 };
 
 use instep_disk::Job;
-use instep_model::{Change, Root, SpaceId, TypeName, codec::Reader};
+use instep_model::{Change, Prefix, Root, SpaceId, TreeId, TypeName, codec::Reader};
+use smallvec::SmallVec;
 
 use crate::{
     Entry, Error, Logged, Offset, Record, Result, Store, Stub, Tip,
@@ -14,8 +15,12 @@ use crate::{
     index::{Index, Section, SyncJob, TableId, last_number, sync_job},
     log::{HEADER_BYTES, Log, Segments},
     record::{Address, CHANGE, COPY, Link, NOTE},
+    stub::prefix_key,
+    table::WARMED_KEYS,
 };
 
+/// How many trees to give [`Store::warm_lookups`] and [`Store::warm_indexing`] at a time.
+pub const WARMED_TREES: usize = WARMED_KEYS;
 const SEGMENT_BYTES: u64 = 1 << 30;
 /// Peers that are this close to the end are served from memory.
 const RECENT_BYTES: usize = 4 << 20;
@@ -198,6 +203,36 @@ impl Store {
                 Some(Err(error.into()))
             }
         })
+    }
+
+    /// Speeds up looking up these trees next. It changes nothing, and is worth it for up to [`WARMED_TREES`].
+    pub fn warm_lookups<'a>(&self, space: SpaceId, trees: impl Iterator<Item = (&'a TypeName, TreeId)>) {
+        self.warm_stubs(&self.ranks(space, trees), false);
+    }
+
+    /// The same, for [`Store::index_change`] of changes of one space.
+    pub fn warm_indexing<'a>(&self, space: SpaceId, changes: impl Iterator<Item = &'a Logged> + Clone) {
+        let name = |logged: &'a Logged| (&logged.ty, logged.tree);
+        self.warm_stubs(&self.ranks(space, changes.clone().map(name)), true);
+        let firsts = changes.filter(|logged| logged.root.is_some());
+        self.index.table(TableId::Roots).warm(&self.ranks(space, firsts.map(name)), true);
+    }
+
+    fn warm_stubs(&self, ranks: &[u128], inserting: bool) {
+        self.index.warm_recent(ranks.iter().map(|rank| Prefix(*rank as u64)));
+        self.index.table(TableId::Stubs).warm(ranks, inserting);
+    }
+
+    /// The first 16 bytes of the keys of those trees whose types exist.
+    fn ranks<'a>(
+        &self,
+        space: SpaceId,
+        trees: impl Iterator<Item = (&'a TypeName, TreeId)>,
+    ) -> SmallVec<[u128; WARMED_TREES]> {
+        let rank = |(ty, tree): (&TypeName, TreeId)| {
+            Some(u128::from_be_bytes(prefix_key(self.index.catalog.number(space, ty)?, tree.prefix())))
+        };
+        trees.filter_map(rank).collect()
     }
 
     /// On a node: makes a logged, durable change visible in the index, as part of the next commit.

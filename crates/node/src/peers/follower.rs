@@ -279,7 +279,9 @@ impl Link {
         via: BootId,
         done: &mut Absorbed,
     ) -> Result<()> {
+        let count = records.len();
         while let Some(record) = records.front() {
+            shared.log.look_ahead(space, count - records.len(), records.iter());
             let lost = self.lost.take();
             if !log_record(shared, space, record, Some(via), done)? {
                 let tree = TreeName { space, ty: record.ty.clone(), id: record.change.tree() };

@@ -143,6 +143,10 @@ impl Index {
         self.table(TableId::Meta).get(&section.key(number), last_number)
     }
 
+    pub fn warm_recent(&self, prefixes: impl Iterator<Item = Prefix> + Clone) {
+        locked(&self.recent).warm(prefixes);
+    }
+
     pub fn forget_recent(&mut self) {
         locked(&self.recent).clear();
         locked(&self.authors).clear();

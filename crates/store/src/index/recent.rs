@@ -3,6 +3,8 @@
 //! Stubs go round a ring, and a small table of marks finds them. So a miss reads only that table, and a write goes to
 //! the memory next to the last one.
 
+use std::hint::black_box;
+
 use instep_model::Prefix;
 
 use crate::Stub;
@@ -45,6 +47,16 @@ impl Recent {
         let (at, bits) = self.mark(prefix);
         let (marked, line) = (self.marks[at].0, usize::from(self.marks[at].1));
         (marked == bits && self.lines.get(line)?.key == (self.era, number, prefix)).then_some(line)
+    }
+
+    /// Brings the marks of these prefixes into the processor's cache, and then the lines that they point to.
+    pub fn warm(&self, prefixes: impl Iterator<Item = Prefix> + Clone) {
+        let marks = prefixes.map(|prefix| (self.marks[self.mark(prefix).0], self.mark(prefix).1));
+        black_box(marks.clone().fold(0, |all, ((_, line), _)| all ^ line));
+        let lines = marks
+            .filter(|((marked, _), bits)| marked == bits)
+            .filter_map(|((_, at), _)| self.lines.get(usize::from(at)));
+        black_box(lines.fold(0, |all, line| all ^ line.key.0 ^ line.stub.as_ref().map_or(0, |stub| stub.changed)));
     }
 
     /// The one stub with this prefix or the lack of one, if that is known.

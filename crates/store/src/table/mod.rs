@@ -34,6 +34,8 @@ use crate::Result;
 
 /// The longest key.
 pub const KEY_BYTES: usize = 4 << 10;
+/// How many keys are worth warming at a time.
+pub const WARMED_KEYS: usize = 64;
 
 /// What never changes about a table.
 #[derive(Debug, Clone)]
@@ -134,6 +136,11 @@ impl Table {
 
     fn scan_below<'a>(&'a self, skip: usize, within: &[u8], from: &[u8]) -> Cursor<'a> {
         Cursor::over(self.overlays().skip(skip), &self.runs, (within, from), self.shape.strict)
+    }
+
+    /// Speeds up the coming lookups, or the `inserting`, of keys whose first 16 bytes are these numbers.
+    pub fn warm(&self, ranks: &[u128], inserting: bool) {
+        self.overlays().take(if inserting { 1 } else { 2 }).for_each(|overlay| overlay.warm(ranks, inserting));
     }
 
     /// Reads the value of `key`.

@@ -3,12 +3,18 @@
 //! A lookup here is bound by cache misses. Most keys are hashes, so it guesses the slot from the page's range, and
 //! reads only the slots around that guess and then one place in the arena.
 
-use super::key::rank;
+use std::hint::black_box;
+
+use smallvec::SmallVec;
+
+use super::{WARMED_KEYS, key::rank};
 
 const PAGE_SLOTS: usize = 48;
 /// An arena that outgrows the first size reserves the second at once, which takes no memory until it is written.
 /// Doubling would leave a trail of freed buffers, and glibc keeps those unless they are over 32 MiB.
 const ARENA_BYTES: [usize; 2] = [128 << 10, 33 << 20];
+/// How far off a guess at a slot mostly is.
+const GUESS_ERROR_SLOTS: usize = 4;
 const REMOVED: u32 = u32::MAX;
 
 /// An entry in the arena: two bytes of key length, the key, then the value unless it is a removal.
@@ -59,7 +65,7 @@ impl Overlay {
     /// Where `key` is or would go.
     pub fn seek(&self, key: &[u8]) -> Place {
         let own = rank(key);
-        let mut after = self.firsts.partition_point(|&first| first < own);
+        let mut after = self.pages_before(own);
         if self.firsts.get(after) == Some(&own) {
             after += self.pages[after..].partition_point(|page| self.read(&page[0]).0 <= key);
         }
@@ -76,6 +82,26 @@ impl Overlay {
             slot += 1;
         }
         (at, slot)
+    }
+
+    #[inline]
+    fn pages_before(&self, own: u128) -> usize {
+        self.firsts.partition_point(|&first| first < own)
+    }
+
+    /// Brings the slots around these ranks into the processor's cache, and for `inserting`, the rest of their pages.
+    /// No load in a loop depends on another, so they all wait for memory at the same time.
+    pub fn warm(&self, ranks: &[u128], inserting: bool) {
+        let pages: SmallVec<[_; WARMED_KEYS]> =
+            ranks.iter().map(|&own| self.pages_before(own).saturating_sub(1)).collect();
+        let near = |(&at, &own): (&usize, &u128)| {
+            let page = self.pages.get(at)?;
+            let guess = self.guess(at, own, page.len());
+            let end = if inserting { page.len() } else { page.len().min(guess + GUESS_ERROR_SLOTS) };
+            Some(&page[guess.saturating_sub(GUESS_ERROR_SLOTS)..end])
+        };
+        let slots: SmallVec<[_; WARMED_KEYS]> = pages.iter().zip(ranks).filter_map(near).collect();
+        black_box(slots.iter().flat_map(|slots| slots.iter().step_by(2)).fold(0, |all, slot| all ^ slot.start));
     }
 
     /// Where a key of this rank would be among a page's `len` slots, if they were spread evenly. At most `len`.
