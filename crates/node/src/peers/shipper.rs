@@ -20,6 +20,9 @@ pub(crate) const WINDOW_BYTES: usize = 4 << 20;
 pub(crate) const WINDOW_FRAMES: usize = 1024;
 /// How much of the log one turn reads back from the disk.
 const SCAN_BYTES: u64 = 1 << 20;
+/// How fast a stream goes through parts of the log that have little for it. No window holds that back, and flat out it
+/// would leave the core thread no time for the devices of a large space.
+const SKIP_BYTES_PER_S: u64 = 128 << 20;
 /// Beyond this many waiting answers, each new one replaces the last, which it also answers.
 const PONGS: usize = 64;
 /// How long records that came from other nodes may wait for company. No device's save depends on them.
@@ -48,7 +51,7 @@ pub(crate) struct Shipper {
     copied: Vec<(NodeIndex, Offset)>,
     /// What the stream has passed since `told`.
     load: Load,
-    /// A copy sends nothing before this time.
+    /// A paced stream goes no further before this time.
     paced_until: Now,
 }
 
@@ -152,7 +155,7 @@ impl Shipper {
         self.in_flight_bytes < WINDOW_BYTES && self.in_flight.len() < WINDOW_FRAMES
     }
 
-    /// When a paced copy can go on, or a waiting load is due.
+    /// When a paced stream can go on, or a waiting load is due.
     pub fn next_wake(&self, now: Now) -> Option<Now> {
         [Some(self.paced_until), self.load.due].into_iter().flatten().filter(|at| *at > now).min()
     }
@@ -165,9 +168,18 @@ impl Shipper {
                 shared.busy = true;
                 break;
             }
-            while self.next < limit && self.load.bytes < BATCH_BYTES && scanned < SCAN_BYTES {
+            while self.next < limit
+                && self.load.bytes < BATCH_BYTES
+                && scanned < SCAN_BYTES
+                && self.paced_until <= shared.now
+            {
                 if !self.load_kept(shared, limit) {
-                    scanned += self.load_stored(shared, limit)?;
+                    let loaded = self.load.bytes;
+                    let read = self.load_stored(shared, limit)?;
+                    if (self.load.bytes - loaded) as u64 <= read / 4 {
+                        self.pace(shared.now, read, SKIP_BYTES_PER_S);
+                    }
+                    scanned += read;
                 }
             }
             if self.load.bytes >= BATCH_BYTES || scanned > 0 {
@@ -282,8 +294,12 @@ impl Shipper {
         self.in_flight.push_back((self.next, bytes));
         self.in_flight_bytes += bytes;
         if self.lane == Lane::Copy {
-            let takes = Duration::from_secs_f64(bytes as f64 / shared.config.copy_bytes_per_s.max(1) as f64);
-            self.paced_until = self.paced_until.max(shared.now.saturating_sub(HEARTBEAT)) + takes;
+            self.pace(shared.now, bytes as u64, shared.config.copy_bytes_per_s);
         }
+    }
+
+    fn pace(&mut self, now: Now, bytes: u64, bytes_per_s: u64) {
+        let takes = Duration::from_secs_f64(bytes as f64 / bytes_per_s.max(1) as f64);
+        self.paced_until = self.paced_until.max(now.saturating_sub(HEARTBEAT)) + takes;
     }
 }
