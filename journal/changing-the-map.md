@@ -45,3 +45,13 @@ which lets the new owner index them at once, and never ship them back.
   until it has repaired it, and repaired holes cost nothing.
 - **Waiting for everybody deadlocks**: a node that dies during a change would block the change that replaces it. One node
   may be spared, and then nobody drops anything.
+- **Unsaved changes passed for part of a copy.** A node that was cut off while it lost a space, and came back while it was
+  regaining it, never saw itself without the space and so kept its records. It showed a change that only it had, and never
+  shipped it. Found by reading, then reproduced. A node now drops any space that it gains in a change that is new to it.
+- **Adding a node beside a dead one blocked the cluster.** An empty node assumes that it has lost its disk, and waits for every
+  peer. Spaces that it shared with the dead one saved nothing, and among four nodes no later map could be chosen. Letting it vote
+  on a map without a rival was tried first, and cured only the second. A joining node that finds all old nodes but one still
+  copying cannot have vouched for anything, and now stops waiting.
+- **Copying small spaces stalled a large one.** The copy was paced by the bytes that it sent, so the owners of a 3M-object space
+  read through their logs flat out, looking for other spaces' records. On real machines their core threads were full for 4 to 8
+  s, saves took up to 6.9 s and content lagged by 14 s. Any stream now passes over such parts at 128 MiB/s.

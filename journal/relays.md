@@ -5,20 +5,67 @@ nodes have to take devices, without voting and without an operator.
 
 ## Options
 
-**A follower** holds a whole copy of the space, shipped like an owner's log, and serves it with the ordinary feed. It was
-not built as a feature. What it would cost was measured on the code that it would have used, the refill of an empty node:
-76,700 changes a second on an idle 32-core machine. For the headline space's 5M changes that is over a minute before it can take
-one device, and 4.5 GB of disk that an append-only log never gives back. Its log positions are its own, so the owner's
-cursors would mean nothing to it, and each device handed over would compare, at about 0.3 s of a core. In its favour, it
-answers pulls and comparisons itself.
+**A follower** holds a whole copy of the space, shipped like an owner's log, and serves it with the ordinary feed. It answers
+pulls and comparisons itself. The prototype is 05dc38f, switched on by `INSTEP_FOLLOWERS`; the next commit takes it out.
 
-**A relay** (kept) holds only a copy of one owner's recent history, in memory. On 30 real machines, owners had shed their
-devices to relays within 10 s ([real-machines.md](real-machines.md)). It serves with the owner's positions, so a device
-moves there and back without comparing, which `crates/sim/tests/feed.rs` checks.
+**A relay** (kept) holds only a copy of one owner's recent history, in memory, and serves it with the owner's positions.
+
+Both played `workloads/fan-out.toml` once, from the same build, on a 32-core machine that had other work: six nodes, 300,000
+objects, 2,000 changes/s and 300 tablets for 70 s. Each owner had one helper, which took two thirds of its tablets. Neither
+run broke a promise.
+
+| | follower | relay |
+|---|---|---|
+| first devices taken, after writes began | 5.3 s | 2.2 to 2.7 s |
+| a helper's CPU over the run | 25 to 26 s | 5.8 to 6.5 s |
+| the three owners' CPU together | 136 s | 118 s |
+| a helper's peak memory | 517 to 553 MB | 138 to 165 MB |
+| a helper's disk | 451 MB | 33 KB |
+| comparisons caused by handing over | 0 | 0 |
+| bytes while in step, the move included | 1.22× floor | 1.22× floor |
+| a tablet back after 15 s: time, bytes | 1.1 s, 0.95× floor | 1.2 s, 0.95× floor |
+| content lag p50, p99 | 68, 124 ms | 89, 175 ms |
+
+The follower wins on lag, since changes gather for a flush once and not twice. It loses on all that a node pays, and its start
+and its disk grow with the space: the headline space is ten times this one, and an append-only log never gives the room back.
+The prototype was treated kindly. Its copy was not paced, it was never let go, and its barrier asked one owner only.
+
+The estimate made before it was built was wrong in one point: that each device handed to a follower would have to compare. The
+marks that a node keeps for making cuts can be read backwards, which turns the owner's cursor into the follower's.
 
 The starting design has a relay cache the owner's frames. Frames here are made for each cursor, so what is copied is the
 history from which they are made, entry for entry. The relay then runs the same session code as an owner. Its
 subscription is a session like a device's, carried over the nodes' own link.
+
+## When to hand devices on
+
+At first an owner took relays only past a fixed 2 Gbit/s for one space. In `larkspur-tenth.toml` the busy space stays far below
+that, and its owners used 4.8 times the mean CPU. In Larkspur itself they ran near the limit, with no room for a crowd.
+
+The feed has no clock to measure CPU with, so load is bytes sent. What matters is how a node compares with others: an owner
+sends its own total ahead of an invitation, and a node that is not at least twice as idle declines. So equally busy nodes do
+not relay for each other. The figure travels in a message that existed, which an older node ignores. A floor of 10 Mbit/s and 32
+devices for each node keeps small spaces from paying a relay's lag.
+
+Devices used to be handed over once a second, half the gap at a time. They now go within 100 ms of arriving, so a crowd or a
+dead owner's devices pass straight through. That could bounce a device for ever between an owner and a relay that cannot serve
+it, so one that comes back stays for 15 s.
+
+Each owner takes at most a third of the free nodes, and devices on relays never go home. An owner that has been down therefore
+comes back to few devices, while the other two keep theirs on two thirds of the nodes. Letting owners take more would leave the
+third with no help when it needed some. This was not solved.
+
+## Keeping relays through a change of map
+
+Each stage closes every link between nodes. A relay now keeps its devices for a second, the owner calls it back, and it
+subscribes again from the end of its copy. Two things make that safe:
+
+- The owner agrees only if the copy was made from the history that it still has in memory. One that is built again does not say
+  which older entries it supersedes, and the relay would send heads that go backwards.
+- Notes are dropped while there is no link, so a stream may lose its beginning. A relay ignores a stream until it has seen
+  `Started`, and takes a new channel for each link.
+
+The price is that a dead owner's relays give their devices up a second later.
 
 ## What a relay cannot do
 
@@ -34,6 +81,10 @@ subscription is a session like a device's, carried over the nodes' own link.
 - Load was measured on devices that were in step, and only those were handed over, since catching up passes by itself.
   Under real overload nobody is in step, so the space looked cool and no relay ever started. The simulator could not
   show that: work takes no time there.
+- A device with open requests was never moved. Under the brake its pulls are never all answered, so it stayed for good. A
+  scenario written for another fault showed that.
+- Holding the brake while new relays read their backlogs, so that the load would not seem to vanish, starved the devices for
+  20 s in a scenario with slow links. It was taken out again.
 - Offset 0 stood for "place unknown", and a space's first membership change can be at offset 0. No relay could start
   there, and the random seeds passed all the same, because giving up is safe. Only a test that asserts that devices *are*
   on relays found it.
