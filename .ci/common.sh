@@ -1,0 +1,42 @@
+# shellcheck shell=bash
+# What the steps share. Each sources this first. It moves to the checkout, and makes $work, which goes when the step ends.
+set -euo pipefail
+cd "$(dirname "${BASH_SOURCE[0]}")/.."
+target=$(realpath -m "${CARGO_TARGET_DIR:-target}")
+mkdir -p "$target"
+work=$(mktemp -d)
+trap 'rm -rf "$work"' EXIT
+
+# Builds the programs, and puts their folder, $programs, on PATH. Every step asks for the same features as the tests, so
+# only the first one compiles anything.
+build_programs() {
+  cargo build --quiet --workspace --all-targets
+  programs=$target/debug
+  PATH=$programs:$PATH
+}
+
+# Cargo lets one build at a time into a target folder. Beside other steps, this gives the step's further builds their own.
+build_apart() {
+  [ -z "${SIDE_BY_SIDE:-}" ] || export CARGO_TARGET_DIR=$target/steps/${0##*/}
+}
+
+# Runs a command while no other step installs packages.
+installing() {
+  flock "$target/installing" "$@"
+}
+
+# Installs the Debian package of each COMMAND:PACKAGE whose command is missing.
+need() {
+  local pair
+  for pair; do
+    command -v "${pair%:*}" >/dev/null ||
+      installing sh -c 'apt-get update -qq && apt-get install -y -qq --no-install-recommends "$0"' "${pair#*:}"
+  done
+}
+
+# Installs Python packages for this step alone, and puts their commands on PATH.
+need_python() {
+  python3 -m venv "$work/venv"
+  PATH=$work/venv/bin:$PATH
+  pip install --quiet --disable-pip-version-check "$@"
+}
