@@ -74,6 +74,34 @@ fn a_wanted_object_jumps_the_queue() {
 }
 
 #[test]
+fn a_sign_off_overtakes_the_download_of_a_photo_and_of_pages() {
+    for (count, bytes) in [(1, 20 << 20), (20_000, 1000)] {
+        let (mut depot, _) = Depot::with_photos(7, count, bytes);
+        depot.widen();
+        let Depot { mut world, crew, office, .. } = depot;
+        for _ in 0..10 {
+            world.run_for(ms(400));
+            let sign_off = world.create(office, "order");
+            world.wait_until("it is here", ms(300), |world| world.heads(crew, sign_off.object).has(&sign_off.change));
+        }
+        assert!(world.status(crew).counts.pending > 0);
+    }
+}
+
+#[test]
+fn a_crowd_shares_the_pages_that_a_node_has_built() {
+    let (mut depot, _) = Depot::with_photos(8, 3000, 100);
+    let crowd: Vec<_> = (0..12).map(|_| depot.world.join(depot.space, &[])).collect();
+    let Depot { mut world, space, .. } = depot;
+    crowd.iter().for_each(|tablet| _ = world.sync(*tablet));
+    crowd.iter().for_each(|tablet| world.select(*tablet, &["photo"]));
+    crowd.iter().for_each(|tablet| _ = world.sync(*tablet));
+    let totals = world.owners(space).map(|node| world.node(node).feed_stats().totals);
+    let pages_each = totals.iter().map(|totals| totals.pages).sum::<u64>() / 12;
+    assert!(pages_each >= 4 && totals.iter().all(|totals| totals.pages_built <= pages_each), "{totals:?}");
+}
+
+#[test]
 fn lists_by_state_agree_with_the_counts_while_content_arrives() {
     let (mut depot, photos) = Depot::with_photos(3, 3000, 1000);
     depot.world.create(depot.crew, "order");
