@@ -5,24 +5,16 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use instep_fleet::link::{Link, Shape};
+use instep_fleet::link::{Link, Shape, Ungated};
 use instep_fleet::report::Distribution;
 use instep_model::TypeName;
-use instep_net::{Dialer, Dialing, Endpoint, Stream, generate_key, tune};
+use instep_net::{Endpoint, generate_key, tune};
 use instep_wire::{Cut, ToDevice};
 use tokio::net::TcpListener;
 
 const LINKS: usize = 1_100;
 const BYTES_PER_S: f64 = 2_500_000.0;
 const SHAPE: Shape = Shape { one_way: Duration::from_millis(30), bytes_per_s: Some(BYTES_PER_S) };
-
-struct Shaped(Arc<Link>);
-
-impl Dialer for Shaped {
-    fn dial<'a>(&'a self, address: &'a str) -> Dialing<'a> {
-        Box::pin(async move { Ok(Box::new(self.0.connect(address, Vec::new()).await?) as Stream) })
-    }
-}
 
 async fn flood(listener: TcpListener, endpoint: Endpoint) -> Result<()> {
     let (ty, batch) = (TypeName::new("photo")?, vec![7; 64 << 10].into());
@@ -48,7 +40,7 @@ async fn main() -> Result<()> {
     let links: Vec<_> = (0..LINKS).map(|_| Arc::new(Link::new(SHAPE))).collect();
     for link in &links {
         link.start_shaping();
-        let (dialer, address) = (Shaped(link.clone()), address.clone());
+        let (dialer, address) = (Ungated(link.clone()), address.clone());
         tokio::spawn(async move {
             let mut connection = Endpoint::new(&generate_key()).connect(&dialer, &address, sender).await?;
             while let Ok(frame) = connection.receive().await {

@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes, BytesMut};
+use instep_net::{Dialer, Dialing, Stream};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream};
 use tokio::net::TcpStream;
@@ -220,6 +221,15 @@ impl Link {
             to.shutdown().await
         };
         tokio::try_join!(take, give).map(drop)
+    }
+}
+
+/// Dials over a link that is never cut.
+pub struct Ungated(pub Arc<Link>);
+
+impl Dialer for Ungated {
+    fn dial<'a>(&'a self, address: &'a str) -> Dialing<'a> {
+        Box::pin(async move { Ok(Box::new(self.0.connect(address, Vec::new()).await?) as Stream) })
     }
 }
 

@@ -3,12 +3,11 @@
 use std::io::{self, Read};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
-use instep_device::{Device, Dialer, Dialing, Options, Role, Selection, Space, SpaceId, Stream, TreeId};
+use instep_device::{Device, Options, Role, Selection, Space, SpaceId, TreeId};
 use instep_fleet::cluster::{Cluster, Placement, peak_rss_mb};
-use instep_fleet::link::{Link, Shape};
+use instep_fleet::link::{Link, Shape, Ungated};
 use instep_fleet::plan::Plan;
 use instep_fleet::plan::workload::Workload;
 use tempfile::TempDir;
@@ -43,14 +42,14 @@ impl Site {
         Ok(Self { cluster, space, runtime, folder })
     }
 
-    /// A new writer that selects `types`. Each of its connections breaks after `lifetime`, if there is one.
-    pub fn device(&self, name: &str, types: Selection, shape: Shape, lifetime: Option<Duration>) -> Result<Space> {
+    /// A new writer that selects `types`.
+    pub fn device(&self, name: &str, types: Selection, shape: Shape) -> Result<Space> {
         let folder = self.folder.path().join(name);
         let id = Device::init_with(&folder, &self.cluster.map_in_force(), &instep_net::generate_key())?;
         self.runtime.block_on(self.cluster.admin.set_role(self.space, &[id], Some(Role::Writer)))?;
         let link = Arc::new(Link::new(shape));
         link.start_shaping();
-        let (dialer, runtime) = (Arc::new(Breaking { link, lifetime }), self.runtime.handle().clone());
+        let (dialer, runtime) = (Arc::new(Ungated(link)), self.runtime.handle().clone());
         let options = Options { dialer: Some(dialer), runtime: Some(runtime), ..Options::default() };
         Ok(Device::open_with(folder, options)?.join(self.space, types)?)
     }
@@ -59,25 +58,6 @@ impl Site {
 impl Drop for Site {
     fn drop(&mut self) {
         self.cluster.processes().for_each(|(_, process)| process.retire());
-    }
-}
-
-struct Breaking {
-    link: Arc<Link>,
-    lifetime: Option<Duration>,
-}
-
-impl Dialer for Breaking {
-    fn dial<'a>(&'a self, address: &'a str) -> Dialing<'a> {
-        Box::pin(async move {
-            let mut far = self.link.connect(address, Vec::new()).await?;
-            let Some(lifetime) = self.lifetime else { return Ok(Box::new(far) as Stream) };
-            let (near, mut middle) = tokio::io::duplex(64 << 10);
-            tokio::spawn(async move {
-                tokio::time::timeout(lifetime, tokio::io::copy_bidirectional(&mut middle, &mut far)).await
-            });
-            Ok(Box::new(near) as Stream)
-        })
     }
 }
 

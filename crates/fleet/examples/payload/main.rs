@@ -5,7 +5,6 @@
 //! cargo build --release && cargo run --release -p instep-fleet --example payload -- --mib 4096 --mbit-s 50
 //! ```
 
-#[path = "../tests/huge/site.rs"]
 mod site;
 
 use std::path::PathBuf;
@@ -47,7 +46,7 @@ fn main() -> Result<()> {
     let programs = own.ancestors().nth(2).context("examples lie in a folder beside the programs")?;
     let site = Site::start(programs, &dir.unwrap_or_else(std::env::temp_dir))?;
 
-    let office = site.device("office", Selection::All, shape, None)?;
+    let office = site.device("office", Selection::All, shape)?;
     office.wait_saved(&office.create("note", Content::bytes("a few bytes"))?, PATIENCE)?;
     let memory_before = peak_mb()?;
     let report = |what: &str, began: Instant| {
@@ -66,7 +65,7 @@ fn main() -> Result<()> {
     drop(office);
     std::fs::remove_dir_all(site.folder.path().join("office"))?;
 
-    let tablet = site.device("tablet", Selection::from_iter([]), shape, None)?;
+    let tablet = site.device("tablet", Selection::from_iter([]), shape)?;
     tablet.sync(PATIENCE)?;
     let began = Instant::now();
     tablet.select(Selection::All)?;
