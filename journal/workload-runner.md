@@ -67,6 +67,27 @@ They were meant as load alone. Their own time to step then showed what the real 
 headline at `4016bf9` real devices took 14.8 s at the median, and light ones 41.6 s. In the node's scheduler each verdict
 left a connection one more turn in the queue, and only real devices write.
 
+## Loading once
+
+A full-size run spent 70 s filling 3M objects and 87 s bringing 32 real devices into step. `--cache` keeps the stopped nodes
+and one store for each selection; a store holds nothing of its device's key, so one serves all devices. Loading from it takes
+4 s. Finished files are hard links. Should a store ever write to one, the next run notices the file's time and refuses the entry.
+
+Reading every replica at the end still takes about two minutes, nearly all in one thread: the office's 3M histories, each
+under that device's lock.
+
+## Joins and widenings
+
+A fill's link time is taken from the lesser of its bytes and its floor. By bytes alone, waste would excuse slowness. By the
+floor alone, a widening could idle its link for a quarter of the time unseen, since it takes only 0.75 of the floor.
+
+Bytes fetched twice could have been counted inside the device, which would have missed whatever the counter did not think of.
+`refetch.toml` has no writes, so all its widenings have the same to fetch, and any excess on the wire over an undisturbed one is
+the answer, handshakes included.
+
+In `overload.toml` the first figures measured the runner: with it and the nodes on the same 6 cores, the bystanders' median save took 311 ms
+and the runner's own timers were up to 184 ms late. With two cores for each node alone, both of them full, it took 76 ms.
+
 ## Wrong guesses
 
 - One thread calling `submit` was expected to manage 4,400 writes a second. It made 2,000 to 4,000 on a busy device
@@ -78,4 +99,4 @@ left a connection one more turn in the queue, and only real devices write.
 - Links first had no delay while devices were brought into step. A device sizes its fetch window by the quickest answer on
   the connection, so those that never reconnected kept the smallest window. Four tablets widening by 400,000 trees took
   33.7 to 38.9 s; with the delay there from the start they took 11.8 to 11.9 s. The widening times in `baseline.md` are
-  from before this. The weakness is the product's too, wherever a path slows without breaking the connection.
+  from before this. The weakness was the product's too: see `payload-window.md`.
