@@ -10,7 +10,7 @@ trap 'rm -rf "$work"' EXIT
 # Builds the programs, and puts their folder, $programs, on PATH. Every step asks for the same features as the tests, so
 # only the first one compiles anything.
 build_programs() {
-  cargo build --quiet --workspace --all-targets
+  CARGO_TARGET_DIR=$target cargo build --quiet --workspace --all-targets
   programs=$target/debug
   PATH=$programs:$PATH
 }
@@ -18,6 +18,17 @@ build_programs() {
 # Cargo lets one build at a time into a target folder. Beside other steps, this gives the step's further builds their own.
 build_apart() {
   [ -z "${SIDE_BY_SIDE:-}" ] || export CARGO_TARGET_DIR=$target/steps/${0##*/}
+}
+
+# The same for a step that builds the bindings. The first time, it starts from a copy of what all such steps need.
+build_bindings_apart() {
+  build_apart
+  [ -n "${SIDE_BY_SIDE:-}" ] && [ ! -d "$CARGO_TARGET_DIR" ] || return 0
+  local shared=$target/steps/bindings
+  mkdir -p "$shared"
+  CARGO_TARGET_DIR=$shared PROFILE=dev flock "$shared" \
+    sh -c '[ -x "$0/debug/uniffi-bindgen" ] || bindings/generate swift "$1"' "$shared" "$work/unused"
+  cp -a "$shared" "$CARGO_TARGET_DIR"
 }
 
 # Runs a command while no other step installs packages.
