@@ -15,6 +15,14 @@ build_programs() {
   PATH=$programs:$PATH
 }
 
+# The same for `instep` alone, built as users build it: without the features that only other crates turn on.
+build_instep() {
+  local folder=$target${SIDE_BY_SIDE:+/steps/instep}
+  CARGO_TARGET_DIR=$folder cargo build --quiet -p instep
+  programs=$folder/debug
+  PATH=$programs:$PATH
+}
+
 # Cargo lets one build at a time into a target folder. Beside other steps, this gives the step's further builds their own.
 build_apart() {
   [ -z "${SIDE_BY_SIDE:-}" ] || export CARGO_TARGET_DIR=$target/steps/${0##*/}
