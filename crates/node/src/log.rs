@@ -23,9 +23,11 @@ const TAIL_BYTES: usize = 32 << 20;
 pub(crate) const BATCH_BYTES: usize = 256 << 10;
 /// About how many changes one turn logs from devices, and from each peer. A save takes several turns on two nodes, and
 /// a turn's messages leave only at its end, so long turns leave the nodes waiting for each other.
-pub(crate) const TURN_CHANGES: usize = 256;
-/// How many changes go into the index in one commit: more than one turn logs.
-const COMMIT_CHANGES: usize = 4 * TURN_CHANGES;
+pub(crate) const TURN_CHANGES: usize = 128;
+/// How many changes go into the index in one commit, beyond as many as have been logged in that turn.
+const COMMIT_CHANGES: usize = 2 * TURN_CHANGES;
+/// How many records a start reads at a time.
+const REPLAY_CHANGES: usize = 4096;
 /// What an unsaved change takes in memory at most, with spare capacity.
 const UNSAVED_OVERHEAD_BYTES: u64 = 700;
 
@@ -67,6 +69,9 @@ pub(crate) struct Log {
     admin: DeviceId,
     unsaved: BTreeMap<SpaceId, Unsaved>,
     unsaved_bytes: u64,
+    /// How many changes have been logged since the last call of [`Log::reveal`].
+    /// A turn takes whole batches, which can be large, and the index must not fall behind.
+    fresh_changes: usize,
     /// Only for spaces in use.
     members: BTreeMap<SpaceId, Membership>,
     tail: VecDeque<Shipment>,
@@ -95,6 +100,7 @@ impl Log {
             admin,
             unsaved: BTreeMap::new(),
             unsaved_bytes: 0,
+            fresh_changes: 0,
             members: BTreeMap::new(),
             tail: VecDeque::new(),
             tail_bytes: 0,
@@ -118,7 +124,7 @@ impl Log {
         let indexed = self.store.meta(INDEXED)?.and_then(|bytes| bytes.try_into().ok());
         let (mut from, mut holes) = (indexed.map_or(0, u64::from_le_bytes), false);
         loop {
-            let records: Vec<_> = self.store.read_log(from).take(COMMIT_CHANGES).collect::<Result<_>>()?;
+            let records: Vec<_> = self.store.read_log(from).take(REPLAY_CHANGES).collect::<Result<_>>()?;
             let Some(last) = records.last() else { return Ok(holes) };
             from = last.end;
             for record in records {
@@ -200,6 +206,7 @@ impl Log {
             unsaved.new_types.insert(logged.ty.clone());
         }
         self.unsaved_bytes += weight(&logged);
+        self.fresh_changes += 1;
         unsaved.push(logged, change);
     }
 
@@ -240,7 +247,8 @@ impl Log {
         mut showing: impl FnMut(&Store, &Logged),
     ) -> Result<Revealed> {
         let (mut counts, mut indexed) = (Vec::new(), tracked.min(self.synced()));
-        let share = (COMMIT_CHANGES / self.unsaved.len().max(1)).max(64);
+        let most = COMMIT_CHANGES + std::mem::take(&mut self.fresh_changes);
+        let share = (most / self.unsaved.len().max(1)).max(64);
         for (space, unsaved) in &self.unsaved {
             let count = unsaved.count_to(frontier(*space)).min(share);
             indexed = unsaved.changes().get(count).map_or(indexed, |logged| indexed.min(start_of(logged)));
