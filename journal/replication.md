@@ -27,6 +27,8 @@ total under 1.1 times. Larger clusters still read both co-owners.
 
 ## Speed
 
+These are the first version's figures. [What a change costs a node](write-path.md) goes on from them.
+
 `cargo run --release -p instep-server --example saving -- CHANGES`: three nodes and the writers in one process, on a 32-core
 AMD EPYC that other work kept at a load of 50 to 110 throughout. These are lower bounds, and too noisy to compare with each
 other. **The targets of 100,000 a second, for saving and for refilling, were not reached in any of them.**

@@ -1,0 +1,66 @@
+# What a change costs a node
+
+**Problem.** Three nodes saved 63,935 small changes a second and refilled at 76,691, against targets of 100,000. Every
+owner logs and indexes every change on its one core thread, which also makes all frames for devices.
+
+The benchmark measured only saturation. With a steady phase added (5,000 changes/s, five to an offer), a change took 64 µs of
+each core thread, against 13.6 µs at saturation. So there were two problems: the cost of a round, and the cost of a change.
+
+Figures are from `cargo run --release -p instep-server --example saving -- 900000`, unless another run is named, on a
+32-core AMD EPYC virtual machine. **Other work kept its load average between 15 and 125**, so only figures in one row or
+table compare. [docs/performance.md](../docs/performance.md) has the final ones.
+
+## The cost of a round
+
+In the steady profile 36% of the core thread was going to sleep and waking. Counted from the protocol, one offer caused
+about 17 messages between nodes and three fsyncs, and each message woke a core thread twice: when it arrived, and when
+its socket had taken it.
+
+- **A flushed frame wakes the core only if its link's window was full** (ee24662). Otherwise the report waits in the inbox.
+- **Records that came from a peer wait up to 10 ms** before they are passed on or their acknowledgement is asked for
+  (2f1f0c8). No save depends on them. A `Pong` still comes behind all of them that the follower may lack, and a waiting
+  reader hurries them. 20 ms was tried first, and broke the test that all owners show a change within 20 ms.
+- **Rounds are kept apart while offers overlap.** A plain limit on their rate would have capped a writer that waits for each
+  save, so the gap applies only after an overlap.
+- **A peer's links run on one thread** (a973738). Tokio's workers wake each other for each task that comes from outside.
+
+`workloads/targets/steady.toml`, cut to 60 light devices and 16 or 20 s. One run each; cores for each node:
+
+| | core thread | peers' threads and disk jobs | their wake-ups a second |
+|---|---|---|---|
+| before | 0.32 | 0.57 | 7,447 |
+| 67f7349: the first three, with a gap of 4 ms | 0.27 | 0.42 | 5,244 |
+| gap of 8 ms, rounds begun together, four workers for peers | 0.25 | 0.35 | 4,066 |
+| the same with one worker | 0.24 | 0.27 | 3,052 |
+| one worker, rounds not begun together | 0.25 | 0.28 | 3,181 |
+| one worker, together, gap of 4 ms | 0.27 | 0.30 | 3,721 |
+
+Doubling the gap saves a tenth, and adds its length to the slowest saves, whose target leaves 25 ms in all. So it stays
+short. Beginning rounds together is within the noise here; it is kept because it can only shorten a wait.
+
+**A wrong guess:** that the network copies mattered. A change still crosses it more than three times (780 to 940 bytes for
+records of about 250, down from about 1,000). The receiver drops a repeat by its batch's origin, so it costs hashing
+on other threads and next to nothing on the core. Sending each change only twice needs a `Pong` that can say "once you have
+the third owner's log this far", which is a change to the wire format. It was not built.
+
+## The cost of a change
+
+The profile at saturation is made of cache misses. The largest item, finding a key's slot in the index's overlay, was 15 to
+21% of the core thread. And the three core threads were only 70% busy: a turn took in up to 4,096 changes from each
+source, its messages left only at its end, and a save needs several turns on two nodes.
+
+| tried | result | |
+|---|---|---|
+| turns of 256 changes, and unsaved changes kept without their bodies | 51,517 to 71,580 saved/s; 13.6 to 11.1 µs | kept |
+| guessing the slot in an overlay page, not scanning it (15ba6dd) | 11.1 to 10.3 µs, along with other changes. The first miss on the page remained, and it was most of the cost | kept |
+| transparent huge pages | 9.7 and 11.1 µs against 10.0 and 9.8, for a fifth more memory | dropped |
+| the feed's history in chunks (9341937) | growing one ring had been 7% of the thread | kept |
+| touching the cache lines of 64 lookups before making them | 98,868 and 97,893/s against 91,858 and 93,598 | kept |
+| turns of 128 changes, not 256 | 106,020 and 98,371/s against 97,055 and 100,402; threads 87% busy against 81% | kept |
+
+The warming was first judged a failure and taken out (c8c2e38, 67f7349), on one pair of runs at a load of 78. Alternating runs
+at a load of 15 showed the gain, and it went back in (d2062fd).
+
+Short turns had a flaw, found by reading and not by a test. A turn takes whole batches of up to 256 KiB, so it can log more
+than a commit of fixed size indexes, and during a refill nothing else holds the stream back. A commit now takes at least as
+many changes as were logged since the last (2f695a9).
