@@ -236,7 +236,11 @@ impl Node {
         if self.shared.busy || self.stirred {
             return now;
         }
-        let others = [self.feed.next_wake(), self.payloads.fetcher.next_wake(), Some(self.peers.next_wake(now))];
+        let others = [
+            self.feed.next_wake(),
+            self.payloads.fetcher.next_wake(),
+            Some(self.peers.next_wake(self.timers.turned_at)),
+        ];
         others.into_iter().flatten().fold(self.timers.next_wake(), Now::min).max(now)
     }
 

@@ -27,6 +27,8 @@ const SWEEP: Duration = Duration::from_secs(10);
 const DISK_RETRY: Duration = Duration::from_millis(200);
 
 pub(crate) struct Timers {
+    /// When the last turn was. An input can move the clock past a timer without causing a turn.
+    pub turned_at: Now,
     beat_at: Now,
     checkpoint_at: Now,
     sweep_at: Now,
@@ -44,6 +46,7 @@ pub(crate) struct Timers {
 impl Timers {
     pub fn new(shared: &Shared) -> Self {
         Self {
+            turned_at: shared.now,
             beat_at: shared.now,
             checkpoint_at: shared.now + CHECKPOINT,
             sweep_at: shared.now + SWEEP,
@@ -73,7 +76,7 @@ fn is_due(at: &mut Now, now: Now, period: Duration) -> bool {
 impl Node {
     pub(crate) fn turn(&mut self) {
         let now = self.shared.now;
-        self.shared.busy = false;
+        (self.shared.busy, self.timers.turned_at) = (false, now);
         let beat = is_due(&mut self.timers.beat_at, now, HEARTBEAT);
         self.collect_jobs();
         self.peers.keep_time(&mut self.shared);

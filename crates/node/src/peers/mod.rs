@@ -358,6 +358,7 @@ impl Peers {
         }
     }
 
+    /// When the next turn is due, if the last was at `now`.
     pub fn next_wake(&self, now: Now) -> Now {
         let followers = self.followers.values().filter_map(|follower| follower.next_wake(now));
         let shippers = self.shippers.values().filter_map(|shipper| shipper.next_wake(now));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use instep_model::{Change, Payload, Role, Root, SpaceId, TypeName};
-use instep_wire::{End, Record, Refusal, Verdict};
+use instep_wire::{ConnId, End, Record, Refusal, Verdict};
 
 use crate::{
     client::{first, writer},
@@ -255,4 +255,17 @@ fn an_owner_cut_off_from_the_writers_node_soon_has_the_change_from_the_third() {
         let record = cluster.write(0, space, 1, 10).remove(0);
         cluster.until("it is forwarded", Duration::from_millis(30), |it| it.shows(2, space, &record));
     }
+}
+
+#[test]
+fn an_input_that_causes_no_turn_does_not_cancel_a_timer_that_has_just_run_out() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    cluster.run(Duration::from_millis(30));
+    cluster.write(0, space, 1, 10);
+    let (now, node) = (cluster.now, cluster.machines[1].node.as_mut().unwrap());
+    let due = node.next_wake();
+    assert!(now < due && due <= now + Duration::from_millis(10), "the change is waiting to be passed on");
+    node.sent(ConnId(0), 0, due);
+    assert_eq!(node.next_wake(), due);
 }
