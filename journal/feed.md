@@ -59,7 +59,8 @@ With shared runs, the first run on an idle machine still gave only about 0.46 GB
   of the core thread. On a loaded machine, at a tenth of the objects, the light devices' median fell from 43.7 s to 14.8 s in one
   run and 19.9 s in another. [main-job.md](main-job.md) has the runs on an idle one.
 
-Not tried: sending a shared run without copying it into each frame. That copy is about an eighth of the core thread.
+Each shared run was still copied into each frame. The benchmark put that at an eighth of the core thread, and a profile of the
+real job at a quarter. A frame now points at the run, and the link writes its three parts together (9c1c725).
 
 ## Heads that run ahead
 
@@ -76,7 +77,13 @@ does nothing to shorten, and every device would cost the node two handshakes. Wh
 that bulk is pulled in a window of about two round trips, and that little is ever queued ahead of the socket.
 
 For the same reason a beat is paced. A second's skipped heads are 177 KB, or 70 ms of a 20 Mbit/s link; sent at once they
-would hold up 7% of verdicts. They now go in slices over two thirds of the beat.
+would hold up 7% of verdicts. They now go in slices over five sixths of the beat.
+
+The slices were first sized by what was waiting when a round began. That was wrong twice over. Types keep growing until their turn,
+so rounds overran and stubs lagged by 2 s at p99. And after a short round almost nothing was waiting, so the next went at the least
+pace, which is about the rate of the largest type, and chased that type's end for up to 16 s. The lag was blamed on the crowd until
+it showed on an idle machine, after the crowd had gone. Slices now follow the last beat's number of changes, and pacing ends at a
+deadline (e5d54ab). Stub lag in `steady.toml` went from 2.04–2.05 s to 1.06–1.15 s at p99, in three alternations.
 
 ## Left out
 

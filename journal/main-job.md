@@ -20,7 +20,7 @@ With that fixed, and with fewer and larger frames for a crowd (9627a8d), the cro
 and the measured tablets are slower. Always read `light_step_ms` beside `step_ms`.
 
 The runs also differ in seed, cycles and extra groups, so the table does not isolate one change. The doubling of the wait
-with no cursor, and the stub lag, have not been explained.
+with no cursor, and the stub lag, are explained [below](#reaching-the-link).
 
 ## Against the baseline
 
@@ -35,15 +35,53 @@ In the first run, tablets with no type selected took 10.7 to 13.3 s, though thei
 took 5.4 s against 2.7 s alone. Selected content arrives close to its floor. So the rest is spent waiting for the two
 surviving nodes to serve stubs, not on the link. That is an inference; these runs were not profiled.
 
-## What to try next
+## Reaching the link
 
-None of this has been tried.
+A profile of one cycle at 37db3e3, on a busy machine, gave the two surviving core threads 60 to 75% of a core. Of that, a quarter
+went to allocating frames and copying shared runs into them, and 6% to finding cursors in the history. So the threads were not
+quite saturated, but each turn of the queue of 500 connections took long, and whatever needed many turns waited for all of them.
 
-- The scheduler gives a connection one frame a turn, whatever its size. A comparison is hundreds of small answers, and
-  their number doubled when slices were halved, while the crowd's frames doubled in size. That would explain the wait with
-  no cursor. Turns should be counted in bytes.
-- A tablet that was in step on the node that dies needs a second's worth of changes, yet queues with the crowd.
-- Each shared run is copied into each frame on the core thread, and one thread makes all of a node's frames.
+| step | what it did |
+|---|---|
+| frames point at shared runs (9c1c725) | took out the copy |
+| a turn is 64 KB, not one frame (2444937) | a comparison gets several answers in a turn, and a device's small frames share one socket write |
+| every eighth entry's offset in an array of its own (2444937) | a search touches a few cache lines, not twenty |
+| pacing by the last beat (e5d54ab) | ended the stub lag; see [feed.md](feed.md) |
+
+The second and third were timed alternately against the first, on an idle machine: one cycle at 3M objects, seed 1, from cached
+spaces, with 8 real tablets among the 1,000.
+
+| slowest of | 0f7ed75 | 2444937 |
+|---|---|---|
+| 8 real tablets | 10.2, 11.5, 10.2 s | 11.1, 10.1, 10.9 s |
+| 992 light devices | 9.9, 9.9, 9.9 s | 10.3, 10.2, 9.9 s |
+| 2 tablets with no cursor | 19.4, 16.2, 17.7 s | 15.8, 16.0, 15.7 s |
+
+So the crowd was at its links' rate before the turns changed, and those helped the comparison alone. The first step was not
+timed by itself, and these runs had fewer real tablets than the earlier ones, so its share of the gain is not known.
+
+What remains is the link. A tablet takes about 23.5 MB, since the space goes on changing while it catches up. That is 9.4 s, and
+connecting takes 0.3 s, twice if its node dies.
+
+Two ideas were dropped. Giving a device that has only changed nodes the class of those in step needs a measure of "nearly in
+step", and a count of changes is wrong on a thin link; turns in bytes made it needless. A spare connection during a catch-up
+would save 150 ms of the 270 to 305 ms that a change of node takes, for a second handshake on every return.
+
+## What limits a save
+
+The target is one round trip and 25 ms, so 85 ms in `steady.toml`. Each row is three alternations on an idle machine.
+
+| tried | tablets' save p99 | node CPU |
+|---|---|---|
+| 37db3e3, and then 1862207 | 102, 89, 92 ms; 88, 87, 85 ms | 134–142 s; 75–81 s |
+| selected types gather for 80 ms (381fceb), and then 60 ms (8b91b0e, kept) | 86, 87, 87 ms; 87, 86, 87 ms | 74–80 s; 81–87 s |
+| 4 ms between a node's rounds (kept), and then 2 ms | 91, 91, 86 ms; 88, 86, 86 ms | 73–87 s; 80–96 s |
+
+The guess was that verdicts wait behind the feed's bursts on the thin link, so that smaller bursts would help. They did not,
+whatever the message of 8b91b0e says; 60 ms stays because it takes 20 to 30 ms off the content lag. The office, on an unshaped link,
+has a median of 11 ms and a p99 of 24 to 28 ms, so the whole allowance is spent before the link: the device's fsync, a round between
+two nodes, and their fsyncs, on one disk and 32 cores that three nodes and 1,100 devices share. Halving the wait between rounds gains
+about 1.5 ms for a tenth more CPU, and was not kept.
 
 ## A wrong guess
 
