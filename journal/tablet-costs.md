@@ -8,6 +8,32 @@ and copies of a tablet that had missed 60 s (20.6 MB). The benchmark's stages ra
 virtual AMD EPYC cores **and a load average of 35 to 120 from other work**, so the tails of latencies say little. Rivals
 took turns. A range is two to five runs, and anything else is one.
 
+## Where it stands
+
+Two runs of `cargo bench -p instep-device --bench tablet`, with writes going on and the tablets on the real disk. The device's
+code is the same in both, but for small changes to the overlay. The first had older nodes, on that disk; the second had its nodes in memory.
+
+| measure | target | c966df9, load 18 to 25 | 12ad178, load 88 to 176 |
+|---|---|---|---|
+| time to step after 60 s away | 2 s | 1.04 s | 1.31 s |
+| join, two tablets | 20 s | 16.3, 17.0 s | **20.03, 20.03 s** |
+| peak memory: joining; any later stage | 64 MB | 59, 60; 49 MB | **67, 73**; 50 MB |
+| the same in a batch of 20,000 writes | | 89 MB | 87 MB |
+| CPU in step, over 450 s | 10% | 9.1% | 9.4% |
+| CPU for the catch-up | 2 s | **2.44 s** | **2.53 s** |
+| flash in step, over 450 s | 5× | 4.68× | 4.60× |
+| flash: join; catch-up; compare; widening | 5× | 4.5; 3.4; 3.0; **6.3×** | 4.5; 3.1; 3.3; **6.3×** |
+| disk: after widening; after 450 s in step | 1.3× | 1.13; 1.16× | 1.14; 1.15× |
+| disk at the end of a merge, against the same content | 1.3× | **1.44×** | **1.52×** |
+| read p99: in step; catch-up | 1 ms | 0.44; 0.99 ms | **2.3; 4.7 ms** |
+| read p99: compare; widening; batch | 1 ms | **1.9; 3.3; 130 ms** | **3.1; 6.8; 144 ms** |
+| write p99 in step, and a bare fsync's | + 1 ms | 3.5 and 4.7 ms | 7.8 and 13.1 ms |
+| write p99 while widening | | 18 ms | 21 ms |
+
+The bare fsync is timed after the writes, and its tail moves more than a millisecond between the two, so that row is weak
+evidence. The medians were 1.03 and 0.48 ms in the first run. Widening probably had the merge of all stubs in both runs: the
+200 MB would be 2.3× of its 6.3×.
+
 ## Catching up
 
 Two fifths of the profile was looking up old stubs, all under the lock. A lookup probed a filter in each of 22 runs, waiting
@@ -42,8 +68,11 @@ queue; and mapping the runs into memory, which needs `unsafe`.
 
 A join peaked at 66 MB, and at 41 MB with `MALLOC_MMAP_THRESHOLD_` fixed. So 25 MB was glibc's: each freed overlay raised the
 size below which it keeps memory. A library cannot choose the app's allocator. An overlay now reserves 33 MiB of address
-space once it passes 128 KiB, so it never moves and is given back whole. Joins then peaked at 49 to 53 MB. Smaller overlays
-would have cost flash, and were not tried.
+space once it passes 128 KiB, so it never moves and is given back whole. Joins then peaked at 49 to 53 MB, and at 60 MB with writes going on.
+
+On a starved machine they still reach 73 MB. The likely cause, not profiled, is that jobs fall behind until both overlays and 4 MB
+of commits are full. Pausing the inbox when the second overlay is half full is the next thing to try. A large batch
+now peaks higher than the 67 MB measured at 55a8276, and why was not found.
 
 ## Disk
 
