@@ -136,9 +136,7 @@ impl Offers {
             self.recall(|sent| !sent.large);
             self.hedge(core);
         }
-        if self.uploads > 0 {
-            self.recall_silent_uploads(core);
-        }
+        self.recall_from_silent(core);
         if self.sent.is_empty() {
             self.conns.clear();
             if self.resting.is_empty() && self.again.is_empty() {
@@ -152,15 +150,15 @@ impl Offers {
         }
     }
 
-    /// Takes back the large changes of a node that has missed a heartbeat. An upload starts over at the next owner, so the
-    /// longer it has run, the longer it waits.
-    fn recall_silent_uploads(&mut self, core: &mut Core) {
+    /// Takes back what waits at a node that has missed a heartbeat. An upload starts over at the next owner, so the longer
+    /// it has run, the longer it waits.
+    fn recall_from_silent(&mut self, core: &mut Core) {
         for conn in self.conns.clone() {
             let Some(link) = core.links.open.get(&conn).filter(|link| core.clock.due(link.doubtful_at())) else {
                 continue;
             };
             let give_up_at = |sent: &Sent| link.doubtful_at() + link.heard.saturating_sub(sent.at) / 2;
-            self.recall(|sent| sent.large && sent.conn == conn && core.clock.due(give_up_at(sent)));
+            self.recall(|sent| sent.conn == conn && (!sent.large || core.clock.due(give_up_at(sent))));
         }
     }
 }

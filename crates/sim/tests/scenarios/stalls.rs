@@ -121,6 +121,21 @@ fn writer_at_home(megabits: f64, round_trip_ms: u64) -> (World, Tablet, Host) {
 }
 
 #[test]
+fn a_change_left_with_a_silent_node_moves_on_although_later_ones_are_being_saved_elsewhere() {
+    for silent_ms in (0..1400).step_by(100) {
+        let (mut world, writer, home) = writer_at_home(20.0, 60);
+        world.set_paused(home, true);
+        world.run_for(ms(silent_ms));
+        let first = world.create(writer, "order").change;
+        for _ in 0..20 {
+            world.run_for(ms(50));
+            world.create(writer, "order");
+        }
+        assert!(world.is_saved(first), "written after {silent_ms} ms of silence, it is not saved a second later");
+    }
+}
+
+#[test]
 fn a_payload_goes_up_once_over_a_slow_link_and_through_a_hiccup_of_its_node() {
     const BYTES: usize = 4 << 20;
     // The node stops for two seconds at the start, when moving costs nothing, or once most has gone up.
