@@ -147,9 +147,11 @@ impl Merged {
     /// The devices of a part that died crashed with it, no sooner than the last that each left on record.
     fn crash_part(&mut self) {
         self.faults.push((self.part_alive, format!("part {} dies", self.part.index)));
+        let last_writes: HashMap<_, _> = self.writes.iter().map(|wrote| (wrote.device, wrote.made)).collect();
         for (device, turns) in self.turns.iter_mut().enumerate().filter(|(device, _)| self.part.has(*device)) {
             let last_seen = self.sightings[device].last().map(|(at, _)| *at);
-            let at = turns.last().map(|last| last.at).into_iter().chain(last_seen).fold(self.part_alive, Ord::max);
+            let signs = [turns.last().map(|last| last.at), last_seen, last_writes.get(&device).copied()];
+            let at = signs.into_iter().flatten().fold(self.part_alive, Ord::max);
             turns.push(Turn { device, at, bytes: 0, what: Happening::Crashed });
         }
     }

@@ -261,6 +261,24 @@ fn the_death_of_a_part_excuses_only_the_step_back_that_spans_it() {
 }
 
 #[test]
+fn the_death_of_a_part_swallows_the_news_of_a_save_only_for_writes_before_it() {
+    for (expected, dies_after) in [(&[][..], true), (&[Broken::TimedOut][..], false)] {
+        assert_caught(expected, |story| {
+            let is_news = |entry: &Entry| matches!(entry, Entry::Saved { change: it, .. } if *it == change(3).into());
+            let news = story.entries.iter().position(is_news).unwrap();
+            story.entries.remove(news);
+            let mut death = vec![Entry::Alive { at: at(3_900) }, Entry::Resumed];
+            let back = if dies_after { 4_500 } else { 3_950 };
+            for device in [OFFICE, CREW] {
+                death.extend([Happening::Back, Happening::InStep].map(|what| turn(device, back, what)));
+            }
+            let place = if dies_after { news } else { news - 2 };
+            story.entries.splice(place..place, death);
+        });
+    }
+}
+
+#[test]
 fn only_a_write_that_was_never_fsynced_may_vanish() {
     let vanish = |story: &mut Story, durable: bool| {
         let third = Mark::from(change(3));
