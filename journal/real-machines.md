@@ -46,7 +46,33 @@ owner's earlier boots. `hot-grow.toml` tries that at a quarter of the size, with
 | d54cda7 | 3.9 s | 98 ms | 1.3 s |
 
 The older build also lacks round 5, so this does not separate the two changes; the full run had shown round 5 alone not to be enough.
-Larkspur itself was not run again. Keeping relays through the stages of a map change would remove the remaining pause.
+`crates/sim/tests/relays.rs` now has a scenario for 644a808 and one for round 5, and each fails with its fix taken out. The brake
+stands in for a full link there. They show devices stuck on their owners beside empty relays, not a miss of the 60 s itself.
+
+## Larkspur again, on smaller machines
+
+At ab2cce7, with relays that follow the load and outlast a lost link, and 4 cores for a node in place of 8. The start, the first
+crowd, the loss of an owner and the first stage of the change of map all went better than before. The space collapsed all the
+same, at 187 s, in the middle of the copy, and this time the 60 s promise was broken. It has not been run since.
+
+What was measured:
+
+- The owner that had been killed came back to no devices, so two owners carried them all. Their core threads were 80 to 90% busy, and
+  100% once they also read their logs for the new node. One of the two machines lost 0.4 of a core to other tenants throughout.
+- At 187 s saving stalled, and by 192 s the relays had given all their devices back.
+- For the next 50 s each owner had up to 6,000 subscriptions, nearly all catching up, and a full core thread, and sent almost nothing. The
+  owners lost their links to other nodes several times. Sending resumed once the writes stopped.
+- The wiped owner took in 8.1M changes in 140 s, and the change of map waited for it.
+
+There is no profile of the collapse. From the code: a relay gives up after 3 s without a beat, an owner stops beating when it has
+passed no barrier for 5 s, and `Feed::tick` goes through every session that waits for a barrier, in nearly every turn. With thousands
+waiting, little of the thread is left for the peers whose answers they wait for. What stalled the saves in the first place is not known.
+
+The report names all 2,000 spaces as late. That is the runner's doing, which reads no node's digests until the change of map is
+complete. For the busy space it is real.
+
+Pacing the copy's reading ([changing-the-map.md](changing-the-map.md)) had been thought enough, after a rehearsal on six nodes.
+It still takes 10 to 30% of a core thread, which these owners did not have. It should yield to all other work instead.
 
 ## A check that was wrong
 
@@ -55,6 +81,10 @@ A crash may take a device back to its last fsync, and the checker allows for tha
 sign of life, 35.5 s, which was before the sighting. It now dates the crash no earlier than the device's last sighting, and a test shows
 that a step back after the restart is still caught. That record was not checked again, since the format had changed meanwhile. The two
 later runs, each with two such power cuts, used the corrected check.
+
+The same mistake had a second form. A run at 12ad178 reported a change as fsynced and never saved, although every replica ended with
+it. It was written at 210.97 s, the power cut took the news of its save, and the crash was dated 210.7 s. A crash is now also dated
+no earlier than the device's last write. The same records then passed, and so did a new run.
 
 Two runs each have content lags of minutes that stand alone: 311 s for a change reported saved a second after a part restarted,
 and 458 s for one in the first second of play. Both mean that a device was never seen to show a change that it did hold at the end. The runner

@@ -8,11 +8,11 @@ estimates.
 Each node's load stays the same, so what breaks is what grows with the number of nodes.
 
 1. **The full mesh, first.** Every node follows every other, and each follower reads the shipper's one log for the few
-   records that the two share. From 3 to 30 nodes the core thread went from 54% to 64% busy for the same load: 0.37% for
-   each peer. At 300 nodes that is over 100% before any work. Nodes that share no space should not be linked, and placement
+   records that the two share. From 3 to 30 nodes the core thread went from 54% to 64% busy for the same load on 8-core machines, and
+   from 66% to 91% on 4-core ones. Even at 0.37% for each peer, 300 nodes take over 100% before any work. Nodes that share no space should not be linked, and placement
    should draw owners from small groups, so that a node has tens of peers at any size.
 2. **Changing the map.** Each stage closes every link and waits for every node but one. Among 300 machines two are often
-   down at once, and each stage drops all relays. Stages would have to be kept for each group.
+   down at once. Stages would have to be kept for each group.
 3. **Recovery** reads a node's co-owners' whole logs, which are never compacted. That grows with age, not with size.
 
 The map itself, 300 entries and 300 hashes to place a space, is no problem.
