@@ -24,6 +24,9 @@ use crate::{
 
 /// Changes to selected types gather for at most this long, so that a busy space costs few frames.
 pub(crate) const FLUSH: Duration = Duration::from_millis(60);
+/// The pause between looks at the connections that wait for a barrier, for each hundred of them. Looking at thousands in
+/// every turn would leave no time for the peers, whose answers they wait for.
+const LOOK_PAUSE: Duration = Duration::from_millis(2);
 /// How often memory is measured and freed.
 const TIDY: Duration = Duration::from_secs(1);
 /// A device that lets this many bytes of verdicts and the like pile up is disconnected.
@@ -46,6 +49,9 @@ pub struct Feed {
     pub(crate) brake: Brake,
     /// Connections with a session that waits for a barrier.
     waiting: BTreeSet<ConnId>,
+    /// When those may next be looked at, and whether a tick has had to leave that out.
+    next_look: Now,
+    is_look_owed: bool,
     closed: VecDeque<(ConnId, &'static str)>,
     all_links_bytes: usize,
     /// The time of the last input that told it.
@@ -230,14 +236,20 @@ impl Feed {
         let Shared { spaces, pages, .. } = &self.shared;
         let needs_tidying =
             spaces.memory_bytes + pages.memory_bytes + self.mirrors.spaces.len() + self.balances.len() > 0;
-        self.next_flush.into_iter().chain(needs_tidying.then_some(self.tidied_at + TIDY)).min()
+        let (tidy, look) =
+            (needs_tidying.then_some(self.tidied_at + TIDY), self.is_look_owed.then_some(self.next_look));
+        [self.next_flush, tidy, look].into_iter().flatten().min()
     }
 
     /// Does what is due. Call it at [`Feed::next_wake`], and whenever a barrier may have passed.
     pub fn tick(&mut self, source: &mut impl Source, now: Now) {
         self.now = now;
-        for conn in std::mem::take(&mut self.waiting) {
-            self.pass_barriers(source, conn);
+        self.is_look_owed = now < self.next_look;
+        if !self.is_look_owed {
+            for conn in std::mem::take(&mut self.waiting) {
+                self.pass_barriers(source, conn);
+            }
+            self.next_look = now + LOOK_PAUSE * (self.waiting.len() / 100) as u32;
         }
         self.tend_relays(source);
         if self.next_flush.is_some_and(|time| time <= now) {

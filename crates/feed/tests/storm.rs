@@ -1,0 +1,92 @@
+//! Thousands of sessions that wait for a barrier must leave the node time to pass it.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use instep_disk::SimDisk;
+use instep_feed::{Config, Feed, Source, Standing};
+use instep_model::{ClusterMap, DeviceId, NodeIndex, NodeInfo, Role, SecretKey, Selection, SpaceId};
+use instep_store::{Offset, Store};
+use instep_wire::{ConnId, Cut, End, PayloadKey, PayloadPart, ToNode};
+
+const DEVICES: usize = 5000;
+
+/// A node whose barriers all stand alike, and which counts how often it is asked.
+struct Node {
+    store: Store,
+    map: ClusterMap,
+    standing: Standing,
+    asked: usize,
+}
+
+impl Source for Node {
+    fn store(&self) -> &Store {
+        &self.store
+    }
+
+    fn me(&self) -> NodeIndex {
+        0
+    }
+
+    fn map(&self) -> &ClusterMap {
+        &self.map
+    }
+
+    fn barrier(&mut self, _: SpaceId) -> u64 {
+        1
+    }
+
+    fn standing(&mut self, _: SpaceId, _: Option<u64>) -> Standing {
+        self.asked += 1;
+        self.standing.clone()
+    }
+
+    fn role(&mut self, _: SpaceId, _: &DeviceId) -> Option<Role> {
+        None
+    }
+
+    fn frontier(&self, _: SpaceId) -> Offset {
+        0
+    }
+
+    fn cut(&self, _: SpaceId, _: Offset) -> Cut {
+        Cut::default()
+    }
+
+    fn locate(&self, _: &Cut) -> Option<Offset> {
+        None
+    }
+
+    fn payload_part(&mut self, _: &PayloadKey, _: PayloadPart) -> Option<Bytes> {
+        None
+    }
+}
+
+#[test]
+fn a_waiting_crowd_is_not_looked_at_in_every_turn_and_still_gets_its_answer() {
+    let key = |seed| SecretKey::from_seed([seed; 32]);
+    let info = |index: u8| NodeInfo {
+        index: index.into(),
+        id: key(index).id(),
+        address: format!("node:{}", index + 1),
+        zone: String::new(),
+    };
+    let map = ClusterMap::new(&key(9), (0..3).map(info).collect()).unwrap();
+    let store = Store::open(Arc::new(SimDisk::new(0)), instep_store::Config::node(0)).unwrap();
+    let (mut node, mut feed) =
+        (Node { store, map, standing: Standing::Waiting, asked: 0 }, Feed::new(Config::default()));
+    for conn in (0..DEVICES as u64).map(ConnId) {
+        let (space, selection, cursors) = (SpaceId([1; 32]), Selection::All, Vec::new());
+        let subscribe = ToNode::Subscribe { channel: 1, space, selection, beat_ms: 1000, cursors };
+        feed.open(conn, key(8).id(), Duration::ZERO);
+        feed.handle(&mut node, conn, subscribe, Duration::ZERO);
+    }
+    (0..250).for_each(|ms| feed.tick(&mut node, Duration::from_millis(ms)));
+    assert!(node.asked <= 3 * DEVICES, "asked {} times", node.asked);
+
+    node.standing = Standing::Ended(End::Unavailable);
+    feed.tick(&mut node, Duration::from_millis(250));
+    let wake = feed.next_wake().unwrap();
+    feed.tick(&mut node, wake);
+    assert_eq!((feed.stats().subscriptions, wake <= Duration::from_millis(350)), (0, true));
+}
