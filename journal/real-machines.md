@@ -51,8 +51,8 @@ stands in for a full link there. They show devices stuck on their owners beside 
 
 ## Larkspur again, on smaller machines
 
-At ab2cce7, with relays that follow the load and outlast a lost link, and 4 cores for a node in place of 8. The start, the first
-crowd, the loss of an owner and the first stage of the change of map all went better than before. The space collapsed all the
+At ab2cce7, with relays that follow the load and outlast a lost link, and 4 cores for a node in place of 8. The start and the first
+stage of the change of map went better than before, and so did most of the first crowd. The space collapsed all the
 same, at 187 s, in the middle of the copy, and this time the 60 s promise was broken. It has not been run since.
 
 What was measured:
@@ -65,14 +65,18 @@ What was measured:
 - The wiped owner took in 8.1M changes in 140 s, and the change of map waited for it.
 
 There is no profile of the collapse. From the code: a relay gives up after 3 s without a beat, an owner stops beating when it has
-passed no barrier for 5 s, and `Feed::tick` goes through every session that waits for a barrier, in nearly every turn. With thousands
+passed no barrier for 5 s, and `Feed::tick` went through every session that waits for a barrier, in nearly every turn. With thousands
 waiting, little of the thread is left for the peers whose answers they wait for. What stalled the saves in the first place is not known.
+
+Since 34a9983 a crowd is looked at less often the larger it is: 5,000 sessions every 100 ms. `crates/feed/tests/storm.rs` counts 1,250,000
+looks in 250 turns without that, and at most 15,000 with it. An attempt to bring the collapse about on one machine failed: three nodes, 5,000 changes/s, 7,000
+devices on an idle space, one node dead and another frozen for 6 s. Saving had caught up about 5 s after the thaw, with the change or without.
 
 The report names all 2,000 spaces as late. That is the runner's doing, which reads no node's digests until the change of map is
 complete. For the busy space it is real.
 
 Pacing the copy's reading ([changing-the-map.md](changing-the-map.md)) had been thought enough, after a rehearsal on six nodes.
-It still takes 10 to 30% of a core thread, which these owners did not have. It should yield to all other work instead.
+It still raised the mean core thread from 52 to 65% busy, and these owners had no such room. It should yield to all other work instead.
 
 ## A check that was wrong
 
