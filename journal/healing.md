@@ -13,7 +13,8 @@ times it until it is in step. Nobody reads or writes, which would only help.
 | 3M | scattered | | 10.0 and 10.6 s |
 | 3M | at the end of the last type | | noticed after 2.2 s; 10.9 and 12.7 s |
 
-The two figures are for lost skip records and lost stubs, one run each on a busy 32-core machine.
+The two figures are for lost skip records and lost stubs, one run each on a busy 32-core machine. On b81f24b, with
+short skip records and the data in memory, the four runs at 3M took 9.3 to 12.9 s.
 
 Mending was never the trouble; noticing was. The scrub reads 480 entries a second, in order, so it needs 100 minutes for 3M.
 A faster scrub would cost battery for ever, and a full pass at each opening would cost seconds of CPU. Each step now also reads

@@ -36,6 +36,27 @@ The race first began after a fixed 0.5 s. In a full run of `faults.toml` the slo
 probably because a starting node listens before it answers: 0.5 s plus four round trips of 80 ms is about that. A fixed 0.3 s would
 race every dial on a link of 150 ms, so the wait now also follows the last dial that worked.
 
+## A bug in the cure
+
+The first four seeds on 12ad178 ran on an oversubscribed machine, with stalls of 3.1 to 4.0 s. Load was the first guess. But in
+three of them the slowest saves all ended 4 s after a silent fault, whenever they had begun. A device that turned from a quiet node had
+left its small changes there, and verdicts from the next node kept putting off their hedge. The scenario wrote too seldom to
+see it. It was fixed in ab2cce7, with a scenario that fails without the fix, and all twenty seeds were started again.
+
+## Twenty seeds
+
+`faults.toml`, seeds 1 to 20 on ab2cce7, once each, two at a time on one 32-core machine and one disk. None broke a promise.
+
+| slowest save | median of the seeds | worst | worst without seeds 1 and 2 |
+|---|---:|---:|---:|
+| while a killed, rewound or wiped node is down | 0.50 s | 0.78 s | 0.78 s |
+| the same, or after it is back | 0.75 s | 3.16 s | 1.05 s |
+| a frozen or cut-off node, or after it is back | 1.42 s | 3.33 s | 1.82 s |
+
+Seeds 1 and 2 stalled for 3 s at the same moment, 20 s and 3 s after a fault had ended, while the machine waited for its disk.
+The 1.05 s, in seed 10, was due in the second of a wipe and ended
+after the node's return, so its device was away in between. It was not looked into further.
+
 ## A catch-up whose node is killed
 
 In `workloads/targets/scaled.toml` on a loaded machine, eight tablets had their streams again 270 to 305 ms after the reset:
