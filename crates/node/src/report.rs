@@ -31,8 +31,8 @@ impl Node {
         let awaited = self.peers.standing.awaited.clone();
         Status {
             index: ledger.index,
-            ready: awaited.is_empty() && serves_all && hears_voter && !self.intake.paused,
-            recovering: !ledger.owed.is_empty(),
+            ready: awaited.is_empty() && !ledger.lossy && serves_all && hears_voter && !self.intake.paused,
+            recovering: !ledger.owed.is_empty() || ledger.lossy,
             awaited,
             storage_full: self.intake.paused,
             map: ledger.layout.map.clone(),

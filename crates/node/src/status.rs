@@ -10,7 +10,7 @@ pub struct Status {
     pub index: NodeIndex,
     /// Whether it has caught up, and can reach a second owner, for every space that it has.
     pub ready: bool,
-    /// Whether it has lost data that it has not yet read back from its peers.
+    /// Whether it has lost data that is not yet made up for: read back from its peers, or copied to the new owners.
     pub recovering: bool,
     /// The peers whose logs it has yet to read to the end since it started or lost data.
     pub awaited: Vec<NodeIndex>,

@@ -166,3 +166,23 @@ fn a_destroyed_node_can_be_removed_after_a_fourth_was_added_in_its_place() {
     write_until_the_map_is_in_force(&mut world, &[writer]);
     world.settle();
 }
+
+#[test]
+fn a_node_wiped_after_the_seal_is_not_whole_until_the_new_owners_have_the_spaces_that_it_left() {
+    let (mut world, space, owners) = crate::spread_cluster(6);
+    let writer = world.join(space, &["order"]);
+    fill(&mut world, writer, "order", 3, None);
+    let joining = world.change_map(true, None).unwrap();
+    let leaving = *owners.iter().find(|node| !world.owners(space).contains(node)).unwrap();
+    world.wait_until("the seal", secs(60), |world| {
+        world.node(leaving).status().transition.is_some_and(|step| step.sealed)
+    });
+    world.separate(joining, &owners.iter().copied().filter(|node| *node != leaving).collect::<Vec<_>>());
+    world.wipe(leaving);
+    world.start(leaving);
+    world.run_for(secs(5));
+    let status = world.node(leaving).status();
+    assert!(status.transition.is_some() && status.recovering && !status.ready, "{status:?}");
+    world.heal();
+    world.settle();
+}
