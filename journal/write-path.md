@@ -64,3 +64,20 @@ at a load of 15 showed the gain, and it went back in (d2062fd).
 Short turns had a flaw, found by reading and not by a test. A turn takes whole batches of up to 256 KiB, so it can log more
 than a commit of fixed size indexes, and during a refill nothing else holds the stream back. A commit now takes at least as
 many changes as were logged since the last (2f695a9).
+
+## What is left
+
+The cost of a change grows with the space. Each row is one run, and the machine was busy in all three.
+
+| changes; objects | code | load average | saved/s | µs of each core thread | refilled/s | restart under load |
+|---|---|---|---|---|---|---|
+| 900,000; 300,000 | 2f695a9 | not noted | 121,884 | 7.2 | 131,521 | not noted |
+| 3M; 1M | ab2cce7 | 55 to 71 | 85,428 | 9.8 | 98,181 | 0.26 s |
+| 9M; 3M, under `perf` | ab2cce7 | 42 to 55 | 70,475 | 12.0 | 91,200 | 0.22 s |
+
+While the last run edited cold objects, about 40% of the core thread went to finding a tree's stub in the index's runs:
+14% in the lookup itself, with each run's filter, 7% searching blocks, and most of the rest reading and checking a block
+from the file cache. The overlay took 9%, copying 7% and the digest 5%. Nothing warms the runs' filters or blocks.
+
+The next step is to make those lookups in a job, as a device does, while an offer waits for its round or a shipment for its
+turn. It was not tried. These reads also block the core thread if the index is not in the file cache, which no run here shows.
