@@ -166,7 +166,8 @@ impl Space {
         match arrival.message {
             ToDevice::Started { types, .. } => self.start(core, types),
             ToDevice::Feed { ty, cursor, behind, state, .. } => {
-                session.types.entry(ty.clone()).or_default().content_flowing = behind > 0;
+                let followed = session.types.entry(ty.clone()).or_default();
+                (followed.content_flowing, followed.has_news) = (behind > 0, true);
                 let stored = self.cursors.entry(ty.clone()).or_default();
                 let before = stored.clone();
                 stored.advance(&cursor);
@@ -183,6 +184,7 @@ impl Space {
             ToDevice::Beat { token, .. } if session.started => {
                 let covered = session.beat.map_or(0, |(covered, _)| covered).max(token.min(session.token));
                 session.beat = Some((covered, core.clock.now));
+                self.check_quiet_types(core);
             }
             ToDevice::Ended { why, .. } => self.ended(core, why)?,
             ToDevice::Compared { request, .. } => {

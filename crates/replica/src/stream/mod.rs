@@ -52,6 +52,8 @@ pub(crate) struct Followed {
     pub matched: bool,
     /// Whether the feed has more changes to come, which must not be fetched as well.
     content_flowing: bool,
+    /// Whether a frame of its feed has come since the last beat.
+    has_news: bool,
     comparing: Comparing,
     pub filler: Filler,
 }
