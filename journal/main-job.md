@@ -60,8 +60,34 @@ spaces, with 8 real tablets among the 1,000.
 So the crowd was at its links' rate before the turns changed, and those helped the comparison alone. The first step was not
 timed by itself, and these runs had fewer real tablets than the earlier ones, so its share of the gain is not known.
 
-What remains is the link. A tablet takes about 23.5 MB, since the space goes on changing while it catches up. That is 9.4 s, and
+In those runs what remains is the link. A tablet takes about 23.5 MB, since the space goes on changing while it catches up. That is 9.4 s, and
 connecting takes 0.3 s, twice if its node dies.
+
+**Taking them for the result was a mistake.** They had 8 real tablets and one cycle, to be quick. `headline.toml` itself, with 26
+and three cycles, was run only at the end, and gave a p99 of 16.6 s over six seeds.
+
+| seed, at 12ad178 | 6 | 1 | 4 | 3 | 5 | 2 |
+|---|---|---|---|---|---|---|
+| seconds that the machine's processors waited for their host | 17 | 29 | 61 | 62 | 65 | 148 |
+| slowest real tablet | 12.4 s | 14.2 s | 13.2 s | 16.1 s | 13.2 s | 16.9 s |
+| slowest light device | 12.6 s | 14.5 s | 13.4 s | 16.1 s | 13.3 s | 17.1 s |
+
+One more run was profiled in each of its crowds (ab2cce7, seed 1, cached spaces, 2.5 cores of other work). Its median was 10.3 s and
+its slowest tablet 12.4 s; with no cursor, 22.1 s. The shares are of the whole machine, and were alike in the two crowds read.
+
+| share | spent on |
+|---|---|
+| 29% | the 32 real devices: applying, signatures, look-ups |
+| 24% | the runner's links and light devices; over half of it copies bytes from buffer to buffer |
+| 10% | the runner's writes, and its probes of what devices claim |
+| 8% | the nodes' TLS and sockets |
+| 5% | the two core threads, the busier at 80 to 93% of a core: building runs that changes have spoilt, and scanning for comparisons |
+| 8%; 13% | other work; idle |
+
+So the machine is nearly full, mostly with what would be 1,000 separate tablets, and the core threads have little to spare when it
+slows them. Which of the two gives way first was not separated. A comparison suffers most, as it needs hundreds of turns on that thread.
+Not tried: devices on other machines than the nodes, answering comparisons on other threads, patching a spoilt run in place of
+building it again, and fewer copies in the runner's links.
 
 Two ideas were dropped. Giving a device that has only changed nodes the class of those in step needs a measure of "nearly in
 step", and a count of changes is wrong on a thin link; turns in bytes made it needless. A spare connection during a catch-up

@@ -63,3 +63,16 @@ second before that was durable.
 - Fourteen of fifteen planted bugs were caught at once, most by the first few seeds. A new owner that served without the
   sealed logs got past 3,000 seeds: it needs a save between the end of the copy and the seal, and then a partition. It now has a
   scenario, and random faults are aimed at the seal.
+
+## Two seeds in 100,000
+
+A change to any message's size or timing alters every seed's course, so each full run explores anew. The runs after the work on
+speed found two faults, in code that had passed 100,000 seeds before.
+
+- **Seed 77749.** A node was wiped just after the seal of a change of map. It rightly did not read back a space that it was
+  leaving, and then reported ready, while the new owners had not yet fsynced a change that it had held. The ledger already
+  knew that the loss was not made up for; the status now says so too.
+- **Seed 95999.** After a restore of the whole cluster, a device's index came to differ from the nodes' after the type's last state, and it
+  said that it was in step for good. Digests were checked only when a frame brought a state, on the guess that only frames move heads.
+  Storing content can move them too. Which change did so here was not traced. Each beat now checks every type that had no frame, which
+  covers any such cause within two beats.
