@@ -1,20 +1,24 @@
 //! The layer between TLS and the socket: it counts bytes, and reads ahead so that TLS's small reads do not each cost
 //! a system call.
 
+use std::cell::Cell;
 use std::io::{self, IoSlice};
-use std::ops::Range;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 
 use crate::Stream;
 
-/// The read-ahead starts here, and grows only on links that fill it: most links into a node carry a trickle.
-const READ_AHEAD_BYTES_MIN: usize = 2 << 10;
-const READ_AHEAD_BYTES_MAX: usize = 128 << 10;
+const READ_AHEAD_BYTES: usize = 128 << 10;
+
+thread_local! {
+    /// An empty read-ahead buffer. A link keeps one only while it holds unread bytes, so an idle link costs no memory,
+    /// and a thread's links take turns with a buffer that is still in the processor's cache.
+    static SPARE: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
 
 /// Bytes on the wire, TLS included, over all links of an [`Endpoint`](crate::Endpoint).
 #[derive(Debug, Default)]
@@ -39,12 +43,13 @@ pub(crate) struct Metered {
     stream: Stream,
     traffic: Arc<Traffic>,
     ahead: Vec<u8>,
-    unread: Range<usize>,
+    /// How much of `ahead` has been passed on.
+    passed: usize,
 }
 
 impl Metered {
     pub(crate) fn new(stream: Stream, traffic: Arc<Traffic>) -> Self {
-        Self { stream, traffic, ahead: vec![0; READ_AHEAD_BYTES_MIN], unread: 0..0 }
+        Self { stream, traffic, ahead: Vec::new(), passed: 0 }
     }
 
     fn count_sent(&self, written: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
@@ -58,19 +63,24 @@ impl Metered {
 impl AsyncRead for Metered {
     fn poll_read(self: Pin<&mut Self>, context: &mut Context<'_>, out: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
         let this = self.get_mut();
-        if this.unread.is_empty() {
-            if this.unread.end == this.ahead.len() && this.ahead.len() < READ_AHEAD_BYTES_MAX {
-                this.ahead = vec![0; this.ahead.len() * 4];
-            }
-            let mut ahead = ReadBuf::new(&mut this.ahead);
-            ready!(Pin::new(&mut this.stream).poll_read(context, &mut ahead))?;
-            this.unread = 0..ahead.filled().len();
-            this.traffic.received.fetch_add(this.unread.len() as u64, Relaxed);
+        let mut outcome = Poll::Ready(Ok(()));
+        if this.ahead.is_empty() {
+            this.ahead = SPARE.take();
+            this.ahead.reserve_exact(READ_AHEAD_BYTES);
+            outcome = pin!(this.stream.read_buf(&mut this.ahead)).poll(context).map_ok(|bytes| {
+                this.traffic.received.fetch_add(bytes as u64, Relaxed);
+            });
         }
-        let taken = this.unread.len().min(out.remaining());
-        out.put_slice(&this.ahead[this.unread.start..][..taken]);
-        this.unread.start += taken;
-        Poll::Ready(Ok(()))
+        let unread = &this.ahead[this.passed..];
+        let taken = unread.len().min(out.remaining());
+        out.put_slice(&unread[..taken]);
+        this.passed += taken;
+        if this.passed == this.ahead.len() {
+            this.passed = 0;
+            this.ahead.clear();
+            SPARE.set(std::mem::take(&mut this.ahead));
+        }
+        outcome
     }
 }
 
