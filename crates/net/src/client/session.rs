@@ -1,11 +1,13 @@
 //! One connection from a client to one node, in terms of messages.
 
+use std::pin::Pin;
+
 use bytes::Bytes;
 use instep_model::NodeInfo;
 use instep_wire::limits::{HEARTBEAT, NODE_SILENCE};
 use instep_wire::{ToDevice, ToNode};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, Sleep, sleep};
 
 use super::{Client, ClientError};
 use crate::{Link, LinkError, LinkEvent};
@@ -17,19 +19,25 @@ pub struct Session {
     client: Client,
     link: Link,
     events: mpsc::Receiver<LinkEvent>,
-    next_heartbeat: Instant,
+    /// Both timers outlive a wait, since setting one for each message would cost more than reading it.
+    heartbeat: Pin<Box<Sleep>>,
+    silence: Pin<Box<Sleep>>,
 }
 
 impl Session {
     pub(super) fn open(client: Client, node: &NodeInfo) -> Self {
         let (sender, events) = mpsc::channel(EVENTS_MAX);
         let report = move |event| {
-            let sender = sender.clone();
-            async move { sender.send(event).await.unwrap_or_default() }
+            let sender = matches!(event, LinkEvent::Frame(_) | LinkEvent::Closed(_)).then(|| sender.clone());
+            async move {
+                if let Some(sender) = sender {
+                    sender.send(event).await.unwrap_or_default();
+                }
+            }
         };
         let (link, task) = client.endpoint.open(client.dialer.clone(), node.address.clone(), node.id, report);
         tokio::spawn(task);
-        Self { client, link, events, next_heartbeat: Instant::now() + HEARTBEAT }
+        Self { client, link, events, heartbeat: Box::pin(sleep(HEARTBEAT)), silence: Box::pin(sleep(NODE_SILENCE)) }
     }
 
     /// Queues a message.
@@ -43,13 +51,19 @@ impl Session {
         loop {
             let event = tokio::select! {
                 biased;
-                () = sleep_until(self.next_heartbeat) => {
+                () = &mut self.heartbeat => {
                     self.link.send(Bytes::new());
-                    self.next_heartbeat = Instant::now() + HEARTBEAT;
+                    self.heartbeat.as_mut().reset(Instant::now() + HEARTBEAT);
                     continue;
                 }
                 event = self.events.recv() => event.unwrap_or(LinkEvent::Closed(LinkError::ClosedLocally)),
-                () = sleep_until(heard + NODE_SILENCE) => return Err(ClientError::Silent),
+                () = &mut self.silence => {
+                    if heard.elapsed() >= NODE_SILENCE {
+                        return Err(ClientError::Silent);
+                    }
+                    self.silence.as_mut().reset(heard + NODE_SILENCE);
+                    continue;
+                }
             };
             match event {
                 LinkEvent::Frame(frame) if frame.is_empty() => heard = Instant::now(),
