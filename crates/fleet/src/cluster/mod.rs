@@ -210,7 +210,7 @@ fn proxy(node: &Node, peer: &Node) -> Result<(String, String)> {
                 passable(&gates).await;
                 let far = TcpStream::connect(&address).await?;
                 tune(&near).and(tune(&far))?;
-                Link::new(Shape::default()).carry(near, far, &gates).await;
+                Arc::new(Link::new(Shape::default())).carry(near, far, gates.into());
                 std::io::Result::Ok(())
             });
         }

@@ -15,6 +15,7 @@ use instep_net::{Client, Session};
 use instep_wire::limits::DEFAULT_BEAT;
 use instep_wire::{BatchReader, Channel, Cut, End, ToDevice, ToNode};
 use rand::seq::IndexedRandom;
+use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
@@ -37,7 +38,7 @@ pub struct Light {
 }
 
 impl Light {
-    pub fn spawn(station: Station) -> Self {
+    pub fn spawn(station: Station, runtime: &Handle) -> Self {
         let (cues, inbox) = mpsc::unbounded_channel();
         let (stage, device, in_step) = (station.stage.clone(), station.device, station.watch());
         let mut client = Client::new(stage.plan.device_key(device.index), stage.cluster.map_in_force());
@@ -64,7 +65,7 @@ impl Light {
             catching_up: false,
             station,
         };
-        stage.runtime.clone().spawn(async move {
+        runtime.spawn(async move {
             if let Err(error) = actor.run(inbox).await {
                 stage.fail(format!("{} failed: {error:#}", stage.plan.device_name(device.index)));
             }

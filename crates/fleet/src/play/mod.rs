@@ -7,6 +7,7 @@ mod light;
 mod load;
 mod reads;
 mod real;
+mod runtimes;
 mod scratch;
 mod settle;
 mod station;
@@ -25,7 +26,7 @@ use rayon::prelude::*;
 use tokio::sync::watch;
 
 use self::station::{Cue, Station};
-use self::{audit::Audit, light::Light, reads::Trail, real::Real, writes::Job, writes::Writes};
+use self::{audit::Audit, light::Light, reads::Trail, real::Real, runtimes::Runtimes, writes::Job, writes::Writes};
 pub use self::{cache::Cache, scratch::Scratch};
 use crate::cluster::{Cluster, Faults, Placement};
 use crate::plan::event::{NodePick, Verb};
@@ -118,6 +119,7 @@ impl Stage {
 struct Fleet {
     real: Vec<Real>,
     light: HashMap<usize, Light>,
+    light_runtimes: Runtimes,
     /// Writes that a device could not make.
     returned: mpsc::Receiver<Job>,
     /// Keeps that channel open in a part without real devices.
@@ -127,16 +129,14 @@ struct Fleet {
 impl Fleet {
     fn spawn(stage: &Arc<Stage>, conditions: &[Condition]) -> Result<Self> {
         let (returning, returned) = mpsc::channel();
-        let (mut real, mut light) = (Vec::new(), HashMap::default());
-        for &device in stage.plan.devices.iter().filter(|device| stage.part.has(device.index)) {
-            let station = Station::new(stage, device, conditions[device.index]);
-            if device.light {
-                light.insert(device.index, Light::spawn(station));
-            } else {
-                real.push(Real::spawn(station, returning.clone())?);
-            }
-        }
-        Ok(Self { real, light, returned, _returning: returning })
+        let own = stage.plan.devices.iter().filter(|device| stage.part.has(device.index));
+        let stations = own.map(|&device| Station::new(stage, device, conditions[device.index]));
+        let (light, real): (Vec<_>, Vec<_>) = stations.partition(|station| station.device.light);
+        let real = real.into_iter().map(|station| Real::spawn(station, returning.clone())).collect::<Result<_>>()?;
+        let light_runtimes = Runtimes::start(light.iter().map(|station| stage.plan.shape_of(station.device.index)))?;
+        let light = light.into_iter().zip(light_runtimes.handles().cycle());
+        let light = light.map(|(station, runtime)| (station.device.index, Light::spawn(station, runtime))).collect();
+        Ok(Self { real, light, light_runtimes, returned, _returning: returning })
     }
 
     fn real(&self, device: usize) -> Option<&Real> {
@@ -205,7 +205,9 @@ pub fn play(role: Role<'_>, scratch: &Scratch, runtime: &tokio::runtime::Handle)
         Some(past) => resume(&stage, past, &mut moments, &mut faults, &mut writes)?,
         None => load(&stage, &faults, start, role.cache.as_ref())?,
     };
-    runtime.spawn(watch_timers(stage.recorder.clone()));
+    for runtime in fleet.light_runtimes.handles().chain([runtime]) {
+        runtime.spawn(watch_timers(stage.recorder.clone()));
+    }
     let faults = conduct(&stage, &fleet, moments, faults, &mut writes)?;
     eprintln!("play is over");
     let transition = faults.into_transition();
@@ -420,7 +422,7 @@ fn read_replicas(stage: &Stage, fleet: Fleet, writes: &Writes, recorded: Option<
     let (plan, audit) = (&stage.plan, Audit::new(stage, recorded));
     let devices: Vec<_> =
         fleet.real.iter().filter_map(|real| Some((real.index, real.space()?, writes.types_of(real.index)))).collect();
-    drop(fleet.light);
+    drop((fleet.light, fleet.light_runtimes));
     let map = stage.cluster.map_in_force();
     let spaces = (0..plan.spaces.len()).filter(|&space| stage.part.has(space));
     let owners = spaces.flat_map(|space| map.owners(&plan.spaces[space].id).map(|node| (map.node(node), space)));

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use instep_net::{Dialer, Dialing, Stream};
+use instep_net::{Dialer, Dialing};
 use tokio::sync::watch;
 
 use super::Stage;
@@ -182,7 +182,7 @@ impl Dialer for ShapedDialer {
         Box::pin(async move {
             let gates: Vec<_> =
                 [self.gate.clone()].into_iter().chain(self.stage.cluster.device_gate(address)).collect();
-            Ok(Box::new(self.link.connect(address, gates).await?) as Stream)
+            self.link.connect(address, gates).await
         })
     }
 }

@@ -3,6 +3,9 @@
 //! A connection is a real TCP socket with an in-memory pipe in front. Bytes are charged to the link in its own time,
 //! not the timer's, so a late wake-up delays what is queued without lowering the rate.
 
+mod ends;
+mod gate;
+
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
@@ -11,10 +14,13 @@ use std::time::Duration;
 use bytes::{BufMut, Bytes, BytesMut};
 use instep_net::{Dialer, Dialing, Stream};
 use socket2::SockRef;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream};
+use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
-use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep, sleep_until};
+
+use self::ends::{Inlet, Outlet, receive_buffer};
+pub use self::gate::{Gate, passable};
 
 /// How much link time is moved in one piece.
 const PIECE: Duration = Duration::from_millis(10);
@@ -30,36 +36,6 @@ const LEAST_QUEUE_BYTES: usize = 16 << 10;
 const MOST_QUEUE_BYTES: usize = 1 << 20;
 /// The receive window of a link with no rate of its own: Linux's largest by default.
 const MOST_WINDOW_BYTES: usize = 6 << 20;
-
-/// A switch that silences whatever passes through it. Cuts nest.
-#[derive(Debug, Default)]
-pub struct Gate {
-    cuts: watch::Sender<u32>,
-}
-
-impl Gate {
-    /// Adds one cut.
-    pub fn cut(&self) {
-        self.cuts.send_modify(|cuts| *cuts += 1);
-    }
-
-    /// Takes one cut away.
-    pub fn mend(&self) {
-        self.cuts.send_modify(|cuts| *cuts = cuts.saturating_sub(1));
-    }
-
-    fn is_open(&self) -> bool {
-        *self.cuts.borrow() == 0
-    }
-}
-
-/// Waits until all `gates` are open at once.
-pub async fn passable(gates: &[Arc<Gate>]) {
-    while let Some(shut) = gates.iter().find(|gate| !gate.is_open()) {
-        // The sender lives in `shut`, so this cannot fail.
-        let _ = shut.cuts.subscribe().wait_for(|&cuts| cuts == 0).await;
-    }
-}
 
 /// A link's delay and rate.
 #[derive(Clone, Copy, Debug, Default)]
@@ -132,7 +108,7 @@ impl Link {
     }
 
     /// Opens a TCP connection over the link and through `gates`, which takes a round trip.
-    pub async fn connect(self: &Arc<Self>, address: &str, gates: Vec<Arc<Gate>>) -> io::Result<DuplexStream> {
+    pub async fn connect(self: &Arc<Self>, address: &str, gates: Vec<Arc<Gate>>) -> io::Result<Stream> {
         passable(&gates).await;
         sleep(self.present_shape().one_way * 2).await;
         passable(&gates).await;
@@ -142,29 +118,38 @@ impl Link {
             // The socket's buffer is the queue in front of the link. Below two loopback segments TCP stalls.
             SockRef::from(&socket).set_recv_buffer_size(self.shape.queue_bytes().max(96 << 10))?;
         }
-        let (device_end, link_end) = tokio::io::duplex(self.shape.queue_bytes());
-        let link = self.clone();
-        tokio::spawn(async move { link.carry(link_end, socket, &gates).await });
-        Ok(device_end)
+        Ok(self.attach(socket.into_split(), gates))
     }
 
-    /// Carries one connection until both directions have ended, or the near end is gone.
-    pub async fn carry(
-        &self,
-        near: impl AsyncRead + AsyncWrite,
-        far: impl AsyncRead + AsyncWrite,
-        gates: &[Arc<Gate>],
+    /// Starts to carry a connection to `far`, and returns the device's end of it.
+    fn attach(self: &Arc<Self>, far: (impl Inlet, impl Outlet), gates: Vec<Arc<Gate>>) -> Stream {
+        let (sending, from_device) = tokio::io::duplex(self.shape.queue_bytes());
+        let (to_device, arrivals) = receive_buffer(self.shape.queue_bytes());
+        self.carry_halves((from_device, to_device), far, gates);
+        Box::new(tokio::io::join(arrivals, sending))
+    }
+
+    /// Starts to carry one connection, until both directions have ended or the near end is gone.
+    pub fn carry(self: &Arc<Self>, near: TcpStream, far: TcpStream, gates: Vec<Arc<Gate>>) {
+        self.carry_halves(near.into_split(), far.into_split(), gates);
+    }
+
+    /// Each direction is a task, so that a piece going one way does not poll the other.
+    fn carry_halves(
+        self: &Arc<Self>,
+        (from_near, to_near): (impl Inlet, impl Outlet),
+        (from_far, to_far): (impl Inlet, impl Outlet),
+        gates: Vec<Arc<Gate>>,
     ) {
-        let (from_near, to_near) = tokio::io::split(near);
-        let (from_far, to_far) = tokio::io::split(far);
-        let down = self.pipe(from_far, to_near, &self.down, gates);
-        let up = async {
-            // When the far end stops reading, what it has already sent must still arrive, and then its end.
-            let _ = self.pipe(from_near, to_far, &self.up, gates).await;
-            Ok(())
-        };
-        // A broken connection is an ordinary end.
-        let _ = tokio::try_join!(down, up);
+        let (link, up_gates) = (self.clone(), gates.clone());
+        // When the far end stops reading, what it has already sent must still arrive, and then its end.
+        let up = tokio::spawn(async move { link.pipe(from_near, to_far, &link.up, &up_gates).await });
+        let link = self.clone();
+        tokio::spawn(async move {
+            if link.pipe(from_far, to_near, &link.down, &gates).await.is_err() {
+                up.abort();
+            }
+        });
     }
 
     fn present_shape(&self) -> Shape {
@@ -173,8 +158,8 @@ impl Link {
 
     async fn pipe(
         &self,
-        mut from: impl AsyncRead + Unpin,
-        mut to: impl AsyncWrite + Unpin,
+        mut from: impl Inlet,
+        mut to: impl Outlet,
         lane: &Lane,
         gates: &[Arc<Gate>],
     ) -> io::Result<()> {
@@ -215,10 +200,11 @@ impl Link {
                     sleep_until(arrival).await;
                 }
                 passable(gates).await;
-                to.write_all(&piece).await?;
-                lane.delivered.fetch_add(piece.len() as u64, Relaxed);
+                let bytes = piece.len() as u64;
+                to.deliver(piece).await?;
+                lane.delivered.fetch_add(bytes, Relaxed);
             }
-            to.shutdown().await
+            to.close().await
         };
         tokio::try_join!(take, give).map(drop)
     }
@@ -229,13 +215,13 @@ pub struct Ungated(pub Arc<Link>);
 
 impl Dialer for Ungated {
     fn dial<'a>(&'a self, address: &'a str) -> Dialing<'a> {
-        Box::pin(async move { Ok(Box::new(self.0.connect(address, Vec::new()).await?) as Stream) })
+        Box::pin(self.0.connect(address, Vec::new()))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tokio::io::duplex;
+    use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, duplex, split};
     use tokio::time::timeout;
 
     use super::*;
@@ -248,15 +234,13 @@ mod tests {
         link
     }
 
-    fn connect(link: &Arc<Link>, gate: &Arc<Gate>) -> (DuplexStream, DuplexStream) {
-        let ((device, near), (far, node)) = (duplex(SHAPE.queue_bytes()), duplex(SHAPE.queue_bytes()));
-        let (link, gates) = (link.clone(), [gate.clone()]);
-        tokio::spawn(async move { link.carry(near, far, &gates).await });
-        (device, node)
+    fn connect(link: &Arc<Link>, gate: &Arc<Gate>) -> (Stream, Stream) {
+        let (far, node) = duplex(SHAPE.queue_bytes());
+        (link.attach(split(far), vec![gate.clone()]), Box::new(node))
     }
 
-    async fn transfer(mut from: DuplexStream, mut to: DuplexStream, bytes: usize) {
-        let (sent, mut received) = (vec![7; bytes], vec![0; bytes]);
+    async fn transfer(mut from: impl AsyncWrite + Unpin, mut to: impl AsyncRead + Unpin, bytes: usize) {
+        let (sent, mut received) = (Vec::from_iter((0..bytes).map(|at| (at % 251) as u8)), vec![0; bytes]);
         tokio::try_join!(from.write_all(&sent), to.read_exact(&mut received)).unwrap();
         assert_eq!(sent, received);
     }
@@ -274,7 +258,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn late_timers_do_not_lower_the_rate() {
         let ((device, near), (far, node)) = (duplex(8 << 20), duplex(8 << 20));
-        tokio::spawn(async move { shaped().carry(near, far, &[]).await });
+        shaped().carry_halves(split(near), split(far), Vec::new());
         let began = Instant::now();
         let stalls = async {
             for _ in 0..10 {
