@@ -15,10 +15,11 @@ use instep_wire::{ConnId, Now, PayloadKey, Record, Refusal, ToDevice, Verdict};
 
 use crate::{
     incoming::Offer,
-    log::{BATCH_BYTES, Placed, TURN_CHANGES},
+    log::{BATCH_BYTES, Placed},
     message::Message,
     payloads::Payloads,
     peers::{Peers, Round},
+    share::fair_share,
     shared::Shared,
 };
 
@@ -116,10 +117,18 @@ impl Intake {
 
     /// Logs the offers whose round has passed, and turns away those that have waited in vain.
     pub fn admit(&mut self, shared: &mut Shared, peers: &Peers, payloads: &mut Payloads) {
-        let share = (TURN_CHANGES / self.waiting.len().max(1)).max(1);
-        for (space, mut queue) in std::mem::take(&mut self.waiting) {
+        let (allowance, is_backlogged) = (shared.allowance, shared.log.store.is_backlogged());
+        let passed_round = |space: &SpaceId| {
+            let place = shared.place(*space);
+            if is_backlogged { 0 } else { peers.passed_round(shared, &place) }
+        };
+        let rounds: Vec<_> = self.waiting.keys().map(passed_round).collect();
+        let ready_changes = |(queue, passed): (&VecDeque<Waiting>, &Round)| {
+            queue.iter().take(allowance).take_while(|it| it.round <= *passed).map(|it| it.records.len()).sum()
+        };
+        let share = fair_share(allowance, self.waiting.values().zip(&rounds).map(ready_changes));
+        for ((space, mut queue), passed) in std::mem::take(&mut self.waiting).into_iter().zip(rounds) {
             let place = shared.place(space);
-            let passed = if shared.log.store.is_backlogged() { 0 } else { peers.passed_round(shared, &place) };
             let patience = match peers.has_quorum(shared, &place) {
                 _ if self.paused => Duration::ZERO,
                 true => LONGEST_WAIT,

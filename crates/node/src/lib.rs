@@ -19,6 +19,7 @@ mod payloads;
 mod peers;
 mod report;
 mod sessions;
+mod share;
 mod shared;
 mod standing;
 mod start;

@@ -12,6 +12,7 @@ use instep_wire::{BootId, Position, Record};
 
 use crate::{
     message::{Batch, TreeName},
+    share::fair_share,
     unsaved::Unsaved,
 };
 
@@ -21,11 +22,8 @@ const INDEXED: &[u8] = b"indexed";
 const TAIL_BYTES: usize = 32 << 20;
 /// About how many bytes of changes go in one batch.
 pub(crate) const BATCH_BYTES: usize = 256 << 10;
-/// About how many changes one turn logs from devices, and from each peer. A save takes several turns on two nodes, and
-/// a turn's messages leave only at its end, so long turns leave the nodes waiting for each other.
-pub(crate) const TURN_CHANGES: usize = 128;
-/// How many changes go into the index in one commit, beyond as many as have been logged in that turn.
-const COMMIT_CHANGES: usize = 2 * TURN_CHANGES;
+/// The fewest of a space's saved changes that one commit takes, however many spaces there are.
+const LEAST_SHARE: usize = 64;
 /// How many records a start reads at a time.
 const REPLAY_CHANGES: usize = 4096;
 /// What an unsaved change takes in memory at most, with spare capacity.
@@ -138,7 +136,7 @@ impl Log {
                 }
             }
             // On a full disk the changes just stay in memory, as unsaved ones do.
-            while self.reveal(|_| saved, from, |_, _| {}).is_ok_and(|revealed| revealed.count > 0) {
+            while self.reveal(|_| saved, from, REPLAY_CHANGES, |_, _| {}).is_ok_and(|revealed| revealed.count > 0) {
                 self.store.run_jobs();
             }
         }
@@ -237,27 +235,35 @@ impl Log {
         self.tail.get(self.tail.partition_point(|kept| kept.end <= offset)).filter(|kept| kept.start <= offset)
     }
 
-    /// Moves about one commit's worth of changes into the index, each space as far as its `frontier`, and counts them.
+    /// Where the first kept shipment after `offset` starts, or else where the log ends.
+    pub fn next_shipment(&self, offset: Offset) -> Offset {
+        self.tail.get(self.tail.partition_point(|kept| kept.start <= offset)).map_or(self.end(), |kept| kept.start)
+    }
+
+    /// Moves changes into the index, each space as far as its `frontier`, and counts them: about `extra` more than
+    /// have been logged since the last call.
     /// All of the log before `tracked` has been through [`Log::track`]. `showing` sees each change just before the
     /// index does. On an error nothing has changed, whatever it saw.
     pub fn reveal(
         &mut self,
         mut frontier: impl FnMut(SpaceId) -> Offset,
         tracked: Offset,
+        extra: usize,
         mut showing: impl FnMut(&Store, &Logged),
     ) -> Result<Revealed> {
         let (mut counts, mut indexed) = (Vec::new(), tracked.min(self.synced()));
-        let most = COMMIT_CHANGES + std::mem::take(&mut self.fresh_changes);
-        let share = (most / self.unsaved.len().max(1)).max(64);
-        for (space, unsaved) in &self.unsaved {
-            let count = unsaved.count_to(frontier(*space)).min(share);
+        let saved: Vec<_> = self.unsaved.iter().map(|(space, unsaved)| unsaved.count_to(frontier(*space))).collect();
+        let most = extra + std::mem::take(&mut self.fresh_changes);
+        let share = fair_share(most, saved.iter().copied()).max(LEAST_SHARE);
+        for ((space, unsaved), count) in self.unsaved.iter().zip(&saved) {
+            let count = share.min(*count);
             indexed = unsaved.changes().get(count).map_or(indexed, |logged| indexed.min(start_of(logged)));
             counts.extend((count > 0).then_some((*space, count)));
         }
         if counts.is_empty() {
             return Ok(Revealed { count: 0, more: false });
         }
-        let more = counts.iter().any(|(_, count)| *count == share);
+        let more = saved.iter().any(|count| *count > share);
         let index = |&(space, count): &(SpaceId, usize)| {
             let changes = self.unsaved[&space].changes();
             changes.range(..count).enumerate().try_for_each(|(at, logged)| {

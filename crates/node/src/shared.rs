@@ -34,6 +34,8 @@ pub(crate) struct Shared {
     pub to_devices: Vec<(ConnId, ToDevice)>,
     /// Some part stopped short so as not to hold up the others, and wants another turn at once.
     pub busy: bool,
+    /// How many changes this turn may take from devices, and from the peers together.
+    pub allowance: usize,
     /// Why the node has to stop. Nothing is sent once this is set.
     pub fatal: Option<Error>,
 }

@@ -52,6 +52,7 @@ pub(crate) fn open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) ->
         outputs: Default::default(),
         to_devices: Vec::new(),
         busy: true,
+        allowance: 0,
         fatal: None,
     };
     let damaged = shared.log.store.take_damage().contains(&Damage::Index);

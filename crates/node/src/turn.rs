@@ -15,6 +15,7 @@ use crate::{
     log::Revealed,
     message::{Message, TreeName},
     peers::HEARTBEAT,
+    share,
     shared::Shared,
     start,
 };
@@ -76,6 +77,7 @@ fn is_due(at: &mut Now, now: Now, period: Duration) -> bool {
 impl Node {
     pub(crate) fn turn(&mut self) {
         let now = self.shared.now;
+        self.shared.allowance = share::allowance(now.saturating_sub(self.timers.turned_at));
         (self.shared.busy, self.timers.turned_at) = (false, now);
         let beat = is_due(&mut self.timers.beat_at, now, HEARTBEAT);
         self.collect_jobs();
@@ -149,13 +151,13 @@ impl Node {
 
     /// Makes the changes that have become saved visible.
     fn reveal(&mut self) {
-        let Shared { log, ledger, places, now, .. } = &mut self.shared;
+        let Shared { log, ledger, places, now, allowance, .. } = &mut self.shared;
         if self.timers.index_trouble.is_some_and(|retry_at| *now < retry_at) {
             return;
         }
         let (synced, end, mut shown) = (log.synced(), log.end(), BTreeSet::new());
         let frontier = |space| self.peers.frontier(ledger.index, synced, &places.of(&ledger.layout, space));
-        let revealed = log.reveal(frontier, end, |store, logged| {
+        let revealed = log.reveal(frontier, end, 2 * *allowance, |store, logged| {
             shown.insert(logged.space);
             self.feed.showing(store, logged);
         });

@@ -80,14 +80,16 @@ fn main() {
 
     let digest = cluster.agreed_digest(space);
     cluster.wipe(2);
-    let began = Instant::now();
+    let peers_time_s = |cluster: &TestCluster| core_time_s(cluster, 0) + core_time_s(cluster, 1);
+    let (began, peers_before) = (Instant::now(), peers_time_s(&cluster));
     start(&mut cluster, 2);
     while !cluster.status(2).ready || cluster.space(2, space).is_none_or(|it| it.digest != digest) {
         thread::sleep(Duration::from_millis(10));
     }
     let (took, refilled) = (began.elapsed().as_secs_f64(), cluster.status(2).counters.visible as f64);
-    let micros = 1e6 * core_time_s(&cluster, 2) / refilled;
-    println!("refill of an empty node: {took:.1} s, {:.0} changes/s; {micros:.1} µs of its core each", refilled / took);
+    let [own, peers] = [core_time_s(&cluster, 2), peers_time_s(&cluster) - peers_before].map(|s| 1e6 * s / refilled);
+    println!("refill of an empty node: {took:.1} s, {:.0} changes/s", refilled / took);
+    println!("  each change: {own:.1} µs of its core thread, {peers:.2} µs of its peers'");
 }
 
 fn start(cluster: &mut TestCluster, node: usize) {

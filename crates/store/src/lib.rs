@@ -32,7 +32,7 @@ pub use folder::{Config, Layout};
 pub use harm::{Half, Harm};
 pub use history::{Fit, Lacking, StoredChange};
 pub use index::{FSYNC_JOB, Foreseen, LookAhead, StubRange, Summary};
-pub use node_log::WARMED_TREES;
+pub use node_log::{DurableLog, WARMED_TREES};
 pub use record::{Entry, Logged, Record};
 pub use store::Store;
 pub use stub::{Stub, Tip};

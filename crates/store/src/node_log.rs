@@ -13,7 +13,7 @@ use crate::{
     Entry, Error, Logged, Offset, Record, Result, Store, Stub, Tip,
     folder::Folder,
     index::{Index, Section, SyncJob, TableId, last_number, sync_job},
-    log::{HEADER_BYTES, Log, Segments},
+    log::{HEADER_BYTES, Log, Segments, View},
     record::{Address, CHANGE, COPY, Link, NOTE},
     stub::prefix_key,
     table::WARMED_KEYS,
@@ -39,6 +39,31 @@ pub struct NodeLog {
     syncing: SyncJob,
     /// The failure of the last sync, until it is taken.
     error: Option<Error>,
+}
+
+/// The start of a node's log, as far as it was durable at [`Store::durable_log`].
+#[derive(Debug)]
+pub struct DurableLog(Option<Log>);
+
+impl DurableLog {
+    /// [`Store::read_log`].
+    pub fn read(&self, from: Offset) -> impl Iterator<Item = Result<Record>> {
+        read_records(self.0.as_ref().map(Log::view), from)
+    }
+}
+
+fn read_records(log: Option<View<'_>>, from: Offset) -> impl Iterator<Item = Result<Record>> {
+    let mut records = log.map(|log| log.records(from));
+    std::iter::from_fn(move || match records.as_mut()?.next() {
+        Ok(record) => record.map(|record| {
+            let entry = record.body.and_then(|body| Entry::decode(body, record.offset, record.end).ok());
+            Ok(Record { offset: record.offset, end: record.end, entry: entry.unwrap_or(Entry::Damaged) })
+        }),
+        Err(error) => {
+            records = None;
+            Some(Err(error.into()))
+        }
+    })
 }
 
 /// Opens the log that goes with an index, and replaces an index that cannot be trusted. Also says whether it did.
@@ -192,17 +217,12 @@ impl Store {
 
     /// The log's records from `from`, where one starts, to the end, durable or not.
     pub fn read_log(&self, from: Offset) -> impl Iterator<Item = Result<Record>> {
-        let mut records = self.log.as_ref().map(|log| log.log.view().records(from));
-        std::iter::from_fn(move || match records.as_mut()?.next() {
-            Ok(record) => record.map(|record| {
-                let entry = record.body.and_then(|body| Entry::decode(body, record.offset, record.end).ok());
-                Ok(Record { offset: record.offset, end: record.end, entry: entry.unwrap_or(Entry::Damaged) })
-            }),
-            Err(error) => {
-                records = None;
-                Some(Err(error.into()))
-            }
-        })
+        read_records(self.log.as_ref().map(|log| log.log.view()), from)
+    }
+
+    /// On a node: the part of the log that is durable now, to be read on any thread.
+    pub fn durable_log(&self) -> DurableLog {
+        DurableLog(self.log.as_ref().map(|log| log.log.durable_part()))
     }
 
     /// Speeds up looking up these trees next. It changes nothing, and is worth it for up to [`WARMED_TREES`].

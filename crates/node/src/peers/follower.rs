@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     layout::Lane,
-    log::{Placed, TURN_CHANGES},
+    log::Placed,
     message::{Batch, Message, Pong, TreeName},
     shared::Shared,
 };
@@ -50,6 +50,7 @@ pub(crate) struct Link {
     pub boot: Option<BootId>,
     inbox: VecDeque<Arrival>,
     inbox_bytes: usize,
+    inbox_changes: usize,
     /// What takes effect once the own log is durable this far.
     due: VecDeque<(Offset, Due)>,
     stall: Option<Stall>,
@@ -116,6 +117,7 @@ impl Follower {
             boot: None,
             inbox: VecDeque::new(),
             inbox_bytes: 0,
+            inbox_changes: 0,
             due: VecDeque::new(),
             stall: None,
             lost: None,
@@ -151,6 +153,7 @@ impl Follower {
         match message {
             Message::Ship { batches, upto, log_end } => {
                 link.inbox_bytes += batches.iter().map(|batch| batch.records.len()).sum::<usize>();
+                link.inbox_changes += records.iter().map(Vec::len).sum::<usize>();
                 let runs = batches.into_iter().zip(records).map(|(batch, all)| Run { batch, records: all.into() });
                 link.inbox.push_back(Arrival::Ship { runs: runs.collect(), upto });
                 self.peer_end = log_end;
@@ -188,11 +191,22 @@ impl Follower {
         }
     }
 
-    /// Logs what has arrived, in order. `covered` tells whether a batch is here already by way of its origin.
-    pub fn absorb(&mut self, shared: &mut Shared, covered: &dyn Fn(&Shared, &Batch) -> bool, done: &mut Absorbed) {
+    /// How many changes have arrived and are not yet taken in.
+    pub fn waiting_changes(&self) -> usize {
+        self.link.as_ref().map_or(0, |link| link.inbox_changes)
+    }
+
+    /// Logs about `budget` of the changes that have arrived, in order. `covered` tells whether a batch is here already
+    /// by way of its origin.
+    pub fn absorb(
+        &mut self,
+        shared: &mut Shared,
+        mut budget: usize,
+        covered: &dyn Fn(&Shared, &Batch) -> bool,
+        done: &mut Absorbed,
+    ) {
         let Some(link) = self.link.as_mut().filter(|link| link.retry_at <= shared.now) else { return };
         let Some(boot) = link.boot else { return };
-        let mut budget = TURN_CHANGES;
         while link.stall.is_none()
             && let Some(arrival) = link.inbox.pop_front()
         {
@@ -216,6 +230,7 @@ impl Follower {
                     }
                 }
                 link.inbox_bytes -= run.batch.records.len();
+                link.inbox_changes -= run.records.len();
                 runs.pop_front();
             }
             if !runs.is_empty() {
@@ -293,6 +308,7 @@ impl Link {
                 tracing::warn!(%space, tree = %tree.id, "passed over a change whose parents its sender has lost");
             }
             records.pop_front();
+            self.inbox_changes -= 1;
         }
         Ok(())
     }

@@ -120,7 +120,7 @@ impl Peers {
     /// Remembers how much of its log a follower says is durable. It has been told what was remembered before.
     pub fn witness(&self, shared: &mut Shared, lane: LaneOf, synced: Offset) {
         let Some(shipper) = self.shippers.get(&lane) else { return };
-        let durable = Position { node: lane.0, boot: shipper.boot, offset: synced };
+        let durable = Position { node: lane.0, boot: shipper.need.boot, offset: synced };
         let known = shared.ledger.witnessed.entry(lane.0).or_insert(durable);
         if known.boot != durable.boot || known.offset < durable.offset {
             *known = durable;

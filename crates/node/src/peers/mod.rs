@@ -5,7 +5,9 @@
 mod follower;
 mod handshake;
 mod marks;
+mod need;
 mod pace;
+mod read_back;
 mod refill;
 mod shipper;
 
@@ -25,6 +27,7 @@ use crate::{
     Output,
     layout::{Lane, Placement},
     message::{Batch, Message, Pong},
+    share::{TURN_CHANGES, fair_share},
     shared::Shared,
     standing::Standing,
 };
@@ -268,11 +271,13 @@ impl Peers {
                     && shared.peek_place(batch.space).lane(shared.me(), origin.node) == Some(Lane::Kept)
             })
         };
+        let waiting = self.followers.values().map(Follower::waiting_changes);
+        let share = fair_share(shared.allowance, waiting).max(TURN_CHANGES);
         for (lane, follower) in &mut self.followers {
             // Holding back only a peer that is not there to acknowledge bounds memory, and cannot deadlock.
             let crowded = shared.has_too_much_unsaved() && !self.shippers.contains_key(lane);
             if !crowded && !shared.log.store.is_backlogged() {
-                follower.absorb(shared, &covered, &mut self.absorbed);
+                follower.absorb(shared, share, &covered, &mut self.absorbed);
             }
             follower.acknowledge(shared, &mut self.absorbed);
         }
@@ -317,7 +322,7 @@ impl Peers {
         let mut failed = Vec::new();
         for shipper in self.shippers.values_mut() {
             if let Err(error) = shipper.pump(shared, hurry) {
-                tracing::error!(peer = shipper.follower, %error, "cannot read the log to ship it");
+                tracing::error!(peer = shipper.need.follower, %error, "cannot read the log to ship it");
                 failed.push(shipper.conn);
             }
         }

@@ -2,14 +2,19 @@
 
 use std::{collections::VecDeque, time::Duration};
 
+use bytes::Bytes;
 use instep_model::{NodeIndex, SpaceId};
-use instep_store::{Entry, Offset, Result};
-use instep_wire::{BootId, ConnId, Now, Position};
+use instep_store::{Offset, Result};
+use instep_wire::{ConnId, Now, Position};
 
-use super::HEARTBEAT;
+use super::{
+    HEARTBEAT,
+    need::Need,
+    read_back::{Part, ReadBack},
+};
 use crate::{
     layout::Lane,
-    log::{BATCH_BYTES, record_of},
+    log::BATCH_BYTES,
     message::{Batch, Follow, Message, Pong},
     shared::Shared,
 };
@@ -18,10 +23,10 @@ use crate::{
 pub(crate) const WINDOW_BYTES: usize = 4 << 20;
 /// The most frames that are sent and not yet acknowledged.
 pub(crate) const WINDOW_FRAMES: usize = 1024;
-/// How much of the log one turn reads back from the disk.
-const SCAN_BYTES: u64 = 1 << 20;
+/// How long a copy for a new owner stands back at a time, while saves fill the node's turns.
+const YIELD: Duration = Duration::from_millis(100);
 /// How fast a stream goes through parts of the log that have little for it. No window holds that back, and flat out it
-/// would leave the core thread no time for the devices of a large space.
+/// would take a whole processor and much of the disk.
 const SKIP_BYTES_PER_S: u64 = 128 << 20;
 /// Beyond this many waiting answers, each new one replaces the last, which it also answers.
 const PONGS: usize = 64;
@@ -30,13 +35,12 @@ const LINGER: Duration = Duration::from_millis(10);
 
 pub(crate) struct Shipper {
     pub conn: ConnId,
-    pub follower: NodeIndex,
-    pub boot: BootId,
+    pub need: Need,
     pub heard: Now,
     /// The follower durably has all that it needs of the log before this.
     pub acked: Offset,
-    lane: Lane,
     spoke: Now,
+    shipped_at: Now,
     /// The next record to look at.
     next: Offset,
     /// The last `upto` that was sent.
@@ -47,8 +51,8 @@ pub(crate) struct Shipper {
     pongs: VecDeque<(Offset, Pong)>,
     /// How far the follower has other logs.
     absorbed: Vec<Position>,
-    /// How far the spaces that it copied from each source cover this log.
-    copied: Vec<(NodeIndex, Offset)>,
+    /// The log from `next` on, where memory does not have it.
+    read_back: ReadBack,
     /// What the stream has passed since `told`.
     load: Load,
     /// A paced stream goes no further before this time.
@@ -73,14 +77,12 @@ impl Load {
 impl Shipper {
     /// Answers a `Follow`.
     pub fn start(shared: &mut Shared, conn: ConnId, follower: NodeIndex, follow: &Follow) -> Self {
-        let copied = follow.copied.iter().filter_map(|(source, upto)| Some((*source, shared.resolve(upto)?)));
         let mut shipper = Self {
             conn,
-            follower,
-            boot: follow.boot,
+            need: Need::new(shared, follower, follow),
             heard: shared.now,
             acked: 0,
-            lane: follow.lane,
+            shipped_at: shared.now,
             spoke: shared.now,
             next: 0,
             told: 0,
@@ -88,7 +90,7 @@ impl Shipper {
             in_flight_bytes: 0,
             pongs: VecDeque::new(),
             absorbed: follow.absorbed.clone(),
-            copied: copied.collect(),
+            read_back: ReadBack::default(),
             load: Load::default(),
             paced_until: shared.now,
         };
@@ -101,26 +103,13 @@ impl Shipper {
         shipper
     }
 
-    /// Where the follower's need of a space begins, if the space is on this lane.
     fn floor(&self, shared: &mut Shared, space: SpaceId) -> Option<Offset> {
-        let (place, me) = (shared.place(space), shared.me());
-        if place.lane(self.follower, me) != Some(self.lane) {
-            return None;
-        }
-        let mut floor = shared.ledger.dropped.get(&space).copied().unwrap_or(0);
-        if self.lane == Lane::Moving && place.is_gained_by(me) {
-            floor = floor.max(shared.ledger.sealed_at);
-        }
-        if self.lane == Lane::Moving && place.is_gained_by(self.follower) {
-            let copied = self.copied.iter().find(|(source, _)| *source == place.source());
-            floor = floor.max(copied.map_or(0, |(_, upto)| *upto));
-        }
-        Some(floor)
+        self.need.floor(&shared.ledger, &mut shared.places, space)
     }
 
     /// How far the stream may go. A copy takes saved changes only, so the follower can index them at once.
     pub fn limit(&self, shared: &Shared) -> Offset {
-        if self.lane == Lane::Copy { shared.log.all_visible_to() } else { shared.log.end() }
+        if self.need.lane == Lane::Copy { shared.log.all_visible_to() } else { shared.log.end() }
     }
 
     pub fn acknowledged(&mut self, upto: Offset) {
@@ -161,29 +150,27 @@ impl Shipper {
     }
 
     /// Sends what it can, then the answers that are due. In a `hurry`, nothing waits for company.
-    pub fn pump(&mut self, shared: &mut Shared, hurry: bool) -> Result<()> {
-        let (limit, mut scanned) = (self.limit(shared), 0);
-        while self.next < limit && self.has_room() && self.paced_until <= shared.now {
-            if scanned >= SCAN_BYTES {
+    pub fn pump(&mut self, shared: &mut Shared, mut hurry: bool) -> Result<()> {
+        let limit = self.limit(shared);
+        let mut may_read = !(self.need.lane == Lane::Copy && shared.busy && shared.now < self.shipped_at + YIELD);
+        while self.has_room() && self.paced_until <= shared.now {
+            if let Some(part) = self.read_back.take()? {
+                self.ship_part(shared, part);
+                // A follower that has been behind is waiting for the rest.
+                hurry = true;
+            } else if self.read_back.is_under_way() || self.next >= limit {
+                break;
+            } else if self.load_kept(shared, limit) {
+                if self.load.bytes >= BATCH_BYTES {
+                    self.ship(shared);
+                }
+            } else if may_read {
+                let gap = self.next..limit.min(shared.log.next_shipment(self.next));
+                self.read_back.begin(shared, &self.need, gap)?;
+                may_read = !self.read_back.is_ready();
+            } else {
                 shared.busy = true;
                 break;
-            }
-            while self.next < limit
-                && self.load.bytes < BATCH_BYTES
-                && scanned < SCAN_BYTES
-                && self.paced_until <= shared.now
-            {
-                if !self.load_kept(shared, limit) {
-                    let loaded = self.load.bytes;
-                    let read = self.load_stored(shared, limit)?;
-                    if (self.load.bytes - loaded) as u64 <= read / 4 {
-                        self.pace(shared.now, read, SKIP_BYTES_PER_S);
-                    }
-                    scanned += read;
-                }
-            }
-            if self.load.bytes >= BATCH_BYTES || scanned > 0 {
-                self.ship(shared);
             }
         }
         if self.load.due.is_some_and(|due| hurry || due <= shared.now) && self.has_room() {
@@ -205,7 +192,7 @@ impl Shipper {
             shared.send(self.conn, &Message::Pong(pong));
             self.spoke = shared.now;
         } else if shared.now >= self.spoke + 2 * HEARTBEAT {
-            shared.send_frame(self.conn, bytes::Bytes::new());
+            shared.send_frame(self.conn, Bytes::new());
             self.spoke = shared.now;
         }
         Ok(())
@@ -216,10 +203,10 @@ impl Shipper {
         let Some(kept) = shared.log.shipment(self.next).filter(|kept| kept.end <= limit) else { return false };
         let (start, space, via) = (std::mem::replace(&mut self.next, kept.end), kept.batch.space, kept.via);
         let Some(floor) = self.floor(shared, space) else { return true };
-        let can_wait = via.is_some() && self.lane == Lane::Kept;
+        let can_wait = via.is_some() && self.need.lane == Lane::Kept;
         self.load.leave_by(if can_wait { shared.now + LINGER } else { shared.now });
         if self.next > floor
-            && via != Some(self.boot)
+            && via != Some(self.need.boot)
             && let Some(kept) = shared.log.shipment(start).filter(|kept| !self.has_by_origin(shared, &kept.batch))
         {
             self.load.bytes += kept.batch.records.len();
@@ -231,50 +218,10 @@ impl Shipper {
     /// Whether the follower is known to have a batch from the node that first logged it.
     fn has_by_origin(&self, shared: &Shared, batch: &Batch) -> bool {
         batch.origin.is_some_and(|origin| {
-            origin.boot == self.boot
+            origin.boot == self.need.boot
                 || self.absorbed.iter().any(|has| has.boot == origin.boot && has.offset >= origin.offset)
-                    && shared.peek_place(batch.space).lane(self.follower, origin.node) == Some(Lane::Kept)
+                    && shared.peek_place(batch.space).lane(self.need.follower, origin.node) == Some(Lane::Kept)
         })
-    }
-
-    /// Takes records from the disk until the load is full or memory has the rest. Returns how much it read.
-    fn load_stored(&mut self, shared: &mut Shared, limit: Offset) -> Result<u64> {
-        let start = self.next;
-        let stop = limit.min(start + (BATCH_BYTES - self.load.bytes) as u64);
-        let stored = shared.log.store.read_log(start).take_while(|read| !read.as_ref().is_ok_and(|r| r.offset >= stop));
-        let stored = stored.collect::<Result<Vec<_>>>()?;
-        let mut runs: Vec<(SpaceId, Vec<u8>)> = Vec::new();
-        for record in stored {
-            self.next = record.end;
-            let (logged, body) = match record.entry {
-                Entry::Change(logged, body) | Entry::Copy(logged, body) => (logged, body),
-                Entry::Note(_) => continue,
-                Entry::Damaged => {
-                    shared.note_hole(record.offset..record.end);
-                    continue;
-                }
-            };
-            if self.floor(shared, logged.space).is_none_or(|floor| record.end <= floor) || logged.tag == self.boot.0 {
-                continue;
-            }
-            let Ok(record) = record_of(&logged, body) else {
-                shared.note_hole(record.offset..record.end);
-                continue;
-            };
-            let run = runs.iter().position(|(space, _)| *space == logged.space).unwrap_or_else(|| {
-                runs.push((logged.space, Vec::new()));
-                runs.len() - 1
-            });
-            record.encode(&mut runs[run].1);
-        }
-        for (space, records) in runs {
-            self.load.bytes += records.len();
-            self.load.batches.push(Batch { space, origin: None, records: records.into() });
-        }
-        match self.next - start {
-            0 => Err(instep_store::Error::Damaged("the log has no record where a peer left off")),
-            read => Ok(read),
-        }
     }
 
     /// Takes out of the load what the follower has got from elsewhere while it waited.
@@ -288,12 +235,31 @@ impl Shipper {
     fn ship(&mut self, shared: &mut Shared) {
         self.drop_needless(shared);
         let Load { batches, bytes, .. } = std::mem::take(&mut self.load);
-        shared.send(self.conn, &Message::Ship { batches, upto: self.next, log_end: shared.log.end() });
+        let ship = Message::Ship { batches, upto: self.next, log_end: shared.log.end() };
+        self.send(shared, ship.frame(), bytes);
+    }
+
+    fn ship_part(&mut self, shared: &mut Shared, Part { frame, covers, bytes, holes }: Part) {
+        if !self.load.batches.is_empty() {
+            self.ship(shared);
+        }
+        holes.into_iter().for_each(|hole| shared.note_hole(hole));
+        (self.next, self.load) = (covers.end, Load::default());
+        self.send(shared, frame, bytes);
+        let read = covers.end - covers.start;
+        if bytes as u64 <= read / 4 && read >= BATCH_BYTES as u64 {
+            self.pace(shared.now, read, SKIP_BYTES_PER_S);
+        }
+    }
+
+    /// Sends a `Ship` that reaches `next`, with this many bytes of records.
+    fn send(&mut self, shared: &mut Shared, frame: Bytes, bytes: usize) {
+        shared.send_frame(self.conn, frame);
         shared.counters.shipped_bytes += bytes as u64;
-        (self.told, self.spoke) = (self.next, shared.now);
+        (self.told, self.spoke, self.shipped_at) = (self.next, shared.now, shared.now);
         self.in_flight.push_back((self.next, bytes));
         self.in_flight_bytes += bytes;
-        if self.lane == Lane::Copy {
+        if self.need.lane == Lane::Copy {
             self.pace(shared.now, bytes as u64, shared.config.copy_bytes_per_s);
         }
     }

@@ -2,6 +2,7 @@
 
 mod client;
 mod damage;
+mod load;
 mod maps;
 mod network;
 mod recovery;

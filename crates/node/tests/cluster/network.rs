@@ -37,6 +37,9 @@ pub struct Machine {
     pub config: Config,
     /// While set, jobs pile up, as behind a disk that hangs.
     pub disk_hangs: bool,
+    /// The node gets no turn for this long after each, as when other work fills its thread.
+    pub turn_gap: Duration,
+    turned_at: Now,
     jobs: VecDeque<Job>,
 }
 
@@ -93,7 +96,8 @@ impl Cluster {
         let mut config = Config::new(info(index).id, self.map.clone());
         config.overlay_bytes = Some(64 << 10);
         let disk = SimDisk::new(self.serial + index as u64);
-        self.machines.push(Machine { disk, node: None, config, disk_hangs: false, jobs: VecDeque::new() });
+        let (turn_gap, turned_at, jobs) = Default::default();
+        self.machines.push(Machine { disk, node: None, config, disk_hangs: false, turn_gap, turned_at, jobs });
         index
     }
 
@@ -241,7 +245,8 @@ impl Cluster {
 
     fn run_node(&mut self, index: usize) {
         let machine = &mut self.machines[index];
-        let Some(mut node) = machine.node.take() else { return };
+        let Some(mut node) = machine.node.take_if(|_| self.now >= machine.turned_at + machine.turn_gap) else { return };
+        machine.turned_at = self.now;
         let worked = !machine.disk_hangs && machine.jobs.drain(..).map(Job::run).count() > 0;
         if worked || node.next_wake() <= self.now {
             node.tick(self.now);

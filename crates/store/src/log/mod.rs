@@ -187,6 +187,11 @@ impl Log {
         Self { shared: self.shared.clone(), tail: self.tail.clone(), ..*self }
     }
 
+    /// A copy to read on another thread, which ends where the durable part does.
+    pub fn durable_part(&self) -> Self {
+        Self { shared: self.shared.clone(), tail: Vec::new(), tail_start: self.synced(), ..*self }
+    }
+
     /// [`Log::sync`] for another thread.
     pub fn saver(&self) -> impl FnOnce() -> io::Result<()> + Send + use<> {
         let (start, bytes) = self.unwritten();

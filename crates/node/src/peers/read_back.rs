@@ -1,0 +1,148 @@
+//! Reading the log back for a follower that is behind. Jobs read, check, filter and frame it, so that the node's thread
+//! only passes finished frames on.
+
+use std::{collections::VecDeque, ops::Range};
+
+use bytes::Bytes;
+use instep_disk::{Job, Ticket};
+use instep_model::SpaceId;
+use instep_store::{Entry, Error, Offset, Record, Result};
+
+use super::need::Need;
+use crate::{
+    Output,
+    layout::Placements,
+    log::{BATCH_BYTES, record_of},
+    message::{Batch, Message},
+    share::TURN_CHANGES,
+    shared::Shared,
+};
+
+/// How much of the log one job reads.
+const JOB_BYTES: u64 = 1 << 20;
+/// So little is read on the spot. A short gap then never waits for a thread.
+const QUICK_BYTES: u64 = 32 << 10;
+
+/// One `Ship`, ready to send.
+pub(super) struct Part {
+    pub frame: Bytes,
+    /// The part of the log that it stands for.
+    pub covers: Range<Offset>,
+    /// The size of its records.
+    pub bytes: usize,
+    /// What could not be read of that part.
+    pub holes: Vec<Range<Offset>>,
+}
+
+#[derive(Default)]
+pub(super) struct ReadBack {
+    ready: VecDeque<Part>,
+    job: Option<Ticket<(Result<VecDeque<Part>>, Placements)>>,
+    /// Goes from each job to the next. The layout stays the same as long as a link lasts.
+    places: Placements,
+}
+
+impl ReadBack {
+    /// Whether anything is being read, or has been and is not yet taken.
+    pub fn is_under_way(&self) -> bool {
+        self.job.is_some() || self.is_ready()
+    }
+
+    pub fn is_ready(&self) -> bool {
+        !self.ready.is_empty()
+    }
+
+    /// Begins to read the start of `range`, which must lie between records.
+    pub fn begin(&mut self, shared: &mut Shared, need: &Need, range: Range<Offset>) -> Result<()> {
+        let (Shared { log, ledger, places, .. }, from) = (&mut *shared, range.start);
+        let (durable_end, log_end) = (range.end.min(log.synced()), log.end());
+        if durable_end <= from + QUICK_BYTES {
+            let (records, range) = (log.store.read_log(from), from..range.end.min(from + QUICK_BYTES));
+            self.ready = frame(records, range, log_end, need, |space| need.floor(ledger, places, space))?;
+            return Ok(());
+        }
+        let (durable, range) = (log.store.durable_log(), from..durable_end.min(from + JOB_BYTES));
+        let (need, ledger, mut places) = (need.clone(), ledger.clone(), std::mem::take(&mut self.places));
+        let (job, ticket) = Job::new("read the log back", move || {
+            let floor = |space| need.floor(&ledger, &mut places, space);
+            (frame(durable.read(from), range, log_end, &need, floor), places)
+        });
+        self.job = Some(ticket);
+        shared.outputs.push_back(Output::Job(job));
+        Ok(())
+    }
+
+    /// The next part, once it has been read.
+    pub fn take(&mut self) -> Result<Option<Part>> {
+        if let Some((parts, places)) = self.job.as_ref().and_then(Ticket::take) {
+            (self.job, self.places) = (None, places);
+            self.ready = parts?;
+        }
+        Ok(self.ready.pop_front())
+    }
+}
+
+/// Frames what the follower needs of the records that start in `range`.
+fn frame(
+    mut records: impl Iterator<Item = Result<Record>>,
+    range: Range<Offset>,
+    log_end: Offset,
+    need: &Need,
+    mut floor: impl FnMut(SpaceId) -> Option<Offset>,
+) -> Result<VecDeque<Part>> {
+    let (mut parts, mut next) = (VecDeque::new(), range.start);
+    while next < range.end {
+        let (start, mut batches, mut holes) = (next, Batches::default(), Vec::new());
+        while next < range.end && batches.bytes < BATCH_BYTES {
+            let Record { offset, end, entry } =
+                records.next().ok_or(Error::Damaged("the log has no record where a peer left off"))??;
+            next = end;
+            match entry {
+                Entry::Change(logged, body) | Entry::Copy(logged, body) => {
+                    if floor(logged.space).is_some_and(|floor| end > floor) && logged.tag != need.boot.0 {
+                        match record_of(&logged, body) {
+                            Ok(record) => batches.push(logged.space, &record),
+                            Err(_) => holes.push(offset..end),
+                        }
+                    }
+                }
+                Entry::Note(_) => {}
+                Entry::Damaged => holes.push(offset..end),
+            }
+        }
+        let bytes = batches.bytes;
+        let frame = Message::Ship { batches: batches.finish(), upto: next, log_end }.frame();
+        parts.push_back(Part { frame, covers: start..next, bytes, holes });
+    }
+    Ok(parts)
+}
+
+/// Records by space. A follower takes a batch in one go, so none is longer than a turn should be.
+#[derive(Default)]
+struct Batches {
+    /// Each with its number of records.
+    runs: Vec<(SpaceId, usize, Vec<u8>)>,
+    bytes: usize,
+}
+
+impl Batches {
+    fn push(&mut self, space: SpaceId, record: &instep_wire::Record) {
+        let open = self.runs.iter().rposition(|(of, count, _)| *of == space && *count < TURN_CHANGES);
+        let at = open.unwrap_or_else(|| {
+            self.runs.push((space, 0, Vec::new()));
+            self.runs.len() - 1
+        });
+        let (_, count, records) = &mut self.runs[at];
+        let before = records.len();
+        record.encode(records);
+        *count += 1;
+        self.bytes += records.len() - before;
+    }
+
+    fn finish(self) -> Vec<Batch> {
+        self.runs
+            .into_iter()
+            .map(|(space, _, records)| Batch { space, origin: None, records: records.into() })
+            .collect()
+    }
+}

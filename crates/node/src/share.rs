@@ -1,0 +1,41 @@
+//! How many changes one turn takes, and how those who wait share them.
+//!
+//! A save takes several turns on two nodes, and a turn's messages leave only at its end, so long turns leave the nodes
+//! waiting for each other. But with a fixed number for each turn, any other work that makes turns rare would cap the
+//! rate of saving. So the number grows with the time since the last turn.
+
+use std::time::Duration;
+
+/// About how many changes a turn logs from devices, and from each peer, while turns are frequent.
+pub(crate) const TURN_CHANGES: usize = 128;
+/// The rate that devices, and the peers together, get however rare turns are. Logging it must take well under all of
+/// the time, or each turn would be longer than the last.
+const CHANGES_PER_MS: u128 = 20;
+const MOST_TURN_CHANGES: u128 = 8192;
+
+/// How many changes a turn may take from one kind of source, `elapsed` after the last turn began.
+pub(crate) fn allowance(elapsed: Duration) -> usize {
+    TURN_CHANGES.max((elapsed.as_millis() * CHANGES_PER_MS).min(MOST_TURN_CHANGES) as usize)
+}
+
+/// The most that each may have of `total`. What the modest leave goes to the others.
+pub(crate) fn fair_share(total: usize, wants: impl Iterator<Item = usize>) -> usize {
+    let mut wants: Vec<_> = wants.filter(|want| *want > 0).collect();
+    wants.sort_unstable();
+    let mut left = total;
+    for (served, want) in wants.iter().enumerate() {
+        let share = left / (wants.len() - served);
+        if share < *want {
+            return share.max(1);
+        }
+        left -= want;
+    }
+    total
+}
+
+#[test]
+fn what_the_modest_leave_goes_to_the_others() {
+    assert_eq!(fair_share(100, [500, 0, 1, 9, 60].into_iter()), 45);
+    assert_eq!(fair_share(100, [30, 40].into_iter()), 100);
+    assert_eq!(fair_share(2, [5; 8].into_iter()), 1);
+}

@@ -1,0 +1,92 @@
+//! Saving keeps up while other work takes most of the nodes' time.
+
+use std::{collections::VecDeque, time::Duration};
+
+use instep_model::SpaceId;
+use instep_wire::Verdict;
+
+use crate::{
+    client::writer,
+    network::{Cluster, STEP, seconds},
+};
+
+/// Offers node 0 four changes a millisecond in the first space, and one in each of the others in turn. Returns the
+/// longest wait for a save.
+fn longest_save(cluster: &mut Cluster, spaces: &[SpaceId], time: Duration) -> Duration {
+    let (end, mut open, mut longest) = (cluster.now + time, VecDeque::new(), Duration::ZERO);
+    let mut others = spaces[1..].iter().cycle();
+    while cluster.now < end || !open.is_empty() {
+        let offers = [Some((&spaces[0], 4)), others.next().zip(Some(1))];
+        for (space, count) in offers.into_iter().flatten().take(if cluster.now < end { 2 } else { 0 }) {
+            let mut records: Vec<_> = (0..count).map(|_| cluster.client.create(&writer(), *space, 10)).collect();
+            open.push_back((cluster.offer(0, *space, &records), records.remove(0), cluster.now));
+        }
+        cluster.run(STEP);
+        while let Some((conn, record, since)) = open.pop_front_if(|(conn, it, _)| cluster.verdict(*conn, it).is_some())
+        {
+            assert_eq!(cluster.verdict(conn, &record), Some(Verdict::Saved));
+            longest = longest.max(cluster.now - since);
+            cluster.close(conn);
+        }
+        assert!(cluster.now < end + seconds(20), "some offers get no verdict");
+    }
+    longest
+}
+
+fn spaces(cluster: &mut Cluster, count: usize) -> Vec<SpaceId> {
+    (0..count).map(|number| cluster.create_space(&format!("depot {number}"))).collect()
+}
+
+#[test]
+fn a_busy_space_among_many_keeps_up_although_turns_are_rare() {
+    let mut cluster = Cluster::new(3);
+    let spaces = spaces(&mut cluster, 20);
+    cluster.machines.iter_mut().for_each(|machine| machine.turn_gap = 30 * STEP);
+    let longest = longest_save(&mut cluster, &spaces, seconds(2));
+    assert!(longest < 400 * STEP, "{longest:?}");
+}
+
+#[test]
+fn a_peer_that_is_far_behind_delays_no_save() {
+    for wiped in [false, true] {
+        let mut cluster = Cluster::new(3);
+        let spaces = spaces(&mut cluster, 3);
+        cluster.stop(2);
+        cluster.write(1, spaces[0], 5000, 2000);
+        // Restarts leave the missed changes on the disks alone.
+        (0..2).for_each(|node| cluster.stop(node));
+        (0..2).for_each(|node| cluster.start(node));
+        cluster.until_ready();
+        let usual = longest_save(&mut cluster, &spaces, 300 * STEP);
+        if wiped {
+            cluster.wipe(2);
+        }
+        cluster.machines[2].turn_gap = 100 * STEP;
+        cluster.start(2);
+        let longest = longest_save(&mut cluster, &spaces, seconds(1));
+        assert!(!cluster.status(2).ready && cluster.status(2).log_bytes > 1 << 20, "it is catching up");
+        assert!(longest <= usual, "{longest:?} against {usual:?}");
+        cluster.machines[2].turn_gap = Duration::ZERO;
+        cluster.until_ready();
+        cluster.agree(spaces[0]);
+    }
+}
+
+#[test]
+fn the_log_is_read_back_in_jobs_alone() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    cluster.write(0, space, 1000, 1000);
+    cluster.run(seconds(2));
+    (0..2).for_each(|node| cluster.stop(node));
+    cluster.wipe(2);
+    (0..2).for_each(|node| cluster.start(node));
+    cluster.until_ready();
+    (0..2).for_each(|node| cluster.machines[node].disk_hangs = true);
+    cluster.start(2);
+    cluster.run(seconds(4));
+    assert_eq!(cluster.status(2).log_bytes, 0);
+    (0..2).for_each(|node| cluster.machines[node].disk_hangs = false);
+    cluster.until_ready();
+    assert_eq!(cluster.agree(space), 1000);
+}
