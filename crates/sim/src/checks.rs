@@ -113,6 +113,9 @@ impl World {
         let status = self.replica(tablet).status(tablet.space, self.clock(tablet));
         let Some(status) = self.tolerate(tablet, "tell its status", status) else { return };
         let (name, corrupted) = (self.name(tablet), self.machines[tablet.host.0].corrupted);
+        if status.in_step && self.record.cluster_restored && self.record.resubscribed.contains(&tablet) && !corrupted {
+            self.check_cluster_has_heads(tablet, &entries);
+        }
         if self.record.cluster_restored || (corrupted && !status.index_complete) {
             return;
         }
@@ -133,6 +136,14 @@ impl World {
         for (id, _) in self.record.owed().filter(|(_, change)| change.author == tablet && !corrupted) {
             let state = self.replica(tablet).save_state(tablet.space, *id);
             assert!(!matches!(state, Ok(SaveState::Saved)), "{name} no longer has its unsaved {id:?}");
+        }
+    }
+
+    /// After a restore a change may be saved and yet lost. A tablet in step with the restored cluster shows no such head.
+    fn check_cluster_has_heads(&self, tablet: Tablet, entries: &[Entry]) {
+        for head in entries.iter().flat_map(|entry| entry.heads.iter()) {
+            let is_kept = self.nodes.iter().any(|node| self.has_record(*head, *node));
+            assert!(is_kept, "{} is in step with the head {head:?}, which no node has", self.name(tablet));
         }
     }
 

@@ -217,6 +217,7 @@ impl World {
     /// Restores every node from its backup, and starts it with the flag for that.
     pub fn restore_cluster(&mut self, backups: &[SimDisk]) {
         self.record.cluster_restored = true;
+        self.record.resubscribed.clear();
         self.nodes.clone().into_iter().zip(backups).for_each(|(node, backup)| self.restore(node, backup, true));
         self.nodes.clone().into_iter().for_each(|node| self.start(node));
     }

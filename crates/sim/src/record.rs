@@ -48,6 +48,8 @@ pub(crate) struct Record {
     pub(crate) lossy_node: Option<Host>,
     /// The whole cluster went back to a backup, so "saved" promises nothing about what came after it.
     pub(crate) cluster_restored: bool,
+    /// The tablets that have subscribed since the last such restore.
+    pub(crate) resubscribed: BTreeSet<Tablet>,
 }
 
 impl Record {

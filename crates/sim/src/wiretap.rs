@@ -7,7 +7,7 @@ use instep_model::{Role, SpaceId, codec::Reader};
 use instep_wire::{Fetch, Record, ToDevice, ToNode, Verdict, decode, encode, limits};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Host, World, world::OPERATOR};
+use crate::{Host, Tablet, World, world::OPERATOR};
 
 /// What one device has sent and been sent, over all its restarts.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -90,6 +90,9 @@ impl World {
         traffic.bytes_up += frame.len();
         match &message {
             ToNode::Offer { space, records } => return self.overhear_offer(device, node, *space, records),
+            ToNode::Subscribe { space, .. } => {
+                self.record.resubscribed.insert(Tablet { host: device, space: *space });
+            }
             ToNode::Fetch { what: Fetch::Compare(_), .. } => traffic.comparisons += 1,
             ToNode::Fetch { .. } => traffic.pulls += 1,
             _ => {}

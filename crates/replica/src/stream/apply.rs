@@ -25,6 +25,18 @@ use crate::{
 const CHANGE_COST: usize = 2;
 const MESSAGE_COST: usize = 4;
 
+/// Where an item comes from.
+///
+/// Only the feed and comparisons move known heads, and the node's digest is checked after both. So once a type has
+/// matched, it stays so until its next frame.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Source {
+    Feed,
+    Comparison,
+    /// A page, a pull, a large payload or the outbox. It fills a tree up to its known heads.
+    Content,
+}
+
 impl Space {
     /// Applies a slice of what has arrived.
     pub fn apply_inbox(&mut self, core: &mut Core) -> Result<()> {
@@ -75,23 +87,27 @@ impl Space {
             }
             Steps::Unread(..) | Steps::InJob(_) | Steps::Read { .. } | Steps::Compared(_) => return Ok(false),
         };
-        let live = matches!(arrival.message, ToDevice::Feed { .. });
+        let source = match arrival.message {
+            ToDevice::Feed { .. } => Source::Feed,
+            ToDevice::Compared { .. } => Source::Comparison,
+            _ => Source::Content,
+        };
         while slice.lasts()
             && let Some(step) = steps.next()
         {
-            slice.spent += self.apply_step(core, &ty, step, live)?;
+            slice.spent += self.apply_step(core, &ty, step, source)?;
         }
         Ok(steps.len() == 0)
     }
 
-    /// Applies one step, and gives its cost. Trees that the `live` feed leaves pending are noted for pulling.
-    fn apply_step(&mut self, core: &mut Core, ty: &TypeName, step: Step, live: bool) -> Result<usize> {
+    /// Applies one step, and gives its cost. Trees that the feed leaves pending are noted for pulling.
+    fn apply_step(&mut self, core: &mut Core, ty: &TypeName, step: Step, source: Source) -> Result<usize> {
         self.uncommitted.is_received = true;
         match step {
             Step::Ready { tree, root, change, heads, foreseen } => {
                 foreseen.into_iter().for_each(|foreseen| core.store.prime(foreseen));
                 let cost = if change.is_some() { CHANGE_COST } else { 1 };
-                self.apply_item(core, ty, tree, (root.as_deref(), change.map(|change| *change), heads), live)?;
+                self.apply_item(core, ty, tree, (root.as_deref(), change.map(|change| *change), heads), source)?;
                 Ok(cost)
             }
             Step::Unresolved(item) => {
@@ -99,7 +115,7 @@ impl Space {
                 if let Ok(step) = Step::open(*item, Some(stub.id))
                     && step.change().is_none_or(Change::is_signed)
                 {
-                    self.apply_step(core, ty, step, live)?;
+                    self.apply_step(core, ty, step, source)?;
                 }
                 Ok(SIGNATURE_COST)
             }
@@ -130,8 +146,9 @@ impl Space {
         ty: &TypeName,
         tree: TreeRef,
         (root, change, heads): (Option<&Root>, Option<Change>, Option<Heads>),
-        live: bool,
+        source: Source,
     ) -> Result<()> {
+        let heads = heads.filter(|_| source != Source::Content);
         let (mut stub, is_new) = match (self.look_up(core, ty, tree)?, tree, root, &heads) {
             (Some(stub), ..) => (stub, false),
             // A space has one membership tree, whose root is fixed.
@@ -144,7 +161,7 @@ impl Space {
         let before = (stub.known.clone(), stub.held.last);
         let wanted = self.wants(ty, stub.id);
         if let Some(change) = change.filter(|_| wanted) {
-            self.take_change(core, ty, &mut stub, change)?;
+            self.take_change(core, ty, &mut stub, change, source)?;
         }
         if let Some(heads) = heads {
             stub.known = heads;
@@ -154,7 +171,7 @@ impl Space {
         } else if is_new {
             self.note_entry(core, ty, stub.id, Some(&stub))?;
         }
-        if live && wanted && !stub.is_present() {
+        if source == Source::Feed && wanted && !stub.is_present() {
             self.note_pending(ty, stub.id);
         }
         Ok(())
@@ -166,8 +183,7 @@ impl Space {
         match arrival.message {
             ToDevice::Started { types, .. } => self.start(core, types),
             ToDevice::Feed { ty, cursor, behind, state, .. } => {
-                let followed = session.types.entry(ty.clone()).or_default();
-                (followed.content_flowing, followed.has_news) = (behind > 0, true);
+                session.types.entry(ty.clone()).or_default().content_flowing = behind > 0;
                 let stored = self.cursors.entry(ty.clone()).or_default();
                 let before = stored.clone();
                 stored.advance(&cursor);
@@ -184,7 +200,6 @@ impl Space {
             ToDevice::Beat { token, .. } if session.started => {
                 let covered = session.beat.map_or(0, |(covered, _)| covered).max(token.min(session.token));
                 session.beat = Some((covered, core.clock.now));
-                self.check_quiet_types(core);
             }
             ToDevice::Ended { why, .. } => self.ended(core, why)?,
             ToDevice::Compared { request, .. } => {

@@ -56,18 +56,6 @@ impl Space {
         }
     }
 
-    /// At a beat, checks again each type that had no frame: its last state still holds, but content that is stored late
-    /// can move heads here, and no later state might come to show it.
-    pub(super) fn check_quiet_types(&mut self, core: &Core) {
-        let mut quiet = Vec::new();
-        for (ty, followed) in self.session.iter_mut().flat_map(|session| &mut session.types) {
-            if !std::mem::take(&mut followed.has_news) && followed.matched && !followed.content_flowing {
-                quiet.extend(followed.state.map(|state| (ty.clone(), state)));
-            }
-        }
-        quiet.iter().for_each(|(ty, state)| self.check_state(core, ty, *state));
-    }
-
     /// Starts over with a type whose entries have been damaged.
     pub fn distrust(&mut self, ty: &TypeName) {
         let Some(session) = self.session.as_mut().filter(|session| session.started) else { return };

@@ -12,6 +12,7 @@ mod stash;
 
 use std::{collections::BTreeMap, time::Duration};
 
+pub(crate) use apply::Source;
 use instep_compare::AskId;
 use instep_model::{ChangeId, NodeIndex, Prefix, Selection, TreeId, TypeName};
 use instep_payload::{Flight, Window};
@@ -52,8 +53,6 @@ pub(crate) struct Followed {
     pub matched: bool,
     /// Whether the feed has more changes to come, which must not be fetched as well.
     content_flowing: bool,
-    /// Whether a frame of its feed has come since the last beat.
-    has_news: bool,
     comparing: Comparing,
     pub filler: Filler,
 }

@@ -10,6 +10,7 @@ use instep_model::{Body, Change, ChangeId, Payload, TreeId, TypeName};
 use instep_store::{Fit, Stub};
 use instep_wire::{PayloadKey, TreeRef};
 
+use super::Source;
 use crate::{Result, core::Core, meta::undamaged, space::Space};
 
 /// The room for changes that wait for parents.
@@ -132,12 +133,13 @@ impl Space {
         ty: &TypeName,
         stub: &mut Stub,
         change: Change,
+        source: Source,
     ) -> Result<()> {
-        let outcome = self.try_change(core, ty, stub, &change)?;
+        let outcome = self.try_change(core, ty, stub, &change, source)?;
         let waiting = self.stash.trees.get(&stub.id);
         match outcome {
             Outcome::Stored if waiting.is_some_and(|w| w.changes.iter().any(|c| c.parents.has(&change.id()))) => {
-                self.drain_stash(core, ty, stub)
+                self.drain_stash(core, ty, stub, source)
             }
             Outcome::Stored | Outcome::NotNeeded => Ok(()),
             _ => {
@@ -147,9 +149,21 @@ impl Space {
         }
     }
 
-    fn try_change(&mut self, core: &mut Core, ty: &TypeName, stub: &mut Stub, change: &Change) -> Result<Outcome> {
+    fn try_change(
+        &mut self,
+        core: &mut Core,
+        ty: &TypeName,
+        stub: &mut Stub,
+        change: &Change,
+        source: Source,
+    ) -> Result<Outcome> {
         if !self.members.ever_allowed(&change.author, ty) {
             // Either the grant is still on its way and the tree is pulled after it, or the change is invalid.
+            return Ok(Outcome::NotNeeded);
+        }
+        let was_present = stub.is_present();
+        if was_present && source != Source::Feed {
+            // Either the feed is about to bring it, or it was stashed before a restore and the cluster has lost it.
             return Ok(Outcome::NotNeeded);
         }
         let stashed = self.stash.trees.get(&stub.id).map(|waiting| &waiting.ids);
@@ -167,7 +181,6 @@ impl Space {
                 return Ok(Outcome::NeedsPayload(key));
             }
         }
-        let was_present = stub.is_present();
         self.store_change(core, ty, stub, change)?;
         self.uncommitted.is_received = true;
         if was_present {
@@ -205,13 +218,13 @@ impl Space {
     }
 
     /// Stores those of a tree's stashed changes that now can be. Store the stub afterwards.
-    pub fn drain_stash(&mut self, core: &mut Core, ty: &TypeName, stub: &mut Stub) -> Result<()> {
+    pub fn drain_stash(&mut self, core: &mut Core, ty: &TypeName, stub: &mut Stub, source: Source) -> Result<()> {
         let Some(waiting) = self.stash.take(stub.id) else { return Ok(()) };
         // Changes came parents first from the feed and from a pull, but the two may be mixed.
         let order = instep_model::replay_order(waiting.changes.iter().map(|change| (change.id(), &change.parents)));
         let mut changes: Vec<_> = waiting.changes.into_iter().map(Some).collect();
         for change in order.into_iter().filter_map(|at| changes[at].take()) {
-            let outcome = self.try_change(core, ty, stub, &change)?;
+            let outcome = self.try_change(core, ty, stub, &change, source)?;
             self.stash_change(core, ty, change, outcome);
         }
         let kept = self.stash.trees.get(&stub.id).map_or(&[][..], |waiting| &waiting.payloads);
@@ -227,7 +240,7 @@ impl Space {
             self.drop_stashed(core, |_, tree| tree == key.tree);
             return Ok(());
         };
-        self.drain_stash(core, &key.ty, &mut stub)?;
+        self.drain_stash(core, &key.ty, &mut stub, Source::Content)?;
         self.update(core, &key.ty, &stub)?;
         if !stub.is_present() {
             self.note_pending(&key.ty, key.tree);

@@ -3,6 +3,7 @@
 use instep_model::Heads;
 use instep_sim::{Crash, Options, ms, secs};
 use instep_store::{Half, Harm};
+use instep_wire::ToDevice;
 
 use crate::{cluster, fill};
 
@@ -99,6 +100,35 @@ fn a_cluster_restored_from_a_backup_is_refilled_by_its_devices() {
     let newcomer = world.join(space, &["order"]);
     world.settle();
     assert_eq!((world.status(newcomer).counts.present, world.heads(newcomer, old[0])), (11, Heads::one(edit)));
+}
+
+#[test]
+fn a_lost_change_that_waited_for_its_parent_does_not_move_the_heads_of_a_device_in_step() {
+    let (mut world, space, [node, ..]) = cluster(Options::small(9));
+    let writer = world.join(space, &["order"]);
+    let object = fill(&mut world, writer, "order", 1, None)[0];
+    let tablet = world.join(space, &[]);
+    world.settle();
+    let (backup, old_heads) = (world.back_up_cluster(), world.heads(tablet, object));
+
+    // The tablet's pulls are put off, so the edit comes before its parent.
+    world.intercept(tablet, |message| {
+        if let ToDevice::Pulled { request, .. } = *message {
+            *message = ToDevice::Later { request, after_ms: 200 };
+        }
+    });
+    world.select(tablet, &["order"]);
+    world.run_for(secs(1));
+    let edit = world.edit(writer, object);
+    world.wait_until("the edit arrives", secs(5), |world| world.heads(tablet, object) == Heads::one(edit));
+    world.wipe(writer);
+    world.restore_cluster(&backup);
+    world.wait_until("the heads go back", secs(30), |world| world.heads(tablet, object) == old_heads);
+
+    world.end_faults();
+    world.wait_until("the tablet is in step", secs(30), |world| world.status(tablet).in_step);
+    assert_eq!(world.status(tablet).digest, world.node(node).space(space).unwrap().digest);
+    world.settle();
 }
 
 #[test]
