@@ -10,9 +10,11 @@ pub(crate) const LEAF_ENTRIES: f64 = 8.0;
 const SMALLEST_CHILD: f64 = 3.0;
 /// Splits aim at this many children for each difference expected.
 const CHILDREN_PER_DIFFERENCE: f64 = 8.0;
+/// A probe splits its slice for this many differences, into 128 children. That tells densities apart up to about 2%.
+const PROBE_DIFFERENCES: f64 = 16.0;
 
 /// Differences per entry.
-#[derive(Debug, Clone, Copy, Default)]
+#[derive(Debug, Clone, Copy)]
 pub(crate) struct Density(f64);
 
 impl Density {
@@ -38,6 +40,11 @@ impl Density {
         let least = if entries > 256.0 { 2.0 } else { 1.0 };
         bits((self.0 * entries).max(least), entries).max(1)
     }
+}
+
+/// The bits by which to split a slice of `entries` while nothing is known of the density.
+pub(crate) fn split_probe(entries: f64) -> u32 {
+    bits(PROBE_DIFFERENCES, entries).max(1)
 }
 
 fn bits(differences: f64, entries: f64) -> u32 {

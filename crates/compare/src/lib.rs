@@ -11,11 +11,14 @@ mod ask;
 mod comparison;
 mod fan_out;
 mod index;
+mod pass;
 mod ranges;
+mod reading;
 
 pub use answer::answer;
-pub use comparison::{AskId, Comparison, Repairs};
+pub use comparison::{AskId, Comparison};
 pub use index::{Index, Rooted, StoredRange, StoredType};
+pub use reading::{Awaited, Repairs, Sequel};
 
 /// Why a step of a comparison failed.
 #[derive(Debug, thiserror::Error)]

@@ -49,10 +49,6 @@ impl Space {
             let Some(mut arrival) = session.inbox.pop() else { break };
             if self.apply_arrival(core, &mut arrival, &mut slice)? {
                 slice.spent += MESSAGE_COST;
-                if matches!(arrival.message, ToDevice::Compared { .. }) {
-                    // The asks that follow from it go out before the next answer takes the comparison to a job.
-                    slice.end();
-                }
                 core.clock.again();
                 self.finish(core, arrival)?;
             } else if let Some(session) = &mut self.session {
@@ -75,8 +71,6 @@ impl Space {
         let Some(ty) = ty.cloned() else { return Ok(true) };
         if !session.started {
             arrival.steps = Steps::Bad("a frame came before the stream began");
-        } else if let ToDevice::Compared { request, answer } = &arrival.message {
-            self.take_answer(core, *request, answer, &mut arrival.steps)?;
         }
         let steps = match &mut arrival.steps {
             Steps::Ready(steps) => steps,
@@ -85,7 +79,7 @@ impl Space {
                 self.fail_session(core, why);
                 return Ok(false);
             }
-            Steps::Unread(..) | Steps::InJob(_) | Steps::Read { .. } | Steps::Compared(_) => return Ok(false),
+            Steps::Unread(..) | Steps::Answer(..) | Steps::InJob(_) | Steps::Read { .. } => return Ok(false),
         };
         let source = match arrival.message {
             ToDevice::Feed { .. } => Source::Feed,
@@ -126,6 +120,10 @@ impl Space {
                 core.store.remove(self.id, ty, tree)?;
                 self.note_entry(core, ty, tree, None)?;
                 Ok(SIGNATURE_COST)
+            }
+            Step::GoOn(sequel) => {
+                self.go_on_comparing(ty, (*sequel)?);
+                Ok(1)
             }
         }
     }

@@ -1,12 +1,11 @@
 //! Checking a type's digest against the node's, and comparing ranges while they differ.
 
-use bytes::Bytes;
-use instep_compare::{AskId, Comparison, Error as CompareError, StoredType};
+use instep_compare::{AskId, Awaited, Comparison, Error as CompareError, Sequel, StoredType};
 use instep_model::TypeName;
-use instep_wire::{Fetch, RequestId, TypeState};
+use instep_wire::{Fetch, TypeState};
 use rand::Rng;
 
-use super::{Asked, Request, inbox::Steps};
+use super::{Asked, Request};
 use crate::{Result, core::Core, space::Space};
 
 /// The most asks in flight, over all types.
@@ -21,16 +20,16 @@ pub(super) struct Comparing {
     passes: u32,
     /// Whether the digest has ever matched in this session, or a pass has ended.
     settled: bool,
-    /// The request whose answer is being applied.
-    applying: Option<RequestId>,
-    /// Whether a job has the comparison.
-    is_in_job: bool,
 }
 
 impl Comparing {
     /// Whether nothing vouches for the heads yet.
     pub fn is_first_pass(&self) -> bool {
         !self.settled
+    }
+
+    pub fn awaited(&self, ask: AskId) -> Option<Awaited> {
+        self.comparison.as_ref()?.awaited(ask)
     }
 
     pub fn retry(&mut self, ask: AskId) {
@@ -78,7 +77,7 @@ impl Space {
         let mut asks = session.requests.values().filter(|request| matches!(request.asked, Asked::Compare(_))).count();
         for ty in types {
             while asks < ASKS
-                && let Some(followed) = session.types.get_mut(&ty).filter(|followed| !followed.comparing.is_in_job)
+                && let Some(followed) = session.types.get_mut(&ty)
             {
                 let (trees, comparing) = (followed.state.map_or(0, |state| state.trees), &mut followed.comparing);
                 let comparison = (comparing.comparison)
@@ -97,45 +96,12 @@ impl Space {
         Ok(())
     }
 
-    /// Turns an answer into the `steps` that it calls for. That scans a range of the index, so it takes a job, which has
-    /// the comparison meanwhile. Nothing later in the stream is applied until then.
-    pub(super) fn take_answer(
-        &mut self,
-        core: &mut Core,
-        id: RequestId,
-        answer: &Bytes,
-        steps: &mut Steps,
-    ) -> Result<()> {
-        let Some(session) = &mut self.session else { return Ok(()) };
-        let Some(&Request { ref ty, asked: Asked::Compare(ask), .. }) = session.requests.get(&id) else {
-            *steps = Steps::Bad("an answer of the wrong kind");
-            return Ok(());
-        };
-        let comparing = &mut session.types.entry(ty.clone()).or_default().comparing;
-        if comparing.applying.replace(id) == Some(id) {
-            match std::mem::replace(steps, Steps::Bad("")) {
-                Steps::Compared(outcome) => {
-                    (comparing.comparison, comparing.is_in_job) = (Some(outcome.0), false);
-                    *steps = outcome.1?;
-                }
-                other => *steps = other,
-            }
-            return Ok(());
+    /// Passes on what follows from an answer whose repairs have been applied.
+    pub(super) fn go_on_comparing(&mut self, ty: &TypeName, sequel: Sequel) {
+        let followed = self.session.as_mut().and_then(|session| session.types.get_mut(ty));
+        if let Some(comparison) = followed.and_then(|followed| followed.comparing.comparison.as_mut()) {
+            comparison.go_on(sequel);
         }
-        let Some(mut comparison) = comparing.comparison.take() else { return Ok(()) };
-        comparing.is_in_job = true;
-        let range = comparison.range(ask).unwrap_or_default();
-        let index = StoredType { store: &core.store, space: self.id, ty }.range(range);
-        let (ahead, ty, answer) = (core.store.look_ahead(self.id, ty), ty.clone(), answer.clone());
-        *steps = Steps::InJob(core.spawn("take in an answer", move || {
-            let steps = match comparison.answered(&index, ask, &answer) {
-                Ok(repairs) => Ok(Steps::repairing(ty, repairs, ahead)),
-                Err(CompareError::Malformed(malformed)) => Ok(Steps::Bad(malformed.0)),
-                Err(CompareError::Store(error)) => Err(error),
-            };
-            Steps::Compared(Box::new((comparison, steps)))
-        }));
-        Ok(())
     }
 
     /// After an answer: the feed is at its end, so the last state still holds, and the digest says whether to go on.

@@ -6,13 +6,13 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use instep_compare::{Comparison, Repairs};
+use instep_compare::{Awaited, Error as CompareError, Repairs, Sequel, StoredRange, StoredType};
 use instep_disk::Ticket;
 use instep_model::{Change, Heads, Prefix, Root, SpaceId, TreeId, TypeName, verify_changes};
 use instep_store::{Foreseen, Found, LookAhead, Store};
 use instep_wire::{BatchReader, Item, Malformed, Now, ToDevice, TreeRef};
 
-use super::{Session, slice::Slice};
+use super::{Asked, Request, Session, slice::Slice};
 use crate::{Result, core::Core, meta::undamaged};
 
 /// How many frames are prepared ahead.
@@ -40,6 +40,8 @@ pub(super) enum Step {
     Unresolved(Box<Item>),
     /// A tree that the node does not have.
     Remove(TreeId),
+    /// The last step of an answer in a comparison, or the only one if the index could not be read.
+    GoOn(Box<Result<Sequel, instep_store::Error>>),
 }
 
 impl Step {
@@ -50,11 +52,12 @@ impl Step {
         Ok(Self::Ready { tree, root, change: change.map(Box::new), heads, foreseen: None })
     }
 
-    fn prefix(&self) -> Prefix {
+    fn prefix(&self) -> Option<Prefix> {
         match self {
-            Self::Ready { tree, .. } => tree.prefix(),
-            Self::Unresolved(item) => item.tree.prefix(),
-            Self::Remove(tree) => tree.prefix(),
+            Self::Ready { tree, .. } => Some(tree.prefix()),
+            Self::Unresolved(item) => Some(item.tree.prefix()),
+            Self::Remove(tree) => Some(tree.prefix()),
+            Self::GoOn(_) => None,
         }
     }
 
@@ -75,6 +78,8 @@ impl Step {
 #[derive(Debug)]
 pub(super) enum Steps {
     Unread(TypeName, Bytes),
+    /// An unread answer in a comparison.
+    Answer(TypeName, Bytes, Box<Awaited>),
     InJob(Ticket<Steps>),
     /// Read, with prefixes to look up from the step `next` on.
     Read {
@@ -82,8 +87,6 @@ pub(super) enum Steps {
         steps: Vec<Step>,
         next: usize,
     },
-    /// A comparison has taken in an answer, and has to be put back before the steps are applied.
-    Compared(Box<(Comparison, Result<Steps, instep_store::Error>)>),
     Ready(std::vec::IntoIter<Step>),
     /// The node sent what no honest node would.
     Bad(&'static str),
@@ -119,7 +122,8 @@ impl Inbox {
             has_work |= match arrival.steps {
                 Steps::InJob(_) => false,
                 Steps::Unread(..) | Steps::Read { .. } => true,
-                Steps::Compared(_) | Steps::Ready(_) | Steps::Bad(_) => place == 0,
+                Steps::Answer(_, _, ref awaited) => is_readable(awaited, place),
+                Steps::Ready(_) | Steps::Bad(_) => place == 0,
             };
         }
         has_work
@@ -136,7 +140,17 @@ impl Inbox {
 
     /// Moves the next few batches on while the slice lasts.
     pub(super) fn prepare(&mut self, core: &mut Core, space: SpaceId, slice: &mut Slice) -> Result<()> {
-        for Arrival { steps, .. } in self.arrivals.iter_mut().take(READ_AHEAD) {
+        for (place, Arrival { steps, .. }) in self.arrivals.iter_mut().take(READ_AHEAD).enumerate() {
+            *steps = match std::mem::take(steps) {
+                Steps::Answer(ty, answer, awaited) if is_readable(&awaited, place) => {
+                    let own =
+                        StoredType { store: &core.store, space, ty: &ty }.range(awaited.range().unwrap_or_default());
+                    let index = core.store.look_ahead(space, &ty);
+                    let read = move || Steps::answered(ty, *awaited, &own, &answer).foreseen(index).checked_if_whole();
+                    Steps::InJob(core.spawn("take in an answer", read))
+                }
+                other => other,
+            };
             if let Steps::Unread(ty, batch) = steps {
                 let (ty, batch) = (ty.clone(), std::mem::take(batch));
                 *steps = match batch.len() <= SMALL_BATCH_BYTES {
@@ -169,6 +183,17 @@ impl Inbox {
     }
 }
 
+/// Whether an answer at this place in the inbox can be read. One that is set against the index waits for all before it.
+fn is_readable(awaited: &Awaited, place: usize) -> bool {
+    place == 0 || awaited.range().is_none()
+}
+
+impl Default for Steps {
+    fn default() -> Self {
+        Self::Ready(Vec::new().into_iter())
+    }
+}
+
 impl Steps {
     fn read(space: SpaceId, ty: TypeName, batch: &Bytes) -> Self {
         let open = |item: Result<Item, Malformed>| {
@@ -185,14 +210,15 @@ impl Steps {
         }
     }
 
-    /// The steps for what a comparison has found.
-    pub fn repairing(ty: TypeName, repairs: Repairs, index: Option<LookAhead>) -> Self {
-        Self::of_repairs(ty, repairs).foreseen(index).checked_if_whole()
-    }
-
-    fn of_repairs(ty: TypeName, Repairs { items, remove }: Repairs) -> Self {
+    /// The steps for an answer in a comparison. `own` is the range of the index that it is about.
+    fn answered(ty: TypeName, awaited: Awaited, own: &StoredRange, answer: &Bytes) -> Self {
+        let (Repairs { items, remove }, sequel) = match awaited.read(own, answer) {
+            Ok((repairs, sequel)) => (repairs, Ok(sequel)),
+            Err(CompareError::Malformed(Malformed(why))) => return Self::Bad(why),
+            Err(CompareError::Store(error)) => (Repairs::default(), Err(error)),
+        };
         let mut steps: Vec<_> = remove.into_iter().map(Step::Remove).collect();
-        steps.reserve_exact(items.len());
+        steps.reserve_exact(items.len() + 1);
         for item in items {
             let id = if let TreeRef::Id(id) = item.tree { Some(id) } else { None };
             match Step::open(item, id) {
@@ -200,12 +226,13 @@ impl Steps {
                 _ => return Self::Bad("a comparison carried a change"),
             }
         }
+        steps.push(Step::GoOn(Box::new(sequel)));
         Self::Read { ty, steps, next: 0 }
     }
 
     fn foreseen(mut self, index: Option<LookAhead>) -> Self {
         if let (Self::Read { steps, .. }, Some(index)) = (&mut self, index) {
-            let found = index.find(steps.iter().map(Step::prefix));
+            let found = index.find(steps.iter().map_while(Step::prefix));
             for (step, found) in steps.iter_mut().zip(found) {
                 found.iter().filter_map(Foreseen::id).for_each(|id| step.resolve(id));
                 if let Step::Ready { foreseen, .. } = step {
@@ -245,7 +272,7 @@ fn resolve(store: &Store, space: SpaceId, ty: &TypeName, step: &mut Step) -> Res
 impl Session {
     /// Queues a message of this stream that came in a frame of `bytes`. Returns whether it answers a fetch of content.
     pub fn receive(&mut self, message: ToDevice, bytes: usize, now: Now) -> bool {
-        let mut steps = Steps::Ready(Vec::new().into_iter());
+        let mut steps = Steps::default();
         let mut is_content = false;
         match &message {
             ToDevice::Feed { ty, batch, .. } => steps = Steps::Unread(ty.clone(), batch.clone()),
@@ -255,6 +282,16 @@ impl Session {
                     self.window.answered(flight, bytes as u64, now);
                 }
                 (steps, is_content) = (Steps::Unread(request.ty.clone(), batch.clone()), true);
+            }
+            ToDevice::Compared { request, answer } => {
+                let Some(Request { ty, asked, .. }) = self.requests.get(request) else { return false };
+                let awaited = match (asked, self.types.get(ty)) {
+                    (Asked::Compare(ask), Some(followed)) => followed.comparing.awaited(*ask),
+                    _ => None,
+                };
+                steps = awaited.map_or(Steps::Bad("an answer of the wrong kind"), |awaited| {
+                    Steps::Answer(ty.clone(), answer.clone(), Box::new(awaited))
+                });
             }
             _ => {}
         }

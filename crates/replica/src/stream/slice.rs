@@ -30,8 +30,4 @@ impl Slice {
             Some(waiting) => self.spent < if waiting.load(Ordering::Relaxed) > 0 { SHORT } else { LONG },
         }
     }
-
-    pub fn end(&mut self) {
-        self.spent += LONG;
-    }
 }
