@@ -244,8 +244,22 @@ impl Node {
         others.into_iter().flatten().fold(self.timers.next_wake(), Now::min).max(now)
     }
 
+    /// Whether saving has work that the last turn left for the next.
+    pub fn is_behind(&self) -> bool {
+        self.shared.busy
+    }
+
     /// The next thing to do. Call it until `None` after any input. Saves come before frames for devices.
     pub fn poll(&mut self, now: Now) -> Option<Output> {
+        let saving = self.poll_saving(now);
+        if saving.is_some() || self.stopped {
+            return saving;
+        }
+        self.poll_feed().or_else(|| self.poll_relay())
+    }
+
+    /// [`Node::poll`], without the frames for devices. It ends after the outputs of one turn.
+    pub fn poll_saving(&mut self, now: Now) -> Option<Output> {
         self.shared.now = now;
         if std::mem::take(&mut self.stirred) && !self.stopped && self.shared.fatal.is_none() {
             self.turn();
@@ -257,12 +271,7 @@ impl Node {
         if self.stopped {
             return None;
         }
-        self.shared
-            .outputs
-            .pop_front()
-            .or_else(|| self.poll_relay())
-            .or_else(|| self.poll_feed())
-            .or_else(|| self.poll_relay())
+        self.shared.outputs.pop_front().or_else(|| self.poll_relay())
     }
 
     fn poll_feed(&mut self) -> Option<Output> {

@@ -15,11 +15,8 @@ use crate::inbox::{Inbox, Input, Inputs, Lane};
 use crate::links::Links;
 use crate::metrics::Timings;
 use crate::outlet::Outlet;
+use crate::shares::{SLICE, Shares};
 use crate::state::StateLog;
-
-/// How long the core stays with one lane, or with the node's outputs, while others may be waiting. A save takes three
-/// turns on each of two nodes, so this bounds what a crowd of readers can add to it.
-const SLICE: Duration = Duration::from_micros(500);
 
 pub(crate) struct Core {
     node: Node,
@@ -62,16 +59,25 @@ impl Core {
 
     /// Runs until it is told to stop, or the node fails.
     pub(crate) fn run(&mut self) -> Result<(), Error> {
+        let (mut shares, mut served) = (Shares::default(), Duration::ZERO);
         while !self.stopping {
             let began = self.now();
-            let peers_drained = self.take_inputs(Lane::Peers)?;
-            let devices_drained = self.take_inputs(Lane::Devices)?;
+            let peers_drained = self.take_inputs(Lane::Peers, SLICE)?;
+            // Frames bring inputs, which take less time than making the frames did.
+            let devices_drained = self.take_inputs(Lane::Devices, SLICE.max(served))?;
             let now = self.now();
             if std::mem::take(&mut self.job_done) || self.node.next_wake() <= now {
                 self.node.tick(now);
             }
-            let outputs_drained = self.carry_out()?;
+            while let Some(output) = self.node.poll_saving(now) {
+                self.carry_out(output)?;
+            }
+            let saved_at = self.now();
+            let allowed = shares.after_saving(saved_at - began, !peers_drained || self.node.is_behind());
+            let outputs_drained = self.serve(saved_at, allowed)?;
             let now = self.now();
+            served = now - saved_at;
+            shares.served(served, allowed);
             self.state_log.look(&self.node, now);
             self.timings.turn(now - began);
             if peers_drained && devices_drained && outputs_drained && !self.stopping {
@@ -85,10 +91,10 @@ impl Core {
         self.started.elapsed()
     }
 
-    /// Takes a lane's inputs for one slice, and returns whether that emptied it.
-    fn take_inputs(&mut self, lane: Lane) -> Result<bool, Error> {
+    /// Takes a lane's inputs for the time `allowed`, and returns whether that emptied it.
+    fn take_inputs(&mut self, lane: Lane, allowed: Duration) -> Result<bool, Error> {
         let mut now = self.now();
-        let until = now + SLICE;
+        let until = now + allowed;
         while now < until {
             let Some(input) = self.inputs.take(lane) else { return Ok(true) };
             self.apply(input, now)?;
@@ -127,26 +133,30 @@ impl Core {
         Ok(())
     }
 
-    /// Carries out the node's outputs for one slice, and returns whether that was all of them.
-    fn carry_out(&mut self) -> Result<bool, Error> {
-        let mut now = self.now();
-        let until = now + SLICE;
+    /// Makes frames for devices from `now` for the time `allowed`, and returns whether that was all of them.
+    fn serve(&mut self, mut now: Now, allowed: Duration) -> Result<bool, Error> {
+        let until = now + allowed;
         while now < until {
-            match self.node.poll(now) {
-                None => return Ok(true),
-                Some(Output::Send { conn, frame }) => {
-                    if let Some(outlet) = self.open.get_mut(&conn) {
-                        outlet.send(frame);
-                    }
-                }
-                Some(Output::Close { conn }) => drop(self.open.remove(&conn)),
-                Some(Output::Dial { dial, node }) => self.links.dial(dial, node),
-                Some(Output::Job(job)) => self.start(job),
-                Some(Output::Fatal(error)) => return Err(error.into()),
-            }
+            let Some(output) = self.node.poll(now) else { return Ok(true) };
+            self.carry_out(output)?;
             now = self.now();
         }
         Ok(false)
+    }
+
+    fn carry_out(&mut self, output: Output) -> Result<(), Error> {
+        match output {
+            Output::Send { conn, frame } => {
+                if let Some(outlet) = self.open.get_mut(&conn) {
+                    outlet.send(frame);
+                }
+            }
+            Output::Close { conn } => drop(self.open.remove(&conn)),
+            Output::Dial { dial, node } => self.links.dial(dial, node),
+            Output::Job(job) => self.start(job),
+            Output::Fatal(error) => return Err(error.into()),
+        }
+        Ok(())
     }
 
     fn start(&self, job: Job) {

@@ -12,6 +12,7 @@ mod links;
 mod metrics;
 mod movable;
 mod outlet;
+mod shares;
 mod state;
 #[cfg(feature = "testing")]
 pub mod testing;
