@@ -318,9 +318,11 @@ impl Session {
                 return Ok(Some(frame));
             }
         }
-        let Some(round) = self.round.take() else { return Ok(None) };
-        if let Standing::Ended(why) = turn.origin.standing(self.space, None) {
-            return Err(why);
+        let Some(mut round) = self.round.take() else { return Ok(None) };
+        match turn.origin.standing(self.space, None) {
+            Standing::Ended(why) => return Err(why),
+            Standing::Waiting => round.whole = false,
+            Standing::Ready => {}
         }
         let due = round.began + self.beat;
         self.behind = !round.whole || turn.now > due + self.beat.max(FLUSH * 4);

@@ -211,6 +211,22 @@ fn a_relay_that_loses_its_link_at_any_moment_misses_no_change_and_no_request() {
     hot.world.settle();
 }
 
+#[test]
+fn a_relay_whose_stream_lags_keeps_its_devices_and_does_not_tell_them_that_they_are_in_step() {
+    let mut hot = HotSpace::new();
+    let (reader, relay) = hot.relayed()[0];
+    hot.moves.take();
+    // Its stream needs 12 s for these, and no beat can pass them.
+    hot.world.set_link(hot.world.nodes()[relay], Link { bits_per_second: 2_000_000, ..Link::LAN });
+    (0..600).for_each(|_| _ = hot.world.try_create(hot.writer, "photo", Some(5000)).unwrap());
+    hot.write_for(10);
+    assert_eq!((hot.node_of(reader), hot.world.status(reader).in_step), (Some(relay), false));
+    hot.write_for(6);
+    assert_eq!((hot.node_of(reader), hot.world.status(reader).in_step), (Some(relay), true));
+    assert!(!hot.moves.take().contains(&reader));
+    hot.world.settle();
+}
+
 /// Owners that can send 600 KB/s, to readers who want 800 KB/s from each. With its two relays, each is well able to.
 fn overloaded() -> HotSpace {
     let feed = FeedConfig { serve_bytes_per_s: 300_000, least_link_bytes_per_s: 0, ..FeedConfig::default() };

@@ -12,9 +12,12 @@ use instep_wire::{Channel, ConnId, Cut, End, Fetch, Malformed, Now, Position, Re
 use super::Note;
 use crate::{Standing, history::Copied, space::Space};
 
-/// A relay that has had no beat for this long gives its devices up.
+/// A relay that has had no beat for this long gives none, and one that has had no frame gives its devices up.
 const STALE: Duration = Duration::from_secs(3);
-/// So does one whose link to the owner is not back within this time.
+/// How long it keeps them without a beat while frames come. Its owner is then overloaded, and the others may be too: they
+/// would not catch up sooner for having thousands of devices back.
+const PATIENCE: Duration = Duration::from_secs(20);
+/// It also gives them up if its link to the owner is not back within this time.
 const GRACE: Duration = Duration::from_secs(1);
 /// How often a relay's own stream beats.
 const BEAT_MS: u32 = 500;
@@ -61,7 +64,10 @@ pub(crate) struct Mirror {
     wanted: u64,
     asked: u64,
     passed: Option<u64>,
+    heard_at: Now,
     beat_at: Now,
+    /// Set when a beat is overdue, and until one comes in time. One that comes late may have been long on its way.
+    is_lagging: bool,
     pub forwarded: BTreeMap<RequestId, Forwarded>,
     /// Set when this node has come to hold the space itself.
     pub obsolete: bool,
@@ -81,7 +87,9 @@ impl Mirror {
             wanted: 0,
             asked: 0,
             passed: None,
+            heard_at: now,
             beat_at: now,
+            is_lagging: false,
             forwarded,
             obsolete: false,
         }
@@ -91,6 +99,10 @@ impl Mirror {
         self.passed.is_some()
     }
 
+    pub fn keep_time(&mut self, now: Now) {
+        self.is_lagging |= now >= self.beat_at + STALE;
+    }
+
     pub fn is_stale(&self, now: Now) -> bool {
         self.obsolete || self.silent_owner(now).is_some()
     }
@@ -98,7 +110,7 @@ impl Mirror {
     /// The owner, if it has been waited for long enough.
     pub fn silent_owner(&self, now: Now) -> Option<NodeIndex> {
         let is_lost = matches!(self.stream, Stream::Lost(at) if now >= at + GRACE);
-        (is_lost || now >= self.beat_at + STALE).then_some(self.owner)
+        (is_lost || now >= self.heard_at + STALE || now >= self.beat_at + PATIENCE).then_some(self.owner)
     }
 
     /// The link is lost. What has arrived of unfinished types will come again, on a new `channel`.
@@ -137,7 +149,8 @@ impl Mirror {
     }
 
     pub fn standing(&self, barrier: Option<u64>) -> Standing {
-        if self.passed >= Some(barrier.unwrap_or(0)) { Standing::Ready } else { Standing::Waiting }
+        let has_passed = barrier.map_or(self.is_ready() && !self.is_lagging, |barrier| self.passed >= Some(barrier));
+        if has_passed { Standing::Ready } else { Standing::Waiting }
     }
 
     pub fn state(&self, ty: &TypeName) -> (TypeState, Offset) {
@@ -192,15 +205,17 @@ impl Mirror {
         Ok(())
     }
 
-    /// The first beat comes behind the backlog, so until then any frame shows that the owner is there.
+    /// A frame has come. The first beat comes behind the backlog, however long that takes.
     pub fn heard(&mut self, now: Now) {
+        self.heard_at = now;
         if !self.is_ready() {
             self.beat_at = now;
         }
     }
 
     pub fn beat(&mut self, token: u64, now: Now) {
-        (self.passed, self.beat_at) = (self.passed.max(Some(token)), now);
+        self.is_lagging = now >= self.beat_at + STALE;
+        (self.passed, self.heard_at, self.beat_at) = (self.passed.max(Some(token)), now, now);
     }
 
     /// The request for the next barrier, if one is wanted and none is under way. Waiting devices share it.
