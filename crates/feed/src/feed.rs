@@ -1,32 +1,30 @@
 //! The feed's inputs, timers and outputs.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     time::Duration,
 };
 
 use instep_model::{DeviceId, SpaceId, limits::TYPES_PER_SPACE};
 use instep_store::{Logged, Store};
 use instep_wire::{
-    ConnId, Fetch, Frame, Now, PayloadMessage, ToDevice, ToNode,
+    Channel, ConnId, End, Fetch, Frame, Now, PayloadMessage, ToDevice, ToNode,
     limits::{CHANNELS, DEVICE_SILENCE, HEARTBEAT, OPEN_REQUESTS, PULL_TREES},
 };
 
 use crate::{
-    Config, Output, Source, Stats,
+    Config, Output, Source, Standing, Stats,
     connection::{Connection, Shared},
     origin::Origin,
     relay::{self, Balance, Mirrors, Note},
     request::{Request, Want},
     scheduler::{Brake, Class, Scheduler},
     session::Session,
+    waiting::Waiting,
 };
 
 /// Changes to selected types gather for at most this long, so that a busy space costs few frames.
 pub(crate) const FLUSH: Duration = Duration::from_millis(60);
-/// The pause between looks at the connections that wait for a barrier, for each hundred of them. Looking at thousands in
-/// every turn would leave no time for the peers, whose answers they wait for.
-const LOOK_PAUSE: Duration = Duration::from_millis(2);
 /// How often memory is measured and freed.
 const TIDY: Duration = Duration::from_secs(1);
 /// A device that lets this many bytes of verdicts and the like pile up is disconnected.
@@ -47,11 +45,7 @@ pub struct Feed {
     pub(crate) connections: BTreeMap<ConnId, Connection>,
     scheduler: Scheduler,
     pub(crate) brake: Brake,
-    /// Connections with a session that waits for a barrier.
-    waiting: BTreeSet<ConnId>,
-    /// When those may next be looked at, and whether a tick has had to leave that out.
-    next_look: Now,
-    is_look_owed: bool,
+    waiting: Waiting,
     closed: VecDeque<(ConnId, &'static str)>,
     all_links_bytes: usize,
     /// The time of the last input that told it.
@@ -117,16 +111,23 @@ impl Feed {
     }
 
     /// The index of `space` has changed other than as told to [`Feed::showing`], or is gone. Its sessions end.
-    pub fn reset(&mut self, source: &impl Source, space: SpaceId, why: &instep_wire::End) {
+    pub fn reset(&mut self, source: &impl Source, space: SpaceId, why: &End) {
         self.forget_relaying(space);
+        self.waiting.forget(space);
         self.shared.spaces.forget(space);
         self.shared.pages.forget(space);
-        for conn in self.connections.keys().copied().collect::<Vec<_>>() {
-            let Some(connection) = self.connections.get_mut(&conn) else { continue };
-            let channels = connection.sessions.iter().filter(|(_, session)| session.space == space);
-            for channel in channels.map(|(channel, _)| *channel).collect::<Vec<_>>() {
-                connection.end_session(source, &mut self.shared, channel, why.clone());
-            }
+        let sessions = self.connections.iter().flat_map(|(conn, connection)| {
+            let sessions = connection.sessions.iter().filter(|(_, session)| session.space == space);
+            sessions.map(|(channel, _)| (*conn, *channel))
+        });
+        for (conn, channel) in sessions.collect::<Vec<_>>() {
+            self.end_session(source, conn, channel, why.clone());
+        }
+    }
+
+    pub(crate) fn end_session(&mut self, source: &impl Source, conn: ConnId, channel: Channel, why: End) {
+        if let Some(connection) = self.connections.get_mut(&conn) {
+            connection.end_session(source, &mut self.shared, channel, why);
             self.schedule(conn);
         }
     }
@@ -151,11 +152,9 @@ impl Feed {
                 if cursors.len() > 2 * TYPES_PER_SPACE {
                     return Err("too many cursors");
                 }
-                let beat = Duration::from_millis(beat_ms.into());
-                connection
-                    .sessions
-                    .insert(channel, Session::new(channel, space, selection, beat, cursors, origin.barrier(space)));
-                self.waiting.insert(conn);
+                let (beat, barrier) = (Duration::from_millis(beat_ms.into()), origin.barrier(space));
+                connection.sessions.insert(channel, Session::new(channel, space, selection, beat, cursors, barrier));
+                self.waiting.add(space, barrier, conn);
                 return Ok(());
             }
             ToNode::Select { channel, selection } => {
@@ -166,8 +165,9 @@ impl Feed {
             }
             ToNode::Sync { channel, token } => {
                 if let Some(session) = connection.sessions.get_mut(&channel) {
-                    session.sync(token, origin.barrier(session.space));
-                    self.waiting.insert(conn);
+                    let barrier = origin.barrier(session.space);
+                    session.sync(token, barrier);
+                    self.waiting.add(session.space, barrier, conn);
                 }
                 return Ok(());
             }
@@ -236,20 +236,17 @@ impl Feed {
         let Shared { spaces, pages, .. } = &self.shared;
         let needs_tidying =
             spaces.memory_bytes + pages.memory_bytes + self.mirrors.spaces.len() + self.balances.len() > 0;
-        let (tidy, look) =
-            (needs_tidying.then_some(self.tidied_at + TIDY), self.is_look_owed.then_some(self.next_look));
+        let (tidy, look) = (needs_tidying.then_some(self.tidied_at + TIDY), self.waiting.has_more.then_some(self.now));
         [self.next_flush, tidy, look].into_iter().flatten().min()
     }
 
     /// Does what is due. Call it at [`Feed::next_wake`], and whenever a barrier may have passed.
     pub fn tick(&mut self, source: &mut impl Source, now: Now) {
         self.now = now;
-        self.is_look_owed = now < self.next_look;
-        if !self.is_look_owed {
-            for conn in std::mem::take(&mut self.waiting) {
-                self.pass_barriers(source, conn);
-            }
-            self.next_look = now + LOOK_PAUSE * (self.waiting.len() / 100) as u32;
+        let origin = &mut Origin { node: source, mirrors: &mut self.mirrors };
+        let is_decided = |space, barrier| origin.standing(space, Some(barrier)) != Standing::Waiting;
+        for conn in self.waiting.take_decided(is_decided) {
+            self.pass_barriers(source, conn);
         }
         self.tend_relays(source);
         if self.next_flush.is_some_and(|time| time <= now) {
@@ -288,9 +285,6 @@ impl Feed {
                 }
                 Err(why) => connection.end_session(source, &mut self.shared, channel, why),
             }
-        }
-        if connection.sessions.values().any(Session::awaits_barrier) {
-            self.waiting.insert(conn);
         }
         self.schedule(conn);
     }

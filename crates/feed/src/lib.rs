@@ -16,6 +16,7 @@ mod scheduler;
 mod session;
 mod source;
 mod space;
+mod waiting;
 
 use std::time::Duration;
 

@@ -135,6 +135,7 @@ impl Session {
         config: &Config,
         now: Now,
     ) -> Result<Option<ToDevice>, End> {
+        let mut started = None;
         while let Some(&(token, barrier)) = self.barriers.front() {
             match origin.standing(self.space, Some(barrier)) {
                 Standing::Waiting => break,
@@ -148,10 +149,10 @@ impl Session {
             }
             if let Some(cursors) = self.cursors.take() {
                 self.admit(origin, device)?;
-                return self.start(origin, spaces, device.is_none(), &cursors, config, now).map(Some);
+                started = Some(self.start(origin, spaces, device.is_none(), &cursors, config, now)?);
             }
         }
-        Ok(None)
+        Ok(started)
     }
 
     /// Checks that the device is a member. A relay, which is a node of the cluster, needs no role.

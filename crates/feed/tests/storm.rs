@@ -82,11 +82,13 @@ fn a_waiting_crowd_is_not_looked_at_in_every_turn_and_still_gets_its_answer() {
         feed.handle(&mut node, conn, subscribe, Duration::ZERO);
     }
     (0..250).for_each(|ms| feed.tick(&mut node, Duration::from_millis(ms)));
-    assert!(node.asked <= 3 * DEVICES, "asked {} times", node.asked);
+    assert!(node.asked <= 250, "asked {} times", node.asked);
 
     node.standing = Standing::Ended(End::Unavailable);
     feed.tick(&mut node, Duration::from_millis(250));
-    let wake = feed.next_wake().unwrap();
-    feed.tick(&mut node, wake);
-    assert_eq!((feed.stats().subscriptions, wake <= Duration::from_millis(350)), (0, true));
+    assert!(feed.stats().subscriptions > DEVICES - 100, "one turn deals with a few");
+    while feed.next_wake().is_some_and(|wake| wake <= Duration::from_millis(250)) {
+        feed.tick(&mut node, Duration::from_millis(250));
+    }
+    assert_eq!(feed.stats().subscriptions, 0);
 }

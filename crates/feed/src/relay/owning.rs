@@ -47,13 +47,6 @@ impl Feed {
         })
     }
 
-    pub(super) fn end_session(&mut self, source: &impl Source, conn: ConnId, channel: Channel, why: End) {
-        if let Some(connection) = self.connections.get_mut(&conn) {
-            connection.end_session(source, &mut self.shared, channel, why);
-            self.schedule(conn);
-        }
-    }
-
     /// The channel on which `node` relays `space`.
     pub(super) fn relay_channel(&self, node: NodeIndex, space: SpaceId) -> Option<Channel> {
         let sessions = &self.connections.get(&conn_of(node))?.sessions;
