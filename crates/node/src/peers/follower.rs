@@ -36,7 +36,10 @@ pub(crate) struct Follower {
     pub away_since: Now,
     /// The latest answer. It stays true when the link ends.
     pub pong: Option<Pong>,
+    /// All of the peer's records before each position are in the own log by then. Cuts are made from these.
     pub marks: Marks,
+    /// All that the own log had by then from this lane and the position's boot lies before each position.
+    pub bounds: Marks,
     /// The length of the peer's log, as last heard.
     pub peer_end: Offset,
     /// Somebody is waiting for a `Pong` to a new `Ping`.
@@ -60,8 +63,15 @@ pub(crate) struct Link {
 }
 
 enum Arrival {
-    Ship { runs: VecDeque<Run>, upto: Offset },
+    Ship(Ship),
     Pong(Pong),
+}
+
+struct Ship {
+    runs: VecDeque<Run>,
+    upto: Offset,
+    /// The length of the peer's log when it made this. A `Welcome` does not tell.
+    log_end: Option<Offset>,
 }
 
 struct Run {
@@ -105,6 +115,7 @@ impl Follower {
             away_since: shared.now,
             pong: None,
             marks,
+            bounds: Marks::default(),
             peer_end: 0,
             wants_ping: false,
         }
@@ -143,7 +154,7 @@ impl Follower {
     pub fn welcomed(&mut self, boot: BootId, start: Offset) {
         let Some(link) = &mut self.link else { return };
         link.boot = Some(boot);
-        link.inbox.push_back(Arrival::Ship { runs: VecDeque::new(), upto: start });
+        link.inbox.push_back(Arrival::Ship(Ship { runs: VecDeque::new(), upto: start, log_end: None }));
         (self.peer_end, self.wants_ping) = (start, true);
     }
 
@@ -155,7 +166,7 @@ impl Follower {
                 link.inbox_bytes += batches.iter().map(|batch| batch.records.len()).sum::<usize>();
                 link.inbox_changes += records.iter().map(Vec::len).sum::<usize>();
                 let runs = batches.into_iter().zip(records).map(|(batch, all)| Run { batch, records: all.into() });
-                link.inbox.push_back(Arrival::Ship { runs: runs.collect(), upto });
+                link.inbox.push_back(Arrival::Ship(Ship { runs: runs.collect(), upto, log_end: Some(log_end) }));
                 self.peer_end = log_end;
             }
             Message::Pong(pong) => {
@@ -210,8 +221,8 @@ impl Follower {
         while link.stall.is_none()
             && let Some(arrival) = link.inbox.pop_front()
         {
-            let (mut runs, upto) = match arrival {
-                Arrival::Ship { runs, upto } => (runs, upto),
+            let Ship { mut runs, upto, log_end } = match arrival {
+                Arrival::Ship(ship) => ship,
                 Arrival::Pong(pong) => {
                     link.due.pop_back_if(|(end, due)| *end == shared.log.end() && matches!(due, Due::Read(_)));
                     link.due.push_back((shared.log.end(), Due::Read(pong.clone())));
@@ -235,10 +246,11 @@ impl Follower {
             }
             if !runs.is_empty() {
                 shared.busy |= budget == 0;
-                link.inbox.push_front(Arrival::Ship { runs, upto });
+                link.inbox.push_front(Arrival::Ship(Ship { runs, upto, log_end }));
                 break;
             }
             self.marks.push(shared.log.end(), position);
+            log_end.into_iter().for_each(|offset| self.bounds.push(shared.log.end(), Position { offset, ..position }));
             link.due.push_back((shared.log.end(), Due::Ack(position)));
         }
         if let Some(stall) = link.stall.as_mut().filter(|stall| !stall.asked) {

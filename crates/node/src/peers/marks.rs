@@ -1,4 +1,4 @@
-//! How far a peer's log had been taken in at each length of this node's log. Cuts are made from it.
+//! A position in a peer's log for each length of this node's log.
 
 use std::collections::VecDeque;
 
@@ -12,7 +12,7 @@ const MARKS: usize = 1024;
 pub(crate) struct Marks(VecDeque<(Offset, Position)>);
 
 impl Marks {
-    /// Notes that all of the peer's records before `position` are in the own log before `own`.
+    /// Notes the `position` that goes with an own log of length `own`.
     pub fn push(&mut self, own: Offset, position: Position) {
         if self.0.back().is_some_and(|(last, _)| *last == own) {
             self.0.pop_back();
@@ -40,6 +40,12 @@ impl Marks {
     pub fn at(&self, own: Offset) -> Option<Position> {
         let after = self.0.partition_point(|(mark, _)| *mark <= own);
         Some(self.0[after.checked_sub(1)?].1)
+    }
+
+    /// The greatest length of the own log whose mark is not beyond `position`.
+    pub fn within(&self, position: &Position) -> Option<Offset> {
+        let is_within = |mark: &Position| mark.boot == position.boot && mark.offset <= position.offset;
+        self.0.iter().rfind(|(_, mark)| is_within(mark)).map(|(own, _)| *own)
     }
 
     pub fn latest(&self) -> Option<Position> {

@@ -321,7 +321,7 @@ impl Peers {
     pub fn send_out(&mut self, shared: &mut Shared, hurry: bool) {
         let mut failed = Vec::new();
         for shipper in self.shippers.values_mut() {
-            if let Err(error) = shipper.pump(shared, hurry) {
+            if let Err(error) = shipper.pump(shared, &self.followers, hurry) {
                 tracing::error!(peer = shipper.need.follower, %error, "cannot read the log to ship it");
                 failed.push(shipper.conn);
             }

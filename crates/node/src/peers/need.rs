@@ -1,9 +1,12 @@
 //! Which of this node's records one follower needs.
 
 use instep_model::{NodeIndex, SpaceId};
-use instep_store::Offset;
-use instep_wire::BootId;
+use std::collections::BTreeMap;
 
+use instep_store::{Logged, Offset};
+use instep_wire::{BootId, Position};
+
+use super::{Follower, LaneOf};
 use crate::{
     layout::{Lane, Placements},
     ledger::Ledger,
@@ -19,12 +22,37 @@ pub(crate) struct Need {
     pub lane: Lane,
     /// How far the spaces that it copied from each source cover this log.
     copied: Vec<(NodeIndex, Offset)>,
+    /// What this log got on each lane, from that boot and before that offset, the follower has seen in its sender's log.
+    seen: Vec<(LaneOf, BootId, Offset)>,
 }
 
 impl Need {
     pub fn new(shared: &Shared, follower: NodeIndex, follow: &Follow) -> Self {
         let copied = follow.copied.iter().filter_map(|(source, upto)| Some((*source, shared.resolve(upto)?)));
-        Self { follower, boot: follow.boot, lane: follow.lane, copied: copied.collect() }
+        Self { follower, boot: follow.boot, lane: follow.lane, copied: copied.collect(), seen: Vec::new() }
+    }
+
+    /// Takes account of how far the follower has `absorbed` other logs. Without that, all that a node caught up on
+    /// would go back to its other co-owner, to be looked up there change by change.
+    pub fn review(&mut self, absorbed: &[Position], sources: &BTreeMap<LaneOf, Follower>) {
+        let seen = |(lane, source): (&LaneOf, &Follower)| {
+            let has = absorbed.iter().find(|has| has.node == source.peer)?;
+            Some((*lane, has.boot, source.bounds.within(has)?))
+        };
+        self.seen = sources.iter().filter_map(seen).collect();
+    }
+
+    /// Whether the follower may lack a record.
+    pub fn includes(&self, ledger: &Ledger, places: &mut Placements, logged: &Logged) -> bool {
+        let place = places.of(&ledger.layout, logged.space);
+        let has_seen = |&((sender, lane), boot, before): &(LaneOf, BootId, Offset)| {
+            (logged.tag == boot.0 && logged.end <= before)
+                && place.lane(ledger.index, sender) == Some(lane)
+                && place.lane(self.follower, sender) == Some(Lane::Kept)
+        };
+        logged.tag != self.boot.0
+            && self.floor(ledger, places, logged.space).is_some_and(|floor| logged.end > floor)
+            && !self.seen.iter().any(has_seen)
     }
 
     /// Where the follower's need of a space begins, if the space is on this lane.

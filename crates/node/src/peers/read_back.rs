@@ -6,7 +6,7 @@ use std::{collections::VecDeque, ops::Range};
 use bytes::Bytes;
 use instep_disk::{Job, Ticket};
 use instep_model::SpaceId;
-use instep_store::{Entry, Error, Offset, Record, Result};
+use instep_store::{Entry, Error, Logged, Offset, Record, Result};
 
 use super::need::Need;
 use crate::{
@@ -58,14 +58,14 @@ impl ReadBack {
         let (durable_end, log_end) = (range.end.min(log.synced()), log.end());
         if durable_end <= from + QUICK_BYTES {
             let (records, range) = (log.store.read_log(from), from..range.end.min(from + QUICK_BYTES));
-            self.ready = frame(records, range, log_end, need, |space| need.floor(ledger, places, space))?;
+            self.ready = frame(records, range, log_end, |logged| need.includes(ledger, places, logged))?;
             return Ok(());
         }
         let (durable, range) = (log.store.durable_log(), from..durable_end.min(from + JOB_BYTES));
         let (need, ledger, mut places) = (need.clone(), ledger.clone(), std::mem::take(&mut self.places));
         let (job, ticket) = Job::new("read the log back", move || {
-            let floor = |space| need.floor(&ledger, &mut places, space);
-            (frame(durable.read(from), range, log_end, &need, floor), places)
+            let is_needed = |logged: &Logged| need.includes(&ledger, &mut places, logged);
+            (frame(durable.read(from), range, log_end, is_needed), places)
         });
         self.job = Some(ticket);
         shared.outputs.push_back(Output::Job(job));
@@ -87,8 +87,7 @@ fn frame(
     mut records: impl Iterator<Item = Result<Record>>,
     range: Range<Offset>,
     log_end: Offset,
-    need: &Need,
-    mut floor: impl FnMut(SpaceId) -> Option<Offset>,
+    mut is_needed: impl FnMut(&Logged) -> bool,
 ) -> Result<VecDeque<Part>> {
     let (mut parts, mut next) = (VecDeque::new(), range.start);
     while next < range.end {
@@ -99,7 +98,7 @@ fn frame(
             next = end;
             match entry {
                 Entry::Change(logged, body) | Entry::Copy(logged, body) => {
-                    if floor(logged.space).is_some_and(|floor| end > floor) && logged.tag != need.boot.0 {
+                    if is_needed(&logged) {
                         match record_of(&logged, body) {
                             Ok(record) => batches.push(logged.space, &record),
                             Err(_) => holes.push(offset..end),

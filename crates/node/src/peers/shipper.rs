@@ -1,6 +1,9 @@
 //! The sending end of one lane: this node's log, less what the follower does not need, within a window.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use instep_model::{NodeIndex, SpaceId};
@@ -8,7 +11,7 @@ use instep_store::{Offset, Result};
 use instep_wire::{ConnId, Now, Position};
 
 use super::{
-    HEARTBEAT,
+    Follower, HEARTBEAT, LaneOf,
     need::Need,
     read_back::{Part, ReadBack},
 };
@@ -27,7 +30,7 @@ pub(crate) const WINDOW_FRAMES: usize = 1024;
 const YIELD: Duration = Duration::from_millis(100);
 /// How fast a stream goes through parts of the log that have little for it. No window holds that back, and flat out it
 /// would take a whole processor and much of the disk.
-const SKIP_BYTES_PER_S: u64 = 128 << 20;
+const SKIP_BYTES_PER_S: u64 = 256 << 20;
 /// Beyond this many waiting answers, each new one replaces the last, which it also answers.
 const PONGS: usize = 64;
 /// How long records that came from other nodes may wait for company. No device's save depends on them.
@@ -150,7 +153,7 @@ impl Shipper {
     }
 
     /// Sends what it can, then the answers that are due. In a `hurry`, nothing waits for company.
-    pub fn pump(&mut self, shared: &mut Shared, mut hurry: bool) -> Result<()> {
+    pub fn pump(&mut self, shared: &mut Shared, sources: &BTreeMap<LaneOf, Follower>, mut hurry: bool) -> Result<()> {
         let limit = self.limit(shared);
         let mut may_read = !(self.need.lane == Lane::Copy && shared.busy && shared.now < self.shipped_at + YIELD);
         while self.has_room() && self.paced_until <= shared.now {
@@ -166,6 +169,7 @@ impl Shipper {
                 }
             } else if may_read {
                 let gap = self.next..limit.min(shared.log.next_shipment(self.next));
+                self.need.review(&self.absorbed, sources);
                 self.read_back.begin(shared, &self.need, gap)?;
                 may_read = !self.read_back.is_ready();
             } else {

@@ -90,3 +90,22 @@ fn the_log_is_read_back_in_jobs_alone() {
     cluster.until_ready();
     assert_eq!(cluster.agree(space), 1000);
 }
+
+#[test]
+fn what_a_node_has_caught_up_on_does_not_go_back_to_an_owner_that_follows_it_late() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    // More than a node keeps in memory for shipping.
+    cluster.write(0, space, 5000, 4000);
+    cluster.write(0, space, 5000, 4000);
+    cluster.agree(space);
+    cluster.wipe(2);
+    cluster.cut(1, 2);
+    cluster.start(2);
+    cluster.until("refilled from one peer", seconds(5), |it| it.status(2).counters.visible > 10_000);
+    cluster.blocked.clear();
+    cluster.until_ready();
+    cluster.run(seconds(2));
+    assert!(cluster.status(2).peers.iter().all(|peer| peer.connected && peer.unacknowledged_bytes == 0));
+    assert_eq!(cluster.status(2).counters.shipped_bytes, 0);
+}
