@@ -11,7 +11,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, SystemTime};
 
 use instep_fleet::record::Broken;
-use instep_fleet::report::Report;
+use instep_fleet::report::{Report, Second};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::{TempDir, tempdir};
 
@@ -62,6 +62,8 @@ fn the_smoke_workload_keeps_every_promise() {
     assert!((270.0..330.0).contains(&report.saved_per_s) && report.saved_per_s > 0.99 * report.offered_per_s);
     assert!(report.checked.probed_trees > 5_000 && report.measures.stub_lag_ms.n > 5_000);
     assert!(report.node_sent_bytes.iter().all(|&bytes| bytes > 0) && report.node_cpu_s.iter().all(|&s| s > 0.0));
+    let gauges = |second: &Second| [second.node_cores[0], second.node_core_busy[0], second.runner_cores];
+    assert!(report.timeline.iter().any(|second| gauges(second).iter().all(|&share| share > 0.0)));
 }
 
 #[test]

@@ -103,12 +103,17 @@ fn check_tree<'a>(
     });
 }
 
-/// The time from the end of play until all digests were identical.
+/// The time from the end of play until all digests were identical. The last owners are not all there before their map
+/// is in force, so a change of map has the same limit.
 pub(super) fn check_digests(run: &Merged, findings: &Findings) -> Duration {
     let play_ended = run.plan.duration();
     // A write that is still being uploaded has not stopped.
     let writes_stopped = run.saved.values().copied().fold(play_ended, Ord::max);
-    let mut settled = play_ended;
+    let too_late = |at: Duration| (at > writes_stopped + SETTLE_LIMIT).then(|| seconds(at - writes_stopped));
+    let mut settled = play_ended.max(run.map_complete.unwrap_or_default());
+    if let Some(late) = too_late(settled) {
+        findings.add(Broken::DigestsDiffer, || format!("the map was in force only {late} after the last write"));
+    }
     for (&space, digests) in &run.digests {
         let space = &run.plan.spaces[space].name;
         let Some((&last, &(at, digest))) = digests.iter().max_by_key(|(_, (at, _))| *at) else { continue };
@@ -119,8 +124,7 @@ pub(super) fn check_digests(run: &Merged, findings: &Findings) -> Duration {
             findings.add(Broken::DigestsDiffer, || {
                 format!("in {space}, {last} ends with {digest} and {other} with {differs}")
             });
-        } else if at > writes_stopped + SETTLE_LIMIT {
-            let late = seconds(at - writes_stopped);
+        } else if let Some(late) = too_late(at) {
             findings
                 .add(Broken::DigestsDiffer, || format!("in {space}, {last} agreed only {late} after the last write"));
         }

@@ -1,6 +1,7 @@
 //! The records of all parts, sorted into tables.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -13,7 +14,7 @@ use crate::plan::workload::Workload;
 use crate::plan::{Part, Plan};
 use crate::record::{
     self, Broken, Difference, Entry, Happening, Mark, Probe, Replica, Sighting, Time, Turn, Usage, View, Violation,
-    Wrote,
+    Worker, Wrote,
 };
 
 /// Everything that the parts of one run wrote down.
@@ -28,6 +29,8 @@ pub struct Merged {
     pub lateness: Vec<(Time, Time)>,
     /// What each node used, if a part ran it.
     pub usage: BTreeMap<usize, Usage>,
+    /// For how many seconds each worker was busy between two readings.
+    pub busy: Vec<(Worker, Range<Time>, f64)>,
     /// Writes that no device could make.
     pub unwritten: u64,
     pub(super) writes: Vec<Wrote>,
@@ -37,6 +40,8 @@ pub struct Merged {
     pub(super) sightings: Vec<Vec<(Time, Sighting)>>,
     pub(super) probes: Vec<Probe>,
     pub(super) digests: BTreeMap<usize, BTreeMap<Replica, (Time, Digest)>>,
+    /// When the last part saw that the last change of map was complete.
+    pub(super) map_complete: Option<Time>,
     pub(super) listings: HashMap<Mark, Vec<Difference>>,
     pub(super) views: Vec<View>,
     pub(super) violations: Vec<Violation>,
@@ -69,6 +74,7 @@ impl Merged {
             faults: Vec::new(),
             lateness: Vec::new(),
             usage: BTreeMap::new(),
+            busy: Vec::new(),
             unwritten: 0,
             writes: Vec::new(),
             durable: HashSet::default(),
@@ -77,6 +83,7 @@ impl Merged {
             sightings: vec![Vec::new(); plan.devices.len()],
             probes: Vec::new(),
             digests: BTreeMap::new(),
+            map_complete: None,
             listings: HashMap::default(),
             views: Vec::new(),
             violations: Vec::new(),
@@ -88,7 +95,7 @@ impl Merged {
     }
 
     pub(super) fn add(&mut self, entry: Entry) -> Result<()> {
-        ensure!(self.fits(&entry), "an entry names a device, space or type that the workload does not have");
+        ensure!(self.fits(&entry), "an entry names a device, node, space or type that the workload does not have");
         match entry {
             Entry::Begin { workload, part } => {
                 ensure!(workload == self.plan.workload.to_json(), "it is of another workload or seed");
@@ -120,6 +127,8 @@ impl Merged {
             Entry::Fault { at, what } => self.faults.push((at, what)),
             Entry::Usage { node, usage } => drop(self.usage.insert(node, usage)),
             Entry::Violation(violation) => self.violations.push(violation),
+            Entry::MapComplete { at } => self.map_complete = self.map_complete.max(Some(at)),
+            Entry::Busy { worker, during, busy_s } => self.busy.push((worker, during, busy_s)),
             Entry::End { at } => {
                 self.parts.insert(self.part.index, true);
                 self.ended = self.ended.max(at);
@@ -140,6 +149,7 @@ impl Merged {
             Entry::Probe(probe) => probe.device < devices && probe.sightings.iter().all(seen),
             Entry::Digest { replica, space, .. } => known(replica) && *space < spaces,
             Entry::View(view) => known(&view.replica) && view.space < spaces && view.kind < kinds,
+            Entry::Busy { worker: Worker::Node(node) | Worker::CoreThread(node), .. } => *node < self.plan.all_nodes(),
             _ => true,
         }
     }

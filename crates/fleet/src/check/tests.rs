@@ -10,8 +10,9 @@ use super::*;
 use crate::plan::workload::{TypeSet, Workload};
 use crate::plan::{Part, Plan};
 use crate::record::{
-    Difference, Entry, Fingerprint, Happening, Mark, Marks, Probe, Replica, Sighting, Turn, View, Wrote,
+    Difference, Entry, Fingerprint, Happening, Mark, Marks, Probe, Replica, Sighting, Turn, View, Worker, Wrote,
 };
+use crate::report::Step;
 
 const WORKLOAD: &str = r#"
 duration_s = 10
@@ -154,6 +155,8 @@ fn an_honest_record_passes_and_is_measured() {
     assert!(report.violations.is_empty(), "{:#?}", report.violations);
     let crew = &report.by_group["crew"];
     assert_eq!((crew.step_ms.n, crew.step_ms.max, crew.content_step_ms.max), (1, 300.0, 100.0));
+    assert_eq!(crew.steps, [Step { at_s: 5.0, device: CREW, ms: 300.0 }]);
+    assert_eq!(report.timeline[5].worst_step_ms, 300.0);
     assert_eq!((crew.stub_lag_ms.n, crew.stub_lag_ms.max), (1, 480.0));
     assert_eq!((crew.traffic.step_bytes, crew.traffic.step_floor_bytes), (300, 36 + 36 + 64));
     assert_eq!(report.by_group["office"].traffic.live_floor_bytes, 3 * 160 + 64);
@@ -306,6 +309,45 @@ fn digests_must_agree_within_a_minute() {
     assert_caught(&[Broken::DigestsDiffer], |story| story.entries.push(late(11, 8)));
     assert_caught(&[], |story| story.entries.extend([late(11, 8), late(69, 7)]));
     assert_caught(&[Broken::DigestsDiffer], |story| story.entries.extend([late(11, 8), late(71, 7)]));
+}
+
+#[test]
+fn a_late_map_is_caught_and_is_not_laid_on_spaces_that_agreed() {
+    let with_map_at = |seconds| {
+        let mut story = Story::honest();
+        story.entries.push(Entry::MapComplete { at: Time::from_secs(seconds) });
+        story.report()
+    };
+    let (timely, late) = (with_map_at(69), with_map_at(71));
+    assert_eq!((timely.violations.len(), timely.settle_ms), (0, 59_000.0));
+    let [violation] = &late.violations[..] else { panic!("{:#?}", late.violations) };
+    assert_eq!(violation.promise, Broken::DigestsDiffer);
+    assert!(violation.evidence.contains("map") && !violation.evidence.contains("yard"), "{violation:?}");
+}
+
+#[test]
+fn a_write_that_is_made_late_waits_from_its_planned_moment() {
+    let mut story = Story::honest();
+    for entry in &mut story.entries {
+        if let Entry::Wrote(wrote) = entry {
+            wrote.planned = Some(wrote.made - at(5));
+        }
+    }
+    let measures = story.report().measures;
+    assert_eq!((measures.submit_ms.n, measures.submit_ms.max, measures.save_ms.max), (3, 5.0, 25.0));
+}
+
+#[test]
+fn work_is_spread_over_the_seconds_between_two_readings() {
+    let mut story = Story::honest();
+    story.entries.extend([
+        Entry::Busy { worker: Worker::Node(1), during: at(500)..at(2_500), busy_s: 4.0 },
+        Entry::Busy { worker: Worker::CoreThread(2), during: at(1_000)..at(1_500), busy_s: 0.25 },
+        Entry::Busy { worker: Worker::Runner, during: at(10_500)..at(11_500), busy_s: 1.0 },
+    ]);
+    let timeline = story.report().timeline;
+    assert_eq!([0, 1, 2, 3].map(|second| timeline[second].node_cores[1]), [1.0, 2.0, 1.0, 0.0]);
+    assert_eq!((&timeline[1].node_core_busy[..], timeline[10].runner_cores), (&[0.0, 0.0, 0.25][..], 0.5));
 }
 
 #[test]

@@ -173,6 +173,12 @@ pub(super) fn tally_saves(run: &Merged, ledger: &Ledger, lives: &[Life], tally: 
         if change.wrote.online && !lost_in_crash {
             let waited = life.present_in(planned..acknowledged);
             tally.sample(&run.plan.devices[author], Measure::Save, planned, waited);
+            tally.sample(
+                &run.plan.devices[author],
+                Measure::Submit,
+                planned,
+                life.present_in(planned..change.wrote.made),
+            );
             tally.charge_save(acknowledged, waited);
         }
         if change.acknowledged.is_none() && !lost_in_crash {

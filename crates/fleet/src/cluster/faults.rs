@@ -71,9 +71,9 @@ impl Faults {
         (0..self.joined_with.len()).try_for_each(|node| self.bring_in_line(node))
     }
 
-    /// The task that ends once the last change of map is complete.
-    pub fn into_transition(self) -> Option<JoinHandle<()>> {
-        self.transition
+    /// The last map, and if it is not the first, the task that ends once the change to it is complete.
+    pub fn into_last_map(self) -> (ClusterMap, Option<JoinHandle<()>>) {
+        (self.map, self.transition)
     }
 
     /// A rule passes over nodes that are already struck, unless all are. An index that has left the map strikes nothing.

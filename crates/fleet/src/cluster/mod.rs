@@ -19,7 +19,7 @@ use tokio::net::TcpStream;
 use tokio::time::Instant;
 
 pub(crate) use self::faults::Faults;
-pub use self::process::{NodeProcess, peak_rss_mb, remove_folder};
+pub use self::process::{NodeProcess, cpu_s, peak_rss_mb, remove_folder};
 use crate::link::{Gate, Link, Shape, passable};
 use crate::plan::Plan;
 use crate::plan::event::{CutFrom, Verb};

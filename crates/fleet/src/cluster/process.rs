@@ -15,6 +15,7 @@ use crate::record::Usage;
 /// Linux reports a process's CPU time in hundredths of a second.
 const TICKS_PER_S: f64 = 100.0;
 const SENT_BYTES_METRIC: &str = "instep_sent_bytes_total";
+const CORE_BUSY_METRIC: &str = "instep_core_turn_seconds_sum";
 const LOG_TAIL_LINES: usize = 8;
 
 /// How to run one node.
@@ -36,6 +37,16 @@ struct State {
     /// The running process's own totals, when last read.
     last: Usage,
     total: Usage,
+}
+
+/// What one process of a node has used since it started.
+pub struct Reading {
+    /// The process.
+    pub pid: u32,
+    /// Its user and system time.
+    pub cpu_s: f64,
+    /// How long its core thread has been busy, if it answered in time.
+    pub core_busy_s: Option<f64>,
 }
 
 impl NodeProcess {
@@ -141,24 +152,23 @@ impl NodeProcess {
         if self.snapshot_folder().exists() { copy_folder(&self.snapshot_folder(), &self.data) } else { Ok(()) }
     }
 
-    /// Adds what it has used since the last call to its totals. Reading its bytes sent takes up to `patience`.
-    pub fn measure(&self, patience: Duration) {
-        let Some((pid, paused)) = ({
+    /// Adds what it has used since the last call to its totals. Reading its metrics takes up to `patience`.
+    pub fn measure(&self, patience: Duration) -> Option<Reading> {
+        let (pid, paused) = {
             let state = self.state();
-            state.child.as_ref().map(|child| (child.id(), state.paused))
-        }) else {
-            return;
+            (state.child.as_ref()?.id(), state.paused)
         };
-        let sent_bytes = if paused { None } else { self.sent_bytes(patience) };
+        let metrics = if paused { None } else { self.metrics(patience) }.unwrap_or_default();
+        let metric = |name| metrics.lines().find_map(|line| line.strip_prefix(name)?.trim().parse::<f64>().ok());
         let state = &mut *self.state();
-        if state.child.as_ref().is_some_and(|child| child.id() == pid) {
-            let cpu_s = cpu_s(pid).unwrap_or(0.0).max(state.last.cpu_s);
-            let sent_bytes = sent_bytes.unwrap_or(0).max(state.last.sent_bytes);
-            state.total.cpu_s += cpu_s - state.last.cpu_s;
-            state.total.sent_bytes += sent_bytes - state.last.sent_bytes;
-            state.total.peak_rss_mb = state.total.peak_rss_mb.max(peak_rss_mb(pid).unwrap_or(0.0));
-            state.last = Usage { cpu_s, sent_bytes, ..Usage::default() };
-        }
+        state.child.as_ref().filter(|child| child.id() == pid)?;
+        let cpu_s = cpu_s(pid).unwrap_or(0.0).max(state.last.cpu_s);
+        let sent_bytes = (metric(SENT_BYTES_METRIC).unwrap_or(0.0) as u64).max(state.last.sent_bytes);
+        state.total.cpu_s += cpu_s - state.last.cpu_s;
+        state.total.sent_bytes += sent_bytes - state.last.sent_bytes;
+        state.total.peak_rss_mb = state.total.peak_rss_mb.max(peak_rss_mb(pid).unwrap_or(0.0));
+        state.last = Usage { cpu_s, sent_bytes, ..Usage::default() };
+        Some(Reading { pid, cpu_s, core_busy_s: metric(CORE_BUSY_METRIC) })
     }
 
     /// Starts its totals, peak memory included, from now.
@@ -179,16 +189,15 @@ impl NodeProcess {
         Usage { disk_bytes: files.filter(fs::Metadata::is_file).map(|file| file.len()).sum(), ..self.state().total }
     }
 
-    fn sent_bytes(&self, patience: Duration) -> Option<u64> {
+    fn metrics(&self, patience: Duration) -> Option<String> {
         let request =
             ureq::get(format!("http://{}/metrics", self.http)).config().proxy(None).timeout_global(Some(patience));
-        let text = request.build().call().ok()?.body_mut().read_to_string().ok()?;
-        let value = text.lines().find_map(|line| line.strip_prefix(SENT_BYTES_METRIC))?;
-        Some(value.trim().parse::<f64>().ok()? as u64)
+        request.build().call().ok()?.body_mut().read_to_string().ok()
     }
 }
 
-fn cpu_s(pid: u32) -> Option<f64> {
+/// The user and system time that a process has used.
+pub fn cpu_s(pid: u32) -> Option<f64> {
     let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
     // User and system time are the 12th and 13th fields after the program's name.
     let ticks = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);

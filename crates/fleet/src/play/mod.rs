@@ -3,6 +3,7 @@
 mod audit;
 mod cache;
 mod downloads;
+mod gauges;
 mod light;
 mod load;
 mod reads;
@@ -179,7 +180,7 @@ pub fn play(role: Role<'_>, scratch: &Scratch, runtime: &tokio::runtime::Handle)
     let cluster = Arc::new(Cluster::new(&role.plan, &role.placement, scratch.path())?);
     scratch.guard(&cluster);
     let stage = Arc::new(Stage {
-        trails: (0..role.plan.spaces.len()).map(|space| Trail::new(space, &role.plan)).collect(),
+        trails: (0..role.plan.spaces.len()).map(|_| Trail::new(&role.plan)).collect(),
         plan: role.plan,
         part: role.part,
         alone: role.start.is_none(),
@@ -192,7 +193,7 @@ pub fn play(role: Role<'_>, scratch: &Scratch, runtime: &tokio::runtime::Handle)
     });
     let start = role.start.map(instant_of).transpose()?;
     start.inspect(|&start| stage.recorder.begin_play(start));
-    watch_nodes(&stage);
+    gauges::watch_processes(&stage);
     // Worked out once, ahead of the threads that need it.
     for space in stage.spaces() {
         stage.plan.preloaded(space, 0);
@@ -206,12 +207,12 @@ pub fn play(role: Role<'_>, scratch: &Scratch, runtime: &tokio::runtime::Handle)
         None => load(&stage, &faults, start, role.cache.as_ref())?,
     };
     for runtime in fleet.light_runtimes.handles().chain([runtime]) {
-        runtime.spawn(watch_timers(stage.recorder.clone()));
+        runtime.spawn(gauges::watch_timers(stage.recorder.clone()));
     }
     let faults = conduct(&stage, &fleet, moments, faults, &mut writes)?;
     eprintln!("play is over");
-    let transition = faults.into_transition();
-    settle::wait(&stage, &fleet, || transition.as_ref().is_none_or(tokio::task::JoinHandle::is_finished))?;
+    let (map, transition) = faults.into_last_map();
+    settle::wait(&stage, &fleet, &map, transition)?;
     let ended = stage.recorder.now();
     eprintln!("settling: {:.1} s", ended.saturating_sub(stage.plan.duration()).as_secs_f64());
     for (node, process) in stage.cluster.processes() {
@@ -255,39 +256,6 @@ fn instant_of(time: SystemTime) -> Result<Instant> {
         Err(behind) => Instant::now().checked_sub(behind.duration()),
     };
     instant.context("the start time is too far from now")
-}
-
-/// Notices nodes that end by themselves, measures the others, and keeps a sign of life on record.
-fn watch_nodes(stage: &Arc<Stage>) {
-    let stage = Arc::downgrade(stage);
-    std::thread::spawn(move || {
-        while let Some(stage) = stage.upgrade() {
-            for (node, process) in stage.cluster.processes() {
-                match process.unexpected_end() {
-                    Some(how) => stage.fail(format!("node {node} ended by itself with {how}")),
-                    None => process.measure(Duration::from_millis(100)),
-                }
-            }
-            if stage.is_playing() {
-                stage.recorder.note(&Entry::Alive { at: stage.recorder.now() });
-            }
-            std::thread::sleep(Duration::from_millis(500));
-        }
-    });
-}
-
-/// Records how late timers fire, which shows when the runner, and not the product, is short of CPU.
-async fn watch_timers(recorder: Arc<Recorder>) {
-    const NAP: Duration = Duration::from_millis(20);
-    loop {
-        let mut by = Duration::ZERO;
-        for _ in 0..25 {
-            let due = tokio::time::Instant::now() + NAP;
-            tokio::time::sleep_until(due).await;
-            by = by.max(due.elapsed());
-        }
-        recorder.note(&Entry::Late { at: recorder.now(), by });
-    }
 }
 
 /// Starts the nodes, fills the spaces, brings devices into step, and begins play at `start`.

@@ -11,6 +11,7 @@ use instep_model::TreeId;
 use rand::seq::IndexedRandom;
 
 use super::Stage;
+use super::writes::Job;
 use crate::plan::workload::TypeSet;
 use crate::plan::{DevicePlan, Plan};
 use crate::record::{Entry, Mark, Probe, Sighting, Time};
@@ -27,19 +28,18 @@ const MARGIN: Duration = Duration::from_secs(5);
 /// How far past the claim a probe starts, since an author hears of a save some time after it happened.
 const LEAD: Duration = Duration::from_secs(1);
 const TREES_PER_ENTRY: usize = 512;
+const TOUCHES_PER_LOCK: usize = 512;
 
 /// The trees of one space that this part knows to have changed, in order of time.
 pub struct Trail {
-    space: usize,
     touched: Mutex<Vec<(Time, usize, TreeId)>>,
     /// The trees of each type that this part's devices have created.
-    created: Mutex<(Vec<Vec<TreeId>>, HashSet<TreeId>)>,
+    created: Mutex<Vec<Vec<TreeId>>>,
 }
 
 impl Trail {
-    pub fn new(space: usize, plan: &Plan) -> Self {
-        let created = Mutex::new((vec![Vec::new(); plan.types.len()], HashSet::default()));
-        Self { space, touched: Mutex::default(), created }
+    pub fn new(plan: &Plan) -> Self {
+        Self { touched: Mutex::default(), created: Mutex::new(vec![Vec::new(); plan.types.len()]) }
     }
 
     /// Notes that some part is changing this tree.
@@ -49,26 +49,28 @@ impl Trail {
         touched.push((at, kind, tree));
     }
 
-    /// Notes that a change by a device of this part was saved.
-    pub fn saved(&self, at: Time, kind: usize, tree: TreeId, plan: &Plan) {
-        self.touch(at, kind, tree);
-        if plan.find_preloaded(self.space, kind, tree.prefix()).is_none() {
-            let (lists, listed) = &mut *self.created.lock().expect("no panic while pushing");
-            lists[kind].extend(listed.insert(tree).then_some(tree));
+    /// Notes that a write by a device of this part was saved, as a change to `tree`.
+    pub fn saved(&self, at: Time, job: &Job, tree: TreeId) {
+        self.touch(at, job.kind, tree);
+        if job.tree.is_none() {
+            self.created.lock().expect("no panic while pushing")[job.kind].push(tree);
         }
     }
 
     /// The `nth` created tree of a type, counting round if there are fewer.
     pub fn created(&self, kind: usize, nth: usize) -> Option<TreeId> {
-        let trees = &self.created.lock().expect("no panic while pushing").0[kind];
+        let trees = &self.created.lock().expect("no panic while pushing")[kind];
         nth.checked_rem(trees.len()).map(|at| trees[at])
     }
 
-    /// The trees touched between two times, the latest first. It takes the lock for one tree at a time.
+    /// The trees touched between two times, the latest first. It takes the lock seldom and briefly, since writers
+    /// need it between their writes.
     fn back_from(&self, until: Time, since: Time) -> impl Iterator<Item = (usize, TreeId)> {
         let touched = || self.touched.lock().expect("no panic while pushing");
         let [first, end] = [since, until].map(|at| touched().partition_point(|entry| entry.0 < at));
-        (first..end).rev().map(move |at| touched()[at]).map(|(_, kind, tree)| (kind, tree))
+        let copy = move |start: usize| touched()[start..end.min(start + TOUCHES_PER_LOCK)].to_vec();
+        let lots = (first..end).step_by(TOUCHES_PER_LOCK).rev().map(copy);
+        lots.flat_map(|lot| lot.into_iter().rev()).map(|(_, kind, tree)| (kind, tree))
     }
 }
 
@@ -111,36 +113,40 @@ impl Reader {
     /// missing. It stops if `epoch` moves on.
     pub fn probe(self, claim: Claim, epoch: Arc<AtomicU64>) -> JoinHandle<()> {
         let began = epoch.load(SeqCst);
-        std::thread::spawn(move || {
+        let probing = std::thread::Builder::new().name("fleet-probe".into()).spawn(move || {
             let note = |sightings: Vec<Sighting>| {
                 let probe = Probe { device: self.device.index, as_of: claim.as_of, content: claim.content, sightings };
                 (epoch.load(SeqCst) == began).then(|| self.stage.recorder.note(&Entry::Probe(probe)))
             };
             self.read_claimed(claim, note);
-        })
+        });
+        probing.expect("a thread can be started")
     }
 
     fn read_claimed(&self, claim: Claim, note: impl Fn(Vec<Sighting>) -> Option<()>) -> Option<()> {
         let (plan, space) = (&self.stage.plan, self.device.space);
         let trail = &self.stage.trails[space];
-        let mut seen = HashSet::default();
         let changed = trail.back_from(claim.as_of, claim.since.saturating_sub(MARGIN));
         let changed = changed.chain(trail.back_from(claim.as_of + LEAD, claim.as_of));
-        let mut changed = changed.filter(|(kind, tree)| claim.types.has(*kind) && seen.insert(*tree));
+        let mut changed = changed.filter(|(kind, _)| claim.types.has(*kind));
+        let mut seen = HashSet::default();
         let read_each = |trees: &[(usize, TreeId)]| {
             let read = |some: &[(usize, TreeId)]| {
                 some.iter().map(|&(kind, tree)| self.read(kind, tree)).collect::<Option<_>>()
             };
             trees.chunks(TREES_PER_ENTRY).try_for_each(|some| note(read(some)?))
         };
-        read_each(&changed.by_ref().take(LATEST_TREES).collect::<Vec<_>>())?;
+        let latest = changed.by_ref().filter(|(_, tree)| seen.insert(*tree)).take(LATEST_TREES);
+        read_each(&latest.collect::<Vec<_>>())?;
 
-        let mut rest: Vec<_> = changed.take_while(|_| !claim.latest_only).collect();
+        let mut rest: Vec<_> =
+            changed.take_while(|_| !claim.latest_only).filter(|(_, tree)| !seen.contains(tree)).collect();
         for kind in claim.types.iter(plan.types.len()) {
             let sample = plan.preloaded(space, kind).choose_multiple(&mut rand::rng(), PRELOADED_PER_TYPE);
             rest.extend(sample.map(|tree| (kind, tree.id)));
         }
-        rest.sort_unstable();
+        // Prefixes order as the ids do, and compare faster.
+        rest.sort_unstable_by(|a, b| (a.0, a.1.prefix()).cmp(&(b.0, b.1.prefix())).then_with(|| a.1.cmp(&b.1)));
         rest.dedup();
         rest.chunk_by(|a, b| a.0 == b.0).try_for_each(|trees| {
             let dense = trees.len() * LISTED_PER_LOOKUP > plan.preloaded(space, trees[0].0).len();
@@ -184,4 +190,20 @@ impl Reader {
 fn sighting(kind: usize, tree: TreeId, entry: Option<&instep_device::Entry>) -> Sighting {
     let (known, held) = entry.map(|entry| (Mark::all(&entry.heads), Mark::all(&entry.held_heads))).unwrap_or_default();
     Sighting { kind: kind as u8, tree: tree.prefix(), known, held }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_trail_gives_every_touch_between_two_times_and_the_latest_first() {
+        let trail = Trail { touched: Mutex::default(), created: Mutex::default() };
+        let at = |nth: usize| Time::from_millis(nth as u64);
+        (0..4 * TOUCHES_PER_LOCK).for_each(|nth| trail.touch(at(nth), nth, TreeId([0; 32])));
+        for touches in [0, 1, TOUCHES_PER_LOCK, 2 * TOUCHES_PER_LOCK + 1] {
+            let given = trail.back_from(at(7 + touches), at(7)).map(|(nth, _)| nth);
+            assert!(given.eq((7..7 + touches).rev()), "{touches}");
+        }
+    }
 }

@@ -111,7 +111,7 @@ struct Actor {
     proven: Option<Claim>,
     /// Whether it must lose its cursors before it next connects.
     forgetful: bool,
-    unsaved: HashMap<ChangeId, (usize, TreeId)>,
+    unsaved: HashMap<ChangeId, (Job, TreeId)>,
     /// Writes that it has yet to make, being busy or dead.
     due: Vec<Job>,
     probes: Vec<JoinHandle<()>>,
@@ -252,8 +252,8 @@ impl Actor {
             Event::Synced { sync } => (sync, true),
             Event::Saved { change, .. } => {
                 stage.recorder.note(&Entry::Saved { change: change.into(), at });
-                if let Some((kind, tree)) = self.unsaved.remove(&change) {
-                    stage.trails[self.station.device.space].saved(at, kind, tree, &stage.plan);
+                if let Some((job, tree)) = self.unsaved.remove(&change) {
+                    stage.trails[self.station.device.space].saved(at, &job, tree);
                 }
                 return;
             }
@@ -320,7 +320,7 @@ impl Actor {
 
     fn record(&mut self, job: &Job, payload: &[u8], written: &Written) {
         let recorder = &self.station.stage.recorder;
-        self.unsaved.insert(written.change, (job.kind, written.id));
+        self.unsaved.insert(written.change, (*job, written.id));
         recorder.note(&Entry::Wrote(Wrote {
             device: job.device,
             kind: job.kind,

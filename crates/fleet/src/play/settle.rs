@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
-use instep_model::Digest;
+use instep_model::{ClusterMap, Digest, NodeIndex};
+use tokio::task::JoinHandle;
 
 use super::{Fleet, Stage};
 use crate::check::SETTLE_LIMIT;
@@ -15,8 +16,9 @@ const POLL: Duration = Duration::from_millis(50);
 /// long. A device's longest back-off fits twice.
 const QUIET: Duration = Duration::from_secs(25);
 
-/// Waits for the end, or records what it waited for in vain.
-pub fn wait(stage: &Stage, fleet: &Fleet, map_is_final: impl Fn() -> bool) -> Result<()> {
+/// Waits for the end, or records what it waited for in vain. The owners are those of the last `map`, which is in force
+/// once `transition` has ended.
+pub fn wait(stage: &Stage, fleet: &Fleet, map: &ClusterMap, mut transition: Option<JoinHandle<()>>) -> Result<()> {
     let (plan, recorder) = (&stage.plan, &stage.recorder);
     let devices: Vec<_> = fleet.real.iter().filter_map(|real| Some((real.index, real.space()?))).collect();
     let (spaces, began) = (stage.spaces(), recorder.now());
@@ -24,6 +26,17 @@ pub fn wait(stage: &Stage, fleet: &Fleet, map_is_final: impl Fn() -> bool) -> Re
     let mut digests = BTreeMap::<(usize, Replica), Digest>::new();
     let (mut last_change, mut last_write, mut unsaved_before) = (began, began, 0);
     loop {
+        let completed = transition.take_if(|transition| transition.is_finished()).is_some();
+        let served = stage.runtime.block_on(stage.cluster.spaces());
+        if completed {
+            last_change = recorder.now();
+            recorder.note(&Entry::MapComplete { at: last_change });
+            // What an owner showed under an earlier map counts only if it still serves under the last.
+            digests.retain(|&(space, replica), _| match replica {
+                Replica::Node(node) => served.contains_key(&(node as NodeIndex, plan.spaces[space].id)),
+                Replica::Device(_) => true,
+            });
+        }
         let mut see = |space, replica, digest| {
             if digests.insert((space, replica), digest) != Some(digest) {
                 last_change = recorder.now();
@@ -31,18 +44,14 @@ pub fn wait(stage: &Stage, fleet: &Fleet, map_is_final: impl Fn() -> bool) -> Re
             }
         };
         let mut open = Vec::new();
-        if map_is_final() {
-            let (served, map) = (stage.runtime.block_on(stage.cluster.spaces()), stage.cluster.map_in_force());
-            for &space in &spaces {
-                for node in map.owners(&plan.spaces[space].id) {
-                    match served.get(&(node, plan.spaces[space].id)) {
-                        Some(status) => see(space, Replica::Node(node.into()), status.digest),
-                        None => open.push(format!("node {node} does not serve {}", plan.spaces[space].name)),
-                    }
+        open.extend(transition.as_ref().map(|_| "the last change of map is not complete".to_owned()));
+        for &space in &spaces {
+            for node in map.owners(&plan.spaces[space].id) {
+                match served.get(&(node, plan.spaces[space].id)) {
+                    Some(status) => see(space, Replica::Node(node.into()), status.digest),
+                    None => open.push(format!("node {node} does not serve {}", plan.spaces[space].name)),
                 }
             }
-        } else {
-            open.push("the last change of map is not complete".to_owned());
         }
         let mut unsaved = 0;
         for (device, space) in &devices {

@@ -5,6 +5,7 @@
 mod file;
 
 use std::fmt;
+use std::ops::Range;
 use std::time::Duration;
 
 use instep_model::{ChangeId, Digest, Prefix, TreeId};
@@ -71,6 +72,7 @@ impl Fingerprint {
 }
 
 /// One line of a record. Lines come from many threads, so only those about one device's state are in order.
+/// Kinds are stored by position, so new ones go last.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 #[allow(missing_docs, reason = "the fields of each variant are told by its own line")]
 pub enum Entry {
@@ -110,6 +112,21 @@ pub enum Entry {
     Violation(Violation),
     /// The part finished waiting at this time, and has written everything.
     End { at: Time },
+    /// The last change of map was first seen to be complete, after play.
+    MapComplete { at: Time },
+    /// A process or a thread worked for this long between two readings.
+    Busy { worker: Worker, during: Range<Time>, busy_s: f64 },
+}
+
+/// Whose work is timed.
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Eq, Hash, Serialize)]
+pub enum Worker {
+    /// A node's process, in CPU time.
+    Node(usize),
+    /// A node's core thread, in the time that its turns took.
+    CoreThread(usize),
+    /// A part's own process with all its devices, in CPU time.
+    Runner,
 }
 
 /// A change that a device made.

@@ -65,14 +65,29 @@ pub struct Measures {
     pub save_ms: Distribution,
     pub content_lag_ms: Distribution,
     pub stub_lag_ms: Distribution,
+    #[serde(default)]
+    pub submit_ms: Distribution,
     pub light_step_ms: Distribution,
     pub light_widen_ms: Distribution,
     #[serde(flatten)]
     pub traffic: Traffic,
     #[serde(default)]
     pub fills: Vec<Fill>,
+    #[serde(default)]
+    pub steps: Vec<Step>,
     /// Every sample of the waits of real devices, by the key of their distribution, for pooling and plotting.
     pub samples: BTreeMap<String, Vec<f64>>,
+}
+
+/// One sample of `step_ms`.
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
+pub struct Step {
+    /// When the device came back, in seconds since play began.
+    pub at_s: f64,
+    /// The device's index.
+    pub device: usize,
+    /// Its wait.
+    pub ms: f64,
 }
 
 /// Bytes on the wire, both ways, and their floors.
@@ -109,6 +124,21 @@ pub struct Second {
     pub worst_lag_ms: f64,
     /// The same for stubs.
     pub worst_stub_lag_ms: f64,
+    /// The longest time to step of the real devices that came back in this second.
+    #[serde(default)]
+    pub worst_step_ms: f64,
+    /// The same for light ones.
+    #[serde(default)]
+    pub worst_light_step_ms: f64,
+    /// The cores that each node used.
+    #[serde(default)]
+    pub node_cores: Vec<f64>,
+    /// The share of this second that each node's core thread was busy.
+    #[serde(default)]
+    pub node_core_busy: Vec<f64>,
+    /// The cores that the runner used, with all its devices.
+    #[serde(default)]
+    pub runner_cores: f64,
     /// How late the runner's own timers were, at worst. Data on the links can be that much late too.
     #[serde(default)]
     pub runner_late_ms: f64,
@@ -176,6 +206,7 @@ impl fmt::Display for Report {
             ("join_ms", all.join_ms),
             ("widen_ms", all.widen_ms),
             ("save_ms", all.save_ms),
+            ("submit_ms", all.submit_ms),
             ("content_lag_ms", all.content_lag_ms),
             ("stub_lag_ms", all.stub_lag_ms),
             ("light_step_ms", all.light_step_ms),

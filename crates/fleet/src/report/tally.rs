@@ -1,13 +1,14 @@
 //! Gathers samples and counts, by group and by second, and turns them into a report.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use super::fill::widened_trees_per_s;
-use super::{Checked, Distribution, Fill, Measures, Report, Second, Stall, Traffic};
+use super::{Checked, Distribution, Fill, Measures, Report, Second, Stall, Step, Traffic};
 use crate::check::Merged;
 use crate::plan::DevicePlan;
-use crate::record::{Time, Usage, Violation};
+use crate::record::{Time, Usage, Violation, Worker};
 
 /// What a sample is of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -17,6 +18,7 @@ pub(crate) enum Measure {
     Join,
     Widen,
     Save,
+    Submit,
     ContentLag,
     StubLag,
 }
@@ -28,6 +30,8 @@ struct Samples {
     traffic: Traffic,
     /// Those of real devices.
     fills: Vec<Fill>,
+    /// Likewise.
+    steps: Vec<Step>,
 }
 
 pub(crate) struct Tally {
@@ -44,11 +48,13 @@ impl Tally {
         let seconds = 0..=run.ended.as_secs() as usize;
         let of_nodes = run.faults.iter().filter(|(_, what)| what.starts_with("node"));
         let stall = |at: Time, what: &String| Stall { at_s: at.as_secs_f64(), fault: what.clone(), worst_save_ms: 0.0 };
+        let idle = vec![0.0; run.plan.all_nodes()];
+        let empty = Second { node_cores: idle.clone(), node_core_busy: idle, ..Second::default() };
         Self {
             stalls: of_nodes.map(|(at, what)| (*at, stall(*at, what))).collect(),
             groups: vec![Samples::default(); run.plan.workload.groups.len()],
             light_fills: Vec::new(),
-            timeline: seconds.map(|second| Second { second, ..Second::default() }).collect(),
+            timeline: seconds.map(|second| Second { second, ..empty.clone() }).collect(),
             written: 0,
             saved: 0,
         }
@@ -63,8 +69,13 @@ impl Tally {
     pub fn sample(&mut self, device: &DevicePlan, measure: Measure, at: Time, waited: Duration) {
         let ms = milliseconds(waited);
         self.groups[device.group].ms.entry((measure, device.light)).or_default().push(ms);
+        if measure == Measure::Step && !device.light {
+            self.groups[device.group].steps.push(Step { at_s: at.as_secs_f64(), device: device.index, ms });
+        }
         let second = self.second(at);
         let worst = match measure {
+            Measure::Step if device.light => &mut second.worst_light_step_ms,
+            Measure::Step => &mut second.worst_step_ms,
             Measure::Save => &mut second.worst_save_ms,
             Measure::ContentLag => &mut second.worst_lag_ms,
             Measure::StubLag => &mut second.worst_stub_lag_ms,
@@ -102,6 +113,19 @@ impl Tally {
         }
     }
 
+    /// Spreads work evenly over the time between two readings.
+    fn count_work(&mut self, worker: Worker, during: &Range<Time>, busy_s: f64) {
+        let (from, to) = (during.start.as_secs_f64(), during.end.as_secs_f64());
+        for second in self.timeline.iter_mut().take(to.ceil() as usize).skip(from as usize).filter(|_| from < to) {
+            let overlap = to.min(second.second as f64 + 1.0) - from.max(second.second as f64);
+            *match worker {
+                Worker::Node(node) => &mut second.node_cores[node],
+                Worker::CoreThread(node) => &mut second.node_core_busy[node],
+                Worker::Runner => &mut second.runner_cores,
+            } += busy_s * overlap / (to - from);
+        }
+    }
+
     pub fn into_report(mut self, run: &Merged, settle: Duration, violations: Vec<Violation>) -> Report {
         let plan = &run.plan;
         for (at, what) in &run.faults {
@@ -111,10 +135,14 @@ impl Tally {
             let second = self.second(at);
             second.runner_late_ms = second.runner_late_ms.max(milliseconds(by));
         }
+        for (worker, during, busy_s) in &run.busy {
+            self.count_work(*worker, during, *busy_s);
+        }
         let mut all = Samples::default();
         for group in &self.groups {
             all.traffic += group.traffic;
             all.fills.extend(&group.fills);
+            all.steps.extend(&group.steps);
             group.ms.iter().for_each(|(key, ms)| all.ms.entry(*key).or_default().extend(ms));
         }
         let usage: Vec<Usage> =
@@ -148,6 +176,7 @@ impl Tally {
 
 impl Samples {
     fn into_measures(mut self) -> Measures {
+        self.steps.sort_by(|one, other| one.at_s.total_cmp(&other.at_s));
         let mut samples = BTreeMap::new();
         let mut sum_up = |measure, light, keep_as: Option<&str>| {
             let mut ms = self.ms.remove(&(measure, light)).unwrap_or_default();
@@ -161,12 +190,14 @@ impl Samples {
             join_ms: sum_up(Measure::Join, false, Some("join_ms")),
             widen_ms: sum_up(Measure::Widen, false, Some("widen_ms")),
             save_ms: sum_up(Measure::Save, false, None),
+            submit_ms: sum_up(Measure::Submit, false, None),
             content_lag_ms: sum_up(Measure::ContentLag, false, None),
             stub_lag_ms: sum_up(Measure::StubLag, false, None),
             light_step_ms: sum_up(Measure::Step, true, None),
             light_widen_ms: sum_up(Measure::Widen, true, None),
             traffic: self.traffic,
             fills: self.fills,
+            steps: self.steps,
             samples,
         }
     }
