@@ -25,7 +25,7 @@ pub struct Content {
     /// A large payload's bytes, until they are filed under a tree.
     pub(crate) draft: Option<Draft>,
     /// The change that [`Stager::sign`] has made of it.
-    pub(crate) signed: Option<Box<Signed>>,
+    pub(crate) signed: Option<Signed>,
 }
 
 impl Content {

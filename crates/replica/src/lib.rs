@@ -39,5 +39,6 @@ pub use instep_store::{FSYNC_JOB, Report};
 pub use instep_wire::{ConnId, Now};
 pub use outbox::{Edit, Target, Written};
 pub use replica::Replica;
+pub use stream::PREPARE_JOB;
 pub use verify::verify;
 pub use view::{ChangeInfo, Counts, Entry, Filter, Link, Object, Page, Progress, Refused, SaveState, State, Status};

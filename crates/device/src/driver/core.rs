@@ -1,15 +1,13 @@
 //! What the driver's lock guards, and how the replica's inputs and outputs are passed on.
 
-use std::sync::Arc;
-
 use instep_disk::Job;
 use instep_model::SpaceId;
 use instep_net::LinkEvent;
 use instep_replica::{Commit, Now, Output, Replica};
-use tokio::runtime::Handle;
 
 use super::{
-    Signal, Waiters, is_fsync,
+    Waiters, is_fsync,
+    jobs::Jobs,
     links::{Input, Links},
     waiters::OnDurable,
 };
@@ -19,13 +17,12 @@ pub(crate) struct Core {
     pub(crate) replica: Replica,
     pub(crate) waiters: Waiters,
     links: Links,
-    jobs: Handle,
-    signal: Arc<Signal>,
+    jobs: Jobs,
 }
 
 impl Core {
-    pub(super) fn new(replica: Replica, links: Links, waiters: Waiters, jobs: Handle, signal: Arc<Signal>) -> Self {
-        Self { replica, waiters, links, jobs, signal }
+    pub(super) fn new(replica: Replica, links: Links, waiters: Waiters, jobs: Jobs) -> Self {
+        Self { replica, waiters, links, jobs }
     }
 
     pub(crate) fn status(&self, space: SpaceId, now: Now) -> Result<Status> {
@@ -56,12 +53,7 @@ impl Core {
 
     /// Does all that the replica asks for.
     pub(super) fn drain(&mut self, now: Now) {
-        self.drain_but_fsync(now).into_iter().for_each(|job| self.spawn(job));
-    }
-
-    fn spawn(&self, job: Job) {
-        let signal = self.signal.clone();
-        self.jobs.spawn_blocking(move || signal.run(job));
+        self.drain_but_fsync(now).into_iter().for_each(|job| self.jobs.spawn(job));
     }
 
     /// [`Core::drain`], except that an fsync of the commits is left to the caller. One at most is out at a time.
@@ -74,7 +66,7 @@ impl Core {
                 Output::Close { conn } => self.links.close(conn),
                 Output::Event(event) => self.waiters.tell(event, &self.replica, now),
                 Output::Job(job) if fsync.is_none() && is_fsync(&job) => fsync = Some(job),
-                Output::Job(job) => self.spawn(job),
+                Output::Job(job) => self.jobs.spawn(job),
             }
         }
         fsync
@@ -94,7 +86,7 @@ impl Core {
     }
 
     /// Cuts the links and ends all waits.
-    pub(super) fn into_replica(self) -> Replica {
-        self.replica
+    pub(super) fn into_parts(self) -> (Replica, Jobs) {
+        (self.replica, self.jobs)
     }
 }

@@ -5,6 +5,7 @@
 //! outside either does the fsync or sleeps, so all who write during one fsync share the next.
 
 mod core;
+mod jobs;
 mod links;
 mod waiters;
 
@@ -38,12 +39,13 @@ pub(crate) use self::{
 };
 use crate::{
     Error, Options, Result,
-    driver::links::{Inbox, Links},
+    driver::{
+        jobs::Jobs,
+        links::{Inbox, Links},
+    },
     events::EventLog,
 };
 
-/// Enough that an fsync never queues behind merges and payloads. Threads are made on demand, and end when idle.
-const JOB_THREADS: usize = 8;
 /// Name lookups can hang for long when the network is away, so they have threads apart from the jobs'.
 const LOOKUP_THREADS: usize = 4;
 /// How long the thread sleeps when the replica has no timer.
@@ -131,18 +133,16 @@ impl Driver {
         let runtime =
             builder.enable_time().max_blocking_threads(LOOKUP_THREADS).thread_name("instep-lookup").build()?;
         let runtime = OwnRuntime(Some(runtime));
-        let jobs = Builder::new_current_thread().max_blocking_threads(JOB_THREADS).thread_name("instep-job").build()?;
-        let jobs = OwnRuntime(Some(jobs));
         let (links, inbox) = Links::new(endpoint, &options, runtime.get().handle());
         let (stager, events) = (replica.stager(), Arc::new(EventLog::new()));
         let signal = Arc::new(Signal { waiting, ..Signal::default() });
         let waiters = Waiters::new(options.observer, events.clone());
-        let core = Core::new(replica, links, waiters, jobs.get().handle().clone(), signal.clone());
+        let core = Core::new(replica, links, waiters, Jobs::new(signal.clone())?);
         let (core, (calls, app_jobs)) = (Mutex::new(Some(core)), Default::default());
         let shared = Arc::new(Shared { core, signal, opened: Instant::now(), calls, app_jobs });
         let thread = thread::Builder::new().name("instep-device".into()).spawn({
             let shared = shared.clone();
-            move || shared.run(runtime, jobs, inbox)
+            move || shared.run(runtime, inbox)
         })?;
         Ok(Self { shared, thread_id: thread.thread().id(), thread: Mutex::new(Some(thread)), stager, events })
     }
@@ -264,7 +264,7 @@ impl Shared {
     }
 
     /// The driver's thread.
-    fn run(&self, runtime: OwnRuntime, jobs: OwnRuntime, inbox: Inbox) -> Result<()> {
+    fn run(&self, runtime: OwnRuntime, inbox: Inbox) -> Result<()> {
         let served = panic::catch_unwind(AssertUnwindSafe(|| runtime.get().block_on(self.serve(inbox))));
         let mut core = self.core.lock().take().ok_or(Error::Closed)?;
         let outcome = match (served, self.signal.stop.get()) {
@@ -272,7 +272,7 @@ impl Shared {
             (Err(_), _) | (_, Some(Stop::Panicked)) => Err(panicked()),
             (Ok(()), _) => Ok(()),
         };
-        let replica = core.into_replica();
+        let (replica, jobs) = core.into_parts();
         // Jobs that are running still write to the folder, so its lock, which the replica holds, outlasts them.
         jobs.finish();
         drop(self.app_jobs.write());

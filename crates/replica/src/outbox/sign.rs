@@ -64,7 +64,7 @@ impl Stager {
                 }
                 Target::Append { .. } => continue,
             };
-            content.signed = Some(Box::new(signed));
+            content.signed = Some(signed);
         }
         Ok(())
     }

@@ -10,6 +10,9 @@ use rand::seq::IndexedRandom;
 use super::{Lane, Outbox, Overlay, Queued, Seq, Signed, put_record, sign::Placed};
 use crate::{Commit, Content, Error, Event, Result, State, core::Core, space::Space};
 
+/// A write of this many edits goes to the system at once. Each job that has to fsync it would otherwise take a copy.
+const MANY_EDITS: usize = 1024;
+
 /// The object that an [`Edit`] goes to.
 #[derive(Debug, Clone)]
 pub enum Target {
@@ -74,14 +77,18 @@ impl Space {
         if self.outbox.changes.len() + edits.len() > Outbox::CAPACITY {
             return Err(Error::TooLarge(format!("at most {} changes can wait to be saved", Outbox::CAPACITY)));
         }
-        let (mut batch, first) = (Batch::default(), self.outbox.next_seq(Lane::Local));
+        let (count, first) = (edits.len(), self.outbox.next_seq(Lane::Local));
+        let mut batch =
+            Batch { written: Vec::with_capacity(count), queued: Vec::with_capacity(count), ..Batch::default() };
         let (commit, ()) = core.transact(|core| {
             edits.into_iter().try_for_each(|edit| self.add_edit(core, &mut batch, edit, time_ms))?;
-            batch.drafts.drain(..).try_for_each(|(draft, ty, tree)| Ok(draft.keep(self.id, &ty, tree).map(drop)?))
+            batch.drafts.drain(..).try_for_each(|(draft, ty, tree)| draft.keep(self.id, &ty, tree).map(drop))?;
+            Ok(if count >= MANY_EDITS { core.store.commit_written() } else { Ok(()) }?)
         })?;
         self.unconfirmed.retain(|(earlier, _)| earlier.0 > core.store.synced());
         self.unconfirmed.push((commit, first));
         batch.placed.into_iter().for_each(Placed::keep);
+        self.outbox.trees.reserve(batch.trees.len());
         for (seq, mut queued) in batch.queued {
             queued.commit = commit.0;
             self.outbox.insert(seq, &batch.trees[&queued.tree].0, queued);
@@ -118,7 +125,7 @@ impl Space {
         let Edit { target, mut content } = edit;
         let chosen_parents = matches!(target, Target::Append { parents: Some(_), .. });
         let Signed { record, placed, .. } = match (content.signed.take(), target) {
-            (Some(signed), target) => self.check_signed(core, batch, *signed, &target)?,
+            (Some(signed), target) => self.check_signed(core, batch, signed, &target)?,
             (None, Target::Create(ty)) => {
                 self.check_writable(core, &ty)?;
                 core.stager.sign_first(self.id, ty, &mut content, time_ms)?

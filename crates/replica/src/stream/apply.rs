@@ -11,8 +11,9 @@ use instep_wire::{ToDevice, TreeRef};
 
 use super::{
     Asked,
-    inbox::{Arrival, SIGNATURE_COST, Step, Steps},
+    inbox::{Arrival, SIGNATURE_COST},
     slice::Slice,
+    steps::{Ready, Step, Steps},
 };
 use crate::{
     Result,
@@ -72,14 +73,14 @@ impl Space {
         if !session.started {
             arrival.steps = Steps::Bad("a frame came before the stream began");
         }
-        let steps = match &mut arrival.steps {
-            Steps::Ready(steps) => steps,
+        let Ready { steps, foreseen } = match &mut arrival.steps {
+            Steps::Ready(ready) => ready,
             Steps::Bad(why) => {
                 tracing::warn!(space = ?self.id, why, "a node sent something invalid");
                 self.fail_session(core, why);
                 return Ok(false);
             }
-            Steps::Unread(..) | Steps::Answer(..) | Steps::InJob(_) | Steps::Read { .. } => return Ok(false),
+            Steps::Unread(..) | Steps::Answer(..) | Steps::InJob(_) | Steps::Read(_) => return Ok(false),
         };
         let source = match arrival.message {
             ToDevice::Feed { .. } => Source::Feed,
@@ -89,6 +90,9 @@ impl Space {
         while slice.lasts()
             && let Some(step) = steps.next()
         {
+            if let Some(Some(foreseen)) = foreseen.next() {
+                core.store.prime(foreseen);
+            }
             slice.spent += self.apply_step(core, &ty, step, source)?;
         }
         Ok(steps.len() == 0)
@@ -98,8 +102,7 @@ impl Space {
     fn apply_step(&mut self, core: &mut Core, ty: &TypeName, step: Step, source: Source) -> Result<usize> {
         self.uncommitted.is_received = true;
         match step {
-            Step::Ready { tree, root, change, heads, foreseen } => {
-                foreseen.into_iter().for_each(|foreseen| core.store.prime(foreseen));
+            Step::Ready { tree, root, change, heads } => {
                 let cost = if change.is_some() { CHANGE_COST } else { 1 };
                 self.apply_item(core, ty, tree, (root.as_deref(), change.map(|change| *change), heads), source)?;
                 Ok(cost)

@@ -1,6 +1,6 @@
 //! A space's subscription: one ordered stream from one node, and all that the device asks for on it.
 //!
-//! `inbox` queues frames and checks their signatures, `apply` writes them to the store, `compare` mends heads that
+//! `inbox` queues frames, `steps` reads and checks them, `apply` writes them to the store, `compare` mends heads that
 //! differ, `fill` fetches pending content, and `stash` keeps changes that cannot be stored yet.
 
 mod apply;
@@ -9,10 +9,12 @@ mod fill;
 mod inbox;
 mod slice;
 mod stash;
+mod steps;
 
 use std::{collections::BTreeMap, time::Duration};
 
 pub(crate) use apply::Source;
+pub use inbox::PREPARE_JOB;
 use instep_compare::AskId;
 use instep_model::{ChangeId, NodeIndex, Prefix, Selection, TreeId, TypeName};
 use instep_payload::{Flight, Window};
