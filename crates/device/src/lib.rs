@@ -26,6 +26,7 @@
 //!
 //! The protocol itself is in `instep-replica`. This crate gives it a disk, a clock, links and threads.
 
+mod batch;
 mod device;
 mod driver;
 mod error;

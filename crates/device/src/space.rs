@@ -12,8 +12,8 @@ use instep_replica::{Filter, Replica, SaveState, Target};
 use crate::{
     ChangeInfo, Content, Entry, Error, Event, EventCursor, Object, Page, PayloadReader, Query, RefusedChange, Result,
     State, Status, SyncId, Write, Written,
+    batch::Batch,
     driver::{Driver, Topic},
-    write::Staged,
 };
 
 /// The most objects listed under one hold of the lock.
@@ -107,11 +107,12 @@ impl Space {
         Ok(self.batch([write])?.remove(0))
     }
 
-    /// Makes all of the writes or none, with one fsync. The cluster saves them one by one.
-    /// Other calls wait while it is stored, so keep it to about a hundred writes where reads must stay quick.
+    /// Makes all of the writes or none, and waits for one fsync. The cluster saves them one by one.
+    /// Any number of new objects is stored a slice at a time, unseen. Other calls wait while changes to existing objects
+    /// are stored, so keep those to some dozens where reads must stay quick.
     pub fn batch<'a>(&self, writes: impl IntoIterator<Item = Write<'a>>) -> Result<Vec<Written>> {
-        let staged = self.stage(writes)?;
-        self.driver.commit(|replica, now| staged.apply(replica, now))
+        let batch = self.stage(writes)?.close()?;
+        self.driver.commit(|replica, now| batch.commit(replica, now))
     }
 
     /// Makes a write without waiting for its fsync. Unless this fails, `on_durable` is told how that went, under the
@@ -121,35 +122,35 @@ impl Space {
         write: Write<'_>,
         on_durable: impl FnOnce(Result<&Written>) + Send + 'static,
     ) -> Result<Written> {
-        let staged = self.stage([write])?;
+        let batch = self.stage([write])?.close()?;
         self.driver.update(|core, now| {
-            let (commit, mut written) = staged.apply(&mut core.replica, now)?;
+            let (commit, mut written) = batch.commit(&mut core.replica, now)?;
             let told = written[0].clone();
             core.when_durable(commit, Box::new(move |outcome| on_durable(outcome.map(|()| &told))));
             Ok(written.remove(0))
         })
     }
 
-    fn stage<'a>(&self, writes: impl IntoIterator<Item = Write<'a>>) -> Result<Staged> {
+    fn stage<'a>(&self, writes: impl IntoIterator<Item = Write<'a>>) -> Result<Batch<'_>> {
         // Staging writes to the folder, which may be another process's once this device has closed.
         self.driver.ensure_open()?;
-        let mut selection = None;
-        let writes = writes.into_iter().map(|write| {
+        let (mut batch, mut selection) = (Batch::new(&self.driver, self.id), None);
+        for write in writes {
             // Better to refuse now than after gigabytes have been copied.
-            if let Some(target) = write.streams_to() {
-                let ty = match target {
-                    Target::Create(ty) => ty.clone(),
-                    Target::Append { object, .. } => self.entry(*object)?.ty,
-                    Target::After(_) => return Ok(write),
-                };
+            let streamed = match write.streams_to() {
+                Some(Target::Create(ty)) => Some(ty.clone()),
+                Some(Target::Append { object, .. }) => Some(self.entry(*object)?.ty),
+                Some(Target::After(_)) | None => None,
+            };
+            if let Some(ty) = streamed {
                 let selected = selection.take().map_or_else(|| self.status().map(|status| status.types), Ok)?;
                 if !selection.insert(selected).contains(&ty) {
                     return Err(Error::TypeNotSelected(ty));
                 }
             }
-            Ok(write)
-        });
-        Staged::new(&self.driver.stager, self.id, writes)
+            batch.push(write.stage(&self.driver.stager)?)?;
+        }
+        Ok(batch)
     }
 
     /// Waits until a change is on two nodes. Fails with [`Error::Refused`] or [`Error::TimedOut`]; after a time-out

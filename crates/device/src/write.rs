@@ -1,17 +1,13 @@
 //! What an app asks to have written, and what it gets back.
 
-use std::{io::Read, panic, thread, time::SystemTime};
+use std::io::Read;
 
 use bytes::Bytes;
-use instep_model::{ChangeId, Heads, Kind, SpaceId, TreeId, TypeName, limits};
-use instep_replica::{Commit, Edit, Now, Replica, Stager, Target};
+use instep_model::{ChangeId, Heads, Kind, TreeId, TypeName, limits};
+use instep_replica::{Stager, Target};
 use serde::Serialize;
 
 use crate::{Error, Result};
-
-/// Signing takes tens of microseconds an edit, so fewer than this are not worth a thread.
-const EDITS_PER_THREAD: usize = 512;
-const SIGNING_THREADS: usize = 8;
 
 /// The content of one change.
 pub struct Content<'a> {
@@ -97,6 +93,14 @@ impl<'a> Write<'a> {
         self
     }
 
+    pub(crate) fn stage(self, stager: &Stager) -> Result<Staged> {
+        let mut contents = Vec::with_capacity(self.contents.len());
+        for content in self.contents {
+            contents.push(content.stage(stager)?);
+        }
+        Ok(Staged { target: self.target, contents })
+    }
+
     /// Where it goes, if any of its content comes from a reader.
     pub(crate) fn streams_to(&self) -> Option<&Target> {
         self.contents.iter().any(|content| matches!(content.source, Source::Reader(_))).then_some(&self.target)
@@ -114,59 +118,14 @@ pub struct Written {
     pub parents: Heads,
 }
 
-/// Writes whose content is checked and on the disk, and signed if it goes to a new object. Getting there is the slow
-/// part, and needs no lock.
+impl From<&instep_replica::Written> for Written {
+    fn from(written: &instep_replica::Written) -> Self {
+        Self { id: written.object, change: written.change, parents: written.parents.clone() }
+    }
+}
+
+/// A [`Write`] whose content is checked, and on the disk if it is large.
 pub(crate) struct Staged {
-    space: SpaceId,
-    time_ms: u64,
-    edits: Vec<Edit>,
-    /// For each write, the index of its last edit.
-    ends: Vec<usize>,
-}
-
-impl Staged {
-    pub(crate) fn new<'a>(
-        stager: &Stager,
-        space: SpaceId,
-        writes: impl IntoIterator<Item = Result<Write<'a>>>,
-    ) -> Result<Self> {
-        let (mut edits, mut ends) = (Vec::new(), Vec::new());
-        for write in writes {
-            let Write { mut target, contents } = write?;
-            for content in contents {
-                let next = Target::After(edits.len());
-                edits.push(Edit { target: std::mem::replace(&mut target, next), content: content.stage(stager)? });
-            }
-            ends.push(edits.len() - 1);
-        }
-        let time_ms = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64);
-        sign(stager, space, &mut edits, time_ms)?;
-        Ok(Self { space, edits, ends, time_ms })
-    }
-
-    pub(crate) fn apply(self, replica: &mut Replica, now: Now) -> Result<(Commit, Vec<Written>)> {
-        let (commit, changes) = replica.write(self.space, self.edits, self.time_ms, now)?;
-        let written = self.ends.into_iter().map(|end| {
-            let last = &changes[end];
-            Written { id: last.object, change: last.change, parents: last.parents.clone() }
-        });
-        Ok((commit, written.collect()))
-    }
-}
-
-/// Signs what can be signed without the replica, on several threads if there is much.
-fn sign(stager: &Stager, space: SpaceId, edits: &mut [Edit], time_ms: u64) -> Result<()> {
-    if edits.len() <= EDITS_PER_THREAD {
-        return Ok(stager.sign(space, edits, time_ms)?);
-    }
-    let threads = thread::available_parallelism().map_or(1, usize::from).min(SIGNING_THREADS);
-    let share = edits.len().div_ceil(threads).max(EDITS_PER_THREAD);
-    thread::scope(|scope| {
-        let signers: Vec<_> = (edits.chunks_mut(share).enumerate())
-            .map(|(part, edits)| scope.spawn(move || stager.sign_part(space, edits, part * share, time_ms)))
-            .collect();
-        signers
-            .into_iter()
-            .try_for_each(|signer| Ok(signer.join().unwrap_or_else(|cause| panic::resume_unwind(cause))?))
-    })
+    pub(crate) target: Target,
+    pub(crate) contents: Vec<instep_replica::Content>,
 }

@@ -113,9 +113,14 @@ impl Core {
 
     /// Runs `writes` as one commit, which is fsynced without delay. If anything fails, the store is as before.
     pub fn transact<T>(&mut self, writes: impl FnOnce(&mut Self) -> Result<T>) -> Result<(Commit, T)> {
-        let result = writes(self).and_then(|value| Ok(self.store.commit().map(|()| value)?));
-        let value = result.inspect_err(|_| self.store.rollback())?;
+        let value = self.commit(writes)?;
         Ok((self.hurry(), value))
+    }
+
+    /// [`Core::transact`], with no hurry about the fsync.
+    pub fn commit<T>(&mut self, writes: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let result = writes(self).and_then(|value| Ok(self.store.commit().map(|()| value)?));
+        result.inspect_err(|_| self.store.rollback())
     }
 
     /// Asks for all commits so far to be fsynced without delay.

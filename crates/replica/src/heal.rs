@@ -166,6 +166,7 @@ impl Space {
         self.joined.index_complete = false;
         Table::Spaces.put(&mut core.store, self.id, &[], &self.joined)?;
         self.pins.iter().try_for_each(|(tree, pin)| Table::Pins.put(&mut core.store, self.id, &tree.0, &pin.ty))?;
+        self.unfinished.distrust(&mut core.store, self.id)?;
         self.forget_cursors(core)?;
         self.load(core)
     }

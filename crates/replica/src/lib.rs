@@ -37,7 +37,7 @@ pub use event::{Commit, Event, Output, SyncToken};
 pub use instep_payload::DamagedPayload;
 pub use instep_store::{FSYNC_JOB, Report};
 pub use instep_wire::{ConnId, Now};
-pub use outbox::{Edit, Target, Written};
+pub use outbox::{Edit, LongWrite, Stored, Target, Written};
 pub use replica::Replica;
 pub use stream::PREPARE_JOB;
 pub use verify::verify;

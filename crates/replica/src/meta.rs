@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use crate::{Error, Result};
 
 /// The version of these records.
-pub(crate) const FORMAT: u32 = 1;
+const FORMAT: u32 = 1;
+/// The version while a write is unfinished. A program that knows no such marks would take its records for the outbox.
+const FORMAT_WITH_MARKS: u32 = 2;
 pub(crate) const FORMAT_KEY: &[u8] = b"f";
 /// The newest cluster map learnt from a node.
 pub(crate) const MAP_KEY: &[u8] = b"m";
@@ -24,6 +26,8 @@ pub(crate) enum Table {
     Pins = b'p',
     /// A big-endian sequence number; an encoded `Record`.
     Outbox = b'o',
+    /// The big-endian number at which the outbox records of an unfinished write begin; nothing.
+    Unfinished = b'u',
     /// A change id; one byte for the reason, then an encoded `Record`.
     Refused = b'r',
     /// The id of a refused change that the application has discarded; nothing.
@@ -60,10 +64,31 @@ impl Table {
 
     /// A space's names and values, in order. Damaged entries, which the store reports by itself, are left out.
     pub fn scan(self, store: &Store, space: SpaceId) -> impl Iterator<Item = Result<(Vec<u8>, Vec<u8>)>> {
+        self.scan_from(store, space, &[])
+    }
+
+    /// [`Table::scan`], from the name `from` on.
+    pub fn scan_from<'a>(
+        self,
+        store: &'a Store,
+        space: SpaceId,
+        from: &[u8],
+    ) -> impl Iterator<Item = Result<(Vec<u8>, Vec<u8>)>> + use<'a> {
         let prefix = self.key(space, &[]);
-        let entries = store.scan_meta(&prefix, &prefix).filter_map(|entry| undamaged(entry).transpose());
+        let entries = store.scan_meta(&prefix, &self.key(space, from)).filter_map(|entry| undamaged(entry).transpose());
         entries.map(move |entry| entry.map(|(mut key, value)| (key.split_off(prefix.len()), value)))
     }
+}
+
+/// Stores the oldest version that fits the records.
+pub(crate) fn put_format(store: &mut Store) -> Result<()> {
+    let marks = [Table::Unfinished as u8];
+    let format = if store.scan_meta(&marks, &marks).next().is_some() { FORMAT_WITH_MARKS } else { FORMAT };
+    Ok(store.put_meta(FORMAT_KEY, &instep_wire::encode(&format))?)
+}
+
+pub(crate) fn is_known_format(stored: &[u8]) -> bool {
+    matches!(decode(stored), Ok(FORMAT | FORMAT_WITH_MARKS))
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(value: &[u8]) -> Result<T> {

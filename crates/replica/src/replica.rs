@@ -10,7 +10,7 @@ use instep_wire::{Now, limits::CHANNELS};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use crate::{
-    Commit, Config, Edit, Error, Result, Stager, SyncToken, Written,
+    Commit, Config, Edit, Error, LongWrite, Result, Stager, Stored, SyncToken, Written,
     core::{Clock, Core},
     heal::Scrub,
     meta::{self, Joined, Table, undamaged},
@@ -42,8 +42,7 @@ impl Replica {
             _ => error.into(),
         })?;
         let stored = |key| Ok::<_, Error>(undamaged(store.meta(key))?.flatten());
-        if let Some(format) = stored(meta::FORMAT_KEY)?.filter(|format| meta::decode(format).ok() != Some(meta::FORMAT))
-        {
+        if let Some(format) = stored(meta::FORMAT_KEY)?.filter(|format| !meta::is_known_format(format)) {
             return Err(Error::Storage(io::Error::other(format!("the folder has the unknown format {format:?}"))));
         }
         if let Some(map) = stored(meta::MAP_KEY)?.and_then(|map| meta::decode::<ClusterMap>(&map).ok())
@@ -109,7 +108,7 @@ impl Replica {
         }
         let joined = Joined { selection, index_complete: false };
         let (commit, ()) = self.core.transact(|core| {
-            core.store.put_meta(meta::FORMAT_KEY, &instep_wire::encode(&meta::FORMAT))?;
+            meta::put_format(&mut core.store)?;
             Table::Spaces.put(&mut core.store, space, &[], &joined)
         })?;
         let mut joined = Space::new(&self.core, space, joined);
@@ -129,7 +128,32 @@ impl Replica {
         now: Now,
     ) -> Result<(Commit, Vec<Written>)> {
         let (space, core) = self.enter(space, now)?;
-        space.write(core, edits, time_ms)
+        space.write_with(core, edits, time_ms, |_| Ok(()))
+    }
+
+    /// Begins a write that is too long for one call of [`Replica::write`]. Add to it, call [`Replica::store_slice`]
+    /// until all is stored, and repeat that as needed; then call [`Replica::finish_write`].
+    pub fn begin_write(&mut self, space: SpaceId, now: Now) -> Result<LongWrite> {
+        let (space, core) = self.enter(space, now)?;
+        space.begin_write(core)
+    }
+
+    /// Stores a little of what has been added to `write`.
+    pub fn store_slice(&mut self, write: &mut LongWrite, now: Now) -> Result<Stored> {
+        let (space, core) = self.enter(write.space, now)?;
+        space.store_slice(core, write)
+    }
+
+    /// [`Replica::write`], of `edits` and all of `write` together. It returns the changes for `edits`.
+    pub fn finish_write(
+        &mut self,
+        write: LongWrite,
+        edits: Vec<Edit>,
+        time_ms: u64,
+        now: Now,
+    ) -> Result<(Commit, Vec<Written>)> {
+        let (space, core) = self.enter(write.space, now)?;
+        space.finish_write(core, write, edits, time_ms)
     }
 
     /// Keeps, or stops keeping, one object whatever the selection.

@@ -2,7 +2,7 @@
 //!
 //! Sync code changes memory and the store together. If anything fails before the commit, both go back to the last commit.
 
-use std::{collections::BTreeMap, sync::Mutex, time::Duration};
+use std::{collections::BTreeMap, ops::Range, sync::Mutex, time::Duration};
 
 use instep_model::{Change, Heads, Members, SpaceId, TreeId, TypeName};
 use instep_store::Stub;
@@ -12,7 +12,7 @@ use crate::{
     Commit, Error, Event, Result, State,
     core::Core,
     meta::{self, Joined, Table, undamaged},
-    outbox::{Offers, Outbox, RefusedList, Seq},
+    outbox::{Offers, Outbox, RefusedList, Seq, Unfinished},
     reclaim::Reclaim,
     route::{Backoff, Route},
     selection::Pins,
@@ -52,6 +52,7 @@ pub(crate) struct Space {
     pub pins: Pins,
     pub members: Members,
     pub outbox: Outbox,
+    pub unfinished: Unfinished,
     pub refused: RefusedList,
     /// The type of the tree that was last found by its id alone.
     pub last_located: Mutex<Option<TypeName>>,
@@ -60,8 +61,8 @@ pub(crate) struct Space {
     pub session: Option<Session>,
     pub denied: Option<Denial>,
     pub offers: Offers,
-    /// The latest writes, which may not be durable yet, each with the number of its first change.
-    pub unconfirmed: Vec<(Commit, Seq)>,
+    /// The latest writes, which may not be durable yet, each with the numbers of its changes.
+    pub unconfirmed: Vec<(Commit, Range<Seq>)>,
     pub stash: Stash,
     /// Pending trees that the application is waiting for.
     pub wanted: BTreeMap<TreeId, TypeName>,
@@ -84,6 +85,7 @@ impl Space {
             pins: Pins::default(),
             members: Members::new(id, core.config.map.admin),
             outbox: Outbox::default(),
+            unfinished: Unfinished::default(),
             refused: RefusedList::default(),
             last_located: Mutex::default(),
             route: Route::new(core, id),
@@ -120,7 +122,8 @@ impl Space {
             self.held_records(core, &members, &stub)?.iter().for_each(|record| self.members.apply(&record.change));
         }
         self.refused = RefusedList::load(store, id)?;
-        self.outbox = Outbox::load(store, id, &self.outbox)?;
+        self.unfinished = Unfinished::load(store, id, &self.unfinished)?;
+        self.outbox = Outbox::load(store, id, &self.outbox, &self.unfinished)?;
         self.offers = Offers::default();
         store.types(id).for_each(|(ty, _)| self.reclaim.note(ty, !self.joined.selection.contains(ty)));
         self.meter.moved = true;
@@ -137,6 +140,7 @@ impl Space {
                 space.keep_session(core);
                 space.fetch(core)?;
                 space.offer(core)?;
+                space.clear_unfinished(core)?;
                 space.advance_syncs(core)
             });
         }

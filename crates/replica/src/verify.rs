@@ -1,6 +1,9 @@
 //! Checking a stopped device's folder in full.
 
-use std::sync::Arc;
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    sync::Arc,
+};
 
 use instep_disk::Disk;
 use instep_model::{Change, Payload, SpaceId, TypeName};
@@ -11,7 +14,7 @@ use instep_wire::PayloadKey;
 use crate::{
     Error, Result,
     meta::Table,
-    outbox::{RefusedList, decode_record},
+    outbox::{RefusedList, Unfinished, decode_record},
 };
 
 const PROBLEMS: usize = 100;
@@ -30,7 +33,20 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Report> {
 
     let store = Store::open(disk, instep_store::Config::device(0))?;
     for table in [Table::Outbox, Table::Refused] {
+        let mut unfinished = BTreeMap::new();
         for entry in store.scan_meta(&[table as u8], &[table as u8]) {
+            // What is left of an unfinished write is cleared away at the next opening.
+            if let (Table::Outbox, Ok((key, _))) = (table, &entry)
+                && let Some((space, seq)) = Table::space_of(key).zip(key.last_chunk())
+            {
+                let marks = match unfinished.entry(space) {
+                    Entry::Occupied(marks) => marks.into_mut(),
+                    Entry::Vacant(marks) => marks.insert(Unfinished::load(&store, space, &Unfinished::default())?),
+                };
+                if marks.has(u64::from_be_bytes(*seq)) {
+                    continue;
+                }
+            }
             let record = entry.map_err(Error::from).and_then(|(key, value)| {
                 let space = Table::space_of(&key).ok_or(Error::Damaged)?;
                 Ok(match table {

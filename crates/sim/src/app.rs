@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use instep_model::{ChangeId, Heads, Selection, SpaceId, TreeId, TypeName};
-use instep_replica::{Commit, Content, Edit, Entry, Event, Filter, Result, Status, SyncToken, Target, Written};
+use instep_replica::{
+    Commit, Content, Edit, Entry, Event, Filter, LongWrite, Replica, Result, Status, Stored, SyncToken, Target, Written,
+};
 use rand::{Rng, RngCore};
 
 use crate::{Host, Link, World, machine::Kind, secs};
@@ -55,11 +57,32 @@ impl App {
     }
 }
 
+/// A write that is stored, and not yet finished.
+pub(crate) struct Begun {
+    tablet: Tablet,
+    life: u64,
+    ty: TypeName,
+    write: LongWrite,
+    written: Written,
+    payload: Bytes,
+}
+
 /// What to write.
 pub(crate) enum Body {
     Patch(Bytes),
     Opaque(Bytes),
     Tombstone,
+}
+
+impl Body {
+    /// The content, and its payload.
+    fn stage(self, replica: &Replica) -> Result<(Content, Bytes)> {
+        Ok(match self {
+            Self::Patch(json) => (replica.stager().patch(json.clone())?, json),
+            Self::Opaque(bytes) => (replica.stager().bytes(bytes.clone())?, bytes),
+            Self::Tombstone => (Content::tombstone(), Bytes::new()),
+        })
+    }
 }
 
 pub(crate) fn type_name(name: &str) -> TypeName {
@@ -130,23 +153,48 @@ impl World {
             Target::Append { object, .. } => self.record.trees[object].ty.clone(),
             Target::After(_) => panic!("one edit at a time"),
         };
-        let time_ms = self.machines[tablet.host.0].wall_clock_ms + self.now.as_millis() as u64;
+        let time_ms = self.time_ms(tablet);
         let result = self.call(tablet, |replica, now| {
-            let (content, payload) = match body {
-                Body::Patch(json) => (replica.stager().patch(json.clone())?, json),
-                Body::Opaque(bytes) => (replica.stager().bytes(bytes.clone())?, bytes),
-                Body::Tombstone => (Content::tombstone(), Bytes::new()),
-            };
-            replica.write(tablet.space, vec![Edit { target, content }], time_ms, now).map(|made| (made, payload))
+            let (content, payload) = body.stage(replica)?;
+            let (commit, mut written) = replica.write(tablet.space, vec![Edit { target, content }], time_ms, now)?;
+            Ok((commit, written.pop().expect("one change for one edit"), payload))
         });
-        let outcome = result.as_ref().map(|(made, payload)| (made, payload.len()));
+        self.note_write(tablet, &ty, result)
+    }
+
+    /// Stores a new object unseen, as a part of a long batch is stored.
+    pub(crate) fn begin_write(&mut self, tablet: Tablet, ty: TypeName, body: Body) -> Option<Begun> {
+        let (time_ms, life) = (self.time_ms(tablet), self.machines[tablet.host.0].life);
+        self.trace(tablet.host, format_args!("BEGIN WRITE {ty:?} in {:?}", tablet.space));
+        self.call(tablet, |replica, now| {
+            let (content, payload) = body.stage(replica).ok()?;
+            let mut write = replica.begin_write(tablet.space, now).ok()?;
+            let written = write.add(vec![Edit { target: Target::Create(ty.clone()), content }], time_ms).ok()?.pop()?;
+            let is_stored = replica.store_slice(&mut write, now).ok()? == Stored::All;
+            is_stored.then_some(Begun { tablet, life, ty, write, written, payload })
+        })
+    }
+
+    /// Finishes a write, unless its process has ended since.
+    pub(crate) fn finish_write(&mut self, Begun { tablet, life, ty, write, written, payload }: Begun) {
+        if self.is_up(tablet) && self.machines[tablet.host.0].life == life {
+            let result = self.call(tablet, |replica, now| replica.finish_write(write, Vec::new(), 0, now));
+            drop(self.note_write(tablet, &ty, result.map(|(commit, _)| (commit, written, payload))));
+        }
+    }
+
+    fn time_ms(&self, tablet: Tablet) -> u64 {
+        self.machines[tablet.host.0].wall_clock_ms + self.now.as_millis() as u64
+    }
+
+    fn note_write(&mut self, tablet: Tablet, ty: &TypeName, made: Result<(Commit, Written, Bytes)>) -> Result<Written> {
+        let outcome = made.as_ref().map(|(commit, written, payload)| (commit, written, payload.len()));
         self.trace(tablet.host, format_args!("WRITE {ty:?} in {:?}: {outcome:?}", tablet.space));
-        let ((commit, mut written), payload) = result?;
-        let written = written.pop().expect("one change for one edit");
+        let (commit, written, payload) = made?;
         let app = self.apps.get_mut(&tablet).expect("only a device that has joined can write");
-        assert!(app.selection().is_some_and(|types| types.contains(&ty)), "a write to the unselected {ty:?} was taken");
+        assert!(app.selection().is_some_and(|types| types.contains(ty)), "a write to the unselected {ty:?} was taken");
         app.unsynced.push((commit, written.change));
-        self.record.add(tablet, &ty, (written.object, written.change, written.parents.clone()), Some(payload));
+        self.record.add(tablet, ty, (written.object, written.change, written.parents.clone()), Some(payload));
         Ok(written)
     }
 

@@ -258,7 +258,11 @@ impl Run {
             (30..70, Some(object)) => self.edit(tablet, object),
             _ => {
                 let (ty, body) = (type_name(self.pick(&TYPES)), self.some_body());
-                drop(self.world.write(tablet, Target::Create(ty), body));
+                if !self.world.record.changes.len().is_multiple_of(5) {
+                    drop(self.world.write(tablet, Target::Create(ty), body));
+                } else if let Some(begun) = self.world.begin_write(tablet, ty, body) {
+                    self.later(|world| world.finish_write(begun));
+                }
             }
         }
     }

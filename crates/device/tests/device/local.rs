@@ -62,6 +62,30 @@ fn chains_stay_whole_in_a_batch_that_is_signed_on_several_threads() {
     assert_eq!(space.status().unwrap().unsaved, 7 * 301);
 }
 
+#[test]
+fn a_long_batch_is_unseen_until_its_end_and_answers_in_the_order_of_its_writes() {
+    let (_folder, _, space) = alone();
+    let old = space.create("note", numbered(0)).unwrap().id;
+    let write = |n: usize| {
+        assert!(!n.is_multiple_of(100) || space.status().unwrap().present == 1);
+        if n % 1000 == 7 {
+            Write::change(old, numbered(n))
+        } else {
+            Write::create("note".parse().unwrap(), numbered(n))
+        }
+    };
+    let before = space.status().unwrap();
+    let bad = Write::change(Default::default(), numbered(0));
+    assert_eq!(space.batch((0..2500).map(write).chain([bad])).unwrap_err().code(), "not_held");
+    assert_eq!(space.status().unwrap(), before);
+
+    let written = space.batch((0..4500).map(write)).unwrap();
+    assert_eq!((written.len(), space.status().unwrap().unsaved), (4500, 4501));
+    for (n, written) in written.into_iter().enumerate() {
+        assert_eq!(space.get(written.id).unwrap().value["n"], if n % 1000 == 7 { 4007 } else { n });
+    }
+}
+
 struct Unplugged;
 
 impl Read for Unplugged {

@@ -2,6 +2,7 @@
 //!
 //! The records are in the store's metadata. Memory holds what orders them, and what they do to each tree's heads.
 
+mod long_write;
 mod offers;
 mod refused;
 mod settle;
@@ -14,6 +15,8 @@ use foldhash::HashMap;
 use instep_model::{ChangeId, Heads, SetHash, SpaceId, TreeId, TypeName, codec::Reader};
 use instep_store::{Store, Stub};
 use instep_wire::{PayloadKey, Record};
+pub(crate) use long_write::Unfinished;
+pub use long_write::{LongWrite, Stored};
 pub(crate) use offers::Offers;
 pub(crate) use refused::{Reason, RefusedList};
 pub(crate) use sign::Signed;
@@ -154,20 +157,58 @@ impl Outbox {
     const CAPACITY: usize = 4_000_000;
 
     /// Reads a space's outbox, whose overlays are then all stale. Numbers that `earlier` gave out are not used again.
-    pub fn load(store: &Store, space: SpaceId, earlier: &Self) -> Result<Self> {
+    pub fn load(store: &Store, space: SpaceId, earlier: &Self, unfinished: &Unfinished) -> Result<Self> {
         let mut outbox = Self { taken: earlier.taken, ..Self::default() };
+        unfinished.ranges().for_each(|range| outbox.note_taken(range.end - 1));
         for entry in Table::Outbox.scan(store, space) {
             let (name, value) = entry?;
             let (Ok(seq), Ok(record)) = (name.try_into().map(Seq::from_be_bytes), decode_record(&value, space)) else {
                 continue;
             };
-            if let Some(taken) = outbox.taken.get_mut((seq >> LANE_BITS) as usize) {
-                *taken = (*taken).max(seq % (1 << LANE_BITS) + 1);
+            if unfinished.has(seq) {
+                continue;
             }
+            outbox.note_taken(seq);
             outbox.stale.insert(record.change.tree());
             outbox.insert(seq, &record.ty, Queued::new(space, &record, store.committed()));
         }
         Ok(outbox)
+    }
+
+    /// Gives out no number up to `seq` in its lane.
+    fn note_taken(&mut self, seq: Seq) {
+        if let Some(taken) = self.taken.get_mut((seq >> LANE_BITS) as usize) {
+            *taken = (*taken).max(seq % (1 << LANE_BITS) + 1);
+        }
+    }
+
+    fn check_room(&self, more: usize) -> Result<()> {
+        if self.changes.len() + more > Self::CAPACITY {
+            return Err(Error::TooLarge(format!("at most {} changes can wait to be saved", Self::CAPACITY)));
+        }
+        Ok(())
+    }
+
+    /// Takes in an outbox of other trees, in time for the smaller of the two.
+    fn absorb(&mut self, mut other: Self) {
+        if other.changes.len() > self.changes.len() {
+            other.taken = self.taken;
+            std::mem::swap(self, &mut other);
+        }
+        let Self { changes, seqs, trees, types, unsaved, uploads, stale, taken: _ } = other;
+        self.changes.extend(changes);
+        self.seqs.extend(seqs);
+        self.trees.extend(trees);
+        self.unsaved.extend(unsaved);
+        self.uploads.extend(uploads);
+        self.stale.extend(stale);
+        for (ty, TypeOverlay { trees, hash, created, present }) in types {
+            let totals = self.types.entry(ty).or_default();
+            totals.trees.extend(trees);
+            totals.hash.add(&hash);
+            totals.created += created;
+            totals.present += present;
+        }
     }
 
     /// The number that the next change in `lane` will get.
@@ -272,8 +313,12 @@ pub(crate) fn read_record(store: &Store, space: SpaceId, seq: Seq) -> Result<Rec
     decode_record(&Table::Outbox.get(store, space, &seq.to_be_bytes())?, space)
 }
 
-fn put_record(store: &mut Store, space: SpaceId, seq: Seq, record: &Record) -> Result<()> {
+fn encode_record(record: &Record) -> Vec<u8> {
     let mut bytes = Vec::new();
     record.encode(&mut bytes);
-    Ok(store.put_meta(&Table::Outbox.key(space, &seq.to_be_bytes()), &bytes)?)
+    bytes
+}
+
+fn put_record(store: &mut Store, space: SpaceId, seq: Seq, record: &[u8]) -> Result<()> {
+    Ok(store.put_meta(&Table::Outbox.key(space, &seq.to_be_bytes()), record)?)
 }

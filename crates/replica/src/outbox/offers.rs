@@ -88,6 +88,11 @@ impl Offers {
         self.blocked.clear();
     }
 
+    /// Considers the changes from `seq` on again, since some have been put among them.
+    pub(super) fn go_back_to(&mut self, seq: Seq) {
+        self.fresh = self.fresh.min(seq);
+    }
+
     pub fn offer_again(&mut self, seq: Seq) {
         self.again.insert(seq);
     }

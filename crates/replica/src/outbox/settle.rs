@@ -6,7 +6,7 @@ use instep_model::{ChangeId, TreeId, TypeName};
 use instep_store::{Fit, Stub, Tip};
 use instep_wire::Record;
 
-use super::{Lane, Overlay, Queued, Seq, put_record, read_record};
+use super::{Lane, Overlay, Queued, Seq, encode_record, put_record, read_record};
 use crate::{Event, Result, core::Core, meta::undamaged, space::Space, stream::Source};
 
 /// How a queued change relates to its tree's held content.
@@ -201,7 +201,7 @@ impl Space {
     /// Queues a change that has been durable here before, and so can be offered at once.
     pub(super) fn requeue(&mut self, core: &mut Core, lane: Lane, record: &Record) -> Result<()> {
         let seq = self.outbox.take_seq(lane);
-        put_record(&mut core.store, self.id, seq, record)?;
+        put_record(&mut core.store, self.id, seq, &encode_record(record))?;
         self.outbox.insert(seq, &record.ty, Queued::new(self.id, record, 0));
         self.outbox.stale.insert(record.change.tree());
         self.offers.offer_again(seq);

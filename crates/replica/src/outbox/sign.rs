@@ -7,7 +7,7 @@ use instep_payload::Files;
 use instep_wire::{PayloadKey, Record};
 use rand::Rng;
 
-use crate::{Content, Edit, Result, Stager, Target};
+use crate::{Content, Edit, Error, Result, Stager, Target, Written};
 
 /// The payload file of an object that does not exist yet. It is removed unless the write goes through.
 #[derive(Debug)]
@@ -32,6 +32,28 @@ pub(crate) struct Signed {
     pub space: SpaceId,
     pub record: Record,
     pub placed: Option<Placed>,
+}
+
+impl Signed {
+    /// Checks that an edit which was signed ahead still stands where it stood then, after the edits made `so_far`.
+    pub(super) fn check_place(
+        &self,
+        stager: &Stager,
+        space: SpaceId,
+        target: &Target,
+        so_far: &[Written],
+    ) -> Result<()> {
+        let Record { ty, change, .. } = &self.record;
+        let fits = match target {
+            Target::Create(created) => created == ty && change.is_first(),
+            Target::After(index) => *change.parents == [Written::earlier(so_far, *index)?.change],
+            Target::Append { .. } => false,
+        };
+        if fits && self.space == space && change.author == stager.key.id() {
+            return Ok(());
+        }
+        Err(Error::Invalid("the edit was signed for another device, space or place in the write".into()))
+    }
 }
 
 impl Stager {

@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, btree_map};
 
-use instep_model::{ChangeId, Heads, TreeId, TypeName, limits::PARENTS};
+use instep_model::{Change, ChangeId, Heads, TreeId, TypeName, limits::PARENTS};
 use instep_payload::Draft;
-use instep_wire::Record;
+use instep_store::Store;
 use rand::seq::IndexedRandom;
 
-use super::{Lane, Outbox, Overlay, Queued, Seq, Signed, put_record, sign::Placed};
+use super::{Lane, Overlay, Queued, Seq, Signed, encode_record, put_record, sign::Placed};
 use crate::{Commit, Content, Error, Event, Result, State, core::Core, space::Space};
 
 /// A write of this many edits goes to the system at once. Each job that has to fsync it would otherwise take a copy.
@@ -49,6 +49,17 @@ pub struct Written {
     pub parents: Heads,
 }
 
+impl Written {
+    pub(super) fn of(change: &Change) -> Self {
+        Self { object: change.tree(), change: change.id(), parents: change.parents.clone() }
+    }
+
+    /// The change of the edit `index`, among those made `so_far`.
+    pub(super) fn earlier(so_far: &[Self], index: usize) -> Result<&Self> {
+        so_far.get(index).ok_or_else(|| Error::Invalid(format!("edit {index} is not an earlier edit")))
+    }
+}
+
 /// A write in the making. The outbox learns nothing of it until it is committed.
 #[derive(Default)]
 struct Batch {
@@ -62,31 +73,27 @@ struct Batch {
     drafts: Vec<(Draft, TypeName, TreeId)>,
 }
 
-impl Batch {
-    fn earlier(&self, index: usize) -> Result<&Written> {
-        self.written.get(index).ok_or_else(|| Error::Invalid(format!("edit {index} is not an earlier edit")))
-    }
-}
-
 impl Space {
-    pub fn write(&mut self, core: &mut Core, edits: Vec<Edit>, time_ms: u64) -> Result<(Commit, Vec<Written>)> {
-        core.check_disk()?;
-        if self.must_reload {
-            return Err(Error::Storage(std::io::Error::other("the outbox cannot be read")));
-        }
-        if self.outbox.changes.len() + edits.len() > Outbox::CAPACITY {
-            return Err(Error::TooLarge(format!("at most {} changes can wait to be saved", Outbox::CAPACITY)));
-        }
+    /// Makes `edits`, in one commit with whatever `also` writes.
+    pub fn write_with(
+        &mut self,
+        core: &mut Core,
+        edits: Vec<Edit>,
+        time_ms: u64,
+        also: impl FnOnce(&mut Store) -> Result<()>,
+    ) -> Result<(Commit, Vec<Written>)> {
+        self.check_outbox(core, edits.len())?;
         let (count, first) = (edits.len(), self.outbox.next_seq(Lane::Local));
         let mut batch =
             Batch { written: Vec::with_capacity(count), queued: Vec::with_capacity(count), ..Batch::default() };
         let (commit, ()) = core.transact(|core| {
             edits.into_iter().try_for_each(|edit| self.add_edit(core, &mut batch, edit, time_ms))?;
             batch.drafts.drain(..).try_for_each(|(draft, ty, tree)| draft.keep(self.id, &ty, tree).map(drop))?;
+            also(&mut core.store)?;
             Ok(if count >= MANY_EDITS { core.store.commit_written() } else { Ok(()) }?)
         })?;
         self.unconfirmed.retain(|(earlier, _)| earlier.0 > core.store.synced());
-        self.unconfirmed.push((commit, first));
+        self.unconfirmed.push((commit, first..self.outbox.next_seq(Lane::Local)));
         batch.placed.into_iter().for_each(Placed::keep);
         self.outbox.trees.reserve(batch.trees.len());
         for (seq, mut queued) in batch.queued {
@@ -98,18 +105,33 @@ impl Space {
             self.outbox.set_overlay(tree, overlay);
             changed.entry(ty).or_default().push(tree);
         }
+        self.tell_written(core, changed);
+        Ok((commit, batch.written))
+    }
+
+    /// Fails unless so many `more` changes can be queued.
+    pub(super) fn check_outbox(&self, core: &Core, more: usize) -> Result<()> {
+        core.check_disk()?;
+        if self.must_reload {
+            return Err(Error::Storage(std::io::Error::other("the outbox cannot be read")));
+        }
+        self.outbox.check_room(more)
+    }
+
+    pub(super) fn tell_written(&mut self, core: &mut Core, changed: BTreeMap<TypeName, Vec<TreeId>>) {
         for (ty, objects) in changed {
             core.tell_durably(Event::Changed { space: self.id, ty, objects });
         }
         self.meter.moved = true;
-        Ok((commit, batch.written))
     }
 
     /// Takes back the writes that are not durable, because the application has been told that they failed.
     pub fn withdraw(&mut self, core: &mut Core) -> Result<()> {
-        let failed = self.unconfirmed.drain(..).find(|(commit, _)| commit.0 > core.store.synced());
+        let mut failed = std::mem::take(&mut self.unconfirmed);
+        failed.retain(|(commit, _)| commit.0 > core.store.synced());
+        failed.sort_unstable_by_key(|(_, seqs)| seqs.start);
         let mut trees = BTreeMap::<_, Vec<_>>::new();
-        for (seq, queued) in failed.into_iter().flat_map(|(_, first)| self.outbox.changes.range(first..)) {
+        for (seq, queued) in failed.into_iter().flat_map(|(_, seqs)| self.outbox.changes.range(seqs)) {
             trees.entry(queued.tree).or_default().push(*seq);
             self.refused.withdrawn.insert(queued.id);
             self.reclaim.note_payload(queued.large.as_deref());
@@ -125,7 +147,11 @@ impl Space {
         let Edit { target, mut content } = edit;
         let chosen_parents = matches!(target, Target::Append { parents: Some(_), .. });
         let Signed { record, placed, .. } = match (content.signed.take(), target) {
-            (Some(signed), target) => self.check_signed(core, batch, signed, &target)?,
+            (Some(signed), target) => {
+                self.check_writable(core, &signed.record.ty)?;
+                signed.check_place(&core.stager, self.id, &target, &batch.written)?;
+                signed
+            }
             (None, Target::Create(ty)) => {
                 self.check_writable(core, &ty)?;
                 core.stager.sign_first(self.id, ty, &mut content, time_ms)?
@@ -135,41 +161,26 @@ impl Space {
                 core.stager.sign_next(self.id, (&batch.trees[&object].0, object), parents, &content, time_ms)?
             }
             (None, Target::After(index)) => {
-                let &Written { object, change, .. } = batch.earlier(index)?;
+                let &Written { object, change, .. } = Written::earlier(&batch.written, index)?;
                 let tree = (&batch.trees[&object].0, object);
                 core.stager.sign_next(self.id, tree, Heads::one(change), &content, time_ms)?
             }
         };
         let (id, tree) = (record.change.id(), record.change.tree());
-        batch.written.push(Written { object: tree, change: id, parents: record.change.parents.clone() });
+        batch.written.push(Written::of(&record.change));
         let (ty, overlay) = batch.trees.entry(tree).or_insert_with(|| (record.ty.clone(), Overlay::default()));
         // The same edit on the same parents within a millisecond is the same change.
         if batch.ids.insert(id, tree).is_some() || (chosen_parents && self.lacking(core, ty, tree, &[id])?.is_empty()) {
             return Ok(());
         }
         let seq = self.outbox.take_seq(Lane::Local);
-        put_record(&mut core.store, self.id, seq, &record)?;
+        put_record(&mut core.store, self.id, seq, &encode_record(&record))?;
         let queued = Queued { overlaid: true, ..Queued::new(self.id, &record, 0) };
         overlay.add(&queued);
         batch.queued.push((seq, queued));
         batch.placed.extend(placed);
         batch.drafts.extend(content.draft.map(|draft| (draft, record.ty, tree)));
         Ok(())
-    }
-
-    /// Checks that an edit which was signed ahead still stands where it stood then.
-    fn check_signed(&self, core: &Core, batch: &Batch, signed: Signed, target: &Target) -> Result<Signed> {
-        let Record { ty, change, .. } = &signed.record;
-        self.check_writable(core, ty)?;
-        let fits = match target {
-            Target::Create(created) => created == ty && change.is_first(),
-            Target::After(index) => *change.parents == [batch.earlier(*index)?.change],
-            Target::Append { .. } => false,
-        };
-        if fits && signed.space == self.id && change.author == core.config.key.id() {
-            return Ok(signed);
-        }
-        Err(Error::Invalid("the edit was signed for another device, space or place in the write".into()))
     }
 
     /// Adds an existing tree to the batch, and gives the parents of a change to it.
@@ -213,7 +224,7 @@ impl Space {
         }
     }
 
-    fn check_writable(&self, core: &Core, ty: &TypeName) -> Result<()> {
+    pub(super) fn check_writable(&self, core: &Core, ty: &TypeName) -> Result<()> {
         if ty.is_members() {
             Err(Error::Invalid("membership is changed by granting and revoking".into()))
         } else if !self.joined.selection.contains(ty) {

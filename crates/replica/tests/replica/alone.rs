@@ -8,7 +8,8 @@ use instep_model::{
     ChangeId, ClusterMap, Heads, NodeInfo, SecretKey, Selection, SetHash, SpaceId, TreeId, space_digest,
 };
 use instep_replica::{
-    Config, Content, Edit, Error, Event, Filter, Now, Output, Replica, Result, State, Target, Written, verify,
+    Commit, Config, Content, Edit, Error, Event, Filter, LongWrite, Now, Output, Replica, Result, State, Stored,
+    Target, Written, verify,
 };
 use serde_json::json;
 
@@ -81,6 +82,28 @@ impl Alone {
 
     fn write_patch(&mut self, target: Target, value: serde_json::Value) -> Result<Written> {
         Ok(self.write(vec![self.patch(target, value)])?.remove(0))
+    }
+
+    /// Stores `notes` new notes and a photo as an unfinished write.
+    fn begin(&mut self, notes: usize) -> Result<LongWrite> {
+        let mut edits: Vec<_> = (0..notes).map(|number| self.patch(note(), json!(number))).collect();
+        let content = self.replica.stager().bytes(vec![3; 20_000].into())?;
+        edits.push(Edit { target: Target::Create(ty("photo")), content });
+        let mut write = self.replica.begin_write(SPACE, self.now)?;
+        write.add(edits, 1)?;
+        while self.replica.store_slice(&mut write, self.now)? != Stored::All {
+            self.run();
+        }
+        Ok(write)
+    }
+
+    fn finish(&mut self, write: LongWrite) -> Result<Commit> {
+        Ok(self.replica.finish_write(write, Vec::new(), 1, self.now)?.0)
+    }
+
+    /// How many of the store's keys start with `letter`.
+    fn stored(&mut self, letter: &[u8]) -> usize {
+        self.replica.store_mut().scan_meta(letter, letter).count()
     }
 
     fn objects(&self) -> usize {
@@ -239,6 +262,86 @@ fn a_write_that_does_not_fit_is_withdrawn_and_later_ones_work_once_there_is_room
     alone.run();
     assert_eq!(alone.payload_files(), 0);
     assert_eq!(alone.lose_power().objects(), 2);
+}
+
+#[test]
+fn a_long_write_appears_all_at_once_and_as_it_does_after_opening() {
+    for earlier in [0, 500] {
+        let mut alone = Alone::new(8);
+        alone.write((0..earlier).map(|number| alone.patch(note(), json!(number))).collect()).unwrap();
+        let write = alone.begin(299).unwrap();
+        let beside = alone.write_patch(note(), json!({})).unwrap();
+        alone.run();
+        let status = |alone: &Alone| alone.replica.status(SPACE, alone.now).map(|s| (s.digest, s.by_type, s.unsaved));
+        assert_eq!((alone.objects(), status(&alone).unwrap().2), (earlier + 1, earlier as u64 + 1));
+
+        let edit = alone.patch(after(beside.object, &[]), json!({"a": 1}));
+        alone.replica.finish_write(write, vec![edit], 1, alone.now).unwrap();
+        let finished = (alone.objects(), status(&alone).unwrap());
+        assert_eq!((finished.0, finished.1.2), (earlier + 301, earlier as u64 + 302));
+        alone.run();
+        let alone = alone.lose_power();
+        assert_eq!((alone.objects(), status(&alone).unwrap()), finished);
+    }
+}
+
+#[test]
+fn a_power_cut_at_any_point_keeps_all_of_a_long_write_or_leaves_nothing_of_it() {
+    let mut outcomes = [0, 0];
+    for (writes, seed) in (0..24).flat_map(|writes| (0..3).map(move |seed| (writes, seed))) {
+        let mut alone = Alone::new(seed);
+        alone.disk.crash_after(writes);
+        let commit = alone.begin(399).and_then(|write| alone.finish(write));
+        let events = alone.run();
+        let confirmed = commit.is_ok_and(|commit| events.contains(&Event::Durable(commit)));
+        let Alone { disk, .. } = alone.lose_power();
+        assert_eq!(verify(disk.shared()).unwrap().problems, [""; 0]);
+        let mut alone = Alone { replica: open(&disk).unwrap(), disk, now: Now::ZERO };
+        let kept = alone.objects();
+        assert!(kept == 400 || kept == 0 && !confirmed);
+        outcomes[kept / 400] += 1;
+        alone.write_patch(note(), json!({})).unwrap();
+        (0..5).for_each(|_| drop(alone.run()));
+        assert_eq!((alone.stored(b"o"), alone.stored(b"u")), (kept + 1, 0));
+        assert_eq!(alone.lose_power().objects(), kept + 1);
+    }
+    assert!(outcomes[0] > 0 && outcomes[1] > 0);
+}
+
+#[test]
+fn only_an_unfinished_write_takes_the_records_past_their_first_version() {
+    let mut alone = Alone::new(9);
+    let version = |alone: &mut Alone| alone.replica.store_mut().meta(b"f").unwrap().unwrap();
+    let (finished, dropped) = (alone.begin(1).unwrap(), alone.begin(1).unwrap());
+    alone.finish(finished).unwrap();
+    assert_eq!(version(&mut alone), [2]);
+    drop(dropped);
+    (0..2).for_each(|_| drop(alone.run()));
+    assert_eq!((version(&mut alone), alone.stored(b"o"), alone.payload_files()), (vec![1], 2, 1));
+}
+
+#[test]
+fn a_long_write_whose_fsync_fails_is_withdrawn_without_the_writes_made_meanwhile() {
+    let mut alone = Alone::new(10);
+    let write = alone.begin(200).unwrap();
+    let kept = alone.write_patch(note(), json!({})).unwrap();
+    alone.run();
+    alone.finish(write).unwrap();
+    alone.disk.fail_syncs(1);
+    assert!(alone.run().iter().any(|event| matches!(event, Event::StorageFailed { .. })));
+    alone.run();
+    let alone = alone.lose_power();
+    assert!(alone.objects() == 1 && alone.replica.entry(SPACE, kept.object).is_ok());
+}
+
+#[test]
+fn a_long_write_fails_if_its_type_was_deselected_for_a_while() {
+    let mut alone = Alone::new(11);
+    alone.write(vec![alone.photo(b"small")]).unwrap();
+    let write = alone.begin(1).unwrap();
+    alone.select(&["note"]);
+    alone.select(&["note", "photo"]);
+    assert_eq!(alone.finish(write).unwrap_err().code(), "type_not_selected");
 }
 
 #[test]

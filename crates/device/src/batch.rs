@@ -1,0 +1,141 @@
+//! Taking staged writes to the replica, with as much as possible done before its lock is taken.
+
+use std::{
+    mem, panic, thread,
+    time::{Duration, SystemTime},
+};
+
+use instep_model::SpaceId;
+use instep_replica::{Commit, Edit, LongWrite, Now, Replica, Stager, Stored, Target};
+
+use crate::{Result, Written, driver::Driver, write::Staged};
+
+/// More edits to new objects than this are stored in slices.
+const SHORT_EDITS: usize = 128;
+/// They are signed and stored in parts of this many, so that their content is never all in memory.
+const PART_EDITS: usize = 2048;
+/// Signing takes tens of microseconds an edit, so fewer than this are not worth a thread.
+const EDITS_PER_THREAD: usize = 256;
+const SIGNING_THREADS: usize = 8;
+/// How long a write waits before it looks again at a disk that is behind.
+const DISK_PAUSE: Duration = Duration::from_millis(1);
+
+/// Writes that become visible in one commit.
+pub(crate) struct Batch<'a> {
+    driver: &'a Driver,
+    space: SpaceId,
+    time_ms: u64,
+    /// The writes that are not in `long`, each with its place in the batch.
+    waiting: Vec<(usize, Staged)>,
+    /// How many of their edits go to new objects.
+    new_edits: usize,
+    long: Option<LongWrite>,
+    /// By place. `None` for a write that is waiting.
+    written: Vec<Option<Written>>,
+}
+
+/// A batch that lacks only its commit.
+pub(crate) struct Closed {
+    space: SpaceId,
+    time_ms: u64,
+    long: Option<LongWrite>,
+    rest: Edits,
+    written: Vec<Option<Written>>,
+}
+
+/// Signed as far as that is possible without the replica.
+struct Edits {
+    edits: Vec<Edit>,
+    /// For each write, its place in the batch and the index of its last edit.
+    ends: Vec<(usize, usize)>,
+}
+
+impl<'a> Batch<'a> {
+    pub(crate) fn new(driver: &'a Driver, space: SpaceId) -> Self {
+        let time_ms = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64);
+        Self { driver, space, time_ms, waiting: Vec::new(), new_edits: 0, long: None, written: Vec::new() }
+    }
+
+    pub(crate) fn push(&mut self, write: Staged) -> Result<()> {
+        self.new_edits += if is_new(&write) { write.contents.len() } else { 0 };
+        self.waiting.push((self.written.len(), write));
+        self.written.push(None);
+        if self.new_edits >= PART_EDITS { self.store_new() } else { Ok(()) }
+    }
+
+    /// Does all that is left but the commit.
+    pub(crate) fn close(mut self) -> Result<Closed> {
+        if self.long.is_some() || self.new_edits > SHORT_EDITS {
+            self.store_new()?;
+        }
+        let Self { driver, space, time_ms, waiting, long, written, .. } = self;
+        let rest = Edits::sign(&driver.stager, space, waiting, time_ms)?;
+        Ok(Closed { space, time_ms, long, rest, written })
+    }
+
+    /// Moves the waiting writes that start objects to the long write.
+    fn store_new(&mut self) -> Result<()> {
+        let new = self.waiting.extract_if(.., |(_, write)| is_new(write)).collect();
+        self.new_edits = 0;
+        let Edits { edits, ends } = Edits::sign(&self.driver.stager, self.space, new, self.time_ms)?;
+        let begin = || self.driver.update(|core, now| Ok(core.replica.begin_write(self.space, now)?));
+        let long = self.long.take().map_or_else(begin, Ok)?;
+        let long = self.long.insert(long);
+        note(&mut self.written, &ends, &long.add(edits, self.time_ms)?);
+        loop {
+            match self.driver.update(|core, now| Ok(core.replica.store_slice(long, now)?))? {
+                Stored::All => return Ok(()),
+                Stored::Some => {}
+                Stored::Nothing => thread::sleep(DISK_PAUSE),
+            }
+        }
+    }
+}
+
+impl Closed {
+    pub(crate) fn commit(mut self, replica: &mut Replica, now: Now) -> Result<(Commit, Vec<Written>)> {
+        let (commit, changes) = match self.long {
+            Some(long) => replica.finish_write(long, self.rest.edits, self.time_ms, now)?,
+            None => replica.write(self.space, self.rest.edits, self.time_ms, now)?,
+        };
+        note(&mut self.written, &self.rest.ends, &changes);
+        // Unlike `flatten`, this reuses the memory. No place is empty by now.
+        Ok((commit, self.written.into_iter().map_while(|written| written).collect()))
+    }
+}
+
+fn is_new(write: &Staged) -> bool {
+    matches!(write.target, Target::Create(_))
+}
+
+/// Puts each write's last change in its place.
+fn note(written: &mut [Option<Written>], ends: &[(usize, usize)], changes: &[instep_replica::Written]) {
+    ends.iter().for_each(|&(place, end)| written[place] = Some((&changes[end]).into()));
+}
+
+impl Edits {
+    /// Uses several threads if there is much to sign.
+    fn sign(stager: &Stager, space: SpaceId, writes: Vec<(usize, Staged)>, time_ms: u64) -> Result<Self> {
+        let (mut edits, mut ends) = (Vec::with_capacity(writes.len()), Vec::with_capacity(writes.len()));
+        for (place, Staged { mut target, contents }) in writes {
+            for content in contents {
+                let next = Target::After(edits.len());
+                edits.push(Edit { target: mem::replace(&mut target, next), content });
+            }
+            ends.push((place, edits.len() - 1));
+        }
+        if edits.len() <= EDITS_PER_THREAD {
+            stager.sign(space, &mut edits, time_ms)?;
+            return Ok(Self { edits, ends });
+        }
+        let threads = thread::available_parallelism().map_or(1, usize::from).min(SIGNING_THREADS);
+        let share = edits.len().div_ceil(threads).max(EDITS_PER_THREAD);
+        thread::scope(|scope| {
+            let signers: Vec<_> = (edits.chunks_mut(share).enumerate())
+                .map(|(part, edits)| scope.spawn(move || stager.sign_part(space, edits, part * share, time_ms)))
+                .collect();
+            signers.into_iter().try_for_each(|signer| signer.join().unwrap_or_else(|cause| panic::resume_unwind(cause)))
+        })?;
+        Ok(Self { edits, ends })
+    }
+}
