@@ -1,7 +1,7 @@
 //! Whatever waits for a read barrier: calls of `sync`, and saved changes that the index has not been seen to cover.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -20,6 +20,9 @@ pub(crate) const DENIED: &str = "this device is not a member of the space, or th
 const WAITERS: usize = 4096;
 /// The feed mostly brings a saved change back within this time, and then no barrier is needed.
 const ECHO_PATIENCE: Duration = Duration::from_millis(300);
+/// In one turn, a barrier retires at most this many changes, and looks at this many that the feed may have retired.
+const COVER_CHANGES: usize = 32;
+const COVER_LOOKS: usize = 1024;
 /// Under load some tree may always be pending. Once this few are, a sync notes which, and waits for those alone.
 const OWED_TREES: usize = 4096;
 const OWED_PAUSE: Duration = Duration::from_millis(100);
@@ -54,7 +57,7 @@ pub(crate) struct Syncs {
     saved: Vec<Seq>,
     saved_at: Now,
     /// A barrier, and the changes that were saved before it.
-    covering: Option<(u64, Vec<Seq>)>,
+    covering: Option<(u64, VecDeque<Seq>)>,
 }
 
 impl Syncs {
@@ -105,9 +108,16 @@ impl Space {
 
     pub fn advance_syncs(&mut self, core: &mut Core) -> Result<()> {
         if let Some(session) = &self.session
-            && let Some((_, seqs)) = self.syncs.covering.take_if(|(barrier, _)| session.covers(*barrier))
+            && let Some((barrier, mut seqs)) = self.syncs.covering.take_if(|(barrier, _)| session.covers(*barrier))
         {
-            self.cover(seqs);
+            let queued = std::iter::from_fn(|| seqs.pop_front()).take(COVER_LOOKS);
+            let queued: Vec<_> =
+                queued.filter(|seq| self.outbox.changes.contains_key(seq)).take(COVER_CHANGES).collect();
+            if !seqs.is_empty() {
+                self.syncs.covering = Some((barrier, seqs));
+                core.clock.again();
+            }
+            self.cover(queued);
             self.refresh_overlays(core, true)?;
         }
         self.ask_for_barrier(core);
@@ -151,7 +161,7 @@ impl Space {
         self.meter.sent += core.send(session.conn, &ToNode::Sync { channel: session.channel, token: session.token });
         syncs.waiters.values_mut().for_each(|waiter| waiter.barrier = waiter.barrier.or(Some(session.token)));
         if is_covering {
-            syncs.covering = Some((session.token, std::mem::take(&mut syncs.saved)));
+            syncs.covering = Some((session.token, std::mem::take(&mut syncs.saved).into()));
         }
     }
 

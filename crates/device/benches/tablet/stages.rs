@@ -37,7 +37,7 @@ pub fn run(stage: &str, folder: &Path) -> Result<()> {
         "in-step" => in_step(&device, &busy()?, folder)?,
         "cycle" => cycle(&busy()?, folder)?,
         "catch-up" | "compare" => catch_up(stage, &busy()?, opened)?,
-        "widen" => widen(&device, &busy()?)?,
+        "widen" => widen(&device, &busy()?, folder)?,
         "disk" => disk(&busy()?, folder)?,
         "batch" => batch(&device)?,
         "writers" => writers(&device)?,
@@ -67,10 +67,8 @@ fn in_step(device: &Device, space: &Space, folder: &Path) -> Result<()> {
     let reads = time_reads(space, &objects, lasting(90))?;
     println!("in step: {}\n  reads: {reads}", usage.since(space)?);
 
-    let mut file = tempfile::tempfile_in(folder)?;
-    let mut fsync = || Ok(file.write_all(&[1; 400]).and_then(|()| file.sync_data())?);
     println!("  writes: {}", time_writes(&quiet(device)?, lasting(15))?);
-    println!("  a bare fsync: {}", Timings::of(WRITE_GAP, lasting(15), &mut fsync)?);
+    println!("  a bare fsync: {}", time_fsyncs(folder, lasting(15))?);
     Ok(space.sync(PATIENCE)?)
 }
 
@@ -101,19 +99,22 @@ fn catch_up(stage: &str, space: &Space, opened: Instant) -> Result<()> {
     Ok(())
 }
 
-fn widen(device: &Device, space: &Space) -> Result<()> {
+fn widen(device: &Device, space: &Space, folder: &Path) -> Result<()> {
     space.sync(PATIENCE)?;
     let (objects, quiet) = (sample(space)?, quiet(device)?);
     let usage = Usage::now(space)?;
     space.select(types(USUAL_TYPES.iter().chain([&ADDED_TYPE]))?)?;
     let pending = space.status()?.pending;
     let sync = in_background(space, |space| space.sync(PATIENCE));
-    let (reads, writes) = thread::scope(|scope| {
+    let (reads, writes, fsyncs) = thread::scope(|scope| {
         let writes = scope.spawn(|| time_writes(&quiet, || sync.is_finished()));
-        (time_reads(space, &objects, || sync.is_finished()), writes.join().expect("writes do not panic"))
+        let fsyncs = scope.spawn(|| time_fsyncs(folder, || sync.is_finished()));
+        let reads = time_reads(space, &objects, || sync.is_finished());
+        (reads, writes.join().expect("writes do not panic"), fsyncs.join().expect("fsyncs do not panic"))
     });
     outcome(sync)?;
     println!("widen by {pending} objects: {}\n  reads: {}\n  writes: {}", usage.since(space)?, reads?, writes?);
+    println!("  a bare fsync meanwhile: {}", fsyncs?);
     Ok(())
 }
 
@@ -217,6 +218,11 @@ fn sample(space: &Space) -> Result<Vec<TreeId>> {
 
 fn time_reads(space: &Space, objects: &[TreeId], is_over: impl Fn() -> bool) -> Result<Timings> {
     Timings::of(READ_GAP, is_over, || Ok(space.get(objects[rand::random_range(0..objects.len())]).map(drop)?))
+}
+
+fn time_fsyncs(folder: &Path, is_over: impl Fn() -> bool) -> Result<Timings> {
+    let mut file = tempfile::tempfile_in(folder)?;
+    Timings::of(WRITE_GAP, is_over, || Ok(file.write_all(&[1; 400]).and_then(|()| file.sync_data())?))
 }
 
 fn time_writes(space: &Space, is_over: impl Fn() -> bool) -> Result<Timings> {

@@ -14,7 +14,6 @@ use crate::{Result, core::Core, meta::Table, route::Backoff, space::Space};
 const FRAME_BYTES: usize = 64 << 10;
 /// No offer is made while the driver has this much to send, so that a new node can take over what is left.
 const UNSENT_BYTES: usize = 256 << 10;
-const FRAMES_PER_TURN: usize = 4;
 const WINDOW_CHANGES: usize = 4096;
 const WINDOW_BYTES: usize = 4 << 20;
 const WINDOW_UPLOADS: usize = 64;
@@ -169,21 +168,18 @@ impl Offers {
 }
 
 impl Space {
-    /// Offers what is durable and not yet on its way.
+    /// Offers a frame of what is durable and not yet on its way.
     pub fn offer(&mut self, core: &mut Core) -> Result<()> {
         self.offers.recall_overdue(core);
         if !self.offers.resting.is_empty() && core.clock.due(self.offers.rest.until) {
             self.offers.again.extend(self.offers.resting.drain(..));
         }
         let Some(conn) = self.saver(core) else { return Ok(()) };
-        for _ in 0..FRAMES_PER_TURN {
-            if core.links.open.get(&conn).is_none_or(|link| link.unsent >= UNSENT_BYTES) {
-                return Ok(());
-            }
-            let records = self.next_offer(core, conn)?;
-            if records.is_empty() {
-                return Ok(());
-            }
+        if core.links.open.get(&conn).is_none_or(|link| link.unsent >= UNSENT_BYTES) {
+            return Ok(());
+        }
+        let records = self.next_offer(core, conn)?;
+        if !records.is_empty() {
             self.meter.sent += core.send(conn, &ToNode::Offer { space: self.id, records: records.into() });
             core.clock.again();
         }

@@ -24,6 +24,8 @@ use crate::{
 
 /// In units of one stub.
 const CHANGE_COST: usize = 2;
+/// For a tree with queued changes, which the commit will have to retire.
+const RETIRING_COST: usize = 8;
 const MESSAGE_COST: usize = 4;
 
 /// Where an item comes from.
@@ -93,7 +95,9 @@ impl Space {
             if let Some(Some(foreseen)) = foreseen.next() {
                 core.store.prime(foreseen);
             }
+            let stale = self.outbox.stale.len();
             slice.spent += self.apply_step(core, &ty, step, source)?;
+            slice.spent += RETIRING_COST * self.outbox.stale.len().saturating_sub(stale);
         }
         Ok(steps.len() == 0)
     }
