@@ -19,6 +19,9 @@ use crate::{Commit, Config, Error, Event, Output, Result, Stager, links::Links, 
 const LAZY_SYNC: Duration = Duration::from_secs(1);
 /// Commits stay in memory until they are durable, so this many bytes of them start an fsync at once.
 const UNSYNCED_BYTES: u64 = 1 << 20;
+/// A local write waits for the fsync of all that was received before it. So for a while after one, this many bytes do.
+const UNSYNCED_BYTES_BESIDE_WRITES: u64 = 128 << 10;
+const WRITING_LULL: Duration = Duration::from_secs(10);
 /// The pause after the disk has failed.
 pub(crate) const STORAGE_PAUSE: Duration = Duration::from_millis(500);
 
@@ -56,6 +59,8 @@ pub(crate) struct Durability {
     /// The last commit told of in an event.
     told: u64,
     unsynced_since: Option<Now>,
+    /// Until when another local write is likely.
+    writing_until: Now,
     events: VecDeque<(u64, Event)>,
     failure: Option<Failure>,
 }
@@ -130,6 +135,10 @@ impl Core {
         Commit(self.durability.awaited)
     }
 
+    pub fn expect_writes(&mut self) {
+        self.durability.writing_until = self.clock.now + WRITING_LULL;
+    }
+
     /// Tells `event` once all commits so far are durable.
     pub fn tell_durably(&mut self, event: Event) {
         let Commit(commit) = self.hurry();
@@ -191,9 +200,11 @@ impl Core {
             return;
         }
         let since = *durability.unsynced_since.get_or_insert(self.clock.now);
+        let most =
+            if self.clock.now < durability.writing_until { UNSYNCED_BYTES_BESIDE_WRITES } else { UNSYNCED_BYTES };
         let at = match &durability.failure {
             Some(failure) => failure.retry_at,
-            None if durability.awaited > self.store.synced() || unsynced >= UNSYNCED_BYTES => since,
+            None if durability.awaited > self.store.synced() || unsynced >= most => since,
             None => since + LAZY_SYNC,
         };
         if self.clock.due(at)

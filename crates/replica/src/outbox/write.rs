@@ -92,6 +92,7 @@ impl Space {
             also(&mut core.store)?;
             Ok(if count >= MANY_EDITS { core.store.commit_written() } else { Ok(()) }?)
         })?;
+        core.expect_writes();
         self.unconfirmed.retain(|(earlier, _)| earlier.0 > core.store.synced());
         self.unconfirmed.push((commit, first..self.outbox.next_seq(Lane::Local)));
         batch.placed.into_iter().for_each(Placed::keep);

@@ -26,6 +26,8 @@ const OVERFLOW_BYTES: usize = 60 << 20;
 const HASH_LOAD_BYTES: usize = 512;
 /// Commits that nobody asks to have synced are synced at this size, which frees their memory.
 const UNSYNCED_BYTES: u64 = 1 << 20;
+/// Content is synced this often for each flush. All at once, it would hold up the fsyncs that writers wait for.
+const CONTENT_SYNCS_PER_OVERLAY: usize = 12;
 
 /// The label of the job that makes commits durable.
 pub const FSYNC_JOB: &str = "sync commits";
@@ -151,6 +153,9 @@ pub struct Jobs {
     content: WrittenContent,
     /// What [`Flush::recopy`] will be.
     recopy: bool,
+    /// How much content has been written since any was last synced, and the job that does that between flushes.
+    unsynced_content_bytes: usize,
+    syncing_content: SyncJob,
     flush_wanted: bool,
     /// The flush that has not yet succeeded.
     flush: Option<Flush>,
@@ -178,6 +183,7 @@ impl Jobs {
 
     pub fn wrote_content(&mut self, number: u64, files: &Arc<Segments>, offset: Offset, len: usize) {
         let (_, range) = self.content.entry(number).or_insert_with(|| (files.clone(), offset..offset));
+        self.unsynced_content_bytes += len;
         *range = range.start.min(offset)..range.end.max(offset + len as u64);
     }
 }
@@ -206,6 +212,7 @@ impl Index {
             let numbers = self.catalog.from(0).map(|(number, _)| number);
             let live = Some(Arc::new(numbers.chain([AUTHORS_NUMBER]).collect()));
             jobs.generation += 1;
+            jobs.unsynced_content_bytes = 0;
             let freeze = |table: TableId| {
                 self.tables[table as usize].freeze(jobs.generation, live.clone().filter(|_| table != TableId::Meta))
             };
@@ -246,6 +253,11 @@ impl Index {
                 (flush.recopy, jobs.recopy) = (true, true);
             }
         }
+        if let Some(Err(_)) = finished(&mut jobs.syncing_content) {
+            // The system may have dropped the content, and reports that to no later fsync.
+            (jobs.recopy, jobs.flush_wanted) = (true, true);
+            jobs.flush.iter_mut().for_each(|flush| flush.recopy = true);
+        }
         if let Some(result) = finished(&mut jobs.merging) {
             jobs.runs_changed = true;
             new_runs.extend(jobs.merge_backoff.note(result, 4096, &mut jobs.error));
@@ -277,18 +289,31 @@ impl Index {
     /// `mended` says whether the loss of every damaged block met so far has been counted.
     pub fn next_job(&mut self, mended: bool) -> Option<Job> {
         self.collect();
-        self.flush_job().or_else(|| self.chore_job()).or_else(|| self.merge_job(mended))
+        self.flush_job().or_else(|| self.content_job()).or_else(|| self.chore_job()).or_else(|| self.merge_job(mended))
     }
 
     fn flush_job(&mut self) -> Option<Job> {
         let jobs = &mut self.jobs;
-        if jobs.flushing.is_some() || !jobs.flush_backoff.is_over() {
+        if jobs.flushing.is_some() || jobs.syncing_content.is_some() || !jobs.flush_backoff.is_over() {
             return None;
         }
         let (flush, save) = (jobs.flush.clone()?, self.commits.saver());
         Some(start("flush", &self.folder, &mut jobs.flushing, move || {
             save().map_err(Error::from).and_then(|()| flush.run())
         }))
+    }
+
+    /// It never runs beside a flush, whose fsync could then succeed although this one had met a lost write.
+    fn content_job(&mut self) -> Option<Job> {
+        let jobs = &mut self.jobs;
+        let due = jobs.unsynced_content_bytes > self.folder.overlay_bytes / CONTENT_SYNCS_PER_OVERLAY;
+        if !due || jobs.flush.is_some() || jobs.syncing_content.is_some() {
+            return None;
+        }
+        jobs.unsynced_content_bytes = 0;
+        let content = jobs.content.clone();
+        let sync = move || content.into_values().try_for_each(|(files, range)| files.sync(range));
+        Some(start("sync content", &self.folder, &mut jobs.syncing_content, sync))
     }
 
     fn chore_job(&mut self) -> Option<Job> {

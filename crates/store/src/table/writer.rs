@@ -18,6 +18,8 @@ const BLOCKS_PER_GROUP: usize = 256;
 const BUFFER_BYTES: usize = 256 << 10;
 /// A long run is synced as it grows, or one fsync of it would hold up the log's on the same file system.
 const SYNC_BYTES: u64 = 8 << 20;
+/// On a device, whose disk is slower and whose user waits for those.
+const DEVICE_SYNC_BYTES: u64 = 1 << 20;
 
 /// The bytes on their way to the file.
 struct Output {
@@ -26,6 +28,7 @@ struct Output {
     buffer: Vec<u8>,
     written: u64,
     synced: u64,
+    sync_bytes: u64,
 }
 
 impl Output {
@@ -47,7 +50,11 @@ impl Output {
         put_varint(&mut place, offset);
         put_varint(&mut place, self.end() - offset);
         index.push(fence, Some(&place));
-        if self.buffer.len() >= BUFFER_BYTES { self.write(self.written - self.synced >= SYNC_BYTES) } else { Ok(()) }
+        if self.buffer.len() >= BUFFER_BYTES {
+            self.write(self.written - self.synced >= self.sync_bytes)
+        } else {
+            Ok(())
+        }
     }
 
     fn write(&mut self, sync: bool) -> io::Result<()> {
@@ -77,8 +84,9 @@ pub struct RunWriter {
 
 impl RunWriter {
     pub fn new(file: Arc<dyn File>, shape: Arc<Shape>, filtered: bool) -> Self {
+        let sync_bytes = if shape.strict { SYNC_BYTES } else { DEVICE_SYNC_BYTES };
         Self {
-            out: Output { file, salt: shape.salt, buffer: Vec::new(), written: 0, synced: 0 },
+            out: Output { file, salt: shape.salt, buffer: Vec::new(), written: 0, synced: 0, sync_bytes },
             shape,
             block: BlockBuilder::default(),
             group: BlockBuilder::default(),

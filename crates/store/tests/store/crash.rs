@@ -131,6 +131,29 @@ fn content_written_during_a_flush_whose_fsync_fails_is_written_again() {
 }
 
 #[test]
+fn content_whose_fsync_fails_ahead_of_its_flush_is_written_again() {
+    for flush_is_due_meanwhile in [false, true] {
+        let disk = SimDisk::new(0);
+        let mut store = device(&disk, 60_000);
+        hold(&mut store, &root(&ty("order"), 0), &"x".repeat(9000)).and_then(|_| store.commit_durably()).unwrap();
+        let early = store.next_job().filter(|job| job.label() == "sync content").unwrap();
+        let fill = |store: &mut Store| store.put_meta(b"bulk", &[0; 60_000]).and_then(|()| store.commit_durably());
+        if flush_is_due_meanwhile {
+            fill(&mut store).unwrap();
+        }
+        let beside: Vec<_> = std::iter::from_fn(|| store.next_job()).collect();
+        disk.fail_syncs(1);
+        early.run();
+        beside.into_iter().for_each(|job| job.run());
+        fill(&mut store).unwrap();
+        store.run_jobs();
+        let model = Model::read(&store);
+        disk.lose_unsynced();
+        assert_eq!(Model::read(&device(&disk, 60_000)), model);
+    }
+}
+
+#[test]
 fn narrowed_content_stays_until_the_narrowing_is_durable() {
     let disk = SimDisk::new(0);
     let mut store = device(&disk, 1);
