@@ -55,22 +55,6 @@ impl Index for StoredType<'_> {
     }
 }
 
-impl Rooted for StoredType<'_> {
-    fn scan_with_roots(
-        &self,
-        from: Prefix,
-        mut visit: impl FnMut(&TreeId, &Heads, &Root) -> ControlFlow<()>,
-    ) -> Result<()> {
-        until_break(self.store.scan_with_roots(self.space, self.ty, from), |(stub, root)| {
-            visit(&stub.id, &stub.known, &root)
-        })
-    }
-
-    fn root(&self, tree: TreeId) -> Result<Option<Root>> {
-        self.store.root(self.space, self.ty, tree)
-    }
-}
-
 /// One range of one type of a store, as it was at one moment. Any thread can read it.
 #[derive(Debug)]
 pub struct StoredRange {

@@ -7,6 +7,7 @@
 //! The crate depends on the model, the wire and the store.
 
 mod answer;
+mod apart;
 mod ask;
 mod comparison;
 mod fan_out;
@@ -16,6 +17,7 @@ mod ranges;
 mod reading;
 
 pub use answer::answer;
+pub use apart::Question;
 pub use comparison::{AskId, Comparison};
 pub use index::{Index, Rooted, StoredRange, StoredType};
 pub use reading::{Awaited, Repairs, Sequel};

@@ -9,6 +9,7 @@ use instep_wire::{Channel, ConnId, End, Fetch, Frame, Now, PayloadMessage, ToDev
 
 use crate::{
     Config, Source, Totals,
+    answering::{Awaited, Jobs},
     content::Pages,
     origin::Origin,
     request::{Failure, Request, Want},
@@ -26,6 +27,7 @@ pub(crate) struct Shared {
     pub config: Config,
     pub spaces: Spaces,
     pub pages: Pages,
+    pub jobs: Jobs,
     pub totals: Totals,
     /// The size of all waiting requests.
     pub request_bytes: usize,
@@ -42,7 +44,11 @@ pub(crate) struct Connection {
     messages: VecDeque<Frame>,
     pub message_bytes: usize,
     /// In order of rank.
-    requests: VecDeque<Request>,
+    pub requests: VecDeque<Request>,
+    /// While there are any, only `messages` go out.
+    pub answers: Vec<Awaited>,
+    /// Whether its comparisons wait for a job to be free.
+    pub is_in_line: bool,
     /// Bytes of rounds less bytes of answers, while both wait.
     round_lead: isize,
     /// The session that made the last frame, so that they take turns.
@@ -65,6 +71,8 @@ impl Connection {
             messages: VecDeque::new(),
             message_bytes: 0,
             requests: VecDeque::new(),
+            answers: Vec::new(),
+            is_in_line: false,
             round_lead: 0,
             last_channel: 0,
             link_bytes: 0,
@@ -86,7 +94,7 @@ impl Connection {
     }
 
     pub fn open_requests(&self) -> usize {
-        self.requests.len()
+        self.requests.len() + self.answers.len()
     }
 
     pub fn has_request_of(&self, rank: u8) -> bool {
@@ -99,9 +107,14 @@ impl Connection {
         self.requests.insert(at, request);
     }
 
+    pub fn take_request(&mut self, shared: &mut Shared, at: usize) -> Option<Request> {
+        self.requests.remove(at).inspect(|request| shared.request_bytes -= request.bytes())
+    }
+
     /// Forgets a session and its requests.
     pub fn remove_session(&mut self, shared: &mut Shared, channel: Channel) {
         self.sessions.remove(&channel);
+        self.answers.retain(|awaited| awaited.channel != channel);
         for request in std::mem::take(&mut self.requests) {
             if request.channel != channel {
                 self.requests.push_back(request);
@@ -132,7 +145,7 @@ impl Connection {
         if !self.messages.is_empty() && self.link_bytes < 4 * window {
             return Some(Class::Urgent);
         }
-        if !self.messages.is_empty() || self.link_bytes >= window {
+        if !self.messages.is_empty() || !self.answers.is_empty() || self.link_bytes >= window {
             return None;
         }
         let due = self.sessions.values().filter(|session| session.has_selected_due() || session.has_round_due(now));
@@ -147,9 +160,12 @@ impl Connection {
         streams.chain(request).chain(trailing).min()
     }
 
-    /// The place of the first request whose session has started.
+    /// The place of the first request whose session has started, and that need not wait for a job.
     fn next_request(&self) -> Option<usize> {
-        self.requests.iter().position(|request| self.sessions.get(&request.channel).is_some_and(Session::is_started))
+        self.requests.iter().position(|request| {
+            !(self.is_in_line && request.is_comparison())
+                && self.sessions.get(&request.channel).is_some_and(Session::is_started)
+        })
     }
 
     /// The next frame, if the work that gave the connection its `class` yields one. An error closes the connection.
@@ -213,6 +229,11 @@ impl Connection {
         step: Step,
         now: Now,
     ) -> Result<Option<ToDevice>, Failure> {
+        if matches!(step, Step::Request(at) if self.requests[at].is_comparison())
+            && !self.finds_job(conn, &mut shared.jobs)
+        {
+            return Ok(None);
+        }
         let session = self.sessions.get_mut(&channel).ok_or(End::Unavailable)?;
         let space = shared.spaces.get(session.space).ok_or(End::Unavailable)?;
         let turn =
@@ -237,12 +258,15 @@ impl Connection {
             return Ok(before);
         }
         let space = session.space;
-        let request = self.requests.remove(at).ok_or(End::Unavailable)?;
-        shared.request_bytes -= request.bytes();
-        match request.want {
-            Want::Fetch(_, Fetch::Page { .. }) => self.paged_at = Some(now),
-            Want::Fetch(_, Fetch::Compare(_)) => self.compared_at = Some(now),
-            _ => {}
+        if let Want::Fetch(ty, Fetch::Compare(_)) = &self.requests[at].want
+            && origin.mirrors.get(space).is_none()
+        {
+            self.begin_answers((conn, channel), shared, (origin.node.store(), space, &ty.clone()), now)?;
+            return Ok(before);
+        }
+        let request = self.take_request(shared, at).ok_or(End::Unavailable)?;
+        if matches!(request.want, Want::Fetch(_, Fetch::Page { .. })) {
+            self.paged_at = Some(now);
         }
         let Some(before) = before else { return request.answer(conn, origin, shared, space, now) };
         // Both go out together, since the next change would reopen the feed.

@@ -29,8 +29,6 @@ pub(crate) const FLUSH: Duration = Duration::from_millis(60);
 const TIDY: Duration = Duration::from_secs(1);
 /// A device that lets this many bytes of verdicts and the like pile up is disconnected.
 const MOST_MESSAGE_BYTES: usize = 32 << 20;
-/// What a step of a comparison counts as, in bytes. Its answer is short, but it scans thousands of entries.
-const COMPARISON_STEP_COST: usize = 16 << 10;
 /// A device counts as widening for this long after a page.
 const WIDENING: Duration = Duration::from_secs(3);
 
@@ -210,7 +208,7 @@ impl Feed {
         Ok(())
     }
 
-    fn disconnect(&mut self, conn: ConnId, reason: &'static str) {
+    pub(crate) fn disconnect(&mut self, conn: ConnId, reason: &'static str) {
         self.close(conn);
         if relay::node_of(conn).is_none() {
             self.closed.push_back((conn, reason));
@@ -317,12 +315,21 @@ impl Feed {
         }
         silent.into_iter().for_each(|conn| self.disconnect(conn, "the device is silent"));
         (self.flushed_at, self.next_flush) = (now, next.map(|next| next.max(now + FLUSH)));
+        // The line moves as answers come, unless the devices that they were for have gone.
+        self.call_next_in_line();
+        if self.shared.jobs.has_line() {
+            self.flush_by(now);
+        }
     }
 
     /// The next thing to do. Each call makes at most one frame, so the caller can turn to saves in between.
     pub fn poll(&mut self, source: &mut impl Source, now: Now) -> Option<Output> {
         self.now = now;
+        self.collect_answers(source);
         loop {
+            if let Some(job) = self.shared.jobs.unstarted.pop_front() {
+                return Some(Output::Job(job));
+            }
             if let Some((conn, reason)) = self.closed.pop_front() {
                 return Some(Output::Close(conn, reason));
             }
@@ -344,13 +351,10 @@ impl Feed {
                 continue;
             }
             let origin = &mut Origin { node: source, mirrors: &mut self.mirrors };
-            let steps = self.shared.totals.comparison_steps;
-            let outcome = connection.next_frame(conn, origin, &mut self.shared, class, now);
-            let work = if self.shared.totals.comparison_steps > steps { COMPARISON_STEP_COST } else { 0 };
-            match outcome {
+            match connection.next_frame(conn, origin, &mut self.shared, class, now) {
                 Err(reason) => self.disconnect(conn, reason),
                 Ok(None) => {
-                    self.scheduler.charge(class, work + connection.message_bytes);
+                    self.scheduler.charge(class, connection.message_bytes);
                     self.after_turn(conn);
                 }
                 Ok(Some(frame)) => {
@@ -358,7 +362,7 @@ impl Feed {
                     connection.sent_at = now;
                     self.all_links_bytes += frame.len();
                     self.shared.totals.sent_bytes += frame.len() as u64;
-                    self.scheduler.charge(class, work + frame.len());
+                    self.scheduler.charge(class, frame.len());
                     self.brake.charge(frame.len(), now);
                     self.after_turn(conn);
                     match relay::node_of(conn) {

@@ -4,6 +4,7 @@
 //! from the index as it is then. The crate has no sockets, clock or randomness, and reaches the rest of the node
 //! through [`Source`].
 
+mod answering;
 mod connection;
 mod content;
 mod feed;
@@ -21,6 +22,7 @@ mod waiting;
 use std::time::Duration;
 
 pub use feed::Feed;
+use instep_disk::Job;
 use instep_wire::{ConnId, Frame};
 pub use source::{Source, Standing};
 
@@ -76,6 +78,8 @@ pub enum Output {
     Send(ConnId, Frame),
     /// Close this connection, for this reason. The feed has forgotten it.
     Close(ConnId, &'static str),
+    /// Run this on another thread, then call [`Feed::poll`].
+    Job(Job),
 }
 
 /// Figures for operators.

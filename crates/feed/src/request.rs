@@ -6,7 +6,12 @@ use instep_wire::{
     Channel, ConnId, End, Fetch, Now, PayloadKey, PayloadMessage, PayloadPart, RequestId, ToDevice, ToNode,
 };
 
-use crate::{connection::Shared, content, origin::Origin, relay::Forwarded};
+use crate::{
+    connection::Shared,
+    content,
+    origin::Origin,
+    relay::{Forwarded, Mirror},
+};
 
 /// A request that waits for its turn.
 #[derive(Debug)]
@@ -48,6 +53,10 @@ impl Request {
         }
     }
 
+    pub fn is_comparison(&self) -> bool {
+        matches!(self.want, Want::Fetch(_, Fetch::Compare(_)))
+    }
+
     /// The answer, or `None` if this is a relay that has passed the request on to the owner.
     pub fn answer(
         self,
@@ -74,11 +83,18 @@ impl Request {
                 let found = origin.node.payload_part(&key, part).map(|bytes| PayloadMessage::Part { request, bytes });
                 return Ok(Some(ToDevice::Payload(found.unwrap_or(PayloadMessage::Missing { request }))));
             }
-            (Want::Fetch(ty, what), None) => {
+            (Want::Fetch(ty, Fetch::Page { first, last }), None) => {
                 let index = StoredType { store: origin.node.store(), space, ty: &ty };
-                return fetch(index, request, &what, shared, now).map(Some);
+                return Ok(Some(pages.build(index, (request, first, last), config.page_bytes, totals, now)?));
             }
-            (Want::Fetch(_, Fetch::Compare(_)), Some(mirror)) => return Err(mirror.to_owner().into()),
+            (Want::Fetch(ty, Fetch::Pull { trees, .. }), None) => {
+                let index = StoredType { store: origin.node.store(), space, ty: &ty };
+                return Ok(Some(content::pull(index, request, &trees, config.page_bytes, totals)?));
+            }
+            // An owner answers those in jobs.
+            (Want::Fetch(_, Fetch::Compare(_)), mirror) => {
+                return Err(mirror.map_or(End::Unavailable, Mirror::to_owner).into());
+            }
             (Want::Fetch(ty, what), Some(_)) => {
                 origin.mirrors.forward(space, forwarded, |channel, request| ToNode::Fetch {
                     channel,
@@ -94,30 +110,6 @@ impl Request {
             }
         }
         Ok(None)
-    }
-}
-
-fn fetch(
-    index: StoredType<'_>,
-    request: RequestId,
-    what: &Fetch,
-    shared: &mut Shared,
-    now: Now,
-) -> Result<ToDevice, Failure> {
-    let Shared { config, pages, totals, .. } = shared;
-    match what {
-        Fetch::Compare(ask) => {
-            totals.comparison_steps += 1;
-            match instep_compare::answer(&index, ask) {
-                Ok(answer) => Ok(ToDevice::Compared { request, answer }),
-                Err(instep_compare::Error::Malformed(error)) => Err(Failure::Protocol(error.0)),
-                Err(instep_compare::Error::Store(error)) => Err(error.into()),
-            }
-        }
-        Fetch::Page { first, last } => {
-            Ok(pages.build(index, (request, *first, *last), config.page_bytes, totals, now)?)
-        }
-        Fetch::Pull { trees, .. } => Ok(content::pull(index, request, trees, config.page_bytes, totals)?),
     }
 }
 
@@ -137,5 +129,14 @@ impl From<instep_store::Error> for Failure {
     fn from(error: instep_store::Error) -> Self {
         tracing::warn!(%error, "cannot read the index; sending the device to another node");
         Self::Ended(End::Unavailable)
+    }
+}
+
+impl From<instep_compare::Error> for Failure {
+    fn from(error: instep_compare::Error) -> Self {
+        match error {
+            instep_compare::Error::Malformed(error) => Self::Protocol(error.0),
+            instep_compare::Error::Store(error) => error.into(),
+        }
     }
 }

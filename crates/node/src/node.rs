@@ -279,6 +279,7 @@ impl Node {
         let (feed, mut source) = self.feed_and_source();
         Some(match feed.poll(&mut source, now)? {
             instep_feed::Output::Send(conn, frame) => Output::Send { conn, frame },
+            instep_feed::Output::Job(job) => Output::Job(job),
             instep_feed::Output::Close(conn, reason) => {
                 tracing::debug!(?conn, reason, "closing a device's connection");
                 self.forget_device(conn);

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use instep_model::{NodeIndex, SpaceId};
 use instep_wire::{ConnId, Malformed, Now, ToNode};
 use load::Load;
-pub(crate) use mirror::{Forwarded, Mirrors};
+pub(crate) use mirror::{Forwarded, Mirror, Mirrors};
 use serde::{Deserialize, Serialize};
 
 use crate::{Feed, Source, connection::Connection};

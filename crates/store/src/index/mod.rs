@@ -10,6 +10,7 @@ mod look_ahead;
 mod open;
 mod operation;
 mod recent;
+mod root_range;
 mod roots;
 
 use std::{
@@ -25,6 +26,7 @@ pub use jobs::{FSYNC_JOB, SyncJob, sync_job};
 pub use look_ahead::{Foreseen, LookAhead, StubRange};
 use operation::{Draft, Operation};
 use recent::Recent;
+pub use root_range::{RootRange, RootSeeker};
 pub use roots::SkipRecord;
 
 use crate::{

@@ -1,0 +1,83 @@
+//! Answering on another thread, from the part of a node's index that an ask is about.
+
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use instep_model::{Heads, Prefix, Root, SpaceId, TreeId, TypeName};
+use instep_store::{Result, RootRange};
+use instep_wire::Malformed;
+
+use crate::{Error, Index, Rooted, StoredRange, StoredType, answer, ask::Ask};
+
+/// An ask, and all that its answer needs of the index as it was at one moment.
+#[derive(Debug)]
+pub struct Question {
+    ask: Bytes,
+    is_listing: bool,
+    stubs: StoredRange,
+    roots: RootRange,
+}
+
+impl Question {
+    /// Reads nothing from the disk.
+    pub fn new(index: StoredType<'_>, ask: Bytes) -> Result<Self, Malformed> {
+        let (spans, is_listing) = match Ask::decode(&ask)? {
+            Ask::Sums { buckets, .. } | Ask::Missing { buckets, .. } => (buckets.spans(), false),
+            Ask::List(spans) => (spans, true),
+        };
+        let ends = spans.first().zip(spans.last());
+        let range = ends.map(|(first, last)| (Prefix(first.first), Prefix(last.last))).unwrap_or_default();
+        let roots = index.store.root_range(index.space, index.ty, range);
+        Ok(Self { ask, is_listing, stubs: index.range(range), roots })
+    }
+
+    /// Whether the answer is likely to fill a frame.
+    pub fn is_listing(&self) -> bool {
+        self.is_listing
+    }
+
+    /// What [`answer()`] would have given at that moment.
+    pub fn answer(&self) -> Result<Bytes, Error> {
+        answer(self, &self.ask)
+    }
+}
+
+impl Index for Question {
+    fn space(&self) -> SpaceId {
+        self.stubs.space()
+    }
+
+    fn ty(&self) -> &TypeName {
+        self.stubs.ty()
+    }
+
+    fn trees(&self) -> u64 {
+        self.stubs.trees()
+    }
+
+    fn scan(&self, from: Prefix, visit: impl FnMut(&TreeId, &Heads) -> ControlFlow<()>) -> Result<()> {
+        self.stubs.scan(from, visit)
+    }
+}
+
+impl Rooted for Question {
+    fn scan_with_roots(
+        &self,
+        from: Prefix,
+        mut visit: impl FnMut(&TreeId, &Heads, &Root) -> ControlFlow<()>,
+    ) -> Result<()> {
+        let (mut roots, mut outcome) = (self.roots.seeker(), Ok(()));
+        self.scan(from, |tree, heads| match roots.root(*tree) {
+            Ok(root) => visit(tree, heads, &root),
+            Err(error) => {
+                outcome = Err(error);
+                ControlFlow::Break(())
+            }
+        })?;
+        outcome
+    }
+
+    fn root(&self, tree: TreeId) -> Result<Option<Root>> {
+        self.roots.seeker().root(tree).map(Some)
+    }
+}

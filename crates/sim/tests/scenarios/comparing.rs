@@ -1,0 +1,49 @@
+//! Comparisons, whose steps a node answers in jobs while its feed goes on.
+
+use instep_sim::{Options, Tablet, World, secs};
+
+/// A writer of 3,000 photos, and `readers` that skip photos, missed an edit to every third one and lost their cursors.
+fn readers_without_cursors(readers: usize) -> (World, Vec<Tablet>) {
+    let mut world = World::new(Options::large(1));
+    let space = world.create_space();
+    let writer = world.join(space, &["photo"]);
+    let readers: Vec<_> = (0..readers).map(|_| world.join(space, &["order"])).collect();
+    let photos: Vec<_> = (0..3000).map(|_| world.create(writer, "photo").object).collect();
+    world.settle();
+    for reader in &readers {
+        world.isolate(*reader);
+        world.drop_connections(*reader, None);
+        world.call(*reader, |replica, now| replica.forget_cursors(now)).unwrap();
+    }
+    photos.iter().step_by(3).for_each(|photo| _ = world.edit(writer, *photo));
+    world.sync(writer);
+    (world, readers)
+}
+
+#[test]
+fn more_devices_compare_than_a_node_has_jobs_for() {
+    let (mut world, readers) = readers_without_cursors(12);
+    let owner = world.owners(readers[0].space)[0];
+    world.heal();
+    readers.iter().for_each(|reader| world.reach_only(*reader, owner));
+    for reader in readers {
+        world.sync(reader);
+        assert_eq!(world.status(reader).digest, world.node(owner).store().space_digest(reader.space));
+    }
+    world.settle();
+}
+
+#[test]
+fn a_device_leaves_a_node_whose_disk_stalls_under_its_comparison() {
+    let (mut world, readers) = readers_without_cursors(1);
+    let (reader, owners) = (readers[0], world.owners(readers[0].space));
+    let answering =
+        |world: &World| owners.into_iter().find(|it| world.node(*it).feed_stats().totals.comparison_steps > 0);
+    world.heal();
+    world.wait_until("it compares", secs(20), |world| answering(world).is_some());
+    let stalled = answering(&world).unwrap();
+    world.set_disk_stalled(stalled, true);
+    world.try_sync(reader, secs(15)).expect("another owner answers");
+    assert!(owners.iter().any(|it| *it != stalled && world.node(*it).feed_stats().totals.comparison_steps > 0));
+    world.settle();
+}

@@ -1,0 +1,59 @@
+//! A node's skip records in one range, for reading on another thread.
+
+use instep_model::{DeviceId, Prefix, Root, SpaceId, TreeId, TypeName};
+
+use super::TableId;
+use crate::{
+    Error, Result, Store,
+    stub::{prefix_key, tree_key},
+    table::{Cursor, Excerpt},
+};
+
+/// One type's roots in a range of prefixes, as they were at [`Store::root_range`].
+#[derive(Debug)]
+pub struct RootRange {
+    space: SpaceId,
+    ty: TypeName,
+    /// `None` for an unknown type.
+    entries: Option<(Excerpt, u64)>,
+}
+
+/// Finds the roots of trees that are known to be in a [`RootRange`], in order of id.
+pub struct RootSeeker<'a> {
+    range: &'a RootRange,
+    cursor: Option<Cursor<'a>>,
+}
+
+impl Store {
+    /// On a node, the roots that go with [`Store::stub_range`]. Reads nothing from the disk.
+    pub fn root_range(&self, space: SpaceId, ty: &TypeName, (first, last): (Prefix, Prefix)) -> RootRange {
+        debug_assert!(self.index.folder.is_node(), "a device's records are shorter");
+        let entries = self.index.catalog.number(space, ty).map(|number| {
+            (self.index.table(TableId::Roots).excerpt(&prefix_key(number, first), &prefix_key(number, last)), number)
+        });
+        RootRange { space, ty: ty.clone(), entries }
+    }
+}
+
+impl RootRange {
+    /// Starts at the first tree that it is asked for, and reads on from there.
+    pub fn seeker(&self) -> RootSeeker<'_> {
+        RootSeeker { range: self, cursor: None }
+    }
+}
+
+impl RootSeeker<'_> {
+    /// The root of a tree that has a stub, checked against its id. If it is lost, the store gets to know.
+    pub fn root(&mut self, tree: TreeId) -> Result<Root> {
+        const LOST: Error = Error::Damaged("a stub has no sound skip record");
+        let RootRange { space, ty, entries } = self.range;
+        let (excerpt, number) = entries.as_ref().ok_or(LOST)?;
+        let key = tree_key(*number, tree);
+        let cursor = self.cursor.get_or_insert_with(|| excerpt.scan(&number.to_be_bytes(), &key));
+        while cursor.advance()? && cursor.key() < &key[..] {}
+        let root = cursor.value().and_then(<[u8]>::split_first_chunk).and_then(|(author, nonce)| {
+            Some(Root { space: *space, ty: ty.clone(), author: DeviceId(*author), nonce: nonce.try_into().ok()? })
+        });
+        root.filter(|root| root.id() == tree).ok_or(LOST).inspect_err(|_| excerpt.raise_alarm())
+    }
+}
