@@ -1,15 +1,17 @@
 //! Measures three nodes on real sockets and disks: saves per second, the cost of a steady load, a restart under that
-//! load, and the refill of an empty node.
+//! load, and the refill of an empty node, without that load and with it.
 //!
-//! `cargo run --release -p instep-server --example saving -- [CHANGES] [CHANGES_PER_OFFER] [STEADY_SECONDS]`
+//! `cargo run --release -p instep-server --example saving -- [CHANGES] [CHANGES_PER_OFFER] [STEADY_SECONDS] [NODES]`
 //!
 //! Changes have 100 bytes of payload and are signed beforehand. A third of them start an object, and the rest edit one.
 //! The steady load is 5,000 edits a second, five to an offer. The data goes under `TMPDIR`, so point that at the disk
-//! to be measured.
+//! to be measured. With more than three nodes, the others only stand by, but a refill reads both co-owners in full.
 
 use std::{
     collections::VecDeque,
-    fs, thread,
+    fs,
+    sync::atomic::{AtomicBool, Ordering},
+    thread,
     time::{Duration, Instant},
 };
 
@@ -29,6 +31,8 @@ const STEADY_CHANGES_PER_S: usize = 5000;
 const STEADY_PER_OFFER: usize = 5;
 /// How long the steady load goes on around the restart.
 const RESTART_LOAD_S: usize = 6;
+/// The longest that it goes on around a refill.
+const REFILL_LOAD_S: usize = 120;
 
 /// As in `instep`.
 #[global_allocator]
@@ -36,14 +40,15 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() {
     let argument = |at, usual| std::env::args().nth(at).map_or(usual, |text| text.parse().expect("a number"));
-    let (changes, per_offer, steady_s): (usize, usize, usize) =
-        (argument(1, 3_000_000), argument(2, 128), argument(3, 10));
+    let (changes, per_offer, steady_s, nodes): (usize, usize, usize, usize) =
+        (argument(1, 3_000_000), argument(2, 128), argument(3, 10), argument(4, 3));
     let objects_each = changes / WRITERS / CHANGES_PER_OBJECT;
 
-    let mut cluster = TestCluster::start(3);
-    (0..3).for_each(|node| start(&mut cluster, node));
+    let mut cluster = TestCluster::start(nodes);
+    (0..nodes).for_each(|node| start(&mut cluster, node));
     cluster.wait_ready();
     let (map, space) = (cluster.map().clone(), cluster.create_space("measured"));
+    let owners @ [first, restarted, wiped] = map.owners(&space).map(usize::from);
     let mut writers: Vec<_> = (0..WRITERS).map(|number| Writer::new(number, space, objects_each)).collect();
     cluster.grant(space, &writers.iter().map(|writer| writer.key.id()).collect::<Vec<_>>(), Role::Writer);
 
@@ -53,43 +58,62 @@ fn main() {
             sign(objects_each * CHANGES_PER_OBJECT, per_offer),
             sign(steady_s * STEADY_CHANGES_PER_S / WRITERS, STEADY_PER_OFFER),
             sign(RESTART_LOAD_S * STEADY_CHANGES_PER_S / WRITERS, STEADY_PER_OFFER),
+            sign(REFILL_LOAD_S * STEADY_CHANGES_PER_S / WRITERS, STEADY_PER_OFFER),
         ]
     });
     let steady = Duration::from_secs(1) * (WRITERS * STEADY_PER_OFFER) as u32 / STEADY_CHANGES_PER_S as u32;
+    let ended = AtomicBool::new(false);
     let play = |phase: usize, nodes: &[usize], every: Duration| {
         let waits = each(&writers, |writer| {
             let node = nodes[writer.number % nodes.len()];
-            block_on(writer.save(&map, node, &loads[writer.number][phase], every))
+            let offers = loads[writer.number][phase].iter().take_while(|_| !ended.load(Ordering::Relaxed));
+            block_on(writer.save(&map, node, offers, every))
         });
         waits.concat()
     };
 
-    measure("at full speed", &cluster, space, || play(0, &[0, 1, 2], Duration::ZERO));
-    assert_eq!(cluster.space(0, space).map(|it| it.objects), Some((objects_each * WRITERS) as u64));
-    measure("steadily", &cluster, space, || play(1, &[0, 1, 2], steady));
+    measure("at full speed", &cluster, space, || play(0, &owners, Duration::ZERO));
+    assert_eq!(cluster.space(first, space).map(|it| it.objects), Some((objects_each * WRITERS) as u64));
+    measure("steadily", &cluster, space, || play(1, &owners, steady));
 
     thread::scope(|scope| {
-        scope.spawn(|| play(2, &[0, 2], steady));
+        scope.spawn(|| play(2, &[first, wiped], steady));
         thread::sleep(Duration::from_secs(1));
-        cluster.stop(1);
+        cluster.stop(restarted);
         let began = Instant::now();
-        start(&mut cluster, 1);
-        wait_for("the restarted node", || cluster.status(1).ready.then_some(()));
+        start(&mut cluster, restarted);
+        wait_for("the restarted node", || cluster.status(restarted).ready.then_some(()));
         println!("restart under load until ready: {:.2} s", began.elapsed().as_secs_f64());
     });
 
     let digest = cluster.agreed_digest(space);
-    cluster.wipe(2);
-    let peers_time_s = |cluster: &TestCluster| core_time_s(cluster, 0) + core_time_s(cluster, 1);
+    cluster.wipe(wiped);
+    let peers_time_s = |cluster: &TestCluster| core_time_s(cluster, first) + core_time_s(cluster, restarted);
     let (began, peers_before) = (Instant::now(), peers_time_s(&cluster));
-    start(&mut cluster, 2);
-    while !cluster.status(2).ready || cluster.space(2, space).is_none_or(|it| it.digest != digest) {
+    start(&mut cluster, wiped);
+    while !cluster.status(wiped).ready || cluster.space(wiped, space).is_none_or(|it| it.digest != digest) {
         thread::sleep(Duration::from_millis(10));
     }
-    let (took, refilled) = (began.elapsed().as_secs_f64(), cluster.status(2).counters.visible as f64);
-    let [own, peers] = [core_time_s(&cluster, 2), peers_time_s(&cluster) - peers_before].map(|s| 1e6 * s / refilled);
+    let (took, refilled) = (began.elapsed().as_secs_f64(), cluster.status(wiped).counters.visible as f64);
+    let [own, peers] =
+        [core_time_s(&cluster, wiped), peers_time_s(&cluster) - peers_before].map(|s| 1e6 * s / refilled);
     println!("refill of an empty node: {took:.1} s, {:.0} changes/s", refilled / took);
     println!("  each change: {own:.1} µs of its core thread, {peers:.2} µs of its peers'");
+
+    thread::scope(|scope| {
+        let load = scope.spawn(|| play(3, &[first, restarted], steady));
+        cluster.wipe(wiped);
+        let began = Instant::now();
+        start(&mut cluster, wiped);
+        while !cluster.status(wiped).ready {
+            thread::sleep(Duration::from_millis(10));
+        }
+        ended.store(true, Ordering::Relaxed);
+        cluster.agreed_digest(space);
+        let (took, refilled) = (began.elapsed().as_secs_f64(), cluster.status(wiped).counters.visible as f64);
+        let waits = summary(load.join().expect("the load has failed"));
+        println!("refill under load: {took:.1} s, {:.0} changes/s; saves {waits}", refilled / took);
+    });
 }
 
 fn start(cluster: &mut TestCluster, node: usize) {
@@ -104,28 +128,29 @@ fn measure(name: &str, cluster: &TestCluster, space: SpaceId, play: impl FnOnce(
             let counts = [counters.saved, counters.shipped_bytes, counters.log_syncs];
             [counts[0] as f64, counts[1] as f64, counts[2] as f64, core_time_s(cluster, node)]
         };
-        let nodes = [0, 1, 2].map(of_node);
+        let nodes = cluster.map().owners(&space).map(usize::from).map(of_node);
         [0, 1, 2, 3].map(|figure| nodes.iter().map(|node| node[figure]).sum::<f64>())
     };
     let (before, began) = (totals(), Instant::now());
-    let mut waits = play();
+    let waits = play();
     let took = began.elapsed().as_secs_f64();
     cluster.agreed_digest(space);
     let after = totals();
     let [saved, shipped, syncs, core_s] = [0, 1, 2, 3].map(|figure| after[figure] - before[figure]);
-    waits.sort_by(f64::total_cmp);
-    let at = |percent: usize| 1000.0 * waits.get(waits.len().saturating_sub(1) * percent / 100).unwrap_or(&f64::NAN);
-    let [median, p99, worst] = [50, 99, 100].map(at);
-    println!(
-        "saved {saved} changes {name}: {:.0}/s; wait {median:.1} ms, p99 {p99:.1}, worst {worst:.1}",
-        saved / took
-    );
+    println!("saved {saved} changes {name}: {:.0}/s; {}", saved / took, summary(waits));
     println!(
         "  each change: {:.0} bytes shipped, {:.1} µs of each core thread; each node: {:.0} fsyncs/s",
         shipped / saved,
         1e6 * core_s / 3.0 / saved,
         syncs / 3.0 / took
     );
+}
+
+fn summary(mut waits: Vec<f64>) -> String {
+    waits.sort_by(f64::total_cmp);
+    let at = |percent: usize| 1000.0 * waits.get(waits.len().saturating_sub(1) * percent / 100).unwrap_or(&f64::NAN);
+    let [median, p99, worst] = [50, 99, 100].map(at);
+    format!("wait {median:.1} ms, p99 {p99:.1}, worst {worst:.1}")
 }
 
 /// How long a node's core thread has run, where the system tells.
@@ -183,11 +208,17 @@ impl Writer {
     }
 
     /// Makes one offer to `node` in `every` period, and returns how many seconds each waited.
-    async fn save(&self, map: &ClusterMap, node: usize, offers: &[Offer], every: Duration) -> Vec<f64> {
+    async fn save(
+        &self,
+        map: &ClusterMap,
+        node: usize,
+        offers: impl Iterator<Item = &Offer>,
+        every: Duration,
+    ) -> Vec<f64> {
         let mut session = Client::new(self.key.clone(), map.clone()).session(&map.nodes[node]);
-        let (mut offers, mut due) = (offers.iter(), Instant::now() + every * self.number as u32 / WRITERS as u32);
+        let (mut offers, mut due) = (offers.peekable(), Instant::now() + every * self.number as u32 / WRITERS as u32);
         let (mut sent, mut saved, mut open, mut waits) = (0, 0, VecDeque::new(), Vec::new());
-        while saved < sent || offers.len() > 0 {
+        while saved < sent || offers.peek().is_some() {
             while sent - saved < WINDOW
                 && due <= Instant::now()
                 && let Some((records, count)) = offers.next()
@@ -198,7 +229,7 @@ impl Writer {
             }
             let message = tokio::select! {
                 message = session.receive() => message.expect("the node answers"),
-                () = tokio::time::sleep_until(due.into()), if sent - saved < WINDOW && offers.len() > 0 => continue,
+                () = tokio::time::sleep_until(due.into()), if sent - saved < WINDOW && offers.peek().is_some() => continue,
             };
             if let ToDevice::Verdicts { verdicts, .. } = message {
                 assert_eq!(verdicts.iter().find(|(_, verdict)| *verdict != Verdict::Saved), None);
