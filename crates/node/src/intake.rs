@@ -132,7 +132,7 @@ impl Intake {
             let patience = match peers.has_quorum(shared, &place) {
                 _ if self.paused => Duration::ZERO,
                 true => LONGEST_WAIT,
-                false if peers.awaits_co_owner(&place) || peers.is_cut_off(shared, &place) => Duration::ZERO,
+                false if peers.awaits_co_owner(shared, &place) || peers.is_cut_off(shared, &place) => Duration::ZERO,
                 false => QUORUM_WAIT,
             };
             let (now, mut budget) = (shared.now, share);

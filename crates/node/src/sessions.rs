@@ -70,7 +70,7 @@ impl Barriers {
             let patience = || if peers.has_quorum(shared, &place) { STALE } else { QUORUM_WAIT };
             let waited = shared.now.saturating_sub(barrier.waiting_since);
             barrier.hopeless = barrier.passed < barrier.wanted
-                && (peers.awaits_co_owner(&place) || waited >= QUORUM_WAIT && waited >= patience());
+                && (peers.awaits_co_owner(shared, &place) || waited >= QUORUM_WAIT && waited >= patience());
             news |= barrier.hopeless;
             if barrier.passed >= barrier.wanted {
                 self.awaited.remove(&space);

@@ -51,6 +51,8 @@ pub(crate) struct Link {
     pub heard: Now,
     /// The peer's boot, once it has said `Welcome`.
     pub boot: Option<BootId>,
+    /// Whether a `Pong` on this link has been taken in.
+    answered: bool,
     inbox: VecDeque<Arrival>,
     inbox_bytes: usize,
     inbox_changes: usize,
@@ -126,6 +128,7 @@ impl Follower {
             conn,
             heard: now,
             boot: None,
+            answered: false,
             inbox: VecDeque::new(),
             inbox_bytes: 0,
             inbox_changes: 0,
@@ -149,6 +152,11 @@ impl Follower {
     /// How much of the peer's log is still to be taken in, as last heard.
     pub fn behind_bytes(&self) -> u64 {
         self.peer_end.saturating_sub(self.marks.latest().map_or(0, |position| position.offset))
+    }
+
+    /// Whether the link is new, and has more than a window to bring before it can answer a round.
+    pub fn is_catching_up(&self) -> bool {
+        self.link.as_ref().is_some_and(|link| !link.answered) && self.behind_bytes() > WINDOW_BYTES as u64
     }
 
     pub fn welcomed(&mut self, boot: BootId, start: Offset) {
@@ -226,7 +234,7 @@ impl Follower {
                 Arrival::Pong(pong) => {
                     link.due.pop_back_if(|(end, due)| *end == shared.log.end() && matches!(due, Due::Read(_)));
                     link.due.push_back((shared.log.end(), Due::Read(pong.clone())));
-                    self.pong = Some(pong);
+                    (self.pong, link.answered) = (Some(pong), true);
                     continue;
                 }
             };

@@ -183,14 +183,16 @@ impl Peers {
     pub fn has_quorum(&self, shared: &Shared, place: &Placement) -> bool {
         let is_clear = |follower: &Follower| {
             follower.is_lively(shared.now)
+                && !follower.is_catching_up()
                 && follower.pong.as_ref().is_some_and(|pong| pong.standing.is_clear(follower.peer, place))
         };
         self.is_clear(shared, place) && self.sources(shared.me(), place).any(is_clear)
     }
 
-    /// Whether this node has yet to read a co-owner's log, which after a loss of data takes as long as the refill.
-    pub fn awaits_co_owner(&self, place: &Placement) -> bool {
+    /// Whether this node has to read much of a co-owner's log first: after a start, a loss of data or a long absence.
+    pub fn awaits_co_owner(&self, shared: &Shared, place: &Placement) -> bool {
         place.owners().iter().any(|owner| self.standing.awaited.contains(owner))
+            || self.sources(shared.me(), place).any(Follower::is_catching_up) && !self.has_quorum(shared, place)
     }
 
     /// Whether no co-owner has been heard for a while. A link that is only being made again does not count as that.

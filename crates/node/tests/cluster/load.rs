@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use instep_model::SpaceId;
-use instep_wire::Verdict;
+use instep_wire::{End, Verdict};
 
 use crate::{
     client::writer,
@@ -70,6 +70,25 @@ fn a_peer_that_is_far_behind_delays_no_save() {
         cluster.until_ready();
         cluster.agree(spaces[0]);
     }
+}
+
+#[test]
+fn a_node_that_was_cut_off_for_long_sends_devices_on_while_it_catches_up() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    cluster.isolate(2);
+    cluster.write(0, space, 5000, 4000);
+    cluster.run(seconds(4));
+    cluster.machines[2].disk_hangs = true;
+    cluster.blocked.clear();
+    cluster.until("it has begun", seconds(3), |it| it.status(2).log_bytes > 1 << 20);
+    let (began, record) = (cluster.now, [cluster.client.create(&writer(), space, 10)]);
+    assert_eq!(cluster.decide(2, space, &record), [Verdict::Unavailable]);
+    assert_eq!(cluster.read(2, space), Err(End::Unavailable));
+    assert!(cluster.now < began + 20 * STEP, "{:?}", cluster.now - began);
+    cluster.machines[2].disk_hangs = false;
+    cluster.agree(space);
+    cluster.save(2, space, &record);
 }
 
 #[test]
