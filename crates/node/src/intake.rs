@@ -14,6 +14,7 @@ use instep_store::{Offset, Result};
 use instep_wire::{ConnId, Now, PayloadKey, Record, Refusal, ToDevice, Verdict};
 
 use crate::{
+    foresight::Foresight,
     incoming::Offer,
     log::{BATCH_BYTES, Placed},
     message::Message,
@@ -41,6 +42,7 @@ const HOLD_AGAIN: Duration = Duration::from_secs(1);
 struct Waiting {
     conn: ConnId,
     records: Vec<Record>,
+    foresight: Foresight,
     cost: usize,
     round: Round,
     since: Now,
@@ -109,7 +111,8 @@ impl Intake {
                 peers.pace.offers_overlap(shared.now);
             }
             let round = peers.begin_round(shared.me(), &place);
-            let waiting = Waiting { conn, records: signed, cost, round, since: shared.now };
+            let foresight = shared.scouts.send(&shared.log.store, space, signed.iter());
+            let waiting = Waiting { conn, records: signed, cost, round, foresight, since: shared.now };
             return self.waiting.entry(space).or_default().push_back(waiting);
         }
         answer_all(shared, conn, space, &signed, Verdict::Unavailable);
@@ -138,13 +141,13 @@ impl Intake {
             let (now, mut budget) = (shared.now, share);
             let is_due = |it: &mut Waiting| it.round <= passed || now >= it.since + patience;
             while budget > 0
-                && let Some(Waiting { conn, records, cost, round, .. }) = queue.pop_front_if(is_due)
+                && let Some(Waiting { conn, records, foresight, cost, round, .. }) = queue.pop_front_if(is_due)
             {
                 budget = budget.saturating_sub(records.len());
                 self.total.waiting_bytes -= cost;
                 self.loads.entry(conn).and_modify(|load| load.waiting_bytes -= cost);
                 match round <= passed {
-                    true => self.log(shared, payloads, conn, space, records, None),
+                    true => self.log(shared, payloads, conn, space, (records, foresight), None),
                     false => answer_all(shared, conn, space, &records, Verdict::Unavailable),
                 }
             }
@@ -162,13 +165,13 @@ impl Intake {
         payloads: &mut Payloads,
         conn: ConnId,
         space: SpaceId,
-        records: Vec<Record>,
+        (records, mut foresight): (Vec<Record>, Foresight),
         held: Option<&PayloadKey>,
     ) {
         let (mut later, mut at_once) = (Vec::new(), Vec::new());
         let (mut start, mut encoded) = (shared.log.end(), Vec::new());
         for (at, record) in records.iter().enumerate() {
-            shared.log.look_ahead(space, at, records[at..].iter());
+            foresight.prepare(&shared.log.store, space, at, records[at..].iter());
             let id = record.change.id();
             match self.decide(shared, conn, space, record, held).unwrap_or(Outcome::Now(Verdict::Unavailable)) {
                 Outcome::Logged => {
@@ -286,7 +289,7 @@ impl Intake {
             return self.abandon(shared, key, |_| true);
         }
         for (conn, record) in self.take_offers(key, |_| true) {
-            self.log(shared, payloads, conn, key.space, vec![record], Some(key));
+            self.log(shared, payloads, conn, key.space, (vec![record], Foresight::Nothing), Some(key));
         }
     }
 

@@ -8,6 +8,7 @@
 
 mod agreement;
 mod driver;
+mod foresight;
 mod incoming;
 mod intake;
 mod layout;

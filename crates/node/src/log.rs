@@ -169,13 +169,6 @@ impl Log {
         }
     }
 
-    /// Speeds up [`Log::place`] for the records that are `coming`, once in every so many that are `done`.
-    pub fn look_ahead<'a>(&self, space: SpaceId, done: usize, coming: impl Iterator<Item = &'a Record>) {
-        if done.is_multiple_of(WARMED_TREES) {
-            self.store.warm_lookups(space, coming.take(WARMED_TREES).map(|record| (&record.ty, record.change.tree())));
-        }
-    }
-
     pub fn place(&self, space: SpaceId, record: &Record) -> Result<Placed> {
         let tip = self.tip(space, &record.ty, record.change.tree())?;
         Ok(match self.store.fit(space, &record.ty, &tip, &record.change)? {

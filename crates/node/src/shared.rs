@@ -12,6 +12,7 @@ use instep_wire::{BootId, ConnId, Now, Position, ToDevice};
 
 use crate::{
     Config, Counters, Error, Output,
+    foresight::Scouts,
     layout::{Placement, Placements},
     ledger::{Hole, Ledger, LedgerFile},
     log::Log,
@@ -28,6 +29,7 @@ pub(crate) struct Shared {
     pub ledger: Ledger,
     pub ledger_file: LedgerFile,
     pub places: Placements,
+    pub scouts: Scouts,
     pub counters: Counters,
     pub outputs: VecDeque<Output>,
     /// Messages for devices, which go out by way of their sessions.

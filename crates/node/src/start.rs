@@ -48,6 +48,7 @@ pub(crate) fn open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) ->
         ledger,
         ledger_file,
         places: Placements::default(),
+        scouts: Default::default(),
         counters: Counters::default(),
         outputs: Default::default(),
         to_devices: Vec::new(),

@@ -117,7 +117,7 @@ impl Node {
     }
 
     fn start_jobs(&mut self) {
-        while let Some(job) = self.shared.log.store.next_job() {
+        while let Some(job) = self.shared.log.store.next_job().or_else(|| self.shared.scouts.next_job()) {
             self.shared.outputs.push_back(Output::Job(job));
         }
     }

@@ -351,7 +351,9 @@ impl Store {
     /// On a node: empties the index and the metadata, and keeps the log.
     pub fn reset_index(&mut self) -> Result<()> {
         self.node_log()?;
+        let era = self.index.era;
         self.index = Index::create(&self.index.folder, self.index.commits.end())?;
+        self.index.era += era + 1;
         self.node_log()?.marked = 0;
         (self.suspects, self.scrub) = Default::default();
         Ok(())

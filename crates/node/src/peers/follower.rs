@@ -12,6 +12,7 @@ use super::{
     shipper::{WINDOW_BYTES, WINDOW_FRAMES},
 };
 use crate::{
+    foresight::Foresight,
     layout::Lane,
     log::Placed,
     message::{Batch, Message, Pong, TreeName},
@@ -79,6 +80,7 @@ struct Ship {
 struct Run {
     batch: Batch,
     records: VecDeque<Record>,
+    foresight: Foresight,
 }
 
 enum Due {
@@ -173,7 +175,11 @@ impl Follower {
             Message::Ship { batches, upto, log_end } => {
                 link.inbox_bytes += batches.iter().map(|batch| batch.records.len()).sum::<usize>();
                 link.inbox_changes += records.iter().map(Vec::len).sum::<usize>();
-                let runs = batches.into_iter().zip(records).map(|(batch, all)| Run { batch, records: all.into() });
+                let runs = batches.into_iter().zip(records).map(|(batch, all)| Run {
+                    batch,
+                    records: all.into(),
+                    foresight: Foresight::default(),
+                });
                 link.inbox.push_back(Arrival::Ship(Ship { runs: runs.collect(), upto, log_end: Some(log_end) }));
                 self.peer_end = log_end;
             }
@@ -270,6 +276,20 @@ impl Follower {
         }
     }
 
+    /// Has jobs look up the trees of the changes that have arrived and are left for later turns.
+    pub fn look_ahead(&mut self, shared: &mut Shared, covered: &dyn Fn(&Shared, &Batch) -> bool) {
+        let arrivals = self.link.iter_mut().flat_map(|link| &mut link.inbox);
+        let ships = arrivals.filter_map(|arrival| if let Arrival::Ship(ship) = arrival { Some(ship) } else { None });
+        let newest_first = ships.flat_map(|ship| &mut ship.runs).rev();
+        let new: Vec<_> = newest_first.take_while(|run| run.foresight.is_unconsidered()).collect();
+        for Run { batch, records, foresight } in new.into_iter().rev() {
+            *foresight = match covered(shared, batch) {
+                true => Foresight::Nothing,
+                false => shared.scouts.send(&shared.log.store, batch.space, records.iter()),
+            };
+        }
+    }
+
     /// Acknowledges what has become durable.
     pub fn acknowledge(&mut self, shared: &mut Shared, done: &mut Absorbed) {
         let Some(link) = &mut self.link else { return };
@@ -294,7 +314,7 @@ impl Link {
         if !shared.place(space).is_holder(shared.me()) {
             return true;
         }
-        if let Err(error) = self.log_records(shared, space, &mut run.records, from.boot, done) {
+        if let Err(error) = self.log_records(shared, run, from.boot, done) {
             tracing::debug!(%space, %error, "a peer's changes have to wait");
             self.retry_at = shared.now + RETRY;
         }
@@ -306,17 +326,10 @@ impl Link {
         run.records.is_empty()
     }
 
-    fn log_records(
-        &mut self,
-        shared: &mut Shared,
-        space: SpaceId,
-        records: &mut VecDeque<Record>,
-        via: BootId,
-        done: &mut Absorbed,
-    ) -> Result<()> {
-        let count = records.len();
+    fn log_records(&mut self, shared: &mut Shared, run: &mut Run, via: BootId, done: &mut Absorbed) -> Result<()> {
+        let (space, count, Run { records, foresight, .. }) = (run.batch.space, run.records.len(), run);
         while let Some(record) = records.front() {
-            shared.log.look_ahead(space, count - records.len(), records.iter());
+            foresight.prepare(&shared.log.store, space, count - records.len(), records.iter());
             let lost = self.lost.take();
             if !log_record(shared, space, record, Some(via), done)? {
                 let tree = TreeName { space, ty: record.ty.clone(), id: record.change.tree() };

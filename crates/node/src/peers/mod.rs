@@ -281,6 +281,7 @@ impl Peers {
             if !crowded && !shared.log.store.is_backlogged() {
                 follower.absorb(shared, share, &covered, &mut self.absorbed);
             }
+            follower.look_ahead(shared, &covered);
             follower.acknowledge(shared, &mut self.absorbed);
         }
         let owed = shared.ledger.owed.len();

@@ -263,7 +263,7 @@ impl Index {
             new_runs.extend(jobs.merge_backoff.note(result, 4096, &mut jobs.error));
         }
         for (table, run) in new_runs {
-            self.era += 1;
+            self.era += u64::from(table == TableId::Stubs);
             jobs.cleanup.push(Cleanup::Remains(self.tables[table as usize].install(run)));
         }
         if let Some(result) = finished(&mut jobs.syncing) {

@@ -39,21 +39,49 @@ impl Foreseen {
 impl LookAhead {
     /// Reads the disk for each of `prefixes`. `None` leaves a prefix, and any failure, to the store's own lookup.
     pub fn find(&self, prefixes: impl Iterator<Item = Prefix>) -> Vec<Option<Foreseen>> {
-        let Self { era, number, content_start, .. } = *self;
-        let mut sorted: Vec<_> = prefixes.zip(0..).collect();
-        sorted.sort_unstable();
-        let starts: Vec<_> = sorted.iter().map(|(prefix, _)| prefix_key(number, *prefix)).collect();
-        let mut found: Vec<_> = sorted.iter().map(|_| None).collect();
-        let read = self.runs.sole_each(&starts, |at, entry| {
-            let (prefix, place): (_, usize) = sorted[at];
-            let stub = entry.map(|(key, bytes)| Stub::decode(tree_of(key), bytes, content_start)).transpose();
-            found[place] = stub.ok().map(|stub| Foreseen { era, number, prefix, stub });
-        });
-        if let Err(error) = read {
-            tracing::debug!(%error, "cannot look ahead in the index");
-        }
-        found
+        foresee(&self.runs, self.era, self.content_start, prefixes.map(|prefix| Some((self.number, prefix))))
     }
+}
+
+/// Some of a node's trees, and the part of its index that is on the disk, as at [`Store::look_ahead_for`].
+#[derive(Debug)]
+pub struct TreesAhead {
+    runs: Snapshot,
+    era: u64,
+    /// Each tree's type and prefix, unless the type is unknown or has twins.
+    sought: Vec<Option<(u64, Prefix)>>,
+}
+
+impl TreesAhead {
+    /// [`LookAhead::find`], for these trees.
+    pub fn find(self) -> Vec<Option<Foreseen>> {
+        foresee(&self.runs, self.era, 0, self.sought.into_iter())
+    }
+}
+
+/// Looks up prefixes, each with the number of its type.
+fn foresee(
+    runs: &Snapshot,
+    era: u64,
+    content_start: Offset,
+    sought: impl Iterator<Item = Option<(u64, Prefix)>>,
+) -> Vec<Option<Foreseen>> {
+    let (mut sorted, mut found) = (Vec::new(), Vec::new());
+    for sought in sought {
+        sorted.extend(sought.map(|sought| (sought, found.len())));
+        found.push(None);
+    }
+    sorted.sort_unstable();
+    let starts: Vec<_> = sorted.iter().map(|&((number, prefix), _)| prefix_key(number, prefix)).collect();
+    let read = runs.sole_each(&starts, |at, entry| {
+        let ((number, prefix), place) = sorted[at];
+        let stub = entry.map(|(key, bytes)| Stub::decode(tree_of(key), bytes, content_start)).transpose();
+        found[place] = stub.ok().map(|stub| Foreseen { era, number, prefix, stub });
+    });
+    if let Err(error) = read {
+        tracing::debug!(%error, "cannot look ahead in the index");
+    }
+    found
 }
 
 /// One type's stubs in a range of prefixes, as they were at [`Store::stub_range`].
@@ -92,6 +120,21 @@ impl Store {
         let (number, state) = self.index.catalog.find(space, ty).filter(|(_, state)| !state.has_twins)?;
         let runs = self.index.table(TableId::Stubs).snapshot();
         Some(LookAhead { runs, era: self.index.era, number, content_start: state.content.start })
+    }
+
+    /// On a node: [`Store::look_ahead`], for trees of any of a space's types.
+    pub fn look_ahead_for<'a>(
+        &self,
+        space: SpaceId,
+        trees: impl Iterator<Item = (&'a TypeName, TreeId)>,
+    ) -> Option<TreesAhead> {
+        let runs = Some(self.index.table(TableId::Stubs).snapshot()).filter(|runs| !runs.is_empty());
+        let sought = |(ty, tree): (&TypeName, TreeId)| {
+            let (number, _) = self.index.catalog.find(space, ty).filter(|(_, state)| !state.has_twins)?;
+            Some((number, tree.prefix()))
+        };
+        let runs = runs.filter(|_| self.log.is_some())?;
+        Some(TreesAhead { runs, era: self.index.era, sought: trees.map(sought).collect() })
     }
 
     /// Makes the next lookup of a prefix cheap, if what was foreseen still holds. It changes no answer.

@@ -23,7 +23,7 @@ pub use catalog::{Recount, Summary, Tally, TypeState};
 use instep_model::{Prefix, SetHash, SpaceId, TreeId, TypeName};
 use jobs::{Cleanup, Jobs};
 pub use jobs::{FSYNC_JOB, SyncJob, sync_job};
-pub use look_ahead::{Foreseen, LookAhead, StubRange};
+pub use look_ahead::{Foreseen, LookAhead, StubRange, TreesAhead};
 use operation::{Draft, Operation};
 use recent::Recent;
 pub use root_range::{RootRange, RootSeeker};
@@ -119,7 +119,7 @@ pub struct Index {
     pub alarm: Arc<AtomicBool>,
     recent: Mutex<Recent>,
     /// Grows whenever what was read from the runs, and is not in an overlay, may have stopped being true.
-    era: u64,
+    pub era: u64,
     authors: Mutex<authors::Cache>,
     scratch: Vec<u8>,
     /// Whether anything has been committed since opening.

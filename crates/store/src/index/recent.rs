@@ -11,7 +11,7 @@ use crate::Stub;
 
 /// The cache takes about this share of an overlay's memory.
 const OVERLAY_SHARE: usize = 32;
-const MARKS_PER_LINE: usize = 4;
+const MARKS_PER_SET: usize = 4;
 /// A few trees with very many heads must not pin much memory.
 const MOST_HEADS: usize = 8;
 
@@ -22,12 +22,15 @@ struct Line {
     stub: Option<Stub>,
 }
 
+/// More of a prefix's bits, and its line.
+type Mark = (u16, u16);
+
 #[derive(Debug)]
 pub struct Recent {
     lines: Vec<Line>,
     next_line: usize,
-    /// By the low bits of a prefix: more of its bits, and its line.
-    marks: Vec<(u16, u16)>,
+    /// By the low bits of a prefix, newest first. There are as many sets as lines, so few marks are pushed out early.
+    marks: Vec<[Mark; MARKS_PER_SET]>,
     /// Lines of earlier eras are void.
     era: u64,
 }
@@ -35,28 +38,30 @@ pub struct Recent {
 impl Recent {
     pub fn new(overlay_bytes: usize) -> Self {
         let lines = (overlay_bytes / OVERLAY_SHARE / size_of::<Line>()).clamp(4, 1 << 14).next_power_of_two();
-        Self { lines: Vec::new(), next_line: 0, marks: vec![(0, 0); lines * MARKS_PER_LINE], era: 1 }
+        Self { lines: Vec::new(), next_line: 0, marks: vec![Default::default(); lines], era: 1 }
     }
 
-    /// Where a prefix's mark is, and the bits that it holds.
+    /// Which set has a prefix's mark, and the bits that it holds.
     fn mark(&self, prefix: Prefix) -> (usize, u16) {
         (prefix.0 as usize & (self.marks.len() - 1), (prefix.0 >> 16) as u16)
     }
 
+    /// The lines that may have a prefix.
+    fn marked(&self, prefix: Prefix) -> impl Iterator<Item = (usize, &Line)> {
+        let (set, bits) = self.mark(prefix);
+        let lines = self.marks[set].iter().filter(move |(marked, _)| *marked == bits).map(|(_, at)| usize::from(*at));
+        lines.filter_map(|at| Some((at, self.lines.get(at)?)))
+    }
+
     fn line(&self, number: u64, prefix: Prefix) -> Option<usize> {
-        let (at, bits) = self.mark(prefix);
-        let (marked, line) = (self.marks[at].0, usize::from(self.marks[at].1));
-        (marked == bits && self.lines.get(line)?.key == (self.era, number, prefix)).then_some(line)
+        self.marked(prefix).find(|(_, line)| line.key == (self.era, number, prefix)).map(|(at, _)| at)
     }
 
     /// Brings the marks of these prefixes into the processor's cache, and then the lines that they point to.
     pub fn warm(&self, prefixes: impl Iterator<Item = Prefix> + Clone) {
-        let marks = prefixes.map(|prefix| (self.marks[self.mark(prefix).0], self.mark(prefix).1));
-        black_box(marks.clone().fold(0, |all, ((_, line), _)| all ^ line));
-        let lines = marks
-            .filter(|((marked, _), bits)| marked == bits)
-            .filter_map(|((_, at), _)| self.lines.get(usize::from(at)));
-        black_box(lines.fold(0, |all, line| all ^ line.key.0 ^ line.stub.as_ref().map_or(0, |stub| stub.changed)));
+        black_box(prefixes.clone().fold(0, |all, prefix| all ^ self.marks[self.mark(prefix).0][0].1));
+        let lines = prefixes.filter_map(|prefix| self.marked(prefix).next());
+        black_box(lines.fold(0, |all, (_, line)| all ^ line.key.0 ^ line.stub.as_ref().map_or(0, |stub| stub.changed)));
     }
 
     /// The one stub with this prefix or the lack of one, if that is known.
@@ -66,10 +71,11 @@ impl Recent {
 
     pub fn set(&mut self, number: u64, prefix: Prefix, stub: Option<Stub>) {
         let line = self.line(number, prefix).unwrap_or_else(|| {
-            let (line, (at, bits)) = (self.next_line, self.mark(prefix));
-            self.next_line = (line + 1) % (self.marks.len() / MARKS_PER_LINE);
+            let (line, (set, bits)) = (self.next_line, self.mark(prefix));
+            self.next_line = (line + 1) % self.marks.len();
             self.lines.resize_with(self.lines.len().max(line + 1), Line::default);
-            self.marks[at] = (bits, line as u16);
+            let [first, second, third, _] = self.marks[set];
+            self.marks[set] = [(bits, line as u16), first, second, third];
             line
         });
         let small = stub.as_ref().is_none_or(|stub| stub.known.len() + stub.held.heads.len() <= MOST_HEADS);

@@ -66,6 +66,10 @@ impl Table {
 }
 
 impl Snapshot {
+    pub fn is_empty(&self) -> bool {
+        self.runs.is_empty()
+    }
+
     /// [`Table::sole`] for each of `starts`, fastest if they ascend. `answer` gets its place, and the key and value if
     /// there is an entry. It is not called where damage or a removal leaves the answer to a cursor.
     pub fn sole_each(

@@ -83,6 +83,38 @@ fn the_log_is_readable_before_it_is_written_and_indexed_only_after() {
 }
 
 #[test]
+fn what_was_looked_up_ahead_gives_way_to_any_later_change_of_the_index() {
+    let disk = SimDisk::new(0);
+    let trees = fill(&mut node(&disk, 1 << 10), 100, 2);
+    let (root, tip, _) = &trees[50];
+    let foresee = |store: &Store| {
+        let ahead = store.look_ahead_for(SPACE, [(&ty("unknown"), root.id()), (&root.ty, root.id())].into_iter());
+        let [None, Some(foreseen)] = <[_; 2]>::try_from(ahead.unwrap().find()).unwrap() else { panic!() };
+        foreseen
+    };
+    let held = |store: &Store| store.stub(SPACE, &root.ty, root.id()).unwrap().unwrap().held;
+
+    let mut store = node(&disk, 1 << 10);
+    let [fresh, before_the_change, before_the_flush, before_the_reset] = [(); 4].map(|()| foresee(&store));
+    store.prime(fresh);
+    assert_eq!(held(&store), *tip);
+    let (logged, _) = log(&mut store, root, tip, "newer");
+    sync_log(&mut store);
+    store.index_change(&logged).unwrap();
+    store.prime(before_the_change);
+    assert_eq!(held(&store), logged.tip);
+    store.put_meta(b"enough for a flush", &[0; 2 << 10]).unwrap();
+    store.commit().unwrap();
+    store.run_jobs();
+    store.prime(before_the_flush);
+    assert_eq!(held(&store), logged.tip);
+    store.reset_index().unwrap();
+    catch_up(&mut store).unwrap();
+    store.prime(before_the_reset);
+    assert_eq!(held(&store), logged.tip);
+}
+
+#[test]
 fn a_crash_at_each_write_in_turn_keeps_what_was_synced() {
     for writes in 0.. {
         let (disk, mut offered, mut synced) = (SimDisk::new(writes), Vec::new(), 0);
