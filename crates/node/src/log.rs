@@ -20,6 +20,8 @@ use crate::{
 const INDEXED: &[u8] = b"indexed";
 /// How many bytes of the newest records are kept ready to ship.
 const TAIL_BYTES: usize = 32 << 20;
+/// How many of the last shipments are searched one by one.
+const NEWEST_SHIPMENTS: usize = 32;
 /// About how many bytes of changes go in one batch.
 pub(crate) const BATCH_BYTES: usize = 256 << 10;
 /// The fewest of a space's saved changes that one commit takes, however many spaces there are.
@@ -225,7 +227,17 @@ impl Log {
 
     /// The kept shipment that has the record at `offset`.
     pub fn shipment(&self, offset: Offset) -> Option<&Shipment> {
-        self.tail.get(self.tail.partition_point(|kept| kept.end <= offset)).filter(|kept| kept.start <= offset)
+        self.tail.get(self.shipments_before(offset)).filter(|kept| kept.start <= offset)
+    }
+
+    /// How many kept shipments end by `offset`. Every peer's stream asks this about each shipment, nearly always
+    /// about one of the last few, so the search starts there.
+    fn shipments_before(&self, offset: Offset) -> usize {
+        let is_before = |kept: &Shipment| kept.end <= offset;
+        match self.tail.iter().rev().take(NEWEST_SHIPMENTS).position(is_before) {
+            Some(later) => self.tail.len() - later,
+            None => self.tail.partition_point(is_before),
+        }
     }
 
     /// Where the first kept shipment after `offset` starts, or else where the log ends.
