@@ -191,7 +191,7 @@ impl Node {
             }
             Message::Held(key) => self.intake.held(shared, peers, &mut self.payloads, &key),
             Message::Payload(PayloadMessage::Want { request, key, part }) => {
-                shared.send(conn, &Message::Payload(self.payloads.files.serve(request, &key, part)));
+                peers.shippers.entry(lane).and_modify(|shipper| shipper.parts.want(request, key, part));
             }
             Message::WantHistory { request, tree, held } => {
                 let (batch, more) = shared.log.history(&tree, &held).ok().unzip();

@@ -187,6 +187,7 @@ impl Node {
         for (key, start) in std::mem::take(&mut peers.absorbed.payloads) {
             payloads.need(shared, peers, key, start);
         }
+        peers.shippers.values_mut().for_each(|shipper| shipper.parts.serve(shared, shipper.conn, &payloads.files));
         payloads.find_missing(shared, peers);
         while let Some(output) = payloads.fetcher.poll(shared.now) {
             match output {

@@ -7,6 +7,7 @@ mod handshake;
 mod marks;
 mod need;
 mod pace;
+mod parts;
 mod read_back;
 mod refill;
 mod shipper;

@@ -13,6 +13,7 @@ use instep_wire::{ConnId, Now, Position};
 use super::{
     Follower, HEARTBEAT, LaneOf,
     need::Need,
+    parts::Parts,
     read_back::{Part, ReadBack},
 };
 use crate::{
@@ -39,6 +40,7 @@ const LINGER: Duration = Duration::from_millis(10);
 pub(crate) struct Shipper {
     pub conn: ConnId,
     pub need: Need,
+    pub parts: Parts,
     pub heard: Now,
     /// The follower durably has all that it needs of the log before this.
     pub acked: Offset,
@@ -83,6 +85,7 @@ impl Shipper {
         let mut shipper = Self {
             conn,
             need: Need::new(shared, follower, follow),
+            parts: Parts::default(),
             heard: shared.now,
             acked: 0,
             shipped_at: shared.now,

@@ -111,6 +111,22 @@ fn the_log_is_read_back_in_jobs_alone() {
 }
 
 #[test]
+fn payloads_are_read_for_a_peer_in_jobs_alone() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    cluster.stop(2);
+    let photos = cluster.write(0, space, 20, 300_000);
+    cluster.run(seconds(2));
+    (0..2).for_each(|node| cluster.machines[node].disk_hangs = true);
+    cluster.start(2);
+    cluster.run(seconds(2));
+    assert_eq!(cluster.status(2).missing_payloads, 20);
+    (0..2).for_each(|node| cluster.machines[node].disk_hangs = false);
+    cluster.run(seconds(1));
+    assert!(photos.iter().all(|photo| cluster.payload_file(2, photo).is_some()));
+}
+
+#[test]
 fn what_a_node_has_caught_up_on_does_not_go_back_to_an_owner_that_follows_it_late() {
     let mut cluster = Cluster::new(3);
     let space = cluster.create_space("depot");
