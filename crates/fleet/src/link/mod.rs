@@ -3,6 +3,7 @@
 //! A connection is a real TCP socket with an in-memory pipe in front. Bytes are charged to the link in its own time,
 //! not the timer's, so a late wake-up delays what is queued without lowering the rate.
 
+mod alarm;
 mod ends;
 mod gate;
 
@@ -19,6 +20,7 @@ use tokio::net::TcpStream;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use self::alarm::Alarm;
 use self::ends::{Inlet, Outlet, receive_buffer};
 pub use self::gate::{Gate, passable};
 
@@ -62,6 +64,7 @@ impl Shape {
 pub struct Link {
     shape: Shape,
     shaping: AtomicBool,
+    exact: bool,
     down: Lane,
     up: Lane,
 }
@@ -94,7 +97,12 @@ impl Link {
     /// A link with no limit on its rate until [`Link::start_shaping`]. It has its delay from the start, since a device
     /// sizes its windows by the quickest answer that a connection has given.
     pub fn new(shape: Shape) -> Self {
-        Self { shape, shaping: AtomicBool::new(false), down: Lane::new(), up: Lane::new() }
+        Self { shape, shaping: AtomicBool::new(false), exact: false, down: Lane::new(), up: Lane::new() }
+    }
+
+    /// [`Link::new`], for a device whose waits are samples: arrivals are not put off to a whole millisecond.
+    pub fn exact(shape: Shape) -> Self {
+        Self { exact: true, ..Self::new(shape) }
     }
 
     /// Applies the rate from now on, to open connections too.
@@ -195,10 +203,9 @@ impl Link {
             }
         };
         let give = async {
+            let mut alarm = Alarm::new(self.exact);
             while let Some((arrival, piece, _room)) = in_flight.recv().await {
-                if arrival > Instant::now() {
-                    sleep_until(arrival).await;
-                }
+                alarm.wait_until(arrival).await?;
                 passable(gates).await;
                 let bytes = piece.len() as u64;
                 to.deliver(piece).await?;

@@ -52,7 +52,8 @@ pub struct Station {
 
 impl Station {
     pub fn new(stage: &Arc<Stage>, device: DevicePlan, condition: Condition) -> Self {
-        let link = Arc::new(Link::new(stage.plan.shape_of(device.index)));
+        let shape = stage.plan.shape_of(device.index);
+        let link = Arc::new(if device.light { Link::new(shape) } else { Link::exact(shape) });
         Self {
             stage: stage.clone(),
             device,
