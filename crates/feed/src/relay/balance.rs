@@ -144,10 +144,16 @@ impl Balance {
         helper.map(|helper| (helper.state, helper.heard_at) = (State::Relaying, now)).is_some()
     }
 
-    /// How many devices each relay is to have, while the owner has `own`. The owner counts for half a relay.
+    /// How many devices each relay is to have, while the owner has `own`.
     pub fn share(&self, own: u64) -> u64 {
         let devices = self.helpers.values().map(Helper::devices).fold(own, u64::saturating_add);
-        devices.saturating_mul(2).div_ceil(2 * self.helpers().count() as u64 + 1)
+        let relays = self.helpers().count() as u64;
+        devices.saturating_mul(relays + 1).div_ceil(relays * (relays + 1) + 1)
+    }
+
+    /// How many the owner keeps. It also saves, is where crowds arrive, and has more to do for each relay that it feeds.
+    pub fn kept(&self, share: u64) -> u64 {
+        share.div_ceil(self.helpers().count() as u64 + 1)
     }
 
     /// The relay with the fewest devices, among those that are under their `share` and whose copy `suits` the device.
@@ -237,14 +243,14 @@ mod tests {
                 }
             }
             let share = balance.share(own);
-            while own > share.div_ceil(2)
+            while own > balance.kept(share)
                 && let Some(node) = balance.hand(device(own), share, |_| true, now)
             {
                 own -= 1;
                 *relays.get_mut(&node).unwrap() += 1;
             }
             if second == 29 {
-                assert_eq!((own, &relays), (100, &BTreeMap::from([(3, 200), (5, 200), (6, 200)])));
+                assert_eq!((own, &relays), (54, &BTreeMap::from([(3, 216), (5, 216), (6, 214)])));
             }
         }
         assert_eq!((own, relays.len()), (700, 0));

@@ -146,8 +146,7 @@ impl Feed {
             self.mirrors.outbox.extend(balance.interrupted().map(|node| (node, Note::Invite(space))));
             let devices = self.device_sessions(space).count() as u64;
             let share = balance.share(devices);
-            // An owner also saves, feeds its relays and is where crowds arrive, so it keeps half a share.
-            let spare = devices.saturating_sub(share.div_ceil(2)) as usize;
+            let spare = devices.saturating_sub(balance.kept(share)) as usize;
             // Under the brake a device's requests may never all be answered. It repeats them at the relay.
             let may_move = |it: &DeviceSession<'_>| it.is_at_rest(now) || self.shared.braking && !it.is_comparing(now);
             let movable = self.device_sessions(space).filter(may_move).filter_map(|it| {
