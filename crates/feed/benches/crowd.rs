@@ -128,7 +128,14 @@ fn step(node: &mut Node, feed: &mut Feed, devices: &mut [Device], now: Now) -> D
         let began = Instant::now();
         let output = feed.poll(node, now);
         busy += began.elapsed();
-        let Some(Output::Send(conn, frame)) = output else { return busy };
+        let (conn, frame) = match output {
+            Some(Output::Send(conn, frame)) => (conn, frame),
+            Some(Output::Job(job)) => {
+                job.run();
+                continue;
+            }
+            _ => return busy,
+        };
         let device = &mut devices[conn.0 as usize];
         (device.on_link, device.bytes) = (device.on_link + frame.len(), device.bytes + frame.len());
         match decode(&frame.joined()) {

@@ -12,6 +12,7 @@ use crate::{
     answering::{Awaited, Jobs},
     content::Pages,
     origin::Origin,
+    paging::Builder,
     request::{Failure, Request, Want},
     scheduler::Class,
     session::{Session, Turn},
@@ -27,6 +28,7 @@ pub(crate) struct Shared {
     pub config: Config,
     pub spaces: Spaces,
     pub pages: Pages,
+    pub builder: Builder,
     pub jobs: Jobs,
     pub totals: Totals,
     /// The size of all waiting requests.

@@ -8,7 +8,7 @@ use std::{
 use bytes::Bytes;
 use instep_compare::StoredType;
 use instep_model::{Change, Heads, Payload, Prefix, Root, SpaceId, TreeId, TypeName};
-use instep_store::{Found, Result, Stub};
+use instep_store::{DurableLog, Found, Result, RootRange, Store, Stub, StubRange};
 use instep_wire::{BatchWriter, Fetch, Now, RequestId, ToDevice};
 
 use crate::Totals;
@@ -20,10 +20,10 @@ const PAGE_HISTORY: usize = 64;
 /// What a cached page costs besides its batch.
 const PAGE_OVERHEAD_BYTES: usize = 256;
 
-type PageKey = (SpaceId, TypeName, Prefix, Prefix);
+pub(crate) type PageKey = (SpaceId, TypeName, Prefix, Prefix);
 
 #[derive(Debug, Clone)]
-struct Page {
+pub(crate) struct Page {
     batch: Bytes,
     rest: Option<Prefix>,
     trees: u64,
@@ -68,22 +68,6 @@ impl Pages {
         Some(self.cached.get(&(space, ty.clone(), first, last))?.answer(request, totals))
     }
 
-    /// Answers `request` for the page `first..=last` from the store, and keeps the page.
-    pub fn build(
-        &mut self,
-        index: StoredType<'_>,
-        (request, first, last): (RequestId, Prefix, Prefix),
-        max_bytes: usize,
-        totals: &mut Totals,
-        now: Now,
-    ) -> Result<ToDevice> {
-        let page = build_page(index, first, last, max_bytes)?;
-        totals.pages_built += 1;
-        let answer = page.answer(request, totals);
-        self.insert((index.space, index.ty.clone(), first, last), page, now);
-        Ok(answer)
-    }
-
     /// On a relay, keeps the owner's `answer` if it is a page. Its trees count as served on the owner.
     pub fn keep(&mut self, space: SpaceId, ty: TypeName, what: &Fetch, answer: &ToDevice, now: Now) {
         if let (Fetch::Page { first, last }, ToDevice::Page { batch, rest, .. }) = (what, answer) {
@@ -98,7 +82,7 @@ impl Pages {
         self.memory_bytes = self.cached.values().map(|page| page.batch.len() + PAGE_OVERHEAD_BYTES).sum();
     }
 
-    fn insert(&mut self, key: PageKey, page: Page, now: Now) {
+    pub fn insert(&mut self, key: PageKey, page: Page, now: Now) {
         if !self.cached.contains_key(&key) {
             self.memory_bytes += page.batch.len() + PAGE_OVERHEAD_BYTES;
             self.ages.push_back((now, key.clone()));
@@ -107,42 +91,58 @@ impl Pages {
     }
 }
 
-fn build_page(index: StoredType<'_>, first: Prefix, last: Prefix, max_bytes: usize) -> Result<Page> {
-    let mut batch = BatchWriter::default();
-    let (mut trees, mut rest, mut work_bytes) = (0, None, 0);
-    for entry in index.store.scan_with_roots(index.space, index.ty, first) {
-        let (stub, root) = entry?;
-        if stub.id.prefix() > last {
-            break;
-        }
-        if batch.len() + work_bytes >= max_bytes && stub.id.prefix() > first {
-            rest = Some(stub.id.prefix());
-            break;
-        }
-        match short_history(index, &stub, max_bytes) {
-            Some(changes) => {
-                put_changes(&mut batch, Some(&root), false, changes.iter().rev());
-                trees += 1;
-            }
-            // Reading a tree and leaving it out is work too.
-            None => work_bytes += max_bytes / 16,
-        }
-    }
-    Ok(Page { batch: batch.finish(), rest, trees })
+/// All that it takes to build a page on another thread, as it was at one moment.
+#[derive(Debug)]
+pub(crate) struct PageSource {
+    key: PageKey,
+    stubs: StubRange,
+    roots: RootRange,
+    log: DurableLog,
 }
 
-/// A tree's changes from last to first, unless they are too many for a page, or damaged.
-fn short_history(index: StoredType<'_>, stub: &Stub, max_bytes: usize) -> Option<Vec<Change>> {
-    let (mut changes, mut bytes) = (Vec::new(), 0);
-    for stored in index.store.history(index.space, index.ty, stub.id, &stub.held) {
-        let change = stored.ok()?.change;
-        bytes += if let Payload::Inline(payload) = &change.payload { payload.len() } else { 0 };
-        changes.push(change);
-        if changes.len() > PAGE_HISTORY || bytes > max_bytes {
-            return None;
-        }
+impl PageSource {
+    /// Reads nothing from the disk.
+    pub fn new(store: &Store, key: PageKey) -> Self {
+        let (space, ty, range) = (key.0, &key.1, (key.2, key.3));
+        let (stubs, roots) = (store.stub_range(space, ty, range), store.root_range(space, ty, range));
+        Self { key, stubs, roots, log: store.durable_log() }
     }
-    Some(changes)
+
+    /// What it leaves out is pulled, and a pull finds any damage.
+    pub fn build(&self, max_bytes: usize) -> Result<Page> {
+        let (mut batch, mut roots, first) = (BatchWriter::default(), self.roots.seeker(), self.key.2);
+        let (mut trees, mut rest, mut work_bytes) = (0, None, 0);
+        for stub in self.stubs.scan(first) {
+            let stub = stub?;
+            if batch.len() + work_bytes >= max_bytes && stub.id.prefix() > first {
+                rest = Some(stub.id.prefix());
+                break;
+            }
+            match roots.root(stub.id).ok().zip(self.short_history(&stub, max_bytes)) {
+                Some((root, changes)) => {
+                    put_changes(&mut batch, Some(&root), false, changes.iter().rev());
+                    trees += 1;
+                }
+                // Reading a tree and leaving it out is work too.
+                None => work_bytes += max_bytes / 16,
+            }
+        }
+        Ok(Page { batch: batch.finish(), rest, trees })
+    }
+
+    /// A tree's changes from last to first, unless they are too many for a page, or damaged.
+    fn short_history(&self, stub: &Stub, max_bytes: usize) -> Option<Vec<Change>> {
+        let (mut changes, mut bytes) = (Vec::new(), 0);
+        for stored in self.log.history(self.key.0, &self.key.1, stub.id, &stub.held) {
+            let change = stored.ok()?.change;
+            bytes += if let Payload::Inline(payload) = &change.payload { payload.len() } else { 0 };
+            changes.push(change);
+            if changes.len() > PAGE_HISTORY || bytes > max_bytes {
+                return None;
+            }
+        }
+        Some(changes)
+    }
 }
 
 fn put_changes<'a>(

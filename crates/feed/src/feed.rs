@@ -16,8 +16,8 @@ use crate::{
     Config, Output, Source, Standing, Stats,
     connection::{Connection, Shared},
     origin::Origin,
-    relay::{self, Balance, Mirrors, Note},
-    request::{Request, Want},
+    relay::{self, Balance, Forwarded, Mirrors, Note},
+    request::{Request, Want, later},
     scheduler::{Brake, Class, Scheduler},
     session::Session,
     waiting::Waiting,
@@ -114,6 +114,7 @@ impl Feed {
         self.waiting.forget(space);
         self.shared.spaces.forget(space);
         self.shared.pages.forget(space);
+        self.shared.builder.forget(space);
         let sessions = self.connections.iter().flat_map(|(conn, connection)| {
             let sessions = connection.sessions.iter().filter(|(_, session)| session.space == space);
             sessions.map(|(channel, _)| (*conn, *channel))
@@ -128,6 +129,21 @@ impl Feed {
             connection.end_session(source, &mut self.shared, channel, why);
             self.schedule(conn);
         }
+    }
+
+    /// Whether the session that a request came from is still open.
+    pub(crate) fn has_session(&self, request: &Forwarded) -> bool {
+        self.connections.get(&request.conn).is_some_and(|connection| connection.sessions.contains_key(&request.channel))
+    }
+
+    /// Queues a request that had been passed on, as what is now wanted for it. Says whether its session is still open.
+    pub(crate) fn take_back(&mut self, request: &Forwarded, want: Want) -> bool {
+        let (&Forwarded { conn, channel, request: id, .. }, is_open) = (request, self.has_session(request));
+        if let Some(connection) = self.connections.get_mut(&conn).filter(|_| is_open) {
+            connection.add_request(&mut self.shared, Request { channel, id, want });
+            self.schedule(conn);
+        }
+        is_open
     }
 
     /// Takes a device's message. Offers, operators' requests and answers about payloads are not the feed's.
@@ -196,14 +212,10 @@ impl Feed {
             connection.add_request(&mut self.shared, request);
             return Ok(());
         }
-        self.shared.totals.deferred += 1;
+        let later = later(request.id, &mut self.shared.totals);
         connection.push(&match request.want {
             Want::Payload(..) => ToDevice::Payload(PayloadMessage::Missing { request: request.id }),
-            // Spread over a second, so that a crowd does not come back at once.
-            _ => ToDevice::Later {
-                request: request.id,
-                after_ms: 250 + (self.shared.totals.deferred * 397 % 1000) as u32,
-            },
+            _ => later,
         });
         Ok(())
     }
@@ -326,8 +338,9 @@ impl Feed {
     pub fn poll(&mut self, source: &mut impl Source, now: Now) -> Option<Output> {
         self.now = now;
         self.collect_answers(source);
+        self.collect_pages(source);
         loop {
-            if let Some(job) = self.shared.jobs.unstarted.pop_front() {
+            if let Some(job) = self.shared.jobs.unstarted.pop_front().or_else(|| self.next_page_job(source)) {
                 return Some(Output::Job(job));
             }
             if let Some((conn, reason)) = self.closed.pop_front() {

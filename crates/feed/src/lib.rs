@@ -10,6 +10,7 @@ mod content;
 mod feed;
 mod history;
 mod origin;
+mod paging;
 mod relay;
 mod request;
 mod round;

@@ -7,6 +7,7 @@ use instep_wire::{
 };
 
 use crate::{
+    Totals,
     connection::Shared,
     content,
     origin::Origin,
@@ -57,7 +58,7 @@ impl Request {
         matches!(self.want, Want::Fetch(_, Fetch::Compare(_)))
     }
 
-    /// The answer, or `None` if this is a relay that has passed the request on to the owner.
+    /// The answer, or `None` if the request has been passed on: to a job, or by a relay to the owner.
     pub fn answer(
         self,
         conn: ConnId,
@@ -66,7 +67,7 @@ impl Request {
         space: SpaceId,
         now: Now,
     ) -> Result<Option<ToDevice>, Failure> {
-        let Shared { config, pages, totals, .. } = shared;
+        let Shared { config, pages, builder, totals, .. } = shared;
         let Self { channel, id: request, want } = self;
         let mut forwarded =
             Forwarded { conn, channel, request, is_payload: matches!(want, Want::Payload(..)), page: None };
@@ -84,8 +85,9 @@ impl Request {
                 return Ok(Some(ToDevice::Payload(found.unwrap_or(PayloadMessage::Missing { request }))));
             }
             (Want::Fetch(ty, Fetch::Page { first, last }), None) => {
-                let index = StoredType { store: origin.node.store(), space, ty: &ty };
-                return Ok(Some(pages.build(index, (request, first, last), config.page_bytes, totals, now)?));
+                if !builder.want((space, ty, first, last), forwarded) {
+                    return Ok(Some(later(request, totals)));
+                }
             }
             (Want::Fetch(ty, Fetch::Pull { trees, .. }), None) => {
                 let index = StoredType { store: origin.node.store(), space, ty: &ty };
@@ -111,6 +113,12 @@ impl Request {
         }
         Ok(None)
     }
+}
+
+/// Tells a device to ask again. The delays are spread over a second, so that a crowd does not come back at once.
+pub(crate) fn later(request: RequestId, totals: &mut Totals) -> ToDevice {
+    totals.deferred += 1;
+    ToDevice::Later { request, after_ms: 250 + (totals.deferred * 397 % 1000) as u32 }
 }
 
 /// Why a session cannot go on.

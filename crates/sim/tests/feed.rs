@@ -75,3 +75,18 @@ fn on_a_thin_link_digests_agree_while_content_trails_and_nothing_is_pulled() {
     assert_eq!(world.traffic(reader).pulls, before.pulls);
     world.settle();
 }
+
+#[test]
+fn a_tablet_that_widens_leaves_a_node_whose_disk_stalls_under_its_pages() {
+    let (mut world, reader, owners) = reader_left_behind(0);
+    world.heal();
+    world.reach_only(reader, owners[0]);
+    world.sync(reader);
+    world.heal();
+    world.set_disk_stalled(owners[0], true);
+    world.select(reader, &["order", "photo"]);
+    world.try_sync(reader, secs(30)).expect("another owner builds the pages");
+    let built = owners.map(|node| world.node(node).feed_stats().totals.pages_built);
+    assert!(built[1] + built[2] > 0, "{built:?}");
+    world.settle();
+}

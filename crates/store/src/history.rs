@@ -62,7 +62,9 @@ pub(crate) struct Visited {
 
 /// A history, from its last change to its first. It ends at its first error.
 pub(crate) struct Walk<'a> {
-    store: &'a Store,
+    /// `None` on another thread, where damage is neither noted nor got round.
+    store: Option<&'a Store>,
+    view: Option<View<'a>>,
     space: SpaceId,
     ty: TypeName,
     tree: TreeId,
@@ -73,12 +75,25 @@ pub(crate) struct Walk<'a> {
     failed: bool,
 }
 
-impl Walk<'_> {
+impl<'a> Walk<'a> {
+    /// A walk in a node's log, or in a part of it.
+    pub fn apart(view: Option<View<'a>>, space: SpaceId, ty: &TypeName, tree: TreeId, last: Option<Offset>) -> Self {
+        Self { store: None, view, space, ty: ty.clone(), tree, next: last, patched: None, failed: false }
+    }
+
+    /// Loads each change in turn.
+    pub fn changes(mut self) -> impl Iterator<Item = Result<StoredChange>> + use<'a> {
+        std::iter::from_fn(move || {
+            let stored = self.next()?.and_then(|visited| self.load(&visited));
+            self.failed |= stored.is_err();
+            Some(stored)
+        })
+    }
+
     fn read(&self, offset: Offset) -> Result<Visited> {
-        let view = self.store.changes(self.space, &self.ty).ok_or(Error::Damaged("a type's content is lost"))?;
-        let bytes = view.record(offset)?;
+        let bytes = self.view.ok_or(Error::Damaged("a type's content is lost"))?.record(offset)?;
         let input = &mut Reader::new(&bytes[HEADER_BYTES..]);
-        if self.store.log.is_some() && Address::read(input)?.tree != self.tree {
+        if self.store.is_none_or(|store| store.log.is_some()) && Address::read(input)?.tree != self.tree {
             return Err(Error::Damaged("a history leads to another tree"));
         }
         let link = Link::read(input)?;
@@ -90,8 +105,8 @@ impl Walk<'_> {
     }
 
     fn note<T>(&self, result: Result<T>) -> Result<T> {
-        if let Err(Error::Damaged(_)) = result {
-            self.store.suspect_history(self.space, &self.ty, self.tree);
+        if let (Err(Error::Damaged(_)), Some(store)) = (&result, self.store) {
+            store.suspect_history(self.space, &self.ty, self.tree);
         }
         result
     }
@@ -108,7 +123,7 @@ impl Iterator for Walk<'_> {
 
     fn next(&mut self) -> Option<Self::Item> {
         let mut offset = self.next.filter(|_| !self.failed)?;
-        while let Some(copy) = self.store.log.as_ref().and_then(|log| log.patch(offset)) {
+        while let Some(copy) = self.store.and_then(|store| store.log.as_ref()?.patch(offset)) {
             self.patched.get_or_insert(offset);
             offset = copy;
         }
@@ -146,7 +161,7 @@ impl Store {
     }
 
     pub(crate) fn walk<'a>(&'a self, space: SpaceId, ty: &TypeName, tree: TreeId, last: Option<Offset>) -> Walk<'a> {
-        Walk { store: self, space, ty: ty.clone(), tree, next: last, patched: None, failed: false }
+        Walk { store: Some(self), ..Walk::apart(self.changes(space, ty), space, ty, tree, last) }
     }
 
     /// Whether a change is in the history that ends at `tip`, could be added to it, or lacks parents.
@@ -240,12 +255,7 @@ impl Store {
         tree: TreeId,
         tip: &Tip,
     ) -> impl Iterator<Item = Result<StoredChange>> + use<'a> {
-        let mut walk = self.walk(space, ty, tree, tip.last);
-        std::iter::from_fn(move || {
-            let stored = walk.next()?.and_then(|visited| walk.load(&visited));
-            walk.failed |= stored.is_err();
-            Some(stored)
-        })
+        self.walk(space, ty, tree, tip.last).changes()
     }
 
     /// What somebody who holds `held` lacks. Loads at least one change, and otherwise no more than `max_bytes`.

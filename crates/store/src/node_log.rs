@@ -10,8 +10,9 @@ use instep_model::{Change, Prefix, Root, SpaceId, TreeId, TypeName, codec::Reade
 use smallvec::SmallVec;
 
 use crate::{
-    Entry, Error, Logged, Offset, Record, Result, Store, Stub, Tip,
+    Entry, Error, Logged, Offset, Record, Result, Store, StoredChange, Stub, Tip,
     folder::Folder,
+    history::Walk,
     index::{Index, Section, SyncJob, TableId, last_number, sync_job},
     log::{HEADER_BYTES, Log, Segments, View},
     record::{Address, CHANGE, COPY, Link, NOTE},
@@ -49,6 +50,17 @@ impl DurableLog {
     /// [`Store::read_log`].
     pub fn read(&self, from: Offset) -> impl Iterator<Item = Result<Record>> {
         read_records(self.0.as_ref().map(Log::view), from)
+    }
+
+    /// [`Store::history`], except that it fails at damage which has been repaired, and reports none to the store.
+    pub fn history<'a>(
+        &'a self,
+        space: SpaceId,
+        ty: &TypeName,
+        tree: TreeId,
+        tip: &Tip,
+    ) -> impl Iterator<Item = Result<StoredChange>> + use<'a> {
+        Walk::apart(self.0.as_ref().map(Log::view), space, ty, tree, tip.last).changes()
     }
 }
 

@@ -26,7 +26,7 @@ const CUTS: usize = 4096;
 /// The least distance between remembered cuts.
 const CUT_BYTES: Offset = 256 << 10;
 
-/// A request passed on to the owner.
+/// A request passed on to the owner, or to a job.
 #[derive(Debug)]
 pub(crate) struct Forwarded {
     pub conn: ConnId,

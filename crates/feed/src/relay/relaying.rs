@@ -8,10 +8,7 @@ use super::{
     load::Load,
     mirror::{Mirror, Stream},
 };
-use crate::{
-    Feed, Source, Standing,
-    request::{Request, Want},
-};
+use crate::{Feed, Source, Standing, request::Want};
 
 /// When a device may repeat a request that was lost with the link to the owner.
 const REPEAT_MS: u32 = 100;
@@ -102,14 +99,8 @@ impl Feed {
 
     /// Queues the owner's answer for the device that asked.
     fn pass_on(&mut self, forwarded: &Forwarded, answer: ToDevice) {
-        let &Forwarded { conn, channel, request: id, .. } = forwarded;
-        match self.connections.get_mut(&conn).filter(|connection| connection.sessions.contains_key(&channel)) {
-            Some(connection) => {
-                connection
-                    .add_request(&mut self.shared, Request { channel, id, want: Want::Answered(Box::new(answer)) });
-                self.schedule(conn);
-            }
-            None => self.give_up(forwarded),
+        if !self.take_back(forwarded, Want::Answered(Box::new(answer))) {
+            self.give_up(forwarded);
         }
     }
 
