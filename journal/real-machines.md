@@ -68,8 +68,8 @@ There is no profile of the collapse. From the code: a relay gives up after 3 s w
 passed no barrier for 5 s, and `Feed::tick` went through every session that waits for a barrier, in nearly every turn. With thousands
 waiting, little of the thread is left for the peers whose answers they wait for. What stalled the saves in the first place is not known.
 
-Since 34a9983 a crowd is looked at less often the larger it is: 5,000 sessions every 100 ms. `crates/feed/tests/storm.rs` counts 1,250,000
-looks in 250 turns without that, and at most 15,000 with it. An attempt to bring the collapse about on one machine failed: three nodes, 5,000 changes/s, 7,000
+34a9983 looked at a crowd less often the larger it was, which took the looks in 250 turns from 1,250,000 to at most 15,000.
+That was not the cause, which [core-thread.md](core-thread.md) has. A first attempt to bring the collapse about on one machine failed: three nodes, 5,000 changes/s, 7,000
 devices on an idle space, one node dead and another frozen for 6 s. Saving had caught up about 5 s after the thaw, with the change or without.
 
 The report names all 2,000 spaces as late. That is the runner's doing, which reads no node's digests until the change of map is

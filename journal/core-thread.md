@@ -1,0 +1,56 @@
+# What runs on a node's core thread
+
+**Problem.** Larkspur's busy space [collapsed](real-machines.md#larkspur-again-on-smaller-machines) when its owners' core
+threads were full. They stayed full and sent almost nothing, and saves waited for a minute. There was no profile, and a
+storm of 7,000 devices on one machine had not brought it about.
+
+## Getting it onto one machine
+
+What the small storm lacked was slow cores. An owner's thread was 55 to 77% busy on the virtual machines with work that takes
+about 20% here. `tools/slow-cores.py` gives the three owners' threads a quarter of a processor each, and
+`workloads/targets/hot-owners.toml` has Larkspur's events with half its busy space's tablets. At 5fcfa8f it collapsed at the
+same event as Larkspur had, the added node. All three threads were full, saves fell from 5,000 to between 750 and 4,000 a second, and
+the relays from 15 to 5. The longest save took 8.0 s, and light devices up to 105 s to get in step.
+
+## The cause
+
+The driver took inputs for 500 µs, ran the node's turn, and then carried out outputs until the 500 µs *from before the turn* were
+over. So a turn that took longer than the slice, as one that read the log for a new node did, let exactly one output out. Fsyncs,
+acknowledgements and the relays' streams queued up behind it. After 3 s the relays gave their devices back, those made the turns
+longer still, and nothing could end that but the end of the writes.
+
+The earlier guesses were the walk over waiting sessions, and the copy's pace. Both cost time, but neither was the loop.
+
+| change | why |
+|---|---|
+| all of a turn's outputs leave, and saving and serving share the thread 2 : 1 by measured time (7f07a3e) | steps of either can take a hundred slices, so taking turns lets the one with longer steps starve the other |
+| the log is read back in jobs (3f43b7b) | it was the long turn |
+| a relay keeps its devices for 20 s while its stream lags, and withholds beats (7d6d55a) | giving 500 devices to an owner that is behind helps nobody |
+| waiting sessions are kept in the order of their barriers (3a72b1b) | only those that have passed are looked at |
+
+With these four the added node passed with saves at 5,000 a second and every relay kept. They were not timed one by one.
+The relay's first version cleared its lag on any beat. A beat that comes late may have been long on its way, so devices were told
+that they were in step with old heads; the scenario written for it showed that.
+
+## What was left on the thread
+
+| seen | change | effect |
+|---|---|---|
+| In the main job, the node that answered the two tablets with no cursor was 80 to 99% busy, and the other 40 to 55% | comparisons are answered in jobs (6f0d40f) | see [main-job.md](main-job.md) |
+| While 140 tablets widened one after another, the slowed owners were 24 to 66% busy in the first 15 s, and later full | pages are built in jobs (8a62534) | 16 to 22% in those 15 s, together with the next |
+| After an owner's loss another had 276 of its 303 devices behind for 18 s, with its relays at 25 to 55% | an owner with N relays keeps 1/(N + 1) of a relay's share, not half (802441b) | it had 116, in step within 6 s |
+
+These runs shared the machine with builds, at loads of 20 to over 100, so they show what waits for what and not how long. [Scale](../docs/scale.md#slow-owners)
+has the runs on an idle machine.
+
+An answer to a comparison must describe the instant of the feed before it. The job reads an excerpt taken at that instant, and
+the connection stands still until the answer is out. A page has no such need, so its request simply comes back when the page is cached. A
+scripted story could not make the feed overtake an answer, with the hold taken out, in three attempts; the random seeds do within 200.
+
+## Not done
+
+- Building the older part of a history again still scans a type on the core thread. It takes a cursor from before the node's start.
+- Pulls, and shared runs that a change has spoilt, are still made there. The runs were 10% of the thread in a crowd.
+- An owner that has been down still comes back to no devices and no relays. When the next owner dies it gets over a thousand at once, and
+  takes about 6 s to pass them on.
+- The refilling owner's feed keeps a history of all that it takes in. That was 3% of a saving thread's time, so it was left.
