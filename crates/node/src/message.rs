@@ -29,8 +29,8 @@ pub(crate) enum Message {
     Ship { batches: Vec<Batch>, upto: Offset, log_end: Offset },
     /// Follower: its log is durable as far as it was when it had taken in all before `upto`.
     Ack { upto: Offset, synced: Offset },
-    /// Follower: asks for a `Pong`. With a heartbeat, and always in a cluster of three, it also says how far it has
-    /// `absorbed` other logs.
+    /// Follower: asks for a `Pong`. It also says how far it has `absorbed` other logs: all with a heartbeat, and
+    /// otherwise those that have lately brought changes that the shipper could pass on.
     Ping { number: u64, synced: Offset, absorbed: Vec<Position> },
     /// Shipper: the stream has passed all that was logged when the `Ping` arrived.
     Pong(Pong),

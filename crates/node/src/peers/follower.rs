@@ -45,6 +45,8 @@ pub(crate) struct Follower {
     pub peer_end: Offset,
     /// Somebody is waiting for a `Pong` to a new `Ping`.
     pub wants_ping: bool,
+    /// The nodes that have shipped changes of spaces shared with this peer, since the last `Ping` to it.
+    pub news: Vec<NodeIndex>,
 }
 
 pub(crate) struct Link {
@@ -101,6 +103,8 @@ struct Stall {
 pub(crate) struct Absorbed {
     /// The large payloads of new changes, each with the start of its record.
     pub payloads: Vec<(PayloadKey, Offset)>,
+    /// For each run that was taken in: the third owner of its space, and the node that shipped it.
+    pub news: Vec<(NodeIndex, NodeIndex)>,
     /// Answers behind which all is now durable.
     pub reads: Vec<(NodeIndex, Lane, Pong)>,
 }
@@ -122,6 +126,7 @@ impl Follower {
             bounds: Marks::default(),
             peer_end: 0,
             wants_ping: false,
+            news: Vec::new(),
         }
     }
 
@@ -311,9 +316,11 @@ impl Link {
     /// Logs the new changes of a run, and returns whether it got through all of them.
     fn log_run(&mut self, shared: &mut Shared, run: &mut Run, from: Position, done: &mut Absorbed) -> bool {
         let (space, start) = (run.batch.space, shared.log.end());
-        if !shared.place(space).is_holder(shared.me()) {
+        let place = shared.place(space);
+        if !place.is_holder(shared.me()) {
             return true;
         }
+        done.news.extend(place.co_owners(shared.me()).filter(|it| *it != from.node).map(|third| (third, from.node)));
         if let Err(error) = self.log_records(shared, run, from.boot, done) {
             tracing::debug!(%space, %error, "a peer's changes have to wait");
             self.retry_at = shared.now + RETRY;

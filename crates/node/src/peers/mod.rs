@@ -285,6 +285,10 @@ impl Peers {
             follower.look_ahead(shared, &covered);
             follower.acknowledge(shared, &mut self.absorbed);
         }
+        for (third, source) in self.absorbed.news.drain(..) {
+            let follower = self.followers.get_mut(&(third, Lane::Kept));
+            follower.filter(|it| !it.news.contains(&source)).into_iter().for_each(|it| it.news.push(source));
+        }
         let owed = shared.ledger.owed.len();
         for (peer, lane, pong) in std::mem::take(&mut self.absorbed.reads) {
             self.note_read(shared, (peer, lane), pong);
@@ -336,19 +340,26 @@ impl Peers {
         if heartbeat || self.ping_at().is_some_and(|at| at <= shared.now) {
             self.pinged += 1;
             self.pace.round_began(shared.now);
-            let tells_all = heartbeat || refill::all_share_all(shared);
-            let absorbed = self.covers(shared.log.end()).take(if tells_all { usize::MAX } else { 0 }).collect();
-            let ping = Message::Ping { number: self.pinged, synced: shared.log.synced(), absorbed }.frame();
-            for follower in self.followers.values_mut() {
-                if (std::mem::take(&mut follower.wants_ping) || heartbeat)
-                    && let Some(conn) = follower.conn()
-                {
-                    shared.send_frame(conn, ping.clone());
-                }
-            }
+            self.ping(shared, heartbeat);
         }
         if heartbeat {
             self.heartbeat_at = shared.now + HEARTBEAT;
+        }
+    }
+
+    /// Pings the peers that somebody waits for, or with the `heartbeat` all. Each is told how far this node has the logs
+    /// that it could pass on, so that its `Pong` need not come behind a second copy of those.
+    fn ping(&mut self, shared: &mut Shared, heartbeat: bool) {
+        let pinged = |follower: &mut Follower| {
+            let is_due = std::mem::take(&mut follower.wants_ping) || heartbeat;
+            Some((follower.conn().filter(|_| is_due)?, std::mem::take(&mut follower.news)))
+        };
+        let pinged: Vec<_> = self.followers.values_mut().filter_map(pinged).collect();
+        let all: Option<Vec<_>> = heartbeat.then(|| self.covers(shared.log.end()).collect());
+        for (conn, news) in pinged {
+            let latest = |source: &NodeIndex| self.followers.get(&(*source, Lane::Kept))?.marks.latest();
+            let absorbed = all.clone().unwrap_or_else(|| news.iter().filter_map(latest).collect());
+            shared.send(conn, &Message::Ping { number: self.pinged, synced: shared.log.synced(), absorbed });
         }
     }
 

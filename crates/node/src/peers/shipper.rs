@@ -127,8 +127,11 @@ impl Shipper {
 
     /// Queues the answer to a `Ping`, behind the log as far as `after`.
     pub fn pinged(&mut self, after: Offset, pong: Pong, absorbed: Vec<Position>) {
-        if !absorbed.is_empty() {
-            self.absorbed = absorbed;
+        for position in absorbed {
+            match self.absorbed.iter_mut().find(|known| known.node == position.node) {
+                Some(known) => *known = position,
+                None => self.absorbed.push(position),
+            }
         }
         if self.pongs.len() == PONGS {
             self.pongs.pop_back();
@@ -186,9 +189,11 @@ impl Shipper {
         if let Some((_, mut pong)) =
             std::iter::from_fn(|| self.pongs.pop_front_if(|(after, _)| *after <= self.next)).last()
         {
-            // A load with nothing in it only asks for an acknowledgement, and will leave by itself.
+            // A load with nothing in it only asks for an acknowledgement, and will leave by itself. One that has passed
+            // only other nodes' spaces just moves the cursor, which a busy link does soon enough.
             self.drop_needless(shared);
-            if self.told < self.next && (self.load.due.is_none() || !self.load.batches.is_empty()) {
+            let is_busy = self.need.lane == Lane::Kept && shared.now < self.shipped_at + HEARTBEAT / 2;
+            if self.told < self.next && (self.load.due.is_none() && !is_busy || !self.load.batches.is_empty()) {
                 self.ship(shared);
             }
             if shared.ledger.has_open_holes() {

@@ -47,6 +47,25 @@ fn a_busy_space_among_many_keeps_up_although_turns_are_rare() {
 }
 
 #[test]
+fn owners_that_all_take_writes_pass_few_of_each_others_changes_on() {
+    let mut cluster = Cluster::new(6);
+    let spaces = spaces(&mut cluster, 12);
+    let shipped = |it: &Cluster| (0..6).map(|node| it.status(node).counters.shipped_bytes).sum::<u64>();
+    let (before, mut offered) = (shipped(&cluster), Vec::new());
+    for step in 0..300 {
+        for space in &spaces {
+            let record = cluster.client.create(&writer(), *space, 100);
+            record.encode(&mut offered);
+            cluster.offer(cluster.owners(*space)[step % 3], *space, &[record]);
+        }
+        cluster.run(STEP);
+    }
+    spaces.iter().for_each(|space| assert_eq!(cluster.agree(*space), 300));
+    let copies = (shipped(&cluster) - before) as f64 / offered.len() as f64;
+    assert!(copies < 3.0, "each change was shipped {copies} times");
+}
+
+#[test]
 fn a_peer_that_is_far_behind_delays_no_save() {
     for wiped in [false, true] {
         let mut cluster = Cluster::new(3);
