@@ -25,6 +25,22 @@ Signs of life during a long frame come for each TLS record, not for each byte. W
 timer on every connection. So a link slower than one 16 KiB record in 4 s, about 33 kbit/s, looks dead while it carries
 a long frame.
 
+## What a link costs
+
+A link kept a read-ahead buffer of up to 128 KiB for life, which among a thousand links had left the cache by its next use. A
+thread's links now share one (4353301). A client's session keeps its two timers, in place of setting both for each message under
+the runtime's one lock (4b3813b). They were timed only together with changes to [the runner](workload-runner.md#the-runners-own-share-of-the-machine).
+Nodes showed no gain: 62 to 66 core-seconds in `steady.toml` at 5fcfa8f and 63 to 70 at 1567605, on 8 cores of a busy machine.
+
+At a91d9bc in that workload, the three nodes' threads for devices took 0.8 cores for 410 MB/s in 21,500 writes a second. That includes
+checking the signatures of offers. Of their time, 42% was the kernel, 6% encryption and 5% copying; in a returning crowd the shares were the same.
+
+| option | why it was not built |
+|---|---|
+| holding frames back to gather them | 1,100 devices need 18,300 writes a second for their flushes alone, so frames already share writes |
+| encrypting in place, through rustls's unbuffered API | it could save at most the 5% of copying |
+| another cipher or provider | it could save at most the 6% of encryption |
+
 ## Cluster files are checked against their signature
 
 A cluster file with an edited address, or cut off after a whole `[[node]]` table, still parses. It would then place

@@ -61,6 +61,60 @@ run each, on 32 cores at a load average of 90 to 100; it uses about 7 cores, the
 
 Booking further ahead would also ride out late timers, but lengthens the queue that every urgent frame waits in.
 
+## The runner's own share of the machine
+
+Links and light devices took a quarter of the machine in [the main job](main-job.md). Since fe7fc2e a piece reaches a device
+without a copy, gates are read without a lock, and light devices have threads of their own. With the changes in
+[transport.md](transport.md#what-a-link-costs) that saved about a tenth, less than was hoped. Three alternations, on 8 cores of a busy 32-core machine:
+
+| cores used by links and light devices, over 10 s | 5fcfa8f | 1567605 |
+|---|---|---|
+| `steady.toml` | 1.63, 1.52, 1.69 | 1.43, 1.51, 1.54 |
+| the crowd of `scaled.toml`, cut to 400 tablets and 30 s away | 1.52, 1.26, 1.49 | 1.28, 1.28, 1.26 |
+
+That crowd's slowest device took 4.5 to 4.6 s with either. What is left is flat: on the light threads, a quarter to a third is the
+kernel, 12 to 14% copying and 4 to 7% decryption. Light devices that skipped decryption would not speak the real protocol.
+
+## Where a save's time goes
+
+Saves in `steady.toml` took 26 to 31 ms more than the round trip at p99, against a target of 25. To split that without tracing, one run had
+groups of three tablets that differed only in their links, beside 300 light devices. At a91d9bc, 20 s each, on the same 8 cores:
+
+| link | median and p99, data in memory | on disk | what it adds to p99 |
+|---|---|---|---|
+| unshaped | 4.0, 8.8 ms | 5.3, 11.1 ms | 9 ms for the device, the round and the second owner; 2 ms for fsyncs |
+| 60 ms round trip | 65.7, 70.4 | 66.6, 72.7 | 1.6 ms beyond the round trip: the shaper's timer |
+| 20 Mbit/s | 6.4, 16.7 | 7.1, 19.1 | 8 ms, with that timer: a verdict behind one flush of the feed, about 25 KB or 10 ms of the link |
+| both | 66.3, 76.7 | 67.2, 78.6 | |
+
+Three things come on top.
+
+- **Waiting for a core.** With all 1,100 tablets on those 8 cores, most threads waited for a core about as long as they ran, and the runner's
+  timers were 7 to 10 ms late in the median second. A node flushes to all its devices at once, so the work comes in bursts.
+- **The first 150 ms**, which are 0.5% of a 30 s run. Each tablet's first commit sets off the flush of the 5.5 MB of index that its join
+  left in memory. All do so at once on one disk, where fsyncs then take 8 to 19 ms. With the data in memory it does not show.
+- **The first full beat**, in second 1, has saves of up to 100 ms, in memory too. Its pace comes from the idle beat before, so by the code
+  the rest leaves in one burst at the deadline; that was not traced.
+
+| tried | result |
+|---|---|
+| **a kernel timer for real devices' links** (1567605) | the median on the link with a rate alone fell from 6.7, 7.3 to 5.3, 5.3 ms. This corrects the measure, and the product is no faster |
+| the feed flushes every 30 ms, in slices of half the size | the worst save of a usual second fell from about 78 to 75 ms, and content lag by 30 ms, for 6 to 19% more node CPU. p99 did not move beyond the noise: 82.6, 85.7 against 82.9, 84.5 ms. Not kept |
+| a warm-up before samples count | not built: it would hide what a device really does after joining |
+
+| tablets' save p99, three alternations on 8 cores | 5fcfa8f | 1567605 |
+|---|---|---|
+| `steady.toml` | 94.6, 98.9, 100.7 ms | 90.9, 92.9, 95.6 ms |
+| the same with 300 tablets | 82.5, 82.3, 80.2 ms | 78.1, 79.8, 76.5 ms |
+
+About 1.5 ms of each gain is the timer. The commits differ in nodes and devices too, so the rest is not the runner's alone.
+
+## Digests during a change of map
+
+Settling used to read no owner's digest until the last map was in force, so a slow change of map was reported as a late digest in
+every space. Digests are now read throughout, and the map has the same limit as a violation of its own. An owner that is not serving
+when the map comes into force loses its earlier reading, or it could return after the limit with the same digest and pass.
+
 ## Light devices are timed too
 
 They were meant as load alone. Their own time to step then showed what the real devices' times hid: in a scaled-down
