@@ -8,6 +8,9 @@ use std::time::Duration;
 
 /// About how many changes a turn logs from devices, and from each peer, while turns are frequent.
 pub(crate) const TURN_CHANGES: usize = 128;
+/// The same from all peers together, on a node that has yet to read some. Few saves wait for its turns, and each turn
+/// has a commit and jobs to pay for.
+pub(crate) const STARTING_TURN_CHANGES: usize = 512;
 /// The rate that devices, and the peers together, get however rare turns are. Logging it must take well under all of
 /// the time, or each turn would be longer than the last.
 const CHANGES_PER_MS: u128 = 20;

@@ -28,7 +28,7 @@ use crate::{
     Output,
     layout::{Lane, Placement},
     message::{Batch, Message, Pong},
-    share::{TURN_CHANGES, fair_share},
+    share::{STARTING_TURN_CHANGES, TURN_CHANGES, fair_share},
     shared::Shared,
     standing::Standing,
 };
@@ -275,7 +275,8 @@ impl Peers {
             })
         };
         let waiting = self.followers.values().map(Follower::waiting_changes);
-        let share = fair_share(shared.allowance, waiting).max(TURN_CHANGES);
+        let least = if self.standing.awaited.is_empty() { 0 } else { STARTING_TURN_CHANGES };
+        let share = fair_share(shared.allowance.max(least), waiting).max(TURN_CHANGES);
         for (lane, follower) in &mut self.followers {
             // Holding back only a peer that is not there to acknowledge bounds memory, and cannot deadlock.
             let crowded = shared.has_too_much_unsaved() && !self.shippers.contains_key(lane);
