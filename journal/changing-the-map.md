@@ -54,4 +54,4 @@ which lets the new owner index them at once, and never ship them back.
   copying cannot have vouched for anything, and now stops waiting.
 - **Copying small spaces stalled a large one.** The copy was paced by the bytes that it sent, so the owners of a 3M-object space
   read through their logs flat out, looking for other spaces' records. On real machines their core threads were full for 4 to 8
-  s, saves took up to 6.9 s and content lagged by 14 s. Any stream now passes over such parts at 128 MiB/s.
+  s, saves took up to 6.9 s and content lagged by 14 s. Any stream now passes over such parts at a limited rate, and in jobs ([stalls](stalls.md#a-peer-that-is-far-behind)).

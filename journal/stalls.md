@@ -68,3 +68,38 @@ tablet that returns. It was not built.
 
 A short run showed a save of 1.9 s two seconds after a kill. The timeline files a save under the second in which it was due;
 this device had gone offline with it, and came back while another node was frozen. The report's `stalls` go by when a save ends.
+
+## A peer that is far behind
+
+On real machines some saves took 15 s when a dead owner returned. With idle cores that does not happen, so the nodes' core threads
+were all pinned to one processor beside three busy loops, which leaves each about a seventh of it. The load was `workloads/targets/steady.toml`
+with 207 devices, beside 40 small spaces: 5,800 changes/s on four nodes. Each row's two runs were made side by side, once.
+
+| longest save; p99 of the whole run | 5fcfa8f | after |
+|---|---|---|
+| an owner returns after 40 s (100,000 objects; d807975 with the lookups of bd5f997) | 3.8 s; 1.5 s | 0.85 s; 0.33 s |
+| an owner is wiped and refills (300,000 objects; 7904367) | 4.2 s; 2.2 s | 0.20 s, and 0.71 s at the kill; 0.10 s |
+| a fourth node joins three (300,000 objects; 7904367) | 11.1 s; 2.5 s | 2.5 s; 0.68 s |
+
+The runs do not separate these causes:
+
+| cause | cure |
+|---|---|
+| the source read, hashed and framed a mebibyte of its log in each turn | jobs do it (3f43b7b) |
+| a turn took 128 changes however rare turns were, split evenly among the waiting spaces, so a busy space was saved more slowly than it was written | the allowance grows with the time since the last turn, and what quiet spaces leave goes to busy ones (3f43b7b) |
+| the node that caught up shipped all of it on to its other co-owner, which looked up every change | it leaves out what that owner has read from the sender (d807975) |
+| the source read, checked and framed the large payloads on its core thread | jobs do it (dfd61bf) |
+
+A fifth was found by reading. A node that was frozen or cut off stays clear, and its old `Pong`s made a round look likely to pass, so it held
+offers for up to 10 s while it caught up. A device hedges small changes, but not a photo at a node that is heard. In the simulator that save took 8.9 s,
+and takes 0.58 s now that the node turns it away (2482721).
+
+With the added node, the slow saves now begin around the seal, when every core thread has used up its share. The copy ends at its first `Pong`, so all that
+was written during it is read after the seal, from two owners. Going on with the copy until it is nearly current was not tried.
+
+## A stall that probably was not one
+
+The fault run on real machines showed a save of 12.9 s in one second of a 12 s cut between nodes. Eleven such cuts under the same load on
+one machine gave at most 0.95 s, at 5fcfa8f. But in that schedule a third of the tablets go offline for 12 s during the cut, and come back
+into a split in which some can reach only one owner. The timeline files a save under the second in which it was due. The same order of events on one machine gave
+a lone 11.5 s inside the cut, where the slowest save that *ended* during it took 0.81 s. The real run's records were not read again.

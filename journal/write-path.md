@@ -65,7 +65,7 @@ Short turns had a flaw, found by reading and not by a test. A turn takes whole b
 than a commit of fixed size indexes, and during a refill nothing else holds the stream back. A commit now takes at least as
 many changes as were logged since the last (2f695a9).
 
-## What is left
+## Large spaces
 
 The cost of a change grows with the space. Each row is one run, and the machine was busy in all three.
 
@@ -79,5 +79,49 @@ While the last run edited cold objects, about 40% of the core thread went to fin
 14% in the lookup itself, with each run's filter, 7% searching blocks, and most of the rest reading and checking a block
 from the file cache. The overlay took 9%, copying 7% and the digest 5%. Nothing warms the runs' filters or blocks.
 
-The next step is to make those lookups in a job, as a device does, while an offer waits for its round or a shipment for its
-turn. It was not tried. These reads also block the core thread if the index is not in the file cache, which no run here shows.
+The rest of this page is from a faster machine: 12 cores of a 32-core EPYC (family 26), with the data in memory and other work
+keeping the load average at 20 to 70. The times are for each change on the refilling node's core thread, at 3M changes.
+
+| tried | result | |
+|---|---|---|
+| lookups in jobs, while a run of changes waits for its round or its turn (bd5f997) | 5.4 to 4.3 µs; saving, 5.4 to 4.7 | kept |
+| turns of 512 changes while a node is still reading its peers (1313658) | 4% faster, and 9% under load, side by side | kept |
+| remembering which overlay page each key was last found in | finding slots fell from 17% of the thread to 14%, and the time stayed at 4.2 µs | dropped |
+| touching the next 64 records' payloads beforehand | 3% faster, but 1% slower under load | dropped |
+
+Nothing waits for a lookup job, so a change that is logged at once, or comes in a run of under 32, is still looked up on the
+core thread. That read blocks the thread if the index is not in the file cache, which no run here shows.
+
+5fcfa8f and 1313658 then took turns. The last two rows are single runs, at a load of 60 to 70 and of 30 to 60, so they overstate the gain.
+
+| `saving --` | code | saved/s | refilled/s | its peers' core threads, for each change | refill under 5,000 changes/s | those saves, p99 |
+|---|---|---|---|---|---|---|
+| `3000000 128 5` | 5fcfa8f | 108,372; 98,414 | 178,279; 161,659 | 2.0 µs | 23.8; 21.5 s | 41; 57 ms |
+| | 1313658 | 121,887; 118,096 | 230,036; 198,341 | 0.3 µs | 15.4; 16.7 s | 11; 14 ms |
+| `8100000 128 5 4` | 5fcfa8f | 92,468 | 109,799 | 3.1 µs | 81.5 s | 74 ms |
+| | 1313658 | 152,488 | 200,741 | 0.3 µs | 47.8 s | 19 ms |
+
+A refill is bound by the one core thread, and its profile is now flat: the overlay takes about a fifth, the digest 12%, the feed's
+history 9% and appending to the log 10%. Beyond three nodes it gets each change from both co-owners, which adds about a fifth. Going
+much further would take indexing on a second thread, which was not tried.
+
+## Many peers
+
+From 3 to 30 nodes, at the same load for each, the core thread went from 66% busy to 91%. The cause is the number of messages. Between
+three nodes, a dozen changes share each round, shipment and acknowledgement. Among thirty, the same changes are spread over 29 links, and few
+share anything. In a profile of 30 nodes, handing frames to the links took 16% of the core threads and taking inputs 12%.
+
+These were counted in the in-memory cluster of `crates/node/tests`, with 3,000 single changes a second and 30 spaces for each node.
+
+| messages for each change (bytes) | 3 nodes | 10 nodes | 30 nodes |
+|---|---|---|---|
+| before | 0.7 | 3.9 (1,085) | 6.7 (1,122) |
+| no `Ship` only to move the cursor of a busy link | | 3.9 (1,085) | 6.4 (1,119) |
+| that, and every `Ping` says how far its sender has every log | | 2.7 (677) | 5.5 (1,244) |
+| that, and a `Ping` names only the logs that its peer could have passed on (7904367) | 0.7 (532) | 2.7 (618) | 5.5 (818) |
+
+Each stream also searched the 32 MiB of kept shipments for every one of them, which was 2 to 3% of the thread. It now looks among the newest
+first (0c97b57). The time that all this saves was not resolved: like runs on the busy machine differed by more.
+
+Most of the gap remains. Pinging one co-owner, and the other only if that is slow, would save about a fifth more, by estimate. It was not built,
+because a save would then wait for a slow peer.
