@@ -101,6 +101,8 @@ core thread. That read blocks the thread if the index is not in the file cache, 
 | `8100000 128 5 4` | 5fcfa8f | 92,468 | 109,799 | 3.1 µs | 81.5 s | 74 ms |
 | | 1313658 | 152,488 | 200,741 | 0.3 µs | 47.8 s | 19 ms |
 
+A last run of 1313658 at 3M, as the load fell from 26 to 13, saved 207,179 changes/s and refilled 274,925, or 273,110 under the steady load.
+
 A refill is bound by the one core thread, and its profile is now flat: the overlay takes about a fifth, the digest 12%, the feed's
 history 9% and appending to the log 10%. Beyond three nodes it gets each change from both co-owners, which adds about a fifth. Going
 much further would take indexing on a second thread, which was not tried.
