@@ -21,8 +21,8 @@ use crate::{
 };
 
 /// One slice stores or clears away at most this many records, and stops storing at this size.
-const SLICE_RECORDS: usize = 128;
-const SLICE_BYTES: usize = 64 << 10;
+const SLICE_RECORDS: usize = 64;
+const SLICE_BYTES: usize = 32 << 10;
 
 /// The types that have been deselected since a write began. Their large payloads may have been cleared away.
 type Deselected = Mutex<BTreeSet<TypeName>>;
