@@ -45,20 +45,31 @@ fn the_spaces_of_one_device_share_a_connection() {
 
 #[test]
 fn a_return_takes_the_handshake_and_one_round_trip() {
-    let mut depot = Depot::new(2);
-    let orders = depot.publish("order", 5, 100);
-    depot.publish("photo", 1, 100);
-    depot.world.sync(depot.crew);
-    depot.world.isolate(depot.crew);
-    depot.world.run_for(secs(120));
-    depot.world.edit(depot.office, orders[0]);
-    depot.publish("photo", 5, 100);
-    depot.world.create(depot.crew, "order");
-    let before = depot.world.traffic(depot.crew);
-    depot.come_back();
-    assert!(depot.world.sync(depot.crew) < 3 * ROUND_TRIP + ms(25));
-    let after = depot.world.traffic(depot.crew);
-    assert_eq!((after.comparisons, after.pulls), (before.comparisons, before.pulls));
+    let limit = 3 * ROUND_TRIP + ms(25);
+    for (seed, has_written) in (0..6).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let mut depot = Depot::new(seed);
+        let orders = depot.publish("order", 5, 100);
+        depot.publish("photo", 1, 100);
+        depot.world.sync(depot.crew);
+        depot.world.isolate(depot.crew);
+        depot.world.run_for(secs(120));
+        let missed = depot.world.edit(depot.office, orders[0]);
+        depot.publish("photo", 5, 100);
+        let own = has_written.then(|| depot.world.create(depot.crew, "order").change);
+        let (crew, space, before) = (depot.crew, depot.space, depot.world.traffic(depot.crew));
+        depot.come_back();
+        if let Some(own) = own {
+            // `sync` would also wait for the write's echo, which may just miss the first round and take the next flush.
+            let took = depot.world.wait_until("the crew has the edit and hears of its save", secs(60), |world| {
+                world.replica(crew).entry(space, orders[0]).unwrap().held_heads.has(&missed)
+                    && world.replica(crew).save_state(space, own).unwrap() == instep_replica::SaveState::Saved
+            });
+            assert!(took < limit, "seed {seed}: {took:?}");
+        }
+        assert!(depot.world.sync(crew) < limit, "seed {seed}");
+        let after = depot.world.traffic(crew);
+        assert_eq!((after.comparisons, after.pulls), (before.comparisons, before.pulls));
+    }
 }
 
 #[test]
