@@ -45,6 +45,13 @@ count in the store's summary says whether they are all. Only if not does a sweep
 The simulator found two ways for a tree to stay pending for ever, both with a large payload: one was asked of a connection
 that had closed while its frames were still queued, and one belonged to a change that a restored cluster no longer had.
 
+## Content that moved the heads
+
+A device could report `in_step` with a head that the cluster did not have. A change waited in the stash for its parent, and outlived a
+restore of the whole cluster. When a pull brought the parent, the lost change was stored on top and became the known head, after
+the type's last digest check. The first cure checked a quiet type's digest again at each beat (5c2e8c1), which left the answer wrong until
+then. Now content stops at the known heads, whatever its source, so a match holds until the next frame (8729efe).
+
 ## Coming back to a node
 
 Devices first stayed wherever a failover had put them, so each restart would have left a node nearly empty. They now go
