@@ -165,7 +165,7 @@ draft, the log's tail, the overlay, and the copy for the fsync.
 | **store slices under a mark, and build the outbox's side apart** (59334ae) | 56 to 60 MB | 4 to 5 ms | Nobody knows a new object's id yet, so nothing else can touch it meanwhile. |
 | and retire, offer and cover in short slices (26fdb76) | 52 to 57 MB | 3 to 11 ms | Holds over 0.4 ms went from a median of 1.2 ms to 0.56. |
 
-The second and fourth rows are of a device that began empty, and the others of one that had 17,000 objects. Counted in the
+In the second and fourth rows the device first fetched 20,000 to 100,000 objects, and in the others it had 17,000. Counted in the
 thread's own CPU time, the longest hold left is 2.9 ms, and a few in each batch pass 1 ms, so the p99 of 300 reads still misses.
 
 A release that knows no marks would take the records under one for the outbox, and give out numbers inside its range. So the
