@@ -37,8 +37,10 @@ pub(crate) struct Follower {
     pub away_since: Now,
     /// The latest answer. It stays true when the link ends.
     pub pong: Option<Pong>,
-    /// All of the peer's records before each position are in the own log by then. Cuts are made from these.
+    /// The peer's records before each position are in the own log by then, if it could read them. Cuts are made from these.
     pub marks: Marks,
+    /// The latest of those that is known to have passed no unreadable record. Only this excuses others from shipping.
+    pub whole: Option<Position>,
     /// All that the own log had by then from this lane and the position's boot lies before each position.
     pub bounds: Marks,
     /// The length of the peer's log, as last heard.
@@ -56,6 +58,8 @@ pub(crate) struct Link {
     pub boot: Option<BootId>,
     /// Whether a `Pong` on this link has been taken in.
     answered: bool,
+    /// Whether the last one showed that the stream lacks nothing. The shipper ends such a link before it passes a hole.
+    is_whole: bool,
     inbox: VecDeque<Arrival>,
     inbox_bytes: usize,
     inbox_changes: usize,
@@ -123,6 +127,7 @@ impl Follower {
             away_since: shared.now,
             pong: None,
             marks,
+            whole: None,
             bounds: Marks::default(),
             peer_end: 0,
             wants_ping: false,
@@ -136,6 +141,7 @@ impl Follower {
             heard: now,
             boot: None,
             answered: false,
+            is_whole: false,
             inbox: VecDeque::new(),
             inbox_bytes: 0,
             inbox_changes: 0,
@@ -245,6 +251,8 @@ impl Follower {
                 Arrival::Pong(pong) => {
                     link.due.pop_back_if(|(end, due)| *end == shared.log.end() && matches!(due, Due::Read(_)));
                     link.due.push_back((shared.log.end(), Due::Read(pong.clone())));
+                    link.is_whole = !pong.standing.awaited.contains(&shared.me());
+                    self.whole = self.marks.latest().filter(|_| link.is_whole).or(self.whole);
                     (self.pong, link.answered) = (Some(pong), true);
                     continue;
                 }
@@ -269,6 +277,7 @@ impl Follower {
                 break;
             }
             self.marks.push(shared.log.end(), position);
+            self.whole = link.is_whole.then_some(position).or(self.whole);
             log_end.into_iter().for_each(|offset| self.bounds.push(shared.log.end(), Position { offset, ..position }));
             link.due.push_back((shared.log.end(), Due::Ack(position)));
         }

@@ -71,7 +71,7 @@ impl Peers {
             lane,
             boot: shared.boot(),
             cursor: shared.ledger.cursors.get(&(peer, lane)).cloned().unwrap_or_default(),
-            absorbed: self.covers(shared.log.end()).collect(),
+            absorbed: self.whole_positions(),
             copied: copies
                 .filter_map(|(source, covers)| Some((*source, *covers.iter().find(|upto| upto.node == peer)?)))
                 .collect(),

@@ -241,6 +241,12 @@ impl Peers {
         kept.filter_map(move |follower| follower.marks.at(offset))
     }
 
+    /// How far this node has each peer's log, with nothing missing.
+    fn whole_positions(&self) -> Vec<Position> {
+        let kept = self.followers.values().filter(|follower| follower.lane == Lane::Kept);
+        kept.filter_map(|follower| follower.whole).collect()
+    }
+
     /// Notes that a frame has come on a link, and tells its lane and whether this node is the follower.
     pub fn heard(&mut self, conn: ConnId, now: Now) -> Option<(LaneOf, bool)> {
         let (lane, following) = *self.conns.get(&conn)?;
@@ -266,8 +272,7 @@ impl Peers {
 
     /// Logs what the peers have shipped, and acknowledges what has become durable.
     pub fn take_in(&mut self, shared: &mut Shared) {
-        let kept = self.followers.values().filter(|follower| follower.lane == Lane::Kept);
-        let latest: Vec<_> = kept.filter_map(|follower| follower.marks.latest()).collect();
+        let latest = self.whole_positions();
         let covered = |shared: &Shared, batch: &Batch| {
             batch.origin.is_some_and(|origin| {
                 latest.iter().any(|has| has.boot == origin.boot && has.offset >= origin.offset)
@@ -356,9 +361,9 @@ impl Peers {
             Some((follower.conn().filter(|_| is_due)?, std::mem::take(&mut follower.news)))
         };
         let pinged: Vec<_> = self.followers.values_mut().filter_map(pinged).collect();
-        let all: Option<Vec<_>> = heartbeat.then(|| self.covers(shared.log.end()).collect());
+        let all = heartbeat.then(|| self.whole_positions());
         for (conn, news) in pinged {
-            let latest = |source: &NodeIndex| self.followers.get(&(*source, Lane::Kept))?.marks.latest();
+            let latest = |source: &NodeIndex| self.followers.get(&(*source, Lane::Kept))?.whole;
             let absorbed = all.clone().unwrap_or_else(|| news.iter().filter_map(latest).collect());
             shared.send(conn, &Message::Ping { number: self.pinged, synced: shared.log.synced(), absorbed });
         }

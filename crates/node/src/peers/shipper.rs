@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use instep_model::{NodeIndex, SpaceId};
-use instep_store::{Offset, Result};
+use instep_store::{Error, Offset, Result};
 use instep_wire::{ConnId, Now, Position};
 
 use super::{
@@ -54,6 +54,8 @@ pub(crate) struct Shipper {
     in_flight_bytes: usize,
     /// Each goes out once the stream has passed its offset.
     pongs: VecDeque<(Offset, Pong)>,
+    /// Whether one has gone out. The follower then takes each position to be whole, and tells the third owner so.
+    has_answered: bool,
     /// How far the follower has other logs.
     absorbed: Vec<Position>,
     /// The log from `next` on, where memory does not have it.
@@ -95,6 +97,7 @@ impl Shipper {
             in_flight: VecDeque::new(),
             in_flight_bytes: 0,
             pongs: VecDeque::new(),
+            has_answered: false,
             absorbed: follow.absorbed.clone(),
             read_back: ReadBack::default(),
             load: Load::default(),
@@ -164,7 +167,7 @@ impl Shipper {
         let mut may_read = !(self.need.lane == Lane::Copy && shared.busy && shared.now < self.shipped_at + YIELD);
         while self.has_room() && self.paced_until <= shared.now {
             if let Some(part) = self.read_back.take()? {
-                self.ship_part(shared, part);
+                self.ship_part(shared, part)?;
                 // A follower that has been behind is waiting for the rest.
                 hurry = true;
             } else if self.read_back.is_under_way() || self.next >= limit {
@@ -202,7 +205,7 @@ impl Shipper {
                 pong.covers.clear();
             }
             shared.send(self.conn, &Message::Pong(pong));
-            self.spoke = shared.now;
+            (self.spoke, self.has_answered) = (shared.now, true);
         } else if shared.now >= self.spoke + 2 * HEARTBEAT {
             shared.send_frame(self.conn, Bytes::new());
             self.spoke = shared.now;
@@ -251,17 +254,25 @@ impl Shipper {
         self.send(shared, ship.frame(), bytes);
     }
 
-    fn ship_part(&mut self, shared: &mut Shared, Part { frame, covers, bytes, holes }: Part) {
+    fn ship_part(&mut self, shared: &mut Shared, Part { frame, covers, bytes, holes }: Part) -> Result<()> {
+        if !holes.is_empty() {
+            holes.into_iter().for_each(|hole| shared.note_hole(hole));
+            // A copy of what the hole held may lie further on than the waiting answers.
+            self.forget_pings();
+            if self.has_answered {
+                return Err(Error::Damaged("a record is unreadable, and only a new link may pass it"));
+            }
+        }
         if !self.load.batches.is_empty() {
             self.ship(shared);
         }
-        holes.into_iter().for_each(|hole| shared.note_hole(hole));
         (self.next, self.load) = (covers.end, Load::default());
         self.send(shared, frame, bytes);
         let read = covers.end - covers.start;
         if bytes as u64 <= read / 4 && read >= BATCH_BYTES as u64 {
             self.pace(shared.now, read, SKIP_BYTES_PER_S);
         }
+        Ok(())
     }
 
     /// Sends a `Ship` that reaches `next`, with this many bytes of records.

@@ -198,3 +198,69 @@ fn what_is_acknowledged_after_a_failed_fsync_outlives_a_power_cut() {
     cluster.until_ready();
     assert_eq!(cluster.read(2, space), Ok(records.len() as u64));
 }
+
+/// Node 2 catches up from node 0, whose log has a hole, before it reaches node 1, which has the change.
+fn caught_up_past_a_hole() -> (Cluster, instep_model::SpaceId, Record) {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    cluster.run(seconds(2));
+    cluster.stop(2);
+    let lost = cluster.write(0, space, 3, 100).remove(1);
+    // More than a node keeps in memory for shipping.
+    cluster.write(0, space, 5000, 4000);
+    cluster.write(0, space, 5000, 4000);
+    cluster.run(seconds(2));
+    damage(&cluster, 0, &lost);
+    cluster.isolate(1);
+    cluster.start(2);
+    cluster.until("it has read node 0", seconds(10), |it| it.status(2).counters.visible > 10_000);
+    cluster.run(seconds(2));
+    cluster.stop(0);
+    cluster.blocked.clear();
+    cluster.run(seconds(15));
+    (cluster, space, lost)
+}
+
+#[test]
+fn what_lay_in_one_peers_hole_comes_from_the_other() {
+    let (mut cluster, space, _) = caught_up_past_a_hole();
+    assert_eq!(cluster.read(1, space), Ok(10_003));
+    assert_eq!(cluster.read(2, space), Ok(10_003));
+}
+
+#[test]
+fn what_lay_in_one_peers_hole_reaches_all_once_that_peer_has_refilled() {
+    let (mut cluster, space, lost) = caught_up_past_a_hole();
+    cluster.wipe(0);
+    cluster.start(0);
+    cluster.until_ready();
+    cluster.run(seconds(90));
+    let shown: Vec<_> = (0..3).map(|node| (cluster.read(node, space), cluster.shows(node, space, &lost))).collect();
+    assert_eq!(shown, vec![(Ok(10_003), true); 3]);
+}
+
+#[test]
+fn what_lay_in_one_peers_hole_comes_from_the_other_peers_memory() {
+    let mut cluster = Cluster::new(4);
+    let space = cluster.create_space("depot");
+    let [holed, sound, late] = cluster.owners(space);
+    // Another space pushes the change out of one owner's memory alone.
+    let other = (0..).find_map(|number| {
+        let other = cluster.create_space(&format!("yard{number}"));
+        (!cluster.owners(other).contains(&sound)).then_some(other)
+    });
+    cluster.run(seconds(2));
+    cluster.stop(late);
+    let lost = cluster.write(holed, space, 3, 100).remove(1);
+    (0..2).for_each(|_| drop(cluster.write(holed, other.unwrap(), 5000, 4000)));
+    cluster.run(seconds(2));
+    damage(&cluster, holed, &lost);
+    cluster.isolate(sound);
+    cluster.start(late);
+    cluster.until("it has read past the hole", seconds(10), |it| it.status(late).counters.visible > 10_000);
+    cluster.run(seconds(2));
+    cluster.stop(holed);
+    cluster.blocked.clear();
+    cluster.run(seconds(15));
+    assert_eq!(cluster.read(late, space), Ok(3));
+}
