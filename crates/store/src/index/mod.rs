@@ -220,7 +220,9 @@ impl Index {
         }
         let decode = |bytes: &[u8]| bytes.try_into().ok().map(SetHash::from_bytes);
         let stored = self.table(TableId::Meta).get(&Section::Hash.key(number), decode)?.flatten();
-        stored.filter(|hash| hash.digest() == state.digest()).map(Ok).unwrap_or_else(|| {
+        // An empty type's cannot be lost. Counting it again would find nothing to mend, and so never end the alarm.
+        let mut candidates = stored.into_iter().chain([SetHash::default()]);
+        candidates.find(|hash| hash.digest() == state.digest()).map(Ok).unwrap_or_else(|| {
             self.alarm.store(true, std::sync::atomic::Ordering::Release);
             if self.folder.is_node() { Err(Error::Damaged("a type's hash is lost")) } else { Ok(SetHash::default()) }
         })

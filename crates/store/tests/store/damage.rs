@@ -293,3 +293,22 @@ fn either_copy_of_an_author_serves_all_its_skip_records() {
         assert!(ids[..300].iter().all(|id| store.root(SPACE, &photo, *id).unwrap().is_some()), "{table}");
     }
 }
+
+#[test]
+fn the_scrub_comes_to_an_end_when_an_empty_types_hash_is_lost() {
+    let (sound, order) = (SimDisk::new(0), ty("order"));
+    let mut store = device(&sound, 4096);
+    let id = store.insert(&root(&order, 0), head(1)).unwrap();
+    store.remove(SPACE, &order, id).unwrap();
+    fill(&mut store, 500, 1);
+    drop(store);
+    let runs: Vec<_> = sound.files().into_iter().filter(|(path, _)| path.contains("/meta-")).collect();
+    assert!(!runs.is_empty());
+    for (path, at) in runs.iter().flat_map(|(path, len)| (0..*len).step_by(500).map(move |at| (path, at))) {
+        let disk = sound.snapshot();
+        disk.flip_byte(path, at);
+        let mut store = device(&disk, 4096);
+        let has_ended = (0..100).any(|_| store.scrub(1000).unwrap() && !store.needs_scrub());
+        assert!(has_ended, "with byte {at} of {path} flipped");
+    }
+}
