@@ -12,6 +12,7 @@ use crate::{
     agreement::Agreement,
     layout::{Lane, Layout, Phase},
     message::{Message, View},
+    standing::QUORUM,
 };
 
 /// How long a step waits for one node that cannot be reached. That node later recovers as if it had lost its disk.
@@ -33,7 +34,9 @@ impl Node {
                 && (known.is_some() || theirs.layout.index_of(&sender).is_some())
         };
         if theirs.confirmed && is_later && is_genuine() {
-            self.adopt(theirs.layout.clone());
+            if theirs.layout.index_of(&ledger.id).is_some() || self.may_depart(known) {
+                self.adopt(theirs.layout.clone());
+            }
             return true;
         }
         let is_node = known.is_some() || is_genuine();
@@ -43,6 +46,13 @@ impl Node {
             self.adopt(self.shared.ledger.layout.clone());
         }
         is_node
+    }
+
+    /// Notes a `peer` at a stage without this node. A node that has departed tells nobody and may be switched off, so it
+    /// waits for two: if the only one lost its disk, the rest would go on waiting for this node.
+    fn may_depart(&mut self, peer: Option<NodeIndex>) -> bool {
+        self.peers.departure_known_to.extend(peer);
+        self.peers.departure_known_to.len() >= QUORUM
     }
 
     /// Takes whatever step has become possible.
@@ -153,6 +163,7 @@ impl Node {
             Phase::Copying { next } => {
                 may_go_on.then(|| Layout { map: next.clone(), phase: Phase::Sealed { previous: map } })
             }
+            Phase::Sealed { .. } if map.node(self.shared.me()).is_none() => None,
             Phase::Sealed { .. } => may_go_on.then(|| Layout::steady(map, waiting.is_empty())),
         }
     }

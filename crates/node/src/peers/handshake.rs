@@ -98,6 +98,12 @@ impl Peers {
         }
         self.followers.entry(lane).and_modify(|follower| follower.dial_at = shared.now);
         self.check_witness(shared, follow.witnessed);
+        // After a power cut the peer may remember an earlier boot than it does now, which must not start another recovery.
+        for position in follow.cursor.iter().filter(|_| self.suspects_loss) {
+            if shared.resolve(position) != Some(position.offset) {
+                shared.ledger.note_lost(position.boot);
+            }
+        }
         self.shippers.insert(lane, Shipper::start(shared, conn, lane.0, follow));
         self.conns.insert(conn, (lane, false));
         shared.send(conn, &Message::Agreement(shared.ledger.agreement.clone()));

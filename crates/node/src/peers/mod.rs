@@ -62,11 +62,15 @@ pub(crate) struct Peers {
     pub read: BTreeSet<LaneOf>,
     /// The peers read on all lanes of some stage since the start, and so since any loss of the disk.
     read_since_start: BTreeSet<NodeIndex>,
+    /// Whether a loss has been suspected since the start. Recovering from it makes up for every earlier boot.
+    suspects_loss: bool,
     /// Peers neither read nor given up on since the start. One of them may know that this disk was rewound.
     starting: BTreeSet<NodeIndex>,
     started: Now,
     /// Peers that have the same guess at the layout, and nothing better.
     guessing: BTreeSet<NodeIndex>,
+    /// The peers seen at a stage that this node has no part in.
+    pub departure_known_to: BTreeSet<NodeIndex>,
     pinged: Round,
     pub pace: Pace,
     heartbeat_at: Now,
@@ -84,6 +88,8 @@ impl Peers {
             absorbed: Absorbed::default(),
             read: BTreeSet::new(),
             read_since_start: BTreeSet::new(),
+            suspects_loss: false,
+            departure_known_to: BTreeSet::new(),
             starting: shared.ledger.peers().collect(),
             started: shared.now,
             guessing: BTreeSet::new(),
@@ -127,7 +133,7 @@ impl Peers {
             tracing::warn!(awaited = ?unread, "changes may be missing here; recovering them from the peers");
         }
         shared.ledger.owed.extend(unread);
-        shared.ledger.lossy = true;
+        (shared.ledger.lossy, self.suspects_loss) = (true, true);
         shared.ledger.review_loss();
         shared.save_ledger();
         self.update_standing(shared);

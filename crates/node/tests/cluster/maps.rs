@@ -284,3 +284,17 @@ fn a_cluster_that_has_lost_every_disk_starts_from_its_latest_file() {
     cluster.until_ready();
     cluster.create_space("depot");
 }
+
+#[test]
+fn a_node_has_not_left_until_two_others_know_that_it_has() {
+    let mut cluster = Cluster::new(4);
+    cluster.fill(4, 2);
+    cluster.propose(0, &[0, 1, 2]);
+    cluster.until("sealed", seconds(10), |it| it.status(3).transition.is_some_and(|step| step.sealed));
+    [1, 2].into_iter().for_each(|node| cluster.cut(3, node));
+    cluster.until("the rest are done", seconds(10), |it| (0..3).all(|node| it.status(node).transition.is_none()));
+    cluster.run(seconds(5));
+    assert!(!cluster.status(3).removed, "for all that it knows, node 0 alone has reached the new map");
+    cluster.blocked.clear();
+    cluster.until("it knows", seconds(2), |it| it.status(3).removed);
+}

@@ -108,6 +108,32 @@ fn a_loss_that_has_been_made_up_for_is_not_taken_for_a_new_one() {
 }
 
 #[test]
+fn nor_is_the_loss_of_an_earlier_boot_that_a_peer_falls_back_on() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    cluster.run(seconds(2));
+    let backup = cluster.machines[1].disk.snapshot();
+    cluster.write(1, space, 1, 10);
+    cluster.run(seconds(2));
+    // From here on node 2's ledger stands still, with what it knows of node 1's first boot.
+    cluster.machines[2].disk_hangs = true;
+    cluster.write(1, space, 1, 10);
+    cluster.stop(1);
+    cluster.start(1);
+    cluster.until("it is back", seconds(1), |it| it.status(1).ready);
+    cluster.write(1, space, 1, 10);
+    cluster.run(seconds(1) / 2);
+    cluster.rewind(1, &backup);
+    cluster.start(1);
+    cluster.until("recovered", seconds(1), |it| it.status(1).ready);
+    cluster.run(seconds(2));
+    (0..3).for_each(|node| cluster.stop(node));
+    (1..3).for_each(|node| cluster.start(node));
+    cluster.until_ready();
+    assert_eq!(cluster.read(1, space), Ok(3));
+}
+
+#[test]
 fn a_restore_that_nobody_can_notice_is_safe_with_recover() {
     let mut cluster = Cluster::new(3);
     let space = cluster.create_space("depot");
