@@ -54,7 +54,7 @@ pub(crate) struct Ledger {
     /// Whether data was lost and has not all been read back. After a seal it cannot be, for spaces that the node is
     /// leaving, so it then stays set until the change of map is over.
     pub lossy: bool,
-    /// Own boots that this disk lacks all or part of, and that `owed` has already been raised for. Newest last.
+    /// Own boots that this disk may lack all or part of, and that `owed` has already been raised for. Newest last.
     pub lost_boots: Vec<BootId>,
     /// The unreadable parts of the log that streams have passed, by where they start.
     pub holes: BTreeMap<Offset, Hole>,
@@ -135,6 +135,14 @@ impl Ledger {
         self.lost_boots.extend(news.then_some(boot));
         self.lost_boots.drain(..self.lost_boots.len().saturating_sub(BOOTS));
         news
+    }
+
+    /// Notes all boots but the current one as lost.
+    pub fn doubt_earlier_boots(&mut self) {
+        let current = self.boots.current();
+        for (boot, _) in self.boots.0.clone().into_iter().filter(|(boot, _)| *boot != current) {
+            self.note_lost(boot);
+        }
     }
 
     pub fn advance_cursor(&mut self, lane: Lane, position: Position) {

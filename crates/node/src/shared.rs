@@ -60,6 +60,12 @@ impl Shared {
         self.ledger.boots.resolve(position, self.log.end()).filter(|_| position.node == self.me())
     }
 
+    /// The same for what a peer has read. That counts for nothing if it was before a loss: the peer may have passed a hole
+    /// which a restored disk neither has nor remembers.
+    pub fn resolve_read(&self, position: &Position) -> Option<Offset> {
+        self.resolve(position).filter(|_| !self.ledger.lost_boots.contains(&position.boot))
+    }
+
     pub fn place(&mut self, space: SpaceId) -> Placement {
         self.places.of(&self.ledger.layout, space)
     }

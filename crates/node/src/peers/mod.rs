@@ -69,7 +69,7 @@ pub(crate) struct Peers {
     started: Now,
     /// Peers that have the same guess at the layout, and nothing better.
     guessing: BTreeSet<NodeIndex>,
-    /// The peers seen at a stage that this node has no part in.
+    /// The peers seen at the end of the change that removes this node.
     pub departure_known_to: BTreeSet<NodeIndex>,
     pinged: Round,
     pub pace: Pace,
@@ -110,6 +110,7 @@ impl Peers {
         self.followers = all.map(|(peer, lane)| ((peer, lane), Follower::new(shared, peer, lane))).collect();
         self.starting.retain(|peer| peers.contains(peer));
         self.read.clear();
+        self.departure_known_to.clear();
         self.absorbed.reads.clear();
         self.standing.sealed_reads.clear();
         self.standing.lossy_reads.clear();
@@ -133,6 +134,7 @@ impl Peers {
             tracing::warn!(awaited = ?unread, "changes may be missing here; recovering them from the peers");
         }
         shared.ledger.owed.extend(unread);
+        shared.ledger.doubt_earlier_boots();
         (shared.ledger.lossy, self.suspects_loss) = (true, true);
         shared.ledger.review_loss();
         shared.save_ledger();

@@ -28,7 +28,7 @@ pub(crate) struct Need {
 
 impl Need {
     pub fn new(shared: &Shared, follower: NodeIndex, follow: &Follow) -> Self {
-        let copied = follow.copied.iter().filter_map(|(source, upto)| Some((*source, shared.resolve(upto)?)));
+        let copied = follow.copied.iter().filter_map(|(source, upto)| Some((*source, shared.resolve_read(upto)?)));
         Self { follower, boot: follow.boot, lane: follow.lane, copied: copied.collect(), seen: Vec::new() }
     }
 

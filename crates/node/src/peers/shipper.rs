@@ -103,7 +103,7 @@ impl Shipper {
             load: Load::default(),
             paced_until: shared.now,
         };
-        let cursor = follow.cursor.iter().filter_map(|position| shared.resolve(position)).max().unwrap_or(0);
+        let cursor = follow.cursor.iter().filter_map(|position| shared.resolve_read(position)).max().unwrap_or(0);
         let first_needed = shared.log.spaces().into_iter().filter_map(|space| shipper.floor(shared, space)).min();
         let start = cursor.max(first_needed.unwrap_or(shared.log.end()));
         (shipper.next, shipper.told) = (start, start);

@@ -1,6 +1,6 @@
 //! Flipped bytes, full disks and failed fsyncs.
 
-use instep_disk::Disk;
+use instep_disk::{Disk, SimDisk};
 use instep_wire::{Record, Verdict};
 
 use crate::{
@@ -199,8 +199,9 @@ fn what_is_acknowledged_after_a_failed_fsync_outlives_a_power_cut() {
     assert_eq!(cluster.read(2, space), Ok(records.len() as u64));
 }
 
-/// Node 2 catches up from node 0, whose log has a hole, before it reaches node 1, which has the change.
-fn caught_up_past_a_hole() -> (Cluster, instep_model::SpaceId, Record) {
+/// Node 2 catches up from node 0, whose log has a hole, before it reaches node 1, which has the change. Node 0 then dies.
+/// Also gives a backup of it from before the damage.
+fn caught_up_past_a_hole() -> (Cluster, instep_model::SpaceId, Record, SimDisk) {
     let mut cluster = Cluster::new(3);
     let space = cluster.create_space("depot");
     cluster.run(seconds(2));
@@ -210,6 +211,7 @@ fn caught_up_past_a_hole() -> (Cluster, instep_model::SpaceId, Record) {
     cluster.write(0, space, 5000, 4000);
     cluster.write(0, space, 5000, 4000);
     cluster.run(seconds(2));
+    let backup = cluster.machines[0].disk.snapshot();
     damage(&cluster, 0, &lost);
     cluster.isolate(1);
     cluster.start(2);
@@ -217,20 +219,21 @@ fn caught_up_past_a_hole() -> (Cluster, instep_model::SpaceId, Record) {
     cluster.run(seconds(2));
     cluster.stop(0);
     cluster.blocked.clear();
-    cluster.run(seconds(15));
-    (cluster, space, lost)
+    (cluster, space, lost, backup)
 }
 
 #[test]
 fn what_lay_in_one_peers_hole_comes_from_the_other() {
-    let (mut cluster, space, _) = caught_up_past_a_hole();
+    let (mut cluster, space, ..) = caught_up_past_a_hole();
+    cluster.run(seconds(15));
     assert_eq!(cluster.read(1, space), Ok(10_003));
     assert_eq!(cluster.read(2, space), Ok(10_003));
 }
 
 #[test]
 fn what_lay_in_one_peers_hole_reaches_all_once_that_peer_has_refilled() {
-    let (mut cluster, space, lost) = caught_up_past_a_hole();
+    let (mut cluster, space, lost, _) = caught_up_past_a_hole();
+    cluster.run(seconds(15));
     cluster.wipe(0);
     cluster.start(0);
     cluster.until_ready();
@@ -263,4 +266,15 @@ fn what_lay_in_one_peers_hole_comes_from_the_other_peers_memory() {
     cluster.blocked.clear();
     cluster.run(seconds(15));
     assert_eq!(cluster.read(late, space), Ok(3));
+}
+
+#[test]
+fn what_lay_in_a_hole_comes_from_the_backup_that_its_node_is_restored_from() {
+    let (mut cluster, space, _, backup) = caught_up_past_a_hole();
+    cluster.cut(1, 2);
+    cluster.rewind(0, &backup);
+    cluster.machines[0].config.recover = true;
+    cluster.start(0);
+    cluster.run(seconds(30));
+    assert_eq!([0, 1, 2].map(|node| cluster.read(node, space)), [(); 3].map(|()| Ok(10_003)));
 }

@@ -298,3 +298,19 @@ fn a_node_has_not_left_until_two_others_know_that_it_has() {
     cluster.blocked.clear();
     cluster.until("it knows", seconds(2), |it| it.status(3).removed);
 }
+
+#[test]
+fn a_node_that_slept_through_two_replacements_leaves_on_the_word_of_the_last_node_it_knows() {
+    let mut cluster = Cluster::new(3);
+    cluster.fill(1, 2);
+    cluster.run(seconds(2));
+    cluster.stop(2);
+    for nodes in [[0, 1, 3], [0, 3, 4]] {
+        cluster.propose(0, &nodes);
+        cluster.start(nodes[2]);
+        cluster.until_changed();
+    }
+    cluster.stop(1);
+    cluster.start(2);
+    cluster.until("it knows", seconds(5), |it| it.status(2).removed);
+}

@@ -66,7 +66,7 @@ fn a_return_takes_the_handshake_and_one_round_trip() {
             });
             assert!(took < limit, "seed {seed}: {took:?}");
         }
-        assert!(depot.world.sync(crew) < limit, "seed {seed}");
+        assert!(depot.world.sync(crew) < if has_written { ms(85) } else { limit }, "seed {seed}");
         let after = depot.world.traffic(crew);
         assert_eq!((after.comparisons, after.pulls), (before.comparisons, before.pulls));
     }
