@@ -76,3 +76,18 @@ speed found two faults, in code that had passed 100,000 seeds before.
   said that it was in step for good. Digests were checked only when a frame brought a state, on the guess that only frames move heads.
   Storing content can move them too. Which change did so here was not traced. Each beat now checks every type that had no frame, which
   covers any such cause within two beats.
+
+## Three more, and a run that did not end
+
+The run at 49265c7 failed two seeds and hung in a third. All three faults were older than the changes that had altered the seeds' courses.
+
+- **Seed 49398.** The last node to finish a removal told the leaving node, and was wiped 3 ms later, as the other two lost power. The leaver
+  said that it could be switched off. The rest were still sealed, and beside a node that has lost data they wait for every old node. A leaver now waits to see two
+  others at the end. The first fix asked that of any node that finds itself outside the map, and one that had slept through two replacements knew only one.
+- **Seed 65410.** A node recovered from an old disk. A peer whose own disk was stalled then lost power, fell back on what it knew of a still earlier boot, and so
+  began a second recovery, which waited for a node that had been destroyed since. One recovery now covers every boot that the node or its peers' cursors know.
+- **Seed 84610.** A flipped byte took the stored hash of a type with no objects. A lost hash reads as empty, the recount agreed with that, nothing
+  was written, and the next look raised the alarm again. The run showed only a count that stopped at 99,000; the seed was read off the stuck thread's stack.
+
+The fix for [holes](holes.md) landed in between, and the first two seeds then passed without their own fixes. So each of the three has a test that fails
+without its fix, and none relies on its seed.

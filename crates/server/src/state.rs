@@ -72,7 +72,9 @@ impl Steady {
 
 fn log_differences(old: &Status, new: &Status) {
     match (old.recovering, new.recovering) {
-        (false, true) => warn!("this disk is older than a peer remembers; reading what it lacks from both peers"),
+        (false, true) if !new.removed => {
+            warn!("this disk is older than a peer remembers; reading what it lacks from both peers")
+        }
         (true, false) => info!("recovered"),
         _ => {}
     }

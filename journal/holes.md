@@ -1,0 +1,38 @@
+# Streams that pass a damaged record
+
+**Problem.** A shipper that cannot read a record passes over it, notes the hole, and lets none of its `Pong`s count until the
+hole is mended. That kept the damaged node from vouching wrongly. But the follower's position in that log went on, and three
+savings took a position to mean "has all before it": a shipper leaves out what the follower has from its origin, a follower
+drops such a batch unread, and since d807975 a read-back does the same. So the sound owner left out the very change that the
+hole had held. If the damaged one then died, the follower passed barriers without a saved change, and never got it.
+
+A reading of d807975 found this, and a test showed 10,002 objects of 10,003. The first two savings are older, and fail the same way when
+another space pushes the change out of one owner's memory alone. No simulated seed could find it: a seed's logs never outgrow the 32 MiB
+that are shipped from memory, unless the shipper restarts, and then its positions are of another boot.
+
+## Options
+
+| option | verdict |
+|---|---|
+| take d807975 out | Passes the first two tests, and leaves the older savings wrong. |
+| stop the stream at a hole until it is mended | The damaged node could not save meanwhile. And the repair's copy lies at the end of the log, so a follower between the hole and the copy is wrong all the same. |
+| say in each `Ship` where the holes are | Needs a new wire format, and the follower would have to remember them. |
+| **claim a position only after a `Pong` that counts; end a link that has had one before passing a hole** (ce29829) | No new message or stored field. A node that is catching up gets some changes twice. |
+
+## The fix that was not whole
+
+A second reading restored the damaged node from a sound backup. The backup has the record and no memory of the hole, so its `Pong`s
+counted, while the follower's cursor was still past the record. The released version had that too.
+
+| option | verdict |
+|---|---|
+| the follower stores its last whole cursor, and goes back to it at the shipper's next boot | Needs a new ledger format, and any restart of the shipper would begin a refill again. |
+| **after a loss, a node takes no cursor from an earlier boot** (fee1b5b) | The ledger's list of lost boots serves. A restored node ships its whole log again, as a wiped one does. What that costs at 3M objects was not measured. |
+
+Still open: a restore without `--recover` that no peer notices, as ever; and one that a peer notices only after the other has been given its
+stream from an old cursor.
+
+## Wrong guess
+
+That a repaired hole is harmless. A `Ping` that arrived before the repair is answered before the copy, so the shipper now drops its waiting
+answers at every hole.
