@@ -32,6 +32,19 @@ counted, while the follower's cursor was still past the record. The released ver
 Still open: a restore without `--recover` that no peer notices, as ever; and one that a peer notices only after the other has been given its
 stream from an old cursor.
 
+## Two more, from a third reading
+
+Both were in the released version's code, and each has a test that fails without its fix.
+
+- A bad sector that takes record headers makes one hole of several records, and a repair of any one of them counted for all. The shortcut is gone: each
+  hole costs one hurried scrub when a stream first meets it, mended or not.
+- A change that only its first owner had, damaged after a restart and before it was shipped, became saved by the acknowledgement that passed the
+  hole. Its device was told so, and no node could read it. Such a hole now makes the node replay the unsaved part of its log in the same turn, which drops the change
+  and closes its links, so that the device offers it again.
+
+Three readings found five faults of this kind, and 300,000 seeds none. The simulator should ship from the disk far more often than it does, with a small
+memory for shipments and damage that spans records. That has not been built, so more may remain.
+
 ## Wrong guess
 
 That a repaired hole is harmless. A `Ping` that arrived before the repair is answered before the copy, so the shipper now drops its waiting

@@ -83,7 +83,8 @@ The run at 49265c7 failed two seeds and hung in a third. All three faults were o
 
 - **Seed 49398.** The last node to finish a removal told the leaving node, and was wiped 3 ms later, as the other two lost power. The leaver
   said that it could be switched off. The rest were still sealed, and beside a node that has lost data they wait for every old node. A leaver now waits to see two
-  others at the end. The first fix asked that of any node that finds itself outside the map, and one that had slept through two replacements knew only one.
+  others at the end. The first fix asked that of any node that finds itself outside the map, and one that had slept through two replacements knew only one. The second asked it only of a node that had seen
+  the change, which left the fault open for one that had slept through it. It is now asked whenever the node knows two that remain.
 - **Seed 65410.** A node recovered from an old disk. A peer whose own disk was stalled then lost power, fell back on what it knew of a still earlier boot, and so
   began a second recovery, which waited for a node that had been destroyed since. One recovery now covers every boot that the node or its peers' cursors know.
 - **Seed 84610.** A flipped byte took the stored hash of a type with no objects. A lost hash reads as empty, the recount agreed with that, nothing

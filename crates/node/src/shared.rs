@@ -1,9 +1,6 @@
 //! The state that all parts of a node work on.
 
-use std::{
-    collections::{VecDeque, btree_map::Entry},
-    ops::Range,
-};
+use std::{collections::VecDeque, ops::Range};
 
 use bytes::Bytes;
 use instep_model::{NodeIndex, SpaceId};
@@ -36,6 +33,8 @@ pub(crate) struct Shared {
     pub to_devices: Vec<(ConnId, ToDevice)>,
     /// Some part stopped short so as not to hold up the others, and wants another turn at once.
     pub busy: bool,
+    /// A hole may have held a change that is not yet saved. An acknowledgement past it must not make it so.
+    pub unsaved_is_damaged: bool,
     /// How many changes this turn may take from devices, and from the peers together.
     pub allowance: usize,
     /// Why the node has to stop. Nothing is sent once this is set.
@@ -90,13 +89,15 @@ impl Shared {
         self.outputs.push_back(Output::Send { conn, frame: frame.into() });
     }
 
-    /// Notes, before a stream passes it, a part of the log that cannot be read and has no copy yet.
+    /// Notes, before a stream passes it, a part of the log that cannot be read. It may have held several records, so a
+    /// repair of one says nothing of the rest. Both of its ends are noted, since it can grow.
     pub fn note_hole(&mut self, hole: Range<Offset>) {
-        if !self.log.store.is_repaired(hole.clone())
-            && let Entry::Vacant(unknown) = self.ledger.holes.entry(hole.start)
-        {
+        let new: Vec<_> =
+            [hole.start, hole.end - 1].into_iter().filter(|at| !self.ledger.holes.contains_key(at)).collect();
+        if !new.is_empty() {
             tracing::warn!(?hole, "a peer needs a part of the log that cannot be read; looking for what it held");
-            unknown.insert(Hole::Open);
+            self.ledger.holes.extend(new.into_iter().map(|at| (at, Hole::Open)));
+            self.unsaved_is_damaged |= hole.end > self.log.all_visible_to();
             self.save_ledger();
         }
     }

@@ -56,6 +56,7 @@ pub(crate) fn open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) ->
         outputs: Default::default(),
         to_devices: Vec::new(),
         busy: true,
+        unsaved_is_damaged: false,
         allowance: 0,
         fatal: None,
     };

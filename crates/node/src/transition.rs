@@ -34,9 +34,9 @@ impl Node {
                 && (known.is_some() || theirs.layout.index_of(&sender).is_some())
         };
         if theirs.confirmed && is_later && is_genuine() {
-            let ends_own_removal = theirs.layout.index_of(&ledger.id).is_none()
-                && theirs.layout.target().version == ledger.layout.target().version;
-            if !ends_own_removal || self.may_depart(known) {
+            // One that has slept through several maps may know only one node that is left.
+            let witnesses = ledger.peers().filter(|peer| theirs.layout.target().node(*peer).is_some()).count();
+            if theirs.layout.index_of(&ledger.id).is_some() || witnesses < QUORUM || self.may_depart(known) {
                 self.adopt(theirs.layout.clone());
             }
             return true;
@@ -50,7 +50,7 @@ impl Node {
         is_node
     }
 
-    /// Notes a `peer` at the end of the change that removes this node. A node that has departed tells nobody and may be switched off, so it
+    /// Notes a `peer` at a stage without this node. A node that has departed tells nobody and may be switched off, so it
     /// waits for two: if the only one lost its disk, the rest would go on waiting for this node.
     fn may_depart(&mut self, peer: Option<NodeIndex>) -> bool {
         self.peers.departure_known_to.extend(peer);

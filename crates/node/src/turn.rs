@@ -262,20 +262,21 @@ impl Node {
                 Damage::Index | Damage::Entries { .. } | Damage::Metadata => index_damaged = true,
             }
         }
-        if index_damaged {
-            self.rebuild_index();
+        if std::mem::take(&mut self.shared.unsaved_is_damaged) || index_damaged {
+            self.replay_log(index_damaged);
         }
         self.repairs.ask(&mut self.shared, &self.peers);
         self.scrub.mend_holes(&mut self.shared, &mut self.peers, &self.repairs);
     }
 
-    fn rebuild_index(&mut self) {
+    /// Reads what the index lacks from the log again, as a start does, or builds all of it `anew`.
+    fn replay_log(&mut self, anew: bool) {
         self.peers.close_all(&mut self.shared);
         self.intake.withdraw(&mut self.shared, |_, _| true);
         self.barriers.forget(|_| true);
         self.shared.log.spaces().into_iter().for_each(|space| self.end_sessions(space));
         self.shared.ledger.saved = self.shared.ledger.saved.max(self.shared.log.all_visible_to());
-        match start::catch_up_index(&mut self.shared, true) {
+        match start::catch_up_index(&mut self.shared, anew) {
             Ok(false) => {}
             Ok(true) => self.shared.save_ledger(),
             Err(error) => self.shared.fatal = Some(error),

@@ -69,7 +69,7 @@ pub(crate) struct Peers {
     started: Now,
     /// Peers that have the same guess at the layout, and nothing better.
     guessing: BTreeSet<NodeIndex>,
-    /// The peers seen at the end of the change that removes this node.
+    /// The peers seen at a stage without this node.
     pub departure_known_to: BTreeSet<NodeIndex>,
     pinged: Round,
     pub pace: Pace,

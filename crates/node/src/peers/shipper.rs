@@ -257,7 +257,7 @@ impl Shipper {
     fn ship_part(&mut self, shared: &mut Shared, Part { frame, covers, bytes, holes }: Part) -> Result<()> {
         if !holes.is_empty() {
             holes.into_iter().for_each(|hole| shared.note_hole(hole));
-            // A copy of what the hole held may lie further on than the waiting answers.
+            // The copies that mended it may lie further on than the waiting answers.
             self.forget_pings();
             if self.has_answered {
                 return Err(Error::Damaged("a record is unreadable, and only a new link may pass it"));

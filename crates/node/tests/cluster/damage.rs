@@ -278,3 +278,75 @@ fn what_lay_in_a_hole_comes_from_the_backup_that_its_node_is_restored_from() {
     cluster.run(seconds(30));
     assert_eq!([0, 1, 2].map(|node| cluster.read(node, space)), [(); 3].map(|()| Ok(10_003)));
 }
+
+/// Node 0 alone logs a change, restarts, and the record is then damaged before any peer has it.
+#[test]
+fn a_change_in_a_hole_is_not_saved_by_an_acknowledgement_that_passed_it() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    cluster.run(seconds(2));
+    (1..3).for_each(|node| cluster.machines[node].disk_hangs = true);
+    let records = [(); 3].map(|()| cluster.client.create(&writer(), space, 100));
+    for record in &records {
+        let conn = cluster.offer(0, space, std::slice::from_ref(record));
+        cluster.run(seconds(1) / 10);
+        assert_eq!(cluster.verdict(conn, record), None);
+    }
+    (1..3).for_each(|node| cluster.stop(node));
+    cluster.run(seconds(3));
+    cluster.stop(0);
+    cluster.start(0);
+    cluster.run(seconds(3));
+    assert_eq!(cluster.status(0).unsaved, 3);
+    damage(&cluster, 0, &records[0]);
+    (1..3).for_each(|node| cluster.start(node));
+    cluster.run(seconds(20));
+    // The device offers them again, as its outbox does.
+    assert_eq!(cluster.decide(0, space, &records), [Verdict::Saved; 3]);
+    cluster.run(seconds(10));
+    assert_eq!([0, 1, 2].map(|node| cluster.shows(node, space, &records[0])), [true; 3]);
+}
+
+/// Flips every byte from one change's signature to another's, as a bad sector would. That takes in record headers.
+fn damage_between(cluster: &Cluster, node: usize, first: &Record, last: &Record) {
+    let disk = &cluster.machines[node].disk;
+    let (path, _) = disk.files().into_iter().find(|(path, _)| path.starts_with("store/log/")).unwrap();
+    let bytes = disk.read(&path).unwrap().unwrap();
+    let at = |record: &Record| bytes.windows(64).position(|it| it == record.change.signature.0).unwrap() as u64;
+    (at(first)..=at(last)).for_each(|at| disk.flip_byte(&path, at));
+}
+
+/// One bad sector takes three records from node 0, and reads have the `mended` ones repaired. Then node 2 catches up.
+fn bad_sector(mended: &[usize]) {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    cluster.run(seconds(2));
+    cluster.stop(2);
+    let records = cluster.write(0, space, 3, 100);
+    // More than a node keeps in memory for shipping.
+    (0..2).for_each(|_| drop(cluster.write(0, space, 5000, 4000)));
+    cluster.run(seconds(2));
+    // As in a large store, the paced scrub is a long way off.
+    cluster.machines[0].config.scrub_trees_per_s = 0;
+    cluster.stop(0);
+    cluster.start(0);
+    cluster.run(seconds(5));
+    damage_between(&cluster, 0, &records[0], &records[2]);
+    mended.iter().for_each(|at| assert!(!cluster.shows(0, space, &records[*at])));
+    cluster.until("mended", seconds(5), |it| it.status(0).counters.repaired_trees == mended.len() as u64);
+    cluster.run(seconds(2));
+    cluster.isolate(1);
+    cluster.start(2);
+    cluster.run(seconds(10));
+    let alone = cluster.read(2, space);
+    assert!(alone.is_err() || alone == Ok(10_003), "node 2 serves {alone:?} of 10,003 saved objects");
+    cluster.stop(0);
+    cluster.blocked.clear();
+    cluster.run(seconds(15));
+    assert_eq!([1, 2].map(|node| cluster.read(node, space)), [(); 2].map(|()| Ok(10_003)));
+}
+
+#[test]
+fn a_hole_of_several_records_is_not_mended_until_all_are() {
+    [&[][..], &[0, 1]].into_iter().for_each(bad_sector);
+}

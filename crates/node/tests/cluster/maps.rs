@@ -314,3 +314,29 @@ fn a_node_that_slept_through_two_replacements_leaves_on_the_word_of_the_last_nod
     cluster.start(2);
     cluster.until("it knows", seconds(5), |it| it.status(2).removed);
 }
+
+/// Node 2 is down from before the change that replaces it, and comes back when node 0 alone has reached the end.
+#[test]
+fn a_node_that_slept_through_its_removal_does_not_leave_on_the_word_of_one() {
+    let mut cluster = Cluster::new(3);
+    cluster.fill(1, 2);
+    cluster.run(seconds(2));
+    cluster.stop(2);
+    cluster.propose(0, &[0, 1, 3]);
+    cluster.start(3);
+    cluster.until("sealed", seconds(60), |it| it.status(0).transition.is_some_and(|step| step.sealed));
+    cluster.run(seconds(1));
+    cluster.blocked.extend([(0, 1), (0, 3)]);
+    cluster.until("node 0 is done", seconds(5), |it| it.status(0).transition.is_none());
+    assert!([1, 3].iter().all(|node| cluster.status(*node).transition.is_some()));
+    [1, 3].into_iter().for_each(|node| cluster.cut(2, node));
+    cluster.start(2);
+    cluster.run(seconds(2));
+    assert!(!cluster.status(2).removed);
+    cluster.wipe(0);
+    cluster.run(seconds(4));
+    cluster.blocked.clear();
+    cluster.machines[0].config.map = cluster.map.clone();
+    cluster.start(0);
+    cluster.until_changed();
+}
