@@ -23,6 +23,8 @@ pub struct Config {
     pub scrub_trees_per_s: usize,
     /// Replaces the size of the store's overlay. Make it tiny in tests.
     pub overlay_bytes: Option<usize>,
+    /// How many bytes of the newest records are kept ready to ship, if not the usual 32 MiB.
+    pub shipment_bytes: Option<usize>,
     /// The sizes and budgets for serving devices.
     pub feed: instep_feed::Config,
 }
@@ -38,6 +40,7 @@ impl Config {
             copy_bytes_per_s: 64 << 20,
             scrub_trees_per_s: 1000,
             overlay_bytes: None,
+            shipment_bytes: None,
             feed: instep_feed::Config::default(),
         }
     }

@@ -76,6 +76,7 @@ pub(crate) struct Log {
     members: BTreeMap<SpaceId, Membership>,
     tail: VecDeque<Shipment>,
     tail_bytes: usize,
+    most_tail_bytes: usize,
 }
 
 pub(crate) fn start_of(logged: &Logged) -> Offset {
@@ -94,7 +95,7 @@ pub(crate) fn record_of(logged: &Logged, body: Body) -> Result<Record> {
 }
 
 impl Log {
-    pub fn new(store: Store, admin: DeviceId) -> Self {
+    pub fn new(store: Store, admin: DeviceId, most_tail_bytes: Option<usize>) -> Self {
         Self {
             store,
             admin,
@@ -104,6 +105,7 @@ impl Log {
             members: BTreeMap::new(),
             tail: VecDeque::new(),
             tail_bytes: 0,
+            most_tail_bytes: most_tail_bytes.unwrap_or(TAIL_BYTES),
         }
     }
 
@@ -218,7 +220,7 @@ impl Log {
         let batch = Batch { space, origin: from.map(|(_, origin)| origin), records };
         self.tail_bytes += cost(&batch);
         self.tail.push_back(Shipment { start, end: self.end(), batch, via: from.map(|(via, _)| via) });
-        while self.tail_bytes > TAIL_BYTES
+        while self.tail_bytes > self.most_tail_bytes
             && let Some(oldest) = self.tail.pop_front()
         {
             self.tail_bytes -= cost(&oldest.batch);

@@ -46,7 +46,7 @@ pub(crate) fn open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) ->
 
     let mut shared = Shared {
         now,
-        log: Log::new(store, config.map.admin),
+        log: Log::new(store, config.map.admin, config.shipment_bytes),
         config,
         ledger,
         ledger_file,

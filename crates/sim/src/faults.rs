@@ -242,6 +242,17 @@ impl World {
         }
     }
 
+    /// Corrupts up to 512 bytes in a row of a node's log, which may take in several records.
+    pub fn spoil_log_sector(&mut self, node: Host) {
+        let mut files = self.disk(node).files().into_iter();
+        let Some((path, len)) = files.find(|(path, len)| path.starts_with("store/log/") && *len > 0) else { return };
+        let start = self.random.random_range(0..len);
+        let end = len.min(start + self.random.random_range(1..=512));
+        self.trace(node, format_args!("FLIP bytes {start} to {end} of {len} in {path}"));
+        self.note_corruption(node);
+        (start..end).for_each(|offset| self.disk(node).flip_byte(&path, offset));
+    }
+
     /// Corrupts every stored copy of a change's payload on a disk.
     pub fn flip_payload_byte(&mut self, host: impl Into<Host>, change: ChangeId) {
         let host = host.into();

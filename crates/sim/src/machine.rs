@@ -195,7 +195,8 @@ impl World {
         Ok(match machine.kind {
             Kind::Node { first_map, recover } => {
                 let usual = instep_node::Config::new(machine.key.id(), self.maps[first_map].clone());
-                let config = instep_node::Config { recover, overlay_bytes, feed: self.options.feed.clone(), ..usual };
+                let (shipment_bytes, feed) = (self.options.shipment_bytes, self.options.feed.clone());
+                let config = instep_node::Config { recover, overlay_bytes, shipment_bytes, feed, ..usual };
                 Process::Node(Box::new(Node::open(disk, config, seed, Now::ZERO).map_err(|error| error.to_string())?))
             }
             Kind::Device { first_map, beat } => {

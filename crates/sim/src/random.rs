@@ -130,7 +130,9 @@ pub fn run_seed(seed: u64, trace: bool) -> Outcome {
             ..usual
         },
     };
-    let mut run = Run::new(World::new(Options { nodes, overlay_bytes, feed, trace, ..Options::small(seed) }));
+    let shipment_bytes = [Some(0), Some(2000)].get((seed % 7) as usize).copied().flatten();
+    let options = Options { nodes, overlay_bytes, shipment_bytes, feed, trace, ..Options::small(seed) };
+    let mut run = Run::new(World::new(options));
     let steps = run.world.random.random_range(30..160);
     let fault_percent = run.world.random.random_range(5..30);
     for _ in 0..steps {
@@ -437,6 +439,7 @@ impl Run {
                 self.world.restore(host, backup, true);
                 self.world.crash_for(host, how, downtime);
             }
+            Fault::CorruptNode if self.world.options.shipment_bytes.is_some() => self.world.spoil_log_sector(node),
             Fault::CorruptNode => self.world.flip_random_byte(node),
             Fault::CorruptDevice => self.world.flip_random_byte(tablet),
             Fault::LostCursors if !self.world.is_up(tablet) => return,

@@ -35,6 +35,8 @@ pub struct Options {
     pub nodes: usize,
     /// The size of the stores' overlays. A small one makes merges frequent.
     pub overlay_bytes: Option<usize>,
+    /// How much of its log a node ships from memory. With little, streams read the disk and meet its damage.
+    pub shipment_bytes: Option<usize>,
     /// The nodes' frame sizes and memory budgets.
     pub feed: instep_node::FeedConfig,
     /// Whether to check each change and object as it moves, at a cost that grows with the square of the data.
@@ -51,6 +53,7 @@ impl Options {
             seed,
             nodes: 3,
             overlay_bytes: Some(4096),
+            shipment_bytes: None,
             feed: Default::default(),
             check_each_step: true,
             trace: false,
