@@ -42,8 +42,15 @@ Both were in the released version's code, and each has a test that fails without
   hole. Its device was told so, and no node could read it. Such a hole now makes the node replay the unsaved part of its log in the same turn, which drops the change
   and closes its links, so that the device offers it again.
 
-Three readings found five faults of this kind, and 300,000 seeds none. The simulator should ship from the disk far more often than it does, with a small
-memory for shipments and damage that spans records. That has not been built, so more may remain.
+## Making the simulator see it
+
+Three readings had found five faults of this kind, and 300,000 seeds none. Two seeds in seven now ship from the disk, and their damage spans records
+(95e03df). The first 100,000 found a sixth, once, in seed 48937. A job reads the log from the disk, while the scrub reads its newest part from memory. So the
+job met a hole, the scrub found nothing to repair, the hole counted as mended, and a new owner never got the change. That came with the jobs (3f43b7b). A part in
+which a job meets damage is now read again as the scrub would read it.
+
+One in 100,000 is a thin net, and more may remain. One is known by reasoning: a read that fails its checksum once and later succeeds would end the
+same way. The faulty disk does not do that. Owners that compared their digests would be a backstop for the whole kind, and that is not built.
 
 ## Wrong guess
 

@@ -38,6 +38,9 @@ pub(super) struct Part {
 pub(super) struct ReadBack {
     ready: VecDeque<Part>,
     job: Option<Ticket<(Result<VecDeque<Part>>, Placements)>>,
+    /// The end of the last part in which a job met damage. That is read again on the spot, as the scrub would read it:
+    /// memory may still have what the disk has lost, and then no repair would bring the follower a copy.
+    doubted_to: Offset,
     /// Goes from each job to the next. The layout stays the same as long as a link lasts.
     places: Placements,
 }
@@ -56,7 +59,7 @@ impl ReadBack {
     pub fn begin(&mut self, shared: &mut Shared, need: &Need, range: Range<Offset>) -> Result<()> {
         let (Shared { log, ledger, places, .. }, from) = (&mut *shared, range.start);
         let (durable_end, log_end) = (range.end.min(log.synced()), log.end());
-        if durable_end <= from + QUICK_BYTES {
+        if durable_end <= from + QUICK_BYTES || from < self.doubted_to {
             let (records, range) = (log.store.read_log(from), from..range.end.min(from + QUICK_BYTES));
             self.ready = frame(records, range, log_end, |logged| need.includes(ledger, places, logged))?;
             return Ok(());
@@ -77,6 +80,10 @@ impl ReadBack {
         if let Some((parts, places)) = self.job.as_ref().and_then(Ticket::take) {
             (self.job, self.places) = (None, places);
             self.ready = parts?;
+            if let Some(first) = self.ready.iter().position(|part| !part.holes.is_empty()) {
+                self.doubted_to = self.ready[first].covers.end;
+                self.ready.truncate(first);
+            }
         }
         Ok(self.ready.pop_front())
     }

@@ -350,3 +350,22 @@ fn bad_sector(mended: &[usize]) {
 fn a_hole_of_several_records_is_not_mended_until_all_are() {
     [&[][..], &[0, 1]].into_iter().for_each(bad_sector);
 }
+
+#[test]
+fn what_the_disk_has_lost_and_memory_still_has_is_shipped() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    cluster.machines[0].config.shipment_bytes = Some(0);
+    cluster.stop(0);
+    cluster.start(0);
+    cluster.until_ready();
+    cluster.stop(2);
+    let lost = cluster.write(0, space, 4, 10_000).remove(1);
+    cluster.run(seconds(1));
+    damage(&cluster, 0, &lost);
+    cluster.isolate(1);
+    cluster.start(2);
+    cluster.run(seconds(10));
+    assert!(cluster.shows(0, space, &lost), "memory has it");
+    assert_eq!(cluster.read(2, space), Ok(4));
+}
