@@ -49,7 +49,12 @@ Three readings had found five faults of this kind, and 300,000 seeds none. Two s
 job met a hole, the scrub found nothing to repair, the hole counted as mended, and a new owner never got the change. That came with the jobs (3f43b7b). A part in
 which a job meets damage is now read again as the scrub would read it.
 
-One in 100,000 is a thin net, and more may remain. One is known by reasoning: a read that fails its checksum once and later succeeds would end the
+A fourth reading found two more. A replay drops the unsaved child of a change in a hole, but the ledger's mark of what is saved then moved past it, and the
+next start indexed it. Its peers could ask for its parent for ever, and no node became ready. Every change after a hole is now checked against its tree. And two mended holes
+that grow into one have no new end, so a hole's middle is noted too. That reading also showed that the simulator's change had weakened it: those seeds had lost their other
+damage, and were the very ones that end with `verify`. Both are put right. In 1,500 seeds streams met 9 holes, none in an unsaved part.
+
+That is a thin net, each reading has found something, and more may remain. One is known by reasoning: a read that fails its checksum once and later succeeds would end the
 same way. The faulty disk does not do that. Owners that compared their digests would be a backstop for the whole kind, and that is not built.
 
 ## Wrong guess

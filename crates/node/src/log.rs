@@ -133,8 +133,8 @@ impl Log {
                 match record.entry {
                     Entry::Damaged => holes = true,
                     Entry::Change(logged, body) if live(logged.space, logged.end) => {
-                        let doubtful = holes && logged.end > saved;
-                        self.replay_change(logged, body, doubtful)?;
+                        // Even before `saved`, which may since have passed a change that an earlier replay left out.
+                        self.replay_change(logged, body, holes)?;
                     }
                     _ => {}
                 }

@@ -90,10 +90,12 @@ impl Shared {
     }
 
     /// Notes, before a stream passes it, a part of the log that cannot be read. It may have held several records, so a
-    /// repair of one says nothing of the rest. Both of its ends are noted, since it can grow.
+    /// repair of one says nothing of the rest. Its ends and its middle are noted, since it can grow, or join another.
     pub fn note_hole(&mut self, hole: Range<Offset>) {
-        let new: Vec<_> =
-            [hole.start, hole.end - 1].into_iter().filter(|at| !self.ledger.holes.contains_key(at)).collect();
+        let new: Vec<_> = [hole.start, hole.start.midpoint(hole.end), hole.end - 1]
+            .into_iter()
+            .filter(|at| !self.ledger.holes.contains_key(at))
+            .collect();
         if !new.is_empty() {
             tracing::warn!(?hole, "a peer needs a part of the log that cannot be read; looking for what it held");
             self.ledger.holes.extend(new.into_iter().map(|at| (at, Hole::Open)));

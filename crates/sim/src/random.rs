@@ -130,7 +130,7 @@ pub fn run_seed(seed: u64, trace: bool) -> Outcome {
             ..usual
         },
     };
-    let shipment_bytes = [Some(0), Some(2000)].get((seed % 7) as usize).copied().flatten();
+    let shipment_bytes = [None, None, Some(0), Some(2000), None, None, None][(seed / 7 % 7) as usize];
     let options = Options { nodes, overlay_bytes, shipment_bytes, feed, trace, ..Options::small(seed) };
     let mut run = Run::new(World::new(options));
     let steps = run.world.random.random_range(30..160);
@@ -439,7 +439,9 @@ impl Run {
                 self.world.restore(host, backup, true);
                 self.world.crash_for(host, how, downtime);
             }
-            Fault::CorruptNode if self.world.options.shipment_bytes.is_some() => self.world.spoil_log_sector(node),
+            Fault::CorruptNode if self.world.options.shipment_bytes.is_some() && self.world.random.random_bool(0.5) => {
+                self.world.spoil_log_sector(node)
+            }
             Fault::CorruptNode => self.world.flip_random_byte(node),
             Fault::CorruptDevice => self.world.flip_random_byte(tablet),
             Fault::LostCursors if !self.world.is_up(tablet) => return,

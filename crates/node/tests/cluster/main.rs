@@ -2,6 +2,7 @@
 
 mod client;
 mod damage;
+mod holes;
 mod load;
 mod maps;
 mod network;

@@ -1,0 +1,277 @@
+//! Streams that meet a part of the log that cannot be read.
+
+use instep_disk::{Disk, SimDisk};
+use instep_wire::{Record, Verdict};
+
+use crate::{
+    client::writer,
+    damage::damage,
+    network::{Cluster, seconds},
+};
+
+/// Node 2 catches up from node 0, whose log has a hole, before it reaches node 1, which has the change. Node 0 then dies.
+/// Also gives a backup of it from before the damage.
+fn caught_up_past_a_hole() -> (Cluster, instep_model::SpaceId, Record, SimDisk) {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    cluster.run(seconds(2));
+    cluster.stop(2);
+    let lost = cluster.write(0, space, 3, 100).remove(1);
+    // More than a node keeps in memory for shipping.
+    cluster.write(0, space, 5000, 4000);
+    cluster.write(0, space, 5000, 4000);
+    cluster.run(seconds(2));
+    let backup = cluster.machines[0].disk.snapshot();
+    damage(&cluster, 0, &lost);
+    cluster.isolate(1);
+    cluster.start(2);
+    cluster.until("it has read node 0", seconds(10), |it| it.status(2).counters.visible > 10_000);
+    cluster.run(seconds(2));
+    cluster.stop(0);
+    cluster.blocked.clear();
+    (cluster, space, lost, backup)
+}
+
+#[test]
+fn what_lay_in_one_peers_hole_comes_from_the_other() {
+    let (mut cluster, space, ..) = caught_up_past_a_hole();
+    cluster.run(seconds(15));
+    assert_eq!(cluster.read(1, space), Ok(10_003));
+    assert_eq!(cluster.read(2, space), Ok(10_003));
+}
+
+#[test]
+fn what_lay_in_one_peers_hole_reaches_all_once_that_peer_has_refilled() {
+    let (mut cluster, space, lost, _) = caught_up_past_a_hole();
+    cluster.run(seconds(15));
+    cluster.wipe(0);
+    cluster.start(0);
+    cluster.until_ready();
+    cluster.run(seconds(90));
+    let shown: Vec<_> = (0..3).map(|node| (cluster.read(node, space), cluster.shows(node, space, &lost))).collect();
+    assert_eq!(shown, vec![(Ok(10_003), true); 3]);
+}
+
+#[test]
+fn what_lay_in_one_peers_hole_comes_from_the_other_peers_memory() {
+    let mut cluster = Cluster::new(4);
+    let space = cluster.create_space("depot");
+    let [holed, sound, late] = cluster.owners(space);
+    // Another space pushes the change out of one owner's memory alone.
+    let other = (0..).find_map(|number| {
+        let other = cluster.create_space(&format!("yard{number}"));
+        (!cluster.owners(other).contains(&sound)).then_some(other)
+    });
+    cluster.run(seconds(2));
+    cluster.stop(late);
+    let lost = cluster.write(holed, space, 3, 100).remove(1);
+    (0..2).for_each(|_| drop(cluster.write(holed, other.unwrap(), 5000, 4000)));
+    cluster.run(seconds(2));
+    damage(&cluster, holed, &lost);
+    cluster.isolate(sound);
+    cluster.start(late);
+    cluster.until("it has read past the hole", seconds(10), |it| it.status(late).counters.visible > 10_000);
+    cluster.run(seconds(2));
+    cluster.stop(holed);
+    cluster.blocked.clear();
+    cluster.run(seconds(15));
+    assert_eq!(cluster.read(late, space), Ok(3));
+}
+
+#[test]
+fn what_lay_in_a_hole_comes_from_the_backup_that_its_node_is_restored_from() {
+    let (mut cluster, space, _, backup) = caught_up_past_a_hole();
+    cluster.cut(1, 2);
+    cluster.rewind(0, &backup);
+    cluster.machines[0].config.recover = true;
+    cluster.start(0);
+    cluster.run(seconds(30));
+    assert_eq!([0, 1, 2].map(|node| cluster.read(node, space)), [(); 3].map(|()| Ok(10_003)));
+}
+
+/// Node 0 alone logs a change, restarts, and the record is then damaged before any peer has it.
+#[test]
+fn a_change_in_a_hole_is_not_saved_by_an_acknowledgement_that_passed_it() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    cluster.run(seconds(2));
+    let records = [(); 3].map(|()| cluster.client.create(&writer(), space, 100));
+    log_alone(&mut cluster, space, &records.each_ref().map(std::slice::from_ref));
+    damage(&cluster, 0, &records[0]);
+    (1..3).for_each(|node| cluster.start(node));
+    cluster.run(seconds(20));
+    // The device offers them again, as its outbox does.
+    assert_eq!(cluster.decide(0, space, &records), [Verdict::Saved; 3]);
+    cluster.run(seconds(10));
+    assert_eq!([0, 1, 2].map(|node| cluster.shows(node, space, &records[0])), [true; 3]);
+}
+
+/// Flips every byte from one change's signature to another's, as a bad sector would. That takes in record headers.
+fn damage_between(cluster: &Cluster, node: usize, first: &Record, last: &Record) {
+    let disk = &cluster.machines[node].disk;
+    let (path, _) = disk.files().into_iter().find(|(path, _)| path.starts_with("store/log/")).unwrap();
+    let bytes = disk.read(&path).unwrap().unwrap();
+    let at = |record: &Record| bytes.windows(64).position(|it| it == record.change.signature.0).unwrap() as u64;
+    (at(first)..=at(last)).for_each(|at| disk.flip_byte(&path, at));
+}
+
+/// One bad sector takes three records from node 0, and reads have the `mended` ones repaired. Then node 2 catches up.
+fn bad_sector(mended: &[usize]) {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    cluster.run(seconds(2));
+    cluster.stop(2);
+    let records = cluster.write(0, space, 3, 100);
+    // More than a node keeps in memory for shipping.
+    (0..2).for_each(|_| drop(cluster.write(0, space, 5000, 4000)));
+    cluster.run(seconds(2));
+    // As in a large store, the paced scrub is a long way off.
+    cluster.machines[0].config.scrub_trees_per_s = 0;
+    cluster.stop(0);
+    cluster.start(0);
+    cluster.run(seconds(5));
+    damage_between(&cluster, 0, &records[0], &records[2]);
+    mended.iter().for_each(|at| assert!(!cluster.shows(0, space, &records[*at])));
+    cluster.until("mended", seconds(5), |it| it.status(0).counters.repaired_trees == mended.len() as u64);
+    cluster.run(seconds(2));
+    cluster.isolate(1);
+    cluster.start(2);
+    cluster.run(seconds(10));
+    let alone = cluster.read(2, space);
+    assert!(alone.is_err() || alone == Ok(10_003), "node 2 serves {alone:?} of 10,003 saved objects");
+    cluster.stop(0);
+    cluster.blocked.clear();
+    cluster.run(seconds(15));
+    assert_eq!([1, 2].map(|node| cluster.read(node, space)), [(); 2].map(|()| Ok(10_003)));
+}
+
+#[test]
+fn a_hole_of_several_records_is_not_mended_until_all_are() {
+    [&[][..], &[0, 1]].into_iter().for_each(bad_sector);
+}
+
+#[test]
+fn what_the_disk_has_lost_and_memory_still_has_is_shipped() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    cluster.machines[0].config.shipment_bytes = Some(0);
+    cluster.stop(0);
+    cluster.start(0);
+    cluster.until_ready();
+    cluster.stop(2);
+    let lost = cluster.write(0, space, 4, 10_000).remove(1);
+    cluster.run(seconds(1));
+    damage(&cluster, 0, &lost);
+    cluster.isolate(1);
+    cluster.start(2);
+    cluster.run(seconds(10));
+    assert!(cluster.shows(0, space, &lost), "memory has it");
+    assert_eq!(cluster.read(2, space), Ok(4));
+}
+
+/// Node 0 alone logs each of `offers`, and restarts. The others are left stopped.
+fn log_alone(cluster: &mut Cluster, space: instep_model::SpaceId, offers: &[&[Record]]) {
+    (1..3).for_each(|node| cluster.machines[node].disk_hangs = true);
+    for records in offers {
+        let conn = cluster.offer(0, space, records);
+        cluster.run(seconds(1) / 10);
+        assert_eq!(cluster.verdict(conn, &records[0]), None);
+    }
+    (1..3).for_each(|node| cluster.stop(node));
+    cluster.run(seconds(3));
+    cluster.stop(0);
+    cluster.start(0);
+    cluster.run(seconds(3));
+    assert_eq!(cluster.status(0).unsaved as usize, offers.iter().map(|it| it.len()).sum::<usize>());
+}
+
+/// The hole is met by a stream if the peers are `live`, and otherwise by the first of the `restarts`.
+fn dropped_child(restarts: usize, live: bool) {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    cluster.run(seconds(2));
+    let parent = cluster.client.create(&writer(), space, 100);
+    let child = cluster.client.edit(&parent, 100);
+    let records = [parent, child];
+    log_alone(&mut cluster, space, &[&records[..1], &records[1..]]);
+    damage(&cluster, 0, &records[0]);
+    if live {
+        (1..3).for_each(|node| cluster.start(node));
+        cluster.run(seconds(10));
+        assert_eq!(cluster.status(0).unsaved, 0);
+    }
+    for _ in 0..restarts {
+        cluster.stop(0);
+        cluster.start(0);
+        cluster.run(seconds(3));
+    }
+    if !live {
+        (1..3).for_each(|node| cluster.start(node));
+    }
+    cluster.run(seconds(60));
+    assert_eq!([0, 1, 2].map(|node| cluster.read(node, space)), [(); 3].map(|()| Ok(0)));
+    assert_eq!(cluster.decide(0, space, &records), [Verdict::Saved; 2]);
+}
+
+#[test]
+fn the_unsaved_child_of_a_change_in_a_hole_stays_dropped() {
+    for (restarts, live) in [(0, true), (1, true), (1, false), (2, false)] {
+        dropped_child(restarts, live);
+    }
+}
+
+/// The job reads the disk, and the replay reads the store's tail in memory.
+#[test]
+fn an_unsaved_change_that_only_memory_has_whole_reaches_all() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    cluster.run(seconds(2));
+    let records = [(); 20].map(|()| cluster.client.create(&writer(), space, 4000));
+    log_alone(&mut cluster, space, &[&records]);
+    damage(&cluster, 0, &records[3]);
+    (1..3).for_each(|node| cluster.start(node));
+    cluster.run(seconds(20));
+    assert_eq!(cluster.decide(0, space, &records[3..4]), [Verdict::Saved]);
+    cluster.run(seconds(90));
+    cluster.stop(0);
+    cluster.start(0);
+    cluster.run(seconds(30));
+    let later = [0, 1, 2].map(|node| cluster.shows(node, space, &records[3]));
+    assert_eq!(later, [true; 3]);
+}
+
+/// Two known holes grow into one, which has no new end.
+#[test]
+fn two_mended_holes_that_join_are_sought_again() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    cluster.run(seconds(2));
+    let records = cluster.write(0, space, 8, 100);
+    (0..2).for_each(|_| drop(cluster.write(0, space, 5000, 4000)));
+    cluster.run(seconds(2));
+    cluster.machines[0].config.scrub_trees_per_s = 0;
+    cluster.stop(0);
+    cluster.start(0);
+    cluster.run(seconds(5));
+    damage_between(&cluster, 0, &records[0], &records[1]);
+    damage_between(&cluster, 0, &records[5], &records[6]);
+    cluster.wipe(2);
+    cluster.start(2);
+    cluster.until_ready();
+    cluster.run(seconds(10));
+    assert_eq!(cluster.status(0).counters.repaired_trees, 4);
+    let disk = cluster.machines[0].disk.clone();
+    let (path, _) = disk.files().into_iter().find(|(path, _)| path.starts_with("store/log/")).unwrap();
+    let bytes = disk.read(&path).unwrap().unwrap();
+    let at = |record: &Record| bytes.windows(64).position(|it| it == record.change.signature.0).unwrap() as u64;
+    let step = at(&records[3]) - at(&records[2]);
+    (at(&records[2]) - step + 1..at(&records[4]) + step).for_each(|at| disk.flip_byte(&path, at));
+    cluster.wipe(2);
+    cluster.start(2);
+    cluster.cut(1, 2);
+    cluster.run(seconds(20));
+    cluster.blocked.clear();
+    cluster.run(seconds(30));
+    assert_eq!(cluster.read(2, space), Ok(10_008));
+    assert_eq!(cluster.status(0).counters.repaired_trees, 7);
+}
