@@ -41,7 +41,7 @@ that they were in step with old heads; the scenario written for it showed that.
 | After an owner's loss another had 276 of its 303 devices behind for 18 s, with its relays at 25 to 55% | an owner with N relays keeps 1/(N + 1) of a relay's share, not half (802441b) | it had 116, in step within 6 s |
 
 These runs shared the machine with builds, at loads of 20 to over 100, so they show what waits for what and not how long. [Scale](../docs/scale.md#slow-owners)
-has the runs on an idle machine.
+has a run with all of these, on a machine that was otherwise nearly idle. Nothing collapses in it, but the wiped owner's refill on a quarter of a core still takes 160 s.
 
 An answer to a comparison must describe the instant of the feed before it. The job reads an excerpt taken at that instant, and
 the connection stands still until the answer is out. A page has no such need, so its request simply comes back when the page is cached. A

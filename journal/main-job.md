@@ -93,6 +93,25 @@ Two ideas were dropped. Giving a device that has only changed nodes the class of
 step", and a count of changes is wrong on a thin link; turns in bytes made it needless. A spare connection during a catch-up
 would save 150 ms of the 270 to 305 ms that a change of node takes, for a second handshake on every return.
 
+## Under 12 s
+
+Comparisons were then moved off [the core thread](core-thread.md) and cut to two scans, and [the runner's links](workload-runner.md) made cheaper.
+5fcfa8f and d1b2caf took three turns each at the whole of `headline.toml`; [Performance](../docs/performance.md#against-earlier-versions) has the table. The slowest
+tablet went from 12.3–15.6 s to 11.3–11.6 s, and with no cursor from 21–25 s to under 13 s. The steps were not timed one by one, so the product's share of the first gain
+and the runner's are not separated. Node CPU rose by 3%.
+
+On a machine with faster cores and its data in memory, 5fcfa8f took 9.9 and 10.5 s in single cycles. So its miss was one of processor time, and nothing measured on that machine is quoted for this target.
+
+The baseline's second set of turns, against b81f24b at `scaled.toml`, gave these for seeds 1, 2 and 3.
+
+| measure | baseline | b81f24b |
+|---|---|---|
+| time to step, slowest of all 1,000 | 25.5, 24.8, 25.3 s | 10.1, 8.6, 8.5 s |
+| the same, of the 26 real tablets | 8.9, 9.3, 9.0 s | 9.9, 8.5, 8.5 s |
+| time to step with no cursor, slower of 2 | 10.0, 10.4, 10.5 s | 12.2, 9.9, 9.8 s |
+| the office's saves, p99 | 41, 58, 58 s | 0.18, 0.07, 0.09 s |
+| CPU of the three nodes | 534, 595, 601 s | 228, 226, 213 s |
+
 ## What limits a save
 
 The target is one round trip and 25 ms, so 85 ms in `steady.toml`. Each row is three alternations on an idle machine.

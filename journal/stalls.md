@@ -103,3 +103,12 @@ The fault run on real machines showed a save of 12.9 s in one second of a 12 s c
 one machine gave at most 0.95 s, at 5fcfa8f. But in that schedule a third of the tablets go offline for 12 s during the cut, and come back
 into a split in which some can reach only one owner. The timeline files a save under the second in which it was due. The same order of events on one machine gave
 a lone 11.5 s inside the cut, where the slowest save that *ended* during it took 0.81 s. The real run's records were not read again.
+
+The run on real machines was then repeated at d1b2caf. The cut gave 0.8 s, and a lone 5.7 s showed up at 61 s instead: its tablet had crashed with the write,
+and came back just before all nodes lost power.
+
+## Five seeds at once were too many
+
+Seeds 1 to 20 of `faults.toml` were played again at fee1b5b, five at a time to save time. The first five filled the disk, at 11 GB each, and gave no report. They were
+started again with three of each five in memory. None of the twenty broke a promise, and digests agreed within 4.8 s. But the load average was over 200, with builds on top
+during seeds 11 to 15, so their stalls measure the machine: 0.6 to 4.2 s while a node was down outside those five, and up to 52 s in them.
