@@ -56,7 +56,7 @@ pub(crate) struct Ledger {
     pub lossy: bool,
     /// Own boots that this disk may lack all or part of, and that `owed` has already been raised for. Newest last.
     pub lost_boots: Vec<BootId>,
-    /// The unreadable parts of the log that streams have passed, by where they start.
+    /// Offsets in the unreadable parts of the log that streams have passed, and in the records that a replay left out.
     pub holes: BTreeMap<Offset, Hole>,
     /// Spaces given up, and the log's length at the time. Their earlier records are dead.
     pub dropped: BTreeMap<SpaceId, Offset>,

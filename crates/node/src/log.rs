@@ -118,8 +118,15 @@ impl Log {
     }
 
     /// Reads the records that the index lacks and that are `live`. Those before `saved` go straight into it.
-    /// Returns whether any were unreadable.
-    pub fn replay(&mut self, saved: Offset, mut live: impl FnMut(SpaceId, Offset) -> bool) -> Result<bool> {
+    /// Returns whether any were unreadable, and ends at the first of those unless it `passes_holes`. A record that is
+    /// left out gets its last offset into `doubted`, since `saved` will pass it.
+    pub fn replay(
+        &mut self,
+        saved: Offset,
+        passes_holes: bool,
+        doubted: &mut BTreeSet<Offset>,
+        mut live: impl FnMut(SpaceId, Offset) -> bool,
+    ) -> Result<bool> {
         let spaces: Vec<_> = self.unsaved.keys().copied().collect();
         spaces.into_iter().for_each(|space| self.discard(space));
         self.members.clear();
@@ -131,10 +138,14 @@ impl Log {
             from = last.end;
             for record in records {
                 match record.entry {
-                    Entry::Damaged => holes = true,
+                    Entry::Damaged if passes_holes => holes = true,
+                    Entry::Damaged => return Ok(true),
                     Entry::Change(logged, body) if live(logged.space, logged.end) => {
-                        // Even before `saved`, which may since have passed a change that an earlier replay left out.
-                        self.replay_change(logged, body, holes)?;
+                        let last = logged.end - 1;
+                        let doubtful = holes && logged.end > saved || doubted.contains(&last);
+                        if !self.replay_change(logged, body, doubtful)? {
+                            doubted.insert(last);
+                        }
                     }
                     _ => {}
                 }
@@ -146,10 +157,11 @@ impl Log {
         }
     }
 
-    fn replay_change(&mut self, logged: Logged, body: Body, doubtful: bool) -> Result<()> {
+    /// Returns false if the change is left out.
+    fn replay_change(&mut self, logged: Logged, body: Body, doubtful: bool) -> Result<bool> {
         let stub = self.store.stub(logged.space, &logged.ty, logged.tree)?;
         if stub.is_some_and(|stub| stub.changed >= logged.end) {
-            return Ok(());
+            return Ok(true);
         }
         let change = record_of(&logged, body)?.change;
         if doubtful {
@@ -158,11 +170,11 @@ impl Log {
             let rooted = change.is_first() || !heads.is_empty();
             heads.advance(&change);
             if !rooted || heads != logged.tip.heads {
-                return Ok(());
+                return Ok(false);
             }
         }
         self.track(logged, &change);
-        Ok(())
+        Ok(true)
     }
 
     /// The end of a tree's logged history.

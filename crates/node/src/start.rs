@@ -9,7 +9,7 @@ use instep_wire::Now;
 use crate::{
     Config, Counters, Error,
     layout::{Layout, Placements},
-    ledger::{Ledger, LedgerFile},
+    ledger::{Hole, Ledger, LedgerFile},
     log::Log,
     shared::Shared,
 };
@@ -69,20 +69,24 @@ pub(crate) fn open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) ->
 /// Indexes what the index lacks of the log, or all of it anew. Returns whether the log had holes, in which case the
 /// ledger now asks for everything from the peers again.
 pub(crate) fn catch_up_index(shared: &mut Shared, anew: bool) -> Result<bool, Error> {
-    let holes = match replay(shared, anew) {
-        Err(instep_store::Error::Damaged(_)) if !anew => replay(shared, true),
+    let replay_or_rebuild = |shared: &mut Shared, anew, passes_holes| match replay(shared, anew, passes_holes) {
+        Err(instep_store::Error::Damaged(_)) if !anew => replay(shared, true, passes_holes),
         other => other,
-    }?;
+    };
+    let holes = replay_or_rebuild(shared, anew, false)?;
     if holes {
         tracing::warn!("part of the log is unreadable; reading the peers' logs again from their starts");
         shared.ledger.start_over();
         shared.ledger.lossy = true;
         shared.ledger.boots.renew(shared.log.end());
+        // Once the index is past a hole, no later start meets it.
+        shared.ledger_file.save(&shared.ledger).map_err(Error::Ledger)?;
+        replay_or_rebuild(shared, false, true)?;
     }
     Ok(holes)
 }
 
-fn replay(shared: &mut Shared, anew: bool) -> instep_store::Result<bool> {
+fn replay(shared: &mut Shared, anew: bool, passes_holes: bool) -> instep_store::Result<bool> {
     let Shared { log, ledger, places, .. } = shared;
     if anew {
         tracing::warn!("the index is damaged; building it again from the log");
@@ -95,5 +99,10 @@ fn replay(shared: &mut Shared, anew: bool) -> instep_store::Result<bool> {
             log.store.commit()?;
         }
     }
-    log.replay(ledger.saved, |space, end| ledger.is_live(places, space, end))
+    let mut doubted = ledger.holes.keys().copied().collect();
+    let holes = log.replay(ledger.saved, passes_holes, &mut doubted, |space, end| ledger.is_live(places, space, end));
+    for offset in doubted {
+        ledger.holes.entry(offset).or_insert(Hole::Mended);
+    }
+    holes
 }
