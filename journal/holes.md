@@ -50,12 +50,15 @@ job met a hole, the scrub found nothing to repair, the hole counted as mended, a
 which a job meets damage is now read again as the scrub would read it.
 
 A fourth reading found two more. A replay drops the unsaved child of a change in a hole, but the ledger's mark of what is saved then moved past it, and the
-next start indexed it. Its peers could ask for its parent for ever, and no node became ready. Every change after a hole is now checked against its tree. And two mended holes
+next start indexed it. Its peers could ask for its parent for ever, and no node became ready. The first fix checked every change after a hole against its tree, and was wrong (seed 61397): it dropped saved changes too, a
+lagging peer then got those from this very log, and so never sent them back. The ledger now remembers the records that were left out (baa8099). And two mended holes
 that grow into one have no new end, so a hole's middle is noted too. That reading also showed that the simulator's change had weakened it: those seeds had lost their other
 damage, and were the very ones that end with `verify`. Both are put right. In 1,500 seeds streams met 9 holes, none in an unsaved part.
 
+A fifth reading found that a rebuild which is killed beyond a hole forgets it. The ledger is now written before the hole is passed.
+
 That is a thin net, each reading has found something, and more may remain. One is known by reasoning: a read that fails its checksum once and later succeeds would end the
-same way. The faulty disk does not do that. Owners that compared their digests would be a backstop for the whole kind, and that is not built.
+same way. The faulty disk does not do that. By reasoning too, a record that was left out is still shipped, and if a peer has its parent it could become saved without coming back. Owners that compared their digests would be a backstop for the whole kind, and that is not built.
 
 ## Wrong guess
 

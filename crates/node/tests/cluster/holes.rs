@@ -275,3 +275,29 @@ fn two_mended_holes_that_join_are_sought_again() {
     assert_eq!(cluster.read(2, space), Ok(10_008));
     assert_eq!(cluster.status(0).counters.repaired_trees, 7);
 }
+
+#[test]
+fn a_rebuild_that_is_killed_beyond_a_hole_still_fetches_what_it_held() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    let lost = cluster.write(0, space, 3, 100).remove(1);
+    cluster.write(0, space, 3000, 10);
+    cluster.run(seconds(3));
+    (0..3).for_each(|node| cluster.stop(node));
+    damage(&cluster, 0, &lost);
+    let disk = cluster.machines[0].disk.clone();
+    let index = disk.files().into_iter().filter(|(path, _)| path.starts_with("store/index-"));
+    index.for_each(|(path, _)| disk.remove(&path).unwrap());
+    let backups = [0, 1, 2].map(|node| cluster.machines[node].disk.snapshot());
+    for writes in (1..).step_by(5) {
+        (0..3).for_each(|node| cluster.rewind(node, &backups[node]));
+        disk.crash_after(writes);
+        if instep_node::Node::open(disk.shared(), cluster.machines[0].config.clone(), 1, cluster.now).is_ok() {
+            return assert!(writes > 10, "the rebuild was hardly interrupted");
+        }
+        disk.kill();
+        (0..3).for_each(|node| cluster.start(node));
+        cluster.until_ready();
+        assert_eq!(cluster.read(0, space), Ok(3003), "killed after {writes} writes");
+    }
+}
