@@ -127,6 +127,8 @@ fn raw(api: &Api, rest: &str) -> String {
 fn a_skipped_object_has_heads_and_can_be_pinned() {
     let cluster = Cluster::start();
     let (office, tablet) = (cluster.device("office", "--all").serve(), cluster.device("tablet", "--none").serve());
+    // The tablet's grant is part of the digest.
+    office.call("POST /sync").json(200);
     let photo = noise_bytes("photo", 300_000);
     let written = office.send("POST /objects?type=photo&wait=saved", &[], &photo).json(200);
     let (id, change) = (written["id"].as_str().unwrap(), written["change"].as_str().unwrap());
