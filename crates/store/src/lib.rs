@@ -18,6 +18,7 @@ mod log;
 mod metadata;
 mod node_log;
 mod record;
+mod repair;
 mod scrub;
 mod store;
 mod stub;

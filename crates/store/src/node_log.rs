@@ -1,9 +1,6 @@
-//! A node's one log of changes: appending, reading, indexing, and patching a damaged history.
+//! A node's one log of changes: appending, reading and indexing.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Range,
-};
+use std::collections::BTreeMap;
 
 use instep_disk::Job;
 use instep_model::{Change, Prefix, Root, SpaceId, TreeId, TypeName, codec::Reader};
@@ -34,7 +31,7 @@ const NODES_ONLY: Error = Error::Invalid("a device has no log");
 pub struct NodeLog {
     pub log: Log,
     /// For each damaged record that has been repaired, the last of the copies that stand in for it and all before it.
-    patches: BTreeMap<Offset, Offset>,
+    pub patches: BTreeMap<Offset, Offset>,
     /// The index knows that the log is durable up to here, and has the patches before it.
     pub marked: Offset,
     syncing: SyncJob,
@@ -150,7 +147,7 @@ impl NodeLog {
     }
 
     /// Appends `change` after `tip`. `place` is its space and type.
-    fn append_change(
+    pub fn append_change(
         &mut self,
         (kind, tag): (u8, u64),
         place: (SpaceId, &TypeName),
@@ -184,7 +181,7 @@ impl NodeLog {
 }
 
 impl Store {
-    fn node_log(&mut self) -> Result<&mut NodeLog> {
+    pub(crate) fn node_log(&mut self) -> Result<&mut NodeLog> {
         self.log.as_mut().ok_or(NODES_ONLY)
     }
 
@@ -310,54 +307,6 @@ impl Store {
             Ok(None) | Err(Error::Damaged(_)) => Ok(()),
             Err(error) => Err(error),
         }
-    }
-
-    /// On a node: mends the history that ends at `tip` with a peer's copy, parents first. Tips stay valid.
-    /// Changes nothing if the history is sound, or if the copy lacks any that is needed. Commit afterwards.
-    pub fn repair_history(&mut self, root: &Root, tip: &Tip, changes: &[Change]) -> Result<()> {
-        let tree = root.id();
-        let mut needed: BTreeSet<_> = tip.heads.iter().copied().collect();
-        let mut walk = self.walk(root.space, &root.ty, tree, tip.last);
-        let damaged = loop {
-            let Some(visited) = walk.next() else { break None };
-            let offset = visited.as_ref().map_or(walk.next, |visited| Some(visited.offset));
-            match visited.and_then(|visited| walk.load(&visited)) {
-                Ok(stored) => {
-                    needed.remove(&stored.change.id());
-                    needed.extend(stored.change.parents.iter());
-                }
-                Err(Error::Damaged(_)) => break offset,
-                Err(error) => return Err(error),
-            }
-        };
-        if let Some(damaged) = damaged {
-            let is_needed = |change: &&Change| {
-                let wanted = change.tree() == tree && needed.remove(&change.id());
-                needed.extend(change.parents.iter().filter(|_| wanted));
-                wanted
-            };
-            let copies: Vec<_> = changes.iter().rev().filter(is_needed).collect();
-            if copies.is_empty() || needed.iter().any(|id| *id != tree.as_change()) {
-                return Err(Error::Invalid("the copy lacks part of the history"));
-            }
-            let (log, mut copied) = (self.node_log()?, Tip::default());
-            for (left, change) in copies.into_iter().enumerate().rev() {
-                // Only the last copy names the damaged record, so a repair that a crash cuts short has no effect.
-                let tag = if left == 0 { damaged + 1 } else { 0 };
-                copied = log.append_change((COPY, tag), (root.space, &root.ty), Some(root), &copied, change)?.tip;
-            }
-            log.patches.extend(copied.last.map(|copy| (damaged, copy)));
-        }
-        self.acquit_history(root.space, &root.ty, tree);
-        match self.index.catalog.number(root.space, &root.ty) {
-            Some(number) if self.index.stub(number, tree)?.is_some() => self.put_root(number, tree, root, true),
-            _ => Ok(()),
-        }
-    }
-
-    /// Whether a repair stands in for a damaged record that starts in this part of the log.
-    pub fn is_repaired(&self, range: Range<Offset>) -> bool {
-        self.log.as_ref().is_some_and(|log| !range.is_empty() && log.patches.range(range).next().is_some())
     }
 
     /// On a node: empties the index and the metadata, and keeps the log.

@@ -1,0 +1,57 @@
+//! Patching a damaged history in a node's log.
+
+use std::{collections::BTreeSet, ops::Range};
+
+use instep_model::{Change, Root};
+
+use crate::{Error, Offset, Result, Store, Tip, record::COPY};
+
+impl Store {
+    /// On a node: mends the history that ends at `tip` with a peer's copy, parents first. Tips stay valid.
+    /// Changes nothing if the history is sound, or if the copy lacks any that is needed. Commit afterwards.
+    pub fn repair_history(&mut self, root: &Root, tip: &Tip, changes: &[Change]) -> Result<()> {
+        let tree = root.id();
+        let mut needed: BTreeSet<_> = tip.heads.iter().copied().collect();
+        let mut walk = self.walk(root.space, &root.ty, tree, tip.last);
+        let damaged = loop {
+            let Some(visited) = walk.next() else { break None };
+            let offset = visited.as_ref().map_or(walk.next, |visited| Some(visited.offset));
+            match visited.and_then(|visited| walk.load(&visited)) {
+                Ok(stored) => {
+                    needed.remove(&stored.change.id());
+                    needed.extend(stored.change.parents.iter());
+                }
+                Err(Error::Damaged(_)) => break offset,
+                Err(error) => return Err(error),
+            }
+        };
+        if let Some(damaged) = damaged {
+            let is_needed = |change: &&Change| {
+                let wanted = change.tree() == tree && needed.remove(&change.id());
+                needed.extend(change.parents.iter().filter(|_| wanted));
+                wanted
+            };
+            let copies: Vec<_> = changes.iter().rev().filter(is_needed).collect();
+            if copies.is_empty() || needed.iter().any(|id| *id != tree.as_change()) {
+                return Err(Error::Invalid("the copy lacks part of the history"));
+            }
+            let (log, mut copied) = (self.node_log()?, Tip::default());
+            for (left, change) in copies.into_iter().enumerate().rev() {
+                // Only the last copy names the damaged record, so a repair that a crash cuts short has no effect.
+                let tag = if left == 0 { damaged + 1 } else { 0 };
+                copied = log.append_change((COPY, tag), (root.space, &root.ty), Some(root), &copied, change)?.tip;
+            }
+            log.patches.extend(copied.last.map(|copy| (damaged, copy)));
+        }
+        self.acquit_history(root.space, &root.ty, tree);
+        match self.index.catalog.number(root.space, &root.ty) {
+            Some(number) if self.index.stub(number, tree)?.is_some() => self.put_root(number, tree, root, true),
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether a repair stands in for a damaged record that starts in this part of the log.
+    pub fn is_repaired(&self, range: Range<Offset>) -> bool {
+        self.log.as_ref().is_some_and(|log| !range.is_empty() && log.patches.range(range).next().is_some())
+    }
+}
