@@ -25,6 +25,8 @@ pub struct Config {
     pub overlay_bytes: Option<usize>,
     /// How many bytes of the newest records are kept ready to ship, if not the usual 32 MiB.
     pub shipment_bytes: Option<usize>,
+    /// How many bytes at the end of the log the store reads from memory, if not the usual 4 MiB.
+    pub recent_bytes: Option<usize>,
     /// The sizes and budgets for serving devices.
     pub feed: instep_feed::Config,
 }
@@ -41,6 +43,7 @@ impl Config {
             scrub_trees_per_s: 1000,
             overlay_bytes: None,
             shipment_bytes: None,
+            recent_bytes: None,
             feed: instep_feed::Config::default(),
         }
     }

@@ -18,6 +18,7 @@ use crate::{
 pub(crate) fn open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result<Shared, Error> {
     let mut settings = instep_store::Config::node(seed);
     settings.overlay_bytes = config.overlay_bytes.unwrap_or(settings.overlay_bytes);
+    settings.recent_bytes = config.recent_bytes.unwrap_or(settings.recent_bytes);
     let store = Store::open(disk.clone(), settings)?;
     let (ledger_file, found) = LedgerFile::open(&**disk).map_err(Error::Ledger)?;
     let lost = config.recover || found.as_ref().is_none_or(|ledger| store.log_end() < ledger.synced);

@@ -34,17 +34,19 @@ pub struct Config {
     pub seed: u64,
     /// How much the overlay holds before it is written out. Make it tiny in tests.
     pub overlay_bytes: usize,
+    /// How much of the durable end of a node's log is read from memory, for peers that are nearly up to date.
+    pub recent_bytes: usize,
 }
 
 impl Config {
     /// The settings for a node.
     pub fn node(seed: u64) -> Self {
-        Self { layout: Layout::Node, seed, overlay_bytes: 64 << 20 }
+        Self { layout: Layout::Node, seed, overlay_bytes: 64 << 20, recent_bytes: 4 << 20 }
     }
 
     /// The settings for a device.
     pub fn device(seed: u64) -> Self {
-        Self { layout: Layout::Device, seed, overlay_bytes: 12 << 20 }
+        Self { layout: Layout::Device, seed, overlay_bytes: 12 << 20, recent_bytes: 0 }
     }
 }
 
@@ -55,6 +57,7 @@ pub struct Folder {
     pub layout: Layout,
     pub salt: u64,
     pub overlay_bytes: usize,
+    pub recent_bytes: usize,
     /// Whether it is marked as format 2, so that no program that knows only format 1 takes them for damage.
     pub has_short_roots: bool,
     _lock: Arc<Lock>,
@@ -85,7 +88,8 @@ impl Folder {
             }
         }
         let has_short_roots = layout == Layout::Device;
-        let mut folder = Self { disk, layout, salt, overlay_bytes: config.overlay_bytes, has_short_roots, _lock: lock };
+        let Config { overlay_bytes, recent_bytes, .. } = *config;
+        let mut folder = Self { disk, layout, salt, overlay_bytes, recent_bytes, has_short_roots, _lock: lock };
         // On a full disk the store stays at format 1 until it is next opened.
         if has_short_roots && version == 1 {
             folder.has_short_roots = folder.write_format().is_ok();

@@ -20,8 +20,6 @@ use crate::{
 /// How many trees to give [`Store::warm_lookups`] and [`Store::warm_indexing`] at a time.
 pub const WARMED_TREES: usize = WARMED_KEYS;
 const SEGMENT_BYTES: u64 = 1 << 30;
-/// Peers that are this close to the end are served from memory.
-const RECENT_BYTES: usize = 4 << 20;
 /// Appends are refused while this much is not durable.
 const UNSYNCED_BYTES: u64 = 256 << 20;
 const NOTE_BYTES: usize = 16 << 20;
@@ -97,7 +95,7 @@ pub fn open(folder: &Folder, index: Result<(Index, bool)>) -> Result<(Index, Nod
         other => other?,
     };
     let mut copies = Vec::new();
-    let log = Log::open(files, folder.salt, marked, RECENT_BYTES, |offset, body| {
+    let log = Log::open(files, folder.salt, marked, folder.recent_bytes, |offset, body| {
         if body[0] == COPY
             && let Ok(Address { tag: tag @ 1.., .. }) = Address::read(&mut Reader::new(body))
         {
