@@ -18,11 +18,14 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     agreement::Agreement,
+    holes::Holes,
     layout::{Lane, Layout, Placements},
 };
 
 pub(crate) const COPIES: [&str; 2] = ["ledger-0", "ledger-1"];
-const FORMAT: u8 = 1;
+/// The two formats differ only in their holes. A ledger with none is written in the first, which any version opens.
+const FIRST_FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 /// Files grow in steps of this size, so that most writes need no new disk space.
 const ROOM_BYTES: usize = 16 << 10;
 /// A position from a boot older than this many is no longer understood, which costs its holder a fresh start.
@@ -56,8 +59,7 @@ pub(crate) struct Ledger {
     pub lossy: bool,
     /// Own boots that this disk may lack all or part of, and that `owed` has already been raised for. Newest last.
     pub lost_boots: Vec<BootId>,
-    /// Offsets in the unreadable parts of the log that streams have passed, and in the records that a replay left out.
-    pub holes: BTreeMap<Offset, Hole>,
+    pub holes: Holes,
     /// Spaces given up, and the log's length at the time. Their earlier records are dead.
     pub dropped: BTreeMap<SpaceId, Offset>,
     /// For each node copied from, how far the copy covers the logs of the old owners.
@@ -66,14 +68,6 @@ pub(crate) struct Ledger {
     pub sealed_at: Offset,
     /// Whether this disk holds all that was saved under the sealed map.
     pub settled: bool,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Hole {
-    /// A follower may lack a saved change although its cursor is past it.
-    Open,
-    /// Whatever it held has been logged again further on, or no peer has it either.
-    Mended,
 }
 
 impl Ledger {
@@ -93,7 +87,7 @@ impl Ledger {
             owed: BTreeSet::new(),
             lossy: false,
             lost_boots: Vec::new(),
-            holes: BTreeMap::new(),
+            holes: Holes::default(),
             dropped: BTreeMap::new(),
             copied: BTreeMap::new(),
             sealed_at: 0,
@@ -109,10 +103,6 @@ impl Ledger {
     /// Notes that a loss is made up for, if it is.
     pub fn review_loss(&mut self) {
         self.lossy &= !self.owed.is_empty() || self.layout.is_sealed();
-    }
-
-    pub fn has_open_holes(&self) -> bool {
-        self.holes.values().any(|hole| *hole == Hole::Open)
     }
 
     pub fn is_removed(&self) -> bool {
@@ -276,7 +266,8 @@ impl LedgerFile {
 
 /// A checksum and a length, then what they cover: the format, the generation and the ledger.
 fn frame(generation: u64, ledger: &Ledger) -> Vec<u8> {
-    let body = instep_wire::encode(&(FORMAT, generation, ledger));
+    let format = if ledger.holes.is_empty() { FIRST_FORMAT } else { FORMAT };
+    let body = instep_wire::encode(&(format, generation, ledger));
     [&xxh3_64(&body).to_le_bytes()[..], &(body.len() as u32).to_le_bytes(), &body].concat()
 }
 
@@ -286,7 +277,10 @@ fn parse(bytes: &[u8]) -> io::Result<Option<(u64, Ledger)>> {
     let (Ok(checksum), Ok(len)) = (input.array(), input.array()) else { return Ok(None) };
     let body = input.slice(u32::from_le_bytes(len) as usize).ok();
     let Some(body) = body.filter(|body| xxh3_64(body) == u64::from_le_bytes(checksum)) else { return Ok(None) };
-    match instep_wire::decode(body) {
+    match instep_wire::decode::<(u8, u64, Ledger)>(body) {
+        Ok((FIRST_FORMAT, generation, ledger)) => {
+            Ok(Some((generation, Ledger { holes: Holes::of_offsets(&ledger.holes), ..ledger })))
+        }
         Ok((FORMAT, generation, ledger)) => Ok(Some((generation, ledger))),
         _ => Err(io::Error::new(io::ErrorKind::InvalidData, "it was written by another version of instep")),
     }
@@ -311,4 +305,11 @@ fn failed_fsyncs_in_two_lives_and_a_power_cut_leave_a_sound_copy() {
         disk.power_loss();
         assert!(LedgerFile::open(&*disk.shared()).unwrap().1.is_some(), "seed {seed}");
     }
+}
+
+#[test]
+fn the_holes_of_the_first_format_are_sought_again() {
+    let ledger = parse(include_bytes!("../tests/fixtures/ledger-format-1")).unwrap().unwrap().1;
+    assert!(ledger.holes.any_open() && ledger.holes.ranges().count() == 3 && ledger.cursors.len() == 2);
+    assert_eq!(parse(&frame(1, &ledger)).unwrap(), Some((1, ledger)));
 }

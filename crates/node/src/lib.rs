@@ -9,6 +9,7 @@
 mod agreement;
 mod driver;
 mod foresight;
+mod holes;
 mod incoming;
 mod intake;
 mod layout;

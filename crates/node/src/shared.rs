@@ -11,7 +11,7 @@ use crate::{
     Config, Counters, Error, Output,
     foresight::Scouts,
     layout::{Placement, Placements},
-    ledger::{Hole, Ledger, LedgerFile},
+    ledger::{Ledger, LedgerFile},
     log::Log,
     message::{Message, View},
 };
@@ -89,16 +89,11 @@ impl Shared {
         self.outputs.push_back(Output::Send { conn, frame: frame.into() });
     }
 
-    /// Notes, before a stream passes it, a part of the log that cannot be read. It may have held several records, so a
-    /// repair of one says nothing of the rest. Its ends and its middle are noted, since it can grow, or join another.
+    /// Notes, before a stream passes it, a part of the log that cannot be read.
     pub fn note_hole(&mut self, hole: Range<Offset>) {
-        let new: Vec<_> = [hole.start, hole.start.midpoint(hole.end), hole.end - 1]
-            .into_iter()
-            .filter(|at| !self.ledger.holes.contains_key(at))
-            .collect();
-        if !new.is_empty() {
+        if self.ledger.holes.open(hole.clone()) {
             tracing::warn!(?hole, "a peer needs a part of the log that cannot be read; looking for what it held");
-            self.ledger.holes.extend(new.into_iter().map(|at| (at, Hole::Open)));
+            self.log.store.shun(self.ledger.holes.ranges());
             self.unsaved_is_damaged |= hole.end > self.log.all_visible_to();
             self.save_ledger();
         }

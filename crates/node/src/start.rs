@@ -9,7 +9,7 @@ use instep_wire::Now;
 use crate::{
     Config, Counters, Error,
     layout::{Layout, Placements},
-    ledger::{Hole, Ledger, LedgerFile},
+    ledger::{Ledger, LedgerFile},
     log::Log,
     shared::Shared,
 };
@@ -40,6 +40,7 @@ pub(crate) fn open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) ->
     }
     let offsets = [&mut ledger.synced, &mut ledger.saved, &mut ledger.payloads_held, &mut ledger.sealed_at];
     offsets.into_iter().chain(ledger.dropped.values_mut()).for_each(|offset| *offset = store.log_end().min(*offset));
+    ledger.holes.cut_off(store.log_end(), lost);
     ledger.boots.begin(xxhash_rust::xxh3::xxh3_64_with_seed(&config.id.0, seed), store.log_end());
     if lost {
         ledger.doubt_earlier_boots();
@@ -67,28 +68,17 @@ pub(crate) fn open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) ->
     Ok(shared)
 }
 
-/// Indexes what the index lacks of the log, or all of it anew. Returns whether the log had holes, in which case the
-/// ledger now asks for everything from the peers again.
-pub(crate) fn catch_up_index(shared: &mut Shared, anew: bool) -> Result<bool, Error> {
-    let replay_or_rebuild = |shared: &mut Shared, anew, passes_holes| match replay(shared, anew, passes_holes) {
-        Err(instep_store::Error::Damaged(_)) if !anew => replay(shared, true, passes_holes),
+/// Indexes what the index lacks of the log, or all of it anew. If that part has holes, the ledger then asks for
+/// everything from the peers again.
+pub(crate) fn catch_up_index(shared: &mut Shared, anew: bool) -> Result<(), Error> {
+    match replay(shared, anew) {
+        Err(Error::Store(instep_store::Error::Damaged(_))) if !anew => replay(shared, true),
         other => other,
-    };
-    let holes = replay_or_rebuild(shared, anew, false)?;
-    if holes {
-        tracing::warn!("part of the log is unreadable; reading the peers' logs again from their starts");
-        shared.ledger.start_over();
-        shared.ledger.lossy = true;
-        shared.ledger.boots.renew(shared.log.end());
-        // Once the index is past a hole, no later start meets it.
-        shared.ledger_file.save(&shared.ledger).map_err(Error::Ledger)?;
-        replay_or_rebuild(shared, false, true)?;
     }
-    Ok(holes)
 }
 
-fn replay(shared: &mut Shared, anew: bool, passes_holes: bool) -> instep_store::Result<bool> {
-    let Shared { log, ledger, places, .. } = shared;
+fn replay(shared: &mut Shared, anew: bool) -> Result<(), Error> {
+    let Shared { log, ledger, ledger_file, places, .. } = shared;
     if anew {
         tracing::warn!("the index is damaged; building it again from the log");
         log.store.rollback();
@@ -100,10 +90,22 @@ fn replay(shared: &mut Shared, anew: bool, passes_holes: bool) -> instep_store::
             log.store.commit()?;
         }
     }
-    let mut doubted = ledger.holes.keys().copied().collect();
-    let holes = log.replay(ledger.saved, passes_holes, &mut doubted, |space, end| ledger.is_live(places, space, end));
-    for offset in doubted {
-        ledger.holes.entry(offset).or_insert(Hole::Mended);
+    let (mut replay, mut holes, mut has_started_over) = (log.begin_replay(ledger.saved)?, ledger.holes.clone(), false);
+    while log.read_part(&mut replay, &mut holes, |space, end| ledger.is_live(places, space, end))? {
+        let starts_over = replay.has_met_hole && !has_started_over;
+        if starts_over {
+            tracing::warn!("part of the log is unreadable; reading the peers' logs again from their starts");
+            ledger.start_over();
+            ledger.boots.renew(log.end());
+            (ledger.lossy, has_started_over) = (true, true);
+        }
+        // Once the index is past a hole, no later start meets it.
+        if starts_over || holes != ledger.holes {
+            ledger.holes.clone_from(&holes);
+            ledger_file.save(ledger).map_err(Error::Ledger)?;
+        }
+        log.index_part(&replay);
     }
-    holes
+    log.store.shun(holes.ranges());
+    Ok(())
 }

@@ -276,10 +276,8 @@ impl Node {
         self.barriers.forget(|_| true);
         self.shared.log.spaces().into_iter().for_each(|space| self.end_sessions(space));
         self.shared.ledger.saved = self.shared.ledger.saved.max(self.shared.log.all_visible_to());
-        match start::catch_up_index(&mut self.shared, anew) {
-            Ok(false) => {}
-            Ok(true) => self.shared.save_ledger(),
-            Err(error) => self.shared.fatal = Some(error),
+        if let Err(error) = start::catch_up_index(&mut self.shared, anew) {
+            self.shared.fatal = Some(error);
         }
         self.peers.restart(&self.shared);
     }

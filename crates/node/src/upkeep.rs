@@ -9,7 +9,7 @@ use instep_wire::{ConnId, Now, PayloadKey, Record};
 
 use crate::{
     Output,
-    ledger::Hole,
+    holes::Holes,
     message::{Message, TreeName},
     payloads::{Payloads, large_payload},
     peers::{Peers, STALL_REQUEST},
@@ -75,7 +75,7 @@ impl Repairs {
         self.damaged.values().all(|repair| repair.fair_attempts >= HOPELESS)
     }
 
-    /// Asks the peers in turn for the histories that are due.
+    /// Asks the peers in turn for the histories that are due, unless they can be read here after all.
     pub fn ask(&mut self, shared: &mut Shared, peers: &Peers) {
         let now = shared.now;
         self.fetching.retain(|_, fetching| now < fetching.until);
@@ -83,7 +83,12 @@ impl Repairs {
             repair.due <= now && self.fetching.values().all(|fetching| fetching.tree != **tree)
         };
         let due: Vec<_> = self.damaged.iter_mut().filter(is_due).take(ACTIVE_REPAIRS - self.fetching.len()).collect();
+        let mut copied = Vec::new();
         for (tree, repair) in due {
+            if mend_from_own_log(shared, tree).is_ok() {
+                copied.push(tree.clone());
+                continue;
+            }
             let holders: Vec<_> = peers.holders(&shared.place(tree.space)).collect();
             repair.attempts += 1;
             let is_fair = peers.reaches_all_holders(&shared.place(tree.space));
@@ -96,6 +101,8 @@ impl Repairs {
             let (until, held) = (now + ANSWER_WAIT, Heads::default());
             self.fetching.insert(request, Fetching { tree, conn, until, root: None, changes: Vec::new(), held });
         }
+        shared.busy |= !copied.is_empty();
+        copied.iter().for_each(|tree| _ = self.damaged.remove(tree));
     }
 
     /// Forgets the trees of spaces that this node no longer keeps.
@@ -118,7 +125,8 @@ impl Repairs {
             self.fetching.insert(request, Fetching { until: shared.now + ANSWER_WAIT, ..fetching });
             return;
         }
-        match mend(shared, &fetching) {
+        let root = fetching.root.as_ref().ok_or(Error::Invalid("the peer does not have the tree"));
+        match root.and_then(|root| mend(shared, root, &fetching.changes)) {
             Ok(()) => {
                 self.damaged.remove(&fetching.tree);
                 shared.counters.repaired_trees += 1;
@@ -128,12 +136,20 @@ impl Repairs {
     }
 }
 
-fn mend(shared: &mut Shared, copy: &Fetching) -> Result<()> {
-    let TreeName { space, ty, id } = &copy.tree;
-    let root = copy.root.as_ref().ok_or(Error::Invalid("the peer does not have the tree"))?;
-    let tip = shared.log.tip(*space, ty, *id)?;
+fn mend(shared: &mut Shared, root: &Root, changes: &[Change]) -> Result<()> {
+    let tip = shared.log.tip(root.space, &root.ty, root.id())?;
     let store = &mut shared.log.store;
-    store.repair_history(root, &tip, &copy.changes).and_then(|()| store.commit()).inspect_err(|_| store.rollback())
+    store.repair_history(root, &tip, changes).and_then(|()| store.commit()).inspect_err(|_| store.rollback())
+}
+
+/// For a history that leads through a hole which the disk can now read.
+fn mend_from_own_log(shared: &mut Shared, TreeName { space, ty, id }: &TreeName) -> Result<()> {
+    let (store, tip) = (&shared.log.store, shared.log.tip(*space, ty, *id)?);
+    let changes = store.history(*space, ty, *id, &tip).map(|stored| Ok(stored?.change));
+    let mut changes = changes.collect::<Result<Vec<_>>>()?;
+    changes.reverse();
+    let root = store.root(*space, ty, *id)?.ok_or(Error::Invalid("the tree is not saved"))?;
+    mend(shared, &root, &changes)
 }
 
 /// The paced check of all that is stored.
@@ -141,8 +157,8 @@ pub(crate) struct Scrub {
     store_at: Now,
     /// How many passes are to end before the pace slows again.
     hurried_passes: u8,
-    /// How many holes the log had when the last hurry began.
-    holes_sought: Option<usize>,
+    /// The log's holes when the last hurry began.
+    holes_sought: Holes,
     /// Where the log ended once the repairs for them were in it.
     mended_at: Option<Offset>,
     /// The last step failed, so the next one waits even in a hurry.
@@ -159,7 +175,7 @@ impl Scrub {
         Self {
             store_at: first,
             hurried_passes: 0,
-            holes_sought: None,
+            holes_sought: Holes::default(),
             mended_at: None,
             failed: false,
             payloads_at: first,
@@ -171,13 +187,12 @@ impl Scrub {
     /// Mends the log's open holes. A hole does not say whose change it held, so that takes a whole pass over the trees,
     /// and the repair of all that it finds. Call it after the store's damage has been passed to `repairs`.
     pub fn mend_holes(&mut self, shared: &mut Shared, peers: &mut Peers, repairs: &Repairs) {
-        if !shared.ledger.has_open_holes() {
+        if !shared.ledger.holes.any_open() {
             return;
         }
-        let holes = Some(shared.ledger.holes.len());
-        if self.holes_sought != holes {
+        if self.holes_sought != shared.ledger.holes {
             // The pass under way may be past the tree already.
-            (self.holes_sought, self.hurried_passes, self.mended_at) = (holes, 2, None);
+            (self.holes_sought, self.hurried_passes, self.mended_at) = (shared.ledger.holes.clone(), 2, None);
             shared.busy = true;
         } else if self.hurried_passes == 0
             && repairs.has_done_what_it_can()
@@ -189,7 +204,7 @@ impl Scrub {
                 shared.ledger.lossy = true;
                 peers.update_standing(shared);
             }
-            shared.ledger.holes.values_mut().for_each(|hole| *hole = Hole::Mended);
+            shared.ledger.holes.mark_mended();
             peers.shippers.values_mut().for_each(|shipper| shipper.forget_pings());
         }
     }

@@ -4,12 +4,13 @@ use std::{io::ErrorKind, sync::Arc};
 
 use instep_disk::Disk;
 use instep_payload::Files;
-use instep_store::{Report, Store};
+use instep_store::{Entry, Record, Report, Store};
 
 use crate::{
     Error,
     layout::Placements,
     ledger::{self, LedgerFile},
+    log::replay,
     payloads::large_payload,
 };
 
@@ -42,6 +43,13 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Report, Error> {
     };
     if store.log_end() < ledger.synced {
         note("the log has lost its end; the node will recover from its peers".into());
+    }
+    // The rest of the log is checked by way of the histories that lead through it.
+    for record in store.read_log(replay::indexed(&store)?) {
+        let Record { offset, end, entry } = record?;
+        if entry == Entry::Damaged && !ledger.holes.cover(offset..end) {
+            note(format!("bytes {offset} to {end} of the log fail their checksum"));
+        }
     }
     let files = Files::open(disk).map_err(instep_store::Error::from)?;
     let (mut places, mut first_unsound) = (Placements::default(), None);

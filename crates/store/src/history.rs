@@ -323,8 +323,8 @@ impl Store {
         let broken = || self.walk(space, ty, tree, None).note(Err(Error::Damaged("a history does not fit its heads")));
         let mut open: BTreeSet<_> = tip.heads.iter().copied().collect();
         for stored in self.history(space, ty, tree, tip) {
-            let change = stored?.change;
-            if !open.remove(&change.id()) {
+            let StoredChange { offset, change, .. } = stored?;
+            if !open.remove(&change.id()) || self.is_shunned(offset) {
                 return broken();
             }
             open.extend(change.parents.iter());

@@ -17,6 +17,7 @@ impl Store {
             let Some(visited) = walk.next() else { break None };
             let offset = visited.as_ref().map_or(walk.next, |visited| Some(visited.offset));
             match visited.and_then(|visited| walk.load(&visited)) {
+                Ok(stored) if self.is_shunned(stored.offset) => break offset,
                 Ok(stored) => {
                     needed.remove(&stored.change.id());
                     needed.extend(stored.change.parents.iter());
@@ -50,8 +51,14 @@ impl Store {
         }
     }
 
-    /// Whether a repair stands in for a damaged record that starts in this part of the log.
-    pub fn is_repaired(&self, range: Range<Offset>) -> bool {
-        self.log.as_ref().is_some_and(|log| !range.is_empty() && log.patches.range(range).next().is_some())
+    /// On a node: names the parts of the log, in order, that no history should lead through. The scrub reports one that
+    /// does as damaged, and a repair then copies it, although it may be readable.
+    pub fn shun(&mut self, parts: impl Iterator<Item = Range<Offset>>) {
+        self.shunned = parts.collect();
+    }
+
+    pub(crate) fn is_shunned(&self, offset: Offset) -> bool {
+        let next = self.shunned.get(self.shunned.partition_point(|part| part.end <= offset));
+        next.is_some_and(|part| part.contains(&offset))
     }
 }

@@ -1,11 +1,14 @@
 //! Opening a store, committing to it, and running its jobs.
 
-use std::sync::{Arc, Mutex};
+use std::{
+    ops::Range,
+    sync::{Arc, Mutex},
+};
 
 use instep_disk::{Disk, Job};
 
 use crate::{
-    Config, Error, Result,
+    Config, Error, Offset, Result,
     folder::Folder,
     history::Chains,
     index::{Index, Reach},
@@ -22,6 +25,8 @@ pub struct Store {
     pub(crate) chains: Mutex<Chains>,
     pub(crate) suspects: Mutex<Suspects>,
     pub(crate) scrub: Scrub,
+    /// See [`Store::shun`].
+    pub(crate) shunned: Vec<Range<Offset>>,
     /// Whether opening found damage.
     pub(crate) opened_damaged: bool,
     is_new: bool,
@@ -42,9 +47,9 @@ impl Store {
             true => node_log::open(&folder, opened).map(|(index, log, reset)| (index, Some(log), reset))?,
             false => opened.map(|(index, lost)| (index, None, lost))?,
         };
-        let (chains, suspects) = Default::default();
+        let (chains, suspects, shunned) = Default::default();
         let scrub = Scrub::resume(&index);
-        let mut store = Self { index, log, chains, suspects, scrub, opened_damaged: damaged, is_new };
+        let mut store = Self { index, log, chains, suspects, scrub, shunned, opened_damaged: damaged, is_new };
         if damaged && !folder.is_node() {
             store.suspect_everything(true);
             store.scrub.lost_commit = true;

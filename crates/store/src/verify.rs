@@ -6,7 +6,7 @@ use instep_disk::Disk;
 use instep_model::{Change, SpaceId, TreeId, TypeName, verify_changes};
 
 use crate::{
-    Config, Damage, Entry, Error, Layout, Result, Store,
+    Config, Damage, Error, Layout, Result, Store,
     folder::read_format,
     index::TableId,
     scrub::{Flaw, Witness},
@@ -111,7 +111,6 @@ pub fn verify(disk: Arc<dyn Disk>, each: Check<'_>) -> Result<Report> {
         // A device's damage is not taken, so that the device hears of it when it next starts.
         other => other.map(|()| layout == Layout::Node && store.take_damage().contains(&Damage::Index))?,
     };
-    store.verify_log(&mut report)?;
     if rebuild {
         store.reset_index()?;
     }
@@ -146,18 +145,6 @@ impl Store {
         self.index.table(TableId::Meta).scan(&[], &[]).read_through()?;
         if let holes @ 1.. = self.index.holes() {
             report.add(format!("{holes} blocks of the index fail their checksums"));
-        }
-        Ok(())
-    }
-
-    /// Looks for damage in the part of a node's log that no history reaches yet.
-    fn verify_log(&self, report: &mut Report) -> Result<()> {
-        let indexed = self.index.catalog.from(0).map(|(_, state)| state.summary.changed).max().unwrap_or(0);
-        for record in self.read_log(indexed) {
-            let record = record?;
-            if record.entry == Entry::Damaged && !self.is_repaired(record.offset..record.end) {
-                report.add(format!("bytes {} to {} of the log fail their checksum", record.offset, record.end));
-            }
         }
         Ok(())
     }

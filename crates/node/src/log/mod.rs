@@ -3,7 +3,7 @@
 //! The store's index holds saved changes only. Those still waiting for a second owner are kept here, in log order for
 //! each space, and are read back from the log after a restart.
 
-mod replay;
+pub(crate) mod replay;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map};
 

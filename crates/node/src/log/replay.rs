@@ -1,53 +1,70 @@
 //! Reading back the records that the index lacks, at a start or after damage.
 
-use std::collections::BTreeSet;
-
 use instep_model::{Body, SpaceId};
 use instep_store::{Entry, Logged, Offset, Result};
 
 use super::{INDEXED, Log, record_of};
+use crate::holes::Holes;
 
-/// How many records a start reads at a time.
+/// How many records are read at a time.
 const REPLAY_CHANGES: usize = 4096;
 
+/// A replay under way. [`Log::read_part`] and [`Log::index_part`] take turns.
+pub(crate) struct Replay {
+    next: Offset,
+    /// The records before this go straight into the index.
+    saved: Offset,
+    pub has_met_hole: bool,
+}
+
+/// The offset before which a node's index has every record.
+pub(crate) fn indexed(store: &instep_store::Store) -> Result<Offset> {
+    Ok(store.meta(INDEXED)?.and_then(|bytes| bytes.try_into().ok()).map_or(0, u64::from_le_bytes))
+}
+
 impl Log {
-    /// Reads the records that the index lacks and that are `live`. Those before `saved` go straight into it.
-    /// Returns whether any were unreadable, and ends at the first of those unless it `passes_holes`. A record that is
-    /// left out gets its last offset into `doubted`, since `saved` will pass it.
-    pub fn replay(
-        &mut self,
-        saved: Offset,
-        passes_holes: bool,
-        doubted: &mut BTreeSet<Offset>,
-        mut live: impl FnMut(SpaceId, Offset) -> bool,
-    ) -> Result<bool> {
+    /// Forgets all that is not in the index.
+    pub fn begin_replay(&mut self, saved: Offset) -> Result<Replay> {
         let spaces: Vec<_> = self.unsaved.keys().copied().collect();
         spaces.into_iter().for_each(|space| self.discard(space));
         self.members.clear();
-        let indexed = self.store.meta(INDEXED)?.and_then(|bytes| bytes.try_into().ok());
-        let (mut from, mut holes) = (indexed.map_or(0, u64::from_le_bytes), false);
-        loop {
-            let records: Vec<_> = self.store.read_log(from).take(REPLAY_CHANGES).collect::<Result<_>>()?;
-            let Some(last) = records.last() else { return Ok(holes) };
-            from = last.end;
-            for record in records {
-                match record.entry {
-                    Entry::Damaged if passes_holes => holes = true,
-                    Entry::Damaged => return Ok(true),
-                    Entry::Change(logged, body) if live(logged.space, logged.end) => {
-                        let last = logged.end - 1;
-                        let doubtful = holes && logged.end > saved || doubted.contains(&last);
-                        if !self.replay_change(logged, body, doubtful)? {
-                            doubted.insert(last);
-                        }
-                    }
-                    _ => {}
+        (self.tail, self.tail_bytes) = Default::default();
+        Ok(Replay { next: indexed(&self.store)?, saved, has_met_hole: false })
+    }
+
+    /// Takes in the next records that are `live`, and adds those that it cannot take to `holes`. Returns false at the end.
+    pub fn read_part(
+        &mut self,
+        replay: &mut Replay,
+        holes: &mut Holes,
+        mut live: impl FnMut(SpaceId, Offset) -> bool,
+    ) -> Result<bool> {
+        let records: Vec<_> = self.store.read_log(replay.next).take(REPLAY_CHANGES).collect::<Result<_>>()?;
+        let Some(last) = records.last() else { return Ok(false) };
+        replay.next = last.end;
+        for record in records {
+            let range = record.offset..record.end;
+            match holes.mask(record).entry {
+                Entry::Damaged => {
+                    holes.open(range);
+                    replay.has_met_hole = true;
                 }
+                Entry::Change(logged, body) if live(logged.space, logged.end) => {
+                    let doubtful = replay.has_met_hole && logged.end > replay.saved;
+                    if !self.replay_change(logged, body, doubtful)? {
+                        holes.leave_out(range);
+                    }
+                }
+                _ => {}
             }
-            // On a full disk the changes just stay in memory, as unsaved ones do.
-            while self.reveal(|_| saved, from, REPLAY_CHANGES, |_, _| {}).is_ok_and(|revealed| revealed.count > 0) {
-                self.store.run_jobs();
-            }
+        }
+        Ok(true)
+    }
+
+    /// Indexes the saved changes that have been read. On a full disk they just stay in memory, as unsaved ones do.
+    pub fn index_part(&mut self, &Replay { next, saved, .. }: &Replay) {
+        while self.reveal(|_| saved, next, REPLAY_CHANGES, |_, _| {}).is_ok_and(|revealed| revealed.count > 0) {
+            self.store.run_jobs();
         }
     }
 

@@ -104,6 +104,8 @@ impl Peers {
                 shared.ledger.note_lost(position.boot);
             }
         }
+        let resumes = |position: &Position| position.boot != shared.boot() && shared.resolve_read(position).is_some();
+        self.has_resumed_stream |= follow.cursor.iter().any(resumes);
         self.shippers.insert(lane, Shipper::start(shared, conn, lane.0, follow));
         self.conns.insert(conn, (lane, false));
         shared.send(conn, &Message::Agreement(shared.ledger.agreement.clone()));

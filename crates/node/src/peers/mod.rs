@@ -64,6 +64,8 @@ pub(crate) struct Peers {
     read_since_start: BTreeSet<NodeIndex>,
     /// Whether a loss has been suspected since the start. Recovering from it makes up for every earlier boot.
     suspects_loss: bool,
+    /// Whether a stream of this boot has gone on from where a peer stood in an earlier one.
+    has_resumed_stream: bool,
     /// Peers neither read nor given up on since the start. One of them may know that this disk was rewound.
     starting: BTreeSet<NodeIndex>,
     started: Now,
@@ -89,6 +91,7 @@ impl Peers {
             read: BTreeSet::new(),
             read_since_start: BTreeSet::new(),
             suspects_loss: false,
+            has_resumed_stream: false,
             departure_known_to: BTreeSet::new(),
             starting: shared.ledger.peers().collect(),
             started: shared.now,
@@ -134,6 +137,11 @@ impl Peers {
             tracing::warn!(awaited = ?unread, "changes may be missing here; recovering them from the peers");
         }
         shared.ledger.owed.extend(unread);
+        // That peer may have passed a hole which this disk does not remember, so its cursor in this boot is no better.
+        if std::mem::take(&mut self.has_resumed_stream) {
+            self.close_all(shared);
+            shared.ledger.boots.renew(shared.log.end());
+        }
         shared.ledger.doubt_earlier_boots();
         (shared.ledger.lossy, self.suspects_loss) = (true, true);
         shared.ledger.review_loss();

@@ -11,6 +11,7 @@ use instep_store::{Entry, Error, Logged, Offset, Record, Result};
 use super::need::Need;
 use crate::{
     Output,
+    holes::Holes,
     layout::Placements,
     log::{BATCH_BYTES, record_of},
     message::{Batch, Message},
@@ -38,8 +39,8 @@ pub(super) struct Part {
 pub(super) struct ReadBack {
     ready: VecDeque<Part>,
     job: Option<Ticket<(Result<VecDeque<Part>>, Placements)>>,
-    /// The end of the last part in which a job met damage. That is read again on the spot, as the scrub would read it:
-    /// memory may still have what the disk has lost, and then no repair would bring the follower a copy.
+    /// The end of the last part in which a job met damage. That is read again on the spot, since memory may still have
+    /// what the disk has lost.
     doubted_to: Offset,
     /// Goes from each job to the next. The layout stays the same as long as a link lasts.
     places: Placements,
@@ -61,14 +62,14 @@ impl ReadBack {
         let (durable_end, log_end) = (range.end.min(log.synced()), log.end());
         if durable_end <= from + QUICK_BYTES || from < self.doubted_to {
             let (records, range) = (log.store.read_log(from), from..range.end.min(from + QUICK_BYTES));
-            self.ready = frame(records, range, log_end, |logged| need.includes(ledger, places, logged))?;
+            self.ready = frame(records, &ledger.holes, range, log_end, |logged| need.includes(ledger, places, logged))?;
             return Ok(());
         }
         let (durable, range) = (log.store.durable_log(), from..durable_end.min(from + JOB_BYTES));
         let (need, ledger, mut places) = (need.clone(), ledger.clone(), std::mem::take(&mut self.places));
         let (job, ticket) = Job::new("read the log back", move || {
             let is_needed = |logged: &Logged| need.includes(&ledger, &mut places, logged);
-            (frame(durable.read(from), range, log_end, is_needed), places)
+            (frame(durable.read(from), &ledger.holes, range, log_end, is_needed), places)
         });
         self.job = Some(ticket);
         shared.outputs.push_back(Output::Job(job));
@@ -92,6 +93,7 @@ impl ReadBack {
 /// Frames what the follower needs of the records that start in `range`.
 fn frame(
     mut records: impl Iterator<Item = Result<Record>>,
+    known_holes: &Holes,
     range: Range<Offset>,
     log_end: Offset,
     mut is_needed: impl FnMut(&Logged) -> bool,
@@ -101,7 +103,7 @@ fn frame(
         let (start, mut batches, mut holes) = (next, Batches::default(), Vec::new());
         while next < range.end && batches.bytes < BATCH_BYTES {
             let Record { offset, end, entry } =
-                records.next().ok_or(Error::Damaged("the log has no record where a peer left off"))??;
+                known_holes.mask(records.next().ok_or(Error::Damaged("the log has no record where a peer left off"))??);
             next = end;
             match entry {
                 Entry::Change(logged, body) | Entry::Copy(logged, body) => {

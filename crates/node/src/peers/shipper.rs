@@ -199,7 +199,7 @@ impl Shipper {
             if self.told < self.next && (self.load.due.is_none() && !is_busy || !self.load.batches.is_empty()) {
                 self.ship(shared);
             }
-            if shared.ledger.has_open_holes() {
+            if shared.ledger.holes.any_open() {
                 // The stream may lack a change that this node has vouched for, so the answer must not count as a vote.
                 pong.standing.awaited = shared.ledger.peers().collect();
                 pong.covers.clear();

@@ -106,30 +106,48 @@ fn a_change_in_a_hole_is_not_saved_by_an_acknowledgement_that_passed_it() {
     assert_eq!([0, 1, 2].map(|node| cluster.shows(node, space, &records[0])), [true; 3]);
 }
 
-/// Flips every byte from one change's signature to another's, as a bad sector would. That takes in record headers.
-fn damage_between(cluster: &Cluster, node: usize, first: &Record, last: &Record) {
+/// The log's file, and where a change's signature is in it.
+fn find(cluster: &Cluster, node: usize, record: &Record) -> (String, u64) {
     let disk = &cluster.machines[node].disk;
     let (path, _) = disk.files().into_iter().find(|(path, _)| path.starts_with("store/log/")).unwrap();
-    let bytes = disk.read(&path).unwrap().unwrap();
-    let at = |record: &Record| bytes.windows(64).position(|it| it == record.change.signature.0).unwrap() as u64;
-    (at(first)..=at(last)).for_each(|at| disk.flip_byte(&path, at));
+    let at = disk.read(&path).unwrap().unwrap().windows(64).position(|it| it == record.change.signature.0);
+    (path, at.unwrap() as u64)
 }
 
-/// One bad sector takes three records from node 0, and reads have the `mended` ones repaired. Then node 2 catches up.
-fn bad_sector(mended: &[usize]) {
+/// Damages a change, and returns what makes the disk read it rightly again.
+fn damage_for_a_while(cluster: &Cluster, node: usize, record: &Record) -> impl FnOnce() + use<> {
+    let ((path, at), disk) = (find(cluster, node, record), cluster.machines[node].disk.clone());
+    let signature = record.change.signature.0;
+    disk.flip_byte(&path, at);
+    move || disk.open(&path).and_then(|file| file.write_at(at, &signature).and_then(|()| file.sync())).unwrap()
+}
+
+/// Flips every byte from one change's signature to another's, as a bad sector would. That takes in record headers.
+fn damage_between(cluster: &Cluster, node: usize, first: &Record, last: &Record) {
+    let ((path, start), (_, end)) = (find(cluster, node, first), find(cluster, node, last));
+    (start..=end).for_each(|at| cluster.machines[node].disk.flip_byte(&path, at));
+}
+
+/// `count` changes that node 0 has on its disk alone, with its paced scrub a long way off, as in a large store.
+/// The `absent` nodes are stopped first.
+fn with_old_changes(count: usize, absent: &[usize]) -> (Cluster, instep_model::SpaceId, Vec<Record>) {
     let mut cluster = Cluster::new(3);
     let space = cluster.create_space("depot");
     cluster.run(seconds(2));
-    cluster.stop(2);
-    let records = cluster.write(0, space, 3, 100);
-    // More than a node keeps in memory for shipping.
+    absent.iter().for_each(|node| cluster.stop(*node));
+    let records = cluster.write(0, space, count, 100);
     (0..2).for_each(|_| drop(cluster.write(0, space, 5000, 4000)));
     cluster.run(seconds(2));
-    // As in a large store, the paced scrub is a long way off.
     cluster.machines[0].config.scrub_trees_per_s = 0;
     cluster.stop(0);
     cluster.start(0);
     cluster.run(seconds(5));
+    (cluster, space, records)
+}
+
+/// One bad sector takes three records from node 0, and reads have the `mended` ones repaired. Then node 2 catches up.
+fn bad_sector(mended: &[usize]) {
+    let (mut cluster, space, records) = with_old_changes(3, &[2]);
     damage_between(&cluster, 0, &records[0], &records[2]);
     mended.iter().for_each(|at| assert!(!cluster.shows(0, space, &records[*at])));
     cluster.until("mended", seconds(5), |it| it.status(0).counters.repaired_trees == mended.len() as u64);
@@ -243,16 +261,7 @@ fn an_unsaved_change_that_only_memory_has_whole_reaches_all() {
 /// Two known holes grow into one, which has no new end.
 #[test]
 fn two_mended_holes_that_join_are_sought_again() {
-    let mut cluster = Cluster::new(3);
-    let space = cluster.create_space("depot");
-    cluster.run(seconds(2));
-    let records = cluster.write(0, space, 8, 100);
-    (0..2).for_each(|_| drop(cluster.write(0, space, 5000, 4000)));
-    cluster.run(seconds(2));
-    cluster.machines[0].config.scrub_trees_per_s = 0;
-    cluster.stop(0);
-    cluster.start(0);
-    cluster.run(seconds(5));
+    let (mut cluster, space, records) = with_old_changes(8, &[]);
     damage_between(&cluster, 0, &records[0], &records[1]);
     damage_between(&cluster, 0, &records[5], &records[6]);
     cluster.wipe(2);
@@ -260,12 +269,10 @@ fn two_mended_holes_that_join_are_sought_again() {
     cluster.until_ready();
     cluster.run(seconds(10));
     assert_eq!(cluster.status(0).counters.repaired_trees, 4);
-    let disk = cluster.machines[0].disk.clone();
-    let (path, _) = disk.files().into_iter().find(|(path, _)| path.starts_with("store/log/")).unwrap();
-    let bytes = disk.read(&path).unwrap().unwrap();
-    let at = |record: &Record| bytes.windows(64).position(|it| it == record.change.signature.0).unwrap() as u64;
-    let step = at(&records[3]) - at(&records[2]);
-    (at(&records[2]) - step + 1..at(&records[4]) + step).for_each(|at| disk.flip_byte(&path, at));
+    let (disk, path) = (cluster.machines[0].disk.clone(), find(&cluster, 0, &records[2]).0);
+    let [second, third, fourth] = [2, 3, 4].map(|at| find(&cluster, 0, &records[at]).1);
+    let step = third - second;
+    (second - step + 1..fourth + step).for_each(|at| disk.flip_byte(&path, at));
     cluster.wipe(2);
     cluster.start(2);
     cluster.cut(1, 2);
@@ -299,5 +306,105 @@ fn a_rebuild_that_is_killed_beyond_a_hole_still_fetches_what_it_held() {
         (0..3).for_each(|node| cluster.start(node));
         cluster.until_ready();
         assert_eq!(cluster.read(0, space), Ok(3003), "killed after {writes} writes");
+    }
+}
+
+#[test]
+fn a_change_that_could_not_be_read_once_reaches_the_peer_that_passed_it() {
+    let (mut cluster, space, records) = with_old_changes(50, &[2]);
+    // The scrub gets to it last, and by then it is readable.
+    let lost = records.iter().max_by_key(|record| record.change.tree()).unwrap();
+    let undo = damage_for_a_while(&cluster, 0, lost);
+    cluster.isolate(1);
+    cluster.start(2);
+    while cluster.status(2).peers[0].behind_bytes == 0 {
+        cluster.step();
+    }
+    undo();
+    cluster.until("it serves", seconds(10), |it| it.status(2).ready);
+    assert_eq!(cluster.read(2, space), Ok(10_050));
+    assert_eq!(cluster.status(0).counters.repaired_trees, 0, "no peer was there to mend it");
+}
+
+/// The parent is `saved` by the peers or not. Node 0 alone has the child, and cannot read the parent as it starts.
+fn left_out_at_a_start(saved: bool) {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    cluster.run(seconds(2));
+    let parent = cluster.client.create(&writer(), space, 100);
+    let records = [parent.clone(), cluster.client.edit(&parent, 100)];
+    log_alone(&mut cluster, space, &[&records[..1], &records[1..]]);
+    cluster.stop(0);
+    (1..3).for_each(|node| cluster.start(node));
+    cluster.run(seconds(5));
+    if saved {
+        cluster.save(1, space, &records[..1]);
+    }
+    let undo = damage_for_a_while(&cluster, 0, &parent);
+    cluster.start(0);
+    if !saved {
+        undo();
+    }
+    cluster.until_ready();
+    cluster.run(seconds(1));
+    let shown = [0, 1, 2].map(|node| records.each_ref().map(|record| cluster.shows(node, space, record)));
+    assert_eq!(shown, [[saved, false]; 3]);
+    cluster.save(0, space, &records);
+    assert_eq!(cluster.agree(space), 1);
+}
+
+#[test]
+fn a_child_that_a_start_left_out_is_not_saved_by_peers_that_have_its_parent() {
+    left_out_at_a_start(true);
+}
+
+#[test]
+fn what_a_start_could_not_read_is_not_saved_by_the_peers_alone() {
+    left_out_at_a_start(false);
+}
+
+/// Node 2 has begun to follow the restored node from beyond the hole before node 1 tells of the loss.
+#[test]
+fn what_lay_in_a_hole_comes_from_a_backup_that_is_noticed_late() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    cluster.run(seconds(2));
+    cluster.stop(2);
+    let lost = cluster.write(0, space, 3, 100).remove(1);
+    (0..2).for_each(|_| drop(cluster.write(0, space, 5000, 4000)));
+    cluster.run(seconds(2));
+    let backup = cluster.machines[0].disk.snapshot();
+    damage(&cluster, 0, &lost);
+    cluster.isolate(1);
+    cluster.start(2);
+    cluster.until("it has read node 0", seconds(10), |it| it.status(2).counters.visible > 10_000);
+    cluster.run(seconds(2));
+    cluster.stop(2);
+    cluster.blocked.clear();
+    cluster.run(seconds(5));
+    cluster.rewind(0, &backup);
+    cluster.isolate(1);
+    cluster.start(2);
+    cluster.start(0);
+    cluster.run(seconds(1));
+    assert!(!cluster.status(0).recovering);
+    cluster.blocked.retain(|pair| pair.0 == 2 || pair.1 == 2);
+    cluster.until("it has noticed", seconds(2), |it| it.status(0).recovering);
+    cluster.until("node 2 has it", seconds(3), |it| it.shows(2, space, &lost));
+}
+
+#[test]
+fn verify_reports_a_hole_beyond_the_index_until_a_start_has_met_it() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    cluster.run(seconds(2));
+    let records = [(); 3].map(|()| cluster.client.create(&writer(), space, 100));
+    log_alone(&mut cluster, space, &records.each_ref().map(std::slice::from_ref));
+    damage_between(&cluster, 0, &records[0], &records[1]);
+    for problems in [2, 0] {
+        cluster.stop(0);
+        let report = instep_node::verify(cluster.machines[0].disk.shared()).unwrap();
+        assert_eq!(report.problem_count, problems, "{:?}", report.problems);
+        cluster.start(0);
     }
 }
