@@ -13,7 +13,7 @@ use crate::{
 type Ids = SmallVec<[ChangeId; 1]>;
 
 /// Change ids, sorted and distinct. One fits without allocating. Held heads are empty where nothing is held.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(from = "Ids")]
 pub struct Heads(Ids);
 
@@ -57,6 +57,14 @@ impl Heads {
             return Err(Malformed("ids out of order"));
         }
         Ok(Self(ids))
+    }
+}
+
+impl Clone for Heads {
+    /// The derived one goes through an iterator, which takes several times as long for the usual one head.
+    #[inline]
+    fn clone(&self) -> Self {
+        if let [head] = self[..] { Self::one(head) } else { Self(SmallVec::from_slice(self)) }
     }
 }
 
