@@ -168,13 +168,12 @@ impl Store {
     pub fn fit(&self, space: SpaceId, ty: &TypeName, tip: &Tip, change: &Change) -> Result<Fit> {
         if tip.heads.has(&change.id()) {
             return Ok(Fit::Held);
+        } else if tip.last.is_none() && change.is_first() {
+            return Ok(Fit::New);
         }
         // If the change were held, none of its parents would be a head.
         let may_be_held = !change.parents.iter().any(|parent| tip.heads.has(parent));
-        let mut sought = change.parents.to_vec();
-        if !may_be_held {
-            sought.retain(|parent| !tip.heads.has(parent));
-        }
+        let mut sought: Vec<_> = change.parents.iter().copied().filter(|parent| !tip.heads.has(parent)).collect();
         let held = self.search(space, ty, change.tree(), tip, &mut sought, may_be_held.then_some(change.id()))?;
         Ok(match () {
             () if held => Fit::Held,
