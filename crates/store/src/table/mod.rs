@@ -10,6 +10,7 @@ mod key;
 mod overlay;
 mod run;
 mod run_cursor;
+mod sieve;
 mod snapshot;
 mod writer;
 

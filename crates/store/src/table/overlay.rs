@@ -1,13 +1,13 @@
 //! A table's recent writes, in memory: sorted pages of small slots over one arena of keys and values.
 //!
 //! A lookup here is bound by cache misses. Most keys are hashes, so it guesses the slot from the page's range, and
-//! reads only the slots around that guess and then one place in the arena.
+//! reads only the slots around that guess and then one place in the arena. A sieve turns most absent keys away first.
 
 use std::hint::black_box;
 
 use smallvec::SmallVec;
 
-use super::{WARMED_KEYS, key::rank};
+use super::{WARMED_KEYS, key::rank, sieve::Sieve};
 
 const PAGE_SLOTS: usize = 48;
 /// An arena that outgrows the first size reserves the second at once, which takes no memory until it is written.
@@ -16,6 +16,18 @@ const ARENA_BYTES: [usize; 2] = [128 << 10, 33 << 20];
 /// How far off a guess at a slot mostly is.
 const GUESS_ERROR_SLOTS: usize = 4;
 const REMOVED: u32 = u32::MAX;
+/// The least size of the sieve. It makes about 8 bits for each key.
+const SIEVE_WORDS_PER_PAGE: usize = 4;
+const LINE_BYTES: usize = 64;
+
+type Warmed<T> = SmallVec<[T; WARMED_KEYS]>;
+
+/// All ones if `first < own`, and otherwise zero. A comparison would become a branch, wrongly guessed half the time.
+#[inline]
+fn before_mask(first: u128, own: u128) -> usize {
+    let borrows = !first & own | !(first ^ own) & first.wrapping_sub(own);
+    (borrows as i128 >> 127) as usize
+}
 
 /// An entry in the arena: two bytes of key length, the key, then the value unless it is a removal.
 #[derive(Debug, Clone, Copy)]
@@ -42,6 +54,8 @@ pub struct Overlay {
     pages: Vec<Vec<Slot>>,
     /// The rank of each page's first key.
     firsts: Vec<u128>,
+    /// Has the rank of every slot.
+    sieve: Sieve,
     /// Only grows, so an old slot is all it takes to undo a write.
     arena: Vec<u8>,
     /// For each uncommitted write: a slot that has its key, and the slot that the key had before.
@@ -65,7 +79,8 @@ impl Overlay {
     /// Where `key` is or would go.
     pub fn seek(&self, key: &[u8]) -> Place {
         let own = rank(key);
-        let mut after = self.pages_before(own);
+        let mut after = 0;
+        self.pages_before(&[own], std::slice::from_mut(&mut after));
         if self.firsts.get(after) == Some(&own) {
             after += self.pages[after..].partition_point(|page| self.read(&page[0]).0 <= key);
         }
@@ -84,24 +99,41 @@ impl Overlay {
         (at, slot)
     }
 
+    /// For each rank, how many pages begin before it. The searches go in step, so they wait for memory together.
     #[inline]
-    fn pages_before(&self, own: u128) -> usize {
-        self.firsts.partition_point(|&first| first < own)
+    fn pages_before(&self, ranks: &[u128], counts: &mut [usize]) {
+        let mut left = self.firsts.len();
+        while left > 0 {
+            let half = left.div_ceil(2);
+            for (count, own) in counts.iter_mut().zip(ranks) {
+                *count += half & before_mask(self.firsts[*count + half - 1], *own);
+            }
+            left /= 2;
+        }
     }
 
-    /// Brings the slots around these ranks into the processor's cache, and for `inserting`, the rest of their pages.
+    /// Brings what a lookup of these ranks reads into the processor's cache, and for `inserting`, what a write moves.
     /// No load in a loop depends on another, so they all wait for memory at the same time.
     pub fn warm(&self, ranks: &[u128], inserting: bool) {
-        let pages: SmallVec<[_; WARMED_KEYS]> =
-            ranks.iter().map(|&own| self.pages_before(own).saturating_sub(1)).collect();
-        let near = |(&at, &own): (&usize, &u128)| {
-            let page = self.pages.get(at)?;
+        let likely: Warmed<_> = ranks.iter().map(|own| self.sieve.may_have(*own)).collect();
+        let sought = ranks.iter().copied().zip(likely).filter(|(_, is_likely)| inserting || *is_likely);
+        let (ranks, likely): (Warmed<u128>, Warmed<bool>) = sought.unzip();
+        let mut pages = Warmed::from_elem(0, ranks.len());
+        self.pages_before(&ranks, &mut pages);
+        let near = |((&after, &own), &is_likely): ((&usize, &u128), &bool)| {
+            let at = after.saturating_sub(1);
+            let Some(page) = self.pages.get(at) else { return &[][..] };
             let guess = self.guess(at, own, page.len());
-            let end = if inserting { page.len() } else { page.len().min(guess + GUESS_ERROR_SLOTS) };
-            Some(&page[guess.saturating_sub(GUESS_ERROR_SLOTS)..end])
+            let end = if is_likely { page.len().min(guess + GUESS_ERROR_SLOTS) } else { page.len() };
+            &page[guess.saturating_sub(GUESS_ERROR_SLOTS)..end]
         };
-        let slots: SmallVec<[_; WARMED_KEYS]> = pages.iter().zip(ranks).filter_map(near).collect();
+        let slots: Warmed<_> = pages.iter().zip(&ranks).zip(&likely).map(near).collect();
         black_box(slots.iter().flat_map(|slots| slots.iter().step_by(2)).fold(0, |all, slot| all ^ slot.start));
+        let searched = slots.iter().zip(&ranks).zip(&likely).filter(|(_, is_likely)| **is_likely);
+        let found = searched.filter_map(|((slots, own), _)| slots.iter().find(|slot| slot.rank() == *own));
+        let starts: Warmed<_> = found.map(|slot| slot.start as usize).collect();
+        let entries = starts.iter().flat_map(|start| [*start, start + LINE_BYTES]);
+        black_box(entries.filter_map(|at| self.arena.get(at)).fold(0, |all, byte| all ^ byte));
     }
 
     /// Where a key of this rank would be among a page's `len` slots, if they were spread evenly. At most `len`.
@@ -131,6 +163,9 @@ impl Overlay {
 
     /// The first entry whose key starts with `start`.
     pub fn first(&self, start: &[u8]) -> Option<(&[u8], Option<&[u8]>)> {
+        if start.len() >= 16 && !self.sieve.may_have(rank(start)) {
+            return None;
+        }
         let slot = self.slot(&mut self.seek(start))?;
         (start.len() < 16 || slot.rank() == rank(start))
             .then(|| self.read(slot))
@@ -206,6 +241,11 @@ impl Overlay {
         if slot == 0 {
             self.firsts[page] = new.rank();
         }
+        if self.sieve.words() < SIEVE_WORDS_PER_PAGE * self.pages.len() {
+            self.sieve = Sieve::new(SIEVE_WORDS_PER_PAGE * self.pages.len());
+            self.pages.iter().flatten().for_each(|slot| self.sieve.add(slot.rank()));
+        }
+        self.sieve.add(new.rank());
     }
 
     /// Keeps the writes so far, whatever is rolled back later.
@@ -221,5 +261,53 @@ impl Overlay {
             self.set(&key, before);
         }
         self.arena.truncate(self.committed_bytes);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use rand::{Rng, SeedableRng, rngs::SmallRng};
+
+    use super::*;
+
+    #[test]
+    fn it_finds_what_a_plain_map_finds_as_it_grows_and_is_rolled_back() {
+        let random = &mut SmallRng::seed_from_u64(0);
+        // Ranks lie all over their range, and some are shared by more keys than a page has.
+        let key = |number: u64| {
+            let shared = if number.is_multiple_of(4) { number % 32 } else { number };
+            let rank = u128::from(shared).wrapping_mul(0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835);
+            [&rank.to_be_bytes()[..], &number.to_be_bytes()].concat()
+        };
+        let (mut overlay, mut model) = (Overlay::default(), BTreeMap::new());
+        for step in 0..100_u8 {
+            let before = model.clone();
+            let keys: Vec<_> = (0..WARMED_KEYS).map(|_| key(random.random_range(0..8000))).collect();
+            overlay.warm(&keys.iter().map(|key| rank(key)).collect::<Vec<_>>(), step % 2 == 0);
+            for key in keys {
+                if random.random_ratio(1, 5) {
+                    overlay.erase(&key);
+                    model.remove(&key);
+                } else {
+                    overlay.put(&key, Some(&[step]));
+                    model.insert(key, [step]);
+                }
+            }
+            if step % 7 == 6 {
+                overlay.rollback();
+                model = before;
+            }
+            overlay.commit();
+            for key in (0..8000).step_by(7).map(key) {
+                for start in [&key[..], &key[..16], &key[..2]] {
+                    let first = model.range(start.to_vec()..).next().filter(|(key, _)| key.starts_with(start));
+                    assert_eq!(overlay.first(start), first.map(|(key, value)| (&key[..], Some(&value[..]))));
+                }
+            }
+        }
+        let absent = (8000..9000).filter(|number| number % 4 != 0).map(|number| rank(&key(number)));
+        assert!(absent.filter(|rank| overlay.sieve.may_have(*rank)).count() < 75);
     }
 }
