@@ -435,7 +435,7 @@ impl Store {
             }
         } else if !agrees || dropped {
             if let Some(state) = self.index.edit(number) {
-                (state.summary, state.hash, state.digest) = (summary, Some(hash), Default::default());
+                (state.summary, state.hash, state.digest) = (summary, Some(hash.into()), Default::default());
             }
             self.index.settle_next();
             self.note_loss(number);

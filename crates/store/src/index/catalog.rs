@@ -10,6 +10,7 @@ use instep_model::{
     codec::{Reader, put_varint},
 };
 
+use super::hashing::LazyHash;
 use crate::{
     Offset, Result, Stub,
     log::Segments,
@@ -93,7 +94,7 @@ pub struct TypeState {
     /// Whether two of its trees have ever shared a prefix. If not, a lookup can stop at the first stub that it finds.
     pub has_twins: bool,
     /// In memory only while it differs from the stored one.
-    pub hash: Option<SetHash>,
+    pub hash: Option<LazyHash>,
     /// Set whenever `hash` is not in memory.
     pub digest: OnceLock<Digest>,
     pub content: Content,
@@ -110,7 +111,7 @@ impl TypeState {
             ty,
             summary,
             has_twins: false,
-            hash: Some(SetHash::default()),
+            hash: Some(LazyHash::default()),
             digest,
             content,
             files: None,
@@ -119,7 +120,7 @@ impl TypeState {
     }
 
     pub fn digest(&self) -> Digest {
-        *self.digest.get_or_init(|| self.hash.as_ref().map(SetHash::digest).unwrap_or_default())
+        *self.digest.get_or_init(|| self.hash.as_ref().map(|hash| hash.value().digest()).unwrap_or_default())
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -224,6 +225,11 @@ impl Catalog {
     /// The types that have uncommitted changes.
     pub fn edited(&self) -> Vec<u64> {
         self.undo.keys().copied().collect()
+    }
+
+    /// A hash that is in memory, for work that leaves its value as it is.
+    pub fn hash_mut(&mut self, number: u64) -> Option<&mut LazyHash> {
+        self.states.get_mut(&number)?.hash.as_mut()
     }
 
     /// Frees a hash that has been stored.

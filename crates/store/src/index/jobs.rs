@@ -7,6 +7,7 @@ use instep_disk::{Job, Ticket};
 use super::{
     Index, TableId,
     authors::AUTHORS_NUMBER,
+    hashing::Lot,
     open::{checkpoint_path, index_dir},
     operation::{self, Operation},
 };
@@ -172,6 +173,8 @@ pub struct Jobs {
     /// For syncing and cleaning.
     chore_backoff: Backoff,
     error: Option<Error>,
+    /// The terms of hashes that no job has been given yet.
+    pub lots: Vec<Arc<Lot>>,
     /// Whether the overlay has hit its hard limit.
     pub overflowing: bool,
 }
@@ -289,7 +292,13 @@ impl Index {
     /// `mended` says whether the loss of every damaged block met so far has been counted.
     pub fn next_job(&mut self, mended: bool) -> Option<Job> {
         self.collect();
-        self.flush_job().or_else(|| self.content_job()).or_else(|| self.chore_job()).or_else(|| self.merge_job(mended))
+        let urgent = self.hash_job().or_else(|| self.flush_job()).or_else(|| self.content_job());
+        urgent.or_else(|| self.chore_job()).or_else(|| self.merge_job(mended))
+    }
+
+    fn hash_job(&mut self) -> Option<Job> {
+        let lots = Some(std::mem::take(&mut self.jobs.lots)).filter(|lots| !lots.is_empty())?;
+        Some(Job::new("hash", move || lots.into_iter().for_each(|lot| _ = lot.sum())).0)
     }
 
     fn flush_job(&mut self) -> Option<Job> {

@@ -5,6 +5,7 @@
 
 mod authors;
 mod catalog;
+mod hashing;
 mod jobs;
 mod look_ahead;
 mod open;
@@ -20,6 +21,7 @@ use std::{
 
 use catalog::{Catalog, moves_digest, rehash};
 pub use catalog::{Recount, Summary, Tally, TypeState};
+use hashing::LazyHash;
 use instep_model::{Prefix, SetHash, SpaceId, TreeId, TypeName};
 use jobs::{Cleanup, Jobs};
 pub use jobs::{FSYNC_JOB, SyncJob, sync_job};
@@ -44,6 +46,10 @@ const SETTLE_STUBS: usize = 2048;
 const SETTLE_STUBS_PER_TYPE: usize = 32;
 /// or so many that working them out again would slow opening.
 const MOST_UNSETTLED_STUBS: usize = 1 << 18;
+/// A node's commit with this many terms of hashes leaves them to a job.
+const JOB_TERMS: usize = 128;
+/// Settling needs the hashes at once, so such a commit settles only after this many stubs.
+const BULK_SETTLE_STUBS: usize = 1 << 15;
 const CONTENT_SEGMENT_BYTES: u64 = 256 << 20;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -200,10 +206,17 @@ impl Index {
         let unloaded = moves_digest(old, new) && self.catalog.get(number).is_some_and(|state| state.hash.is_none());
         let loaded = unloaded.then(|| self.hash(number)).transpose()?;
         self.unsettled_stubs += 1;
+        let is_node = self.folder.is_node();
         let Some(state) = self.edit(number) else { return Ok(()) };
         state.summary.count(old, new);
         if moves_digest(old, new) {
-            rehash(state.hash.get_or_insert_with(|| loaded.unwrap_or_default()), old, new);
+            let hash = state.hash.get_or_insert_with(|| loaded.unwrap_or_default().into());
+            // A device asks for its digests after nearly every commit, and has no memory to spare.
+            if is_node {
+                hash.replace_later(old, new)
+            } else {
+                rehash(hash.finish(), old, new)
+            }
             state.digest = OnceLock::new();
         }
         if let Some(recount) = state.recount.as_mut().filter(|recount| id < recount.next) {
@@ -216,7 +229,7 @@ impl Index {
     pub fn hash(&self, number: u64) -> Result<SetHash> {
         let Some(state) = self.catalog.get(number) else { return Ok(SetHash::default()) };
         if let Some(hash) = &state.hash {
-            return Ok(hash.clone());
+            return Ok(hash.value());
         }
         let decode = |bytes: &[u8]| bytes.try_into().ok().map(SetHash::from_bytes);
         let stored = self.table(TableId::Meta).get(&Section::Hash.key(number), decode)?.flatten();
@@ -311,7 +324,11 @@ impl Index {
         }
         self.write_content()?;
         let flush = self.has_writes() && self.is_flush_due(self.uncommitted.must_flush);
-        let enough = (SETTLE_STUBS_PER_TYPE * self.unsettled.len()).clamp(SETTLE_STUBS, MOST_UNSETTLED_STUBS);
+        let edited = self.catalog.edited();
+        let hashes = edited.iter().filter_map(|number| self.catalog.get(*number)?.hash.as_ref());
+        let is_bulk = hashes.map(LazyHash::loose_terms).sum::<usize>() >= JOB_TERMS;
+        let fewest = if is_bulk { BULK_SETTLE_STUBS } else { SETTLE_STUBS };
+        let enough = (SETTLE_STUBS_PER_TYPE * self.unsettled.len()).clamp(fewest, MOST_UNSETTLED_STUBS);
         let due = self.unsettled_stubs >= enough;
         let settle = self.has_writes() && (flush || due || self.uncommitted.must_settle);
         if settle {
@@ -338,7 +355,12 @@ impl Index {
         self.tables.iter_mut().for_each(Table::commit);
         self.catalog.commit();
         self.draft.clear();
+        for number in edited {
+            let Some(hash) = self.catalog.hash_mut(number) else { continue };
+            if is_bulk { self.jobs.lots.extend(hash.hand_out()) } else { hash.add_loose() }
+        }
         if settle {
+            self.jobs.lots.clear();
             std::mem::take(&mut self.unsettled).into_iter().for_each(|number| self.catalog.unload_hash(number));
             self.unsettled_stubs = 0;
         }
@@ -364,8 +386,8 @@ impl Index {
 
     fn store_catalog(&mut self) {
         for number in self.unsettled.clone() {
-            let Some(state) = self.catalog.get(number) else { continue };
-            let (encoded, hash) = (state.encode(), state.hash.as_ref().map(SetHash::to_bytes));
+            let hash = self.catalog.hash_mut(number).map(|hash| hash.finish().to_bytes());
+            let Some(encoded) = self.catalog.get(number).map(TypeState::encode) else { continue };
             self.put(TableId::Meta, &Section::Type.key(number), Some(&encoded));
             hash.inspect(|hash| self.put(TableId::Meta, &Section::Hash.key(number), Some(&hash[..])));
         }

@@ -4,6 +4,7 @@ use std::sync::{Arc, atomic::AtomicBool};
 
 use super::{
     Index, Section, TableId, TypeState,
+    hashing::LazyHash,
     jobs::{Jobs, copy_content},
     last_number,
     operation::{self, Operation},
@@ -129,7 +130,9 @@ impl Index {
         let content_start = self.catalog.get(number).map_or(0, |state| state.content.start);
         let (old, new) = (self.stub(number, id)?, value.and_then(|bytes| Stub::decode(id, bytes, content_start).ok()));
         self.forget_recent();
-        self.count(number, id, old.as_ref(), new.as_ref())
+        self.count(number, id, old.as_ref(), new.as_ref())?;
+        self.catalog.hash_mut(number).into_iter().for_each(LazyHash::add_loose);
+        Ok(())
     }
 
     fn load_catalog(&mut self) -> Result<()> {
