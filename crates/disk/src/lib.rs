@@ -19,7 +19,7 @@ use std::{fmt::Debug, io, sync::Arc};
 
 pub use job::{Job, Ticket};
 pub use real::RealDisk;
-pub use simulated::SimDisk;
+pub use simulated::{Misread, SimDisk};
 
 /// One data directory.
 pub trait Disk: Debug + Send + Sync {

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, io::ErrorKind};
 
-use instep_disk::{Disk, Job, RealDisk, SimDisk};
+use instep_disk::{Disk, Job, Misread, RealDisk, SimDisk};
 
 fn keeps_the_contract(disk: &dyn Disk) {
     assert_eq!(disk.open("a/b").unwrap_err().kind(), ErrorKind::NotFound);
@@ -97,4 +97,24 @@ fn a_ticket_yields_the_result_once_the_job_has_run() {
     assert_eq!(ticket.take(), None);
     job.run();
     assert_eq!((ticket.take(), ticket.take()), (Some(42), None));
+}
+
+#[test]
+fn a_weak_spot_reads_wrong_for_a_while_and_then_right() {
+    let disk = SimDisk::new(0);
+    disk.replace("log", b"abcd").unwrap();
+    let is_right = || disk.read("log").unwrap().unwrap() == b"abcd";
+    disk.misread("log", 1..3, Misread { after: 1, times: 2, percent: 100 });
+    disk.power_loss();
+    disk.open("log").unwrap().read_at(3, &mut [0]).unwrap();
+    assert_eq!([(); 4].map(|()| is_right()), [true, false, false, true]);
+
+    disk.misread("log", 1..3, Misread { after: 0, times: u32::MAX, percent: 50 });
+    assert!((20..80).contains(&(0..100).filter(|_| is_right()).count()));
+    disk.end_misreads();
+    assert!((0..100).all(|_| is_right()));
+
+    disk.misread("log", 1..3, Misread { after: 0, times: u32::MAX, percent: 100 });
+    disk.create("log").unwrap().write_at(0, b"abcd").unwrap();
+    assert!(is_right());
 }

@@ -2,6 +2,8 @@
 
 use rand::{Rng, rngs::SmallRng};
 
+use super::misread::WeakSpot;
+
 /// A torn write keeps or loses whole sectors of this size, or else keeps a prefix of any length.
 const SECTOR_BYTES: usize = 512;
 
@@ -17,6 +19,7 @@ pub(super) struct Content {
     pub(super) visible: Vec<u8>,
     pub(super) durable: Vec<u8>,
     unsynced: Vec<Write>,
+    pub(super) weak_spots: Vec<WeakSpot>,
 }
 
 fn put(file: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
@@ -38,6 +41,7 @@ impl Content {
 
     pub(super) fn truncate(&mut self, len: usize) {
         self.visible.resize(len, 0);
+        self.weak_spots.iter_mut().for_each(|spot| spot.truncate(len as u64));
         self.unsynced.push(Write::Length(len));
     }
 

@@ -1,11 +1,13 @@
 //! A disk in memory that loses, tears and corrupts on demand, the same way for the same seed.
 
 mod content;
+mod misread;
 
 use std::{
     collections::BTreeMap,
     fmt,
     io::{self, ErrorKind},
+    ops::Range,
     sync::{Arc, Mutex, MutexGuard, PoisonError, Weak},
 };
 
@@ -13,6 +15,8 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use crate::{Disk, File, Lock, folder_of};
 use content::Content;
+pub use misread::Misread;
+use misread::WeakSpot;
 
 /// A file apart from its names. It lives as long as a name or a handle refers to it.
 type Inode = Arc<Mutex<Content>>;
@@ -163,6 +167,20 @@ impl SimDisk {
         if let Some(inode) = state.names.get(path) {
             locked(inode).flip(offset as usize, state.random.random_range(1..=u8::MAX));
         }
+    }
+
+    /// Makes some reads of these bytes give wrong ones, although the file keeps the right ones. That outlasts restarts,
+    /// and ends when the bytes are cut off.
+    pub fn misread(&self, path: &str, bytes: Range<u64>, when: Misread) {
+        if let Some(inode) = locked(&self.0).names.get(path) {
+            locked(inode).weak_spots.push(WeakSpot { bytes, when });
+        }
+    }
+
+    /// Ends every [`SimDisk::misread`].
+    pub fn end_misreads(&self) {
+        let state = locked(&self.0);
+        state.names.values().chain(state.durable_names.values()).for_each(|inode| locked(inode).weak_spots.clear());
     }
 
     /// An independent, fully durable copy of all that is readable now, as a backup would take it.
@@ -336,10 +354,11 @@ impl SimFile {
 
 impl File for SimFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let _state = self.state()?;
-        let content = locked(&self.inode);
+        let mut state = self.state()?;
+        let mut content = locked(&self.inode);
         let bytes = content.visible.get(offset as usize..).unwrap_or_default().get(..buffer.len());
         buffer.copy_from_slice(bytes.ok_or(ErrorKind::UnexpectedEof)?);
+        content.weak_spots.iter_mut().for_each(|spot| spot.garble(offset, buffer, &mut state.random));
         Ok(())
     }
 
