@@ -44,6 +44,8 @@ def main() -> bool:
     first = options.upgrade_from or options.instep
     if not first.is_file():
         parser.error(f"{first} is missing")
+    if options.upgrade_from and first.samefile(options.instep):
+        parser.error("--upgrade-from and --instep are the same file, so nothing would be upgraded")
 
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     rig = Rig(first.resolve(), Path(tempfile.mkdtemp(prefix="instep-promises-")))

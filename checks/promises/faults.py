@@ -45,7 +45,7 @@ class Faults:
         for fault in (self.revoke, self.lose_quorum, self.lose_machine, self.kill_watcher):
             self._play(fault)
         deck: list[Callable[[], None]] = []
-        outdated = self._outdated()
+        outdated, first_nodes = self._outdated(), list(self.cluster.nodes)
         pause = seconds / (len(outdated) + 1)
         while self.rig.now() < end or outdated:
             if outdated and end - self.rig.now() < len(outdated) * pause:
@@ -58,6 +58,8 @@ class Faults:
                 deck += [self.replace] * (end - self.rig.now() > SECONDS_TO_REPLACE)
                 self.random.shuffle(deck)
             self._play(deck.pop())
+        if missed := [node.name for node in first_nodes if node.binary != self.rig.binary]:
+            raise Stalled(f"the load is ending, and these were never upgraded: {', '.join(missed)}")
 
     def _play(self, fault: Callable[[], None]) -> None:
         relayed = self._relayed()
@@ -84,7 +86,7 @@ class Faults:
 
     def _upgrade(self, process: Node | Device) -> None:
         """As the manual says, except that the old process may be killed. Nodes that join later are new too."""
-        if isinstance(process, Node) and process not in self.cluster.nodes:
+        if process.binary == self.rig.binary:
             return
         print(f"{self.rig.now():6.1f} s  upgrade {process.name}", flush=True)
         with self._restarting(process):
@@ -103,6 +105,12 @@ class Faults:
     def _node(self) -> Node:
         node = self.random.choice(self.cluster.nodes)
         self.rig.note(node.name, "chosen")
+        return node
+
+    def _leaver(self) -> Node:
+        """One that is still waiting for its upgrade gets it first."""
+        node = self._node()
+        self._upgrade(node)
         return node
 
     def _probe(self) -> None:
@@ -236,7 +244,7 @@ class Faults:
         """Adds or removes a node, and kills another while the spaces move."""
         nodes = self.cluster.nodes
         if len(nodes) > self.cluster.least:
-            leaving = self._node()
+            leaving = self._leaver()
             self.cluster.operate("remove-node", leaving.number, "--no-wait")
             self._bounce(self._node())
             self.cluster.operate("remove-node", leaving.number)
@@ -249,7 +257,7 @@ class Faults:
 
     def replace(self) -> None:
         if self.cluster.spare:
-            lost = self._node()
+            lost = self._leaver()
             lost.stop()
             self.cluster.nodes.remove(lost)
             address = self.cluster.spare[0].front.port
