@@ -160,7 +160,7 @@ impl World {
         }
     }
 
-    fn check_all_copies(&self, why: std::fmt::Arguments<'_>) {
+    pub(crate) fn check_all_copies(&self, why: std::fmt::Arguments<'_>) {
         if self.options.check_each_step {
             self.record.saved.iter().for_each(|change| self.check_two_copies(*change, why));
         }
@@ -222,7 +222,7 @@ impl World {
         self.nodes.clone().into_iter().for_each(|node| self.start(node));
     }
 
-    fn note_corruption(&mut self, host: Host) {
+    pub(crate) fn note_corruption(&mut self, host: Host) {
         if self.nodes.contains(&host) {
             assert!(self.may_lose_data(host), "a second node may not lose data");
             self.record.lossy_node = Some(host);

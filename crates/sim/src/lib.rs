@@ -2,12 +2,13 @@
 //!
 //! A [`World`] is a cluster, its devices and its operator. It keeps its own record of what was written and saved, and
 //! panics as soon as anything that it observes contradicts a promise. [`World::settle`] ends the faults and checks that
-//! everything converges. Tests script a world by hand; [`run_seed`] scripts one at random. The same seed gives the same
-//! run, frame for frame.
+//! everything converges. Tests script a world by hand; [`run_seed`] and [`run_log_seed`] script one at random. The same
+//! seed gives the same run, frame for frame.
 
 mod app;
 mod checks;
 mod faults;
+mod logs;
 mod machine;
 mod network;
 mod operator;
@@ -20,6 +21,7 @@ mod world;
 
 pub use app::Tablet;
 pub use faults::Crash;
+pub use logs::{Holes, run_log_seed};
 pub use machine::Host;
 pub use network::Link;
 pub use random::{Outcome, run_seed};

@@ -196,7 +196,9 @@ impl World {
             Kind::Node { first_map, recover } => {
                 let usual = instep_node::Config::new(machine.key.id(), self.maps[first_map].clone());
                 let (shipment_bytes, feed) = (self.options.shipment_bytes, self.options.feed.clone());
-                let config = instep_node::Config { recover, overlay_bytes, shipment_bytes, feed, ..usual };
+                let mut config = instep_node::Config { recover, overlay_bytes, shipment_bytes, feed, ..usual };
+                config.recent_bytes = self.options.recent_bytes;
+                config.scrub_trees_per_s = self.options.scrub_trees_per_s.unwrap_or(config.scrub_trees_per_s);
                 Process::Node(Box::new(Node::open(disk, config, seed, Now::ZERO).map_err(|error| error.to_string())?))
             }
             Kind::Device { first_map, beat } => {

@@ -15,12 +15,17 @@ use std::{
 };
 
 use clap::Parser;
-use instep_sim::{Outcome, run_seed};
+use instep_sim::{Holes, Outcome, run_log_seed, run_seed};
 
 /// Runs instep's nodes and devices under faults made up from seeds, and checks every promise.
 #[derive(Parser)]
-#[command(after_help = "Examples:\n  instep-sim --seeds 100000\n  instep-sim --first 4711 --trace")]
+#[command(
+    after_help = "Examples:\n  instep-sim --seeds 100000\n  instep-sim --logs --seeds 10000\n  instep-sim --first 4711 --trace"
+)]
 struct Arguments {
+    /// Run the other family of seeds, in which nodes' logs are damaged where that hurts the most.
+    #[arg(long)]
+    logs: bool,
     /// The first seed.
     #[arg(long, default_value_t = 0)]
     first: u64,
@@ -67,10 +72,12 @@ fn main() -> ExitCode {
 
 fn run_all(arguments: &Arguments) -> Results {
     let (results, next) = (Mutex::new(Results::default()), AtomicU64::new(0));
+    let (run, flag): (fn(u64, bool) -> Outcome, _) =
+        if arguments.logs { (run_log_seed, "--logs ") } else { (run_seed, "") };
     let work = || {
         while let Some(seed) = Some(next.fetch_add(1, Ordering::Relaxed)).filter(|index| *index < arguments.seeds) {
             let seed = arguments.first.wrapping_add(seed);
-            let outcome = panic::catch_unwind(|| run_seed(seed, arguments.trace));
+            let outcome = panic::catch_unwind(|| run(seed, arguments.trace));
             let mut results = results.lock().expect("nothing panics under this lock");
             match outcome {
                 Ok(outcome) => results.passed.push((seed, outcome)),
@@ -78,7 +85,7 @@ fn run_all(arguments: &Arguments) -> Results {
                     results.failed += 1;
                     let failure = LAST_PANIC.take();
                     println!(
-                        "seed {seed} {failure}\nreplay: cargo run --release -p instep-sim -- --first {seed} --trace\n"
+                        "seed {seed} {failure}\nreplay: cargo run --release -p instep-sim -- {flag}--first {seed} --trace\n"
                     );
                 }
             }
@@ -111,4 +118,8 @@ fn summarise(mut passed: Vec<(u64, Outcome)>) {
         *faults.entry(fault).or_default() += count;
     }
     println!("faults: {faults:?}");
+    let met = || passed.iter().map(|(_, outcome)| outcome.holes).filter(|holes| *holes != Holes::default());
+    if met().count() > 0 {
+        println!("holes were met in {} seeds: {:?}", met().count(), met().sum::<Holes>());
+    }
 }

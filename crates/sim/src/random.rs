@@ -5,6 +5,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    fmt::Debug,
     time::Duration,
 };
 
@@ -18,7 +19,7 @@ use rand::{
 };
 
 use crate::{
-    Crash, Host, Link, Options, Tablet, World,
+    Crash, Holes, Host, Link, Options, Tablet, World,
     app::{Body, type_name},
     machine::Kind,
     ms,
@@ -35,6 +36,8 @@ pub struct Outcome {
     pub saved: usize,
     /// How often each kind of fault struck.
     pub faults: BTreeMap<String, u64>,
+    /// How often streams and replays met holes. Only [`crate::run_log_seed`] counts them.
+    pub holes: Holes,
     /// The simulated time from the end of the faults until all digests agreed.
     pub converged_in: Duration,
     /// The simulated time in all.
@@ -42,7 +45,7 @@ pub struct Outcome {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-enum Fault {
+pub(crate) enum Fault {
     Reset,
     OneWayCut,
     Partition,
@@ -95,15 +98,15 @@ const FAULTS: [(Fault, u32, u32); 22] = [
 
 type Undo = Box<dyn FnOnce(&mut World)>;
 
-struct Run {
-    world: World,
-    tablets: Vec<Tablet>,
-    faults: Vec<(Fault, u32)>,
+pub(crate) struct Run {
+    pub(crate) world: World,
+    pub(crate) tablets: Vec<Tablet>,
+    pub(crate) faults: Vec<(Fault, u32)>,
     large_payloads: bool,
     /// How many more times a tablet may make enough objects at once for pages and range comparisons.
     bursts: u32,
     undos: Vec<(Now, Undo)>,
-    backups: BTreeMap<Host, SimDisk>,
+    pub(crate) backups: BTreeMap<Host, SimDisk>,
     cluster_backup: Vec<SimDisk>,
     struck: BTreeMap<String, u64>,
 }
@@ -146,7 +149,7 @@ pub fn run_seed(seed: u64, trace: bool) -> Outcome {
         }
         run.pass_time();
     }
-    let mut world = run.world;
+    let world = &mut run.world;
     let converged_in = world.settle();
     if seed % 4 == 1 || world.record.lossy_node.is_some() || world.maps.len() > 1 {
         world.check_content_is_served();
@@ -154,12 +157,11 @@ pub fn run_seed(seed: u64, trace: bool) -> Outcome {
     if seed.is_multiple_of(7) {
         world.verify_disks();
     }
-    let (fingerprint, saved) = (world.wiretap.fingerprint, world.record.saved.len());
-    Outcome { fingerprint, saved, faults: run.struck, converged_in, lasted: world.now }
+    run.outcome(converged_in)
 }
 
 impl Run {
-    fn new(mut world: World) -> Self {
+    pub(crate) fn new(mut world: World) -> Self {
         let faults = FAULTS.into_iter().filter(|(_, percent, _)| world.random.random_ratio(*percent, 100));
         let mut faults: Vec<_> = faults.map(|(fault, _, weight)| (fault, weight)).collect();
         if faults.iter().any(|(fault, _)| *fault == Fault::RestoredCluster) {
@@ -191,22 +193,33 @@ impl Run {
         run
     }
 
-    fn chance(&mut self, percent: u32) -> bool {
+    pub(crate) fn outcome(self, converged_in: Duration) -> Outcome {
+        let Self { world, struck, .. } = self;
+        let (fingerprint, saved) = (world.wiretap.fingerprint, world.record.saved.len());
+        let holes = world.tally.map(|tally| tally.holes).unwrap_or_default();
+        Outcome { fingerprint, saved, faults: struck, holes, converged_in, lasted: world.now }
+    }
+
+    pub(crate) fn count(&mut self, fault: impl Debug) {
+        *self.struck.entry(format!("{fault:?}")).or_default() += 1;
+    }
+
+    pub(crate) fn chance(&mut self, percent: u32) -> bool {
         self.world.random.random_ratio(percent, 100)
     }
 
-    fn pick<T: Copy>(&mut self, among: &[T]) -> T {
+    pub(crate) fn pick<T: Copy>(&mut self, among: &[T]) -> T {
         *among.choose(&mut self.world.random).expect("something to pick from")
     }
 
     /// A time of up to one of these numbers of milliseconds.
-    fn up_to(&mut self, scales_ms: &[u64]) -> Duration {
+    pub(crate) fn up_to(&mut self, scales_ms: &[u64]) -> Duration {
         let scale = self.pick(scales_ms);
         self.world.jitter(0..scale * 1000 + 1)
     }
 
     /// Gives a machine its own link, disk speed and clock.
-    fn shape(&mut self, host: Host) {
+    pub(crate) fn shape(&mut self, host: Host) {
         let is_node = self.world.nodes.contains(&host);
         let link = Link {
             delay: self.up_to(if is_node { &[1, 1, 10] } else { &[1, 10, 60] }),
@@ -222,7 +235,7 @@ impl Run {
         }
     }
 
-    fn pass_time(&mut self) {
+    pub(crate) fn pass_time(&mut self) {
         let pause = self.up_to(&[0, 1, 1, 10, 10, 50, 50, 200, 200, 1000, 2000]);
         self.world.run_for(pause);
         let now = self.world.now;
@@ -231,7 +244,7 @@ impl Run {
         self.world.retire_removed_nodes();
     }
 
-    fn work(&mut self) {
+    pub(crate) fn work(&mut self) {
         let tablet = self.pick(&self.tablets.clone());
         if !self.world.is_up(tablet) {
             return;
@@ -295,7 +308,7 @@ impl Run {
     }
 
     /// Half the time the object with the most changes, so that edits collide.
-    fn some_object(&mut self, tablet: Tablet) -> Option<TreeId> {
+    pub(crate) fn some_object(&mut self, tablet: Tablet) -> Option<TreeId> {
         let hot = self.chance(50);
         let trees =
             self.world.record.trees.iter().filter(|(_, tree)| tree.space == tablet.space && !tree.ty.is_members());
@@ -320,12 +333,12 @@ impl Run {
         drop(self.world.write(tablet, Target::Append { object, parents }, body));
     }
 
-    fn later(&mut self, undo: impl FnOnce(&mut World) + 'static) {
+    pub(crate) fn later(&mut self, undo: impl FnOnce(&mut World) + 'static) {
         let at = self.world.now + self.up_to(&[20, 500, 3000, 8000, 20_000]);
         self.undos.push((at, Box::new(undo)));
     }
 
-    fn cut_for_a_while(&mut self, directions: Vec<(Host, Host)>) {
+    pub(crate) fn cut_for_a_while(&mut self, directions: Vec<(Host, Host)>) {
         directions.iter().for_each(|&(from, to)| self.world.set_cut(from, to, true));
         self.later(|world| directions.into_iter().for_each(|(from, to)| world.set_cut(from, to, false)));
     }
@@ -351,7 +364,7 @@ impl Run {
         }
     }
 
-    fn strike(&mut self) {
+    pub(crate) fn strike(&mut self) {
         let Ok(&(fault, _)) = self.faults.choose_weighted(&mut self.world.random, |(_, weight)| *weight) else {
             return;
         };
@@ -466,6 +479,6 @@ impl Run {
                 self.strike_at_seal();
             }
         }
-        *self.struck.entry(format!("{fault:?}")).or_default() += 1;
+        self.count(fault);
     }
 }

@@ -10,6 +10,7 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use crate::{
     Host, Link, Tablet,
     app::App,
+    logs::Tally,
     machine::{Kind, Machine},
     network::{Network, PipeId},
     record::Record,
@@ -37,6 +38,10 @@ pub struct Options {
     pub overlay_bytes: Option<usize>,
     /// How much of its log a node ships from memory. With little, streams read the disk and meet its damage.
     pub shipment_bytes: Option<usize>,
+    /// How much of the end of its log a node's store reads from memory. With little, replays and scrubs meet damage too.
+    pub recent_bytes: Option<usize>,
+    /// The pace of the nodes' scrub. A slow one leaves damage lying about, as in a large store.
+    pub scrub_trees_per_s: Option<usize>,
     /// The nodes' frame sizes and memory budgets.
     pub feed: instep_node::FeedConfig,
     /// Whether to check each change and object as it moves, at a cost that grows with the square of the data.
@@ -54,6 +59,8 @@ impl Options {
             nodes: 3,
             overlay_bytes: Some(4096),
             shipment_bytes: None,
+            recent_bytes: None,
+            scrub_trees_per_s: None,
             feed: Default::default(),
             check_each_step: true,
             trace: false,
@@ -95,6 +102,8 @@ pub struct World {
     pub(crate) network: Network,
     pub(crate) record: Record,
     pub(crate) wiretap: Wiretap,
+    /// Only where logs are damaged on purpose.
+    pub(crate) tally: Option<Tally>,
     /// How many of the checks' reads have failed on harmed disks.
     pub(crate) failed_reads: Cell<u64>,
 }
@@ -123,6 +132,7 @@ impl World {
             network: Network::default(),
             record: Record::default(),
             wiretap: Wiretap::default(),
+            tally: None,
             failed_reads: Cell::new(0),
         };
         world.add_machine("operator".into(), Kind::Operator, Link::LAN);
@@ -212,6 +222,7 @@ impl World {
                 Event::Taken(pipe, bytes) => self.report_taken(pipe, bytes),
                 Event::Deliver(pipe) => self.deliver(pipe),
             }
+            self.count_holes();
         }
         self.now = end;
     }

@@ -1,6 +1,6 @@
 //! The fixed set of random runs.
 
-use instep_sim::run_seed;
+use instep_sim::{Holes, run_log_seed, run_seed};
 
 #[test]
 fn the_first_seeds_keep_every_promise() {
@@ -8,6 +8,17 @@ fn the_first_seeds_keep_every_promise() {
         println!("to replay: cargo run --release -p instep-sim -- --first {seed} --trace");
         run_seed(seed, false);
     }
+}
+
+#[test]
+fn the_first_seeds_that_damage_logs_meet_holes_and_keep_every_promise() {
+    let run = |seed| {
+        println!("to replay: cargo run --release -p instep-sim -- --logs --first {seed} --trace");
+        run_log_seed(seed, false).holes
+    };
+    let holes: Holes = (0..80).map(run).sum();
+    assert!(holes.saved_in_streams >= 50 && holes.unsaved_in_streams > 0, "streams miss the damage: {holes:?}");
+    assert!(holes.saved_in_replays >= 10 && holes.unsaved_in_replays >= 5, "replays miss the damage: {holes:?}");
 }
 
 /// A change to the protocol may alter a seed's course, so these guard their faults only until then.
@@ -22,6 +33,9 @@ fn seeds_that_once_failed_keep_every_promise() {
 fn a_seed_replays_frame_for_frame() {
     for seed in 100..110 {
         assert_eq!(run_seed(seed, false), run_seed(seed, false), "seed {seed}");
+    }
+    for seed in 100..103 {
+        assert_eq!(run_log_seed(seed, false), run_log_seed(seed, false), "seed {seed} of those that damage logs");
     }
     assert_ne!(run_seed(100, false).fingerprint, run_seed(101, false).fingerprint);
 }
