@@ -7,6 +7,7 @@
 //! and collects the acknowledgement, and `turn` makes it visible to `sessions`. `docs/replication.md` has the protocol.
 
 mod agreement;
+mod audit;
 mod driver;
 mod foresight;
 mod holes;

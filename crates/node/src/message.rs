@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     agreement::Agreement,
+    audit,
     layout::{Lane, Layout},
     standing::Standing,
 };
@@ -48,6 +49,8 @@ pub(crate) enum Message {
     History { request: u64, batch: Option<Batch>, more: bool },
     /// Shipper: a note from its feed to the follower's, about relaying a hot space.
     Relay(Bytes),
+    /// Both: a step in comparing digests.
+    Audit(audit::Note),
 }
 
 impl Message {
@@ -63,7 +66,8 @@ pub(crate) struct Follow {
     pub boot: BootId,
     /// How far the follower has the shipper's log, in the shipper's last few boots.
     pub cursor: Vec<Position>,
-    /// How far it has the other nodes' logs.
+    /// How far it has the other nodes' logs. It names its own too if it knows [`Message::Audit`], which would make an
+    /// older node close the link.
     pub absorbed: Vec<Position>,
     /// On [`Lane::Moving`]: how far the spaces copied from each source cover the shipper's log.
     pub copied: Vec<(NodeIndex, Position)>,

@@ -11,6 +11,7 @@ use instep_wire::{ConnId, End, Now, PayloadMessage, Record, ToDevice, ToNode};
 
 use crate::{
     Config, DialId, Error, Incoming, Output,
+    audit::{self, Audit},
     incoming::Frame,
     intake::Intake,
     layout::Lane,
@@ -34,6 +35,7 @@ pub struct Node {
     pub(crate) payloads: Payloads,
     pub(crate) repairs: Repairs,
     pub(crate) scrub: Scrub,
+    pub(crate) audit: Audit,
     pub(crate) timers: Timers,
     /// The connections that others have opened, unless they have turned out to be followers'.
     pub(crate) devices: BTreeMap<ConnId, Caller>,
@@ -61,6 +63,7 @@ impl Node {
             payloads: Payloads::new(files, shared.ledger.payloads_held),
             repairs: Repairs::default(),
             scrub: Scrub::new(now),
+            audit: Audit::default(),
             timers: Timers::new(&shared),
             devices: BTreeMap::new(),
             stirred: true,
@@ -166,6 +169,8 @@ impl Node {
             Message::History { request: STALL_REQUEST, more, .. } => {
                 follower.history(shared, records.pop(), more, &mut peers.absorbed);
             }
+            Message::History { request: audit::REQUEST, .. } => self.audit.history(shared, peers, conn, records.pop()),
+            Message::Audit(note) => self.audit.hear(shared, conn, lane.0, note),
             Message::History { request, more, .. } => self.repairs.answered(shared, request, records.pop(), more),
             Message::Relay(note) => {
                 let now = shared.now;
@@ -197,6 +202,7 @@ impl Node {
                 let (batch, more) = shared.log.history(&tree, &held).ok().unzip();
                 shared.send(conn, &Message::History { request, batch, more: more == Some(true) });
             }
+            Message::Audit(note) => return self.audit.answer(shared, conn, note),
             _ => return false,
         }
         true
@@ -299,6 +305,11 @@ impl Node {
     /// The store, for checks. Its index holds the visible changes.
     pub fn store(&self) -> &Store {
         &self.shared.log.store
+    }
+
+    /// How many trees a comparison with another owner has found to lack a saved change. Checks expect none.
+    pub fn short_trees(&self) -> u64 {
+        self.audit.short_trees
     }
 
     /// The figures of the devices' sessions.

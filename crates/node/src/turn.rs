@@ -9,7 +9,7 @@ use instep_store::Damage;
 use instep_wire::{ConnId, End, Now, PayloadKey, ToDevice};
 
 use crate::{
-    Node, Output,
+    Node, Output, audit,
     layout::Lane,
     ledger::Ledger,
     log::Revealed,
@@ -33,6 +33,7 @@ pub(crate) struct Timers {
     beat_at: Now,
     checkpoint_at: Now,
     sweep_at: Now,
+    audit_at: Now,
     /// Set while the log cannot be made durable: when to try again, and how much was durable.
     log_trouble: Option<(Now, u64)>,
     /// Set while the index cannot be written: when to try again.
@@ -51,6 +52,7 @@ impl Timers {
             beat_at: shared.now,
             checkpoint_at: shared.now + CHECKPOINT,
             sweep_at: shared.now + SWEEP,
+            audit_at: shared.now + audit::PERIOD,
             log_trouble: None,
             index_trouble: None,
             written: Some(shared.ledger.clone()),
@@ -84,6 +86,7 @@ impl Node {
         self.peers.keep_time(&mut self.shared);
         for (conn, (peer, lane)) in std::mem::take(&mut self.peers.ended) {
             self.forget_source(conn, Vec::new());
+            self.audit.forget(conn);
             if lane == Lane::Kept {
                 let (feed, mut source) = self.feed_and_source();
                 feed.node_lost(&mut source, peer, now);
@@ -91,6 +94,7 @@ impl Node {
         }
 
         self.peers.take_in(&mut self.shared);
+        self.audit.advance(&mut self.shared, &mut self.peers);
         self.intake.admit(&mut self.shared, &self.peers, &mut self.payloads);
         self.sync_log();
         self.peers.send_out(&mut self.shared, self.barriers.are_awaited());
@@ -167,6 +171,7 @@ impl Node {
                 self.shared.counters.visible += count as u64;
                 self.shared.busy |= more;
                 self.timers.index_trouble = None;
+                self.audit.note_changed(shown);
             }
             Err(error) => {
                 if self.timers.index_trouble.replace(*now + DISK_RETRY).is_none() {
@@ -234,6 +239,9 @@ impl Node {
             let (followed, offered) = (self.feed.subscriptions(), intake.take_offered());
             self.barriers.forget(|space| !followed.contains_key(space));
             shared.log.sweep(|space| followed.contains_key(space) || offered.contains(space));
+        }
+        if is_due(&mut timers.audit_at, shared.now, audit::PERIOD) {
+            self.audit.end_period(shared, peers);
         }
         if is_due(&mut timers.checkpoint_at, shared.now, CHECKPOINT) {
             self.checkpoint();

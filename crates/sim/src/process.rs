@@ -65,6 +65,9 @@ impl Process {
 
     pub(crate) fn poll(&mut self, now: Now) -> Option<Action> {
         Some(match self {
+            Self::Node(node) if node.short_trees() > 0 => {
+                panic!("a stream left out a saved change, which only a comparison of digests found")
+            }
             Self::Node(node) => match node.poll(now)? {
                 instep_node::Output::Send { conn, frame } => Action::Send(conn, frame.joined()),
                 instep_node::Output::Close { conn } => Action::Close(conn),

@@ -71,7 +71,7 @@ impl Peers {
             lane,
             boot: shared.boot(),
             cursor: shared.ledger.cursors.get(&(peer, lane)).cloned().unwrap_or_default(),
-            absorbed: self.whole_positions(),
+            absorbed: self.whole_positions().into_iter().chain([shared.position(0)]).collect(),
             copied: copies
                 .filter_map(|(source, covers)| Some((*source, *covers.iter().find(|upto| upto.node == peer)?)))
                 .collect(),

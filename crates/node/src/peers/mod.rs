@@ -17,7 +17,7 @@ use std::{
     time::Duration,
 };
 
-pub(crate) use follower::{Absorbed, Follower, STALL_REQUEST};
+pub(crate) use follower::{Absorbed, Follower, STALL_REQUEST, log_record};
 use instep_model::{NodeIndex, SpaceId};
 use instep_store::Offset;
 use instep_wire::{ConnId, Cut, Now, Position};

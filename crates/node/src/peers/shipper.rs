@@ -42,6 +42,7 @@ pub(crate) struct Shipper {
     pub need: Need,
     pub parts: Parts,
     pub heard: Now,
+    pub takes_digests: bool,
     /// The follower durably has all that it needs of the log before this.
     pub acked: Offset,
     spoke: Now,
@@ -89,6 +90,7 @@ impl Shipper {
             need: Need::new(shared, follower, follow),
             parts: Parts::default(),
             heard: shared.now,
+            takes_digests: follow.absorbed.iter().any(|position| position.node == follower),
             acked: 0,
             shipped_at: shared.now,
             spoke: shared.now,

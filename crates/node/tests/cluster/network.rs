@@ -13,6 +13,8 @@ use instep_wire::{ConnId, Now};
 
 use crate::client::Client;
 
+/// How a `Ship` begins.
+const SHIP: &[u8] = &[0xff, 3];
 pub const STEP: Duration = Duration::from_millis(1);
 
 pub fn seconds(count: u64) -> Duration {
@@ -59,6 +61,8 @@ pub struct Cluster {
     pub client: Client,
     /// Nothing gets from the first node to the second.
     pub blocked: BTreeSet<(usize, usize)>,
+    /// This node does not get the `Ship`s that are long enough to hold a change.
+    pub loses_shipments: Option<usize>,
     pub node_bytes: u64,
     ends: BTreeMap<ConnId, End>,
     dials: Vec<(usize, DialId, usize)>,
@@ -75,6 +79,7 @@ impl Cluster {
             machines: Vec::new(),
             client: Client::default(),
             blocked: BTreeSet::new(),
+            loses_shipments: None,
             node_bytes: 0,
             ends: BTreeMap::new(),
             dials: Vec::new(),
@@ -227,6 +232,8 @@ impl Cluster {
         for frame in std::mem::take(&mut self.ends.get_mut(&conn).unwrap().inbox) {
             let node = to.and_then(|to| self.machines[to].node.as_mut());
             match (node, frame) {
+                (Some(_), Some(frame))
+                    if to == self.loses_shipments && frame.starts_with(SHIP) && frame.len() > 128 => {}
                 (Some(node), Some(frame)) => {
                     self.node_bytes += from.map_or(0, |_| frame.len() as u64);
                     node.received(conn, instep_node::decode(frame).unwrap(), self.now);

@@ -1,0 +1,150 @@
+//! Owners compare digests, in case a stream has left something out.
+//!
+//! A node tells its co-owners a space's digest when a link begins, and whenever the space has gone quiet. One that has
+//! another digest makes an [`Inquiry`], and fetches what it lacks. Nothing is ever taken away.
+
+mod inquiry;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use inquiry::Inquiry;
+use instep_compare::{Question, StoredType};
+use instep_model::{Digest, NodeIndex, SpaceId, TypeName};
+use instep_wire::{ConnId, Record};
+use serde::{Deserialize, Serialize};
+
+use crate::{layout::Lane, message::Message, peers::Peers, shared::Shared};
+
+/// How often digests go out. A space is quiet once a whole such time has passed without a change.
+pub(crate) const PERIOD: Duration = Duration::from_secs(2);
+/// The number of every request for history that an inquiry makes.
+pub(crate) const REQUEST: u64 = u64::MAX;
+const DIGESTS_IN_NOTE: usize = 1024;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Note {
+    /// Shipper: the digests of quiet spaces.
+    Digests(Vec<(SpaceId, Digest)>),
+    /// Follower: asks for `Types`.
+    WantTypes(SpaceId),
+    /// Shipper: each type's number of trees and digest. None, if the space is no longer quiet.
+    Types(Vec<(TypeName, u64, Digest)>),
+    /// Follower: one step of a range comparison.
+    Ask(SpaceId, TypeName, Bytes),
+    /// Shipper: its answer, unless the index could not be read.
+    Answer(Option<Bytes>),
+}
+
+#[derive(Default)]
+pub(crate) struct Audit {
+    /// The spaces that have changed in this period, and in the last.
+    changed: [BTreeSet<SpaceId>; 2],
+    /// The followers that have been told of every quiet space.
+    greeted: BTreeSet<ConnId>,
+    /// What each shipper has told that may not fit.
+    told: BTreeMap<(ConnId, NodeIndex, SpaceId), Digest>,
+    /// One at a time, since the first mostly leaves nothing for the next.
+    inquiry: Option<Inquiry>,
+    /// Whether `told` is worth another look: after each period, and after each inquiry.
+    may_inquire: bool,
+    /// How many trees have been found to lack a saved change.
+    pub short_trees: u64,
+}
+
+fn is_quiet(changed: &[BTreeSet<SpaceId>; 2], space: &SpaceId) -> bool {
+    changed.iter().all(|changed| !changed.contains(space))
+}
+
+impl Audit {
+    pub fn note_changed(&mut self, spaces: impl IntoIterator<Item = SpaceId>) {
+        self.changed[0].extend(spaces);
+    }
+
+    pub fn forget(&mut self, conn: ConnId) {
+        self.greeted.remove(&conn);
+        self.told.retain(|(from, ..), _| *from != conn);
+        self.inquiry.take_if(|inquiry| inquiry.conn == conn);
+    }
+
+    /// Ends a period: tells the digests that are due.
+    pub fn end_period(&mut self, shared: &mut Shared, peers: &Peers) {
+        let earlier = std::mem::take(&mut self.changed[1]);
+        self.changed.swap(0, 1);
+        self.may_inquire = true;
+        // Each stage of a change of map begins new links, so nothing is missed meanwhile.
+        if shared.ledger.layout.extra_lane().is_some() {
+            return;
+        }
+        for shipper in peers.shippers.values().filter(|shipper| shipper.takes_digests) {
+            let all = self.greeted.insert(shipper.conn).then(|| shared.log.spaces());
+            let (me, follower) = (shared.me(), shipper.need.follower);
+            let is_due = |space: &&SpaceId| {
+                is_quiet(&self.changed, space) && shared.peek_place(**space).lane(follower, me) == Some(Lane::Kept)
+            };
+            let due = all.as_ref().unwrap_or(&earlier).iter().filter(is_due);
+            let digests: Vec<_> = due.map(|space| (*space, shared.log.store.space_digest(*space))).collect();
+            for part in digests.chunks(DIGESTS_IN_NOTE) {
+                shared.send(shipper.conn, &Message::Audit(Note::Digests(part.to_vec())));
+            }
+        }
+    }
+
+    /// Answers a follower. Returns false if it has broken the protocol.
+    pub fn answer(&self, shared: &mut Shared, conn: ConnId, note: Note) -> bool {
+        let store = &shared.log.store;
+        let answer = match note {
+            Note::WantTypes(space) => {
+                let types = store.types(space).filter(|_| is_quiet(&self.changed, &space));
+                Note::Types(types.map(|(ty, summary)| (ty.clone(), summary.trees, store.digest(space, ty))).collect())
+            }
+            Note::Ask(space, ty, ask) => {
+                let Ok(question) = Question::new(StoredType { store, space, ty: &ty }, ask) else { return false };
+                Note::Answer(question.answer().ok())
+            }
+            Note::Digests(_) | Note::Types(_) | Note::Answer(_) => return false,
+        };
+        shared.send(conn, &Message::Audit(answer));
+        true
+    }
+
+    /// Takes a shipper's note.
+    pub fn hear(&mut self, shared: &mut Shared, conn: ConnId, peer: NodeIndex, note: Note) {
+        let Note::Digests(digests) = note else {
+            return self.step(conn, |inquiry| inquiry.answered(shared, note));
+        };
+        self.told.extend(digests.into_iter().map(|(space, digest)| ((conn, peer, space), digest)));
+    }
+
+    /// Takes the history that an inquiry asked for.
+    pub fn history(&mut self, shared: &mut Shared, peers: &mut Peers, conn: ConnId, records: Option<Vec<Record>>) {
+        let mut mended = false;
+        self.step(conn, |inquiry| inquiry.fetched(shared, peers, records).map(|it| mended = it));
+        self.short_trees += u64::from(mended);
+        shared.counters.repaired_trees += u64::from(mended);
+    }
+
+    /// Asks the next question, unless an answer is awaited.
+    pub fn advance(&mut self, shared: &mut Shared, peers: &mut Peers) {
+        self.may_inquire |= self.inquiry.take_if(|inquiry| inquiry.advance(shared, peers).is_none()).is_some();
+        if self.inquiry.is_some() || !std::mem::take(&mut self.may_inquire) {
+            return;
+        }
+        self.told.retain(|(.., space), theirs| *theirs != shared.log.store.space_digest(*space));
+        let is_settled = |space: &SpaceId| {
+            is_quiet(&self.changed, space)
+                && !shared.log.has_unsaved(*space)
+                && peers.is_clear(shared, &shared.peek_place(*space))
+        };
+        let next = self.told.extract_if(.., |(.., space), _| is_settled(space)).next();
+        self.inquiry = next.map(|((conn, peer, space), _)| Inquiry::begin(shared, conn, peer, space));
+    }
+
+    /// An inquiry ends at a step that fails. The next change or link begins another.
+    fn step(&mut self, conn: ConnId, step: impl FnOnce(&mut Inquiry) -> Option<()>) {
+        self.inquiry.take_if(|inquiry| inquiry.conn == conn && step(inquiry).is_none());
+    }
+}

@@ -1,0 +1,65 @@
+//! Owners whose streams have left something out, as only a fault of the software could make them.
+
+use instep_model::SpaceId;
+
+use crate::{
+    client::writer,
+    network::{Cluster, seconds},
+};
+
+/// Node 2 never gets the frames that carry what `write` saves, though its cursors pass them.
+fn saved_past_node_2<T>(cluster: &mut Cluster, write: impl FnOnce(&mut Cluster) -> T) -> T {
+    cluster.loses_shipments = Some(2);
+    let written = write(cluster);
+    cluster.run(seconds(1) / 2);
+    cluster.loses_shipments = None;
+    written
+}
+
+fn digests_differ(cluster: &Cluster, space: SpaceId) -> bool {
+    let [first, last] = [0, 2].map(|node| cluster.node(node).space(space).map(|status| status.digest));
+    first != last
+}
+
+#[test]
+fn an_owner_fetches_the_objects_edits_and_payloads_that_it_was_never_sent() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    let old = cluster.write(0, space, 3000, 10);
+    cluster.run(seconds(10));
+    let mut history = vec![cluster.client.edit(&old[7], 3000)];
+    // More than one answer holds.
+    (0..150).for_each(|at| history.push(cluster.client.edit(&history[at].clone(), 3000)));
+    let photo = cluster.client.create(&writer(), space, 100_000);
+    let mut missed = saved_past_node_2(&mut cluster, |it| {
+        it.save(0, space, &[&history[..], std::slice::from_ref(&photo)].concat());
+        it.write(1, space, 40, 3000)
+    });
+    missed.extend(history);
+    cluster.create_space("yard");
+    assert!(digests_differ(&cluster, space) && !cluster.shows(2, space, &missed[0]));
+    cluster.until("the owners agree", seconds(10), |it| !digests_differ(it, space));
+    assert_eq!(cluster.agree(space), 3041);
+    assert!(missed.iter().all(|record| cluster.shows(2, space, record)));
+    cluster.until("the payload is there", seconds(2), |it| it.payload_file(2, &photo).is_some());
+    assert_eq!([0, 1, 2].map(|node| cluster.node(node).short_trees()), [0, 0, 42]);
+}
+
+#[test]
+fn a_space_that_an_owner_never_heard_of_is_found_by_the_next_link() {
+    let mut cluster = Cluster::new(3);
+    let space = saved_past_node_2(&mut cluster, |it| {
+        let space = it.create_space("depot");
+        it.write(0, space, 5, 3000);
+        space
+    });
+    // A further change takes its cursors past those frames for good.
+    cluster.create_space("yard");
+    cluster.run(seconds(1));
+    assert!(cluster.node(2).space(space).is_none());
+    (0..3).for_each(|node| cluster.stop(node));
+    (0..3).for_each(|node| cluster.start(node));
+    cluster.until("the owners agree", seconds(15), |it| !digests_differ(it, space));
+    assert_eq!(cluster.agree(space), 5);
+    assert_eq!(cluster.node(2).short_trees(), 6);
+}
