@@ -26,4 +26,4 @@ pub use members::{MemberEdit, Members, Role};
 pub use payload::{ChunkHash, Payload, chunk_count, chunk_hash, large_payload_hash};
 pub use root::{Nonce, Root};
 pub use type_name::{InvalidTypeName, Selection, TypeName};
-pub use value::{InvalidPatch, merge_patch, parse_patch, replay_order};
+pub use value::{InvalidPatch, merge_patch, parents_first, parse_patch, replay_order};

@@ -42,6 +42,14 @@ pub fn merge_patch(value: &mut Value, patch: Value) {
 /// The order in which distinct `changes`, each an (id, parents), are replayed, as indexes into that list: parents
 /// first, and otherwise the lowest id first. Parents outside the list count as already replayed.
 pub fn replay_order<'a>(changes: impl IntoIterator<Item = (ChangeId, &'a Heads)>) -> Vec<usize> {
+    parents_first(changes, |id| id)
+}
+
+/// [`replay_order`], with another `rank` in place of the id. Changes of equal rank keep the list's order.
+pub fn parents_first<'a, R: Ord>(
+    changes: impl IntoIterator<Item = (ChangeId, &'a Heads)>,
+    rank: impl Fn(ChangeId) -> R,
+) -> Vec<usize> {
     let changes: Vec<_> = changes.into_iter().collect();
     let index: HashMap<_, _> = changes.iter().enumerate().map(|(at, (id, _))| (*id, at)).collect();
     let mut children = vec![Vec::new(); changes.len()];
@@ -53,7 +61,7 @@ pub fn replay_order<'a>(changes: impl IntoIterator<Item = (ChangeId, &'a Heads)>
             awaited[at] += 1;
         }
         if awaited[at] == 0 {
-            ready.push(Reverse((*id, at)));
+            ready.push(Reverse((rank(*id), at)));
         }
     }
     let mut order = Vec::with_capacity(changes.len());
@@ -62,7 +70,7 @@ pub fn replay_order<'a>(changes: impl IntoIterator<Item = (ChangeId, &'a Heads)>
         for &child in &children[at] {
             awaited[child] -= 1;
             if awaited[child] == 0 {
-                ready.push(Reverse((changes[child].0, child)));
+                ready.push(Reverse((rank(changes[child].0), child)));
             }
         }
     }

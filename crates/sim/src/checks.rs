@@ -207,6 +207,8 @@ impl World {
         let lost = app.seen.get(&entry.id).and_then(|seen| seen.difference(&known).next());
         let excused = machine.corrupted || self.record.cluster_restored;
         assert!(lost.is_none() || excused, "{} moved backwards, from {lost:?} to {entry:?}", machine.name);
+        let ahead = entry.held_heads.iter().find(|head| !known.contains(head));
+        assert!(ahead.is_none() || excused, "{} holds {ahead:?}, which is beyond the heads of {entry:?}", machine.name);
         // A revoked device can list a change as refused that was saved from an earlier offer.
         known.retain(|id| {
             let change = &self.record.changes[id];

@@ -7,7 +7,7 @@ use instep_store::{Fit, Stub, Tip};
 use instep_wire::Record;
 
 use super::{Lane, Overlay, Queued, Seq, encode_record, put_record, read_record};
-use crate::{Event, Result, core::Core, meta::undamaged, space::Space, stream::Source};
+use crate::{Event, Result, core::Core, meta::undamaged, space::Space};
 
 /// How a queued change relates to its tree's held content.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -127,7 +127,7 @@ impl Space {
         let seqs: Vec<_> = covered.iter().map(|(seq, _)| *seq).collect();
         self.outbox.remove(&mut core.store, self.id, tree, &seqs)?;
         if stub.held.last != held_before {
-            self.drain_stash(core, ty, &mut stub, Source::Content)?;
+            self.drain_stash(core, ty, &mut stub)?;
             self.update(core, ty, &stub)?;
         }
         self.meter.moved = true;

@@ -10,7 +10,7 @@ use instep_store::{Found, Stub};
 use instep_wire::{ToDevice, TreeRef};
 
 use super::{
-    Asked,
+    Asked, Session,
     inbox::{Arrival, SIGNATURE_COST},
     slice::Slice,
     steps::{Ready, Step, Steps},
@@ -165,11 +165,19 @@ impl Space {
         };
         let before = (stub.known.clone(), stub.held.last);
         let wanted = self.wants(ty, stub.id);
-        if let Some(change) = change.filter(|_| wanted) {
-            self.take_change(core, ty, &mut stub, change, source)?;
+        let (mut change, mut earlier) = (change.filter(|_| wanted), Vec::new());
+        if let Some(Session { unannounced, .. }) = &mut self.session {
+            if heads.is_some() {
+                earlier = unannounced.take(stub.id);
+            } else if source == Source::Feed && (!stub.is_present() || unannounced.has(stub.id)) {
+                change.take().map_or(Ok(()), |change| unannounced.keep(change))?;
+            }
         }
         if let Some(heads) = heads {
             stub.known = heads;
+        }
+        for change in earlier.into_iter().filter(|_| wanted).chain(change) {
+            self.take_change(core, ty, &mut stub, change, source)?;
         }
         if stub.known != before.0 || stub.held.last != before.1 {
             self.update(core, ty, &stub)?;

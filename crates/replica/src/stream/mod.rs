@@ -10,6 +10,7 @@ mod inbox;
 mod slice;
 mod stash;
 mod steps;
+mod unannounced;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -98,6 +99,7 @@ pub(crate) struct Session {
     /// The highest token asked for.
     pub token: u64,
     pub inbox: Inbox,
+    unannounced: unannounced::Unannounced,
     requests: BTreeMap<RequestId, Request>,
     last_request: u32,
     window: Window,
@@ -179,6 +181,7 @@ impl Space {
             beat: None,
             token: 0,
             inbox: Inbox::default(),
+            unannounced: Default::default(),
             requests: BTreeMap::new(),
             last_request: 0,
             window: Window::new(WINDOW_BYTES),

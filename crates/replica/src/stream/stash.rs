@@ -43,7 +43,7 @@ pub(crate) struct Stash {
     downloading: BTreeMap<TypeName, usize>,
 }
 
-fn cost(change: &Change) -> usize {
+pub(super) fn cost(change: &Change) -> usize {
     let inline = if let Payload::Inline(bytes) = &change.payload { bytes.len() } else { 0 };
     CHANGE_BYTES + inline + size_of::<ChangeId>() * change.parents.len()
 }
@@ -111,7 +111,7 @@ impl Stash {
 }
 
 /// The change with a payload of its own, so that it does not keep its whole frame in memory.
-fn detached(change: Change) -> Result<Change> {
+pub(super) fn detached(change: Change) -> Result<Change> {
     let Payload::Inline(bytes) = &change.payload else { return Ok(change) };
     let payload = Payload::Inline(Bytes::copy_from_slice(bytes));
     Ok(Change::new(change.tree(), Body { payload, ..change.into_body() })?)
@@ -139,7 +139,7 @@ impl Space {
         let waiting = self.stash.trees.get(&stub.id);
         match outcome {
             Outcome::Stored if waiting.is_some_and(|w| w.changes.iter().any(|c| c.parents.has(&change.id()))) => {
-                self.drain_stash(core, ty, stub, source)
+                self.drain_stash(core, ty, stub)
             }
             Outcome::Stored | Outcome::NotNeeded => Ok(()),
             _ => {
@@ -165,6 +165,10 @@ impl Space {
         if was_present && source != Source::Feed {
             // Either the feed is about to bring it, or it was stashed before a restore and the cluster has lost it.
             return Ok(Outcome::NotNeeded);
+        }
+        if source != Source::Feed && self.stash.is_downloading(stub.id) {
+            // A pull may reach beyond the known heads. Only in the node's order does the content meet them first.
+            return Ok(Outcome::NeedsParents);
         }
         let stashed = self.stash.trees.get(&stub.id).map(|waiting| &waiting.ids);
         if stashed.is_some_and(|ids| change.parents.iter().any(|id| ids.contains(id) && !stub.held.heads.has(id))) {
@@ -218,13 +222,14 @@ impl Space {
     }
 
     /// Stores those of a tree's stashed changes that now can be. Store the stub afterwards.
-    pub fn drain_stash(&mut self, core: &mut Core, ty: &TypeName, stub: &mut Stub, source: Source) -> Result<()> {
+    pub fn drain_stash(&mut self, core: &mut Core, ty: &TypeName, stub: &mut Stub) -> Result<()> {
         let Some(waiting) = self.stash.take(stub.id) else { return Ok(()) };
         // Changes came parents first from the feed and from a pull, but the two may be mixed.
-        let order = instep_model::replay_order(waiting.changes.iter().map(|change| (change.id(), &change.parents)));
+        let order =
+            instep_model::parents_first(waiting.changes.iter().map(|change| (change.id(), &change.parents)), drop);
         let mut changes: Vec<_> = waiting.changes.into_iter().map(Some).collect();
         for change in order.into_iter().filter_map(|at| changes[at].take()) {
-            let outcome = self.try_change(core, ty, stub, &change, source)?;
+            let outcome = self.try_change(core, ty, stub, &change, Source::Content)?;
             self.stash_change(core, ty, change, outcome);
         }
         let kept = self.stash.trees.get(&stub.id).map_or(&[][..], |waiting| &waiting.payloads);
@@ -240,7 +245,7 @@ impl Space {
             self.drop_stashed(core, |_, tree| tree == key.tree);
             return Ok(());
         };
-        self.drain_stash(core, &key.ty, &mut stub, Source::Content)?;
+        self.drain_stash(core, &key.ty, &mut stub)?;
         self.update(core, &key.ty, &stub)?;
         if !stub.is_present() {
             self.note_pending(&key.ty, key.tree);
