@@ -199,16 +199,20 @@ fn a_node_that_catches_up_after_being_cut_off_sends_devices_on_at_once() {
     let mut saves = [0, 1, 2].map(|victim| {
         let (mut world, space, owners) = cluster(Options::large(3));
         let [office, writer] = ["sensor_log", "order"].map(|ty| world.join(space, &[ty]));
+        world.sync(writer);
+        // It starts before the three runs differ, so it ranks the owners alike in each.
+        world.crash(writer, Crash::Kill);
+        world.start(writer);
+        world.set_paused(writer, true);
         world.isolate(owners[victim]);
         world.run_for(secs(6));
         fill(&mut world, office, "sensor_log", 3000, Some(4000));
         world.set_link(writer, link(50.0, 60));
         world.set_link(owners[victim], link(10.0, 2));
-        world.crash(writer, Crash::Kill);
         world.heal();
         world.run_for(secs(2));
         assert!(world.node(owners[victim]).status().peers.iter().all(|peer| peer.behind_bytes > 5 << 20));
-        world.start(writer);
+        world.set_paused(writer, false);
         let (began, change) = (world.now(), world.try_create(writer, "order", Some(PHOTO_BYTES)).unwrap().change);
         world.wait_until("it is saved", secs(30), |world| world.is_saved(change));
         world.now() - began
