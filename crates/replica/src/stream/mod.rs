@@ -1,7 +1,7 @@
 //! A space's subscription: one ordered stream from one node, and all that the device asks for on it.
 //!
 //! `inbox` queues frames, `steps` reads and checks them, `apply` writes them to the store, `compare` mends heads that
-//! differ, `fill` fetches pending content, and `stash` keeps changes that cannot be stored yet.
+//! differ, `fill` fetches pending content, and `stash` and `unannounced` keep changes that cannot be stored yet.
 
 mod apply;
 mod compare;
