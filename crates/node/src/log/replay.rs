@@ -77,7 +77,14 @@ impl Log {
         let change = record_of(&logged, body)?.change;
         if doubtful {
             // Perhaps no peer has what its history lost in the hole. It is left out, and comes again if it was saved.
-            let mut heads = self.tip(logged.space, &logged.ty, logged.tree)?.heads;
+            let tip = self.tip(logged.space, &logged.ty, logged.tree)?;
+            // The heads do not show the loss of a parent that forked from behind them.
+            match self.store.missing(logged.space, &logged.ty, logged.tree, &tip, &change.parents) {
+                Ok(missing) if missing.is_empty() => {}
+                Ok(_) | Err(instep_store::Error::Damaged(_)) => return Ok(false),
+                Err(error) => return Err(error),
+            }
+            let mut heads = tip.heads;
             let rooted = change.is_first() || !heads.is_empty();
             heads.advance(&change);
             if !rooted || heads != logged.tip.heads {

@@ -408,3 +408,23 @@ fn verify_reports_a_hole_beyond_the_index_until_a_start_has_met_it() {
         cluster.start(0);
     }
 }
+
+/// The lost change forks from behind its tree's head, so its child gives the same heads with it as without.
+#[test]
+fn the_unsaved_child_of_a_fork_in_a_hole_is_dropped() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    let first = cluster.write(0, space, 1, 100).remove(0);
+    let head = cluster.client.edit(&first, 100);
+    assert_eq!(cluster.decide(0, space, &[head]), [Verdict::Saved]);
+    cluster.run(seconds(2));
+    let fork = cluster.client.edit(&first, 101);
+    let child = cluster.client.edit(&fork, 100);
+    let records = [fork, child];
+    log_alone(&mut cluster, space, &[&records[..1], &records[1..]]);
+    damage(&cluster, 0, &records[0]);
+    (1..3).for_each(|node| cluster.start(node));
+    cluster.run(seconds(60));
+    assert_eq!([0, 1, 2].map(|node| cluster.read(node, space)), [(); 3].map(|()| Ok(1)));
+    assert_eq!(cluster.decide(0, space, &records), [Verdict::Saved; 2]);
+}
