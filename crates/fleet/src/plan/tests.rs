@@ -23,7 +23,10 @@ fn refusal(text: &str) -> String {
 fn every_shipped_workload_unrolls_and_survives_its_record_form() {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
     let targets = ["targets/overload", "targets/refetch", "targets/widen-twin"];
-    for name in ["smoke", "headline", "faults", "widen", "larkspur", "larkspur-tenth"].into_iter().chain(targets) {
+    for name in ["smoke", "headline", "faults", "widen", "larkspur", "larkspur-tenth", "larkspur-tenth-writes"]
+        .into_iter()
+        .chain(targets)
+    {
         let workload = Workload::read(&folder.join(name).with_extension("toml")).unwrap();
         assert_eq!(Workload::from_json(&workload.to_json()).unwrap().to_json(), workload.to_json());
         assert!(!unroll(&Plan::new(workload).unwrap()).unwrap().is_empty());
