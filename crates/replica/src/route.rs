@@ -43,6 +43,8 @@ pub(crate) struct Route {
     detour: Vec<NodeIndex>,
     /// The node that last served the space, if that was no owner.
     relay: Option<NodeIndex>,
+    /// The owner that last served the space, or handed it to a relay.
+    host: Option<NodeIndex>,
     /// Attempts since the last that worked. Each owner gets one before there is any pause.
     attempts: usize,
     pub backoff: Backoff,
@@ -61,6 +63,7 @@ impl Route {
             turn: 0,
             detour: Vec::new(),
             relay: None,
+            host: None,
             attempts: 0,
             backoff: Backoff::default(),
             rival: None,
@@ -80,7 +83,7 @@ impl Route {
 
     /// Takes the owners from a new map, staying with `current` if it is still one of them.
     pub fn remap(&mut self, core: &Core, space: SpaceId, current: Option<NodeIndex>) {
-        *self = Self::new(core, space);
+        *self = Self { host: self.host, ..Self::new(core, space) };
         self.turn = self.owners.iter().position(|node| Some(*node) == current).unwrap_or(0);
     }
 
@@ -94,11 +97,19 @@ impl Route {
     pub fn served_by(&mut self, node: NodeIndex) {
         self.homing = None;
         self.relay = Some(node).filter(|node| !self.owners.contains(node));
+        self.note_host(node);
     }
 
-    /// Whether the owner of choice can be reached again, while another owner serves the space.
+    fn note_host(&mut self, node: NodeIndex) {
+        if self.owners.contains(&node) {
+            self.host = Some(node);
+        }
+    }
+
+    /// Whether the owner of choice can be reached again, while another owner or one of its relays serves the space. If
+    /// so, the next [`Route::restart`] leads there.
     pub fn may_go_home(&mut self, core: &mut Core) -> bool {
-        if self.relay.is_some() || self.node() == self.owners[0] {
+        if self.host.is_none_or(|host| host == self.owners[0]) {
             return false;
         }
         let now = core.clock.now;
@@ -108,8 +119,10 @@ impl Route {
             *dial = core.dial(self.owners[0]);
         }
         let is_up = dial.map(|conn| core.using(conn));
-        if is_up == Some(None) {
-            self.homing = None;
+        match is_up {
+            Some(None) => self.homing = None,
+            Some(Some(true)) => self.relay = None,
+            _ => {}
         }
         is_up == Some(Some(true))
     }
@@ -149,6 +162,7 @@ impl Route {
         if detour.is_empty() {
             return self.failed(core, from);
         }
+        self.note_host(from);
         let first = core.rng.random_range(0..detour.len());
         detour.rotate_left(first);
         match self.owners.iter().position(|owner| detour.last() == Some(owner)) {

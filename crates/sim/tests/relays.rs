@@ -177,6 +177,33 @@ fn a_space_far_below_the_limit_is_shared_with_idle_nodes_and_so_are_a_dead_owner
 }
 
 #[test]
+fn an_owner_that_has_been_down_gets_its_devices_back_from_the_others_relays_and_keeps_them() {
+    let mut hot = HotSpace::quiet(9, 36, FeedConfig { serve_bytes_per_s: 100, ..FeedConfig::default() });
+    let places_after = |hot: &mut HotSpace, seconds: usize| {
+        for _ in 0..2 * seconds {
+            hot.world.edit(hot.writer, hot.objects[0]);
+            hot.world.run_for(ms(500));
+        }
+        hot.readers.iter().map(|reader| hot.node_of(*reader).unwrap()).collect::<Vec<_>>()
+    };
+    let (before, comparisons) = (places_after(&mut hot, 10), hot.comparisons());
+    let owner = hot.world.owners(hot.space)[0];
+    hot.world.crash(owner, Crash::Kill);
+    let meanwhile = places_after(&mut hot, 15);
+    assert_eq!(hot.spread().len(), 6, "it and its two relays have none");
+    // Each of its devices looks for it within 120 s.
+    assert_eq!(places_after(&mut hot, 125), meanwhile);
+
+    hot.world.start(owner);
+    let after = places_after(&mut hot, 125);
+    let on_its_nodes = |places: &[usize]| places.iter().map(|node| !meanwhile.contains(node)).collect::<Vec<_>>();
+    assert_eq!(on_its_nodes(&after), on_its_nodes(&before));
+    assert!(hot.relayed().iter().any(|(_, relay)| !meanwhile.contains(relay)));
+    assert_eq!((places_after(&mut hot, 125), hot.comparisons()), (after, comparisons));
+    hot.world.settle();
+}
+
+#[test]
 fn relays_keep_their_devices_through_a_change_of_map() {
     let mut hot = HotSpace::new();
     let (relayed, comparisons) = (hot.relayed(), hot.comparisons());
