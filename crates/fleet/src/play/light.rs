@@ -4,6 +4,7 @@
 //! to know what else a real device would go on to fetch.
 
 use std::collections::BTreeMap;
+use std::pin::Pin;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -26,8 +27,10 @@ use crate::plan::workload::{Start, TypeSet};
 const CHANNEL: Channel = 1;
 const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(10);
-/// How long it stays with an owner that is not its first choice.
+/// How long it stays with an owner that is not its first choice, or with a relay of one.
 const VISIT_S: std::ops::Range<f64> = 30.0..120.0;
+/// How long it waits for its first choice to answer, before it would leave a relay.
+const KNOCK: Duration = Duration::from_millis(1500);
 /// About how many trees a standard page holds.
 const TREES_PER_PAGE: u64 = 384;
 
@@ -52,6 +55,8 @@ impl Light {
             dial_at: None,
             failing: None,
             detour: None,
+            host: None,
+            knock: None,
             home: rand::random_range(0..OWNERS),
             turn: 0,
             stride: rand::random_range(1..OWNERS),
@@ -79,6 +84,10 @@ impl Light {
     }
 }
 
+fn end_of_visit() -> Instant {
+    Instant::now() + Duration::from_secs_f64(rand::random_range(VISIT_S))
+}
+
 struct Connection {
     session: Session,
     started: bool,
@@ -97,6 +106,10 @@ struct Actor {
     failing: Option<(usize, Instant)>,
     /// The node that an owner has pointed to.
     detour: Option<NodeIndex>,
+    /// The owner that it last dialled.
+    host: Option<NodeIndex>,
+    /// While it is on a detour: a dial that tells whether its first choice can be reached.
+    knock: Option<Pin<Box<dyn Future<Output = bool> + Send>>>,
     /// Its first choice among the owners, how far it has moved on from that, and by how many it moves on, so that a
     /// dead node's devices split between the others.
     home: usize,
@@ -131,6 +144,12 @@ impl Actor {
                     None => std::future::pending().await,
                 }
             };
+            let knock = async {
+                match &mut self.knock {
+                    Some(knock) => knock.await,
+                    None => std::future::pending().await,
+                }
+            };
             tokio::select! {
                 cue = cues.recv() => {
                     let Some(cue) = cue else { return Ok(()) };
@@ -141,13 +160,16 @@ impl Actor {
                     Ok(message) => self.receive(message)?,
                     Err(_) => self.give_up_node(),
                 },
-                () = until(self.dial_at) => {
-                    // While it is connected, the only dial that it plans is the one back to its first choice.
-                    if self.connection.is_some() {
-                        self.turn = 0;
-                    }
-                    self.dial();
-                }
+                // While it is connected, the only dial that it plans is the one back to its first choice.
+                () = until(self.dial_at) => match (&self.connection, self.detour) {
+                    (None, _) => self.dial(),
+                    (Some(_), None) => self.go_home(),
+                    (Some(_), Some(_)) => self.knock(),
+                },
+                is_up = knock => match is_up && !self.catching_up && self.downloads.is_done() {
+                    true => self.go_home(),
+                    false => (self.knock, self.dial_at) = (None, Some(end_of_visit())),
+                },
                 () = until(paused_until) => {}
             }
             self.advance()?;
@@ -179,7 +201,7 @@ impl Actor {
     }
 
     fn hang_up(&mut self) {
-        self.connection = None;
+        (self.connection, self.knock) = (None, None);
         self.downloads.lost();
     }
 
@@ -200,13 +222,27 @@ impl Actor {
         self.redial();
     }
 
+    fn knock(&mut self) {
+        let (map, dialer) = (self.client.map(), self.client.dialer.clone());
+        let address = map.node(map.owners(&self.space)[self.home]).expect("owners are in the map").address.clone();
+        let knock = async move { matches!(tokio::time::timeout(KNOCK, dialer.dial(&address)).await, Ok(Ok(_))) };
+        self.knock = Some(Box::pin(knock));
+        self.dial_at = None;
+    }
+
+    fn go_home(&mut self) {
+        (self.turn, self.detour) = (0, None);
+        self.dial();
+    }
+
     fn dial(&mut self) {
         self.hang_up();
         let map = self.client.map();
+        let owners = map.owners(&self.space);
         let detour = self.detour.and_then(|node| map.node(node));
-        let node = detour
-            .or_else(|| map.node(map.owners(&self.space)[(self.home + self.turn) % OWNERS]))
-            .expect("owners are in the map");
+        let node =
+            detour.or_else(|| map.node(owners[(self.home + self.turn) % OWNERS])).expect("owners are in the map");
+        self.host = Some(node.index).filter(|node| owners.contains(node)).or(self.host);
         let mut session = self.client.session(node);
         session.send(&ToNode::Subscribe {
             channel: CHANNEL,
@@ -216,8 +252,7 @@ impl Actor {
             cursors: self.cursors.clone().into_iter().collect(),
         });
         self.connection = Some(Connection { session, started: false, token: 0, covered: false });
-        let visiting = detour.is_none() && !self.turn.is_multiple_of(OWNERS);
-        self.dial_at = visiting.then(|| Instant::now() + Duration::from_secs_f64(rand::random_range(VISIT_S)));
+        self.dial_at = (self.host != Some(owners[self.home])).then(end_of_visit);
     }
 
     fn receive(&mut self, message: ToDevice) -> Result<()> {
