@@ -7,7 +7,7 @@ use std::{
 
 use instep_model::{Members, NodeIndex, Selection, SetHash, SpaceId, TypeName};
 use instep_store::Offset;
-use instep_wire::{Channel, ConnId, Cut, End, Fetch, Malformed, Now, Position, RequestId, ToNode, TypeState};
+use instep_wire::{Channel, ConnId, Cut, End, Fetch, Malformed, Now, Position, RequestId, ToDevice, ToNode, TypeState};
 
 use super::Note;
 use crate::{Standing, history::Copied, space::Space};
@@ -236,11 +236,25 @@ pub(crate) struct Mirrors {
     pub numbered: u64,
     /// The owner that last gave its figures, as it does ahead of an invitation, and what it sends each second.
     pub inviting: Option<(NodeIndex, u64)>,
+    /// How much has arrived from each owner that it has not been told of.
+    untold_bytes: BTreeMap<NodeIndex, usize>,
 }
 
 impl Mirrors {
     pub fn get(&self, space: SpaceId) -> Option<&Mirror> {
         self.spaces.get(&space)
+    }
+
+    /// Tells `owner` that a `message` of so many `bytes` has arrived. Each such note wakes it, so once its streams have
+    /// caught up, those for feed frames wait for a beat or until they come to `most_bytes`.
+    pub fn read(&mut self, owner: NodeIndex, message: &ToDevice, bytes: usize, most_bytes: usize) {
+        let bytes = bytes + self.untold_bytes.remove(&owner).unwrap_or(0);
+        let is_starting = self.spaces.values().any(|mirror| mirror.owner == owner && !mirror.is_ready());
+        if matches!(message, ToDevice::Feed { .. }) && bytes < most_bytes && !is_starting {
+            self.untold_bytes.insert(owner, bytes);
+        } else {
+            self.outbox.push_back((owner, Note::Read(bytes)));
+        }
     }
 
     /// Names a barrier that begins after now, if the space is relayed.

@@ -106,8 +106,9 @@ impl Feed {
             }
             Note::Down(frame) if frame.is_empty() => {}
             Note::Down(frame) => {
-                self.mirrors.outbox.push_back((node, Note::Read(frame.len())));
-                self.relayed(source, node, instep_wire::decode(&frame)?)?;
+                let message = instep_wire::decode(&frame)?;
+                self.mirrors.read(node, &message, frame.len(), self.shared.config.link_bytes);
+                self.relayed(source, node, message)?;
             }
         }
         Ok(())
