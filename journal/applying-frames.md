@@ -57,3 +57,16 @@ then. Now content stops at the known heads, whatever its source, so a match hold
 Devices first stayed wherever a failover had put them, so each restart would have left a node nearly empty. They now go
 back after 30 to 120 s, and dial before they let go. A device that slept while all three owners were replaced could not
 come back at all until it also tried the other nodes of its map.
+
+## Content beyond the heads
+
+One seed in several hundred thousand took a device backwards. A pending object held a change that its known heads did not cover, the device wrote on top of it, and the write was refused.
+A check that held heads are always covered then failed 11 seeds in 2,000, so the state was common and only its consequence rare.
+
+| cause | cure | seeds that still failed |
+|---|---|---|
+| the feed gives heads with a tree's last change only | the earlier ones wait for them, if the tree is pending | 6 in 8,000 |
+| a pull reaches beyond the known heads, and a later concurrent change overtook one that waited for its payload, or sorted before it by id | content is stored in the node's order, so it meets the heads first | 0 in 12,000 |
+
+Advancing the known heads with each such change was rejected: they may already be ahead of it, and would then list an ancestor. Calling the check too strict was
+tempting, since the heads that came back were those of the last beat. But the device's own documentation said that content goes no further than the heads.

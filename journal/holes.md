@@ -29,8 +29,7 @@ counted, while the follower's cursor was still past the record. The released ver
 | the follower stores its last whole cursor, and goes back to it at the shipper's next boot | Needs a new ledger format, and any restart of the shipper would begin a refill again. |
 | **after a loss, a node takes no cursor from an earlier boot** (fee1b5b) | The ledger's list of lost boots serves. A restored node ships its whole log again, as a wiped one does. What that costs at 3M objects was not measured. |
 
-Still open: a restore without `--recover` that no peer notices, as ever; and one that a peer notices only after the other has been given its
-stream from an old cursor.
+A restore that a peer noticed only after the other had been given its stream from an old cursor stayed open until [later](#holes-for-good).
 
 ## Two more, from a third reading
 
@@ -57,8 +56,37 @@ damage, and were the very ones that end with `verify`. Both are put right. In 1,
 
 A fifth reading found that a rebuild which is killed beyond a hole forgets it. The ledger is now written before the hole is passed.
 
-That is a thin net, each reading has found something, and more may remain. One is known by reasoning: a read that fails its checksum once and later succeeds would end the
-same way. The faulty disk does not do that. By reasoning too, a record that was left out is still shipped, and if a peer has its parent it could become saved without coming back. Owners that compared their digests would be a backstop for the whole kind, and that is not built.
+## Holes for good
+
+That left three cases known by reasoning. Each was then written as a test, and each failed on 0.3.0: a read that fails once and later succeeds, a left-out record that
+is still shipped, and the late-noticed restore. The first two have one cause. The stream, the scrub and the replay each read the log for themselves, and could get different answers.
+
+| option | verdict |
+|---|---|
+| read a hole again before calling it mended | One more read that can disagree with the others. |
+| overwrite the hole, so that it stays unreadable | Destroys what may be the only copy, because of a bad cable. |
+| refuse every read of it | The same until a peer answers, and devices could not read it meanwhile. |
+| **streams and replays treat it as unreadable for ever; histories may read it, and the scrub copies any that does** (9cfa90d) | Needs ranges in the ledger, where there were three sample offsets. The copy comes from the node's own log if that can be read. |
+
+A left-out record is simply a hole with nothing to mend, so the ledger no longer keeps two kinds of record, and a replay no longer runs twice. A ledger
+with no holes is still written in the old format, so that nearly every node can go back. `verify` had its own shortcut for repaired holes, and now asks the ledger.
+
+The simulator then got [a family of seeds for damaged logs](simulator.md), and found one more at once. A replay judged an unsaved change by the heads that it
+gave. If the lost parent had forked from behind the heads, its child gave the same heads without it. That case had been thought of while writing the fix, and dismissed as needing a crafted change; two writers are enough.
+
+## The backstop
+
+Owners now also compare digests (98269c1).
+
+| option | verdict |
+|---|---|
+| compare at a common cut, under load | Owners show concurrent changes in different orders, and keep no snapshots, so there is no common instant. |
+| on a mismatch, read the peer's log again from its start | No new logic. But neither side knows which is short, and both would stop voting on every space for as long as a refill takes. |
+| **compare when quiet, with the devices' comparison, and fetch single trees** | A space that never pauses is never compared. |
+
+A backstop hides the bugs that it mends, so the simulator fails any seed in which it finds something. For that to hold, a difference counts only after a round
+with that peer. Its own tests drop `Ship`s on the way, which no real link does. An older node closes a link at a message that it does not know, so a follower shows that it knows
+this one by listing its own log among those that it has read, which older nodes ignore.
 
 ## Wrong guess
 
