@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use instep_model::Heads;
 use instep_replica::Target;
 use rand::{
     Rng,
@@ -240,7 +241,7 @@ impl<'a> Episode<'a> {
         self.wait(&[50, 500]);
     }
 
-    /// Makes a few changes, most of them the child of the one before. Large ones make a stream read its log in a job.
+    /// Makes a few changes, most of them the child or a fork of the one before. Large ones make a stream read its log in a job.
     fn write(&mut self, tablet: Tablet) {
         let (size, mut object) = (self.run.pick(&[None, None, None, Some(12_000)]), self.run.some_object(tablet));
         for _ in 0..self.run.pick(&[1, 2, 4, 6]) {
@@ -248,7 +249,10 @@ impl<'a> Episode<'a> {
                 return;
             }
             let target = match object.filter(|_| self.run.chance(65)) {
-                Some(object) => Target::Append { object, parents: None },
+                Some(object) => {
+                    let earlier = self.run.pick(&self.run.world.record.trees[&object].changes.clone());
+                    Target::Append { object, parents: self.run.chance(25).then(|| Heads::one(earlier)) }
+                }
                 None => Target::Create(type_name(self.run.pick(&["order", "photo", "log"]))),
             };
             let body = self.run.world.invent(size);
