@@ -92,3 +92,23 @@ The run at 49265c7 failed two seeds and hung in a third. All three faults were o
 
 The fix for [holes](holes.md) landed in between, and the first two seeds then passed without their own fixes. So each of the three has a test that fails
 without its fix, and none relies on its seed.
+
+## A family of seeds for damaged logs
+
+**Problem.** Five readings each found a fault around [holes](holes.md) that 300,000 seeds had not. In 1,500 seeds streams met 9 holes, none
+in an unsaved part. Raising the rate of damage among the other faults would have altered every seed, and still left its place to luck.
+
+So `--logs` is a family of its own, which chooses the record by what it is: unsaved, lacked by a co-owner, a parent, a copy. Holes are counted
+from the nodes' own warnings. In 2,500 seeds streams met 4,082 saved holes and 174 unsaved ones, and replays 1,388 and 702.
+
+| fault | about one seed in |
+|---|---|
+| a read that fails once and later succeeds left an owner without a saved change; until then known only by reasoning | 80 |
+| a replay kept the unsaved child of a lost change that had forked from behind its tree's heads, and all streams then waited for that parent | 500 |
+| after a rebuild, a node shipped a repair's copy that its index lacked, and then inherited from its taker a cursor past the original | 10,000 |
+
+Random moves alone seldom led a follower past a hole that could not be mended: a node that trusted cursors from before its restore got through 1,500 seeds.
+A third of the episodes now begin that way. The fork took one seed in some 20,000 until the seeds' writes were made to fork on purpose.
+
+Two fixes can still be taken out unnoticed in 1,500 seeds: ending a link that has been answered before it passes a hole, and dropping the waiting
+answers once a hole is mended. The first probably needs a stream that is held up by its window, and no seed's log is that long.
