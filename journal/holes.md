@@ -74,6 +74,10 @@ with no holes is still written in the old format, so that nearly every node can 
 The simulator then got [a family of seeds for damaged logs](simulator.md), and found one more at once. A replay judged an unsaved change by the heads that it
 gave. If the lost parent had forked from behind the heads, its child gave the same heads without it. That case had been thought of while writing the fix, and dismissed as needing a crafted change; two writers are enough.
 
+It also found that a repair's copy is shipped although a rebuild does not index it. The peer that takes it never sends it back, and the node then skipped the third owner's log by
+inheriting that peer's cursor. A log with holes no longer takes that shortcut. Asking where else a node ships what its index lacks gave one more, shown by a test: the copy of an unsaved change, whose giver then lost power.
+A replay now leaves such a copy out.
+
 ## The backstop
 
 Owners now also compare digests (98269c1).

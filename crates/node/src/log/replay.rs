@@ -1,7 +1,7 @@
 //! Reading back the records that the index lacks, at a start or after damage.
 
-use instep_model::{Body, SpaceId};
-use instep_store::{Entry, Logged, Offset, Result};
+use instep_model::{Body, ChangeId, SpaceId};
+use instep_store::{Entry, Error, Logged, Offset, Result};
 
 use super::{INDEXED, Log, record_of};
 use crate::holes::Holes;
@@ -44,16 +44,20 @@ impl Log {
         replay.next = last.end;
         for record in records {
             let range = record.offset..record.end;
+            let doubtful = replay.has_met_hole && record.end > replay.saved;
             match holes.mask(record).entry {
                 Entry::Damaged => {
                     holes.open(range);
                     replay.has_met_hole = true;
                 }
                 Entry::Change(logged, body) if live(logged.space, logged.end) => {
-                    let doubtful = replay.has_met_hole && logged.end > replay.saved;
                     if !self.replay_change(logged, body, doubtful)? {
                         holes.leave_out(range);
                     }
+                }
+                // A peer would take it that this node has the change, and never send it back.
+                Entry::Copy(logged, _) if doubtful && !self.surely_has(&logged, &[logged.id])? => {
+                    holes.leave_out(range)
                 }
                 _ => {}
             }
@@ -68,6 +72,14 @@ impl Log {
         }
     }
 
+    /// Whether the record's tree has these changes so far, and can be read that far back.
+    fn surely_has(&self, Logged { space, ty, tree, .. }: &Logged, changes: &[ChangeId]) -> Result<bool> {
+        match self.store.missing(*space, ty, *tree, &self.tip(*space, ty, *tree)?, changes) {
+            Err(Error::Damaged(_)) => Ok(false),
+            missing => Ok(missing?.is_empty()),
+        }
+    }
+
     /// Returns false if the change is left out.
     fn replay_change(&mut self, logged: Logged, body: Body, doubtful: bool) -> Result<bool> {
         let stub = self.store.stub(logged.space, &logged.ty, logged.tree)?;
@@ -77,17 +89,11 @@ impl Log {
         let change = record_of(&logged, body)?.change;
         if doubtful {
             // Perhaps no peer has what its history lost in the hole. It is left out, and comes again if it was saved.
-            let tip = self.tip(logged.space, &logged.ty, logged.tree)?;
-            // The heads do not show the loss of a parent that forked from behind them.
-            match self.store.missing(logged.space, &logged.ty, logged.tree, &tip, &change.parents) {
-                Ok(missing) if missing.is_empty() => {}
-                Ok(_) | Err(instep_store::Error::Damaged(_)) => return Ok(false),
-                Err(error) => return Err(error),
-            }
-            let mut heads = tip.heads;
+            let mut heads = self.tip(logged.space, &logged.ty, logged.tree)?.heads;
             let rooted = change.is_first() || !heads.is_empty();
             heads.advance(&change);
-            if !rooted || heads != logged.tip.heads {
+            // The heads do not show the loss of a parent that forked from behind them.
+            if !rooted || heads != logged.tip.heads || !self.surely_has(&logged, &change.parents)? {
                 return Ok(false);
             }
         }

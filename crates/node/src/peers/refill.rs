@@ -28,7 +28,9 @@ impl Peers {
     fn refill_order(&self, shared: &Shared) -> Option<(NodeIndex, NodeIndex)> {
         let (first, second) = (self.followers.values().next()?, self.followers.values().next_back()?);
         let is_untouched = second.link.is_none() && !shared.ledger.cursors.contains_key(&(second.peer, Lane::Kept));
-        (all_share_all(shared) && is_untouched && shared.ledger.owed.contains(&first.peer))
+        // A log with holes may ship copies that its index lacks, and the first peer does not send those back.
+        let is_sound = shared.ledger.holes.is_empty();
+        (all_share_all(shared) && is_untouched && is_sound && shared.ledger.owed.contains(&first.peer))
             .then_some((first.peer, second.peer))
     }
 

@@ -428,3 +428,60 @@ fn the_unsaved_child_of_a_fork_in_a_hole_is_dropped() {
     assert_eq!([0, 1, 2].map(|node| cluster.read(node, space)), [(); 3].map(|()| Ok(1)));
     assert_eq!(cluster.decide(0, space, &records), [Verdict::Saved; 2]);
 }
+
+/// A rebuild does not index a repair's copy, but the copy is shipped, and its taker never sends it back.
+#[test]
+fn a_change_that_a_rebuilt_log_has_only_as_a_copy_comes_back() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    cluster.run(seconds(2));
+    cluster.stop(1);
+    let lost = cluster.write(2, space, 3, 100).remove(1);
+    cluster.write(2, space, 1, 100);
+    cluster.run(seconds(2));
+    cluster.stop(0);
+    damage(&cluster, 0, &lost);
+    cluster.start(0);
+    cluster.until("mended", seconds(10), |it| it.status(0).counters.repaired_trees == 1);
+    cluster.run(seconds(2));
+    cluster.stop(0);
+    let disk = cluster.machines[0].disk.clone();
+    let index = disk.files().into_iter().filter(|(path, _)| path.starts_with("store/index-"));
+    index.for_each(|(path, _)| disk.remove(&path).unwrap());
+    cluster.start(0);
+    cluster.run(seconds(1) / 2);
+    cluster.start(1);
+    // Sooner than the owners compare digests.
+    cluster.until_ready();
+    assert_eq!([0, 1, 2].map(|node| cluster.read(node, space)), [(); 3].map(|()| Ok(4)));
+}
+
+/// Node 2 gives the copy from its memory, and then loses power. So the change was never saved.
+#[test]
+fn the_copy_of_an_unsaved_change_that_a_start_left_out_is_not_shipped() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    cluster.machines[0].config.recent_bytes = Some(0);
+    cluster.machines[0].config.scrub_trees_per_s = 0;
+    cluster.stop(0);
+    cluster.start(0);
+    cluster.until_ready();
+    let first = cluster.write(0, space, 1, 100).remove(0);
+    let [lost, sibling] = [100, 101].map(|len| cluster.client.edit(&first, len));
+    cluster.run(seconds(2));
+    cluster.stop(1);
+    cluster.machines[2].disk_hangs = true;
+    for record in [lost.clone(), cluster.client.create(&writer(), space, 100)] {
+        cluster.offer(0, space, &[record]);
+        cluster.run(seconds(1) / 10);
+    }
+    damage(&cluster, 0, &lost);
+    cluster.offer(0, space, &[sibling]);
+    cluster.until("mended", seconds(2), |it| it.status(0).counters.repaired_trees == 1);
+    cluster.run(seconds(1) / 10);
+    [2, 0].into_iter().for_each(|node| cluster.stop(node));
+    (0..3).for_each(|node| cluster.start(node));
+    cluster.until_ready();
+    cluster.run(seconds(1) / 2);
+    assert_eq!([0, 1, 2].map(|node| cluster.shows(node, space, &lost)), [false; 3]);
+}
