@@ -63,6 +63,8 @@ pub(crate) struct Link {
     inbox: VecDeque<Arrival>,
     inbox_bytes: usize,
     inbox_changes: usize,
+    /// The store's era when the inbox was last looked ahead for.
+    foreseen_era: u64,
     /// What takes effect once the own log is durable this far.
     due: VecDeque<(Offset, Due)>,
     stall: Option<Stall>,
@@ -145,6 +147,7 @@ impl Follower {
             inbox: VecDeque::new(),
             inbox_bytes: 0,
             inbox_changes: 0,
+            foreseen_era: 0,
             due: VecDeque::new(),
             stall: None,
             lost: None,
@@ -292,10 +295,12 @@ impl Follower {
 
     /// Has jobs look up the trees of the changes that have arrived and are left for later turns.
     pub fn look_ahead(&mut self, shared: &mut Shared, covered: &dyn Fn(&Shared, &Batch) -> bool) {
-        let arrivals = self.link.iter_mut().flat_map(|link| &mut link.inbox);
+        let (Some(link), era) = (&mut self.link, shared.log.store.look_ahead_era()) else { return };
+        let is_all_void = std::mem::replace(&mut link.foreseen_era, era) != era;
+        let arrivals = link.inbox.iter_mut();
         let ships = arrivals.filter_map(|arrival| if let Arrival::Ship(ship) = arrival { Some(ship) } else { None });
         let newest_first = ships.flat_map(|ship| &mut ship.runs).rev();
-        let new: Vec<_> = newest_first.take_while(|run| run.foresight.is_unconsidered()).collect();
+        let new: Vec<_> = newest_first.take_while(|run| is_all_void || run.foresight.is_unconsidered()).collect();
         for Run { batch, records, foresight } in new.into_iter().rev() {
             *foresight = match covered(shared, batch) {
                 true => Foresight::Nothing,

@@ -137,6 +137,11 @@ impl Store {
         Some(TreesAhead { runs, era: self.index.era, sought: trees.map(sought).collect() })
     }
 
+    /// A number that changes whenever all that has been foreseen so far stops being of use.
+    pub fn look_ahead_era(&self) -> u64 {
+        self.index.era
+    }
+
     /// Makes the next lookup of a prefix cheap, if what was foreseen still holds. It changes no answer.
     pub fn prime(&self, foreseen: Foreseen) {
         let (index, Foreseen { era, number, prefix, stub }) = (&self.index, foreseen);
