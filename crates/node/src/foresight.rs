@@ -34,6 +34,23 @@ impl Foresight {
         matches!(self, Self::Unconsidered)
     }
 
+    fn collect(&mut self) {
+        if let Self::Sought(ticket) = self {
+            *self = ticket.take().map_or(Self::Nothing, |found| Self::Found(found.into_iter()));
+        }
+    }
+
+    /// Leaves out the records that are not `kept`.
+    pub fn retain(&mut self, kept: &[bool]) {
+        self.collect();
+        if let Self::Found(found) = self
+            && kept.contains(&false)
+        {
+            *found =
+                Vec::from_iter(found.zip(kept).filter_map(|(found, is_kept)| is_kept.then_some(found))).into_iter();
+        }
+    }
+
     /// Speeds up placing the records that are `coming`, once in every so many that are `done`.
     pub fn prepare<'a>(
         &mut self,
@@ -46,9 +63,7 @@ impl Foresight {
             return;
         }
         store.warm_lookups(space, coming.take(WARMED_TREES).map(name));
-        if let Self::Sought(ticket) = self {
-            *self = ticket.take().map_or(Self::Nothing, |found| Self::Found(found.into_iter()));
-        }
+        self.collect();
         if let Self::Found(found) = self {
             found.take(WARMED_TREES).flatten().for_each(|foreseen| store.prime(foreseen));
         }

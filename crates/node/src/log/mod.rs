@@ -3,6 +3,7 @@
 //! The store's index holds saved changes only. Those still waiting for a second owner are kept here, in log order for
 //! each space, and are read back from the log after a restart.
 
+mod lately;
 pub(crate) mod replay;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map};
@@ -11,6 +12,7 @@ use bytes::Bytes;
 use instep_model::{Body, Change, DeviceId, Heads, Members, SpaceId, TreeId, TypeName, limits};
 use instep_store::{self as store, Fit, Logged, Offset, Result, Store, Tip, WARMED_TREES};
 use instep_wire::{BootId, Position, Record};
+use lately::Lately;
 
 use crate::{
     message::{Batch, TreeName},
@@ -72,6 +74,8 @@ pub(crate) struct Log {
     /// How many changes have been logged since the last call of [`Log::reveal`].
     /// A turn takes whole batches, which can be large, and the index must not fall behind.
     fresh_changes: usize,
+    /// Every one of these is held.
+    lately: Lately,
     /// Only for spaces in use.
     members: BTreeMap<SpaceId, Membership>,
     tail: VecDeque<Shipment>,
@@ -102,6 +106,7 @@ impl Log {
             unsaved: BTreeMap::new(),
             unsaved_bytes: 0,
             fresh_changes: 0,
+            lately: Lately::default(),
             members: BTreeMap::new(),
             tail: VecDeque::new(),
             tail_bytes: 0,
@@ -134,6 +139,11 @@ impl Log {
         })
     }
 
+    /// Whether a change is one of the last that came from peers. If not, it may be held all the same.
+    pub fn is_repeat(&self, record: &Record) -> bool {
+        self.lately.has(record.change.id())
+    }
+
     /// Logs a change that is [`Placed::New`]. Follow a run of these with [`Log::keep_for_shipping`].
     pub fn append(&mut self, space: SpaceId, record: &Record, tip: &Tip, via: Option<BootId>) -> Result<()> {
         let (root, tag) = (record.root(space), via.map_or(0, |boot| boot.0));
@@ -143,6 +153,7 @@ impl Log {
         {
             members.logged.apply(&record.change);
         }
+        via.inspect(|_| self.lately.add(logged.id));
         self.track(logged, &record.change);
         Ok(())
     }
@@ -254,6 +265,7 @@ impl Log {
     /// Forgets a space's unsaved changes.
     pub fn discard(&mut self, space: SpaceId) {
         self.members.remove(&space);
+        self.lately.clear();
         self.unsaved_bytes -=
             self.unsaved.remove(&space).map_or(0, |unsaved| unsaved.changes().iter().map(weight).sum());
     }

@@ -28,6 +28,7 @@ impl Log {
         let spaces: Vec<_> = self.unsaved.keys().copied().collect();
         spaces.into_iter().for_each(|space| self.discard(space));
         self.members.clear();
+        self.lately.clear();
         (self.tail, self.tail_bytes) = Default::default();
         Ok(Replay { next: indexed(&self.store)?, saved, has_met_hole: false })
     }

@@ -24,6 +24,9 @@ const INBOX_FRAMES: usize = 4 * WINDOW_FRAMES;
 const INBOX_BYTES: usize = 4 * WINDOW_BYTES;
 /// The number of every request for history that a stalled stream makes. Repairs use others.
 pub(crate) const STALL_REQUEST: u64 = 0;
+/// This many repeats that had to be looked up count as one change in a turn. So a stream that is far behind another
+/// gains on it, until its repeats are recent enough to be known by their ids.
+const OLD_REPEATS_PER_CHANGE: usize = 4;
 /// How long a stream that cannot go on waits before it tries again.
 const RETRY: Duration = Duration::from_millis(50);
 
@@ -87,7 +90,7 @@ struct Ship {
 
 struct Run {
     batch: Batch,
-    records: VecDeque<Record>,
+    records: Vec<Record>,
     foresight: Foresight,
 }
 
@@ -111,6 +114,8 @@ pub(crate) struct Absorbed {
     pub payloads: Vec<(PayloadKey, Offset)>,
     /// For each run that was taken in: the third owner of its space, and the node that shipped it.
     pub news: Vec<(NodeIndex, NodeIndex)>,
+    /// Counts the changes that were looked up and found to be here.
+    old_repeats: u64,
     /// Answers behind which all is now durable.
     pub reads: Vec<(NodeIndex, Lane, Pong)>,
 }
@@ -189,9 +194,9 @@ impl Follower {
             Message::Ship { batches, upto, log_end } => {
                 link.inbox_bytes += batches.iter().map(|batch| batch.records.len()).sum::<usize>();
                 link.inbox_changes += records.iter().map(Vec::len).sum::<usize>();
-                let runs = batches.into_iter().zip(records).map(|(batch, all)| Run {
+                let runs = batches.into_iter().zip(records).map(|(batch, records)| Run {
                     batch,
-                    records: all.into(),
+                    records,
                     foresight: Foresight::default(),
                 });
                 link.inbox.push_back(Arrival::Ship(Ship { runs: runs.collect(), upto, log_end: Some(log_end) }));
@@ -265,8 +270,11 @@ impl Follower {
                 && let Some(run) = runs.front_mut()
             {
                 if !covered(shared, &run.batch) {
-                    budget = budget.saturating_sub(run.records.len());
-                    if !link.log_run(shared, run, position, done) {
+                    let (count, before) = (run.records.len(), done.old_repeats);
+                    let is_through = link.log_run(shared, run, position, done);
+                    let old = (done.old_repeats - before) as usize;
+                    budget = budget.saturating_sub(count - old + old.div_ceil(OLD_REPEATS_PER_CHANGE));
+                    if !is_through {
                         break;
                     }
                 }
@@ -347,24 +355,46 @@ impl Link {
         run.records.is_empty()
     }
 
+    /// Logs a run's records, and takes out those that it gets past.
     fn log_records(&mut self, shared: &mut Shared, run: &mut Run, via: BootId, done: &mut Absorbed) -> Result<()> {
-        let (space, count, Run { records, foresight, .. }) = (run.batch.space, run.records.len(), run);
-        while let Some(record) = records.front() {
-            foresight.prepare(&shared.log.store, space, count - records.len(), records.iter());
-            let lost = self.lost.take();
-            if !log_record(shared, space, record, Some(via), done)? {
-                let tree = TreeName { space, ty: record.ty.clone(), id: record.change.tree() };
-                if lost.as_ref() != Some(&tree) {
-                    let held = shared.log.tip(space, &tree.ty, tree.id)?.heads;
-                    self.stall = Some(Stall { tree, held, asked: false });
-                    return Ok(());
-                }
-                tracing::warn!(%space, tree = %tree.id, "passed over a change whose parents its sender has lost");
+        let (space, Run { records, foresight, .. }) = (run.batch.space, run);
+        // `lost` is about the first record, so that has to be placed.
+        let is_new: Vec<_> = records.iter().map(|it| self.lost.is_some() || !shared.log.is_repeat(it)).collect();
+        foresight.retain(&is_new);
+        let new: Vec<_> = (0..records.len()).filter(|at| is_new[*at]).collect();
+        let stop = new.iter().enumerate().find_map(|(step, &at)| {
+            foresight.prepare(&shared.log.store, space, step, new[step..].iter().map(|at| &records[*at]));
+            match self.pass(shared, space, &records[at], via, done) {
+                Ok(true) => None,
+                outcome => Some((at, outcome.map(drop))),
             }
-            records.pop_front();
-            self.inbox_changes -= 1;
+        });
+        let (passed, outcome) = stop.unwrap_or((records.len(), Ok(())));
+        records.drain(..passed);
+        self.inbox_changes -= passed;
+        outcome
+    }
+
+    /// Logs a record if it is new, and returns whether the stream can go on.
+    fn pass(
+        &mut self,
+        shared: &mut Shared,
+        space: SpaceId,
+        record: &Record,
+        via: BootId,
+        done: &mut Absorbed,
+    ) -> Result<bool> {
+        let lost = self.lost.take();
+        if !log_record(shared, space, record, Some(via), done)? {
+            let tree = TreeName { space, ty: record.ty.clone(), id: record.change.tree() };
+            if lost.as_ref() != Some(&tree) {
+                let held = shared.log.tip(space, &tree.ty, tree.id)?.heads;
+                self.stall = Some(Stall { tree, held, asked: false });
+                return Ok(false);
+            }
+            tracing::warn!(%space, tree = %tree.id, "passed over a change whose parents its sender has lost");
         }
-        Ok(())
+        Ok(true)
     }
 }
 
@@ -377,6 +407,7 @@ pub(crate) fn log_record(
     done: &mut Absorbed,
 ) -> Result<bool> {
     let placed = shared.log.place(space, record)?;
+    done.old_repeats += u64::from(matches!(placed, Placed::Held));
     if let Placed::New(tip) = &placed {
         let start = shared.log.end();
         shared.log.append(space, record, tip, via)?;
