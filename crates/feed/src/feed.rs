@@ -100,12 +100,15 @@ impl Feed {
     }
 
     /// A change is about to become visible: call this just before [`Store::index_change`].
-    pub fn showing(&mut self, store: &Store, logged: &Logged) {
+    /// Returns whether it has read the index, which must then have this change before the tree's next is shown.
+    pub fn showing(&mut self, store: &Store, logged: &Logged) -> bool {
         if let Some(mirror) = self.mirrors.spaces.get_mut(&logged.space) {
             mirror.obsolete = true;
         } else if self.shared.spaces.record(store, logged, self.now) {
             self.flush_by(Now::ZERO);
+            return true;
         }
+        false
     }
 
     /// Says whether the changes being shown are so old that no device's cursor is likely to lie before them. While they

@@ -164,7 +164,7 @@ impl Node {
         self.feed.set_far_behind(self.peers.is_far_behind());
         let revealed = log.reveal(frontier, end, 2 * *allowance, |store, logged| {
             shown.insert(logged.space);
-            self.feed.showing(store, logged);
+            self.feed.showing(store, logged)
         });
         match revealed {
             Ok(Revealed { count, more }) => {

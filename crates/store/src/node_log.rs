@@ -259,12 +259,19 @@ impl Store {
         let rank = |(ty, tree): (&TypeName, TreeId)| {
             Some(u128::from_be_bytes(prefix_key(self.index.catalog.number(space, ty)?, tree.prefix())))
         };
-        trees.filter_map(rank).collect()
+        let mut last = None;
+        trees.filter(|(_, tree)| last.replace(*tree) != Some(*tree)).filter_map(rank).collect()
     }
 
     /// On a node: makes a logged, durable change visible in the index, as part of the next commit.
     /// Does nothing if the tree's stub is already as new.
     pub fn index_change(&mut self, logged: &Logged) -> Result<()> {
+        self.index_changes(logged, logged)
+    }
+
+    /// [`Store::index_change`] for a run of changes from `first` to `logged`, at the cost of one. Each
+    /// [continues](Logged::continues) the one before.
+    pub fn index_changes(&mut self, first: &Logged, logged: &Logged) -> Result<()> {
         if logged.end > self.log_synced() {
             return Err(Error::Invalid("a change has to be durable before it is indexed"));
         }
@@ -274,10 +281,10 @@ impl Store {
         if old.as_ref().is_some_and(|old| old.changed >= logged.end) {
             return Ok(());
         }
-        let (created, pinned) = old.as_ref().map_or((logged.end, false), |old| (old.created, old.pinned));
+        let (created, pinned) = old.as_ref().map_or((first.end, false), |old| (old.created, old.pinned));
         let (known, held) = (logged.tip.heads.clone(), logged.tip.clone());
         let new = Stub { id, known, held, pinned, created, changed: logged.end };
-        match (&logged.root, &old) {
+        match (&first.root, &old) {
             (Some(root), _) => self.put_root(number, id, root, old.is_some())?,
             // The first change was not indexed, so its record is damaged or has been patched.
             (None, None) => self.restore_root(number, &new)?,

@@ -33,6 +33,13 @@ pub struct Logged {
     pub tag: u64,
 }
 
+impl Logged {
+    /// Whether it is a further change of the tree of `earlier`, and brings no root.
+    pub fn continues(&self, earlier: &Self) -> bool {
+        self.tree == earlier.tree && self.root.is_none() && (self.space, &self.ty) == (earlier.space, &earlier.ty)
+    }
+}
+
 /// One record of a node's log.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Record {

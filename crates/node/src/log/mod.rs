@@ -213,13 +213,13 @@ impl Log {
     /// Moves changes into the index, each space as far as its `frontier`, and counts them: about `extra` more than
     /// have been logged since the last call.
     /// All of the log before `tracked` has been through [`Log::track`]. `showing` sees each change just before the
-    /// index does. On an error nothing has changed, whatever it saw.
+    /// index does, and says whether it has to be indexed by itself. On an error nothing has changed, whatever it saw.
     pub fn reveal(
         &mut self,
         mut frontier: impl FnMut(SpaceId) -> Offset,
         tracked: Offset,
         extra: usize,
-        mut showing: impl FnMut(&Store, &Logged),
+        mut showing: impl FnMut(&Store, &Logged) -> bool,
     ) -> Result<Revealed> {
         let (mut counts, mut indexed) = (Vec::new(), tracked.min(self.synced()));
         let saved: Vec<_> = self.unsaved.iter().map(|(space, unsaved)| unsaved.count_to(frontier(*space))).collect();
@@ -235,13 +235,16 @@ impl Log {
         }
         let more = saved.iter().any(|count| *count > share);
         let index = |&(space, count): &(SpaceId, usize)| {
-            let changes = self.unsaved[&space].changes();
+            let (changes, mut first) = (self.unsaved[&space].changes(), 0);
             changes.range(..count).enumerate().try_for_each(|(at, logged)| {
                 if at % WARMED_TREES == 0 {
                     self.store.warm_indexing(space, changes.range(at..count).take(WARMED_TREES));
                 }
-                showing(&self.store, logged);
-                self.store.index_change(logged)
+                let is_continued = at + 1 < count && changes[at + 1].continues(logged);
+                if !showing(&self.store, logged) && is_continued {
+                    return Ok(());
+                }
+                self.store.index_changes(&changes[std::mem::replace(&mut first, at + 1)], logged)
             })
         };
         (counts.iter().try_for_each(index))

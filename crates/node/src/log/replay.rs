@@ -68,7 +68,7 @@ impl Log {
 
     /// Indexes the saved changes that have been read. On a full disk they just stay in memory, as unsaved ones do.
     pub fn index_part(&mut self, &Replay { next, saved, .. }: &Replay) {
-        while self.reveal(|_| saved, next, REPLAY_CHANGES, |_, _| {}).is_ok_and(|revealed| revealed.count > 0) {
+        while self.reveal(|_| saved, next, REPLAY_CHANGES, |_, _| false).is_ok_and(|revealed| revealed.count > 0) {
             self.store.run_jobs();
         }
     }
