@@ -1,6 +1,6 @@
 //! The 32-byte names of things: lowercase hex in text, raw bytes on the wire.
 
-use std::{fmt, str::FromStr};
+use std::{cmp::Ordering, fmt, str::FromStr};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
@@ -9,11 +9,32 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 #[error("not {0}: expected 64 hex digits")]
 pub struct ParseIdError(&'static str);
 
+/// These order as the bytes do, and comparing them takes no call.
+#[inline]
+fn words(bytes: &[u8; 32]) -> (u64, u64, u64, u64) {
+    let word = |at: usize| u64::from_be_bytes(bytes.as_chunks().0[at]);
+    (word(0), word(1), word(2), word(3))
+}
+
 macro_rules! id {
     ($(#[$doc:meta])* $name:ident, $what:literal) => {
         $(#[$doc])*
-        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Default)]
+        #[derive(Clone, Copy, PartialEq, Eq, Hash, Default)]
         pub struct $name(pub [u8; 32]);
+
+        impl Ord for $name {
+            #[inline]
+            fn cmp(&self, other: &Self) -> Ordering {
+                words(&self.0).cmp(&words(&other.0))
+            }
+        }
+
+        impl PartialOrd for $name {
+            #[inline]
+            fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+                Some(self.cmp(other))
+            }
+        }
 
         impl fmt::Display for $name {
             fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -152,3 +152,11 @@ proptest! {
         prop_assert!(!forward.may_write(&device, &root().ty) && forward.ever_allowed(&device, &root().ty));
     }
 }
+
+#[test]
+fn ids_order_as_their_bytes_do() {
+    let id =
+        |(at, byte): (usize, u8)| instep_model::TreeId(std::array::from_fn(|place| if place == at { byte } else { 1 }));
+    let ids: Vec<_> = (0..32).flat_map(|at| [(at, 0), (at, 255)]).map(id).collect();
+    ids.iter().for_each(|a| ids.iter().for_each(|b| assert_eq!(a.cmp(b), a.0.cmp(&b.0))));
+}
