@@ -43,6 +43,7 @@ struct State {
     /// Counts restarts. A handle from before the last one is dead.
     life: u64,
     lock: Weak<()>,
+    reads: u64,
     writes: u64,
     syncs: u64,
     /// The count of `writes` at which the disk stops answering.
@@ -62,6 +63,7 @@ impl SimDisk {
             unsynced_names: Vec::new(),
             life: 0,
             lock: Weak::new(),
+            reads: 0,
             writes: 0,
             syncs: 0,
             crash_at: None,
@@ -74,6 +76,11 @@ impl SimDisk {
     /// This disk as the trait object that programs take.
     pub fn shared(&self) -> Arc<dyn Disk> {
         Arc::new(self.clone())
+    }
+
+    /// How many reads of files there have been.
+    pub fn reads(&self) -> u64 {
+        locked(&self.0).reads
     }
 
     /// How many changing operations (writes, syncs, creations, renames, removals) there have been.
@@ -355,6 +362,7 @@ impl SimFile {
 impl File for SimFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let mut state = self.state()?;
+        state.reads += 1;
         let mut content = locked(&self.inode);
         let bytes = content.visible.get(offset as usize..).unwrap_or_default().get(..buffer.len());
         buffer.copy_from_slice(bytes.ok_or(ErrorKind::UnexpectedEof)?);
