@@ -8,5 +8,6 @@ mod load;
 mod maps;
 mod network;
 mod recovery;
+mod refill;
 mod saving;
 mod shuffled;

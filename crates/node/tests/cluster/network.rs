@@ -41,6 +41,8 @@ pub struct Machine {
     pub disk_hangs: bool,
     /// The node gets no turn for this long after each, as when other work fills its thread.
     pub turn_gap: Duration,
+    /// How many reads of the disk jobs have made.
+    pub job_reads: u64,
     turned_at: Now,
     jobs: VecDeque<Job>,
 }
@@ -101,8 +103,17 @@ impl Cluster {
         let mut config = Config::new(info(index).id, self.map.clone());
         config.overlay_bytes = Some(64 << 10);
         let disk = SimDisk::new(self.serial + index as u64);
-        let (turn_gap, turned_at, jobs) = Default::default();
-        self.machines.push(Machine { disk, node: None, config, disk_hangs: false, turn_gap, turned_at, jobs });
+        let (turn_gap, job_reads, turned_at, jobs) = Default::default();
+        self.machines.push(Machine {
+            disk,
+            node: None,
+            config,
+            disk_hangs: false,
+            turn_gap,
+            job_reads,
+            turned_at,
+            jobs,
+        });
         index
     }
 
@@ -254,7 +265,9 @@ impl Cluster {
         let machine = &mut self.machines[index];
         let Some(mut node) = machine.node.take_if(|_| self.now >= machine.turned_at + machine.turn_gap) else { return };
         machine.turned_at = self.now;
+        let reads = machine.disk.reads();
         let worked = !machine.disk_hangs && machine.jobs.drain(..).map(Job::run).count() > 0;
+        machine.job_reads += machine.disk.reads() - reads;
         if worked || node.next_wake() <= self.now {
             node.tick(self.now);
         }

@@ -1,0 +1,128 @@
+//! What a refill costs the node's own thread, and that its short cuts change no answer.
+
+use instep_model::{Prefix, SpaceId};
+use instep_wire::Record;
+
+use crate::{
+    client::writer,
+    network::{Cluster, STEP, seconds},
+};
+
+/// Saves `depth` changes of each of `count` new objects, each object's in a row, and returns them.
+fn import(cluster: &mut Cluster, space: SpaceId, count: usize, depth: usize) -> Vec<Record> {
+    let mut records = Vec::new();
+    for _ in 0..count {
+        records.push(cluster.client.create(&writer(), space, 100));
+        for _ in 1..depth {
+            records.push(cluster.client.edit(records.last().unwrap(), 100));
+        }
+    }
+    cluster.save(cluster.owners(space)[0], space, &records);
+    records
+}
+
+/// Starts an owner again on an empty disk, and returns how many reads it makes outside jobs until it is ready.
+fn refill(cluster: &mut Cluster, node: usize, space: SpaceId, meanwhile: impl FnOnce(&mut Cluster)) -> u64 {
+    cluster.agree(space);
+    cluster.wipe(node);
+    cluster.machines[node].config.scrub_trees_per_s = 0;
+    cluster.machines[node].turn_gap = 4 * STEP;
+    cluster.start(node);
+    let own_reads = |it: &Cluster| it.machines[node].disk.reads() - it.machines[node].job_reads;
+    let before = own_reads(cluster);
+    meanwhile(cluster);
+    cluster.until_ready();
+    let reads = own_reads(cluster) - before;
+    cluster.agree(space);
+    reads
+}
+
+#[test]
+fn changes_that_both_co_owners_bring_are_not_looked_for_in_the_log() {
+    let mut cluster = Cluster::new(4);
+    let space = cluster.create_space("depot");
+    import(&mut cluster, space, 1000, 3);
+    let [late, _, node] = cluster.owners(space);
+    let config = &mut cluster.machines[node].config;
+    (config.overlay_bytes, config.recent_bytes) = (None, Some(0));
+    let reads = refill(&mut cluster, node, space, |cluster| {
+        cluster.cut(late, node);
+        cluster.run(seconds(1));
+        cluster.blocked.clear();
+    });
+    assert!(reads < 200, "{reads} reads");
+}
+
+#[test]
+fn a_stream_that_is_far_behind_another_goes_faster() {
+    let mut cluster = Cluster::new(4);
+    let space = cluster.create_space("depot");
+    let [early, late, node] = cluster.owners(space);
+    cluster.write(late, space, 5000, 10);
+    let time = |cluster: &mut Cluster, peer: usize| {
+        let is_under_way = |cluster: &Cluster| {
+            cluster.status(node).peers.iter().any(|it| usize::from(it.index) == peer && it.behind_bytes > 0)
+        };
+        cluster.until("the stream begins", seconds(10), is_under_way);
+        cluster.until("the stream ends", seconds(10), |it| !is_under_way(it))
+    };
+    refill(&mut cluster, node, space, |cluster| {
+        cluster.cut(late, node);
+        let first = time(cluster, early);
+        // After a restart no repeat is recent.
+        cluster.run(seconds(2));
+        cluster.stop(node);
+        cluster.start(node);
+        cluster.run(seconds(1));
+        cluster.blocked.clear();
+        let second = time(cluster, late);
+        assert!(2 * second < first, "{second:?} against {first:?}");
+    });
+}
+
+#[test]
+fn a_space_that_comes_back_to_a_node_is_logged_there_again() {
+    let mut cluster = Cluster::new(3);
+    let spaces: Vec<_> = (0..8).map(|number| cluster.create_space(&format!("depot {number}"))).collect();
+    spaces.iter().for_each(|space| _ = import(&mut cluster, *space, 5, 2));
+    cluster.propose(0, &[0, 1, 2, 3]);
+    cluster.start(3);
+    cluster.until("the node is added", seconds(20), Cluster::has_changed_map);
+    cluster.propose(0, &[0, 1, 2]);
+    let is_back = |it: &Cluster, node| it.status(node).map == it.map && it.status(node).transition.is_none();
+    cluster.until("the node is removed", seconds(20), |it| (0..3).all(|node| is_back(it, node)));
+    spaces.iter().for_each(|space| assert_eq!(cluster.agree(*space), 5));
+}
+
+#[test]
+fn waiting_changes_are_looked_up_in_jobs_again_when_the_index_gets_new_files() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    let objects = cluster.write(0, space, 5000, 10);
+    let edits: Vec<_> = objects.iter().map(|object| cluster.client.edit(object, 10)).collect();
+    cluster.save(0, space, &edits);
+    cluster.machines[2].config.overlay_bytes = Some(1 << 19);
+    let before = cluster.machines[2].job_reads;
+    refill(&mut cluster, 2, space, |_| {});
+    // The whole log arrives before the index has a file.
+    let reads = cluster.machines[2].job_reads - before;
+    assert!(reads > 100, "{reads} reads");
+}
+
+#[test]
+fn a_run_of_changes_to_one_tree_is_indexed_once_and_as_if_one_by_one() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    let records = import(&mut cluster, space, 100, 20);
+    cluster.machines[2].config.overlay_bytes = None;
+    refill(&mut cluster, 2, space, |_| {});
+    let store = cluster.node(2).store();
+    assert!(store.committed() < 50_000, "{} bytes of commits", store.committed());
+    for Record { ty, change, .. } in records.iter().step_by(20) {
+        let stub = store.stub(space, ty, change.tree()).unwrap().unwrap();
+        let ends: Vec<_> = store.history(space, ty, stub.id, &stub.held).map(|stored| stored.unwrap().end).collect();
+        assert_eq!((ends.len(), stub.changed, stub.created), (20, ends[0], ends[19]));
+    }
+    assert_eq!(store.scan_with_roots(space, &records[0].ty, Prefix::MIN).count(), 100);
+    assert!(!store.needs_scrub());
+}
