@@ -30,9 +30,14 @@ pub(super) struct Inquiry {
     round: Option<Round>,
     /// When to give up, so that a peer which cannot vote does not hold up the inquiries that wait.
     until: Now,
-    /// As much of that tree as the peer need not send again.
-    held: Option<Heads>,
+    fetch: Option<Fetch>,
     awaited: Option<Awaited>,
+}
+
+struct Fetch {
+    /// As much of the tree as the peer need not send again.
+    held: Heads,
+    has_logged: bool,
 }
 
 enum Awaited {
@@ -44,8 +49,8 @@ enum Awaited {
 impl Inquiry {
     pub fn begin(shared: &mut Shared, conn: ConnId, peer: NodeIndex, space: SpaceId) -> Self {
         shared.send(conn, &Message::Audit(Note::WantTypes(space)));
-        let (types, trees, round, held) = Default::default();
-        Self { conn, peer, space, types, trees, round, until: shared.now, held, awaited: Some(Awaited::Types) }
+        let (types, trees, round, fetch) = Default::default();
+        Self { conn, peer, space, types, trees, round, until: shared.now, fetch, awaited: Some(Awaited::Types) }
     }
 
     pub fn answered(&mut self, shared: &Shared, note: Note) -> Option<()> {
@@ -69,22 +74,24 @@ impl Inquiry {
         Some(())
     }
 
-    /// Logs a part of the last tree's history, and returns whether the tree is now whole.
+    /// Logs a part of the last tree's history. Returns whether that was the last part, of a tree that did lack some.
     pub fn fetched(&mut self, shared: &mut Shared, peers: &mut Peers, records: Option<Vec<Record>>) -> Option<bool> {
-        let (Awaited::History, Some(held)) = (self.awaited.take()?, &mut self.held) else { return None };
-        let records = records.unwrap_or_default();
+        let (Awaited::History, Some(fetch)) = (self.awaited.take()?, &mut self.fetch) else { return None };
+        let (records, log_end) = (records.unwrap_or_default(), shared.log.end());
         let mut log = |record: &Record| {
-            held.advance(&record.change);
+            fetch.held.advance(&record.change);
             log_record(shared, self.space, record, None, &mut peers.absorbed).unwrap_or(false)
         };
-        let has_gained = !records.is_empty() && records.iter().all(&mut log);
-        let is_whole = !self.lacks_last_tree(shared)?;
-        if is_whole || !has_gained {
-            let (tree, _) = self.trees.pop()?;
-            self.held = None;
-            tracing::error!(space = %self.space, %tree, mended = is_whole, "a peer has a saved change that was missing here");
+        let can_go_on = !records.is_empty() && records.iter().all(&mut log);
+        fetch.has_logged |= shared.log.end() > log_end;
+        if can_go_on && self.may_lack_last_tree(shared) {
+            return Some(false);
         }
-        Some(is_whole)
+        let ((tree, _), was_short) = (self.trees.pop()?, self.fetch.take()?.has_logged);
+        if was_short {
+            tracing::error!(space = %self.space, %tree, "a saved change was missing here, and has been fetched");
+        }
+        Some(was_short)
     }
 
     /// `None` once there is nothing left to ask.
@@ -92,10 +99,10 @@ impl Inquiry {
         while self.awaited.is_none() {
             if self.trees.is_empty() {
                 self.compare(shared)?;
-            } else if !self.lacks_last_tree(shared).unwrap_or(true) {
-                (_, self.held) = (self.trees.pop(), None);
+            } else if !self.may_lack_last_tree(shared) {
+                (_, self.fetch) = (self.trees.pop(), None);
             } else if self.has_passed_round(shared, peers) {
-                self.fetch(shared)?;
+                self.ask_for_history(shared)?;
             } else {
                 return (shared.now < self.until).then_some(());
             }
@@ -115,10 +122,11 @@ impl Inquiry {
         Some(())
     }
 
-    fn lacks_last_tree(&self, shared: &Shared) -> Option<bool> {
-        let ((ty, _), (tree, heads)) = (self.types.last()?, self.trees.last()?);
-        let tip = shared.log.tip(self.space, ty, *tree).ok()?;
-        Some(!shared.log.store.missing(self.space, ty, *tree, &tip, heads).ok()?.is_empty())
+    /// A damaged history cannot tell.
+    fn may_lack_last_tree(&self, shared: &Shared) -> bool {
+        let Some(((ty, _), (tree, heads))) = self.types.last().zip(self.trees.last()) else { return false };
+        let tip = shared.log.tip(self.space, ty, *tree);
+        !tip.and_then(|tip| shared.log.store.missing(self.space, ty, *tree, &tip, heads)).is_ok_and(|it| it.is_empty())
     }
 
     fn has_passed_round(&mut self, shared: &Shared, peers: &mut Peers) -> bool {
@@ -128,10 +136,10 @@ impl Inquiry {
         pong.is_some_and(|pong| pong.number >= round && pong.standing.is_clear(self.peer, &place))
     }
 
-    fn fetch(&mut self, shared: &mut Shared) -> Option<()> {
+    fn ask_for_history(&mut self, shared: &mut Shared) -> Option<()> {
         let tree = TreeName { space: self.space, ty: self.types.last()?.0.clone(), id: self.trees.last()?.0 };
         let own = shared.log.tip(tree.space, &tree.ty, tree.id).ok()?.heads;
-        let held = self.held.get_or_insert(own).clone();
+        let held = self.fetch.get_or_insert(Fetch { held: own, has_logged: false }).held.clone();
         shared.send(self.conn, &Message::WantHistory { request: REQUEST, tree, held });
         self.awaited = Some(Awaited::History);
         Some(())
