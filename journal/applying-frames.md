@@ -68,5 +68,9 @@ A check that held heads are always covered then failed 11 seeds in 2,000, so the
 | the feed gives heads with a tree's last change only | the earlier ones wait for them, if the tree is pending | 6 in 8,000 |
 | a pull reaches beyond the known heads, and a later concurrent change overtook one that waited for its payload, or sorted before it by id | content is stored in the node's order, so it meets the heads first | 0 in 12,000 |
 
+The first cure at first dropped what did not fit in its 2 MB, to be pulled later. But heads often run ahead of content, for new objects and on slow links, and
+a review measured catch-ups of 6.5 MB in place of 3.7. What does not fit is now stored at once, which leaves the fault possible in a large catch-up. Telling the two cases apart
+needs a mark from the node, so a new wire format.
+
 Advancing the known heads with each such change was rejected: they may already be ahead of it, and would then list an ancestor. Calling the check too strict was
 tempting, since the heads that came back were those of the last beat. But the device's own documentation said that content goes no further than the heads.

@@ -78,6 +78,8 @@ It also found that a repair's copy is shipped although a rebuild does not index 
 inheriting that peer's cursor. A log with holes no longer takes that shortcut. Asking where else a node ships what its index lacks gave one more, shown by a test: the copy of an unsaved change, whose giver then lost power.
 A replay now leaves such a copy out.
 
+A sixth reading found that a replay which is killed after it has taken the index past a hole forgot to doubt the records that follow. The released version had that too.
+
 ## The backstop
 
 Owners now also compare digests (98269c1).

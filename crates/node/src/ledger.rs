@@ -214,15 +214,16 @@ impl LedgerFile {
     pub fn open(disk: &dyn Disk) -> io::Result<(Self, Option<Ledger>)> {
         let mut files = [disk.open_or_create(COPIES[0])?, disk.open_or_create(COPIES[1])?];
         disk.sync_dir("")?;
-        let read = |path| parse(&disk.read(path)?.unwrap_or_default());
-        let found = [read(COPIES[0])?, read(COPIES[1])?];
+        let mut stored = [disk.read(COPIES[0])?.unwrap_or_default(), disk.read(COPIES[1])?.unwrap_or_default()];
+        let found = [parse(&stored[0])?, parse(&stored[1])?];
         let generations = found.each_ref().map(|copy| copy.as_ref().map_or(0, |(generation, _)| *generation));
         if generations[0] > generations[1] {
             files.swap(0, 1);
+            stored.swap(0, 1);
         }
         let newest = found.into_iter().flatten().max_by_key(|(generation, _)| *generation);
         let generation = generations[0].max(generations[1]);
-        let unproven = newest.as_ref().map(|(generation, ledger)| frame(*generation, ledger));
+        let unproven = newest.is_some().then(|| std::mem::take(&mut stored[1]));
         let copies = Arc::new(Mutex::new(Copies { files, unproven, generation }));
         Ok((Self { copies, generation }, newest.map(|(_, ledger)| ledger)))
     }
@@ -312,4 +313,19 @@ fn the_holes_of_the_first_format_are_sought_again() {
     let ledger = parse(include_bytes!("../tests/fixtures/ledger-format-1")).unwrap().unwrap().1;
     assert!(ledger.holes.any_open() && ledger.holes.ranges().count() == 3 && ledger.cursors.len() == 2);
     assert_eq!(parse(&frame(1, &ledger)).unwrap(), Some((1, ledger)));
+}
+
+/// The newest copy is written again in place at a start, which is harmless only if its bytes stay the same.
+#[test]
+fn a_power_cut_in_the_first_start_on_the_first_format_keeps_the_only_sound_copy() {
+    for (seed, writes) in (0..200).flat_map(|seed| (0..4).map(move |writes| (seed, writes))) {
+        let disk = instep_disk::SimDisk::new(seed);
+        let copy = disk.open_or_create(COPIES[0]).unwrap();
+        copy.write_at(0, include_bytes!("../tests/fixtures/ledger-format-1")).and_then(|()| copy.sync()).unwrap();
+        let (mut file, ledger) = LedgerFile::open(&*disk.shared()).unwrap();
+        disk.crash_after(writes);
+        _ = file.save(&ledger.unwrap());
+        disk.power_loss();
+        assert!(LedgerFile::open(&*disk.shared()).unwrap().1.is_some(), "seed {seed}, {writes} writes");
+    }
 }

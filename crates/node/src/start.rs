@@ -90,7 +90,8 @@ fn replay(shared: &mut Shared, anew: bool) -> Result<(), Error> {
             log.store.commit()?;
         }
     }
-    let (mut replay, mut holes, mut has_started_over) = (log.begin_replay(ledger.saved)?, ledger.holes.clone(), false);
+    let mut replay = log.begin_replay(ledger.saved, &ledger.holes)?;
+    let (mut holes, mut has_started_over) = (ledger.holes.clone(), false);
     while log.read_part(&mut replay, &mut holes, |space, end| ledger.is_live(places, space, end))? {
         let starts_over = replay.has_met_hole && !has_started_over;
         if starts_over {

@@ -75,9 +75,8 @@ impl Audit {
         let earlier = std::mem::take(&mut self.changed[1]);
         self.changed.swap(0, 1);
         self.may_inquire = true;
-        // Each stage of a change of map begins new links, so nothing is missed meanwhile.
-        if shared.ledger.layout.extra_lane().is_some() {
-            return;
+        if shared.ledger.layout.extra_lane().is_some() || !peers.standing.awaited.is_empty() {
+            return self.greeted.clear();
         }
         for shipper in peers.shippers.values().filter(|shipper| shipper.takes_digests) {
             let all = self.greeted.insert(shipper.conn).then(|| shared.log.spaces());

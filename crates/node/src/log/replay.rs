@@ -24,13 +24,16 @@ pub(crate) fn indexed(store: &instep_store::Store) -> Result<Offset> {
 
 impl Log {
     /// Forgets all that is not in the index.
-    pub fn begin_replay(&mut self, saved: Offset) -> Result<Replay> {
+    pub fn begin_replay(&mut self, saved: Offset, holes: &Holes) -> Result<Replay> {
         let spaces: Vec<_> = self.unsaved.keys().copied().collect();
         spaces.into_iter().for_each(|space| self.discard(space));
         self.members.clear();
         self.lately.clear();
         (self.tail, self.tail_bytes) = Default::default();
-        Ok(Replay { next: indexed(&self.store)?, saved, has_met_hole: false })
+        let next = indexed(&self.store)?;
+        // A replay that was cut short may have taken the index past a hole, and not yet have come to its unsaved children.
+        let has_met_hole = holes.ranges().any(|hole| hole.start < next && hole.end > saved);
+        Ok(Replay { next, saved, has_met_hole })
     }
 
     /// Takes in the next records that are `live`, and adds those that it cannot take to `holes`. Returns false at the end.

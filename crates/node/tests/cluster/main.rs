@@ -9,5 +9,6 @@ mod maps;
 mod network;
 mod recovery;
 mod refill;
+mod replays;
 mod saving;
 mod shuffled;

@@ -167,10 +167,12 @@ impl Space {
         let wanted = self.wants(ty, stub.id);
         let (mut change, mut earlier) = (change.filter(|_| wanted), Vec::new());
         if let Some(Session { unannounced, .. }) = &mut self.session {
-            if heads.is_some() {
-                earlier = unannounced.take(stub.id);
-            } else if source == Source::Feed && (!stub.is_present() || unannounced.has(stub.id)) {
+            let is_early =
+                heads.is_none() && source == Source::Feed && (!stub.is_present() || unannounced.has(stub.id));
+            if is_early && unannounced.has_room() {
                 change.take().map_or(Ok(()), |change| unannounced.keep(change))?;
+            } else if is_early || heads.is_some() {
+                earlier = unannounced.take(stub.id);
             }
         }
         if let Some(heads) = heads {

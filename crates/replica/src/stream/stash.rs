@@ -166,8 +166,8 @@ impl Space {
             // Either the feed is about to bring it, or it was stashed before a restore and the cluster has lost it.
             return Ok(Outcome::NotNeeded);
         }
-        if source != Source::Feed && self.stash.is_downloading(stub.id) {
-            // A pull may reach beyond the known heads. Only in the node's order does the content meet them first.
+        if !was_present && self.stash.is_downloading(stub.id) {
+            // Content may reach beyond the known heads. Only in the node's order does the content meet them first.
             return Ok(Outcome::NeedsParents);
         }
         let stashed = self.stash.trees.get(&stub.id).map(|waiting| &waiting.ids);

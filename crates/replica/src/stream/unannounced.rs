@@ -10,8 +10,8 @@ use instep_model::{Change, TreeId};
 use super::stash::{cost, detached};
 use crate::Result;
 
-/// What does not fit is pulled later, since its tree stays pending.
-const ROOM_BYTES: usize = 2 << 20;
+/// Beyond this they are stored at once. So many come when heads have run ahead, and then those do cover them.
+const ROOM_BYTES: usize = 1 << 20;
 
 #[derive(Debug, Default)]
 pub(crate) struct Unannounced {
@@ -24,11 +24,13 @@ impl Unannounced {
         self.trees.contains_key(&tree)
     }
 
+    pub fn has_room(&self) -> bool {
+        self.bytes < ROOM_BYTES
+    }
+
     pub fn keep(&mut self, change: Change) -> Result<()> {
-        if self.bytes < ROOM_BYTES {
-            self.bytes += cost(&change);
-            self.trees.entry(change.tree()).or_default().push(detached(change)?);
-        }
+        self.bytes += cost(&change);
+        self.trees.entry(change.tree()).or_default().push(detached(change)?);
         Ok(())
     }
 

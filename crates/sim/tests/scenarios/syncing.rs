@@ -163,3 +163,49 @@ fn narrowing_frees_the_disk_and_keeps_unsaved_writes() {
     world.settle();
     assert!(world.is_saved(unsaved));
 }
+
+/// Each object is created and then edited in several rounds while the reader is away.
+#[test]
+fn a_catch_up_on_new_objects_with_histories_fetches_each_change_once() {
+    let (mut world, space, _) = cluster(Options::large(1));
+    let [writer, reader] = [(); 2].map(|()| world.join(space, &["order"]));
+    fill(&mut world, writer, "order", 1, None);
+    world.sync(reader);
+    world.isolate(reader);
+    world.drop_connections(reader, None);
+    let orders = fill(&mut world, writer, "order", 2000, None);
+    for _ in 0..12 {
+        orders.iter().for_each(|order| _ = world.edit(writer, *order));
+        world.sync(writer);
+    }
+    let before = world.traffic(reader);
+    world.set_link(reader, link(10.0, 40));
+    world.heal();
+    let took = world.sync(reader);
+    let after = world.traffic(reader);
+    let (bytes, pulls) = (after.bytes_down - before.bytes_down, after.pulls - before.pulls);
+    println!("{bytes} bytes and {pulls} pulls in {took:?}");
+    assert_eq!(pulls, 0, "{bytes} bytes came");
+}
+
+/// On a slow link the heads run ahead of the content, which makes every object pending.
+#[test]
+fn a_catch_up_whose_content_trails_its_heads_fetches_each_change_once() {
+    let (mut world, space, _) = cluster(Options::large(1));
+    let [writer, reader] = [(); 2].map(|()| world.join(space, &["order"]));
+    let orders = fill(&mut world, writer, "order", 2000, None);
+    world.sync(writer);
+    world.sync(reader);
+    world.isolate(reader);
+    world.drop_connections(reader, None);
+    for _ in 0..12 {
+        orders.iter().for_each(|order| _ = world.edit(writer, *order));
+        world.sync(writer);
+    }
+    let before = world.traffic(reader);
+    world.set_link(reader, link(1.0, 40));
+    world.heal();
+    let took = world.try_sync(reader, secs(300));
+    let after = world.traffic(reader);
+    assert_eq!(after.pulls - before.pulls, 0, "{} bytes came in {took:?}", after.bytes_down - before.bytes_down);
+}

@@ -238,7 +238,7 @@ fn a_damaged_change_is_skipped_never_served_and_repaired_for_good() {
         let end = store.log_end();
         assert!(store.repair_history(root, tip, &changes[1..]).is_err() && store.log_end() == end);
         store.repair_history(root, tip, changes).unwrap();
-        assert!(store.log_end() > end);
+        assert_eq!(history(&store, root, tip).unwrap(), *changes);
         let (next, change) = log(&mut store, root, tip, "after the repair");
         let changes = [&changes[..], &[change]].concat();
         sync_log(&mut store);
