@@ -55,7 +55,8 @@ impl Log {
                     replay.has_met_hole = true;
                 }
                 Entry::Change(logged, body) if live(logged.space, logged.end) => {
-                    if !self.replay_change(logged, body, doubtful)? {
+                    let is_kept = self.replay_change(logged, body, doubtful)?;
+                    if !is_kept {
                         holes.leave_out(range);
                     }
                 }
