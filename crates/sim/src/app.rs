@@ -269,6 +269,7 @@ impl World {
     pub(crate) fn restart_apps(&mut self, host: Host) {
         for tablet in self.tablets_on(host) {
             let kept = self.replica(host).status(tablet.space, self.clock(host)).ok().map(|status| status.selection);
+            let durable = self.replica(host).durable();
             let app = self.apps.get_mut(&tablet).expect("it was just listed");
             let allowed = match &kept {
                 // After a restore from a copy, there is nothing to go by.
@@ -277,7 +278,12 @@ impl World {
             };
             let machine = &self.machines[host.0];
             assert!(allowed || machine.corrupted, "{} has the selection {kept:?} after {app:?}", machine.name);
-            let selections = Vec::from_iter(kept.map(|selection| (None, selection)));
+            // Opening makes all that it finds durable, unless that fsync fails too.
+            let place = app.selections.iter().rposition(|(_, made)| Some(made) == kept.as_ref());
+            let selections = match place.filter(|at| machine.fails_syncs && app.selections[*at].0 > Some(durable)) {
+                Some(unsynced) => app.selections[..=unsynced].to_vec(),
+                None => Vec::from_iter(kept.map(|selection| (None, selection))),
+            };
             let App { saved_at_join, synced, .. } = *app;
             let seen = std::mem::take(&mut app.seen);
             *app = App { selections, saved_at_join, synced, seen, ..App::default() };
