@@ -21,6 +21,8 @@ use crate::{
 
 /// A relay's window is this many times a device's, since it is acknowledged from the far end.
 const RELAY_WINDOWS: usize = 16;
+/// A relay leaves less than this unacknowledged until its next beat. Its window is that much larger, whatever the settings.
+pub(crate) const UNTOLD_BYTES: usize = 128 << 10;
 
 /// What all connections share.
 #[derive(Debug, Default)]
@@ -143,7 +145,8 @@ impl Connection {
 
     /// The most urgent kind of work for which the link has room.
     pub fn class(&self, config: &Config, now: Now) -> Option<Class> {
-        let window = config.link_bytes * if self.device.is_some() { 1 } else { RELAY_WINDOWS };
+        let window =
+            if self.device.is_some() { config.link_bytes } else { config.link_bytes * RELAY_WINDOWS + UNTOLD_BYTES };
         if !self.messages.is_empty() && self.link_bytes < 4 * window {
             return Some(Class::Urgent);
         }

@@ -260,3 +260,10 @@ impl World {
         &self.machines[host.into().0].name
     }
 }
+
+impl World {
+    /// Sets the feed's settings for nodes that start from now on.
+    pub fn set_feed(&mut self, feed: instep_node::FeedConfig) {
+        self.options.feed = feed;
+    }
+}

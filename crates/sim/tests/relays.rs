@@ -300,3 +300,30 @@ fn new_relays_take_a_crowd_that_is_far_behind_and_has_long_been_held_back() {
     hot.assert_keeping_up();
     hot.world.settle();
 }
+
+/// How often readers are sent away in 20 s, once they have been spread.
+fn moves_with_windows(owners_bytes: usize, relays_bytes: usize) -> usize {
+    let feed = |link_bytes| FeedConfig { serve_bytes_per_s: 3000, link_bytes, ..FeedConfig::default() };
+    let mut hot = HotSpace::quiet(6, 12, feed(relays_bytes));
+    hot.world.set_feed(feed(owners_bytes));
+    for owner in hot.world.owners(hot.space) {
+        hot.world.crash(owner, Crash::Kill);
+        hot.world.start(owner);
+        hot.world.run_for(secs(3));
+    }
+    hot.write_for(10);
+    hot.moves.borrow_mut().clear();
+    let mut relayed = 0;
+    for _ in 0..20 {
+        hot.flood_for(1);
+        relayed = relayed.max(hot.relayed().len());
+    }
+    assert!(relayed > 0);
+    hot.moves.take().len()
+}
+
+#[test]
+fn a_relay_with_a_larger_window_than_its_owner_keeps_its_devices() {
+    let [equal, unequal] = [1000, 128 << 10].map(|relays_bytes| moves_with_windows(1000, relays_bytes));
+    assert!(unequal <= equal + 2, "{unequal} moves, and {equal} with equal windows");
+}

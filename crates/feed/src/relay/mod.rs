@@ -19,7 +19,10 @@ use load::Load;
 pub(crate) use mirror::{Forwarded, Mirror, Mirrors};
 use serde::{Deserialize, Serialize};
 
-use crate::{Feed, Source, connection::Connection};
+use crate::{
+    Feed, Source,
+    connection::{Connection, UNTOLD_BYTES},
+};
 
 /// What two nodes' feeds say to each other.
 #[derive(Debug, Serialize, Deserialize)]
@@ -107,7 +110,7 @@ impl Feed {
             Note::Down(frame) if frame.is_empty() => {}
             Note::Down(frame) => {
                 let message = instep_wire::decode(&frame)?;
-                self.mirrors.read(node, &message, frame.len(), self.shared.config.link_bytes);
+                self.mirrors.read(node, &message, frame.len(), self.shared.config.link_bytes.min(UNTOLD_BYTES));
                 self.relayed(source, node, message)?;
             }
         }
