@@ -20,8 +20,10 @@ const ROUND_WAIT: Duration = Duration::from_secs(10);
 
 pub(super) struct Inquiry {
     pub conn: ConnId,
-    peer: NodeIndex,
-    space: SpaceId,
+    pub peer: NodeIndex,
+    pub space: SpaceId,
+    /// Whether a tree was left as it is, for a repair or a round that may yet come.
+    pub is_unfinished: bool,
     /// The types that differ. The last is being compared.
     types: Vec<(TypeName, Comparison)>,
     /// The peer's heads of the trees in its last answer. The last is being fetched.
@@ -50,7 +52,18 @@ impl Inquiry {
     pub fn begin(shared: &mut Shared, conn: ConnId, peer: NodeIndex, space: SpaceId) -> Self {
         shared.send(conn, &Message::Audit(Note::WantTypes(space)));
         let (types, trees, round, fetch) = Default::default();
-        Self { conn, peer, space, types, trees, round, until: shared.now, fetch, awaited: Some(Awaited::Types) }
+        Self {
+            conn,
+            peer,
+            space,
+            is_unfinished: false,
+            types,
+            trees,
+            round,
+            until: shared.now,
+            fetch,
+            awaited: Some(Awaited::Types),
+        }
     }
 
     pub fn answered(&mut self, shared: &Shared, note: Note) -> Option<()> {
@@ -80,7 +93,9 @@ impl Inquiry {
         let (records, log_end) = (records.unwrap_or_default(), shared.log.end());
         let mut log = |record: &Record| {
             fetch.held.advance(&record.change);
-            log_record(shared, self.space, record, None, &mut peers.absorbed).unwrap_or(false)
+            let fitted = log_record(shared, self.space, record, None, &mut peers.absorbed);
+            self.is_unfinished |= fitted.is_err();
+            fitted.unwrap_or(false)
         };
         let can_go_on = !records.is_empty() && records.iter().all(&mut log);
         fetch.has_logged |= shared.log.end() > log_end;
@@ -104,6 +119,7 @@ impl Inquiry {
             } else if self.has_passed_round(shared, peers) {
                 self.ask_for_history(shared)?;
             } else {
+                self.is_unfinished |= shared.now >= self.until;
                 return (shared.now < self.until).then_some(());
             }
         }

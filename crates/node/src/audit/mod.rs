@@ -14,7 +14,7 @@ use bytes::Bytes;
 use inquiry::Inquiry;
 use instep_compare::{Question, StoredType};
 use instep_model::{Digest, NodeIndex, SpaceId, TypeName};
-use instep_wire::{ConnId, Record};
+use instep_wire::{ConnId, Now, Record};
 use serde::{Deserialize, Serialize};
 
 use crate::{layout::Lane, message::Message, peers::Peers, shared::Shared};
@@ -23,6 +23,8 @@ use crate::{layout::Lane, message::Message, peers::Peers, shared::Shared};
 pub(crate) const PERIOD: Duration = Duration::from_secs(2);
 /// The number of every request for history that an inquiry makes.
 pub(crate) const REQUEST: u64 = u64::MAX;
+/// The pause before an unfinished inquiry is made again.
+const RETRY: Duration = Duration::from_secs(20);
 const DIGESTS_IN_NOTE: usize = 1024;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -45,8 +47,8 @@ pub(crate) struct Audit {
     changed: [BTreeSet<SpaceId>; 2],
     /// The followers that have been told of every quiet space.
     greeted: BTreeSet<ConnId>,
-    /// What each shipper has told that may not fit.
-    told: BTreeMap<(ConnId, NodeIndex, SpaceId), Digest>,
+    /// What each shipper has told that may not fit, and when an inquiry may begin.
+    told: BTreeMap<(ConnId, NodeIndex, SpaceId), (Digest, Now)>,
     /// One at a time, since the first mostly leaves nothing for the next.
     inquiry: Option<Inquiry>,
     /// Whether `told` is worth another look: after each period, and after each inquiry.
@@ -115,7 +117,7 @@ impl Audit {
         let Note::Digests(digests) = note else {
             return self.step(conn, |inquiry| inquiry.answered(shared, note));
         };
-        self.told.extend(digests.into_iter().map(|(space, digest)| ((conn, peer, space), digest)));
+        self.told.extend(digests.into_iter().map(|(space, digest)| ((conn, peer, space), (digest, shared.now))));
     }
 
     /// Takes the history that an inquiry asked for.
@@ -128,17 +130,25 @@ impl Audit {
 
     /// Asks the next question, unless an answer is awaited.
     pub fn advance(&mut self, shared: &mut Shared, peers: &mut Peers) {
-        self.may_inquire |= self.inquiry.take_if(|inquiry| inquiry.advance(shared, peers).is_none()).is_some();
+        if let Some(ended) = self.inquiry.take_if(|inquiry| inquiry.advance(shared, peers).is_none()) {
+            self.may_inquire = true;
+            if ended.is_unfinished {
+                // No space has this digest. The peer's types will tell whether there is still a difference.
+                self.told
+                    .entry((ended.conn, ended.peer, ended.space))
+                    .or_insert((Digest::default(), shared.now + RETRY));
+            }
+        }
         if self.inquiry.is_some() || !std::mem::take(&mut self.may_inquire) {
             return;
         }
-        self.told.retain(|(.., space), theirs| *theirs != shared.log.store.space_digest(*space));
+        self.told.retain(|(.., space), (theirs, _)| *theirs != shared.log.store.space_digest(*space));
         let is_settled = |space: &SpaceId| {
             is_quiet(&self.changed, space)
                 && !shared.log.has_unsaved(*space)
                 && peers.is_clear(shared, &shared.peek_place(*space))
         };
-        let next = self.told.extract_if(.., |(.., space), _| is_settled(space)).next();
+        let next = self.told.extract_if(.., |(.., space), (_, due)| *due <= shared.now && is_settled(space)).next();
         self.inquiry = next.map(|((conn, peer, space), _)| Inquiry::begin(shared, conn, peer, space));
     }
 

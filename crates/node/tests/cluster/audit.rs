@@ -63,3 +63,30 @@ fn a_space_that_an_owner_never_heard_of_is_found_by_the_next_link() {
     assert_eq!(cluster.agree(space), 5);
     assert_eq!(cluster.node(2).short_trees(), 6);
 }
+
+/// The repair of a long history takes more round trips than both peers' inquiries.
+#[test]
+fn a_short_tree_whose_history_is_damaged_is_fetched_once_that_is_repaired() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    let mut history = cluster.write(0, space, 1, 100);
+    for _ in 0..6 {
+        let from = history.len();
+        (0..100).for_each(|_| history.push(cluster.client.edit(&history[history.len() - 1].clone(), 15_000)));
+        cluster.save(0, space, &history[from..]);
+    }
+    cluster.run(seconds(3));
+    cluster.machines[2].config.recent_bytes = Some(0);
+    cluster.machines[2].config.scrub_trees_per_s = 0;
+    cluster.stop(2);
+    cluster.start(2);
+    cluster.until_ready();
+    cluster.run(seconds(10));
+    let fork = cluster.client.edit(&history[0], 3000);
+    saved_past_node_2(&mut cluster, |it| it.save(0, space, std::slice::from_ref(&fork)));
+    cluster.create_space("yard");
+    crate::damage::damage(&cluster, 2, &history[590]);
+    assert!(digests_differ(&cluster, space));
+    cluster.until("mended", seconds(20), |it| it.status(2).counters.repaired_trees > 0);
+    cluster.until("the owners agree", seconds(60), |it| !digests_differ(it, space));
+}

@@ -285,3 +285,103 @@ fn a_rebuild_that_is_killed_between_a_hole_and_its_unsaved_child_still_drops_the
         assert_eq!(cluster.agree(space), 4200, "killed after {writes} writes");
     });
 }
+
+/// As above, but the hole lies in the saved part. `shape`: the lost change is a first one, an edit or a fork.
+fn killed_after_saved_hole(shape: usize, lagging: bool, repaired: bool) {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    let first = cluster.write(0, space, 3990, 10).remove(0);
+    cluster.run(seconds(2));
+    if lagging {
+        cluster.stop(1);
+    }
+    let parent = match shape {
+        0 => cluster.client.create(&writer(), space, 100),
+        1 => cluster.client.edit(&first, 100),
+        _ => {
+            let head = cluster.client.edit(&first, 99);
+            cluster.save(0, space, &[head]);
+            cluster.client.edit(&first, 100)
+        }
+    };
+    cluster.save(0, space, std::slice::from_ref(&parent));
+    cluster.write(0, space, 200, 10);
+    cluster.run(seconds(3));
+    if repaired {
+        cluster.stop(0);
+        damage(&cluster, 0, &parent);
+        cluster.start(0);
+        cluster.until("mended", seconds(60), |it| it.status(0).counters.repaired_trees == 1);
+        cluster.run(seconds(3));
+    }
+    let child = cluster.client.edit(&parent, 100);
+    cluster.machines[2].disk_hangs = true;
+    cluster.machines[1].disk_hangs = true;
+    cluster.offer(0, space, std::slice::from_ref(&child));
+    cluster.run(seconds(1) / 10);
+    cluster.live().into_iter().filter(|node| *node > 0).for_each(|node| cluster.stop(node));
+    cluster.run(seconds(3));
+    assert_eq!(cluster.status(0).unsaved, 1);
+    cluster.stop(0);
+    if !repaired {
+        damage(&cluster, 0, &parent);
+    }
+    kill_each_rebuild(&mut cluster, 1, |cluster, writes| {
+        let ready = cluster.within(seconds(120), |it| (0..3).all(|node| it.status(node).ready));
+        assert!(ready.is_some(), "killed after {writes} writes");
+        let counts = [0, 1, 2].map(|node| cluster.read(node, space));
+        assert_eq!(counts, [(); 3].map(|()| Ok(4190 + u64::from(shape == 0))), "killed after {writes} writes");
+        cluster.run(seconds(10));
+        cluster.agree(space);
+        assert_eq!([0, 1, 2].map(|node| cluster.node(node).short_trees()), [0; 3], "killed after {writes} writes");
+        assert_eq!(cluster.decide(0, space, &[parent.clone(), child.clone()]), [Verdict::Saved; 2]);
+    });
+}
+#[test]
+fn rv_0_true_true() {
+    killed_after_saved_hole(0, true, true)
+}
+#[test]
+fn rv_0_true_false() {
+    killed_after_saved_hole(0, true, false)
+}
+#[test]
+fn rv_0_false_true() {
+    killed_after_saved_hole(0, false, true)
+}
+#[test]
+fn rv_0_false_false() {
+    killed_after_saved_hole(0, false, false)
+}
+#[test]
+fn rv_1_true_true() {
+    killed_after_saved_hole(1, true, true)
+}
+#[test]
+fn rv_1_true_false() {
+    killed_after_saved_hole(1, true, false)
+}
+#[test]
+fn rv_1_false_true() {
+    killed_after_saved_hole(1, false, true)
+}
+#[test]
+fn rv_1_false_false() {
+    killed_after_saved_hole(1, false, false)
+}
+#[test]
+fn rv_2_true_true() {
+    killed_after_saved_hole(2, true, true)
+}
+#[test]
+fn rv_2_true_false() {
+    killed_after_saved_hole(2, true, false)
+}
+#[test]
+fn rv_2_false_true() {
+    killed_after_saved_hole(2, false, true)
+}
+#[test]
+fn rv_2_false_false() {
+    killed_after_saved_hole(2, false, false)
+}
