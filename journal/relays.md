@@ -51,9 +51,60 @@ Devices used to be handed over once a second, half the gap at a time. They now g
 dead owner's devices pass straight through. That could bounce a device for ever between an owner and a relay that cannot serve
 it, so one that comes back stays for 15 s.
 
-Each owner takes at most a third of the free nodes, and devices on relays never go home. An owner that has been down therefore
-comes back to few devices, while the other two keep theirs on two thirds of the nodes. Letting owners take more would leave the
-third with no help when it needed some. This was not solved.
+## An owner that has been down
+
+Each owner takes at most a third of the free nodes, and devices on relays used never to go home. An owner that had been down came
+back to few devices, while the other two kept theirs on two thirds of the nodes.
+
+| option | |
+|---|---|
+| owners take more relays | not built: the third would have no help when it needed some |
+| owners tell each other their counts, and send the excess over | not built: it would move older devices too, but through two nodes each, and needs damping |
+| a device remembers which owner handed it on, and goes home from that owner's relay as it does from the owner | kept |
+
+The device looks for its first choice every 30 to 120 s, only once it has caught up, and dials before it lets go. It is then home,
+so it cannot bounce. No message changes, and a cluster of three has no relays. In the scenario, the owner and its relays get back all 10 of their
+devices with no comparison; before, they got 4. An owner that answers but is still refilling turns the device away, which costs it a
+reconnection each time.
+
+## The busiest node, at a tenth of Larkspur
+
+The busy space's owners use about three times the mean CPU in `larkspur-tenth.toml`, against a target of two. **That is still missed.**
+
+An owner took 0.54 cores and a middling node 0.16. Half of that was in the peers' threads and disk jobs, a third in the core thread and the rest
+in the devices' threads; 52% was in the kernel. For 540 changes a second it made 2,250 turns and 390 fsyncs, and its threads were woken
+7,600 times. Making frames for devices and relays was under 3%, and checking signatures 3.5%. So the cost is that of rounds, which at this rate
+carry fewer than two changes each, and fewer rounds mean slower saves.
+
+The options below ran side by side with the code before them, on cut-down copies of that workload, at load averages of 50 to 160. Where the two
+busiest writers land also differs from run to run, so only the first one's mean, with three pairs, is clear of the noise.
+
+| tried | the three owners' CPU together | the mean | |
+|---|---|---|---|
+| a core that sleeps more than it works writes a step's few short frames itself | -1, -5, -7% | -8, -7, -9% | dropped: it adds a quarter to the core thread, and does little for owners |
+| one thread for all peers | -13% | -15% | dropped: the median save was a third slower |
+| a gap of 8 ms between rounds, not 4 | -7% | -5% | dropped: it adds up to 4 ms to a save |
+| pinging one co-owner, with no fallback | -9% | -3% | dropped: a save would wait for a slow peer |
+| a relay acknowledges its stream with the beat, or after 128 KiB, and not frame by frame | +1% | -3% | kept: it can only send less |
+
+**That workload is not a tenth of the writes.** Only the 234 depots with a real writer are written to, which makes 292 changes a second, so the
+busy space has 63% of all. In Larkspur it has 5,000 of 13,797, or 36%. `larkspur-tenth-writes.toml` triples the depots' rate to restore that
+share, and was written before it was run. Neither file can keep the share of serving, which is devices times changes and so falls to a hundredth.
+
+**A full machine flatters the ratio.** Late turns carry more changes each, which helps the owners most. The runner's own lateness shows when that is so.
+Each row is one run, on a 32-core machine with other work.
+
+| workload | code | load average, median | busiest, mean CPU | ratio | in the half minutes when the runner was under 6 ms late |
+|---|---|---|---|---|---|
+| `larkspur-tenth.toml` | 3488bcb | about 70 | 164, 57 s | 2.89 | 2.8 to 3.0 |
+| | 37e240f | 64 | 143, 53 s | 2.67 | 2.7 to 2.8 |
+| `larkspur-tenth-writes.toml` | 3488bcb | 222 | 81, 45 s | 1.78 | 2.4 |
+| | 3488bcb | 274 | 106, 64 s | 1.65 | 2.2 |
+| | ae2a664, before its rebase | 138 | 106, 58 s | 1.82 | 2.2 |
+| | 37e240f | 144 | 105, 57 s | 1.84 | 2.3 |
+
+The first two rows show no gain that chance could not explain. The ratios under 2 are from a full machine and do not meet the target; with room,
+that file gives 2.2 to 2.4.
 
 ## Keeping relays through a change of map
 
