@@ -100,7 +100,8 @@ struct Mark {
 impl Unfinished {
     /// Reads a space's marks. The writes that `earlier` knew go on.
     pub fn load(store: &Store, space: SpaceId, earlier: &Self) -> Result<Self> {
-        let mut marks = BTreeMap::new();
+        // Damage may have taken a mark before it is reported. That write fails, and its records stay apart.
+        let mut marks: BTreeMap<_, _> = earlier.0.keys().map(|first| (*first, Mark::default())).collect();
         for entry in Table::Unfinished.scan(store, space) {
             let Ok(first) = entry?.0.try_into().map(Seq::from_be_bytes) else { continue };
             let write = earlier.0.get(&first).map(|mark| mark.write.clone()).unwrap_or_default();
@@ -249,4 +250,14 @@ impl Space {
         core.clock.again();
         Ok(())
     }
+}
+
+#[test]
+fn a_mark_that_the_store_has_lost_still_sets_its_records_apart() {
+    let store = Store::open(instep_disk::SimDisk::new(0).shared(), instep_store::Config::device(0)).unwrap();
+    let write = Arc::default();
+    let earlier = Unfinished([(7, Mark { write: Arc::downgrade(&write), cleared: None })].into());
+    let loaded = Unfinished::load(&store, SpaceId::default(), &earlier).unwrap();
+    assert!(loaded.has(7) && !loaded.has(6));
+    assert_eq!(loaded.0[&7].write.strong_count(), 0, "the write has to fail");
 }
