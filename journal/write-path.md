@@ -103,9 +103,50 @@ core thread. That read blocks the thread if the index is not in the file cache, 
 
 A last run of 1313658 at 3M, as the load fell from 26 to 13, saved 207,179 changes/s and refilled 274,925, or 273,110 under the steady load.
 
-A refill is bound by the one core thread, and its profile is now flat: the overlay takes about a fifth, the digest 12%, the feed's
-history 9% and appending to the log 10%. Beyond three nodes it gets each change from both co-owners, which adds about a fifth. Going
-much further would take indexing on a second thread, which was not tried.
+A refill is bound by the one core thread. At 1313658 the overlay took about a fifth of it, the digest 12%, the feed's history 9% and
+appending to the log 10%. Beyond three nodes it gets each change from both co-owners, which added about a fifth.
+
+## A refill on a slow core
+
+A wiped owner of 8.1M changes has about 70 s before it breaks the promise. On a quarter of a core that means 2 µs a change.
+**This was not reached:** the time fell by a fifth to a quarter.
+
+Other work kept the load average at 35 to 300, and the old code alone measured from 4.3 to 6.0 µs. So the changes were timed in groups,
+and the shares below are from profiles of the refilling thread.
+
+| tried | result | |
+|---|---|---|
+| a large commit's LtHash terms are worked out in a job, or by whoever needs the hash first (b7fe544) | from 13% of the thread to under 2% | kept |
+| a filter before each overlay, and searches without branches (d1064f6) | finding slots fell from 18% of 4.7 µs to 13% of 3.1 µs | kept |
+| looking ahead again after a flush or merge (ff76af2) | the 2% or so of reading index blocks left the profile | kept |
+| knowing a repeat by its id, among the last 8,192 (a draft of 7b9d600) | in a preloaded space, walking histories still took 10% | enlarged |
+| the same among 131,072, which takes 4 MiB | 3% | kept |
+| counting every repeat as a quarter or a half of a change in a turn | a node caught up sooner than a test of slow peers allows for | only repeats that had to be looked up count less |
+| indexing a run of changes to one tree once (d194d1f) | halves the commits for runs of 20. It works only while the feed keeps no history of the space, so not beyond 100,000 trees of a type | kept |
+| cheaper clones of heads, comparisons of ids and fitting of first changes | about 2% each in the profile; not timed | kept |
+| no history in the feed until the last 128 MiB of a peer's log (201a6a9) | 9% of the thread, and a peak of 0.5 GB in place of 1.3; but see below | taken out (5d4c392) |
+| turns of 1,024 changes, and reusing the queue of unsaved changes | 3.9 to 3.7 µs in one run, which is within the noise | dropped |
+
+`saving` edits every object in turn, so it has no runs and finds each tree cold. None of these figures depends on the order of the log.
+Each row is one pair of runs against 3488bcb, on 12 cores with the data in memory. Times are µs of the core thread for each change.
+
+| `saving --` | code | the pair ran | load average | refill | saving at full speed |
+|---|---|---|---|---|---|
+| `3000000 128 2` | 5d4c392 | side by side | 176 to 68 | 6.0 to 4.9 | 5.1 to 4.1 |
+| `3000000 128 2 4` | 5d4c392 | side by side | 68 to 58 | 8.2 to 6.0 | 8.3 to 7.4 |
+| `3000000 128 5` | 7d7c0a4, without the history | in turn | 84 to 35 | 4.3 to 3.1 | 5.7 to 4.6 |
+| `3000000 128 2 4` | 7c70a9c, without the history | side by side | 119 to 44 | 6.3 to 3.9 | 5.8 to 4.7 |
+
+Run in turn, steady saves waited as before: a p99 of 6.1 ms against 6.3. Side by side the new code's was 11 to 13 ms against 6 to 7. It gets to
+that phase first, while the old code still fills the cores, which is the likely cause.
+
+**Leaving out the history.** `hot-owners.toml` ran once at 7d7c0a4 with slowed owners, at a load average of up to 315. It settled in 141 s, against
+150 s on an idle machine before. The refill took 150 s, with about 37 s of the thread. The owner then turned readers away, and a profile showed
+89% of its thread building histories from the index for devices' cursors, a third of that in looking up roots. The old code was not run under that
+load, so it may do some of the same. The history is kept again until that rebuilding is bounded or done in a job. The run was not repeated.
+
+What is left is spread thin: writing to the overlays about a fifth, appending to the log 15%, the feed's history, and waking other threads 6%.
+Encoding records off the thread and carrying a stub from placing to indexing were not tried. Halving the rest would take indexing on a second thread.
 
 ## Many peers
 
