@@ -6,6 +6,7 @@
 
 mod accept;
 mod core;
+mod errands;
 mod http;
 mod inbox;
 mod links;
