@@ -1,18 +1,15 @@
 //! A running link: a handle that queues frames without blocking, and a task that moves them and reports what happens.
 
 use std::convert::Infallible;
-use std::fmt;
-use std::pin::Pin;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock, Weak};
-use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
 use instep_model::DeviceId;
 use instep_wire::Frame;
-use tokio::io::{AsyncRead, AsyncWriteExt, WriteHalf};
-use tokio::sync::{Mutex, mpsc, oneshot};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::sync::{mpsc, oneshot};
 use tokio_rustls::TlsStream;
 
 use crate::meter::Metered;
@@ -40,97 +37,48 @@ pub enum LinkEvent {
     Closed(LinkError),
 }
 
-type Writer = Mutex<WriteHalf<TlsStream<Metered>>>;
-
-/// What a link's task is to write.
-enum Queued {
-    Frame(Frame),
-    /// The rest of a write that [`Link::send_now`] began, and the length of its frames.
-    Begun(Pin<Box<dyn Future<Output = Result<(), LinkError>> + Send>>, usize),
-}
-
-/// What a link's handle and its task share.
-#[derive(Default)]
-struct Backlog {
-    bytes: AtomicUsize,
-    /// How much is queued or being written. Empty frames count here, and not in `bytes`.
-    items: AtomicUsize,
-    /// Lent after the task's first write, by which the stream has found its runtime.
-    writer: OnceLock<Weak<Writer>>,
-}
-
 /// The sending side of a link. Dropping it gives queued frames a moment to leave, and then closes the link.
+#[derive(Debug)]
 pub struct Link {
-    queue: mpsc::UnboundedSender<Queued>,
-    backlog: Arc<Backlog>,
+    frames: mpsc::UnboundedSender<Frame>,
+    queued_bytes: Arc<AtomicUsize>,
     stop: Option<oneshot::Sender<LinkError>>,
 }
 
 /// The far end of a [`Link`]'s queue, for [`Connection::run`].
+#[derive(Debug)]
 pub struct Outgoing {
-    queue: mpsc::UnboundedReceiver<Queued>,
-    backlog: Arc<Backlog>,
+    frames: mpsc::UnboundedReceiver<Frame>,
+    queued_bytes: Arc<AtomicUsize>,
     stop: oneshot::Receiver<LinkError>,
-}
-
-impl fmt::Debug for Link {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_struct("Link").field("queued_bytes", &self.queued_bytes()).finish_non_exhaustive()
-    }
 }
 
 impl Link {
     /// A link that is not connected yet.
     pub fn new() -> (Self, Outgoing) {
-        let (queue, queued) = mpsc::unbounded_channel();
+        let (frames, queue) = mpsc::unbounded_channel();
         let (stop, stopped) = oneshot::channel();
-        let backlog = Arc::<Backlog>::default();
-        let outgoing = Outgoing { queue: queued, backlog: backlog.clone(), stop: stopped };
-        (Self { queue, backlog, stop: Some(stop) }, outgoing)
+        let queued_bytes = Arc::new(AtomicUsize::new(0));
+        let outgoing = Outgoing { frames: queue, queued_bytes: queued_bytes.clone(), stop: stopped };
+        (Self { frames, queued_bytes, stop: Some(stop) }, outgoing)
     }
 
     /// Queues a frame, from any thread, without blocking. On a closed link it is dropped.
     pub fn send(&mut self, frame: impl Into<Frame>) {
         let frame = frame.into();
-        self.push(frame.len(), Queued::Frame(frame));
-    }
-
-    /// Writes a few short frames on this thread if nothing is ahead of them, which spares the task's thread a wake-up.
-    /// Says whether the socket took them all. If not they go as with [`Link::send`], and only then are they reported.
-    ///
-    /// The stream must work outside its runtime, as TCP does.
-    pub fn send_now(&mut self, frames: Vec<Frame>) -> bool {
-        let is_idle = self.stop.is_some() && self.backlog.items.load(Relaxed) == 0;
-        let writer = self.backlog.writer.get().filter(|_| is_idle).and_then(Weak::upgrade);
-        let Some(mut writer) = writer.and_then(|writer| writer.try_lock_owned().ok()) else {
-            frames.into_iter().for_each(|frame| self.send(frame));
-            return false;
-        };
-        let bytes = frames.iter().map(Frame::len).sum();
-        let mut write = Box::pin(async move { frame::write(&mut *writer, &frames).await });
-        match write.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
-            Poll::Ready(Ok(())) => return true,
-            Poll::Ready(failure) => self.push(bytes, Queued::Begun(Box::pin(std::future::ready(failure)), bytes)),
-            Poll::Pending => self.push(bytes, Queued::Begun(write, bytes)),
-        }
-        false
-    }
-
-    fn push(&mut self, bytes: usize, item: Queued) {
-        self.backlog.items.fetch_add(1, Relaxed);
-        if self.backlog.bytes.fetch_add(bytes, Relaxed) > QUEUED_BYTES_MAX
+        if self.queued_bytes.fetch_add(frame.len(), Relaxed) > QUEUED_BYTES_MAX
             && let Some(stop) = self.stop.take()
         {
             let _ = stop.send(LinkError::Overflow);
         }
         if self.stop.is_some() {
-            let _ = self.queue.send(item);
+            let _ = self.frames.send(frame);
         }
     }
 
     /// Bytes queued and not yet handed to the socket.
     pub fn queued_bytes(&self) -> usize {
-        self.backlog.bytes.load(Relaxed)
+        self.queued_bytes.load(Relaxed)
     }
 }
 
@@ -173,12 +121,12 @@ impl Connection {
     /// Reading and writing wait for their own reports independently, so a slow consumer of frames pushes back on the
     /// other end without holding up what this end sends.
     pub async fn run<F: Future<Output = ()>>(self, outgoing: Outgoing, report: impl Fn(LinkEvent) -> F) {
-        let Outgoing { queue, backlog, stop } = outgoing;
+        let Outgoing { frames, queued_bytes, stop } = outgoing;
         report(LinkEvent::Connected(self.peer)).await;
         let (reader, writer) = tokio::io::split(self.stream);
         let cause = tokio::select! {
             Err(cause) = read_frames(reader, self.frame_bytes_max, &report) => cause,
-            Err(cause) = write_frames(Arc::new(Mutex::new(writer)), queue, &backlog, self.turnstile, &report) => cause,
+            Err(cause) = write_frames(writer, frames, &queued_bytes, self.turnstile, &report) => cause,
             cause = stopped(stop) => cause,
         };
         report(LinkEvent::Closed(cause)).await;
@@ -237,41 +185,32 @@ async fn read_frames<F: Future<Output = ()>>(
 }
 
 async fn write_frames<F: Future<Output = ()>>(
-    writer: Arc<Writer>,
-    mut queue: mpsc::UnboundedReceiver<Queued>,
-    backlog: &Backlog,
+    mut stream: impl AsyncWrite + Unpin,
+    mut queue: mpsc::UnboundedReceiver<Frame>,
+    queued_bytes: &AtomicUsize,
     turnstile: Option<Turnstile>,
     report: &impl Fn(LinkEvent) -> F,
 ) -> Result<Infallible, LinkError> {
     let mut frames = Vec::new();
     while let Some(first) = queue.recv().await {
-        let (mut next, mut items, mut bytes) = (Some(first), 0, 0);
-        while let Some(item) = next {
-            items += 1;
-            match item {
-                Queued::Frame(frame) => {
-                    bytes += frame.len();
-                    frames.push(frame);
-                }
-                // It began with nothing queued, so no frame has been gathered ahead of it.
-                Queued::Begun(write, length) => {
-                    write.await?;
-                    bytes += length;
-                }
-            }
-            next = (bytes < WRITE_BYTES && items < WRITE_FRAMES_MAX).then(|| queue.try_recv().ok()).flatten();
+        let mut bytes = first.len();
+        frames.push(first);
+        while bytes < WRITE_BYTES
+            && frames.len() < WRITE_FRAMES_MAX
+            && let Ok(next) = queue.try_recv()
+        {
+            bytes += next.len();
+            frames.push(next);
         }
         if let Some(turnstile) = &turnstile {
             turnstile.pass(bytes).await;
         }
-        frame::write(&mut *writer.lock().await, &frames).await?;
+        frame::write(&mut stream, &frames).await?;
         frames.clear();
-        backlog.writer.get_or_init(|| Arc::downgrade(&writer));
-        backlog.bytes.fetch_sub(bytes, Relaxed);
-        backlog.items.fetch_sub(items, Relaxed);
+        queued_bytes.fetch_sub(bytes, Relaxed);
         report(LinkEvent::Flushed(bytes)).await;
     }
-    writer.lock().await.shutdown().await?;
+    stream.shutdown().await?;
     // Keep reading until the other end closes too: closing with unread input resets the stream, and loses the tail.
     std::future::pending().await
 }

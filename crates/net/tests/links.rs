@@ -85,40 +85,6 @@ async fn nothing_counts_as_flushed_while_the_other_end_does_not_read() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn frames_sent_on_the_spot_keep_their_order_through_a_full_socket_and_are_counted_once() {
-    let (near, mut far) = connected().await;
-    let (mut link, mut events) = spawn(near);
-    let frame = |at: usize| Bytes::from(vec![at as u8; [0, 3000, 0, 700, 1][at % 5]]);
-    let (mut flushed, mut on_the_spot) = (0, 0);
-    for first in (0..240).step_by(24) {
-        for at in (first..first + 24).step_by(2) {
-            if at % 7 == 0 {
-                link.send(frame(at));
-                link.send(frame(at + 1));
-            } else if link.send_now(vec![frame(at).into(), frame(at + 1).into()]) {
-                on_the_spot += frame(at).len() + frame(at + 1).len();
-            }
-            if at % 3 == 0 {
-                tokio::time::sleep(Duration::from_millis(1)).await;
-            }
-        }
-        for at in first..first + 24 {
-            assert_eq!(far.receive().await.unwrap(), frame(at));
-        }
-    }
-    tokio::time::sleep(Duration::from_millis(1)).await;
-    while let Ok(event) = events.try_recv() {
-        flushed += if let LinkEvent::Flushed(bytes) = event { bytes } else { 0 };
-    }
-    assert!(on_the_spot > 0 && link.queued_bytes() == 0);
-    assert_eq!(flushed + on_the_spot, (0..240).map(|at| frame(at).len()).sum::<usize>());
-
-    drop(far);
-    assert!(!link.send_now(vec![frame(1).into()]));
-    cause_of_closure(&mut events).await;
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_queue_that_only_grows_ends_the_link() {
     let (near, _deaf) = connected().await;
     let (mut link, mut events) = spawn(near);

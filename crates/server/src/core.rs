@@ -11,7 +11,6 @@ use instep_wire::{ConnId, Now};
 use tokio::runtime::Handle;
 
 use crate::Error;
-use crate::errands::Errands;
 use crate::inbox::{Inbox, Input, Inputs, Lane};
 use crate::links::Links;
 use crate::metrics::Timings;
@@ -26,7 +25,6 @@ pub(crate) struct Core {
     inbox: Inbox,
     links: Arc<Links>,
     open: HashMap<ConnId, Outlet>,
-    errands: Errands,
     runtime: Handle,
     timings: Timings,
     state_log: StateLog,
@@ -51,7 +49,6 @@ impl Core {
             inbox,
             links,
             open,
-            errands: Errands::default(),
             runtime,
             timings,
             state_log,
@@ -75,11 +72,9 @@ impl Core {
             while let Some(output) = self.node.poll_saving(now) {
                 self.carry_out(output)?;
             }
-            self.run_errands();
             let saved_at = self.now();
             let allowed = shares.after_saving(saved_at - began, !peers_drained || self.node.is_behind());
             let outputs_drained = self.serve(saved_at, allowed)?;
-            self.run_errands();
             let now = self.now();
             served = now - saved_at;
             shares.served(served, allowed);
@@ -88,7 +83,6 @@ impl Core {
             if peers_drained && devices_drained && outputs_drained && !self.stopping {
                 self.inputs.wait(self.node.next_wake().saturating_sub(now));
             }
-            self.errands.turned(now - began, self.now() - now);
         }
         Ok(())
     }
@@ -153,29 +147,16 @@ impl Core {
     fn carry_out(&mut self, output: Output) -> Result<(), Error> {
         match output {
             Output::Send { conn, frame } => {
-                for (conn, frame) in self.errands.add(conn, frame) {
-                    if let Some(outlet) = self.open.get_mut(&conn) {
-                        outlet.send(frame);
-                    }
+                if let Some(outlet) = self.open.get_mut(&conn) {
+                    outlet.send(frame);
                 }
             }
-            Output::Close { conn } => {
-                self.run_errands();
-                self.open.remove(&conn);
-            }
+            Output::Close { conn } => drop(self.open.remove(&conn)),
             Output::Dial { dial, node } => self.links.dial(dial, node),
             Output::Job(job) => self.start(job),
             Output::Fatal(error) => return Err(error.into()),
         }
         Ok(())
-    }
-
-    fn run_errands(&mut self) {
-        for (conn, frames) in self.errands.take() {
-            if let Some(bytes) = self.open.get_mut(&conn).and_then(|outlet| outlet.send_now(frames)) {
-                self.inbox.leave(Lane::Devices, Input::Sent(conn, bytes));
-            }
-        }
     }
 
     fn start(&self, job: Job) {

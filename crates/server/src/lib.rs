@@ -6,7 +6,6 @@
 
 mod accept;
 mod core;
-mod errands;
 mod http;
 mod inbox;
 mod links;

@@ -41,19 +41,6 @@ impl Outlet {
         self.link.send(frame);
     }
 
-    /// Sends frames from this thread if it can. Returns their length if the socket has taken them, which no report
-    /// will then say.
-    pub(crate) fn send_now(&mut self, frames: Vec<Frame>) -> Option<usize> {
-        let bytes = frames.iter().map(Frame::len).sum();
-        self.set_unreported(self.unreported_bytes + bytes);
-        // With the window full, the node has more to send once it is told, and only the task's report wakes it for that.
-        if self.pressure.is_high() {
-            frames.into_iter().for_each(|frame| self.link.send(frame));
-            return None;
-        }
-        self.link.send_now(frames).then_some(bytes)
-    }
-
     /// The node has been told that the socket took this much.
     pub(crate) fn reported(&mut self, bytes: usize) {
         self.set_unreported(self.unreported_bytes.saturating_sub(bytes));
