@@ -51,6 +51,4 @@ scripted story could not make the feed overtake an answer, with the hold taken o
 
 - Building the older part of a history again still scans a type on the core thread. It takes a cursor from before the node's start.
 - Pulls, and shared runs that a change has spoilt, are still made there. The runs were 10% of the thread in a crowd.
-- An owner that has been down still comes back to no devices and no relays. When the next owner dies it gets over a thousand at once, and
-  takes about 6 s to pass them on.
-- The refilling owner's feed keeps a history of all that it takes in. That was 3% of a saving thread's time, so it was left.
+- The refilling owner's feed keeps a history of all that it takes in. [Leaving that out](write-path.md#a-refill-on-a-slow-core) has to wait for the first point.

@@ -81,7 +81,7 @@ busiest writers land also differs from run to run, so only the first one's mean,
 
 | tried | the three owners' CPU together | the mean | |
 |---|---|---|---|
-| a core that sleeps more than it works writes a step's few short frames itself | -1, -5, -7% | -8, -7, -9% | dropped: it adds a quarter to the core thread, and does little for owners |
+| a core that sleeps more than it works writes a step's few short frames itself (b5f480e) | -1, -5, -7% | -8, -7, -9% | dropped: it adds a quarter to the core thread, and does little for owners |
 | one thread for all peers | -13% | -15% | dropped: the median save was a third slower |
 | a gap of 8 ms between rounds, not 4 | -7% | -5% | dropped: it adds up to 4 ms to a save |
 | pinging one co-owner, with no fallback | -9% | -3% | dropped: a save would wait for a slow peer |
@@ -102,6 +102,7 @@ Each row is one run, on a 32-core machine with other work.
 | | 3488bcb | 274 | 106, 64 s | 1.65 | 2.2 |
 | | ae2a664, before its rebase | 138 | 106, 58 s | 1.82 | 2.2 |
 | | 37e240f | 144 | 105, 57 s | 1.84 | 2.3 |
+| | 37e240f | 69 | | 1.99 | 2.2 to 2.4 |
 
 The first two rows show no gain that chance could not explain. The ratios under 2 are from a full machine and do not meet the target; with room,
 that file gives 2.2 to 2.4.
