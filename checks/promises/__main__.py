@@ -24,6 +24,7 @@ def play(rig: Rig, options: argparse.Namespace) -> None:
     finally:
         for process in rig.processes:
             process.stop()
+            process.check_log()
         record.save(rig.entries, rig.folder / "record.jsonl")
 
 

@@ -105,6 +105,12 @@ class Process:
         wait_for(f"{self.name} to stop", lambda: child.poll() is not None)
         self._child = None
 
+    def check_log(self) -> None:
+        """Owners that compare digests mend what their streams left out, which would hide such a fault."""
+        log = self.rig.folder / f"{self.name}.log"
+        if log.exists() and b"a saved change was missing here" in log.read_bytes():
+            self.rig.note(self.name, "failure", why="it lacked a saved change until it compared digests")
+
     def damage(self, pattern: str, chance: Random) -> None:
         """Flips one byte in each of up to three files of the stopped process."""
         files = sorted(path for path in self.data.glob(pattern) if path.is_file() and path.stat().st_size)
