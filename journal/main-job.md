@@ -96,13 +96,21 @@ would save 150 ms of the 270 to 305 ms that a change of node takes, for a second
 ## Under 12 s
 
 Comparisons were then moved off [the core thread](core-thread.md) and cut to two scans, and [the runner's links](workload-runner.md) made cheaper.
-5fcfa8f and d1b2caf took three turns each at the whole of `headline.toml`; [Performance](../docs/performance.md#against-earlier-versions) has the table. The slowest
+5fcfa8f and d1b2caf took three turns each at the whole of `headline.toml`. The slowest
 tablet went from 12.3–15.6 s to 11.3–11.6 s, and with no cursor from 21–25 s to under 13 s. The steps were not timed one by one, so the product's share of the first gain
 and the runner's are not separated. Node CPU rose by 3%.
 
+| measure | 5fcfa8f | d1b2caf |
+|---|---|---|
+| time to step, median | 11.3, 12.6, 10.9 s | 10.5, 10.4, 10.2 s |
+| time to step, slowest of 78 | 12.3, 13.4, 15.6 s | 11.6, 11.3, 11.5 s |
+| time to step with no cursor, slowest of 6 | 20.7, 22.4, 25.2 s | 12.8, 12.9, 12.7 s |
+| CPU of the three nodes | 702, 675, 687 s | 722, 706, 705 s |
+| time that the machine's processors waited for their host | 20, 25, 89 s | 44, 16, 20 s |
+
 On a machine with faster cores and its data in memory, 5fcfa8f took 9.9 and 10.5 s in single cycles. So its miss was one of processor time, and nothing measured on that machine is quoted for this target.
 
-The baseline's second set of turns, against b81f24b at `scaled.toml`, gave these for seeds 1, 2 and 3.
+The baseline's second set of turns, against b81f24b at `scaled.toml`, gave these for seeds 1, 2 and 3. [Performance](../docs/performance.md#against-the-baseline) has the third.
 
 | measure | baseline | b81f24b |
 |---|---|---|
