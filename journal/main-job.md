@@ -120,6 +120,26 @@ The baseline's second set of turns, against b81f24b at `scaled.toml`, gave these
 | the office's saves, p99 | 41, 58, 58 s | 0.18, 0.07, 0.09 s |
 | CPU of the three nodes | 534, 595, 601 s | 228, 226, 213 s |
 
+## Over 12 s again, and a node's memory
+
+Four seeds at 80e38f6 gave a p99 of 12.5 s. Seeds 1, 2 and 4 were as before, with slowest tablets of 11.3 to 11.5 s. Seed 3 had nine samples of 12.0 to 12.5 s, and its processors waited 70 s
+for their host. That fits the earlier finding that the machine is nearly full. No change since d1b2caf aimed at this job, but the two were not alternated, so a regression is not ruled out.
+
+One node also peaked at 2.05 GB, against a limit of 2 GB and 1.81 before. Seed 1 was run again on the faster machine, with each node's memory read every 5 s and its page faults sampled.
+
+| when | resident memory of the three nodes |
+|---|---|
+| the space has just been filled | 1.43 to 1.60 GB |
+| the devices have been loaded, and play begins | 1.29 to 1.34 GB; 1.79 GB on one node, which was also the one to grow while they loaded |
+| 10 s into play, the peak of that node | 1.86 GB |
+| a minute into play | 1.26 to 1.52 GB |
+| in a crowd | about 0.1 GB more |
+| a node that has been restarted | 0.22 to 0.32 GB |
+
+So the peak is what loading leaves behind, not the crowd. Filling takes the feed's history, whose budget is 768 MiB, through every change of the space. Of one node's page faults, 31% were in the
+index's overlay, 22% in the log's buffers, 16% in that history and 11% in the queue of unsaved changes; these count memory that was freed again too.
+[Leaving the history out of a refill](write-path.md#a-refill-on-a-slow-core) took its peak from 1.3 to 0.5 GB, but had to be taken back. A smaller budget was not tried.
+
 ## What limits a save
 
 The target is one round trip and 25 ms, so 85 ms in `steady.toml`. Each row is three alternations on an idle machine.

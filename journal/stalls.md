@@ -112,3 +112,5 @@ and came back just before all nodes lost power.
 Seeds 1 to 20 of `faults.toml` were played again at fee1b5b, five at a time to save time. The first five filled the disk, at 11 GB each, and gave no report. They were
 started again with three of each five in memory. None of the twenty broke a promise, and digests agreed within 4.8 s. But the load average was over 200, with builds on top
 during seeds 11 to 15, so their stalls measure the machine: 0.6 to 4.2 s while a node was down outside those five, and up to 52 s in them.
+
+Two at a time, at 80e38f6, all twenty passed again and could be timed. Three seeds had a save of 1.1 to 1.2 s around the first kill, while tablets were also crashing and going offline. They were not traced.
