@@ -8,9 +8,9 @@ use crate::{
     network::{Cluster, seconds},
 };
 
-/// Node 2 catches up from node 0, whose log has a hole, before it reaches node 1, which has the change. Node 0 then dies.
+/// Node 2 catches up from node 0, whose log has a hole, before it reaches node 1, which has the change.
 /// Also gives a backup of it from before the damage.
-fn caught_up_past_a_hole() -> (Cluster, instep_model::SpaceId, Record, SimDisk) {
+fn read_past_a_hole() -> (Cluster, instep_model::SpaceId, Record, SimDisk) {
     let mut cluster = Cluster::new(3);
     let space = cluster.create_space("depot");
     cluster.run(seconds(2));
@@ -26,6 +26,12 @@ fn caught_up_past_a_hole() -> (Cluster, instep_model::SpaceId, Record, SimDisk) 
     cluster.start(2);
     cluster.until("it has read node 0", seconds(10), |it| it.status(2).counters.visible > 10_000);
     cluster.run(seconds(2));
+    (cluster, space, lost, backup)
+}
+
+/// The same, and node 0 then dies.
+fn caught_up_past_a_hole() -> (Cluster, instep_model::SpaceId, Record, SimDisk) {
+    let (mut cluster, space, lost, backup) = read_past_a_hole();
     cluster.stop(0);
     cluster.blocked.clear();
     (cluster, space, lost, backup)
@@ -214,19 +220,7 @@ fn a_change_that_could_not_be_read_once_reaches_the_peer_that_passed_it() {
 /// Node 2 has begun to follow the restored node from beyond the hole before node 1 tells of the loss.
 #[test]
 fn what_lay_in_a_hole_comes_from_a_backup_that_is_noticed_late() {
-    let mut cluster = Cluster::new(3);
-    let space = cluster.create_space("depot");
-    cluster.run(seconds(2));
-    cluster.stop(2);
-    let lost = cluster.write(0, space, 3, 100).remove(1);
-    (0..2).for_each(|_| drop(cluster.write(0, space, 5000, 4000)));
-    cluster.run(seconds(2));
-    let backup = cluster.machines[0].disk.snapshot();
-    damage(&cluster, 0, &lost);
-    cluster.isolate(1);
-    cluster.start(2);
-    cluster.until("it has read node 0", seconds(10), |it| it.status(2).counters.visible > 10_000);
-    cluster.run(seconds(2));
+    let (mut cluster, space, lost, backup) = read_past_a_hole();
     cluster.stop(2);
     cluster.blocked.clear();
     cluster.run(seconds(5));
