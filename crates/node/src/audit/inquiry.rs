@@ -10,7 +10,7 @@ use super::{Note, REQUEST};
 use crate::{
     layout::Lane,
     message::{Message, TreeName},
-    peers::{Peers, Round, log_record},
+    peers::{Backfill, Peers, Round},
     shared::Shared,
 };
 
@@ -37,8 +37,7 @@ pub(super) struct Inquiry {
 }
 
 struct Fetch {
-    /// As much of the tree as the peer need not send again.
-    held: Heads,
+    backfill: Backfill,
     has_logged: bool,
 }
 
@@ -90,14 +89,9 @@ impl Inquiry {
     /// Logs a part of the last tree's history. Returns whether that was the last part, of a tree that did lack some.
     pub fn fetched(&mut self, shared: &mut Shared, peers: &mut Peers, records: Option<Vec<Record>>) -> Option<bool> {
         let (Awaited::History, Some(fetch)) = (self.awaited.take()?, &mut self.fetch) else { return None };
-        let (records, log_end) = (records.unwrap_or_default(), shared.log.end());
-        let mut log = |record: &Record| {
-            fetch.held.advance(&record.change);
-            let fitted = log_record(shared, self.space, record, None, &mut peers.absorbed);
-            self.is_unfinished |= fitted.is_err();
-            fitted.unwrap_or(false)
-        };
-        let can_go_on = !records.is_empty() && records.iter().all(&mut log);
+        let (is_some, log_end) = (records.as_ref().is_some_and(|records| !records.is_empty()), shared.log.end());
+        let can_go_on = is_some && fetch.backfill.take(shared, records, &mut peers.absorbed);
+        self.is_unfinished |= is_some && !can_go_on;
         fetch.has_logged |= shared.log.end() > log_end;
         if can_go_on && self.may_lack_last_tree(shared) {
             return Some(false);
@@ -154,9 +148,8 @@ impl Inquiry {
 
     fn ask_for_history(&mut self, shared: &mut Shared) -> Option<()> {
         let tree = TreeName { space: self.space, ty: self.types.last()?.0.clone(), id: self.trees.last()?.0 };
-        let own = shared.log.tip(tree.space, &tree.ty, tree.id).ok()?.heads;
-        let held = self.fetch.get_or_insert(Fetch { held: own, has_logged: false }).held.clone();
-        shared.send(self.conn, &Message::WantHistory { request: REQUEST, tree, held });
+        let first = Fetch { backfill: Backfill::new(shared, tree).ok()?, has_logged: false };
+        self.fetch.get_or_insert(first).backfill.ask(shared, self.conn, REQUEST);
         self.awaited = Some(Awaited::History);
         Some(())
     }

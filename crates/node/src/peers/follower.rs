@@ -2,12 +2,12 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use instep_model::{Heads, NodeIndex, SpaceId};
+use instep_model::{NodeIndex, SpaceId};
 use instep_store::{Offset, Result};
 use instep_wire::{BootId, ConnId, Now, PayloadKey, Position, Record};
 
 use super::{
-    LULL,
+    Backfill, LULL,
     marks::Marks,
     shipper::{WINDOW_BYTES, WINDOW_FRAMES},
 };
@@ -101,8 +101,7 @@ enum Due {
 
 /// The stream waits for the earlier history of a tree.
 struct Stall {
-    tree: TreeName,
-    held: Heads,
+    backfill: Backfill,
     /// Whether a request is out.
     asked: bool,
 }
@@ -216,15 +215,10 @@ impl Follower {
         let Some(link) = &mut self.link else { return };
         let Some(stall) = &mut link.stall else { return };
         stall.asked = false;
-        let space = stall.tree.space;
-        let mut log = |record: &Record| {
-            let fitted = log_record(shared, space, record, None, done).unwrap_or(false);
-            fitted.then(|| stall.held.advance(&record.change)).is_some()
-        };
-        if !answer.is_some_and(|records| records.iter().all(&mut log)) {
+        if !stall.backfill.take(shared, answer, done) {
             link.retry_at = shared.now + RETRY;
         } else if !more {
-            link.lost = link.stall.take().map(|stall| stall.tree);
+            link.lost = link.stall.take().map(|stall| stall.backfill.tree);
         }
     }
 
@@ -294,10 +288,7 @@ impl Follower {
         }
         if let Some(stall) = link.stall.as_mut().filter(|stall| !stall.asked) {
             stall.asked = true;
-            shared.send(
-                link.conn,
-                &Message::WantHistory { request: STALL_REQUEST, tree: stall.tree.clone(), held: stall.held.clone() },
-            );
+            stall.backfill.ask(shared, link.conn, STALL_REQUEST);
         }
     }
 
@@ -388,8 +379,7 @@ impl Link {
         if !log_record(shared, space, record, Some(via), done)? {
             let tree = TreeName { space, ty: record.ty.clone(), id: record.change.tree() };
             if lost.as_ref() != Some(&tree) {
-                let held = shared.log.tip(space, &tree.ty, tree.id)?.heads;
-                self.stall = Some(Stall { tree, held, asked: false });
+                self.stall = Some(Stall { backfill: Backfill::new(shared, tree)?, asked: false });
                 return Ok(false);
             }
             tracing::warn!(%space, tree = %tree.id, "passed over a change whose parents its sender has lost");
@@ -399,7 +389,7 @@ impl Link {
 }
 
 /// Logs a peer's change unless it is here already. Returns false if a parent is missing.
-pub(crate) fn log_record(
+pub(super) fn log_record(
     shared: &mut Shared,
     space: SpaceId,
     record: &Record,

@@ -2,6 +2,7 @@
 //!
 //! Every node follows every other. One cursor and one heartbeat serve all the spaces that a pair shares.
 
+mod backfill;
 mod follower;
 mod handshake;
 mod marks;
@@ -17,7 +18,8 @@ use std::{
     time::Duration,
 };
 
-pub(crate) use follower::{Absorbed, Follower, STALL_REQUEST, log_record};
+pub(crate) use backfill::Backfill;
+pub(crate) use follower::{Absorbed, Follower, STALL_REQUEST};
 use instep_model::{NodeIndex, SpaceId};
 use instep_store::Offset;
 use instep_wire::{ConnId, Cut, Now, Position};
