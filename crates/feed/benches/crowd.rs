@@ -2,6 +2,8 @@
 //!
 //! `cargo bench -p instep-feed --bench crowd`. 500 devices come back within 5 s after a minute of 5,000 changes/s, on
 //! 20 Mbit/s links in simulated time. Each one's last digests are checked against the node's.
+//!
+//! With `-- restarted` the node has 3M trees and restarts just before, and each device left earlier than the one before it.
 
 use std::time::{Duration, Instant};
 
@@ -113,8 +115,8 @@ struct Device {
     digests: [instep_model::Digest; 2],
 }
 
-/// Runs one step, and gives the time that the feed took.
-fn step(node: &mut Node, feed: &mut Feed, devices: &mut [Device], now: Now) -> Duration {
+/// Runs one step, and gives the time that the feed took. That of its `jobs` is added up apart.
+fn step(node: &mut Node, feed: &mut Feed, devices: &mut [Device], jobs: &mut Vec<Duration>, now: Now) -> Duration {
     let began = Instant::now();
     feed.tick(node, now);
     for (conn, device) in (0..).map(ConnId).zip(devices.iter_mut()).filter(|(_, device)| device.on_link > 0) {
@@ -131,7 +133,9 @@ fn step(node: &mut Node, feed: &mut Feed, devices: &mut [Device], now: Now) -> D
         let (conn, frame) = match output {
             Some(Output::Send(conn, frame)) => (conn, frame),
             Some(Output::Job(job)) => {
+                let began = Instant::now();
                 job.run();
+                jobs.push(began.elapsed());
                 continue;
             }
             _ => return busy,
@@ -163,11 +167,19 @@ fn main() {
         rng: StdRng::seed_from_u64(1),
     };
     let feed = &mut Feed::new(Config::default());
-    (0..200).for_each(|_| node.write_many(feed, 5000, true));
-    let cursors: Vec<_> =
-        node.types.iter().map(|(ty, _)| (ty.clone(), node.cut(SPACE, node.store.log_end()))).collect();
+    let is_restarted = std::env::args().any(|argument| argument == "restarted");
+    (0..if is_restarted { 600 } else { 200 }).for_each(|_| node.write_many(feed, 5000, true));
+    let mut left_at = Vec::new();
+    for _ in 0..DEVICES {
+        left_at.push(node.store.log_end());
+        node.write_many(feed, if is_restarted { 50 } else { 0 }, false);
+    }
     (0..60).for_each(|_| node.write_many(feed, 5000, false));
+    if is_restarted {
+        *feed = Feed::new(Config::default());
+    }
 
+    let (mut jobs, mut at_first) = (Vec::new(), Duration::ZERO);
     let mut devices = vec![Device::default(); DEVICES];
     let (mut busy, mut longest, mut bytes) = ([Duration::ZERO; 2], Duration::ZERO, 0);
     for tick in 0..14_000 {
@@ -176,16 +188,19 @@ fn main() {
             (tick % 5 == 0).then_some(ConnId(u64::from(tick) / 5)).filter(|conn| conn.0 < DEVICES as u64)
         {
             let selection = [node.types[0].0.clone()].into_iter().collect();
+            let cut = node.cut(SPACE, left_at.pop().unwrap());
+            let cursors = node.types.iter().map(|(ty, _)| (ty.clone(), cut.clone())).collect();
             feed.open(conn, DeviceId::default(), now);
             feed.handle(
                 node,
                 conn,
-                ToNode::Subscribe { channel: 1, space: SPACE, selection, beat_ms: 1000, cursors: cursors.clone() },
+                ToNode::Subscribe { channel: 1, space: SPACE, selection, beat_ms: 1000, cursors },
                 now,
             );
         }
         node.write_many(feed, if tick < 13_000 { 10 } else { 0 }, false);
-        let took = step(node, feed, &mut devices, now);
+        let took = step(node, feed, &mut devices, &mut jobs, now);
+        at_first += if tick < 5 { took } else { Duration::ZERO };
         longest = longest.max(took);
         match tick {
             ..8000 => busy[0] += took,
@@ -200,5 +215,6 @@ fn main() {
     assert!(devices.iter().all(|device| device.digests == digests && device.in_step_at < Some(STEP * 8000)));
     println!("first device: in step after {:.2?}, {bytes} bytes in 16 s", devices[0].in_step_at.unwrap());
     println!("the crowd's 16 s: {:.2?} of the core thread; longest step {longest:.2?}", busy[0]);
+    println!("its first 10 ms: {at_first:.2?} of the core thread; its jobs: {jobs:.2?}");
     println!("10 s in step: {:.2?} of the core thread", busy[1]);
 }

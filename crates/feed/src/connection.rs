@@ -9,10 +9,12 @@ use instep_wire::{Channel, ConnId, End, Fetch, Frame, Now, PayloadMessage, ToDev
 
 use crate::{
     Config, Source, Totals,
-    answering::{Awaited, Jobs},
+    answering::Answering,
     content::Pages,
+    extending::Extending,
+    jobs::Jobs,
     origin::Origin,
-    paging::Builder,
+    paging::Paging,
     request::{Failure, Request, Want},
     scheduler::Class,
     session::{Session, Turn},
@@ -30,8 +32,9 @@ pub(crate) struct Shared {
     pub config: Config,
     pub spaces: Spaces,
     pub pages: Pages,
-    pub builder: Builder,
-    pub jobs: Jobs,
+    pub answering: Jobs<Answering>,
+    pub paging: Jobs<Paging>,
+    pub extending: Jobs<Extending>,
     pub totals: Totals,
     /// The size of all waiting requests.
     pub request_bytes: usize,
@@ -49,8 +52,8 @@ pub(crate) struct Connection {
     pub message_bytes: usize,
     /// In order of rank.
     pub requests: VecDeque<Request>,
-    /// While there are any, only `messages` go out.
-    pub answers: Vec<Awaited>,
+    /// The steps of comparisons that jobs are answering. While there are any, only `messages` go out.
+    pub answers: Vec<(Channel, u64)>,
     /// Whether its comparisons wait for a job to be free.
     pub is_in_line: bool,
     /// Bytes of rounds less bytes of answers, while both wait.
@@ -118,7 +121,7 @@ impl Connection {
     /// Forgets a session and its requests.
     pub fn remove_session(&mut self, shared: &mut Shared, channel: Channel) {
         self.sessions.remove(&channel);
-        self.answers.retain(|awaited| awaited.channel != channel);
+        self.answers.retain(|(asking, _)| *asking != channel);
         for request in std::mem::take(&mut self.requests) {
             if request.channel != channel {
                 self.requests.push_back(request);
@@ -234,8 +237,9 @@ impl Connection {
         step: Step,
         now: Now,
     ) -> Result<Option<ToDevice>, Failure> {
-        if matches!(step, Step::Request(at) if self.requests[at].is_comparison())
-            && !self.finds_job(conn, &mut shared.jobs)
+        if let Step::Request(at) = step
+            && self.requests[at].is_comparison()
+            && !self.finds_job(conn, at, &mut shared.answering)
         {
             return Ok(None);
         }

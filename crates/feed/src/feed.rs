@@ -43,7 +43,7 @@ pub struct Feed {
     pub(crate) connections: BTreeMap<ConnId, Connection>,
     scheduler: Scheduler,
     pub(crate) brake: Brake,
-    waiting: Waiting,
+    pub(crate) waiting: Waiting,
     closed: VecDeque<(ConnId, &'static str)>,
     all_links_bytes: usize,
     /// The time of the last input that told it.
@@ -117,7 +117,8 @@ impl Feed {
         self.waiting.forget(space);
         self.shared.spaces.forget(space);
         self.shared.pages.forget(space);
-        self.shared.builder.forget(space);
+        self.shared.paging.forget(|key| key.0 == space);
+        self.shared.extending.forget(|key| key.0 == space);
         let sessions = self.connections.iter().flat_map(|(conn, connection)| {
             let sessions = connection.sessions.iter().filter(|(_, session)| session.space == space);
             sessions.map(|(channel, _)| (*conn, *channel))
@@ -129,7 +130,9 @@ impl Feed {
 
     pub(crate) fn end_session(&mut self, source: &impl Source, conn: ConnId, channel: Channel, why: End) {
         if let Some(connection) = self.connections.get_mut(&conn) {
-            connection.end_session(source, &mut self.shared, channel, why);
+            if connection.sessions.contains_key(&channel) {
+                connection.end_session(source, &mut self.shared, channel, why);
+            }
             self.schedule(conn);
         }
     }
@@ -276,11 +279,11 @@ impl Feed {
 
     fn pass_barriers(&mut self, source: &mut impl Source, conn: ConnId) {
         let Some(connection) = self.connections.get_mut(&conn) else { return };
-        let Shared { spaces, config, .. } = &mut self.shared;
         let (device, origin) = (connection.device, &mut Origin { node: source, mirrors: &mut self.mirrors });
         let waiting = connection.sessions.iter_mut().filter(|(_, session)| session.awaits_barrier());
-        let passed = waiting
-            .map(|(channel, session)| (*channel, session.pass_barriers(origin, spaces, device, config, self.now)));
+        let passed = waiting.map(|(channel, session)| {
+            (*channel, session.pass_barriers(origin, &mut self.shared, (conn, device), self.now))
+        });
         for (channel, outcome) in
             passed.filter_map(|(channel, outcome)| Some((channel, outcome.transpose()?))).collect::<Vec<_>>()
         {
@@ -332,7 +335,7 @@ impl Feed {
         (self.flushed_at, self.next_flush) = (now, next.map(|next| next.max(now + FLUSH)));
         // The line moves as answers come, unless the devices that they were for have gone.
         self.call_next_in_line();
-        if self.shared.jobs.has_line() {
+        if self.shared.answering.has_line() {
             self.flush_by(now);
         }
     }
@@ -341,9 +344,12 @@ impl Feed {
     pub fn poll(&mut self, source: &mut impl Source, now: Now) -> Option<Output> {
         self.now = now;
         self.collect_answers(source);
-        self.collect_pages(source);
+        self.tend_histories(source);
         loop {
-            if let Some(job) = self.shared.jobs.unstarted.pop_front().or_else(|| self.next_page_job(source)) {
+            self.tend_pages(source);
+            let Shared { answering, paging, extending, .. } = &mut self.shared;
+            let unstarted = [&mut answering.unstarted, &mut paging.unstarted, &mut extending.unstarted];
+            if let Some(job) = unstarted.into_iter().find_map(VecDeque::pop_front) {
                 return Some(Output::Job(job));
             }
             if let Some((conn, reason)) = self.closed.pop_front() {

@@ -7,8 +7,10 @@
 mod answering;
 mod connection;
 mod content;
+mod extending;
 mod feed;
 mod history;
+mod jobs;
 mod origin;
 mod paging;
 mod relay;
@@ -113,6 +115,8 @@ pub struct Totals {
     pub pages: u64,
     /// Pages that had to be built, not being cached.
     pub pages_built: u64,
+    /// Scans of a type, to build the older part of its history again.
+    pub histories_rebuilt: u64,
     /// Trees in pages and pulls.
     pub trees_served: u64,
     /// Requests told to come back later.

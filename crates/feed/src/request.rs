@@ -67,7 +67,7 @@ impl Request {
         space: SpaceId,
         now: Now,
     ) -> Result<Option<ToDevice>, Failure> {
-        let Shared { config, pages, builder, totals, .. } = shared;
+        let Shared { config, pages, paging, totals, .. } = shared;
         let Self { channel, id: request, want } = self;
         let mut forwarded =
             Forwarded { conn, channel, request, is_payload: matches!(want, Want::Payload(..)), page: None };
@@ -85,9 +85,10 @@ impl Request {
                 return Ok(Some(ToDevice::Payload(found.unwrap_or(PayloadMessage::Missing { request }))));
             }
             (Want::Fetch(ty, Fetch::Page { first, last }), None) => {
-                if !builder.want((space, ty, first, last), forwarded) {
+                if paging.is_crowded() {
                     return Ok(Some(later(request, totals)));
                 }
+                paging.wait((space, ty, first, last), forwarded);
             }
             (Want::Fetch(ty, Fetch::Pull { trees, .. }), None) => {
                 let index = StoredType { store: origin.node.store(), space, ty: &ty };

@@ -8,21 +8,24 @@ use std::{collections::VecDeque, time::Duration};
 
 use instep_model::{DeviceId, Selection, SpaceId, TypeName};
 use instep_store::Offset;
-use instep_wire::{Channel, Cut, End, Now, ToDevice, limits::SHORTEST_BEAT};
+use instep_wire::{Channel, ConnId, Cut, End, Now, ToDevice, limits::SHORTEST_BEAT};
 
 use crate::{
     Config, Standing,
+    connection::Shared,
     feed::FLUSH,
-    history::{Detail, History, Piece},
+    history::{Detail, History, Piece, Reach},
     origin::Origin,
     round::Round,
-    space::{MEMBERS, Space, Spaces},
+    space::{MEMBERS, Space},
 };
 
 /// A selected type that is at most this many changes behind keeps its content with its heads.
 const FEW_CHANGES: usize = 128;
 /// A relay's copy starts at least this far back in the log, so that it can take devices that have fallen behind.
 const RELAY_BACKLOG_BYTES: Offset = 12 << 20;
+/// How often a session waits for histories to be rebuilt. Once is not enough if a job had begun without its cursor.
+const MOST_REBUILD_WAITS: u8 = 4;
 
 /// How often a device that is catching up gets what has gathered in its selected types. A small frame costs the node
 /// nearly as much as a full one.
@@ -51,6 +54,8 @@ pub(crate) struct Session {
     beat: Duration,
     /// The device's cursors, until the stream starts.
     cursors: Option<Vec<(TypeName, Cut)>>,
+    /// For how many rebuilds it is waiting before it can start, and how often it has waited.
+    rebuilds: (usize, u8),
     /// Barriers that have not passed, oldest first, with their tokens. At most two.
     barriers: VecDeque<(u64, u64)>,
     /// The token of the last barrier passed.
@@ -89,6 +94,7 @@ impl Session {
             selection,
             beat: beat.max(SHORTEST_BEAT),
             cursors: Some(cursors),
+            rebuilds: (0, 0),
             barriers: VecDeque::from([(0, barrier)]),
             token: 0,
             tracks: Vec::new(),
@@ -109,7 +115,13 @@ impl Session {
     }
 
     pub fn awaits_barrier(&self) -> bool {
-        !self.barriers.is_empty()
+        !self.barriers.is_empty() && self.rebuilds.0 == 0
+    }
+
+    /// One of the rebuilds that it waits for has ended. After the last, gives the barrier that is to be looked at again.
+    pub fn rebuild_ended(&mut self) -> Option<u64> {
+        self.rebuilds.0 = self.rebuilds.0.checked_sub(1)?;
+        self.barriers.front().filter(|_| self.rebuilds.0 == 0).map(|(_, barrier)| *barrier)
     }
 
     pub fn select(&mut self, space: Option<&mut Space>, selection: Selection) {
@@ -130,9 +142,8 @@ impl Session {
     pub fn pass_barriers(
         &mut self,
         origin: &mut Origin<'_>,
-        spaces: &mut Spaces,
-        device: Option<DeviceId>,
-        config: &Config,
+        shared: &mut Shared,
+        (conn, device): (ConnId, Option<DeviceId>),
         now: Now,
     ) -> Result<Option<ToDevice>, End> {
         let mut started = None;
@@ -142,14 +153,17 @@ impl Session {
                 Standing::Ended(why) => return Err(why),
                 Standing::Ready => {}
             }
+            if !self.is_started() {
+                self.admit(origin, device)?;
+                started = self.start(origin, shared, (conn, device.is_none()), now)?;
+                if started.is_none() {
+                    break;
+                }
+            }
             self.barriers.pop_front();
             (self.token, self.next_round) = (token, (now, false));
             if let Some(round) = &mut self.round {
                 round.hurry();
-            }
-            if let Some(cursors) = self.cursors.take() {
-                self.admit(origin, device)?;
-                started = Some(self.start(origin, spaces, device.is_none(), &cursors, config, now)?);
             }
         }
         Ok(started)
@@ -160,33 +174,49 @@ impl Session {
         if device.is_none_or(|device| origin.is_member(self.space, &device)) { Ok(()) } else { Err(End::NotAMember) }
     }
 
+    /// Gives `Started`, unless it has to wait for histories to be rebuilt.
     fn start(
         &mut self,
         origin: &Origin<'_>,
-        spaces: &mut Spaces,
-        for_relay: bool,
-        cursors: &[(TypeName, Cut)],
-        config: &Config,
+        Shared { spaces, extending, .. }: &mut Shared,
+        (conn, for_relay): (ConnId, bool),
         now: Now,
-    ) -> Result<ToDevice, End> {
+    ) -> Result<Option<ToDevice>, End> {
         let (store, mirror) = (origin.node.store(), origin.mirrors.get(self.space));
-        let mut memory_bytes = spaces.memory_bytes;
         let space = spaces.follow(store, self.space, now);
+        let cursors = self.cursors.iter().flatten();
+        let mut cursors: Vec<_> =
+            cursors.filter_map(|(ty, cursor)| Some((space.place(ty)?, origin.locate(self.space, cursor)))).collect();
+        if for_relay {
+            if !cursors.iter().all(|(place, cursor)| cursor.is_some_and(|at| space.types[*place].continues_copy(at))) {
+                return Err(End::Unavailable);
+            }
+            // A relay checks devices' roles itself, so it needs the whole membership tree.
+            cursors.push((MEMBERS, Some(0)));
+        }
+        for (history, cursor) in cursors.iter().filter_map(|(place, cursor)| Some((&space.types[*place], (*cursor)?))) {
+            let lacking = history.lacks(Reach { cursor, content: self.selection.contains(&history.ty) });
+            if let Some(reach) = lacking.filter(|_| self.rebuilds.1 < MOST_REBUILD_WAITS) {
+                if extending.is_crowded() {
+                    return Err(End::Unavailable);
+                }
+                extending.wait((self.space, history.ty.clone()), (conn, self.channel, reach));
+                self.rebuilds.0 += 1;
+            }
+        }
+        if self.rebuilds.0 > 0 {
+            self.rebuilds.1 += 1;
+            return Ok(None);
+        }
         let backlog = for_relay.then(|| origin.node.frontier(self.space).saturating_sub(RELAY_BACKLOG_BYTES));
         let laggard = |history: &History| space.laggards.get(space.place(&history.ty)?).copied();
         self.add_tracks(space, |history| match backlog {
             Some(offset) => history.nearest_whole(offset.min(laggard(history).unwrap_or(offset))),
             None => history.changed,
         });
-        let cursors =
-            cursors.iter().filter_map(|(ty, cursor)| Some((space.place(ty)?, origin.locate(self.space, cursor))));
-        // A relay checks devices' roles itself, so it needs the whole membership tree.
-        for (place, cursor) in cursors.chain(for_relay.then_some((MEMBERS, Some(0)))).collect::<Vec<_>>() {
-            let (history, track) = (&mut space.types[place], &mut self.tracks[place]);
+        for (place, cursor) in cursors {
+            let (history, track) = (&space.types[place], &mut self.tracks[place]);
             if let Some(cursor) = cursor {
-                let (before, room) = (history.memory_bytes(), config.history_bytes.saturating_sub(memory_bytes));
-                history.extend_back(store, cursor, track.selected, room).map_err(|_| End::Unavailable)?;
-                memory_bytes = (memory_bytes + history.memory_bytes()).saturating_sub(before);
                 track.cursor = cursor.min(history.changed);
                 (track.began, track.shared) = (track.cursor, true);
             }
@@ -200,9 +230,8 @@ impl Session {
             .iter()
             .map(|history| (history.ty.clone(), origin.state(self.space, &history.ty).0.trees))
             .collect();
-        spaces.memory_bytes = memory_bytes;
-        self.flushing = 0;
-        Ok(ToDevice::Started { channel: self.channel, types })
+        (self.cursors, self.flushing) = (None, 0);
+        Ok(Some(ToDevice::Started { channel: self.channel, types }))
     }
 
     /// Starts following the types that are new to the session, each from its `cursor`.

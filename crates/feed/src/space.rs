@@ -6,7 +6,7 @@ use instep_model::{SpaceId, TypeName};
 use instep_store::{Logged, Offset, Store};
 use instep_wire::Now;
 
-use crate::history::History;
+use crate::history::{History, Older};
 
 /// How long a space's history is kept up after its last device has left, for when they return.
 const LINGER: Duration = Duration::from_secs(20 * 60);
@@ -73,14 +73,30 @@ impl Spaces {
     }
 
     pub fn follow(&mut self, store: &Store, id: SpaceId, now: Now) -> &mut Space {
-        self.spaces.entry(id).or_insert_with(|| {
+        let space = self.spaces.entry(id).or_insert_with(|| {
             let mut space = Space::new(id, now);
             space.history(store, &TypeName::members());
             for (ty, _) in store.types(id) {
                 space.history(store, ty);
             }
             space
-        })
+        });
+        space.followed_at = now;
+        space
+    }
+
+    pub fn history(&mut self, id: SpaceId, ty: &TypeName) -> Option<&mut History> {
+        let space = self.get(id)?;
+        space.place(ty).map(|place| &mut space.types[place])
+    }
+
+    /// [`History::extend`].
+    pub fn extend(&mut self, id: SpaceId, ty: &TypeName, older: Older) {
+        let Some(history) = self.history(id, ty) else { return };
+        let before = history.memory_bytes();
+        history.extend(older);
+        let after = history.memory_bytes();
+        self.memory_bytes = (self.memory_bytes + after).saturating_sub(before);
     }
 
     /// [`Spaces::follow`], on a relay.

@@ -81,6 +81,12 @@ impl World {
         self.release_jobs(host);
     }
 
+    /// Holds back a machine's jobs with this label, and lets the others go on.
+    pub fn hold_jobs(&mut self, host: Host, label: Option<&'static str>) {
+        self.machines[host.0].held_label = label;
+        self.release_jobs(host);
+    }
+
     fn release_jobs(&mut self, host: Host) {
         std::mem::take(&mut self.machines[host.0].held_jobs).into_iter().for_each(|job| self.start_job(host, job));
     }

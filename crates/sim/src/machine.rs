@@ -68,6 +68,8 @@ pub(crate) struct Machine {
     /// The longest that a job takes.
     pub(crate) job_time: Duration,
     pub(crate) disk_stalled: bool,
+    /// The label of jobs that are held back even if the disk is not stalled.
+    pub(crate) held_label: Option<&'static str>,
     pub(crate) held_jobs: Vec<Job>,
     /// How it goes down when its disk reaches the crash point, and how long it then stays down.
     pub(crate) planned_crash: (Crash, Duration),
@@ -102,6 +104,7 @@ impl World {
             held_inputs: Vec::new(),
             job_time: ms(2),
             disk_stalled: false,
+            held_label: None,
             held_jobs: Vec::new(),
             planned_crash: (Crash::PowerLoss, secs(1)),
             corrupted: false,
@@ -308,7 +311,7 @@ impl World {
         if machine.life != life {
             return;
         }
-        if machine.paused || machine.disk_stalled {
+        if machine.paused || machine.disk_stalled || machine.held_label == Some(job.label()) {
             return machine.held_jobs.push(job);
         }
         self.trace(host, format_args!("job: {}", job.label()));

@@ -14,20 +14,31 @@ const CHUNK_ITEMS: usize = 1024;
 pub(super) struct Chunks<T> {
     /// None is empty, and all but the first and the last are full.
     chunks: VecDeque<VecDeque<T>>,
+    /// For how many items there is room before the first in its chunk. No item ever moves to another chunk.
+    vacant: usize,
     len: usize,
 }
 
 impl<T> Chunks<T> {
     pub fn new() -> Self {
-        Self { chunks: VecDeque::new(), len: 0 }
+        Self { chunks: VecDeque::new(), vacant: 0, len: 0 }
+    }
+
+    /// An empty queue, to be filled from the front and [put before](Chunks::prepend) the item at this place.
+    pub fn to_go_before(&self, at: usize) -> Self {
+        Self { vacant: (self.vacant + at) % CHUNK_ITEMS, ..Self::new() }
     }
 
     pub fn len(&self) -> usize {
         self.len
     }
 
+    pub fn vacant(&self) -> usize {
+        self.vacant
+    }
+
     pub fn push_back(&mut self, item: T) {
-        match self.chunks.back_mut().filter(|last| last.len() < CHUNK_ITEMS) {
+        match self.chunks.back_mut().filter(|_| !(self.vacant + self.len).is_multiple_of(CHUNK_ITEMS)) {
             Some(last) => last.push_back(item),
             None => self.chunks.push_back(self.chunk_of(item)),
         }
@@ -35,11 +46,21 @@ impl<T> Chunks<T> {
     }
 
     pub fn push_front(&mut self, item: T) {
-        match self.chunks.front_mut().filter(|first| first.len() < CHUNK_ITEMS) {
+        match self.chunks.front_mut().filter(|_| self.vacant > 0) {
             Some(first) => first.push_front(item),
             None => self.chunks.push_front(self.chunk_of(item)),
         }
-        self.len += 1;
+        (self.vacant, self.len) = ((self.vacant + CHUNK_ITEMS - 1) % CHUNK_ITEMS, self.len + 1);
+    }
+
+    /// Puts a queue that was [made for it](Chunks::to_go_before) in front. Moves the items of one chunk at most.
+    pub fn prepend(&mut self, mut older: Self) {
+        assert_eq!((older.vacant + older.len) % CHUNK_ITEMS, self.vacant, "the chunks do not line up");
+        if let Some(last) = older.chunks.back_mut().filter(|_| self.vacant > 0) {
+            last.extend(self.chunks.pop_front().unwrap_or_default());
+        }
+        older.chunks.append(&mut self.chunks);
+        *self = Self { len: older.len + self.len, ..older };
     }
 
     /// Most histories stay short, so only a further chunk gets all its room at once.
@@ -52,7 +73,7 @@ impl<T> Chunks<T> {
     pub fn pop_front(&mut self) -> Option<T> {
         let item = self.chunks.front_mut()?.pop_front()?;
         self.chunks.pop_front_if(|first| first.is_empty());
-        self.len -= 1;
+        (self.vacant, self.len) = ((self.vacant + 1) % CHUNK_ITEMS, self.len - 1);
         Some(item)
     }
 
@@ -110,6 +131,11 @@ mod tests {
                     1 => (chunks.push_front(item), model.push_front(item)).0,
                     _ => (0..2).for_each(|_| assert_eq!(chunks.pop_front(), model.pop_front())),
                 }
+            }
+            if step % 4 == 0 {
+                let mut older = chunks.to_go_before(0);
+                items.by_ref().take(count - 1).for_each(|item| (older.push_front(item), model.push_front(item)).0);
+                chunks.prepend(older);
             }
             chunks.shrink_to_fit();
             assert!((0..chunks.len()).map(|at| chunks[at]).eq(model.iter().copied()));

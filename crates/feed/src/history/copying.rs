@@ -9,7 +9,7 @@ use instep_model::{
 };
 use instep_store::{Offset, Store};
 
-use super::{Entry, Form, History, Shape, loaded_bytes};
+use super::{Entry, History, Shape, loaded_bytes};
 
 const AMBIGUOUS: u8 = 1;
 const HAS_ROOT: u8 = 2;
@@ -71,7 +71,7 @@ impl History {
         let first = at;
         while at < self.slots.len() && (at == first || out.len() < max_bytes) {
             self.load(store, at);
-            let (slot, entry) = (&self.slots[at], &self.entries[at]);
+            let entry = &self.entries[at];
             let root = entry.details.as_ref().and_then(|details| details.root);
             let flag = |set: bool, flag: u8| if set { flag } else { 0 };
             out.push(
@@ -85,11 +85,7 @@ impl History {
                 out.extend_from_slice(&author.0);
                 out.extend_from_slice(&nonce);
             }
-            match &entry.details {
-                Some(details) => details.heads.encode(&mut out),
-                None if slot.form == Form::Bare => Heads::one(slot.head).encode(&mut out),
-                None => Heads::default().encode(&mut out),
-            }
+            self.heads(at).encode(&mut out);
             entry.change.iter().for_each(|change| change.encode(&mut out));
             at += 1;
         }

@@ -8,6 +8,8 @@ mod chunks;
 mod copying;
 mod rebuilding;
 mod shared;
+#[cfg(test)]
+mod tests;
 
 use std::ops::Range;
 
@@ -18,6 +20,8 @@ use instep_compare::StoredType;
 use instep_model::{Change, ChangeId, DeviceId, Heads, Nonce, Payload, Prefix, SpaceId, TreeId, TypeName};
 use instep_store::{Logged, Offset, Result, Store};
 use instep_wire::{BatchWriter, TreeRef};
+use rebuilding::{Joint, Refusal};
+pub(crate) use rebuilding::{Older, Reach};
 use shared::SharedRuns;
 
 use crate::content::find;
@@ -118,16 +122,18 @@ pub(crate) struct History {
     from: Offset,
     /// Every change after this offset has an entry. Never less than `from`.
     content_from: Offset,
-    /// Rebuilding for cursors before these has proved too much, and is not tried again for each device of a crowd.
-    too_much_before: Offset,
-    too_much_content_before: Offset,
+    /// The entries up to this may have been rebuilt.
+    rebuilt_until: Offset,
+    /// Set while an older part is being built.
+    joint: Option<Joint>,
+    refusal: Refusal,
     /// Where the type's last change ends.
     pub changed: Offset,
     /// How many changes have ever been added at the end.
     pub added: u64,
     slots: Chunks<Slot>,
     entries: Chunks<Entry>,
-    /// Where each full group of entries ends, so that a search touches little memory.
+    /// Where each group of entries ends, so that a search touches little memory. Groups are aligned with the chunks.
     marks: Vec<Offset>,
     loaded_bytes: usize,
     runs: SharedRuns,
@@ -144,8 +150,9 @@ impl History {
             is_copy,
             from: changed,
             content_from: changed,
-            too_much_before: 0,
-            too_much_content_before: 0,
+            rebuilt_until: 0,
+            joint: None,
+            refusal: Refusal::default(),
             changed,
             added: 0,
             slots: Chunks::new(),
@@ -164,6 +171,7 @@ impl History {
     /// Called every second or so.
     pub fn sweep(&mut self) {
         self.runs.sweep();
+        self.refusal.sweep();
     }
 
     /// The place of the first entry after `cursor`.
@@ -171,14 +179,9 @@ impl History {
         // Most cursors are near the end.
         let recent = self.marks.len().saturating_sub(512);
         let from = if self.marks.get(recent).is_some_and(|end| *end <= cursor) { recent } else { 0 };
-        let first = (from + self.marks[from..].partition_point(|end| *end <= cursor)) * MARK_ENTRIES;
+        let groups = from + self.marks[from..].partition_point(|end| *end <= cursor);
+        let first = (groups * MARK_ENTRIES).saturating_sub(self.entries.vacant() % MARK_ENTRIES);
         first + (first..self.entries.len()).take(MARK_ENTRIES).filter(|at| self.entries[*at].end <= cursor).count()
-    }
-
-    /// Sets the marks again, after entries have come or gone at the front.
-    fn mark_all(&mut self) {
-        self.marks =
-            (MARK_ENTRIES - 1..self.entries.len()).step_by(MARK_ENTRIES).map(|at| self.entries[at].end).collect();
     }
 
     pub fn entries_after(&self, cursor: Offset) -> usize {
@@ -192,6 +195,12 @@ impl History {
     /// Whether a reader gets all that it wants after `cursor`.
     pub fn reaches(&self, cursor: Offset, detail: Detail) -> bool {
         cursor >= if detail == Detail::Heads { self.from } else { self.content_from }
+    }
+
+    /// Whether a relay whose copy ends at `cursor` can go on from there. A rebuilt entry does not say which of the copy's
+    /// entries it supersedes, so the relay would go on sending heads that are out of date.
+    pub fn continues_copy(&self, cursor: Offset) -> bool {
+        self.reaches(cursor, Detail::Copy) && (cursor == 0 || cursor >= self.rebuilt_until)
     }
 
     /// The cursor of a reader that has all up to `offset`, or else the earliest after which every change has an entry.
@@ -214,35 +223,49 @@ impl History {
         Ok(())
     }
 
-    fn push(&mut self, entry: Entry, shape: Shape) {
-        if let Some(at) = self.ending_at(entry.supersedes).filter(|_| entry.supersedes != entry.created) {
+    /// The heads in an entry. None if it is superseded.
+    fn heads(&self, at: usize) -> Heads {
+        match &self.entries[at].details {
+            Some(details) => details.heads.clone(),
+            None if self.slots[at].form == Form::Bare => Heads::one(self.slots[at].head),
+            None => Heads::default(),
+        }
+    }
+
+    /// Brings the entries of a tree's previous change and of its first up to date with a change that left it these `heads`.
+    fn outdate(&mut self, (supersedes, created): (Offset, Offset), heads: &Heads) {
+        if let Some(at) = self.ending_at(supersedes).filter(|_| supersedes != created) {
             self.slots[at].form = Form::Superseded;
             self.entries[at].details = None;
             self.runs.changed(at);
         }
-        if let Some(at) = self.ending_at(entry.created).filter(|_| !shape.heads.is_empty())
+        if let Some(at) = self.ending_at(created).filter(|_| !heads.is_empty())
             && let Some(first) = &mut self.entries[at].details
         {
-            first.heads = shape.heads.clone();
+            first.heads = heads.clone();
             self.runs.changed(at);
         }
+    }
+
+    fn push(&mut self, entry: Entry, shape: Shape) {
+        self.outdate((entry.supersedes, entry.created), &shape.heads);
         (self.changed, self.added, self.newest) = (entry.end, self.added + 1, None);
         let (slot, entry) = shape.fit(entry);
         self.slots.push_back(slot);
         self.entries.push_back(entry);
-        if self.entries.len().is_multiple_of(MARK_ENTRIES) {
+        if (self.entries.vacant() + self.entries.len()).is_multiple_of(MARK_ENTRIES) {
             self.marks.push(self.changed);
         }
     }
 
     fn drop_oldest(&mut self, count: usize) {
+        self.marks.drain(..(self.entries.vacant() % MARK_ENTRIES + count) / MARK_ENTRIES);
         for (_, entry) in (0..count).map_while(|_| self.slots.pop_front().zip(self.entries.pop_front())) {
             self.loaded_bytes -= entry.change.as_deref().map_or(0, loaded_bytes);
             self.from = entry.end;
         }
         self.content_from = self.content_from.max(self.from);
-        (self.newest, self.runs) = Default::default();
-        self.mark_all();
+        (self.newest, self.runs, self.joint) = Default::default();
     }
 
     /// Frees about an eighth of the memory: first what is cheap to make or read again.
@@ -262,6 +285,7 @@ impl History {
             self.drop_oldest(self.entries.len().div_ceil(8));
             self.slots.shrink_to_fit();
             self.entries.shrink_to_fit();
+            self.marks.shrink_to(2 * self.marks.len());
         }
     }
 
@@ -358,6 +382,12 @@ impl History {
         }
         true
     }
+}
+
+/// The [`History::marks`] of these entries.
+fn marks(entries: &Chunks<Entry>) -> Vec<Offset> {
+    let first = MARK_ENTRIES - 1 - entries.vacant() % MARK_ENTRIES;
+    (first..entries.len()).step_by(MARK_ENTRIES).map(|at| entries[at].end).collect()
 }
 
 fn loaded_bytes(change: &Change) -> usize {

@@ -1,98 +1,255 @@
-//! Building the older part of a history again from the index, for a device whose cursor it does not reach.
+//! Building the older part of a history again from the index, for devices whose cursors it does not reach.
+//!
+//! A [`Plan`] holds the index as it was at one moment, and any thread can build from it. The history goes on growing
+//! meanwhile. Its new entries name the ones that they outdate, so they are applied to the older part as that is joined on.
 
-use instep_model::{Heads, Prefix};
-use instep_store::{Offset, Result, Store, Stub};
+use std::cmp::Reverse;
 
-use super::{ENTRY_BYTES, Entry, History, Shape};
+use instep_model::{Change, Heads, Prefix, SpaceId, TypeName};
+use instep_store::{DurableLog, Offset, Result, RootRange, Store, StoredChange, Stub, StubRange};
 
-/// The most trees whose changes are read from the log in one rebuild, which holds up the node.
+use super::{Detail, ENTRY_BYTES, Entry, History, Shape, Slot, chunks::Chunks, loaded_bytes, marks};
+
+/// The most trees whose changes are read from the log in one rebuild, which devices wait for.
 const MOST_REREAD: usize = 100_000;
+/// For how many sweeps what has proved too much is not tried again.
+const REFUSAL_SWEEPS: u32 = 60;
+
+/// How far back a reader needs a history.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Reach {
+    pub cursor: Offset,
+    pub content: bool,
+}
+
+/// Rebuilding for cursors before these has proved too much, and is not tried again for each device of a crowd.
+#[derive(Debug, Default)]
+pub(super) struct Refusal {
+    heads_before: Offset,
+    content_before: Offset,
+    sweeps: u32,
+}
+
+impl Refusal {
+    pub fn sweep(&mut self) {
+        self.sweeps += 1;
+        if self.sweeps > REFUSAL_SWEEPS {
+            *self = Self::default();
+        }
+    }
+}
+
+/// Where the older part will join a history. It holds as long as the front of that stays as it is.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Joint {
+    /// How many entries at the front it replaces.
+    replaced: usize,
+    /// How many entries there were when the index was read.
+    known: usize,
+}
+
+#[derive(Debug)]
+pub(crate) struct Plan {
+    space: SpaceId,
+    ty: TypeName,
+    stubs: StubRange,
+    roots: RootRange,
+    log: DurableLog,
+    wanted: Vec<Reach>,
+    /// How far back to go if there is room, for heads and for content.
+    goals: (Offset, Option<Offset>),
+    /// The history's entries after this stay.
+    until: Offset,
+    room_bytes: usize,
+    /// Empty, and ready to be put before the entries that stay.
+    chunks: (Chunks<Slot>, Chunks<Entry>),
+}
+
+/// What has come of a [`Plan`].
+#[derive(Debug)]
+pub(crate) struct Older {
+    /// `None` if it would have reached nobody's cursor.
+    part: Option<Part>,
+    refusal: Refusal,
+}
+
+#[derive(Debug)]
+struct Part {
+    from: Offset,
+    content_from: Option<Offset>,
+    until: Offset,
+    slots: Chunks<Slot>,
+    entries: Chunks<Entry>,
+    marks: Vec<Offset>,
+    loaded_bytes: usize,
+}
 
 impl History {
-    /// Extends the history back to `cursor`, with its `content` if that is wanted and not too much to read. Nothing
-    /// changes if it would grow by more than `room_bytes`.
-    pub fn extend_back(&mut self, store: &Store, cursor: Offset, content: bool, room_bytes: usize) -> Result<()> {
-        let content = content && cursor >= self.too_much_content_before;
-        if self.is_copy
-            || cursor >= if content { self.content_from } else { self.from }
-            || cursor < self.too_much_before
-        {
-            return Ok(());
-        }
-        let most = self.entries.len() + room_bytes / ENTRY_BYTES;
-        // A crowd's cursors are close together, so go back further than this one needs.
-        let generous = cursor.saturating_sub((self.changed - cursor) / 2);
-        for from in [generous, cursor] {
-            let Some(stubs) = self.changed_after(store, from.min(self.from), most)? else { continue };
-            let mut content_from = self.content_from;
-            if content && stubs.iter().filter(|(stub, _)| stub.changed > from).count() <= MOST_REREAD {
-                content_from = from;
-            } else if content {
-                self.too_much_content_before = content_from;
-            }
-            return self.rebuild(store, &stubs, from.min(self.from), content_from);
-        }
-        self.too_much_before = cursor + (self.changed - cursor) / 8 + 1;
-        Ok(())
+    /// What a rebuild could give a reader, if anything.
+    pub fn lacks(&self, Reach { cursor, content }: Reach) -> Option<Reach> {
+        let content = content && cursor >= self.refusal.content_before && !self.reaches(cursor, Detail::Content);
+        let is_lacking = content || !self.reaches(cursor, Detail::Heads);
+        (is_lacking && !self.is_copy && cursor >= self.refusal.heads_before).then_some(Reach { cursor, content })
     }
 
-    /// The trees changed after `from`, each with whether its prefix is ambiguous, unless there are more than `most`.
-    fn changed_after(&self, store: &Store, from: Offset, most: usize) -> Result<Option<Vec<(Stub, bool)>>> {
-        let mut stubs: Vec<(Stub, bool)> = Vec::new();
-        let mut previous = None;
-        for stub in store.scan(self.space, &self.ty, Prefix::MIN) {
-            let stub = stub?;
+    /// Prepares to extend the history for these readers, by at most `room_bytes`. Reads nothing from the disk. The
+    /// outcome of any earlier plan must have been joined on or dropped.
+    pub fn plan(&mut self, store: &Store, wanted: Vec<Reach>, room_bytes: usize) -> Option<Plan> {
+        let wanted: Vec<_> = wanted.into_iter().filter_map(|reach| self.lacks(reach)).collect();
+        // A crowd's cursors are close together, so go back further than these need. An entry is smaller than its
+        // record, so the least distance takes little of the room.
+        let generous = |reach: &Reach| {
+            reach.cursor.saturating_sub(((self.changed - reach.cursor) / 2).max(room_bytes as Offset / 32))
+        };
+        let goal = wanted.iter().map(generous).min()?.min(self.from);
+        let content_goal = wanted.iter().filter(|reach| reach.content).map(generous).min();
+        let until = if content_goal.is_some() { self.content_from } else { self.from };
+        let replaced = self.after(until);
+        self.joint = Some(Joint { replaced, known: self.entries.len() });
+        let (space, all) = (self.space, (Prefix::MIN, Prefix::MAX));
+        Some(Plan {
+            space,
+            ty: self.ty.clone(),
+            stubs: store.stub_range(space, &self.ty, all),
+            roots: store.root_range(space, &self.ty, all),
+            log: store.durable_log(),
+            wanted,
+            goals: (goal, content_goal),
+            until,
+            room_bytes: room_bytes + replaced * ENTRY_BYTES,
+            chunks: (self.slots.to_go_before(replaced), self.entries.to_go_before(replaced)),
+        })
+    }
+
+    /// Joins on what has come of the last plan, unless the history has been trimmed or begun anew since.
+    pub fn extend(&mut self, Older { part, refusal }: Older) {
+        let Some(Joint { replaced, known }) = self.joint.take() else { return };
+        self.refusal = Refusal {
+            heads_before: refusal.heads_before.max(self.refusal.heads_before),
+            content_before: refusal.content_before.max(self.refusal.content_before),
+            sweeps: 0,
+        };
+        let Some(part) = part else { return };
+        let overtaking = self.entries.len() - known;
+        self.drop_oldest(replaced);
+        self.slots.prepend(part.slots);
+        self.entries.prepend(part.entries);
+        self.marks.splice(..0, part.marks);
+        self.loaded_bytes += part.loaded_bytes;
+        (self.from, self.content_from) = (part.from, part.content_from.unwrap_or(self.content_from));
+        self.rebuilt_until = self.rebuilt_until.max(part.until);
+        for at in self.entries.len() - overtaking..self.entries.len() {
+            let Entry { supersedes, created, .. } = self.entries[at];
+            self.outdate((supersedes, created), &self.heads(at));
+        }
+    }
+}
+
+/// The latest of some items, by where they end in the log.
+struct Latest<T> {
+    items: Vec<(Offset, T)>,
+    most: usize,
+    /// All that end after this are here.
+    from: Offset,
+}
+
+impl<T> Latest<T> {
+    fn new(from: Offset, most: usize) -> Self {
+        Self { items: Vec::new(), most, from }
+    }
+
+    fn push(&mut self, end: Offset, item: T) {
+        self.items.push((end, item));
+        if self.items.len() > self.most + self.most / 4 {
+            self.items.select_nth_unstable_by_key(self.most, |(end, _)| Reverse(*end));
+            self.from = self.items[self.most].0;
+            self.items.retain(|(end, _)| *end > self.from);
+        }
+    }
+}
+
+type Entries = Vec<(Offset, (Slot, Entry))>;
+
+impl Plan {
+    /// Scans the type once, and goes as far back as there is room for.
+    pub fn build(self) -> Result<Older> {
+        let (goal, content_goal) = self.goals;
+        let mut older = Latest::new(goal, self.room_bytes / ENTRY_BYTES * 4 / 5);
+        let mut reread = Latest::new(content_goal.unwrap_or(Offset::MAX), MOST_REREAD);
+        let (mut stubs, mut roots, mut previous) = (self.stubs.scan(Prefix::MIN).peekable(), self.roots.seeker(), None);
+        while let Some(stub) = stubs.next().transpose()? {
             let prefix = stub.id.prefix();
-            let ambiguous = previous.replace(prefix) == Some(prefix);
-            if let Some(twin) = stubs.last_mut().filter(|(other, _)| other.id.prefix() == prefix) {
-                twin.1 = true;
-            }
-            if stub.changed > from {
-                if stubs.len() == most {
-                    return Ok(None);
+            let ambiguous = previous.replace(prefix) == Some(prefix)
+                || matches!(stubs.peek(), Some(Ok(next)) if next.id.prefix() == prefix);
+            for end in std::iter::once(stub.created).chain((stub.changed != stub.created).then_some(stub.changed)) {
+                if older.from < end && end <= self.until {
+                    let root = if end == stub.created { roots.find(stub.id)? } else { None };
+                    let shape = Shape { root: root.map(|root| (root.author, root.nonce)), heads: stub.known.clone() };
+                    older.push(end, shape.fit(Entry::new(stub.id, (None, end), ambiguous)));
                 }
-                stubs.push((stub, ambiguous));
+            }
+            if stub.changed > reread.from && stub.created <= self.until {
+                reread.push(stub.changed, (stub, ambiguous));
             }
         }
-        Ok(Some(stubs))
+        drop((stubs, roots));
+
+        let (from, mut older) = (older.from, older.items);
+        let mut refusal = Refusal { heads_before: if from > goal { from } else { 0 }, ..Refusal::default() };
+        older.sort_unstable_by_key(|(end, _)| *end);
+        reread.from = reread.from.max(from);
+        let is_wanted = self.wanted.iter().any(|reach| reach.content && reach.cursor >= reread.from);
+        let content_from = (is_wanted && self.add_content(&mut older, &reread)).then_some(reread.from);
+        if content_goal.is_some() && content_from != content_goal {
+            refusal.content_before = if is_wanted { content_from.unwrap_or(self.until) } else { reread.from };
+        }
+        if self.wanted.iter().all(|reach| reach.cursor < from) {
+            return Ok(Older { part: None, refusal });
+        }
+
+        let (mut slots, mut entries) = self.chunks;
+        let mut bytes = 0;
+        while let Some((_, (slot, entry))) = older.pop() {
+            bytes += entry.change.as_deref().map_or(0, loaded_bytes);
+            slots.push_front(slot);
+            entries.push_front(entry);
+        }
+        let (marks, until) = (marks(&entries), self.until);
+        Ok(Older {
+            part: Some(Part { from, content_from, until, slots, entries, marks, loaded_bytes: bytes }),
+            refusal,
+        })
     }
 
-    fn rebuild(&mut self, store: &Store, stubs: &[(Stub, bool)], from: Offset, content_from: Offset) -> Result<()> {
-        // The entries after this are complete, and stay as they are.
-        let kept_from = self.content_from;
-        let mut older = Vec::new();
-        for (stub, ambiguous) in stubs {
-            let mut places = Vec::new();
-            if content_from < kept_from && stub.changed > content_from {
-                // A damaged change, and all before it, are left for a pull.
-                let changes = store.history(self.space, &self.ty, stub.id, &stub.held).map_while(Result::ok);
-                places.extend(
-                    changes
-                        .take_while(|stored| stored.end > content_from)
-                        .map(|stored| (Some(stored.offset), stored.end)),
-                );
-            }
-            for end in [stub.changed, stub.created] {
-                if places.iter().all(|place| place.1 != end) {
-                    places.push((None, end));
+    /// Gives each change of these trees an entry among the sorted `older` ones, unless there is no room for that.
+    fn add_content(&self, older: &mut Entries, trees: &Latest<(Stub, bool)>) -> bool {
+        let (mut superseded, mut spare_entries) =
+            (Vec::new(), (self.room_bytes / ENTRY_BYTES).saturating_sub(older.len()));
+        // The changes that fit in half the spare room are kept, so that the node's thread need not read them again.
+        let mut spare_bytes = spare_entries * ENTRY_BYTES / 2;
+        let mut keep = |change: Change| {
+            spare_bytes = spare_bytes.checked_sub(loaded_bytes(&change))?;
+            Some(Box::new(change))
+        };
+        for (_, (stub, ambiguous)) in trees.items.iter().filter(|(changed, _)| *changed > trees.from) {
+            // A damaged change, and all before it, are left for a pull.
+            let changes = self.log.history(self.space, &self.ty, stub.id, &stub.held).map_while(Result::ok);
+            let changes = changes.take_while(|stored| stored.end > trees.from);
+            for StoredChange { offset, end, change } in changes.filter(|stored| stored.end <= self.until) {
+                let entry = Entry { change: keep(change), ..Entry::new(stub.id, (Some(offset), end), *ambiguous) };
+                if let Ok(at) = older.binary_search_by_key(&end, |(end, _)| *end) {
+                    let (_, (_, known)) = &mut older[at];
+                    (known.start, known.change) = (entry.start, entry.change);
+                } else if let Some(left) = spare_entries.checked_sub(1) {
+                    spare_entries = left;
+                    superseded.push((end, Shape { root: None, heads: Heads::default() }.fit(entry)));
+                } else {
+                    return false;
                 }
             }
-            for place in places.into_iter().filter(|(_, end)| from < *end && *end <= kept_from) {
-                let first = place.1 == stub.created;
-                let root = if first { store.root(self.space, &self.ty, stub.id)? } else { None };
-                let heads = if first || place.1 == stub.changed { stub.known.clone() } else { Heads::default() };
-                let shape = Shape { root: root.map(|root| (root.author, root.nonce)), heads };
-                older.push(shape.fit(Entry::new(stub.id, place, *ambiguous)));
-            }
         }
-        older.sort_unstable_by_key(|(_, entry)| entry.end);
-        self.drop_oldest(self.after(kept_from));
-        for (slot, entry) in older.into_iter().rev() {
-            self.slots.push_front(slot);
-            self.entries.push_front(entry);
-        }
-        (self.from, self.content_from) = (from, content_from);
-        self.mark_all();
-        Ok(())
+        older.append(&mut superseded);
+        older.sort_unstable_by_key(|(end, _)| *end);
+        true
     }
 }

@@ -6,6 +6,7 @@ mod access;
 mod comparing;
 mod field_cases;
 mod maps;
+mod rebuilding;
 mod recovery;
 mod seeds;
 mod stalls;

@@ -45,15 +45,24 @@ impl RootRange {
 impl RootSeeker<'_> {
     /// The root of a tree that has a stub, checked against its id. If it is lost, the store gets to know.
     pub fn root(&mut self, tree: TreeId) -> Result<Root> {
-        const LOST: Error = Error::Damaged("a stub has no sound skip record");
-        let RootRange { space, ty, entries } = self.range;
-        let (excerpt, number) = entries.as_ref().ok_or(LOST)?;
-        let key = tree_key(*number, tree);
+        let root = self.find(tree)?;
+        self.range.entries.iter().filter(|_| root.is_none()).for_each(|(excerpt, _)| excerpt.raise_alarm());
+        root.ok_or(Error::Damaged("a stub has no sound skip record"))
+    }
+
+    /// [`Store::root`]. A tree whose first change awaits repair may have none.
+    pub fn find(&mut self, tree: TreeId) -> Result<Option<Root>> {
+        let RootRange { space, ty, entries: Some((excerpt, number)) } = self.range else { return Ok(None) };
+        let (key, is_new) = (tree_key(*number, tree), self.cursor.is_none());
         let cursor = self.cursor.get_or_insert_with(|| excerpt.scan(&number.to_be_bytes(), &key));
-        while cursor.advance()? && cursor.key() < &key[..] {}
+        // After a miss the cursor is at a later tree already.
+        let mut has_entry = if is_new { cursor.advance()? } else { cursor.value().is_some() };
+        while has_entry && cursor.key() < &key[..] {
+            has_entry = cursor.advance()?;
+        }
         let root = cursor.value().and_then(<[u8]>::split_first_chunk).and_then(|(author, nonce)| {
             Some(Root { space: *space, ty: ty.clone(), author: DeviceId(*author), nonce: nonce.try_into().ok()? })
         });
-        root.filter(|root| root.id() == tree).ok_or(LOST).inspect_err(|_| excerpt.raise_alarm())
+        Ok(root.filter(|root| root.id() == tree))
     }
 }

@@ -1,0 +1,120 @@
+//! Cursors from before a node's start, for which a job builds the history again while changes keep coming.
+
+use std::collections::BTreeMap;
+
+use instep_model::TreeId;
+use instep_sim::{Crash, Host, Options, Tablet, World, ms, secs};
+use instep_wire::{BatchReader, ToDevice};
+
+use crate::{cluster, fill};
+
+const JOB: &str = "rebuild a history";
+
+struct Story {
+    world: World,
+    owners: [Host; 3],
+    writer: Tablet,
+    readers: Vec<Tablet>,
+    /// Half of them were made after the readers had left.
+    objects: Vec<TreeId>,
+    comparisons: usize,
+}
+
+impl Story {
+    /// Readers of orders, who left one after another and missed changes to orders and photos. Then every owner restarted.
+    fn new(readers: usize) -> Self {
+        let (mut world, space, owners) = cluster(Options::small(1));
+        let writer = world.join(space, &["order", "photo"]);
+        let readers: Vec<_> = (0..readers).map(|_| world.join(space, &["order"])).collect();
+        let make = |world: &mut World| ["order", "photo"].map(|ty| fill(world, writer, ty, 10, None)).concat();
+        let mut objects = make(&mut world);
+        world.settle();
+        for reader in &readers {
+            world.sync(*reader);
+            world.isolate(*reader);
+            world.drop_connections(*reader, None);
+            objects.iter().for_each(|object| _ = world.edit(writer, *object));
+            world.sync(writer);
+        }
+        objects.extend(make(&mut world));
+        owners.into_iter().for_each(|node| world.crash_for(node, Crash::Kill, ms(100)));
+        world.run_for(secs(5));
+        world.sync(writer);
+        let comparisons = readers.iter().map(|reader| world.traffic(*reader).comparisons).sum();
+        Self { world, owners, writer, readers, objects, comparisons }
+    }
+
+    fn rebuilt(&self) -> u64 {
+        self.world.node(self.owners[0]).feed_stats().totals.histories_rebuilt
+    }
+
+    /// Brings the last reader back to the first owner, whose jobs for it begin and do not end.
+    fn begin_slow_jobs(&mut self) {
+        let (reader, before) = (self.readers[self.readers.len() - 1], self.rebuilt());
+        self.world.hold_jobs(self.owners[0], Some(JOB));
+        self.bring_back(reader);
+        self.world.run_for(secs(1));
+        assert_eq!(self.rebuilt(), before + 2);
+    }
+
+    fn bring_back(&mut self, reader: Tablet) {
+        self.world.set_cut(reader, self.owners[0], false);
+        self.world.set_cut(self.owners[0], reader, false);
+        self.world.call(reader, |replica, now| replica.wake(now));
+    }
+
+    fn catch_up_without_comparing(mut self) {
+        self.readers.iter().for_each(|reader| _ = self.world.sync(*reader));
+        let comparisons: usize = self.readers.iter().map(|reader| self.world.traffic(*reader).comparisons).sum();
+        assert_eq!(comparisons, self.comparisons);
+        self.world.settle();
+    }
+}
+
+#[test]
+fn changes_that_overtake_a_rebuild_outdate_what_it_has_read() {
+    let mut story = Story::new(1);
+    story.begin_slow_jobs();
+    let Story { world, writer, readers, objects, owners, .. } = &mut story;
+    objects.iter().for_each(|object| _ = world.edit(*writer, *object));
+    world.sync(*writer);
+    // The reader's first frame is made after all these, so it must be sent no other heads than the latest.
+    let latest: BTreeMap<_, _> = objects.iter().map(|it| (it.prefix(), (*it, world.heads(*writer, *it)))).collect();
+    let space = writer.space;
+    world.intercept(readers[0], move |message| {
+        let ToDevice::Feed { ty, batch, .. } = message else { return };
+        for item in BatchReader::new(batch, space, ty).unwrap().map(Result::unwrap) {
+            let Some((tree, latest)) = latest.get(&item.tree.prefix()) else { continue };
+            assert!(item.open(*tree).unwrap().1.is_none_or(|heads| heads == *latest), "outdated heads");
+        }
+    });
+    world.run_for(ms(500));
+    world.hold_jobs(owners[0], None);
+    story.catch_up_without_comparing();
+}
+
+#[test]
+fn a_crowd_with_different_cursors_shares_one_scan_of_each_type() {
+    let mut story = Story::new(8);
+    let before = story.rebuilt();
+    story.begin_slow_jobs();
+    story.readers.clone().into_iter().skip(4).for_each(|reader| story.bring_back(reader));
+    story.world.run_for(secs(1));
+    story.world.hold_jobs(story.owners[0], None);
+    for reader in story.readers.clone().into_iter().rev() {
+        story.bring_back(reader);
+        story.world.sync(reader);
+    }
+    assert_eq!(story.rebuilt(), before + 2);
+    story.catch_up_without_comparing();
+}
+
+#[test]
+fn a_device_leaves_a_node_whose_rebuild_does_not_end() {
+    let mut story = Story::new(1);
+    story.begin_slow_jobs();
+    story.world.heal();
+    story.world.try_sync(story.readers[0], secs(7)).expect("another owner serves it");
+    story.world.hold_jobs(story.owners[0], None);
+    story.catch_up_without_comparing();
+}
