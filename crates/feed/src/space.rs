@@ -65,6 +65,8 @@ pub(crate) struct Spaces {
     spaces: BTreeMap<SpaceId, Space>,
     /// As of the last [`Spaces::tidy`], plus what rebuilding has added since.
     pub memory_bytes: usize,
+    /// See [`crate::Feed::set_far_behind`].
+    pub is_far_behind: bool,
 }
 
 impl Spaces {
@@ -116,8 +118,8 @@ impl Spaces {
 
     /// Adds a change to its type's history, and says whether anyone may be following it.
     pub fn record(&mut self, store: &Store, logged: &Logged, now: Now) -> bool {
-        if !self.spaces.contains_key(&logged.space) && store.summary(logged.space, &logged.ty).trees >= LARGE_TYPE_TREES
-        {
+        let is_large = || store.summary(logged.space, &logged.ty).trees >= LARGE_TYPE_TREES;
+        if !self.is_far_behind && !self.spaces.contains_key(&logged.space) && is_large() {
             self.follow(store, logged.space, now);
         }
         let Some(space) = self.spaces.get_mut(&logged.space) else { return false };
@@ -141,6 +143,33 @@ impl Spaces {
             self.memory_bytes -= largest.memory_bytes();
             largest.shrink();
             self.memory_bytes += largest.memory_bytes();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use instep_model::{ChangeId, DeviceId, Heads, Root};
+    use instep_store::{Config, Tip};
+
+    use super::*;
+
+    #[test]
+    fn old_changes_start_no_history_but_go_into_one_that_a_device_has_started() {
+        let mut store = Store::open(instep_disk::SimDisk::new(0).shared(), Config::node(0)).unwrap();
+        let (space, ty, id) = (SpaceId::default(), TypeName::new("reading").unwrap(), ChangeId::default());
+        let root =
+            |at: u64| Root { space, ty: ty.clone(), author: DeviceId::default(), nonce: u128::from(at).to_le_bytes() };
+        (0..LARGE_TYPE_TREES).for_each(|at| _ = store.insert(&root(at), Heads::one(id)).unwrap());
+        let tip = Tip { last: Some(0), heads: Heads::one(id) };
+        let logged = Logged { space, ty: ty.clone(), tree: root(0).id(), id, root: None, tip, end: 1, tag: 0 };
+        for (is_far_behind, is_followed, is_kept) in [(false, false, true), (true, false, false), (true, true, true)] {
+            let mut spaces = Spaces { is_far_behind, ..Spaces::default() };
+            if is_followed {
+                spaces.follow(&store, space, Now::ZERO);
+            }
+            spaces.record(&store, &logged, Now::ZERO);
+            assert_eq!(spaces.get(space).map(|space| space.history(&store, &ty).added), is_kept.then_some(1));
         }
     }
 }

@@ -161,6 +161,7 @@ impl Node {
         }
         let (synced, end, mut shown) = (log.synced(), log.end(), BTreeSet::new());
         let frontier = |space| self.peers.frontier(ledger.index, synced, &places.of(&ledger.layout, space));
+        self.feed.set_far_behind(self.peers.is_far_behind());
         let revealed = log.reveal(frontier, end, 2 * *allowance, |store, logged| {
             shown.insert(logged.space);
             self.feed.showing(store, logged)
