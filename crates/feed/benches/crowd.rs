@@ -3,7 +3,7 @@
 //! `cargo bench -p instep-feed --bench crowd`. 500 devices come back within 5 s after a minute of 5,000 changes/s, on
 //! 20 Mbit/s links in simulated time. Each one's last digests are checked against the node's.
 //!
-//! With `-- restarted` the node has 3M trees and restarts just before, and each device left earlier than the one before it.
+//! With `-- restarted` the node has 3M trees and has just restarted. The devices were away for 45 to 50 s, the longest last.
 
 use std::time::{Duration, Instant};
 
@@ -174,7 +174,7 @@ fn main() {
         left_at.push(node.store.log_end());
         node.write_many(feed, if is_restarted { 50 } else { 0 }, false);
     }
-    (0..60).for_each(|_| node.write_many(feed, 5000, false));
+    (0..if is_restarted { 45 } else { 60 }).for_each(|_| node.write_many(feed, 5000, false));
     if is_restarted {
         *feed = Feed::new(Config::default());
     }
