@@ -42,6 +42,23 @@ A restored cluster may have lost a grant, and would refuse good work for good. H
 compared would add a round trip to every reconnection. Offers leave at once instead, and "not permitted" is believed only
 for an offer made after the membership was known to agree.
 
+## Long writes on a damaged disk
+
+In 0.4.0 a long write's records counted unless a mark was over them. Damaging each commit in turn showed four ways for that to go wrong:
+
+| the commit that is lost | what happened |
+|---|---|
+| the one that stored the mark | an unfinished batch was offered |
+| one that cleared records away | those came back without a mark, and were offered |
+| the one that finished the write | the mark came back, and a confirmed batch was cleared away |
+| the one that removed the mark of a failed write | the mark came back over later writes that had reused its numbers, and they were cleared away |
+
+Each record now has its write's tag, and counts only with a receipt. What has none after damage is listed as refused, since nothing tells a lost mark from a lost
+receipt. The tag first went after the record, where 0.4.0 would read past it. But 0.4.0 offers the stored bytes as they are, so the records need a new version either way.
+
+A finished batch that loses some records still offers the others. The cluster saves a batch's changes one by one, so some may be saved already, and holding back the
+rest would add confirmed writes to the loss without making the batch whole.
+
 ## Not solved
 
 The outbox's order and heads are in memory, and opening reads every record: 1.2 s for 200,000 unsaved changes.

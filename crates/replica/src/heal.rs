@@ -163,10 +163,10 @@ impl Space {
 
     /// Writes again what memory still knows, and forgets what cannot be trusted.
     fn metadata_lost(&mut self, core: &mut Core) -> Result<()> {
+        self.marks.distrust(&mut core.store, self.id)?;
         self.joined.index_complete = false;
         Table::Spaces.put(&mut core.store, self.id, &[], &self.joined)?;
         self.pins.iter().try_for_each(|(tree, pin)| Table::Pins.put(&mut core.store, self.id, &tree.0, &pin.ty))?;
-        self.unfinished.distrust(&mut core.store, self.id)?;
         self.forget_cursors(core)?;
         self.load(core)
     }

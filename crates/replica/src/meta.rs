@@ -8,8 +8,10 @@ use crate::{Error, Result};
 
 /// The version of these records.
 const FORMAT: u32 = 1;
-/// The version while a write is unfinished. A program that knows no such marks would take its records for the outbox.
+/// The version that 0.3.0 and 0.4.0 store while a write is unfinished.
 const FORMAT_WITH_MARKS: u32 = 2;
+/// The version while there is any mark or receipt. A program that knows no tags could not read their records.
+const FORMAT_WITH_TAGS: u32 = 3;
 pub(crate) const FORMAT_KEY: &[u8] = b"f";
 /// The newest cluster map learnt from a node.
 pub(crate) const MAP_KEY: &[u8] = b"m";
@@ -24,10 +26,12 @@ pub(crate) enum Table {
     Cursors = b'c',
     /// A tree id; its type.
     Pins = b'p',
-    /// A big-endian sequence number; an encoded `Record`.
+    /// A big-endian sequence number; an encoded `Record`, after its tag if it is of a long write.
     Outbox = b'o',
-    /// The big-endian number at which the outbox records of an unfinished write begin; nothing.
-    Unfinished = b'u',
+    /// The big-endian number at which the outbox records of an unfinished write begin; whether they are tagged, and in doubt.
+    Marks = b'u',
+    /// The big-endian tag of a finished long write; the range of its sequence numbers.
+    Receipts = b'w',
     /// A change id; one byte for the reason, then an encoded `Record`.
     Refused = b'r',
     /// The id of a refused change that the application has discarded; nothing.
@@ -82,13 +86,13 @@ impl Table {
 
 /// Stores the oldest version that fits the records.
 pub(crate) fn put_format(store: &mut Store) -> Result<()> {
-    let marks = [Table::Unfinished as u8];
-    let format = if store.scan_meta(&marks, &marks).next().is_some() { FORMAT_WITH_MARKS } else { FORMAT };
+    let is_used = |table: Table| store.scan_meta(&[table as u8], &[table as u8]).next().is_some();
+    let format = if is_used(Table::Marks) || is_used(Table::Receipts) { FORMAT_WITH_TAGS } else { FORMAT };
     Ok(store.put_meta(FORMAT_KEY, &instep_wire::encode(&format))?)
 }
 
 pub(crate) fn is_known_format(stored: &[u8]) -> bool {
-    matches!(decode(stored), Ok(FORMAT | FORMAT_WITH_MARKS))
+    matches!(decode(stored), Ok(FORMAT | FORMAT_WITH_MARKS | FORMAT_WITH_TAGS))
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(value: &[u8]) -> Result<T> {

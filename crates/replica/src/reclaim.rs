@@ -71,6 +71,7 @@ impl Space {
         reclaim.due.retain(|ty| !self.joined.selection.contains(ty));
         if reclaim.due.is_empty() && reclaim.payloads.is_empty()
             || self.must_reload
+            || self.marks.may_be_in_doubt(&core.store)
             || *reclaim.after.get_or_insert(core.store.committed()) > core.store.synced()
         {
             return;

@@ -93,10 +93,7 @@ impl Space {
             Table::Spaces.put(&mut core.store, self.id, &[], &joined)
         })?;
         self.joined = joined;
-        moved
-            .iter()
-            .filter(|ty| !self.joined.selection.contains(ty))
-            .for_each(|ty| self.unfinished.note_deselected(ty));
+        moved.iter().filter(|ty| !self.joined.selection.contains(ty)).for_each(|ty| self.marks.note_deselected(ty));
         moved.iter().for_each(|ty| self.reconsider(core, ty));
         Ok(commit)
     }

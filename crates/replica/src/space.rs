@@ -12,7 +12,7 @@ use crate::{
     Commit, Error, Event, Result, State,
     core::Core,
     meta::{self, Joined, Table, undamaged},
-    outbox::{Offers, Outbox, RefusedList, Seq, Unfinished},
+    outbox::{Marks, Offers, Outbox, RefusedList, Seq},
     reclaim::Reclaim,
     route::{Backoff, Route},
     selection::Pins,
@@ -52,7 +52,7 @@ pub(crate) struct Space {
     pub pins: Pins,
     pub members: Members,
     pub outbox: Outbox,
-    pub unfinished: Unfinished,
+    pub marks: Marks,
     pub refused: RefusedList,
     /// The type of the tree that was last found by its id alone.
     pub last_located: Mutex<Option<TypeName>>,
@@ -85,7 +85,7 @@ impl Space {
             pins: Pins::default(),
             members: Members::new(id, core.config.map.admin),
             outbox: Outbox::default(),
-            unfinished: Unfinished::default(),
+            marks: Marks::default(),
             refused: RefusedList::default(),
             last_located: Mutex::default(),
             route: Route::new(core, id),
@@ -122,8 +122,8 @@ impl Space {
             self.held_records(core, &members, &stub)?.iter().for_each(|record| self.members.apply(&record.change));
         }
         self.refused = RefusedList::load(store, id)?;
-        self.unfinished = Unfinished::load(store, id, &self.unfinished)?;
-        self.outbox = Outbox::load(store, id, &self.outbox, &self.unfinished)?;
+        self.marks = Marks::load(store, id, &self.marks)?;
+        self.outbox = Outbox::load(store, id, &self.outbox, &mut self.marks)?;
         self.offers = Offers::default();
         store.types(id).for_each(|(ty, _)| self.reclaim.note(ty, !self.joined.selection.contains(ty)));
         self.meter.moved = true;
@@ -141,6 +141,7 @@ impl Space {
                 space.fetch(core)?;
                 space.offer(core)?;
                 space.clear_unfinished(core)?;
+                space.drop_receipts(core)?;
                 space.advance_syncs(core)
             });
         }

@@ -14,7 +14,7 @@ use instep_wire::PayloadKey;
 use crate::{
     Error, Result,
     meta::Table,
-    outbox::{RefusedList, Unfinished, decode_record},
+    outbox::{Marks, RefusedList, decode_record},
 };
 
 const PROBLEMS: usize = 100;
@@ -36,14 +36,14 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Report> {
         let mut unfinished = BTreeMap::new();
         for entry in store.scan_meta(&[table as u8], &[table as u8]) {
             // What is left of an unfinished write is cleared away at the next opening.
-            if let (Table::Outbox, Ok((key, _))) = (table, &entry)
+            if let (Table::Outbox, Ok((key, value))) = (table, &entry)
                 && let Some((space, seq)) = Table::space_of(key).zip(key.last_chunk())
             {
                 let marks = match unfinished.entry(space) {
                     Entry::Occupied(marks) => marks.into_mut(),
-                    Entry::Vacant(marks) => marks.insert(Unfinished::load(&store, space, &Unfinished::default())?),
+                    Entry::Vacant(marks) => marks.insert(Marks::load(&store, space, &Marks::default())?),
                 };
-                if marks.has(u64::from_be_bytes(*seq)) {
+                if !marks.counts(u64::from_be_bytes(*seq), value) {
                     continue;
                 }
             }

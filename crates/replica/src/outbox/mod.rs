@@ -3,6 +3,7 @@
 //! The records are in the store's metadata. Memory holds what orders them, and what they do to each tree's heads.
 
 mod long_write;
+mod marks;
 mod offers;
 mod refused;
 mod settle;
@@ -15,8 +16,8 @@ use foldhash::HashMap;
 use instep_model::{ChangeId, Heads, SetHash, SpaceId, TreeId, TypeName, codec::Reader};
 use instep_store::{Store, Stub};
 use instep_wire::{PayloadKey, Record};
-pub(crate) use long_write::Unfinished;
 pub use long_write::{LongWrite, Stored};
+pub(crate) use marks::Marks;
 pub(crate) use offers::Offers;
 pub(crate) use refused::{Reason, RefusedList};
 pub(crate) use sign::Signed;
@@ -157,22 +158,27 @@ impl Outbox {
     const CAPACITY: usize = 4_000_000;
 
     /// Reads a space's outbox, whose overlays are then all stale. Numbers that `earlier` gave out are not used again.
-    pub fn load(store: &Store, space: SpaceId, earlier: &Self, unfinished: &Unfinished) -> Result<Self> {
+    pub fn load(store: &Store, space: SpaceId, earlier: &Self, marks: &mut Marks) -> Result<Self> {
         let mut outbox = Self { taken: earlier.taken, ..Self::default() };
-        unfinished.ranges().for_each(|range| outbox.note_taken(range.end - 1));
         for entry in Table::Outbox.scan(store, space) {
             let (name, value) = entry?;
             let (Ok(seq), Ok(record)) = (name.try_into().map(Seq::from_be_bytes), decode_record(&value, space)) else {
                 continue;
             };
-            if unfinished.has(seq) {
+            if !marks.counts(seq, &value) {
+                marks.note_apart(seq);
                 continue;
             }
             outbox.note_taken(seq);
             outbox.stale.insert(record.change.tree());
             outbox.insert(seq, &record.ty, Queued::new(space, &record, store.committed()));
         }
+        outbox.keep_clear_of(marks);
         Ok(outbox)
+    }
+
+    fn keep_clear_of(&mut self, marks: &Marks) {
+        marks.last_number().into_iter().for_each(|seq| self.note_taken(seq));
     }
 
     /// Gives out no number up to `seq` in its lane.
@@ -306,11 +312,18 @@ impl Outbox {
 }
 
 pub(crate) fn decode_record(bytes: &[u8], space: SpaceId) -> Result<Record> {
-    Record::decode(&mut Reader::new(bytes), space).map_err(|_| Error::Damaged)
+    Record::decode(&mut Reader::new(marks::split_tag(bytes).1), space).map_err(|_| Error::Damaged)
 }
 
 pub(crate) fn read_record(store: &Store, space: SpaceId, seq: Seq) -> Result<Record> {
     decode_record(&Table::Outbox.get(store, space, &seq.to_be_bytes())?, space)
+}
+
+/// A record as it is offered.
+fn read_encoded(store: &Store, space: SpaceId, seq: Seq) -> Result<Vec<u8>> {
+    let mut bytes = Table::Outbox.get(store, space, &seq.to_be_bytes())?;
+    bytes.drain(..bytes.len() - marks::split_tag(&bytes).1.len());
+    Ok(bytes)
 }
 
 fn encode_record(record: &Record) -> Vec<u8> {

@@ -9,7 +9,7 @@ use instep_model::{ChangeId, OWNERS, TreeId};
 use instep_wire::{ConnId, Now, PayloadKey, Refusal, ToNode, Verdict};
 
 use super::{Reason, Seq};
-use crate::{Result, core::Core, meta::Table, route::Backoff, space::Space};
+use crate::{Result, core::Core, route::Backoff, space::Space};
 
 const FRAME_BYTES: usize = 64 << 10;
 /// No offer is made while the driver has this much to send, so that a new node can take over what is left.
@@ -237,7 +237,7 @@ impl Space {
             && self.offers.sent_bytes < WINDOW_BYTES
             && let Some((seq, large)) = self.next_to_offer(core.store.synced())
         {
-            let record = Table::Outbox.get(&core.store, self.id, &seq.to_be_bytes())?;
+            let record = super::read_encoded(&core.store, self.id, seq)?;
             let offers = &mut self.offers;
             if offers.sent.len() == offers.uploads {
                 offers.progress_at = now;

@@ -20,15 +20,17 @@ pub(crate) enum Reason {
     PayloadLost = 4,
     /// Not for good: the change goes back to the outbox if the parent turns up.
     ParentLost = 5,
+    BatchInDoubt = 6,
 }
 
-const REASONS: [(Reason, &str); 6] = [
+const REASONS: [(Reason, &str); 7] = [
     (Reason::NotPermitted, "its author is not permitted to write in this space"),
     (Reason::Invalid, "its signature or form is wrong"),
     (Reason::TooManyTypes, "the space has too many types"),
     (Reason::Ancestor, "it follows a change that was refused"),
     (Reason::PayloadLost, "its payload was damaged on this device before it could be saved"),
     (Reason::ParentLost, "the cluster has lost a change that it follows; it is offered again if that comes back"),
+    (Reason::BatchInDoubt, "damage on this device has left it unknown whether its batch was finished"),
 ];
 
 impl From<Refusal> for Reason {
@@ -109,16 +111,31 @@ impl Space {
         for &seq in &seqs {
             let record = read_record(&core.store, self.id, seq)?;
             let reason = if seq == first || reason == Reason::ParentLost { reason } else { Reason::Ancestor };
-            let (change, mut value) = (record.change.id(), vec![reason as u8]);
-            record.encode(&mut value);
-            core.store.put_meta(&Table::Refused.key(self.id, &change.0), &value)?;
-            let Refused { reason, .. } = self.refused.add(self.id, &record, reason);
-            self.uncommitted.events.push(Event::Refused { space: self.id, object: tree, change, reason });
-            self.uncommitted.changed(&record.ty, tree);
+            self.list_refused(core, &record, reason)?;
             self.offers.forget(seq);
         }
         self.offers.unblock(tree);
         self.outbox.remove(&mut core.store, self.id, tree, &seqs)
+    }
+
+    /// Lists a change that is not queued because its batch is in doubt, and the queued changes that follow it.
+    pub(super) fn set_aside(&mut self, core: &mut Core, record: &Record) -> Result<()> {
+        self.list_refused(core, record, Reason::BatchInDoubt)?;
+        let queued = self.outbox.of_tree(record.change.tree());
+        let children: Vec<_> =
+            queued.filter(|(_, queued)| queued.parents.has(&record.change.id())).map(|(seq, _)| seq).collect();
+        self.meter.moved = true;
+        children.into_iter().try_for_each(|seq| self.refuse(core, seq, Reason::Ancestor))
+    }
+
+    fn list_refused(&mut self, core: &mut Core, record: &Record, reason: Reason) -> Result<()> {
+        let (change, object, mut value) = (record.change.id(), record.change.tree(), vec![reason as u8]);
+        record.encode(&mut value);
+        core.store.put_meta(&Table::Refused.key(self.id, &change.0), &value)?;
+        let Refused { reason, .. } = self.refused.add(self.id, record, reason);
+        self.uncommitted.events.push(Event::Refused { space: self.id, object, change, reason });
+        self.uncommitted.changed(&record.ty, object);
+        Ok(())
     }
 
     /// Follows from the cluster's having a change: it is not refused, and the children that lacked it can be saved.

@@ -15,16 +15,20 @@ use serde_json::json;
 
 use crate::ty;
 
-const SPACE: SpaceId = SpaceId([7; 32]);
+pub const SPACE: SpaceId = SpaceId([7; 32]);
 
-struct Alone {
-    disk: SimDisk,
-    replica: Replica,
-    now: Now,
+pub struct Alone {
+    pub disk: SimDisk,
+    pub replica: Replica,
+    pub now: Now,
 }
 
-fn open(disk: &SimDisk) -> Result<Replica> {
-    let key = |number| SecretKey::from_seed([number; 32]);
+pub fn key(number: u8) -> SecretKey {
+    SecretKey::from_seed([number; 32])
+}
+
+/// Opens a device of a cluster whose admin has the key 9.
+pub fn open(disk: &SimDisk) -> Result<Replica> {
     let node =
         |index| NodeInfo { index, id: key(index as u8).id(), address: format!("n{index}:1"), zone: String::new() };
     let map = ClusterMap::new(&key(9), (0..3).map(node).collect()).unwrap();
@@ -32,21 +36,24 @@ fn open(disk: &SimDisk) -> Result<Replica> {
 }
 
 impl Alone {
-    fn new(seed: u64) -> Self {
-        let disk = SimDisk::new(seed);
-        let mut alone = Self { replica: open(&disk).unwrap(), disk, now: Now::ZERO };
+    pub fn new(seed: u64) -> Self {
+        let mut alone = Self::on(SimDisk::new(seed));
         alone.select(&["note", "photo"]);
         alone
     }
 
-    fn select(&mut self, types: &[&str]) {
+    pub fn on(disk: SimDisk) -> Self {
+        Self { replica: open(&disk).unwrap(), disk, now: Now::ZERO }
+    }
+
+    pub fn select(&mut self, types: &[&str]) {
         let selection: Selection = types.iter().map(|name| ty(name)).collect();
         self.replica.select(SPACE, selection, self.now).unwrap();
         self.run();
     }
 
     /// Lets a second pass, runs all jobs, and gives the events.
-    fn run(&mut self) -> Vec<Event> {
+    pub fn run(&mut self) -> Vec<Event> {
         self.now += Now::from_secs(1);
         let (mut events, mut busy) = (Vec::new(), true);
         while std::mem::take(&mut busy) {
@@ -62,10 +69,10 @@ impl Alone {
         events
     }
 
-    fn lose_power(self) -> Self {
+    pub fn lose_power(self) -> Self {
         self.disk.power_loss();
         drop(self.replica);
-        Self { replica: open(&self.disk).unwrap(), disk: self.disk, now: Now::ZERO }
+        Self::on(self.disk)
     }
 
     fn patch(&self, target: Target, value: serde_json::Value) -> Edit {
@@ -80,12 +87,12 @@ impl Alone {
         self.replica.write(SPACE, edits, 1, self.now).map(|(_, written)| written)
     }
 
-    fn write_patch(&mut self, target: Target, value: serde_json::Value) -> Result<Written> {
+    pub fn write_patch(&mut self, target: Target, value: serde_json::Value) -> Result<Written> {
         Ok(self.write(vec![self.patch(target, value)])?.remove(0))
     }
 
     /// Stores `notes` new notes and a photo as an unfinished write.
-    fn begin(&mut self, notes: usize) -> Result<LongWrite> {
+    pub fn begin(&mut self, notes: usize) -> Result<LongWrite> {
         let mut edits: Vec<_> = (0..notes).map(|number| self.patch(note(), json!(number))).collect();
         let content = self.replica.stager().bytes(vec![3; 20_000].into())?;
         edits.push(Edit { target: Target::Create(ty("photo")), content });
@@ -97,16 +104,16 @@ impl Alone {
         Ok(write)
     }
 
-    fn finish(&mut self, write: LongWrite) -> Result<Commit> {
+    pub fn finish(&mut self, write: LongWrite) -> Result<Commit> {
         Ok(self.replica.finish_write(write, Vec::new(), 1, self.now)?.0)
     }
 
     /// How many of the store's keys start with `letter`.
-    fn stored(&mut self, letter: &[u8]) -> usize {
+    pub fn stored(&mut self, letter: &[u8]) -> usize {
         self.replica.store_mut().scan_meta(letter, letter).count()
     }
 
-    fn objects(&self) -> usize {
+    pub fn objects(&self) -> usize {
         self.replica.list(SPACE, &Filter::default(), None, 1000).unwrap().items.len()
     }
 
@@ -115,11 +122,11 @@ impl Alone {
     }
 }
 
-fn note() -> Target {
+pub fn note() -> Target {
     Target::Create(ty("note"))
 }
 
-fn after(object: TreeId, parents: &[ChangeId]) -> Target {
+pub fn after(object: TreeId, parents: &[ChangeId]) -> Target {
     Target::Append { object, parents: Some(parents.iter().copied().collect::<Heads>()).filter(|p| !p.is_empty()) }
 }
 
@@ -296,7 +303,7 @@ fn a_power_cut_at_any_point_keeps_all_of_a_long_write_or_leaves_nothing_of_it() 
         let confirmed = commit.is_ok_and(|commit| events.contains(&Event::Durable(commit)));
         let Alone { disk, .. } = alone.lose_power();
         assert_eq!(verify(disk.shared()).unwrap().problems, [""; 0]);
-        let mut alone = Alone { replica: open(&disk).unwrap(), disk, now: Now::ZERO };
+        let mut alone = Alone::on(disk);
         let kept = alone.objects();
         assert!(kept == 400 || kept == 0 && !confirmed);
         outcomes[kept / 400] += 1;
@@ -309,15 +316,20 @@ fn a_power_cut_at_any_point_keeps_all_of_a_long_write_or_leaves_nothing_of_it() 
 }
 
 #[test]
-fn only_an_unfinished_write_takes_the_records_past_their_first_version() {
+fn only_a_long_write_s_records_take_the_store_past_its_first_version() {
     let mut alone = Alone::new(9);
     let version = |alone: &mut Alone| alone.replica.store_mut().meta(b"f").unwrap().unwrap();
-    let (finished, dropped) = (alone.begin(1).unwrap(), alone.begin(1).unwrap());
-    alone.finish(finished).unwrap();
-    assert_eq!(version(&mut alone), [2]);
+    let dropped = alone.begin(1).unwrap();
+    assert_eq!(version(&mut alone), [3]);
     drop(dropped);
     (0..2).for_each(|_| drop(alone.run()));
-    assert_eq!((version(&mut alone), alone.stored(b"o"), alone.payload_files()), (vec![1], 2, 1));
+    assert_eq!((version(&mut alone), alone.stored(b"o"), alone.payload_files()), (vec![1], 0, 0));
+
+    let (finished, dropped) = (alone.begin(1).unwrap(), alone.begin(1).unwrap());
+    alone.finish(finished).unwrap();
+    drop(dropped);
+    (0..2).for_each(|_| drop(alone.run()));
+    assert_eq!((version(&mut alone), alone.stored(b"o"), alone.payload_files()), (vec![3], 2, 1));
 }
 
 #[test]
@@ -330,8 +342,10 @@ fn a_long_write_whose_fsync_fails_is_withdrawn_without_the_writes_made_meanwhile
     alone.disk.fail_syncs(1);
     assert!(alone.run().iter().any(|event| matches!(event, Event::StorageFailed { .. })));
     alone.run();
-    let alone = alone.lose_power();
+    let mut alone = alone.lose_power();
     assert!(alone.objects() == 1 && alone.replica.entry(SPACE, kept.object).is_ok());
+    assert_eq!(alone.stored(b"w"), 0, "a receipt goes with the last of its records");
+    assert_eq!(alone.replica.store_mut().meta(b"f").unwrap().unwrap(), [1]);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! The replica alone on a simulated disk, and in the simulator against real nodes.
 
 mod alone;
+mod damaged_batches;
 mod fetching;
 mod links;
 mod saving;

@@ -1,0 +1,189 @@
+//! Long writes on a disk that is damaged while the device is down, and in folders that 0.4.0 wrote.
+
+use std::{fs, io::Read, path::Path};
+
+use instep_disk::SimDisk;
+use instep_model::{ChangeId, Heads, TreeId, codec::Reader};
+use instep_replica::{Filter, Refused, verify};
+use instep_wire::Record;
+use serde_json::json;
+
+use crate::alone::{Alone, SPACE, after, note};
+
+/// The objects in each long write here, of which one is a photo. They take several slices.
+const BATCH: usize = 200;
+const SLICE: usize = 64;
+const TAG_BYTES: usize = 9;
+
+impl Alone {
+    /// Writes one note durably. Damage before it then cannot pass for a torn write.
+    fn write_note(&mut self) -> TreeId {
+        self.run();
+        let written = self.write_patch(note(), json!({})).unwrap();
+        self.run();
+        written.object
+    }
+
+    /// As a damaged block of the index would, which takes a range of keys.
+    fn lose_marks_and_receipts(&mut self) {
+        let store = self.replica.store_mut();
+        let keys: Vec<_> = store.scan_meta(&[], b"u").map(|entry| entry.unwrap().0).collect();
+        keys.iter().for_each(|key| store.remove_meta(key).unwrap());
+        store.commit_durably().unwrap();
+    }
+
+    fn settled(mut self) -> Self {
+        (0..30).for_each(|_| drop(self.run()));
+        self
+    }
+
+    fn refused(&self) -> Vec<Refused> {
+        self.replica.refused(SPACE, None, 1000).unwrap().items
+    }
+
+    fn unsaved(&self) -> usize {
+        self.replica.status(SPACE, self.now).unwrap().unsaved as usize
+    }
+
+    /// For each commit after the first, which joined the space: the device as it opens with that one damaged.
+    fn with_each_commit_damaged(&self) -> Vec<Self> {
+        let (path, _) = self.disk.files().into_iter().find(|(path, _)| path.contains("/commits/")).unwrap();
+        let (log, mut starts) = (self.disk.shared().read(&path).unwrap().unwrap(), vec![0]);
+        while let Some(len @ 1..) = log[starts[starts.len() - 1]..].first_chunk().map(|len| u32::from_le_bytes(*len)) {
+            starts.push(starts[starts.len() - 1] + 16 + len as usize);
+        }
+        let damaged = |start: &usize| {
+            let disk = self.disk.snapshot();
+            disk.flip_byte(&path, *start as u64 + 16);
+            Self::on(disk)
+        };
+        starts[1..starts.len() - 1].iter().map(damaged).collect()
+    }
+}
+
+#[test]
+fn no_damaged_commit_lets_a_part_of_an_unfinished_write_count() {
+    for is_cleared_away in [false, true] {
+        let mut alone = Alone::new(0);
+        let write = Some(alone.begin(BATCH - 1).unwrap()).filter(|_| !is_cleared_away);
+        let mut alone = alone.settled();
+        alone.write_note();
+        for damaged in alone.with_each_commit_damaged() {
+            assert!(damaged.unsaved() <= 1 && damaged.objects() <= 1, "{} are offered", damaged.unsaved());
+            let mut damaged = damaged.settled().lose_power();
+            assert_eq!((damaged.stored(b"o"), damaged.stored(b"u")), (damaged.objects(), 0));
+            assert!(damaged.objects() <= 1);
+        }
+        drop(write);
+    }
+}
+
+#[test]
+fn a_damaged_commit_costs_a_finished_write_only_what_was_in_it() {
+    let mut alone = Alone::new(1);
+    let write = alone.begin(BATCH - 1).unwrap();
+    alone.finish(write).unwrap();
+    alone.write_note();
+    let mut set_aside = 0;
+    for damaged in alone.with_each_commit_damaged() {
+        let damaged = damaged.settled();
+        let (queued, refused) = (damaged.unsaved(), damaged.refused().len());
+        assert!(queued + refused > BATCH - SLICE, "{queued} are queued and {refused} set aside");
+        assert!(refused == 0 || (refused, queued) == (BATCH, 1), "{queued} are queued and {refused} set aside");
+        set_aside += usize::from(refused > 0);
+    }
+    assert_eq!(set_aside, 1, "only the loss of the last commit puts the write in doubt");
+}
+
+#[test]
+fn a_write_in_doubt_stays_readable_with_its_edits_through_power_cuts_and_narrowing() {
+    let mut alone = Alone::new(2);
+    let write = alone.begin(BATCH - 1).unwrap();
+    alone.finish(write).unwrap();
+    let object = alone.replica.list(SPACE, &Filter::default(), None, 1).unwrap().items[0].id;
+    alone.write_patch(after(object, &[]), json!({"a": 1})).unwrap();
+    alone.write_note();
+    alone.select(&["note"]);
+    let mut damaged = alone.with_each_commit_damaged().into_iter();
+    let disk = damaged.find(|damaged| damaged.unsaved() == 2).unwrap().disk;
+    for writes in 0..12 {
+        let mut cut_off = Alone::on(disk.snapshot());
+        cut_off.disk.crash_after(writes);
+        (0..10).for_each(|_| drop(cut_off.run()));
+        let reopened = cut_off.lose_power().settled();
+        assert_eq!((reopened.refused().len(), reopened.unsaved()), (BATCH + 1, 1));
+        for Refused { id, object, .. } in reopened.refused() {
+            reopened.replica.payload(SPACE, object, id).unwrap().read_to_end(&mut Vec::new()).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_mark_that_damage_brings_back_takes_no_later_write() {
+    let mut alone = Alone::new(3);
+    drop(alone.begin(1).unwrap());
+    // After opening, the numbers that the mark set apart are free again.
+    let mut alone = alone.settled().lose_power();
+    let later = alone.write_note();
+    alone.write_note();
+    let is_lost = |damaged: Alone| damaged.settled().replica.entry(SPACE, later).is_err();
+    let lost = alone.with_each_commit_damaged().into_iter().map(is_lost).filter(|is_lost| *is_lost);
+    assert_eq!(lost.count(), 1, "only its own commit can take it");
+}
+
+#[test]
+fn a_write_whose_own_keys_are_lost_is_set_aside() {
+    for is_finished in [false, true] {
+        let mut alone = Alone::new(4);
+        let write = alone.begin(BATCH - 1).unwrap();
+        if is_finished {
+            alone.finish(write).unwrap();
+        }
+        alone.lose_marks_and_receipts();
+        let alone = alone.lose_power();
+        assert_eq!(alone.unsaved(), 0);
+        assert_eq!(alone.settled().refused().len(), BATCH);
+    }
+}
+
+#[test]
+fn of_a_write_in_doubt_an_object_that_the_cluster_has_is_not_called_refused() {
+    let mut alone = Alone::new(5);
+    let write = alone.begin(BATCH - 1).unwrap();
+    alone.finish(write).unwrap();
+    let store = alone.replica.store_mut();
+    let (_, value) = store.scan_meta(b"o", b"o").next().unwrap().unwrap();
+    let saved = Record::decode(&mut Reader::new(&value[TAG_BYTES..]), SPACE).unwrap();
+    // Another device has edited it since.
+    store.insert(&saved.root(SPACE).unwrap(), Heads::one(ChangeId([1; 32]))).unwrap();
+    alone.lose_marks_and_receipts();
+    let alone = alone.lose_power().settled();
+    assert_eq!((alone.refused().len(), alone.unsaved()), (BATCH - 1, 1));
+}
+
+fn fixture() -> std::path::PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/0.4.0")
+}
+
+fn load(from: &Path, disk: &SimDisk) {
+    for path in fs::read_dir(from).unwrap().map(|entry| entry.unwrap().path()) {
+        match path.strip_prefix(fixture()).unwrap().to_str().unwrap() {
+            _ if path.is_dir() => load(&path, disk),
+            name => disk.shared().replace(name, &fs::read(&path).unwrap()).unwrap(),
+        }
+    }
+}
+
+/// The folder has a finished long write of 70 objects, an unfinished one of 70, and a note written after both.
+#[test]
+fn a_folder_of_0_4_0_keeps_its_finished_write_and_drops_its_unfinished_one() {
+    let disk = SimDisk::new(0);
+    load(&fixture(), &disk);
+    assert_eq!(verify(disk.shared()).unwrap().problems, [""; 0]);
+    let mut alone = Alone::on(disk);
+    assert_eq!((alone.objects(), alone.unsaved()), (71, 71));
+    let write = alone.begin(9).unwrap();
+    alone.finish(write).unwrap();
+    let mut alone = alone.settled().lose_power();
+    assert_eq!((alone.objects(), alone.stored(b"o"), alone.stored(b"u"), alone.refused().len()), (81, 81, 0, 0));
+}
