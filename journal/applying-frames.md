@@ -69,8 +69,28 @@ A check that held heads are always covered then failed 11 seeds in 2,000, so the
 | a pull reaches beyond the known heads, and a later concurrent change overtook one that waited for its payload, or sorted before it by id | content is stored in the node's order, so it meets the heads first | 0 in 12,000 |
 
 The first cure at first dropped what did not fit in its 2 MB, to be pulled later. But heads often run ahead of content, for new objects and on slow links, and
-a review measured catch-ups of 6.5 MB in place of 3.7. What does not fit is now stored at once, which leaves the fault possible in a large catch-up. Telling the two cases apart
-needs a mark from the node, so a new wire format.
+a review measured catch-ups of 6.5 MB in place of 3.7. 0.4.0 stored at once what did not fit in 1 MB, which left the fault possible in a large catch-up.
+
+"Telling the two cases apart needs a mark from the node" was a wrong guess. Heads cover all that the log had when they were given, and every frame has a position:
+
+| heads that are ahead | how the device knows |
+|---|---|
+| of all trees, when content trails | the frame's position is before that of a state whose digest matched |
+| of a new tree, which come with its first change | the position is before that of the stream's first state, and the tree's content ends after the point at which the catch-up began to store |
+
+The second needs no memory for each tree, and outlasts a change of node. A set of the new trees would have had a limit, and so a cliff. A relay's first state proves nothing, since its copies of
+the types move one by one. All other changes wait in the stash, and past its room are pulled. Four seeds in eleven have little or no room.
+
+"The node's order" was not enough for pulls either. A scripted node showed two more ways past the heads: a head that cannot be stored yet is never met, and an urgent pull can
+be answered by another node than the one that gave the heads. A tree's run of changes is now cut by ancestry, and order counts only for a run that ends before this node's heads.
+
+| on 4 cores of a busy machine | 0.4.0 | now |
+|---|---|---|
+| `scaled.toml` with 5 returning tablets and no crowd, two seeds: bytes against the floor; median time to step | 0.97×, 0.98×; 7.6, 7.8 s | 0.97×, 0.97×; 7.6, 7.5 s |
+| 80,000 missed changes to 5,000 objects and new ones, at 12 and 40 Mbit/s, and a node dies: bytes; slowest | 0.93×; 23.4 s | 0.91×; 23.0 s |
+| CPU of `instep sync` for 90,000 objects, three runs: catching up; joining | 1.8 to 2.3 s; 1.9 to 2.1 s | 1.9 to 2.2 s; 1.9 to 2.0 s |
+
+Two catch-ups can now cost more, and neither was measured: one that begins at a relay, and one that goes on after a restart of the device. In those, edits to new objects beyond the stash's 4 MB come twice.
 
 Advancing the known heads with each such change was rejected: they may already be ahead of it, and would then list an ancestor. Calling the check too strict was
 tempting, since the heads that came back were those of the last beat. But the device's own documentation said that content goes no further than the heads.

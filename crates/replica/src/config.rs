@@ -20,6 +20,9 @@ pub struct Config {
     pub scrub_pause: Option<Duration>,
     /// How much of the index is kept in memory before it is written out. `None` leaves that to the store.
     pub overlay_bytes: Option<usize>,
+    /// The memory, in each space, for received changes that cannot be stored yet. Those that wait for large payloads get
+    /// twice this. What does not fit is fetched again.
+    pub stash_bytes: usize,
     /// The driver's count of the threads that wait for the replica. With it, slices of work are long, and end early
     /// while it is not zero. Without it they are of one length, and the replica is deterministic.
     pub waiting: Option<Arc<AtomicUsize>>,
@@ -34,6 +37,7 @@ impl Config {
             beat: Duration::from_secs(1),
             scrub_pause: Some(Duration::from_millis(100)),
             overlay_bytes: None,
+            stash_bytes: 4 << 20,
             waiting: None,
         }
     }

@@ -17,7 +17,7 @@ use crate::{
     route::{Backoff, Route},
     selection::Pins,
     status::Meter,
-    stream::{Denial, Session, Stash},
+    stream::{Denial, Leads, Session, Stash},
     syncs::Syncs,
 };
 
@@ -64,6 +64,7 @@ pub(crate) struct Space {
     /// The latest writes, which may not be durable yet, each with the numbers of its changes.
     pub unconfirmed: Vec<(Commit, Range<Seq>)>,
     pub stash: Stash,
+    pub leads: Leads,
     /// Pending trees that the application is waiting for.
     pub wanted: BTreeMap<TreeId, TypeName>,
     pub syncs: Syncs,
@@ -93,7 +94,8 @@ impl Space {
             denied: None,
             offers: Offers::default(),
             unconfirmed: Vec::new(),
-            stash: Stash::default(),
+            stash: Stash::new(core.config.stash_bytes),
+            leads: Leads::default(),
             wanted: BTreeMap::new(),
             syncs: Syncs::default(),
             reclaim: Reclaim::default(),
@@ -168,6 +170,7 @@ impl Space {
         self.uncommitted = Uncommitted::default();
         self.end_session(core);
         self.drop_stashed(core, |_, _| true);
+        self.leads = Leads::default();
         self.must_reload = self.load(core).is_err();
         self.rest.pause(core);
     }

@@ -36,6 +36,8 @@ pub struct Options {
     pub nodes: usize,
     /// The size of the stores' overlays. A small one makes merges frequent.
     pub overlay_bytes: Option<usize>,
+    /// The devices' room for changes that cannot be stored yet. A small one overflows.
+    pub stash_bytes: Option<usize>,
     /// How much of its log a node ships from memory. With little, streams read the disk and meet its damage.
     pub shipment_bytes: Option<usize>,
     /// How much of the end of its log a node's store reads from memory. With little, replays and scrubs meet damage too.
@@ -58,6 +60,7 @@ impl Options {
             seed,
             nodes: 3,
             overlay_bytes: Some(4096),
+            stash_bytes: None,
             shipment_bytes: None,
             recent_bytes: None,
             scrub_trees_per_s: None,

@@ -31,6 +31,12 @@ impl Cut {
         self.0.iter().find(|position| position.node == node).copied()
     }
 
+    /// Whether this stands for all that `other` does. A cut in a frame begins with the position in the log that it is made from.
+    pub fn reaches(&self, other: &Cut) -> bool {
+        let mine = other.0.first().and_then(|theirs| Some((self.position(theirs.node)?, theirs)));
+        mine.is_some_and(|(mine, theirs)| mine.boot == theirs.boot && mine.offset >= theirs.offset)
+    }
+
     /// Moves on to `newer`. A node that `newer` does not mention, or puts earlier in the same boot, keeps its position.
     pub fn advance(&mut self, newer: &Cut) {
         for position in newer.0.iter().take(CUT_POSITIONS).rev() {

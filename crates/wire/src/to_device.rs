@@ -25,7 +25,7 @@ pub enum ToDevice {
     /// The membership type is brought up to date ahead of any frame that could depend on it. For each item:
     /// - a root adds the tree if it is new (such an item always gives heads);
     /// - a change that is not held joins the held content if its parents are held, and is otherwise left for a pull.
-    ///   If the tree was present before it, the known heads move with the held ones;
+    ///   If the tree was present before it, the known heads move with the held ones. If not, they may not cover it yet;
     /// - heads, where given, overwrite the known heads;
     /// - an unknown or ambiguous reference is passed over, since the digest will show what is missing.
     Feed {
@@ -75,7 +75,7 @@ pub enum ToDevice {
         /// Where to ask again from, if the page was cut short.
         rest: Option<Prefix>,
     },
-    /// Answers [`crate::Fetch::Pull`], as of now. Changes are applied as in a `Feed`.
+    /// Answers [`crate::Fetch::Pull`], as of now. It may reach beyond the heads that the feed has given.
     Pulled {
         /// What it answers.
         request: RequestId,

@@ -10,7 +10,8 @@ use instep_store::{Found, Stub};
 use instep_wire::{ToDevice, TreeRef};
 
 use super::{
-    Asked, Session,
+    Asked,
+    cover::Cover,
     inbox::{Arrival, SIGNATURE_COST},
     slice::Slice,
     steps::{Ready, Step, Steps},
@@ -38,6 +39,14 @@ pub(crate) enum Source {
     Comparison,
     /// A page, a pull, a large payload or the outbox. It fills a tree up to its known heads.
     Content,
+}
+
+/// The batch that a step is in.
+struct Batch<'a> {
+    source: Source,
+    cover: &'a mut Cover,
+    /// The steps after this one.
+    rest: &'a [Step],
 }
 
 impl Space {
@@ -75,7 +84,7 @@ impl Space {
         if !session.started {
             arrival.steps = Steps::Bad("a frame came before the stream began");
         }
-        let Ready { steps, foreseen } = match &mut arrival.steps {
+        let Ready { steps, foreseen, cover } = match &mut arrival.steps {
             Steps::Ready(ready) => ready,
             Steps::Bad(why) => {
                 tracing::warn!(space = ?self.id, why, "a node sent something invalid");
@@ -89,6 +98,7 @@ impl Space {
             ToDevice::Compared { .. } => Source::Comparison,
             _ => Source::Content,
         };
+        let cover = cover.get_or_insert_with(|| self.cover_of(&ty, &arrival.message));
         while slice.lasts()
             && let Some(step) = steps.next()
         {
@@ -96,19 +106,19 @@ impl Space {
                 core.store.prime(foreseen);
             }
             let stale = self.outbox.stale.len();
-            slice.spent += self.apply_step(core, &ty, step, source)?;
+            slice.spent += self.apply_step(core, &ty, step, Batch { source, cover, rest: steps.as_slice() })?;
             slice.spent += RETIRING_COST * self.outbox.stale.len().saturating_sub(stale);
         }
         Ok(steps.len() == 0)
     }
 
     /// Applies one step, and gives its cost. Trees that the feed leaves pending are noted for pulling.
-    fn apply_step(&mut self, core: &mut Core, ty: &TypeName, step: Step, source: Source) -> Result<usize> {
+    fn apply_step(&mut self, core: &mut Core, ty: &TypeName, step: Step, batch: Batch<'_>) -> Result<usize> {
         self.uncommitted.is_received = true;
         match step {
             Step::Ready { tree, root, change, heads } => {
                 let cost = if change.is_some() { CHANGE_COST } else { 1 };
-                self.apply_item(core, ty, tree, (root.as_deref(), change.map(|change| *change), heads), source)?;
+                self.apply_item(core, ty, tree, (root.as_deref(), change.map(|change| *change), heads), batch)?;
                 Ok(cost)
             }
             Step::Unresolved(item) => {
@@ -116,7 +126,7 @@ impl Space {
                 if let Ok(step) = Step::open(*item, Some(stub.id))
                     && step.change().is_none_or(Change::is_signed)
                 {
-                    self.apply_step(core, ty, step, source)?;
+                    self.apply_step(core, ty, step, batch)?;
                 }
                 Ok(SIGNATURE_COST)
             }
@@ -151,7 +161,7 @@ impl Space {
         ty: &TypeName,
         tree: TreeRef,
         (root, change, heads): (Option<&Root>, Option<Change>, Option<Heads>),
-        source: Source,
+        Batch { source, cover, rest }: Batch<'_>,
     ) -> Result<()> {
         let heads = heads.filter(|_| source != Source::Content);
         let (mut stub, is_new) = match (self.look_up(core, ty, tree)?, tree, root, &heads) {
@@ -165,21 +175,20 @@ impl Space {
         };
         let before = (stub.known.clone(), stub.held.last);
         let wanted = self.wants(ty, stub.id);
-        let (mut change, mut earlier) = (change.filter(|_| wanted), Vec::new());
-        if let Some(Session { unannounced, .. }) = &mut self.session {
-            let is_early =
-                heads.is_none() && source == Source::Feed && (!stub.is_present() || unannounced.has(stub.id));
-            if is_early && unannounced.has_room() {
-                change.take().map_or(Ok(()), |change| unannounced.keep(change))?;
-            } else if is_early || heads.is_some() {
-                earlier = unannounced.take(stub.id);
-            }
-        }
+        let has_heads = heads.is_some();
         if let Some(heads) = heads {
             stub.known = heads;
+            self.take_early(core, ty, &mut stub)?;
         }
-        for change in earlier.into_iter().filter(|_| wanted).chain(change) {
-            self.take_change(core, ty, &mut stub, change, source)?;
+        if let Some(change) = change.filter(|_| wanted) {
+            if has_heads || stub.is_present() || cover.has(&self.leads, ty, &stub, &change, rest) {
+                self.take_change(core, ty, &mut stub, change, source)?;
+            } else if source == Source::Feed {
+                self.stash.keep_early(ty, change)?;
+            }
+        }
+        if stub.held.last != before.1 {
+            self.leads.note_stored(ty, &stub, has_heads || matches!(cover, Cover::Led));
         }
         if stub.known != before.0 || stub.held.last != before.1 {
             self.update(core, ty, &stub)?;
@@ -198,7 +207,15 @@ impl Space {
         match arrival.message {
             ToDevice::Started { types, .. } => self.start(core, types),
             ToDevice::Feed { ty, cursor, behind, state, .. } => {
-                session.types.entry(ty.clone()).or_default().content_flowing = behind > 0;
+                let followed = session.types.entry(ty.clone()).or_default();
+                followed.content_flowing = behind > 0;
+                if state.is_some() {
+                    followed.stated_at.clone_from(&cursor);
+                    // A relay's copies of the types move one by one.
+                    if cursor.0.first().is_some_and(|position| position.node == session.node) {
+                        session.frontier.clone_from(&cursor);
+                    }
+                }
                 let stored = self.cursors.entry(ty.clone()).or_default();
                 let before = stored.clone();
                 stored.advance(&cursor);

@@ -368,14 +368,17 @@ impl Space {
             return Ok(());
         };
         let unanswered = trees.split_off(answered.min(trees.len()));
-        let Some(filler) = self.filler(ty) else { return Ok(()) };
+        let followed = self.session.as_mut().and_then(|session| session.types.get_mut(ty));
+        let Some(followed) = followed else { return Ok(()) };
+        let (has_heads, filler) = (followed.has_heads(), &mut followed.filler);
         filler.tree_bytes = ((filler.tree_bytes + bytes / trees.len().max(1)) / 2).max(64);
         // The answer is newer than any hint so far.
         for tree in &trees {
             filler.asked.remove(tree);
             filler.hints.remove(tree);
         }
-        if bytes > 0 || !trees.is_empty() {
+        // A part of a history can be set only against this node's heads.
+        if (bytes > 0 && has_heads) || !trees.is_empty() {
             filler.put_back(Asked::Pull(unanswered));
         } else {
             // No progress: leave them to a later sweep.

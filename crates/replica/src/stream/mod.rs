@@ -1,25 +1,27 @@
 //! A space's subscription: one ordered stream from one node, and all that the device asks for on it.
 //!
 //! `inbox` queues frames, `steps` reads and checks them, `apply` writes them to the store, `compare` mends heads that
-//! differ, `fill` fetches pending content, and `stash` and `unannounced` keep changes that cannot be stored yet.
+//! differ, `fill` fetches pending content, `cover` keeps content within the known heads, and `stash` keeps changes that
+//! cannot be stored yet.
 
 mod apply;
 mod compare;
+mod cover;
 mod fill;
 mod inbox;
 mod slice;
 mod stash;
 mod steps;
-mod unannounced;
 
 use std::{collections::BTreeMap, time::Duration};
 
 pub(crate) use apply::Source;
+pub(crate) use cover::Leads;
 pub use inbox::PREPARE_JOB;
 use instep_compare::AskId;
 use instep_model::{ChangeId, NodeIndex, Prefix, Selection, TreeId, TypeName};
 use instep_payload::{Flight, Window};
-use instep_wire::{Channel, ConnId, End, Fetch, Now, RequestId, ToNode, TypeState, Verdict};
+use instep_wire::{Channel, ConnId, Cut, End, Fetch, Now, RequestId, ToNode, TypeState, Verdict};
 pub(crate) use stash::Stash;
 
 use self::{compare::Comparing, fill::Filler, inbox::Inbox};
@@ -50,8 +52,11 @@ pub(crate) struct Denial {
 pub(crate) struct Followed {
     /// Whether the node named the type when the stream began.
     is_listed: bool,
-    /// The node's last state.
+    /// The node's last state, and its place in the feed.
     state: Option<TypeState>,
+    stated_at: Cut,
+    /// The place of the last state whose digest the index had.
+    matched_at: Cut,
     /// Whether the index had the node's digest at that state.
     pub matched: bool,
     /// Whether the feed has more changes to come, which must not be fetched as well.
@@ -99,7 +104,8 @@ pub(crate) struct Session {
     /// The highest token asked for.
     pub token: u64,
     pub inbox: Inbox,
-    unannounced: unannounced::Unannounced,
+    /// A place that the node had reached in every type before it made any frame that is still to be applied.
+    frontier: Cut,
     requests: BTreeMap<RequestId, Request>,
     last_request: u32,
     window: Window,
@@ -181,7 +187,7 @@ impl Space {
             beat: None,
             token: 0,
             inbox: Inbox::default(),
-            unannounced: Default::default(),
+            frontier: Cut::default(),
             requests: BTreeMap::new(),
             last_request: 0,
             window: Window::new(WINDOW_BYTES),

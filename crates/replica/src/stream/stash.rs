@@ -1,4 +1,4 @@
-//! Checked changes that cannot be stored yet, because a parent or a large payload has not arrived.
+//! Checked changes that cannot be stored yet: they lack a parent, a large payload, or heads that cover them.
 //!
 //! The stash only saves downloads. Whatever it has no room for is pulled later, since its tree stays pending.
 
@@ -13,8 +13,6 @@ use instep_wire::{PayloadKey, TreeRef};
 use super::Source;
 use crate::{Result, core::Core, meta::undamaged, space::Space};
 
-/// The room for changes that wait for parents.
-const ORPHAN_BYTES: usize = 4 << 20;
 /// What a change takes in memory besides its payload and parents.
 const CHANGE_BYTES: usize = 400;
 /// No content of a type is asked for while this many of its trees wait for payloads, and at four times it none is kept.
@@ -30,25 +28,39 @@ struct Waiting {
     /// In order of arrival.
     changes: Vec<Change>,
     ids: HashSet<ChangeId>,
+    /// Changes that the feed has brought ahead of the tree's heads, in order of arrival.
+    early: Vec<Change>,
     payloads: Vec<PayloadKey>,
     /// How often a node has lacked one of them.
     misses: u32,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct Stash {
     trees: BTreeMap<TreeId, Waiting>,
     bytes: usize,
+    room_bytes: usize,
     /// For each type, how many trees wait for payloads.
     downloading: BTreeMap<TypeName, usize>,
 }
 
-pub(super) fn cost(change: &Change) -> usize {
+fn cost(change: &Change) -> usize {
     let inline = if let Payload::Inline(bytes) = &change.payload { bytes.len() } else { 0 };
     CHANGE_BYTES + inline + size_of::<ChangeId>() * change.parents.len()
 }
 
+impl Waiting {
+    fn new(ty: &TypeName) -> Self {
+        let (changes, ids, early, payloads) = Default::default();
+        Self { ty: ty.clone(), changes, ids, early, payloads, misses: 0 }
+    }
+}
+
 impl Stash {
+    pub fn new(room_bytes: usize) -> Self {
+        Self { trees: BTreeMap::new(), bytes: 0, room_bytes, downloading: BTreeMap::new() }
+    }
+
     pub fn is_downloading(&self, tree: TreeId) -> bool {
         self.trees.get(&tree).is_some_and(|waiting| !waiting.payloads.is_empty())
     }
@@ -76,33 +88,49 @@ impl Stash {
     /// Keeps a change if there is room, and says whether it did. `payload` is given if that is all it waits for.
     fn keep(&mut self, ty: &TypeName, change: Change, payload: Option<&PayloadKey>) -> bool {
         let has_room = match payload {
-            Some(_) => self.downloading(ty) < 4 * DOWNLOADS && self.bytes < 2 * ORPHAN_BYTES,
-            None => self.bytes < ORPHAN_BYTES,
+            // A payload is fetched only for a change that waits here, so one always may.
+            Some(_) if self.downloading(ty) == 0 => true,
+            Some(_) => self.downloading(ty) < 4 * DOWNLOADS && self.bytes < 2 * self.room_bytes,
+            None => self.bytes < self.room_bytes,
         };
         if !has_room {
             return false;
         }
-        let waiting = self.trees.entry(change.tree()).or_insert_with(|| Waiting {
-            ty: ty.clone(),
-            changes: Vec::with_capacity(1),
-            ids: HashSet::default(),
-            payloads: Vec::new(),
-            misses: 0,
-        });
+        let waiting = self.trees.entry(change.tree()).or_insert_with(|| Waiting::new(ty));
         if let Some(key) = payload.filter(|key| !waiting.payloads.contains(key)) {
             *self.downloading.entry(ty.clone()).or_default() += usize::from(waiting.payloads.is_empty());
             waiting.payloads.push(key.clone());
         }
         if waiting.ids.insert(change.id()) {
             self.bytes += cost(&change);
-            waiting.changes.push(change);
+            push(&mut waiting.changes, change);
         }
         true
     }
 
+    /// Keeps a change until its tree's next heads, if there is room.
+    pub(super) fn keep_early(&mut self, ty: &TypeName, change: Change) -> Result<()> {
+        if self.bytes < self.room_bytes {
+            let change = detached(change)?;
+            self.bytes += cost(&change);
+            push(&mut self.trees.entry(change.tree()).or_insert_with(|| Waiting::new(ty)).early, change);
+        }
+        Ok(())
+    }
+
+    fn take_early(&mut self, tree: TreeId) -> Vec<Change> {
+        let Some(waiting) = self.trees.get_mut(&tree) else { return Vec::new() };
+        let early = std::mem::take(&mut waiting.early);
+        if waiting.changes.is_empty() {
+            self.trees.remove(&tree);
+        }
+        self.bytes -= early.iter().map(cost).sum::<usize>();
+        early
+    }
+
     fn take(&mut self, tree: TreeId) -> Option<Waiting> {
         let waiting = self.trees.remove(&tree)?;
-        self.bytes -= waiting.changes.iter().map(cost).sum::<usize>();
+        self.bytes -= waiting.changes.iter().chain(&waiting.early).map(cost).sum::<usize>();
         if let Some(count) = self.downloading.get_mut(&waiting.ty).filter(|_| !waiting.payloads.is_empty()) {
             *count -= 1;
         }
@@ -110,8 +138,14 @@ impl Stash {
     }
 }
 
+/// Most trees have one change waiting, which should not take the memory of four.
+fn push(changes: &mut Vec<Change>, change: Change) {
+    changes.reserve_exact(usize::from(changes.is_empty()));
+    changes.push(change);
+}
+
 /// The change with a payload of its own, so that it does not keep its whole frame in memory.
-pub(super) fn detached(change: Change) -> Result<Change> {
+fn detached(change: Change) -> Result<Change> {
     let Payload::Inline(bytes) = &change.payload else { return Ok(change) };
     let payload = Payload::Inline(Bytes::copy_from_slice(bytes));
     Ok(Change::new(change.tree(), Body { payload, ..change.into_body() })?)
@@ -126,7 +160,14 @@ enum Outcome {
 }
 
 impl Space {
-    /// Stores a change whose signature is checked, or else stashes it. Store the stub afterwards.
+    /// Takes the changes that waited for the heads which `stub` has just been given. Store the stub afterwards.
+    pub(super) fn take_early(&mut self, core: &mut Core, ty: &TypeName, stub: &mut Stub) -> Result<()> {
+        let early = self.stash.take_early(stub.id);
+        early.into_iter().try_for_each(|change| self.take_change(core, ty, stub, change, Source::Content))
+    }
+
+    /// Stores a change whose signature is checked, or else stashes it. If the tree is pending, its heads must cover the
+    /// change. Store the stub afterwards.
     pub(super) fn take_change(
         &mut self,
         core: &mut Core,
@@ -165,10 +206,6 @@ impl Space {
         if was_present && source != Source::Feed {
             // Either the feed is about to bring it, or it was stashed before a restore and the cluster has lost it.
             return Ok(Outcome::NotNeeded);
-        }
-        if !was_present && self.stash.is_downloading(stub.id) {
-            // Content may reach beyond the known heads. Only in the node's order does the content meet them first.
-            return Ok(Outcome::NeedsParents);
         }
         let stashed = self.stash.trees.get(&stub.id).map(|waiting| &waiting.ids);
         if stashed.is_some_and(|ids| change.parents.iter().any(|id| ids.contains(id) && !stub.held.heads.has(id))) {
@@ -232,6 +269,7 @@ impl Space {
             let outcome = self.try_change(core, ty, stub, &change, Source::Content)?;
             self.stash_change(core, ty, change, outcome);
         }
+        waiting.early.into_iter().try_for_each(|change| self.stash.keep_early(ty, change))?;
         let kept = self.stash.trees.get(&stub.id).map_or(&[][..], |waiting| &waiting.payloads);
         waiting.payloads.iter().filter(|key| !kept.contains(key)).for_each(|key| core.fetcher.cancel(key));
         Ok(())
@@ -246,6 +284,7 @@ impl Space {
             return Ok(());
         };
         self.drain_stash(core, &key.ty, &mut stub)?;
+        self.leads.note_stored(&key.ty, &stub, false);
         self.update(core, &key.ty, &stub)?;
         if !stub.is_present() {
             self.note_pending(&key.ty, key.tree);

@@ -9,6 +9,8 @@ use instep_model::{Change, Heads, Prefix, Root, SpaceId, TreeId, TypeName, verif
 use instep_store::{Foreseen, LookAhead};
 use instep_wire::{BatchReader, Item, Malformed, TreeRef};
 
+use super::cover::Cover;
+
 /// The size of a bare stub, which is the usual item and about the smallest.
 const STUB_BYTES: usize = 40;
 /// Room is made in advance for no more steps than this.
@@ -89,6 +91,8 @@ pub(super) struct Read {
 pub(super) struct Ready {
     pub steps: vec::IntoIter<Step>,
     pub foreseen: vec::IntoIter<Option<Foreseen>>,
+    /// Set when the first step is applied.
+    pub cover: Option<Cover>,
 }
 
 impl Read {
@@ -98,7 +102,9 @@ impl Read {
 
     pub fn checked(self) -> Steps {
         match verify_changes(self.steps.iter().filter_map(Step::change)) {
-            true => Steps::Ready(Ready { steps: self.steps.into_iter(), foreseen: self.foreseen.into_iter() }),
+            true => {
+                Steps::Ready(Ready { steps: self.steps.into_iter(), foreseen: self.foreseen.into_iter(), cover: None })
+            }
             false => Steps::Bad("a change has a wrong signature"),
         }
     }

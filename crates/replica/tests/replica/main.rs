@@ -5,6 +5,7 @@ mod damaged_batches;
 mod fetching;
 mod links;
 mod saving;
+mod within_heads;
 
 use instep_model::{SpaceId, TreeId, TypeName};
 use instep_sim::{Host, Link, Options, Tablet, World, ms};

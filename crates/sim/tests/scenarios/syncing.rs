@@ -2,7 +2,7 @@
 
 use instep_model::Role;
 use instep_replica::{Error, State};
-use instep_sim::{Crash, Options, ms, secs};
+use instep_sim::{Crash, Options, Tablet, World, ms, secs};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 
 use crate::{cluster, fill, link};
@@ -22,7 +22,7 @@ fn a_comparison_without_a_cursor_ends_in_a_few_rounds_at_any_write_rate_and_noth
         photos.by_ref().take(200).for_each(|photo| _ = world.edit(writer, photo));
         world.sync(writer);
         world.heal();
-        let mut write_for_10_ms = |world: &mut instep_sim::World| {
+        let mut write_for_10_ms = |world: &mut World| {
             photos.by_ref().take(writes_per_step).for_each(|photo| _ = world.edit(writer, photo));
             world.run_for(ms(10));
         };
@@ -55,7 +55,7 @@ fn through_widening_narrowing_writes_and_crashes_each_selected_tree_is_whole_or_
         let objects = TYPES.map(|ty| fill(&mut world, writer, ty, 8, Some(3000))).concat();
         world.set_link(tablet, link(1.0, 20));
         world.sync(tablet);
-        let digest = |world: &instep_sim::World, tablet| world.status(tablet).digest;
+        let digest = |world: &World, tablet| world.status(tablet).digest;
         // Whether there has been no write and no crash since the digests were last seen to agree.
         let (mut at_rest, mut agreed_while_pending) = (true, false);
         for _ in 0..60 {
@@ -108,7 +108,7 @@ fn ten_times_more_widening_than_the_nodes_have_room_for_slows_only_the_widening(
         world.select(*tablet, &[]);
     }
     world.settle();
-    let lag = |world: &mut instep_sim::World| {
+    let lag = |world: &mut World| {
         let made = world.create(writer, "order");
         world.wait_until("the bystander has it", secs(5), |world| world.heads(bystander, made.object).has(&made.change))
     };
@@ -164,48 +164,51 @@ fn narrowing_frees_the_disk_and_keeps_unsaved_writes() {
     assert!(world.is_saved(unsaved));
 }
 
-/// Each object is created and then edited in several rounds while the reader is away.
-#[test]
-fn a_catch_up_on_new_objects_with_histories_fetches_each_change_once() {
+/// A reader comes back on a link of so many `megabits`, after each of 2,000 objects has been edited in 12 rounds.
+/// They were made while it was away if `are_new`. `meanwhile` is called once it is back.
+fn assert_catch_up_pulls_nothing(are_new: bool, megabits: f64, meanwhile: impl FnOnce(&mut World, Tablet)) {
     let (mut world, space, _) = cluster(Options::large(1));
     let [writer, reader] = [(); 2].map(|()| world.join(space, &["order"]));
-    fill(&mut world, writer, "order", 1, None);
+    let known = fill(&mut world, writer, "order", if are_new { 1 } else { 2000 }, None);
     world.sync(reader);
     world.isolate(reader);
     world.drop_connections(reader, None);
-    let orders = fill(&mut world, writer, "order", 2000, None);
+    let orders = if are_new { fill(&mut world, writer, "order", 2000, None) } else { known };
     for _ in 0..12 {
         orders.iter().for_each(|order| _ = world.edit(writer, *order));
         world.sync(writer);
     }
     let before = world.traffic(reader);
-    world.set_link(reader, link(10.0, 40));
+    world.set_link(reader, link(megabits, 40));
     world.heal();
+    meanwhile(&mut world, reader);
     let took = world.sync(reader);
     let after = world.traffic(reader);
-    let (bytes, pulls) = (after.bytes_down - before.bytes_down, after.pulls - before.pulls);
-    println!("{bytes} bytes and {pulls} pulls in {took:?}");
-    assert_eq!(pulls, 0, "{bytes} bytes came");
+    assert_eq!(after.pulls - before.pulls, 0, "{} bytes came in {took:?}", after.bytes_down - before.bytes_down);
+}
+
+#[test]
+fn a_catch_up_on_new_objects_with_histories_fetches_each_change_once() {
+    assert_catch_up_pulls_nothing(true, 10.0, |_, _| ());
 }
 
 /// On a slow link the heads run ahead of the content, which makes every object pending.
 #[test]
 fn a_catch_up_whose_content_trails_its_heads_fetches_each_change_once() {
-    let (mut world, space, _) = cluster(Options::large(1));
-    let [writer, reader] = [(); 2].map(|()| world.join(space, &["order"]));
-    let orders = fill(&mut world, writer, "order", 2000, None);
-    world.sync(writer);
-    world.sync(reader);
-    world.isolate(reader);
-    world.drop_connections(reader, None);
-    for _ in 0..12 {
-        orders.iter().for_each(|order| _ = world.edit(writer, *order));
-        world.sync(writer);
-    }
-    let before = world.traffic(reader);
-    world.set_link(reader, link(1.0, 40));
-    world.heal();
-    let took = world.try_sync(reader, secs(300));
-    let after = world.traffic(reader);
-    assert_eq!(after.pulls - before.pulls, 0, "{} bytes came in {took:?}", after.bytes_down - before.bytes_down);
+    assert_catch_up_pulls_nothing(false, 1.0, |_, _| ());
+}
+
+#[test]
+fn a_catch_up_on_new_objects_whose_content_trails_fetches_each_change_once() {
+    assert_catch_up_pulls_nothing(true, 1.0, |_, _| ());
+}
+
+#[test]
+fn a_catch_up_on_new_objects_that_moves_to_another_node_pulls_nothing() {
+    assert_catch_up_pulls_nothing(true, 10.0, |world, reader| {
+        world.wait_until("the new objects are listed", secs(30), |world| world.status(reader).counts.pending == 2000);
+        let instep_replica::Link::Connected(node) = world.status(reader).link else { panic!("not connected") };
+        let place = world.map().owners(&reader.space).iter().position(|owner| *owner == node).unwrap();
+        world.crash(world.owners(reader.space)[place], Crash::Kill);
+    });
 }

@@ -1,0 +1,212 @@
+//! Content never goes beyond the known heads. A script plays the node, since these orders of frames are rare.
+//!
+//! Each test has an object whose known head is `lacked`. `beyond` is concurrent with that, and was saved later.
+
+use instep_disk::SimDisk;
+use instep_model::{
+    Change, Heads, Kind, MemberEdit, NodeIndex, Payload, Root, SetHash, SpaceId, TreeId, TypeName,
+    limits::INLINE_PAYLOAD_BYTES,
+};
+use instep_replica::{Now, Output, Replica};
+use instep_wire::{BatchWriter, BootId, Channel, ConnId, Cut, Fetch, Position, RequestId, ToDevice, ToNode, TypeState};
+
+use crate::{
+    alone::{key, open},
+    ty,
+};
+
+const ADMIN: u8 = 9;
+/// The node's log is this long when the first stream begins, and the second.
+const FRONTIER: u64 = 1000;
+const LATER: u64 = 2000;
+
+fn space() -> SpaceId {
+    SpaceId::named(&key(ADMIN).id(), "depot")
+}
+
+fn change(author: u8, tree: TreeId, parent: Option<&Change>, bytes: Vec<u8>) -> Change {
+    let parents = Heads::one(parent.map_or(tree.as_change(), Change::id));
+    Change::sign(&key(author), tree, parents, 0, Kind::Opaque, Payload::Inline(bytes.into())).unwrap()
+}
+
+fn state(trees: &[&Change]) -> Option<TypeState> {
+    let mut hash = SetHash::default();
+    trees.iter().for_each(|head| hash.insert(&head.tree(), &Heads::one(head.id())));
+    Some(TypeState { digest: hash.digest(), trees: trees.len() as u64 })
+}
+
+/// Changes with no heads.
+fn bare<'a>(changes: impl IntoIterator<Item = &'a Change>) -> BatchWriter {
+    let mut batch = BatchWriter::default();
+    changes.into_iter().for_each(|change| batch.change(change, false, &[]));
+    batch
+}
+
+struct Script {
+    replica: Replica,
+    now: Now,
+    dialled: Vec<(ConnId, NodeIndex)>,
+    stream: Option<(ConnId, Channel)>,
+    pulls: Vec<RequestId>,
+    is_relay: bool,
+    first: Change,
+    lacked: Change,
+    beyond: Change,
+}
+
+impl Script {
+    /// A stream that has brought the object's first change and its heads, and has more to come.
+    fn new(author_of_lacked: u8, is_relay: bool) -> Self {
+        let tree = Root { space: space(), ty: ty("order"), author: key(ADMIN).id(), nonce: [1; 16] }.id();
+        let first = change(ADMIN, tree, None, vec![0]);
+        let lacked = change(author_of_lacked, tree, Some(&first), vec![1]);
+        let beyond = change(ADMIN, tree, Some(&first), vec![2]);
+        let (mut replica, now) = (open(&SimDisk::new(0)).unwrap(), Now::ZERO);
+        replica.select(space(), [ty("order")].into_iter().collect(), now).unwrap();
+        let (dialled, stream, pulls) = Default::default();
+        let mut script = Self { replica, now, dialled, stream, pulls, is_relay, first, lacked, beyond };
+        script.start(FRONTIER);
+        let mut batch = BatchWriter::default();
+        batch.first_change(&[1; 16], &script.first, &[script.lacked.id()]);
+        script.feed(ty("order"), batch, 10, None);
+        script
+    }
+
+    fn run(&mut self) {
+        for _ in 0..50 {
+            self.now += Now::from_millis(1);
+            self.replica.tick(self.now);
+            while let Some(output) = self.replica.poll(self.now) {
+                match output {
+                    Output::Job(job) => job.run(),
+                    Output::Dial { conn, node } => {
+                        self.dialled.push((conn, node.index));
+                        self.replica.connected(conn, self.now);
+                    }
+                    Output::Send { conn, frame } => match instep_wire::decode(&frame) {
+                        Ok(ToNode::Subscribe { channel, .. }) => self.stream = Some((conn, channel)),
+                        Ok(ToNode::Fetch { request, what: Fetch::Pull { .. }, .. }) => self.pulls.push(request),
+                        _ => {}
+                    },
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    fn send(&mut self, message: impl FnOnce(Channel) -> ToDevice) {
+        let (conn, channel) = self.stream.unwrap();
+        self.replica.received(conn, instep_wire::encode(&message(channel)), self.now);
+        self.run();
+    }
+
+    /// Ends any stream, and begins one with the membership.
+    fn start(&mut self, frontier: u64) {
+        self.stream.take().into_iter().for_each(|(conn, _)| self.replica.closed(conn, self.now));
+        self.run();
+        self.send(|channel| ToDevice::Started { channel, types: vec![(TypeName::members(), 1), (ty("order"), 1)] });
+        let root = Root::members(space(), key(ADMIN).id());
+        let Payload::Inline(edit) = MemberEdit::Create { name: "depot".into() }.payload() else { unreachable!() };
+        let (created, mut batch) = (change(ADMIN, root.id(), None, edit.into()), BatchWriter::default());
+        batch.first_change(&root.nonce, &created, &[created.id()]);
+        self.feed(TypeName::members(), batch, frontier, state(&[&created]));
+    }
+
+    fn feed(&mut self, ty: TypeName, batch: BatchWriter, offset: u64, state: Option<TypeState>) {
+        let server = self.dialled.iter().find(|(conn, _)| *conn == self.stream.unwrap().0).unwrap().1;
+        let cursor = Cut(vec![Position { node: server + NodeIndex::from(self.is_relay), boot: BootId(1), offset }]);
+        let (batch, behind) = (batch.finish(), u64::from(state.is_none()));
+        self.send(|channel| ToDevice::Feed { channel, ty, batch, cursor, behind, state });
+    }
+
+    fn answer_pull(&mut self, batch: BatchWriter, answered: u32) {
+        let request = self.pulls.pop().expect("the device has pulled");
+        self.send(|_| ToDevice::Pulled { request, batch: batch.finish(), answered, diverged: Vec::new() });
+    }
+
+    fn want(&mut self) {
+        self.replica.want(space(), self.first.tree(), self.now).unwrap();
+        self.run();
+    }
+
+    #[track_caller]
+    fn assert_holds(&self, heads: &[&Change]) {
+        let held = self.replica.entry(space(), self.first.tree()).unwrap().held_heads;
+        assert_eq!(held, heads.iter().map(|head| head.id()).collect::<Heads>());
+    }
+}
+
+#[test]
+fn however_much_the_feed_brings_ahead_of_its_heads_none_of_it_shows() {
+    let mut script = Script::new(ADMIN, false);
+    let mut last = script.beyond.clone();
+    script.feed(ty("order"), bare([&last]), FRONTIER + 1, None);
+    for offset in 2..8 {
+        let mut batch = BatchWriter::default();
+        for _ in 0..50 {
+            last = change(ADMIN, last.tree(), Some(&last), vec![0; INLINE_PAYLOAD_BYTES]);
+            batch.change(&last, false, &[]);
+        }
+        script.feed(ty("order"), batch, FRONTIER + offset, None);
+        script.assert_holds(&[&script.first]);
+    }
+}
+
+#[test]
+fn a_change_that_waited_for_its_heads_shows_with_them_even_from_another_node() {
+    let mut script = Script::new(ADMIN, false);
+    script.feed(ty("order"), bare([&script.beyond]), FRONTIER + 1, None);
+    script.start(LATER);
+    script.assert_holds(&[&script.first]);
+    let (last, mut batch) = (change(ADMIN, script.first.tree(), Some(&script.beyond), vec![3]), BatchWriter::default());
+    batch.change(&last, false, &Heads::from_iter([last.id(), script.lacked.id()]));
+    script.feed(ty("order"), batch, FRONTIER + 2, None);
+    script.assert_holds(&[&last]);
+}
+
+/// A relay's copy of one type can be behind its copy of another.
+#[test]
+fn a_relay_s_position_in_one_type_says_nothing_of_the_heads_of_another() {
+    let mut script = Script::new(ADMIN, true);
+    script.feed(ty("order"), bare([&script.beyond]), FRONTIER - 1, None);
+    script.assert_holds(&[&script.first]);
+}
+
+#[test]
+fn heads_from_an_earlier_stream_do_not_reach_as_far_as_this_one_began() {
+    let mut script = Script::new(ADMIN, false);
+    script.start(LATER);
+    script.feed(ty("order"), bare([&script.beyond]), LATER - 1, None);
+    script.assert_holds(&[&script.first]);
+}
+
+#[test]
+fn a_pull_stops_at_the_heads_although_one_of_them_cannot_be_stored() {
+    // The grant of this author has not arrived.
+    let mut script = Script::new(5, false);
+    script.feed(ty("order"), BatchWriter::default(), FRONTIER, state(&[&script.lacked]));
+    script.answer_pull(bare([&script.lacked, &script.beyond]), 1);
+    script.assert_holds(&[&script.first]);
+}
+
+#[test]
+fn an_urgent_pull_stops_at_heads_from_another_node_which_has_another_order() {
+    let mut script = Script::new(ADMIN, false);
+    script.start(LATER);
+    script.want();
+    script.answer_pull(bare([&script.beyond, &script.lacked]), 1);
+    script.assert_holds(&[&script.lacked]);
+}
+
+#[test]
+fn an_urgent_pull_that_is_cut_short_before_such_heads_waits_for_this_node_s() {
+    let mut script = Script::new(ADMIN, false);
+    script.start(LATER);
+    script.want();
+    script.answer_pull(bare([&script.beyond]), 0);
+    script.assert_holds(&[&script.first]);
+    assert!(script.pulls.is_empty(), "the same answer would come again");
+    script.feed(ty("order"), BatchWriter::default(), LATER, state(&[&script.lacked]));
+    script.answer_pull(bare([&script.lacked]), 1);
+    script.assert_holds(&[&script.lacked]);
+}
