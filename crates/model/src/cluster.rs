@@ -20,7 +20,7 @@ pub type NodeIndex = u16;
 #[derive(Debug, thiserror::Error)]
 pub enum MapError {
     /// The text is not a cluster file.
-    #[error("{0}")]
+    #[error(transparent)]
     Syntax(#[from] toml::de::Error),
     /// Too few nodes, or too many.
     #[error("a cluster needs {OWNERS} to {most} nodes, and this one has {0}", most = limits::NODES)]

@@ -12,11 +12,11 @@ use crate::{ChangeId, Heads};
 /// Bytes that are not JSON, or nest more than 127 deep.
 #[derive(Debug, thiserror::Error)]
 #[error("the payload is not valid JSON: {0}")]
-pub struct InvalidPatch(#[from] serde_json::Error);
+pub struct InvalidPatch(serde_json::Error);
 
 /// Reads a merge patch.
 pub fn parse_patch(bytes: &[u8]) -> Result<Value, InvalidPatch> {
-    Ok(serde_json::from_slice(bytes)?)
+    serde_json::from_slice(bytes).map_err(InvalidPatch)
 }
 
 /// Applies an RFC 7396 merge patch.

@@ -92,7 +92,7 @@ pub enum Error {
     ForeignDisk,
     /// The node's record of itself cannot be read or written.
     #[error("cannot use the node's ledger: {0}")]
-    Ledger(#[source] io::Error),
+    Ledger(io::Error),
     /// The store failed.
     #[error(transparent)]
     Store(#[from] instep_store::Error),

@@ -42,7 +42,7 @@ pub enum Error {
     Locked,
     /// The disk failed in another way.
     #[error("storage failed: {0}")]
-    Storage(#[source] io::Error),
+    Storage(io::Error),
 }
 
 impl Error {

@@ -76,10 +76,16 @@ pub enum Error {
     Node(#[from] instep_node::Error),
     /// The system refused a thread or a socket.
     #[error("cannot start the node: {0}")]
-    System(#[from] io::Error),
+    System(io::Error),
     /// It hit a bug.
     #[error("the node stopped on an internal error; starting it again is safe")]
     Panicked,
+}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Self {
+        Self::System(error)
+    }
 }
 
 /// A running node. Dropping it stops the node, and waits until its folder and ports are free.

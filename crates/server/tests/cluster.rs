@@ -134,3 +134,18 @@ fn a_node_whose_fsyncs_fail_shows_nothing_until_they_work_again() {
     disk.fail_syncs(0);
     cluster.agreed_digest(space);
 }
+
+/// The command prints an error and then each of its sources.
+#[test]
+fn an_error_that_tells_its_cause_does_not_give_it_as_a_source_too() {
+    let cause = || std::io::Error::other("the cause");
+    let errors: [Box<dyn std::error::Error>; 6] = [
+        instep_server::Error::from(cause()).into(),
+        instep_server::Error::from(instep_node::Error::Ledger(cause())).into(),
+        instep_server::Error::from(instep_node::Error::Store(cause().into())).into(),
+        ClientError::from(instep_wire::Malformed("the cause")).into(),
+        instep_model::parse_patch(b"{").unwrap_err().into(),
+        instep_model::ClusterMap::from_toml("=").unwrap_err().into(),
+    ];
+    errors.iter().for_each(|error| assert!(error.source().is_none(), "{error}"));
+}

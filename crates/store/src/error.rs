@@ -15,7 +15,7 @@ pub enum Error {
     Full,
     /// Any other failure of the disk.
     #[error("disk error: {0}")]
-    Io(#[source] io::Error),
+    Io(io::Error),
     /// Stored bytes failed their check. [`crate::Store::take_damage`] says what to do about it.
     #[error("stored data is damaged: {0}")]
     Damaged(&'static str),

@@ -34,7 +34,7 @@ pub enum ClientError {
     ParentMissing(ChangeId),
     /// One node sent something that does not parse or verify.
     #[error("it sent a bad message: {0}")]
-    Malformed(#[from] Malformed),
+    Malformed(Malformed),
     /// No node could do it. The text gives each one's last failure.
     #[error("no node could do it (whatever was sent may still get saved){0}")]
     NoNode(String),
@@ -47,6 +47,12 @@ pub enum ClientError {
     /// The cluster refused a change for good.
     #[error("the cluster refused the change {0}: {reason}", reason = describe(.1))]
     Refused(ChangeId, Refusal),
+}
+
+impl From<Malformed> for ClientError {
+    fn from(error: Malformed) -> Self {
+        Self::Malformed(error)
+    }
 }
 
 fn describe(refusal: &Refusal) -> &'static str {
