@@ -39,7 +39,8 @@ libfuzzer_sys::fuzz_target!(|input: (bool, Vec<(u8, u16, Vec<u8>)>)| {
     }
     if let Ok(store) = Store::open(disk.shared(), if is_device { Config::device(0) } else { Config::node(0) }) {
         for (space, ty) in store.spaces().flat_map(|space| store.types(space).map(move |(ty, _)| (space, ty))) {
-            for (stub, root) in store.scan_with_roots(space, ty, Prefix::MIN).map_while(Result::ok) {
+            for stub in store.scan(space, ty, Prefix::MIN).map_while(Result::ok) {
+                let Ok(Some(root)) = store.root(space, ty, stub.id) else { continue };
                 assert_eq!(root.id(), stub.id, "a root is served only if it hashes to its tree");
                 store.history(space, ty, stub.id, &stub.held).map_while(Result::ok).for_each(drop);
             }

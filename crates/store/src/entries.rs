@@ -4,7 +4,7 @@ use instep_model::{Digest, Heads, Prefix, Root, SetHash, SpaceId, TreeId, TypeNa
 
 use crate::{
     Error, Result, Store, Stub, Summary,
-    index::{SkipRecord, TableId},
+    index::TableId,
     stub::{prefix_key, tree_of},
     table::Cursor,
 };
@@ -123,34 +123,6 @@ impl Store {
         };
         let entries = self.index.table(TableId::Stubs).scan(&number.to_be_bytes(), &prefix_key(number, from));
         self.stubs(entries, number, state.content.start)
-    }
-
-    /// [`Store::scan`] with roots. It passes over a stub whose root is lost.
-    pub fn scan_with_roots<'a>(
-        &'a self,
-        space: SpaceId,
-        ty: &TypeName,
-        from: Prefix,
-    ) -> impl Iterator<Item = Result<(Stub, Root)>> + use<'a> {
-        let (stubs, found) = (self.scan(space, ty, from), self.index.catalog.find(space, ty));
-        let (mut roots, mut taken, mut records) = (None, None, Vec::<SkipRecord>::new());
-        let mut join = move |stub: Stub| {
-            let Some((number, state)) = found else { return Ok(None) };
-            let roots = match &mut roots {
-                Some(roots) => roots,
-                None => roots.insert(self.index.roots(number, state, from)?),
-            };
-            if taken.replace(stub.id.prefix()) != taken {
-                roots.take(stub.id.prefix(), &mut records)?;
-            }
-            let mut own = records.iter_mut().filter(|record| record.id == stub.id);
-            let root = match own.find_map(|record| record.root.take()) {
-                None => self.lacks_root(number, &stub)?,
-                root => root,
-            };
-            Ok(root.map(|root| (stub, root)))
-        };
-        stubs.filter_map(move |stub| stub.and_then(&mut join).transpose())
     }
 
     /// Stores a skip record and sets the tree's known heads, keeping the rest of its stub if it has one.

@@ -123,6 +123,7 @@ fn a_run_of_changes_to_one_tree_is_indexed_once_and_as_if_one_by_one() {
         let ends: Vec<_> = store.history(space, ty, stub.id, &stub.held).map(|stored| stored.unwrap().end).collect();
         assert_eq!((ends.len(), stub.changed, stub.created), (20, ends[0], ends[19]));
     }
-    assert_eq!(store.scan_with_roots(space, &records[0].ty, Prefix::MIN).count(), 100);
+    let (ty, stubs) = (&records[0].ty, store.scan(space, &records[0].ty, Prefix::MIN));
+    assert_eq!(stubs.filter_map(|stub| store.root(space, ty, stub.unwrap().id).unwrap()).count(), 100);
     assert!(!store.needs_scrub());
 }

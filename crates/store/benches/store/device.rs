@@ -76,10 +76,6 @@ pub fn run(dir: &Path, count: u64) {
             types.iter().map(|ty| store.scan(space, ty, Prefix::MIN).map(Result::unwrap).map(black_box).count());
         assert_eq!(stubs.sum::<usize>() as u64, count);
     });
-    measure("scan stubs with roots", count, || {
-        let entries = types.iter().map(|ty| store.scan_with_roots(space, ty, Prefix::MIN).map(Result::unwrap).count());
-        assert_eq!(entries.sum::<usize>() as u64, count);
-    });
     measure("scan 16 stubs from a prefix", 20_000, || {
         for step in 0..20_000_u64 {
             let from = Prefix(step.wrapping_mul(0x9e37_79b9_7f4a_7c15));

@@ -29,7 +29,6 @@ pub use look_ahead::{Foreseen, LookAhead, StubRange, TreesAhead};
 use operation::{Draft, Operation};
 use recent::Recent;
 pub use root_range::{RootRange, RootSeeker};
-pub use roots::SkipRecord;
 
 use crate::{
     Error, Result, Stub,

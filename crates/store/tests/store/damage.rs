@@ -59,7 +59,7 @@ fn a_stub_without_its_skip_record_is_not_trusted_by_reads() {
     store.harm(SPACE, &photo, &[id], Half::SkipRecord, Harm::Garble).unwrap();
     assert!(!store.needs_scrub());
     assert_eq!((store.find(SPACE, id).unwrap(), store.root(SPACE, &photo, id).unwrap()), (None, None));
-    assert_eq!(store.scan_with_roots(SPACE, &photo, Prefix::MIN).count(), 9);
+    assert_eq!(rooted_stubs(&store, &photo).len(), 9);
     while store.needs_scrub() {
         store.scrub(3).unwrap();
     }

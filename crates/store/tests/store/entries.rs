@@ -82,7 +82,7 @@ fn an_unknown_type_is_empty() {
     let (store, photo) = (device(&SimDisk::new(0), 1 << 20), ty("photo"));
     assert_eq!(store.summary(SPACE, &photo), Summary::default());
     assert_eq!(store.digest(SPACE, &photo), SetHash::default().digest());
-    assert_eq!(store.scan_with_roots(SPACE, &photo, Prefix::MIN).count(), 0);
+    assert_eq!(store.scan(SPACE, &photo, Prefix::MIN).count(), 0);
     assert_eq!(store.find(SPACE, root(&photo, 0).id()).unwrap(), None);
 }
 
@@ -244,8 +244,7 @@ fn trees_that_share_a_prefix_keep_their_own_entries_and_are_mended_apart() {
             twins.rotate_left(lost);
             let mut store = device(&SimDisk::new(0), overlay_bytes);
             let roots = |store: &Store| {
-                let scanned = store.scan_with_roots(SPACE, &photo, Prefix::MIN).map(|entry| entry.unwrap().1);
-                let scanned: Vec<_> = scanned.collect();
+                let scanned = rooted_stubs(store, &photo).into_iter().map(|(_, root)| root).collect::<Vec<_>>();
                 twins.each_ref().map(|twin| {
                     assert_eq!(store.root(SPACE, &photo, twin.id()).unwrap().is_some(), scanned.contains(twin));
                     scanned.contains(twin)

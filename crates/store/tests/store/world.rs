@@ -6,7 +6,7 @@ use instep_disk::SimDisk;
 use instep_model::{
     Change, ChangeId, Heads, Kind, Payload, Prefix, Root, SecretKey, SetHash, SpaceId, TreeId, TypeName,
 };
-use instep_store::{Config, Fit, Found, Logged, Result, Store, Tip};
+use instep_store::{Config, Fit, Found, Logged, Result, Store, Stub, Tip};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 pub const SPACE: SpaceId = SpaceId([7; 32]);
@@ -14,6 +14,12 @@ pub static KEY: LazyLock<SecretKey> = LazyLock::new(|| SecretKey::from_seed([1; 
 
 pub fn ty(name: &str) -> TypeName {
     TypeName::new(name).unwrap()
+}
+
+/// A type's stubs with their roots, but for those whose roots are lost.
+pub fn rooted_stubs(store: &Store, ty: &TypeName) -> Vec<(Stub, Root)> {
+    let stubs = store.scan(SPACE, ty, Prefix::MIN).map(Result::unwrap);
+    stubs.filter_map(|stub| store.root(SPACE, ty, stub.id).unwrap().map(|root| (stub, root))).collect()
 }
 
 pub fn root(ty: &TypeName, number: u64) -> Root {
@@ -108,8 +114,7 @@ impl Model {
         let mut trees = BTreeMap::new();
         for (ty, summary) in store.types(SPACE) {
             let (mut hash, mut count, mut present) = (SetHash::default(), 0, 0);
-            for entry in store.scan_with_roots(SPACE, ty, Prefix::MIN) {
-                let (stub, root) = entry.unwrap();
+            for (stub, root) in rooted_stubs(store, ty) {
                 hash.insert(&stub.id, &stub.known);
                 (count, present) = (count + 1, present + u64::from(stub.is_present()));
                 assert_eq!(store.find(SPACE, stub.id).unwrap(), Some((ty.clone(), stub.clone())));
