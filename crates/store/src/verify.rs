@@ -30,7 +30,8 @@ pub struct Report {
 }
 
 impl Report {
-    fn add(&mut self, problem: String) {
+    /// Counts a problem, and lists it if it is one of the first.
+    pub fn add(&mut self, problem: String) {
         self.problem_count += 1;
         if self.problems.len() < LISTED_PROBLEMS {
             self.problems.push(problem);
