@@ -10,6 +10,7 @@ use instep_wire::{BootId, ConnId, Now, Position, ToDevice};
 use crate::{
     Config, Counters, Error, Output,
     foresight::Scouts,
+    holes::Holes,
     layout::{Placement, Placements},
     ledger::{Ledger, LedgerFile},
     log::Log,
@@ -89,11 +90,17 @@ impl Shared {
         self.outputs.push_back(Output::Send { conn, frame: frame.into() });
     }
 
+    /// The only way to change the ledger's holes, since the store has to know them too.
+    pub fn change_holes<T>(&mut self, change: impl FnOnce(&mut Holes) -> T) -> T {
+        let outcome = change(&mut self.ledger.holes);
+        self.log.store.shun(self.ledger.holes.ranges());
+        outcome
+    }
+
     /// Notes, before a stream passes it, a part of the log that cannot be read.
     pub fn note_hole(&mut self, hole: Range<Offset>) {
-        if self.ledger.holes.open(hole.clone()) {
+        if self.change_holes(|holes| holes.open(hole.clone())) {
             tracing::warn!(?hole, "a peer needs a part of the log that cannot be read; looking for what it held");
-            self.log.store.shun(self.ledger.holes.ranges());
             self.unsaved_is_damaged |= hole.end > self.log.all_visible_to();
             self.save_ledger();
         }

@@ -40,7 +40,6 @@ pub(crate) fn open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) ->
     }
     let offsets = [&mut ledger.synced, &mut ledger.saved, &mut ledger.payloads_held, &mut ledger.sealed_at];
     offsets.into_iter().chain(ledger.dropped.values_mut()).for_each(|offset| *offset = store.log_end().min(*offset));
-    ledger.holes.cut_off(store.log_end(), lost);
     ledger.boots.begin(xxhash_rust::xxh3::xxh3_64_with_seed(&config.id.0, seed), store.log_end());
     if lost {
         ledger.doubt_earlier_boots();
@@ -62,6 +61,8 @@ pub(crate) fn open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) ->
         allowance: 0,
         fatal: None,
     };
+    let log_end = shared.log.end();
+    shared.change_holes(|holes| holes.cut_off(log_end, lost));
     let damaged = shared.log.store.take_damage().contains(&Damage::Index);
     catch_up_index(&mut shared, damaged)?;
     shared.ledger_file.save(&shared.ledger).map_err(Error::Ledger)?;
@@ -78,7 +79,7 @@ pub(crate) fn catch_up_index(shared: &mut Shared, anew: bool) -> Result<(), Erro
 }
 
 fn replay(shared: &mut Shared, anew: bool) -> Result<(), Error> {
-    let Shared { log, ledger, ledger_file, places, .. } = shared;
+    let Shared { log, ledger, .. } = shared;
     if anew {
         tracing::warn!("the index is damaged; building it again from the log");
         log.store.rollback();
@@ -92,7 +93,9 @@ fn replay(shared: &mut Shared, anew: bool) -> Result<(), Error> {
     }
     let mut replay = log.begin_replay(ledger.saved, &ledger.holes)?;
     let (mut holes, mut has_started_over) = (ledger.holes.clone(), false);
-    while log.read_part(&mut replay, &mut holes, |space, end| ledger.is_live(places, space, end))? {
+    while let Shared { log, ledger, places, .. } = shared
+        && log.read_part(&mut replay, &mut holes, |space, end| ledger.is_live(places, space, end))?
+    {
         let starts_over = replay.has_met_hole && !has_started_over;
         if starts_over {
             tracing::warn!("part of the log is unreadable; reading the peers' logs again from their starts");
@@ -102,11 +105,10 @@ fn replay(shared: &mut Shared, anew: bool) -> Result<(), Error> {
         }
         // Once the index is past a hole, no later start meets it.
         if starts_over || holes != ledger.holes {
-            ledger.holes.clone_from(&holes);
-            ledger_file.save(ledger).map_err(Error::Ledger)?;
+            shared.change_holes(|known| known.clone_from(&holes));
+            shared.ledger_file.save(&shared.ledger).map_err(Error::Ledger)?;
         }
-        log.index_part(&replay);
+        shared.log.index_part(&replay);
     }
-    log.store.shun(holes.ranges());
     Ok(())
 }

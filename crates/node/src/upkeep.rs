@@ -204,7 +204,7 @@ impl Scrub {
                 shared.ledger.lossy = true;
                 peers.update_standing(shared);
             }
-            shared.ledger.holes.mark_mended();
+            shared.change_holes(Holes::mark_mended);
             peers.shippers.values_mut().for_each(|shipper| shipper.forget_pings());
         }
     }
