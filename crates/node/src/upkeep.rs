@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use instep_disk::{Job, Ticket};
 use instep_model::{Change, Heads, Root, chunk_count};
-use instep_store::{Error, Offset, Result};
+use instep_store::{Error, Offset, Result, Store, Tip};
 use instep_wire::{ConnId, Now, PayloadKey, Record};
 
 use crate::{
@@ -85,7 +85,8 @@ impl Repairs {
         let due: Vec<_> = self.damaged.iter_mut().filter(is_due).take(ACTIVE_REPAIRS - self.fetching.len()).collect();
         let mut copied = Vec::new();
         for (tree, repair) in due {
-            if mend_from_own_log(shared, tree).is_ok() {
+            // Even after it has failed: a later attempt means that no peer could help, and the disk may yet.
+            if mend(shared, tree, |store, tip| store.repair_from_own_log(tree.space, &tree.ty, tree.id, tip)).is_ok() {
                 copied.push(tree.clone());
                 continue;
             }
@@ -126,7 +127,9 @@ impl Repairs {
             return;
         }
         let root = fetching.root.as_ref().ok_or(Error::Invalid("the peer does not have the tree"));
-        match root.and_then(|root| mend(shared, root, &fetching.changes)) {
+        match root.and_then(|root| {
+            mend(shared, &fetching.tree, |store, tip| store.repair_history(root, tip, &fetching.changes))
+        }) {
             Ok(()) => {
                 self.damaged.remove(&fetching.tree);
                 shared.counters.repaired_trees += 1;
@@ -136,20 +139,10 @@ impl Repairs {
     }
 }
 
-fn mend(shared: &mut Shared, root: &Root, changes: &[Change]) -> Result<()> {
-    let tip = shared.log.tip(root.space, &root.ty, root.id())?;
-    let store = &mut shared.log.store;
-    store.repair_history(root, &tip, changes).and_then(|()| store.commit()).inspect_err(|_| store.rollback())
-}
-
-/// For a history that leads through a hole which the disk can now read.
-fn mend_from_own_log(shared: &mut Shared, TreeName { space, ty, id }: &TreeName) -> Result<()> {
-    let (store, tip) = (&shared.log.store, shared.log.tip(*space, ty, *id)?);
-    let changes = store.history(*space, ty, *id, &tip).map(|stored| Ok(stored?.change));
-    let mut changes = changes.collect::<Result<Vec<_>>>()?;
-    changes.reverse();
-    let root = store.root(*space, ty, *id)?.ok_or(Error::Invalid("the tree is not saved"))?;
-    mend(shared, &root, &changes)
+/// Commits a `repair` of the tree's history, or leaves the store as it was.
+fn mend(shared: &mut Shared, tree: &TreeName, repair: impl FnOnce(&mut Store, &Tip) -> Result<()>) -> Result<()> {
+    let (tip, store) = (shared.log.tip(tree.space, &tree.ty, tree.id)?, &mut shared.log.store);
+    repair(store, &tip).and_then(|()| store.commit()).inspect_err(|_| store.rollback())
 }
 
 /// The paced check of all that is stored.

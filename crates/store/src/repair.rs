@@ -2,18 +2,39 @@
 
 use std::{collections::BTreeSet, ops::Range};
 
-use instep_model::{Change, Root};
+use instep_model::{Change, ChangeId, Root, SpaceId, TreeId, TypeName};
 
 use crate::{Error, Offset, Result, Store, Tip, record::COPY};
+
+/// The newest record of a history that is unreadable or shunned.
+struct Break {
+    offset: Offset,
+    /// The heads of what has to stand in for it and for all before it.
+    needed: BTreeSet<ChangeId>,
+}
 
 impl Store {
     /// On a node: mends the history that ends at `tip` with a peer's copy, parents first. Tips stay valid.
     /// Changes nothing if the history is sound, or if the copy lacks any that is needed. Commit afterwards.
     pub fn repair_history(&mut self, root: &Root, tip: &Tip, changes: &[Change]) -> Result<()> {
-        let tree = root.id();
+        let broken = self.find_break(root.space, &root.ty, root.id(), tip)?;
+        self.patch_history(root, broken, changes)
+    }
+
+    /// [`Store::repair_history`] with no peer, for a history that can be read after all.
+    pub fn repair_from_own_log(&mut self, space: SpaceId, ty: &TypeName, tree: TreeId, tip: &Tip) -> Result<()> {
+        let broken = self.find_break(space, ty, tree, tip)?;
+        let rest = self.walk(space, ty, tree, broken.as_ref().map(|broken| broken.offset)).changes();
+        let mut changes = rest.map(|stored| Ok(stored?.change)).collect::<Result<Vec<_>>>()?;
+        changes.reverse();
+        let root = self.root(space, ty, tree)?.ok_or(Error::Invalid("the tree is not saved"))?;
+        self.patch_history(&root, broken, &changes)
+    }
+
+    fn find_break(&self, space: SpaceId, ty: &TypeName, tree: TreeId, tip: &Tip) -> Result<Option<Break>> {
         let mut needed: BTreeSet<_> = tip.heads.iter().copied().collect();
-        let mut walk = self.walk(root.space, &root.ty, tree, tip.last);
-        let damaged = loop {
+        let mut walk = self.walk(space, ty, tree, tip.last);
+        let offset = loop {
             let Some(visited) = walk.next() else { break None };
             let offset = visited.as_ref().map_or(walk.next, |visited| Some(visited.offset));
             match visited.and_then(|visited| walk.load(&visited)) {
@@ -26,7 +47,12 @@ impl Store {
                 Err(error) => return Err(error),
             }
         };
-        if let Some(damaged) = damaged {
+        Ok(offset.map(|offset| Break { offset, needed }))
+    }
+
+    fn patch_history(&mut self, root: &Root, broken: Option<Break>, changes: &[Change]) -> Result<()> {
+        let tree = root.id();
+        if let Some(Break { offset: damaged, mut needed }) = broken {
             let is_needed = |change: &&Change| {
                 let wanted = change.tree() == tree && needed.remove(&change.id());
                 needed.extend(change.parents.iter().filter(|_| wanted));
