@@ -286,8 +286,15 @@ fn a_rebuild_that_is_killed_between_a_hole_and_its_unsaved_child_still_drops_the
     });
 }
 
-/// As above, but the hole lies in the saved part. `shape`: the lost change is a first one, an edit or a fork.
-fn killed_after_saved_hole(shape: usize, lagging: bool, repaired: bool) {
+#[derive(Clone, Copy, PartialEq)]
+enum Lost {
+    First,
+    Edit,
+    Fork,
+}
+
+/// As above, but the hole lies in the saved part. Node 1 may be `lagging`, and the hole may have been `repaired`.
+fn killed_after_saved_hole(lost: Lost, lagging: bool, repaired: bool) {
     let mut cluster = Cluster::new(3);
     let space = cluster.create_space("depot");
     let first = cluster.write(0, space, 3990, 10).remove(0);
@@ -295,10 +302,10 @@ fn killed_after_saved_hole(shape: usize, lagging: bool, repaired: bool) {
     if lagging {
         cluster.stop(1);
     }
-    let parent = match shape {
-        0 => cluster.client.create(&writer(), space, 100),
-        1 => cluster.client.edit(&first, 100),
-        _ => {
+    let parent = match lost {
+        Lost::First => cluster.client.create(&writer(), space, 100),
+        Lost::Edit => cluster.client.edit(&first, 100),
+        Lost::Fork => {
             let head = cluster.client.edit(&first, 99);
             cluster.save(0, space, &[head]);
             cluster.client.edit(&first, 100)
@@ -330,58 +337,32 @@ fn killed_after_saved_hole(shape: usize, lagging: bool, repaired: bool) {
         let ready = cluster.within(seconds(120), |it| (0..3).all(|node| it.status(node).ready));
         assert!(ready.is_some(), "killed after {writes} writes");
         let counts = [0, 1, 2].map(|node| cluster.read(node, space));
-        assert_eq!(counts, [(); 3].map(|()| Ok(4190 + u64::from(shape == 0))), "killed after {writes} writes");
+        assert_eq!(counts, [(); 3].map(|()| Ok(4190 + u64::from(lost == Lost::First))), "killed after {writes} writes");
         cluster.run(seconds(10));
         cluster.agree(space);
         assert_eq!([0, 1, 2].map(|node| cluster.node(node).short_trees()), [0; 3], "killed after {writes} writes");
         assert_eq!(cluster.decide(0, space, &[parent.clone(), child.clone()]), [Verdict::Saved; 2]);
     });
 }
-#[test]
-fn rv_0_true_true() {
-    killed_after_saved_hole(0, true, true)
+
+fn killed_after_each_saved_hole(lost: Lost) {
+    for (lagging, repaired) in [(true, true), (true, false), (false, true), (false, false)] {
+        eprintln!("lagging: {lagging}, repaired: {repaired}");
+        killed_after_saved_hole(lost, lagging, repaired);
+    }
 }
+
 #[test]
-fn rv_0_true_false() {
-    killed_after_saved_hole(0, true, false)
+fn a_rebuild_that_is_killed_beyond_a_damaged_first_change_loses_nothing() {
+    killed_after_each_saved_hole(Lost::First);
 }
+
 #[test]
-fn rv_0_false_true() {
-    killed_after_saved_hole(0, false, true)
+fn a_rebuild_that_is_killed_beyond_a_damaged_edit_loses_nothing() {
+    killed_after_each_saved_hole(Lost::Edit);
 }
+
 #[test]
-fn rv_0_false_false() {
-    killed_after_saved_hole(0, false, false)
-}
-#[test]
-fn rv_1_true_true() {
-    killed_after_saved_hole(1, true, true)
-}
-#[test]
-fn rv_1_true_false() {
-    killed_after_saved_hole(1, true, false)
-}
-#[test]
-fn rv_1_false_true() {
-    killed_after_saved_hole(1, false, true)
-}
-#[test]
-fn rv_1_false_false() {
-    killed_after_saved_hole(1, false, false)
-}
-#[test]
-fn rv_2_true_true() {
-    killed_after_saved_hole(2, true, true)
-}
-#[test]
-fn rv_2_true_false() {
-    killed_after_saved_hole(2, true, false)
-}
-#[test]
-fn rv_2_false_true() {
-    killed_after_saved_hole(2, false, true)
-}
-#[test]
-fn rv_2_false_false() {
-    killed_after_saved_hole(2, false, false)
+fn a_rebuild_that_is_killed_beyond_a_damaged_fork_loses_nothing() {
+    killed_after_each_saved_hole(Lost::Fork);
 }
