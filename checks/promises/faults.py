@@ -5,6 +5,7 @@ import signal
 import time
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
+from pathlib import Path
 
 from cluster import OLD_COPY, Cluster, Node
 from device import Client, Device
@@ -36,6 +37,8 @@ class Faults:
         self.watcher = watcher
         self.welcome = welcome
         self.random = random.Random(seed)
+        # The node around whose upgrade another joins and is removed on the old binary. A spare is kept until then.
+        self.outdated_leaves_after: Node | None = None
 
     def play(self, seconds: float) -> None:
         end = self.rig.now() + seconds
@@ -47,9 +50,12 @@ class Faults:
         deck: list[Callable[[], None]] = []
         outdated, first_nodes = self._outdated(), list(self.cluster.nodes)
         pause = seconds / (len(outdated) + 1)
+        self.outdated_leaves_after = self.random.choice(first_nodes) if outdated else None
         while self.rig.now() < end or outdated:
             if outdated and end - self.rig.now() < len(outdated) * pause:
-                self._upgrade(outdated.pop(0))
+                if (process := outdated.pop(0)) is self.outdated_leaves_after:
+                    self._play(self.remove_outdated)
+                self._upgrade(process)
                 continue
             if not deck:
                 deck = [self.kill, self.pause, self.cut_off, self.cut_at_random, self.lose_quorum, self.revoke]
@@ -58,8 +64,8 @@ class Faults:
                 deck += [self.replace] * (end - self.rig.now() > SECONDS_TO_REPLACE)
                 self.random.shuffle(deck)
             self._play(deck.pop())
-        if missed := [node.name for node in first_nodes if node.binary != self.rig.binary]:
-            raise Stalled(f"the load is ending, and these were never upgraded: {', '.join(missed)}")
+        if missed := {node.name for node in first_nodes + self.cluster.nodes if node.binary != self.rig.binary}:
+            raise Stalled(f"the load is ending, and these were never upgraded: {', '.join(sorted(missed))}")
 
     def _play(self, fault: Callable[[], None]) -> None:
         relayed = self._relayed()
@@ -242,42 +248,60 @@ class Faults:
 
     def resize(self) -> None:
         """Adds or removes a node, and kills another while the spaces move."""
-        nodes = self.cluster.nodes
-        if len(nodes) > self.cluster.least:
-            leaving = self._leaver()
-            self.cluster.operate("remove-node", leaving.number, "--no-wait")
-            self._bounce(self._node())
-            self.cluster.operate("remove-node", leaving.number)
-            leaving.stop()
-            nodes.remove(leaving)
-            self._finish_moving()
-        elif self.cluster.spare:
-            self.cluster.operate("add-node", self.cluster.spare[0].front.port, "--no-wait")
-            self._admit(bouncing=self._node())
+        if len(self.cluster.nodes) > self.cluster.least:
+            self._remove(self._leaver())
+        elif self._has_spare():
+            self._add(self.rig.binary)
+
+    def remove_outdated(self) -> None:
+        """A node joins on the old binary, sees another upgraded, and is removed without ever being upgraded itself."""
+        upgraded, self.outdated_leaves_after = self.outdated_leaves_after, None
+        leaving = self._add(self.cluster.spare[0].binary)
+        if upgraded:
+            self._upgrade(upgraded)
+        if leaving.binary == self.rig.binary:
+            raise Stalled(f"{leaving.name} was to be removed on the old binary")
+        self._remove(leaving)
 
     def replace(self) -> None:
-        if self.cluster.spare:
+        if self._has_spare():
             lost = self._leaver()
             lost.stop()
             self.cluster.nodes.remove(lost)
             address = self.cluster.spare[0].front.port
             self.cluster.operate("replace-node", lost.number, "--address", address, "--no-wait")
-            self._admit()
+            self._admit(self.rig.binary)
+
+    def _has_spare(self) -> bool:
+        return len(self.cluster.spare) > (self.outdated_leaves_after is not None)
+
+    def _add(self, binary: Path) -> Node:
+        self.cluster.operate("add-node", self.cluster.spare[0].front.port, "--no-wait")
+        return self._admit(binary, bouncing=self._node())
+
+    def _remove(self, leaving: Node) -> None:
+        self.cluster.operate("remove-node", leaving.number, "--no-wait")
+        self._bounce(self._node())
+        self.cluster.operate("remove-node", leaving.number)
+        leaving.stop()
+        self.cluster.nodes.remove(leaving)
+        self._finish_moving()
 
     def _bounce(self, node: Node) -> None:
         self._linger(0.3)
         node.stop()
         node.start()
 
-    def _admit(self, bouncing: Node | None = None) -> None:
+    def _admit(self, binary: Path, bouncing: Node | None = None) -> Node:
         node = self.cluster.spare.pop(0)
-        node.binary = self.rig.binary
+        node.binary = binary
         node.start()
         self.cluster.nodes.append(node)
         if bouncing:
             self._bounce(bouncing)
         self._finish_moving()
         node.back_up(OLD_COPY)
+        return node
 
     def _finish_moving(self) -> None:
         self.cluster.operate("status", "--wait", 100)
