@@ -94,6 +94,25 @@ A backstop hides the bugs that it mends, so the simulator fails any seed in whic
 with that peer. Its own tests drop `Ship`s on the way, which no real link does. An older node closes a link at a message that it does not know, so a follower shows that it knows
 this one by listing its own log among those that it has read, which older nodes ignore.
 
+## Giving up too soon
+
+A seventh reading asked when a hole is given up as mended although its change was not found. Each case has a test in `holes.rs` that fails on 0.4.0, and in the first three
+a node served without a saved change, with one disk damaged. No seed had shown any of them.
+
+| case | cause | now |
+|---|---|---|
+| the peer that has the change answers after more than 3 s | An attempt that timed out counted as one that had failed, and the late answer was dropped. | A request lasts as long as its link, and only answers count. |
+| each peer has one of two damaged forks, and they cannot reach each other | Each copy was tried alone. | One attempt asks every holder, and joins their copies. |
+| a hole has more than 100,000 trees | Those beyond the list were left to the paced scrub. | The hurried scrub is made again. |
+| no owner has the change | The repair gave up, but the peers' streams waited for ever at its child, so no node became ready. | The shipper then answers that it has nothing. That is safe only since giving up is. |
+| the tree was unsaved, and a replay dropped it | It stayed listed as damaged until a restart. | A history that is gone counts as mended. |
+
+The backstop had two of its own. An inquiry was made again only after two of the ways in which it can end early, and is now after all. And three that
+were made again and again, with a peer that could not vote, kept out those with the other peer for good. The one that has waited longest now goes first.
+
+A repair tries the node's own log at every attempt, even if the damage seems to last. Trying it once would save a read every few seconds, but a second attempt
+means that no peer could help, and then a read that succeeds is the only way out.
+
 ## Wrong guess
 
 That a repaired hole is harmless. A `Ping` that arrived before the repair is answered before the copy, so the shipper now drops its waiting

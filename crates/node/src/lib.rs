@@ -20,6 +20,7 @@ mod message;
 mod node;
 mod payloads;
 mod peers;
+mod repairs;
 mod report;
 mod sessions;
 mod share;

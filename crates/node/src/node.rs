@@ -15,14 +15,15 @@ use crate::{
     incoming::Frame,
     intake::Intake,
     layout::Lane,
-    message::{Follow, Message},
+    message::{Batch, Follow, Message},
     payloads::Payloads,
     peers::{LaneOf, Peers, STALL_REQUEST},
+    repairs::Repairs,
     sessions::{Barriers, Served},
     shared::Shared,
     start,
     turn::Timers,
-    upkeep::{Repairs, Scrub},
+    upkeep::Scrub,
 };
 
 /// One sync node. It is `Send`.
@@ -199,7 +200,10 @@ impl Node {
                 peers.shippers.entry(lane).and_modify(|shipper| shipper.parts.want(request, key, part));
             }
             Message::WantHistory { request, tree, held } => {
-                let (batch, more) = shared.log.history(&tree, &held).ok().unzip();
+                // A stream would wait for ever for what no holder has.
+                let nothing = || (Batch { space: tree.space, origin: None, records: Default::default() }, false);
+                let history = shared.log.history(&tree, &held).ok();
+                let (batch, more) = history.or_else(|| self.repairs.is_hopeless(&tree).then(nothing)).unzip();
                 shared.send(conn, &Message::History { request, batch, more: more == Some(true) });
             }
             Message::Audit(note) => return self.audit.answer(shared, conn, note),

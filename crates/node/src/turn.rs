@@ -275,7 +275,7 @@ impl Node {
             self.replay_log(index_damaged);
         }
         self.repairs.ask(&mut self.shared, &self.peers);
-        self.scrub.mend_holes(&mut self.shared, &mut self.peers, &self.repairs);
+        self.scrub.mend_holes(&mut self.shared, &mut self.peers, &mut self.repairs);
     }
 
     /// Reads what the index lacks from the log again, as a start does, or builds all of it `anew`.

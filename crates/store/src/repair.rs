@@ -21,14 +21,17 @@ impl Store {
         self.patch_history(root, broken, changes)
     }
 
-    /// [`Store::repair_history`] with no peer, for a history that can be read after all.
+    /// [`Store::repair_history`] with no peer, for a history that can be read after all, or is gone.
     pub fn repair_from_own_log(&mut self, space: SpaceId, ty: &TypeName, tree: TreeId, tip: &Tip) -> Result<()> {
         let broken = self.find_break(space, ty, tree, tip)?;
         let rest = self.walk(space, ty, tree, broken.as_ref().map(|broken| broken.offset)).changes();
         let mut changes = rest.map(|stored| Ok(stored?.change)).collect::<Result<Vec<_>>>()?;
         changes.reverse();
-        let root = self.root(space, ty, tree)?.ok_or(Error::Invalid("the tree is not saved"))?;
-        self.patch_history(&root, broken, &changes)
+        match self.root(space, ty, tree)? {
+            Some(root) => self.patch_history(&root, broken, &changes),
+            None if broken.is_none() => Ok(()),
+            None => Err(Error::Invalid("the tree is not saved")),
+        }
     }
 
     fn find_break(&self, space: SpaceId, ty: &TypeName, tree: TreeId, tip: &Tip) -> Result<Option<Break>> {

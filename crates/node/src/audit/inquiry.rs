@@ -22,8 +22,8 @@ pub(super) struct Inquiry {
     pub conn: ConnId,
     pub peer: NodeIndex,
     pub space: SpaceId,
-    /// Whether a tree was left as it is, for a repair or a round that may yet come.
-    pub is_unfinished: bool,
+    /// Whether a tree was left short, as when a history cannot be read here or there.
+    has_passed_over: bool,
     /// The types that differ. The last is being compared.
     types: Vec<(TypeName, Comparison)>,
     /// The peer's heads of the trees in its last answer. The last is being fetched.
@@ -55,7 +55,7 @@ impl Inquiry {
             conn,
             peer,
             space,
-            is_unfinished: false,
+            has_passed_over: false,
             types,
             trees,
             round,
@@ -63,6 +63,11 @@ impl Inquiry {
             fetch,
             awaited: Some(Awaited::Types),
         }
+    }
+
+    /// Whether the peer may still have something that this node lacks, if the inquiry ends now.
+    pub fn is_unfinished(&self) -> bool {
+        self.has_passed_over || !self.types.is_empty()
     }
 
     pub fn answered(&mut self, shared: &Shared, note: Note) -> Option<()> {
@@ -91,11 +96,12 @@ impl Inquiry {
         let (Awaited::History, Some(fetch)) = (self.awaited.take()?, &mut self.fetch) else { return None };
         let (is_some, log_end) = (records.as_ref().is_some_and(|records| !records.is_empty()), shared.log.end());
         let can_go_on = is_some && fetch.backfill.take(shared, records, &mut peers.absorbed);
-        self.is_unfinished |= is_some && !can_go_on;
         fetch.has_logged |= shared.log.end() > log_end;
-        if can_go_on && self.may_lack_last_tree(shared) {
+        let may_lack = self.may_lack_last_tree(shared);
+        if can_go_on && may_lack {
             return Some(false);
         }
+        self.has_passed_over |= may_lack;
         let ((tree, _), was_short) = (self.trees.pop()?, self.fetch.take()?.has_logged);
         if was_short {
             tracing::error!(space = %self.space, %tree, "a saved change was missing here, and has been fetched");
@@ -113,7 +119,6 @@ impl Inquiry {
             } else if self.has_passed_round(shared, peers) {
                 self.ask_for_history(shared)?;
             } else {
-                self.is_unfinished |= shared.now >= self.until;
                 return (shared.now < self.until).then_some(());
             }
         }

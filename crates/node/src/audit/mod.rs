@@ -115,7 +115,7 @@ impl Audit {
     /// Takes a shipper's note.
     pub fn hear(&mut self, shared: &mut Shared, conn: ConnId, peer: NodeIndex, note: Note) {
         let Note::Digests(digests) = note else {
-            return self.step(conn, |inquiry| inquiry.answered(shared, note));
+            return self.step(shared.now, Some(conn), |inquiry| inquiry.answered(shared, note));
         };
         self.told.extend(digests.into_iter().map(|(space, digest)| ((conn, peer, space), (digest, shared.now))));
     }
@@ -123,22 +123,14 @@ impl Audit {
     /// Takes the history that an inquiry asked for.
     pub fn history(&mut self, shared: &mut Shared, peers: &mut Peers, conn: ConnId, records: Option<Vec<Record>>) {
         let mut mended = false;
-        self.step(conn, |inquiry| inquiry.fetched(shared, peers, records).map(|it| mended = it));
+        self.step(shared.now, Some(conn), |inquiry| inquiry.fetched(shared, peers, records).map(|it| mended = it));
         self.short_trees += u64::from(mended);
         shared.counters.repaired_trees += u64::from(mended);
     }
 
     /// Asks the next question, unless an answer is awaited.
     pub fn advance(&mut self, shared: &mut Shared, peers: &mut Peers) {
-        if let Some(ended) = self.inquiry.take_if(|inquiry| inquiry.advance(shared, peers).is_none()) {
-            self.may_inquire = true;
-            if ended.is_unfinished {
-                // No space has this digest. The peer's types will tell whether there is still a difference.
-                self.told
-                    .entry((ended.conn, ended.peer, ended.space))
-                    .or_insert((Digest::default(), shared.now + RETRY));
-            }
-        }
+        self.step(shared.now, None, |inquiry| inquiry.advance(shared, peers));
         if self.inquiry.is_some() || !std::mem::take(&mut self.may_inquire) {
             return;
         }
@@ -148,12 +140,22 @@ impl Audit {
                 && !shared.log.has_unsaved(*space)
                 && peers.is_clear(shared, &shared.peek_place(*space))
         };
-        let next = self.told.extract_if(.., |(.., space), (_, due)| *due <= shared.now && is_settled(space)).next();
-        self.inquiry = next.map(|((conn, peer, space), _)| Inquiry::begin(shared, conn, peer, space));
+        // The one that has waited longest, so that those which are made again and again keep out no other.
+        let due = self.told.iter().filter(|((.., space), (_, due))| *due <= shared.now && is_settled(space));
+        if let Some((&(conn, peer, space), _)) = due.min_by_key(|(_, (_, due))| *due) {
+            self.told.remove(&(conn, peer, space));
+            self.inquiry = Some(Inquiry::begin(shared, conn, peer, space));
+        }
     }
 
-    /// An inquiry ends at a step that fails. The next change or link begins another.
-    fn step(&mut self, conn: ConnId, step: impl FnOnce(&mut Inquiry) -> Option<()>) {
-        self.inquiry.take_if(|inquiry| inquiry.conn == conn && step(inquiry).is_none());
+    /// Takes the inquiry a step further, unless that comes `from` another link. It ends at a step that gives `None`.
+    fn step(&mut self, now: Now, from: Option<ConnId>, step: impl FnOnce(&mut Inquiry) -> Option<()>) {
+        let ends = |inquiry: &mut Inquiry| from.is_none_or(|conn| conn == inquiry.conn) && step(inquiry).is_none();
+        let Some(ended) = self.inquiry.take_if(ends) else { return };
+        self.may_inquire = true;
+        if ended.is_unfinished() {
+            // No space has this digest. The peer's types will tell whether there is still a difference.
+            self.told.entry((ended.conn, ended.peer, ended.space)).or_insert((Digest::default(), now + RETRY));
+        }
     }
 }

@@ -4,6 +4,8 @@ use instep_model::SpaceId;
 
 use crate::{
     client::writer,
+    damage::damage,
+    holes::{damage_for_a_while, reading_from_disk},
     network::{Cluster, seconds},
 };
 
@@ -85,8 +87,43 @@ fn a_short_tree_whose_history_is_damaged_is_fetched_once_that_is_repaired() {
     let fork = cluster.client.edit(&history[0], 3000);
     saved_past_node_2(&mut cluster, |it| it.save(0, space, std::slice::from_ref(&fork)));
     cluster.create_space("yard");
-    crate::damage::damage(&cluster, 2, &history[590]);
+    damage(&cluster, 2, &history[590]);
     assert!(digests_differ(&cluster, space));
     cluster.until("mended", seconds(20), |it| it.status(2).counters.repaired_trees > 0);
     cluster.until("the owners agree", seconds(60), |it| !digests_differ(it, space));
+}
+
+#[test]
+fn a_short_tree_that_the_peer_could_not_read_is_asked_for_again() {
+    let (mut cluster, space) = reading_from_disk();
+    let missed = saved_past_node_2(&mut cluster, |it| it.write(0, space, 1, 3000)).remove(0);
+    cluster.create_space("yard");
+    cluster.stop(1);
+    let undo = damage_for_a_while(&cluster, 0, &missed);
+    cluster.run(seconds(10));
+    assert!(digests_differ(&cluster, space) && cluster.status(0).damaged_trees == 1);
+    undo();
+    cluster.until("the owners agree", seconds(30), |it| !digests_differ(it, space));
+}
+
+/// Node 0 cannot vote, since it cannot mend a hole. So each inquiry with it waits for a round in vain, and is made again.
+#[test]
+fn inquiries_that_cannot_end_leave_room_for_those_with_the_other_owner() {
+    let (mut cluster, depot) = reading_from_disk();
+    let spaces: Vec<_> = (0..4).map(|number| cluster.create_space(&format!("s{number}"))).collect();
+    saved_past_node_2(&mut cluster, |it| spaces.iter().for_each(|space| drop(it.write(0, *space, 1, 3000))));
+    cluster.create_space("yard");
+    cluster.run(seconds(1));
+    cluster.stop(2);
+    let lost = cluster.write(0, depot, 1, 3000).remove(0);
+    cluster.write(0, depot, 1, 3000);
+    cluster.run(seconds(2));
+    cluster.cut(0, 1);
+    damage(&cluster, 0, &lost);
+    cluster.loses_shipments = Some(2);
+    cluster.start(2);
+    cluster.run(seconds(1));
+    cluster.loses_shipments = None;
+    assert!(spaces.iter().all(|space| digests_differ(&cluster, *space)));
+    cluster.until("the owners agree", seconds(90), |it| spaces.iter().all(|space| !digests_differ(it, *space)));
 }

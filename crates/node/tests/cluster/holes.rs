@@ -4,6 +4,7 @@ use instep_disk::{Disk, SimDisk};
 use instep_wire::Record;
 
 use crate::{
+    client::writer,
     damage::damage,
     network::{Cluster, seconds},
 };
@@ -233,4 +234,124 @@ fn what_lay_in_a_hole_comes_from_a_backup_that_is_noticed_late() {
     cluster.blocked.retain(|pair| pair.0 == 2 || pair.1 == 2);
     cluster.until("it has noticed", seconds(2), |it| it.status(0).recovering);
     cluster.until("node 2 has it", seconds(3), |it| it.shows(2, space, &lost));
+}
+
+/// Reads the space at `node` until that works, which has to be with the change.
+#[track_caller]
+fn assert_never_serves_without(cluster: &mut Cluster, node: usize, space: instep_model::SpaceId, record: &Record) {
+    let limit = cluster.now + seconds(120);
+    while cluster.read(node, space).is_err() {
+        assert!(cluster.now < limit, "node {node} does not serve");
+        cluster.run(seconds(1));
+    }
+    assert!(cluster.shows(node, space, record), "node {node} serves without a saved change");
+}
+
+#[test]
+fn a_hole_is_not_given_up_while_the_peer_that_has_its_change_is_slow() {
+    let (mut cluster, space, records) = with_old_changes(50, &[2]);
+    cluster.slow = Some((1, 0));
+    cluster.run(seconds(15));
+    damage(&cluster, 0, &records[7]);
+    cluster.cut(1, 2);
+    cluster.start(2);
+    assert_never_serves_without(&mut cluster, 2, space, &records[7]);
+}
+
+/// Three nodes, of which the first reads its log from the disk alone, and does not scrub.
+pub fn reading_from_disk() -> (Cluster, instep_model::SpaceId) {
+    let mut cluster = Cluster::cold(3, 0);
+    let config = &mut cluster.machines[0].config;
+    (config.recent_bytes, config.shipment_bytes, config.scrub_trees_per_s) = (Some(0), Some(0), 0);
+    (0..3).for_each(|node| cluster.start(node));
+    cluster.until_ready();
+    let space = cluster.create_space("depot");
+    cluster.run(seconds(2));
+    (cluster, space)
+}
+
+/// A node keeps its last write in memory, so one more change follows.
+fn offer_and_leave_to_the_disk(cluster: &mut Cluster, space: instep_model::SpaceId, records: &[Record]) {
+    for records in [records, &[cluster.client.create(&writer(), space, 300)]] {
+        cluster.offer(0, space, records);
+        cluster.run(seconds(1) / 10);
+    }
+}
+
+#[test]
+fn a_history_of_which_each_peer_has_a_part_is_mended_from_both() {
+    let (mut cluster, space) = reading_from_disk();
+    let first = cluster.write(0, space, 1, 100).remove(0);
+    let forks = [100, 101].map(|len| cluster.client.edit(&first, len));
+    cluster.run(seconds(2));
+    cluster.stop(2);
+    cluster.save(0, space, &forks[..1]);
+    cluster.run(seconds(2));
+    cluster.machines[1].disk_hangs = true;
+    offer_and_leave_to_the_disk(&mut cluster, space, &forks[1..]);
+    cluster.stop(1);
+    damage(&cluster, 0, &forks[0]);
+    cluster.start(2);
+    cluster.run(seconds(4));
+    assert!(cluster.shows(2, space, &forks[1]) && cluster.status(0).unsaved == 0);
+    damage(&cluster, 0, &forks[1]);
+    cluster.cut(1, 2);
+    cluster.start(1);
+    assert_never_serves_without(&mut cluster, 1, space, &forks[1]);
+    assert_never_serves_without(&mut cluster, 2, space, &forks[0]);
+}
+
+/// All three owners have lost data, so the change is gone. The rest should not be.
+#[test]
+fn a_change_that_no_owner_has_any_more_does_not_stop_the_streams_at_its_child() {
+    let (mut cluster, space) = reading_from_disk();
+    let first = cluster.write(0, space, 1, 100).remove(0);
+    let lost = cluster.client.edit(&first, 100);
+    let child = cluster.client.edit(&lost, 100);
+    cluster.save(0, space, &[lost.clone(), child]);
+    cluster.write(0, space, 5, 100);
+    cluster.run(seconds(2));
+    (1..3).for_each(|node| cluster.wipe(node));
+    damage(&cluster, 0, &lost);
+    (1..3).for_each(|node| cluster.start(node));
+    cluster.until("all ready", seconds(60), |it| (0..3).all(|node| it.status(node).ready));
+    cluster.write(1, space, 1, 100);
+    assert_eq!([0, 1, 2].map(|node| cluster.read(node, space)), [(); 3].map(|()| Ok(7)));
+    assert_eq!(cluster.status(0).damaged_trees, 1);
+}
+
+#[test]
+fn a_damaged_tree_that_was_never_saved_and_is_dropped_no_longer_counts_as_damaged() {
+    let (mut cluster, space) = reading_from_disk();
+    cluster.stop(2);
+    cluster.loses_shipments = Some(1);
+    let first = cluster.client.create(&writer(), space, 300);
+    let [child, fork] = [300, 301].map(|len| cluster.client.edit(&first, len));
+    offer_and_leave_to_the_disk(&mut cluster, space, &[first.clone(), child]);
+    damage(&cluster, 0, &first);
+    cluster.offer(0, space, &[fork]);
+    cluster.run(seconds(1) / 10);
+    assert_eq!((cluster.status(0).damaged_trees, cluster.status(0).unsaved), (1, 3));
+    cluster.stop(1);
+    cluster.loses_shipments = None;
+    (1..3).for_each(|node| cluster.start(node));
+    cluster.until("nothing is damaged", seconds(30), |it| it.status(0).damaged_trees == 0);
+    assert_eq!(cluster.agree(space), 1);
+}
+
+/// A node lists 100,000 damaged trees at a time.
+#[test]
+fn a_hole_of_more_trees_than_are_listed_is_not_mended_until_all_are() {
+    let (mut cluster, space) = reading_from_disk();
+    cluster.stop(2);
+    let records: Vec<_> = (0..22).flat_map(|_| cluster.write(0, space, 5000, 1)).collect();
+    cluster.write(0, space, 1, 1);
+    cluster.run(seconds(2));
+    let ((path, start), (_, end)) = (find(&cluster, 0, &records[0]), find(&cluster, 0, &records[109_999]));
+    let log = cluster.machines[0].disk.open(&path).unwrap();
+    log.write_at(start, &vec![0xff; (end - start) as usize]).and_then(|()| log.sync()).unwrap();
+    cluster.cut(1, 2);
+    cluster.start(2);
+    cluster.until("it serves", seconds(120), |it| it.status(2).ready);
+    assert_eq!(cluster.read(2, space), Ok(110_001));
 }

@@ -65,6 +65,8 @@ pub struct Cluster {
     pub blocked: BTreeSet<(usize, usize)>,
     /// This node does not get the `Ship`s that are long enough to hold a change.
     pub loses_shipments: Option<usize>,
+    /// Each connection from the first node to the second passes one frame in 400 ms.
+    pub slow: Option<(usize, usize)>,
     pub node_bytes: u64,
     ends: BTreeMap<ConnId, End>,
     dials: Vec<(usize, DialId, usize)>,
@@ -82,6 +84,7 @@ impl Cluster {
             client: Client::default(),
             blocked: BTreeSet::new(),
             loses_shipments: None,
+            slow: None,
             node_bytes: 0,
             ends: BTreeMap::new(),
             dials: Vec::new(),
@@ -240,7 +243,10 @@ impl Cluster {
         if from.zip(to).is_some_and(|pair| self.blocked.contains(&pair)) {
             return;
         }
-        for frame in std::mem::take(&mut self.ends.get_mut(&conn).unwrap().inbox) {
+        let inbox = &mut self.ends.get_mut(&conn).unwrap().inbox;
+        let is_slow = self.slow.is_some() && from.zip(to) == self.slow;
+        let count = if is_slow { self.now.as_millis().is_multiple_of(400).into() } else { inbox.len() };
+        for frame in inbox.drain(..count).collect::<Vec<_>>() {
             let node = to.and_then(|to| self.machines[to].node.as_mut());
             match (node, frame) {
                 (Some(_), Some(frame))
