@@ -10,8 +10,11 @@ use crate::history::{History, Older};
 
 /// How long a space's history is kept up after its last device has left, for when they return.
 const LINGER: Duration = Duration::from_secs(20 * 60);
-/// A type with this many trees takes too long to scan when a device comes, so a change to it starts its space's history.
+/// A device would have to wait for the scan of a type with this many trees, so a change to it starts its space's history.
 const LARGE_TYPE_TREES: u64 = 100_000;
+/// Histories that only changes have started get one part in this many of the budget. A device goes back to the node that
+/// it left, so they serve those whose own node has just failed. A job builds the rest if someone does want it.
+const UNFOLLOWED_SHARE: usize = 6;
 
 /// The place of the membership type in [`Space::types`].
 pub(crate) const MEMBERS: usize = 0;
@@ -25,13 +28,16 @@ pub(crate) struct Space {
     /// Grows with each change shown.
     pub version: u64,
     pub followed_at: Now,
+    /// Whether any device or relay has followed it here.
+    was_followed: bool,
     /// For each type, a cursor that most devices had passed when a relay was last invited.
     pub laggards: Vec<Offset>,
 }
 
 impl Space {
     fn new(id: SpaceId, now: Now) -> Self {
-        Self { id, types: Vec::new(), places: BTreeMap::new(), version: 0, followed_at: now, laggards: Vec::new() }
+        let (types, places, laggards) = Default::default();
+        Self { id, types, places, version: 0, followed_at: now, was_followed: false, laggards }
     }
 
     pub fn place(&self, ty: &TypeName) -> Option<usize> {
@@ -75,16 +81,20 @@ impl Spaces {
     }
 
     pub fn follow(&mut self, store: &Store, id: SpaceId, now: Now) -> &mut Space {
-        let space = self.spaces.entry(id).or_insert_with(|| {
+        let space = self.begin(store, id, now);
+        (space.followed_at, space.was_followed) = (now, true);
+        space
+    }
+
+    fn begin(&mut self, store: &Store, id: SpaceId, now: Now) -> &mut Space {
+        self.spaces.entry(id).or_insert_with(|| {
             let mut space = Space::new(id, now);
             space.history(store, &TypeName::members());
             for (ty, _) in store.types(id) {
                 space.history(store, ty);
             }
             space
-        });
-        space.followed_at = now;
-        space
+        })
     }
 
     pub fn history(&mut self, id: SpaceId, ty: &TypeName) -> Option<&mut History> {
@@ -108,7 +118,7 @@ impl Spaces {
             space.copy_of(&TypeName::members(), 0);
             space
         });
-        space.followed_at = now;
+        (space.followed_at, space.was_followed) = (now, true);
         space
     }
 
@@ -120,7 +130,7 @@ impl Spaces {
     pub fn record(&mut self, store: &Store, logged: &Logged, now: Now) -> bool {
         let is_large = || store.summary(logged.space, &logged.ty).trees >= LARGE_TYPE_TREES;
         if !self.is_far_behind && !self.spaces.contains_key(&logged.space) && is_large() {
-            self.follow(store, logged.space, now);
+            self.begin(store, logged.space, now);
         }
         let Some(space) = self.spaces.get_mut(&logged.space) else { return false };
         space.version += 1;
@@ -135,16 +145,23 @@ impl Spaces {
     /// Drops the spaces that nobody has followed for a while, and shrinks the largest histories until all fit.
     pub fn tidy(&mut self, budget_bytes: usize, now: Now) {
         self.spaces.retain(|_, space| now < space.followed_at + LINGER);
-        let mut histories: Vec<_> = self.spaces.values_mut().flat_map(|space| &mut space.types).collect();
-        histories.iter_mut().for_each(|history| history.sweep());
-        self.memory_bytes = histories.iter().map(|history| history.memory_bytes()).sum();
-        while self.memory_bytes > budget_bytes {
-            let Some(largest) = histories.iter_mut().max_by_key(|history| history.memory_bytes()) else { break };
-            self.memory_bytes -= largest.memory_bytes();
-            largest.shrink();
-            self.memory_bytes += largest.memory_bytes();
-        }
+        self.spaces.values_mut().flat_map(|space| &mut space.types).for_each(History::sweep);
+        fit(self.spaces.values_mut().filter(|space| !space.was_followed), budget_bytes / UNFOLLOWED_SHARE);
+        self.memory_bytes = fit(self.spaces.values_mut(), budget_bytes);
     }
+}
+
+/// Shrinks the largest histories of these spaces until all fit, and gives the memory that they then take.
+fn fit<'a>(spaces: impl Iterator<Item = &'a mut Space>, budget_bytes: usize) -> usize {
+    let mut histories: Vec<_> = spaces.flat_map(|space| &mut space.types).collect();
+    let mut memory_bytes = histories.iter().map(|history| history.memory_bytes()).sum();
+    while memory_bytes > budget_bytes {
+        let Some(largest) = histories.iter_mut().max_by_key(|history| history.memory_bytes()) else { break };
+        memory_bytes -= largest.memory_bytes();
+        largest.shrink();
+        memory_bytes += largest.memory_bytes();
+    }
+    memory_bytes
 }
 
 #[cfg(test)]
@@ -154,8 +171,8 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn old_changes_start_no_history_but_go_into_one_that_a_device_has_started() {
+    /// A store with a large type, and a change to that.
+    fn large_type() -> (Store, Logged) {
         let mut store = Store::open(instep_disk::SimDisk::new(0).shared(), Config::node(0)).unwrap();
         let (space, ty, id) = (SpaceId::default(), TypeName::new("reading").unwrap(), ChangeId::default());
         let root =
@@ -163,6 +180,27 @@ mod tests {
         (0..LARGE_TYPE_TREES).for_each(|at| _ = store.insert(&root(at), Heads::one(id)).unwrap());
         let tip = Tip { last: Some(0), heads: Heads::one(id) };
         let logged = Logged { space, ty: ty.clone(), tree: root(0).id(), id, root: None, tip, end: 1, tag: 0 };
+        (store, logged)
+    }
+
+    #[test]
+    fn a_history_that_nobody_has_followed_gets_only_a_part_of_the_budget() {
+        let ((store, logged), budget_bytes) = (large_type(), 600_000);
+        for (is_followed, expected) in [(false, 80_000..=100_000), (true, 500_000..=600_000)] {
+            let mut spaces = Spaces::default();
+            if is_followed {
+                spaces.follow(&store, logged.space, Now::ZERO);
+            }
+            (1..5000).for_each(|end| _ = spaces.record(&store, &Logged { end, ..logged.clone() }, Now::ZERO));
+            spaces.tidy(budget_bytes, LINGER / 2);
+            assert!(expected.contains(&spaces.memory_bytes), "{}", spaces.memory_bytes);
+        }
+    }
+
+    #[test]
+    fn old_changes_start_no_history_but_go_into_one_that_a_device_has_started() {
+        let (store, logged) = large_type();
+        let (space, ty) = (logged.space, logged.ty.clone());
         for (is_far_behind, is_followed, is_kept) in [(false, false, true), (true, false, false), (true, true, true)] {
             let mut spaces = Spaces { is_far_behind, ..Spaces::default() };
             if is_followed {
