@@ -161,6 +161,32 @@ impl Overlay {
         Some(self.read(slot))
     }
 
+    /// A copy of the entries whose keys start with `first` to `last`. It has no sieve, and so is only for scanning.
+    pub fn part(&self, first: &[u8], last: &[u8]) -> Self {
+        let (mut part, (start, mut skipped)) = (Self::default(), self.seek(first));
+        let is_within = |slot: &Slot| self.read(slot).0 <= last || self.read(slot).0.starts_with(last);
+        for page in self.pages.iter().skip(start) {
+            let page = &page[std::mem::take(&mut skipped)..];
+            // The entries lie all over the arena. Loads that do not depend on each other wait for it together.
+            let starts = page.iter().flat_map(|slot| [slot.start as usize, slot.start as usize + LINE_BYTES]);
+            black_box(starts.filter_map(|at| self.arena.get(at)).fold(0, |all, byte| all ^ byte));
+            let len = if page.last().is_none_or(is_within) { page.len() } else { page.partition_point(is_within) };
+            let mut slots = page[..len].to_vec();
+            for slot in &mut slots {
+                let (key, value) = self.read(slot);
+                let entry = &self.arena[slot.start as usize..][..2 + key.len() + value.map_or(0, <[u8]>::len)];
+                slot.start = part.arena.len() as u32;
+                part.arena.extend_from_slice(entry);
+            }
+            part.firsts.extend(slots.first().map(Slot::rank));
+            part.pages.extend((len > 0).then_some(slots));
+            if len < page.len() {
+                break;
+            }
+        }
+        part
+    }
+
     /// The first entry whose key starts with `start`.
     pub fn first(&self, start: &[u8]) -> Option<(&[u8], Option<&[u8]>)> {
         if start.len() >= 16 && !self.sieve.may_have(rank(start)) {
@@ -300,6 +326,15 @@ mod tests {
                 model = before;
             }
             overlay.commit();
+            let mut ends = [(); 2].map(|()| key(random.random_range(0..8000))[..16].to_vec());
+            ends.sort();
+            let part = overlay.part(&ends[0], &ends[1]);
+            let mut place = part.seek(&[]);
+            let within = model.iter().filter(|(key, _)| (&ends[0][..]..=&ends[1][..]).contains(&&key[..16]));
+            assert!(
+                std::iter::from_fn(|| part.next(&mut place))
+                    .eq(within.map(|(key, value)| (&key[..], Some(&value[..]))))
+            );
             for key in (0..8000).step_by(7).map(key) {
                 for start in [&key[..], &key[..16], &key[..2]] {
                     let first = model.range(start.to_vec()..).next().filter(|(key, _)| key.starts_with(start));

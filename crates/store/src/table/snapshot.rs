@@ -46,13 +46,7 @@ impl Excerpt {
 impl Table {
     /// The keys whose starts are from `first` to `last`. It takes time for those in the overlay alone.
     pub fn excerpt(&self, first: &[u8], last: &[u8]) -> Excerpt {
-        let (mut overlay, mut place) = (Overlay::default(), self.overlay.seek(first));
-        while let Some((key, value)) =
-            self.overlay.next(&mut place).filter(|(key, _)| *key <= last || key.starts_with(last))
-        {
-            overlay.put(key, value);
-        }
-        Excerpt { overlay, frozen: self.frozen.clone(), snapshot: self.snapshot() }
+        Excerpt { overlay: self.overlay.part(first, last), frozen: self.frozen.clone(), snapshot: self.snapshot() }
     }
 
     pub fn snapshot(&self) -> Snapshot {
