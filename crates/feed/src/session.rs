@@ -268,7 +268,7 @@ impl Session {
 
     /// Lets out what has gathered in the selected types, and the next part of a paced round.
     pub fn flush(&mut self, space: &mut Space, now: Now) {
-        space.followed_at = now;
+        space.note_followed(now);
         let is_time = !self.behind || now >= self.flushed.1 + FLUSH_WHILE_BEHIND;
         if is_time && self.flushed.0 != space.version && self.flushing >= self.tracks.len() {
             (self.flushing, self.flushed) = (0, (space.version, now));

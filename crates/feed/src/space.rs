@@ -12,8 +12,8 @@ use crate::history::{History, Older};
 const LINGER: Duration = Duration::from_secs(20 * 60);
 /// A device would have to wait for the scan of a type with this many trees, so a change to it starts its space's history.
 const LARGE_TYPE_TREES: u64 = 100_000;
-/// Histories that only changes have started get one part in this many of the budget. A device goes back to the node that
-/// it left, so they serve those whose own node has just failed. A job builds the rest if someone does want it.
+/// Histories that nobody has followed here get one part in this many of the budget. A device goes back to the node that it
+/// left, so they serve those whose own node has failed. A job builds the rest if someone does want it.
 const UNFOLLOWED_SHARE: usize = 6;
 
 /// The place of the membership type in [`Space::types`].
@@ -27,9 +27,9 @@ pub(crate) struct Space {
     places: BTreeMap<TypeName, usize>,
     /// Grows with each change shown.
     pub version: u64,
-    pub followed_at: Now,
-    /// Whether any device or relay has followed it here.
-    was_followed: bool,
+    followed_at: Now,
+    /// How many types it had when it was last followed. This node has given nobody a cursor for the later ones.
+    followed_types: usize,
     /// For each type, a cursor that most devices had passed when a relay was last invited.
     pub laggards: Vec<Offset>,
 }
@@ -37,7 +37,11 @@ pub(crate) struct Space {
 impl Space {
     fn new(id: SpaceId, now: Now) -> Self {
         let (types, places, laggards) = Default::default();
-        Self { id, types, places, version: 0, followed_at: now, was_followed: false, laggards }
+        Self { id, types, places, version: 0, followed_at: now, followed_types: 0, laggards }
+    }
+
+    pub fn note_followed(&mut self, now: Now) {
+        (self.followed_at, self.followed_types) = (now, self.types.len());
     }
 
     pub fn place(&self, ty: &TypeName) -> Option<usize> {
@@ -53,6 +57,7 @@ impl Space {
     pub fn copy_of(&mut self, ty: &TypeName, from: Offset) -> &mut History {
         let id = self.id;
         self.version += 1;
+        self.followed_types = self.types.len() + usize::from(self.place(ty).is_none());
         self.history_or(ty, || History::new(id, ty.clone(), from, true))
     }
 
@@ -82,7 +87,7 @@ impl Spaces {
 
     pub fn follow(&mut self, store: &Store, id: SpaceId, now: Now) -> &mut Space {
         let space = self.begin(store, id, now);
-        (space.followed_at, space.was_followed) = (now, true);
+        space.note_followed(now);
         space
     }
 
@@ -118,7 +123,7 @@ impl Spaces {
             space.copy_of(&TypeName::members(), 0);
             space
         });
-        (space.followed_at, space.was_followed) = (now, true);
+        space.note_followed(now);
         space
     }
 
@@ -146,14 +151,14 @@ impl Spaces {
     pub fn tidy(&mut self, budget_bytes: usize, now: Now) {
         self.spaces.retain(|_, space| now < space.followed_at + LINGER);
         self.spaces.values_mut().flat_map(|space| &mut space.types).for_each(History::sweep);
-        fit(self.spaces.values_mut().filter(|space| !space.was_followed), budget_bytes / UNFOLLOWED_SHARE);
-        self.memory_bytes = fit(self.spaces.values_mut(), budget_bytes);
+        let unfollowed = self.spaces.values_mut().flat_map(|space| &mut space.types[space.followed_types..]);
+        fit(unfollowed.collect(), budget_bytes / UNFOLLOWED_SHARE);
+        self.memory_bytes = fit(self.spaces.values_mut().flat_map(|space| &mut space.types).collect(), budget_bytes);
     }
 }
 
-/// Shrinks the largest histories of these spaces until all fit, and gives the memory that they then take.
-fn fit<'a>(spaces: impl Iterator<Item = &'a mut Space>, budget_bytes: usize) -> usize {
-    let mut histories: Vec<_> = spaces.flat_map(|space| &mut space.types).collect();
+/// Shrinks the largest of these histories until all fit, and gives the memory that they then take.
+fn fit(mut histories: Vec<&mut History>, budget_bytes: usize) -> usize {
     let mut memory_bytes = histories.iter().map(|history| history.memory_bytes()).sum();
     while memory_bytes > budget_bytes {
         let Some(largest) = histories.iter_mut().max_by_key(|history| history.memory_bytes()) else { break };
@@ -186,11 +191,11 @@ mod tests {
     #[test]
     fn a_history_that_nobody_has_followed_gets_only_a_part_of_the_budget() {
         let ((store, logged), budget_bytes) = (large_type(), 600_000);
-        for (is_followed, expected) in [(false, 80_000..=100_000), (true, 500_000..=600_000)] {
+        let before_the_type = Store::open(instep_disk::SimDisk::new(0).shared(), Config::node(0)).unwrap();
+        let (part, all) = (80_000..=100_000, 500_000..=600_000);
+        for (followed, expected) in [(None, &part), (Some(&before_the_type), &part), (Some(&store), &all)] {
             let mut spaces = Spaces::default();
-            if is_followed {
-                spaces.follow(&store, logged.space, Now::ZERO);
-            }
+            followed.into_iter().for_each(|store| _ = spaces.follow(store, logged.space, Now::ZERO));
             (1..5000).for_each(|end| _ = spaces.record(&store, &Logged { end, ..logged.clone() }, Now::ZERO));
             spaces.tidy(budget_bytes, LINGER / 2);
             assert!(expected.contains(&spaces.memory_bytes), "{}", spaces.memory_bytes);
