@@ -61,6 +61,8 @@ pub(crate) struct Session {
     /// The token of the last barrier passed.
     token: u64,
     tracks: Vec<Track>,
+    /// Whether any track has ever trailed. Spares looking at them all for each frame.
+    has_trailed: bool,
     /// The membership's `changed` when the device's role was last checked.
     admitted_at: Offset,
     /// The space's version at the last flush of the selected types, and the time of that.
@@ -98,6 +100,7 @@ impl Session {
             barriers: VecDeque::from([(0, barrier)]),
             token: 0,
             tracks: Vec::new(),
+            has_trailed: false,
             admitted_at: Offset::MAX,
             flushed: (0, Now::ZERO),
             flushing: usize::MAX,
@@ -292,7 +295,7 @@ impl Session {
     }
 
     pub fn is_trailing(&self) -> bool {
-        self.tracks.iter().any(|track| track.trailing.is_some())
+        self.has_trailed && self.tracks.iter().any(|track| track.trailing.is_some())
     }
 
     fn has_news(&self, space: &Space, place: usize) -> bool {
@@ -402,6 +405,7 @@ impl Session {
         // A device whose content trails cannot be handed to a relay, which is the only way out for a braking owner.
         if overdue && may_trail && !turn.braking && history.entries_after(track.cursor) > FEW_CHANGES {
             track.trailing.get_or_insert(track.cursor);
+            self.has_trailed = true;
         }
         let detail = match turn.device {
             None => Detail::Copy,

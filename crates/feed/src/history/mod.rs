@@ -11,7 +11,7 @@ mod shared;
 #[cfg(test)]
 mod tests;
 
-use std::ops::Range;
+use std::{hint::black_box, ops::Range};
 
 use bytes::Bytes;
 use chunks::Chunks;
@@ -33,6 +33,10 @@ const CHANGE_BYTES: usize = 320;
 
 /// One entry in this many has its end in [`History::marks`].
 const MARK_ENTRIES: usize = 8;
+
+/// How many entries' changes are fetched into the processor's cache at a time.
+const WARMED_ENTRIES: usize = 32;
+const LINE_BYTES: usize = 64;
 
 /// What a reader wants of each entry.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -333,12 +337,30 @@ impl History {
             BatchWriter::with_capacity(stubs.min(max_bytes / 40 + 1), max_bytes.min(places.len() * item_bytes));
         let mut at = places.start;
         while at < places.end && batch.len() < max_bytes {
+            if detail == Detail::Content && (at - places.start).is_multiple_of(WARMED_ENTRIES) {
+                self.warm(at..places.end.min(at + WARMED_ENTRIES));
+            }
             if at < content_at || !self.put_change(store, at, &mut batch) {
                 self.put_heads(at, &mut batch);
             }
             at += 1;
         }
         (batch, at)
+    }
+
+    /// Brings these entries' changes, which lie all over the heap, into the processor's cache. No load in a loop depends on
+    /// another, so they all wait for memory at the same time.
+    fn warm(&self, places: Range<usize>) {
+        let changes = || places.clone().filter_map(|at| self.entries[at].change.as_deref());
+        let fields = |it: &Change| {
+            it.id().0[0] ^ it.author.0[0] ^ it.signature.0[0] ^ it.signature.0[63] ^ it.parents.len() as u8
+        };
+        black_box(changes().fold(0, |all, change| all ^ fields(change)));
+        for change in changes() {
+            if let Payload::Inline(bytes) = &change.payload {
+                black_box(bytes.iter().step_by(LINE_BYTES).take(8).fold(0, |all, byte| all ^ byte));
+            }
+        }
     }
 
     #[inline]
