@@ -47,8 +47,51 @@ An answer to a comparison must describe the instant of the feed before it. The j
 the connection stands still until the answer is out. A page has no such need, so its request simply comes back when the page is cached. A
 scripted story could not make the feed overtake an answer, with the hold taken out, in three attempts; the random seeds do within 200.
 
+## Building history again
+
+A cursor from before a node's start made it scan the whole type on the core thread. That took 89% of
+[a refilled owner's thread](write-path.md#a-refill-on-a-slow-core). It is now a job (ba03147), and answers, pages and these share one kind of queue.
+
+- **The session waits at its first barrier,** so nothing else needs to know of a half-built history. Starting it with the other types
+  would have needed beats and comparisons held for one type, and was not built.
+- **The job reads the index as it was at one instant.** Each later entry names the entries that it outdates, so those are applied again
+  when the older part is joined on. If the history has been trimmed or reset meanwhile, the result is dropped.
+- **Joining moves one chunk,** since the job lines its chunks up with those that stay.
+- **One scan goes as far back as there is room for,** and says how far that was. Before, a scan that found too much was repeated for
+  a later cursor, and cursors close to the end each went back only half as far again.
+- **The job keeps the changes that it has read,** which the core thread used to read a second time.
+- **A relay could be given rebuilt entries,** if its place was trimmed away and then built again for a device. It then kept heads that were
+  out of date. This was found by reading, and its stream now ends there.
+
+`cargo bench -p instep-feed --bench crowd -- restarted` has 3M trees and 500 devices. One run each, at a load average of about 50:
+
+| version | longest step of the core thread | core thread, over the crowd's 16 s | jobs |
+|---|---|---|---|
+| a0f4fe1 | 726 ms | 2.98 s | |
+| in jobs | 167 ms | 3.09 s | 0.31 and 0.70 s |
+| and the overlay copied page by page | 27 ms | 2.24 s | 0.28 and 0.65 s |
+
+The 167 ms were the excerpt, which put each of the overlay's entries in singly. What is left of it grows with the overlay, not the type.
+The benchmark's jobs take no simulated time, so it does not show that the first devices wait for them, as they did for the scan.
+
+With real nodes: one cycle of `headline.toml` with 200 returning devices, no large payloads, and all three owners restarted while the devices
+were away. One run each, on 8 cores that other work left about half of (load 240 to 300), so only the first row says much.
+
+| | a0f4fe1 | with all of this page's changes |
+|---|---|---|
+| CPU of each core thread, in the 18 s from the crowd's start | 3.8, 6.1, 5.8 s | 2.8, 2.9, 2.8 s |
+| longest save in the crowd's first 4 s | 1.4 s | 0.4 s |
+| longest save; longest wait in the runner's own queue | 6.2 s; 0.6 s | 10.6 s; 3.8 s |
+| time to step, slowest real and light device | 16.6, 20.4 s | 12.9, 21.5 s |
+
+## The feed in a crowd
+
+In a profile of the main job's crowd, the feed was 48% of the core threads, and encoding batches half of that: the selected types' newest
+changes for each device that is behind, and spoilt runs. Most of it was waiting for changes that lie all over the heap, one after another. They are now
+fetched into the cache 32 at a time. The benchmark's crowd went from 3.65 and 3.75 s of the thread to 3.01 and 3.19 s, alternately, at a load of 260.
+The main job's time to step was not measured again.
+
 ## Not done
 
-- Building the older part of a history again still scans a type on the core thread. It takes a cursor from before the node's start.
-- Pulls, and shared runs that a change has spoilt, are still made there. The runs were 10% of the thread in a crowd.
-- The refilling owner's feed keeps a history of all that it takes in. [Leaving that out](write-path.md#a-refill-on-a-slow-core) has to wait for the first point.
+- Pulls, and shared runs that a change has spoilt, are still made on the core thread. Patching a run in place was not tried.
+- Entries that are trimmed, or replaced by rebuilt ones with content, are freed there.

@@ -143,7 +143,7 @@ that phase first, while the old code still fills the cores, which is the likely 
 **Leaving out the history.** `hot-owners.toml` ran once at 7d7c0a4 with slowed owners, at a load average of up to 315. It settled in 141 s, against
 150 s on an idle machine before. The refill took 150 s, with about 37 s of the thread. The owner then turned readers away, and a profile showed
 89% of its thread building histories from the index for devices' cursors, a third of that in looking up roots. The old code was not run under that
-load, so it may do some of the same. The history is kept again until that rebuilding is bounded or done in a job. The run was not repeated.
+load, so it may do some of the same. The history was kept again until that rebuilding was [done in a job](core-thread.md#building-history-again), and is now left out (7c4a6c3).
 
 What is left is spread thin: writing to the overlays about a fifth, appending to the log 15%, the feed's history, and waking other threads 6%.
 Encoding records off the thread and carrying a stub from placing to indexing were not tried. Halving the rest would take indexing on a second thread.
