@@ -138,7 +138,18 @@ One node also peaked at 2.05 GB, against a limit of 2 GB and 1.81 before. Seed 1
 
 So the peak is what loading leaves behind, not the crowd. Filling takes the feed's history, whose budget is 768 MiB, through every change of the space. Of one node's page faults, 31% were in the
 index's overlay, 22% in the log's buffers, 16% in that history and 11% in the queue of unsaved changes; these count memory that was freed again too.
-[Leaving the history out of a refill](write-path.md#a-refill-on-a-slow-core) took its peak from 1.3 to 0.5 GB, but had to be taken back. A smaller budget was not tried.
+[Leaving the history out of a refill](write-path.md#a-refill-on-a-slow-core) took its peak from 1.3 to 0.5 GB, but had to be taken back.
+
+A smaller budget was not tried, since ten minutes of the headline's changes need about all of it. But nobody has a cursor from this node for a type
+that no device has followed here, and [a job can build the history](core-thread.md#building-history-again) if one comes from elsewhere. Such types now share a sixth of the budget, which is over two
+minutes of those changes. At first this went by space, and one node stayed as large as before: the session that granted the roles had counted.
+
+| one cycle of `headline.toml`, with 8 real devices and no large payloads; one run each | a0f4fe1 | with the sixth |
+|---|---|---|
+| resident memory when the space has just been filled | 1.52 to 1.59 GB | 0.66 to 0.87 GB |
+| peak of each node in play | 1.43, 1.51, 1.75 GB | 0.64, 0.76, 1.28 GB |
+
+A fill that a device follows still takes the whole budget. A tablet that comes after ten minutes to a node that nobody has followed now waits for a rebuild.
 
 ## What limits a save
 
