@@ -89,7 +89,9 @@ were away. One run each, on 8 cores that other work left about half of (load 240
 In a profile of the main job's crowd, the feed was 48% of the core threads, and encoding batches half of that: the selected types' newest
 changes for each device that is behind, and spoilt runs. Most of it was waiting for changes that lie all over the heap, one after another. They are now
 fetched into the cache 32 at a time. The benchmark's crowd went from 3.65 and 3.75 s of the thread to 3.01 and 3.19 s, alternately, at a load of 260.
-The main job's time to step was not measured again.
+**With real nodes no gain showed.** `scaled.toml` with 600 returning devices took two turns against a0f4fe1, on 8 shared cores at a load of about 150. The two surviving
+threads used 13.0 and 13.4 s, against 12.4 and 14.4, and still reached 100%. The slowest device took 12.5 and 12.0 s, against 12.5 and 13.9.
+Three runs at 3M objects were starved of cores, at loads of 180 to 250: longest saves of 19 and 31 s, against 4 s for a0f4fe1. In the scaled turns saves were alike.
 
 ## Not done
 
