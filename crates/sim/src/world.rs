@@ -42,6 +42,8 @@ pub struct Options {
     pub shipment_bytes: Option<usize>,
     /// How much of the end of its log a node's store reads from memory. With little, replays and scrubs meet damage too.
     pub recent_bytes: Option<usize>,
+    /// How far behind a peer a node has to be to index in batches. At 0 it does whenever it reads a log for the first time.
+    pub far_behind_bytes: Option<u64>,
     /// The pace of the nodes' scrub. A slow one leaves damage lying about, as in a large store.
     pub scrub_trees_per_s: Option<usize>,
     /// The nodes' frame sizes and memory budgets.
@@ -63,6 +65,7 @@ impl Options {
             stash_bytes: None,
             shipment_bytes: None,
             recent_bytes: None,
+            far_behind_bytes: None,
             scrub_trees_per_s: None,
             feed: Default::default(),
             check_each_step: true,

@@ -1,5 +1,6 @@
 //! The store through its public interface, on the simulated disk.
 
+mod branch;
 mod bulk;
 mod crash;
 mod damage;
