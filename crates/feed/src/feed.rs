@@ -111,12 +111,6 @@ impl Feed {
         false
     }
 
-    /// Says whether the changes being shown are so old that no device's cursor is likely to lie before them. While they
-    /// are, only a device starts a space's history.
-    pub fn set_far_behind(&mut self, is_far_behind: bool) {
-        self.shared.spaces.is_far_behind = is_far_behind;
-    }
-
     /// The index of `space` has changed other than as told to [`Feed::showing`], or is gone. Its sessions end.
     pub fn reset(&mut self, source: &impl Source, space: SpaceId, why: &End) {
         self.forget_relaying(space);
