@@ -69,7 +69,8 @@ reconnection each time.
 
 ## The busiest node, at a tenth of Larkspur
 
-The busy space's owners use about three times the mean CPU in `larkspur-tenth.toml`, against a target of two. **That is still missed.**
+The busy space's owners use about three times the mean CPU in `larkspur-tenth.toml`, against a target of two. That was so up to 0.4.0;
+[Saving with one co-owner](#saving-with-one-co-owner) has what was done about it.
 
 An owner took 0.54 cores and a middling node 0.16. Half of that was in the peers' threads and disk jobs, a third in the core thread and the rest
 in the devices' threads; 52% was in the kernel. For 540 changes a second it made 2,250 turns and 390 fsyncs, and its threads were woken
@@ -106,6 +107,59 @@ Each row is one run, on a 32-core machine with other work.
 
 The first two rows show no gain that chance could not explain. The ratios under 2 are from a full machine and do not meet the target; with room,
 that file gives 2.2 to 2.4.
+
+## Saving with one co-owner
+
+One small write took 16 frames between the three owners: two each of `Ping`, `Pong`, `Ship` and `Ack`, and then four more of `Ship` and `Ack`, by which
+the co-owners pass it on and learn that it is saved. It also took three fsyncs. A frame wakes three threads: the sender's link, the receiver's link and its core.
+Nothing in the profile stands out, so only having fewer of those helps. A cut that helps every node alike would leave the ratio where it was.
+
+| option | |
+|---|---|
+| ping and ship to one co-owner, and to the other every 20 ms or when the first is overdue | kept, for streams |
+| the same as soon as two offers overlap | dropped: a burst reached the third owner later for no gain, and with six nodes each change was shipped 3.2 times, where a test allows 3 |
+| no timer for the fall-back, which is then the lazy `Ship` | not built: a hiccup would cost 20 ms |
+| overdue after twice the *mean* time | replaced: on a full machine the long waits raise the mean, and the p99 of local saves was 76 ms against 48. A sample now counts for little more than one and a half times the usual |
+| everything that no save depends on waits 25 ms | dropped: the spare owner waits twice before it shows a change. The empty `Ship` to the change's sender keeps its 10 ms, or goes with a `Pong` |
+| an owner takes a change as saved once its sender says that it has fsynced it | not built: it would spare that `Ship` and its `Ack`, but it changes what a frontier proves |
+| a gap of 8 ms in every stream | narrowed: at 5,000 changes/s it added 4 ms to a save, where rounds are full enough |
+| a gap of 8 ms in thin streams | kept |
+| an offer does not wake a core that is waiting for its next round | kept |
+| putting off the fsync of what nobody waits for | not built: a follower cannot tell that without a new message, and lazy `Ship`s come at most 50 times a second |
+| an owner hands all its readers to relays | not built: it already keeps a tenth of a relay's share, and making frames was under 3% |
+
+No message changes, so older nodes need not know. The rows below are drafts of the final code, on eight cores of a machine with other work. Counts are for each second.
+Where the two main writers land differs from run to run, so only rows with like saves compare.
+
+Three nodes, `targets/steady.toml` cut to 500 changes/s and 43 devices, at a load average of about 45:
+
+| code | the writers' owner: saves, turns, fsyncs, wake-ups | its CPU | each other owner's | a tablet's save, p99 | content lag, p99 |
+|---|---|---|---|---|---|
+| 0.4.0 | 465, 1,730, 265, 5,000 | 0.36 | 0.19 | 70 ms | 100 ms |
+| one co-owner, gap of 4 ms | 469, 1,360, 260, 4,500 | 0.27 | 0.12 | 69 ms | 102 ms |
+| and a gap of 8 ms | 458, 960, 179, 3,000 | 0.22 | 0.13 | 71 ms | 102 ms |
+
+Fifteen nodes, `larkspur-tenth.toml` cut to 500 spaces, a third of the depots' devices and no faults:
+
+| code | load average | the busiest node: saves, turns, fsyncs, wake-ups | its CPU | the three owners' | the mean | ratio |
+|---|---|---|---|---|---|---|
+| 0.4.0 | 102 | 261, 1,940, 393, 5,900 | 0.39 | 1.09 | 0.173 | 2.28 |
+| 0.4.0 | 173 | 257, 1,360, 329, 6,100 | 0.34 | 0.91 | 0.166 | 2.02 |
+| one co-owner, gap of 4 ms | 53 | 256, 1,510, 331, 5,800 | 0.31 | 0.83 | 0.148 | 2.08 |
+| and a gap of 8 ms | 168 | 252, 890, 205, 4,100 | 0.26 | 0.70 | 0.148 | 1.75 |
+| the same, with both writers on one owner | 55 | 468, 1,020, 174, 4,400 | 0.27 | 0.67 | 0.141 | 1.90 |
+
+**The target is still missed.** The whole of `larkspur-tenth.toml` ran once with the final code, on all cores, at load averages of 90 to 180. It broke no promise. Both main writers
+landed on one owner, which is the worst case. Over the run the ratio was 2.32, with 124 s against a mean of 53. Before the first kill it was 2.47: that owner took 0.47 cores and the
+other two 0.34 and 0.31, against a mean of 0.19. For 476 saves a second it made 1,490 turns and 223 fsyncs, and was woken 4,500 times. 0.4.0 was not run beside it, and a
+full machine flatters the ratio. The device threads, which check each offer's signature, now take over a quarter of that owner. Spreading one busy writer's offers over the owners is untried.
+
+At full speed, `saving -- 1200000 128 4` on eight shared cores gave 75,000 saves/s against 69,000, and shipped 3% more bytes. The uncut `targets/steady.toml` overloaded those cores, at a
+load average of 250: a tablet's p99 was 286 ms with a draft and 167 with 0.4.0. With 43 devices, three pairs in turn gave 91 to 97 ms against 90 to 92, before dense streams got their 4 ms gap back.
+Neither was repeated on a quiet machine.
+
+**The price** is latency. In the first table a writer beside the nodes went from a median of 4.2 ms to 5.8, and from a p99 of 9.5 to 12.4. In the second, on the full machine, the
+busy space's tablets had a p99 of 143 ms against 109, before the fall-back was made less patient.
 
 ## Keeping relays through a change of map
 

@@ -166,5 +166,5 @@ These were counted in the in-memory cluster of `crates/node/tests`, with 3,000 s
 Each stream also searched the 32 MiB of kept shipments for every one of them, which was 2 to 3% of the thread. It now looks among the newest
 first (0c97b57). The time that all this saves was not resolved: like runs on the busy machine differed by more.
 
-Most of the gap remains. Pinging one co-owner, and the other only if that is slow, would save about a fifth more, by estimate. It was not built,
-because a save would then wait for a slow peer.
+Most of the gap remains. Pinging one co-owner, and the other only if that is slow, would save about a fifth more, by estimate. It has since been
+built, with a fall-back for a slow peer: see [Saving with one co-owner](relays.md#saving-with-one-co-owner). Its effect on capacity has not been measured.

@@ -1,6 +1,6 @@
 //! What a driver gives a node at the start, and what it is asked to do.
 
-use std::io;
+use std::{io, time::Duration};
 
 use instep_disk::Job;
 use instep_model::{ClusterMap, DeviceId, NodeInfo};
@@ -30,6 +30,8 @@ pub struct Config {
     /// With this much of a peer's log left to read, jobs index it in batches. The rest goes into the feed's history,
     /// so it should be what devices' cursors are likely to lie in: over a minute of a busy space.
     pub far_behind_bytes: u64,
+    /// How long offers have to keep overlapping before the node saves with one co-owner at a time. With zero it always does.
+    pub stream_after: Duration,
     /// The sizes and budgets for serving devices.
     pub feed: instep_feed::Config,
 }
@@ -48,6 +50,7 @@ impl Config {
             shipment_bytes: None,
             recent_bytes: None,
             far_behind_bytes: 128 << 20,
+            stream_after: Duration::from_secs(1),
             feed: instep_feed::Config::default(),
         }
     }

@@ -14,6 +14,13 @@ const SHARED_TYPES: usize = 32;
 /// A frame that has been parsed, hashed and checked.
 pub struct Incoming(pub(crate) Frame);
 
+impl Incoming {
+    /// Whether it is a device's offer of changes.
+    pub fn is_offer(&self) -> bool {
+        matches!(self.0, Frame::Offer(_))
+    }
+}
+
 impl fmt::Debug for Incoming {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let ids = |records: &[Record]| records.iter().map(|record| record.change.id()).collect::<Vec<_>>();

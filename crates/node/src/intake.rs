@@ -108,9 +108,9 @@ impl Intake {
             self.total.waiting_bytes += cost;
             self.offered.insert(space);
             if !self.waiting.is_empty() || !self.decided.is_empty() || shared.log.has_unsaved(space) {
-                peers.pace.offers_overlap(shared.now);
+                peers.pace.offers_overlap(shared.now, signed.len(), self.waiting.is_empty());
             }
-            let round = peers.begin_round(shared.me(), &place);
+            let round = peers.begin_saving_round(space);
             let foresight = shared.scouts.send(&shared.log.store, space, signed.iter());
             let waiting = Waiting { conn, records: signed, cost, round, foresight, since: shared.now };
             return self.waiting.entry(space).or_default().push_back(waiting);

@@ -188,7 +188,7 @@ impl Node {
         let (shared, peers) = (&mut self.shared, &mut self.peers);
         match message {
             Message::Ack { upto, synced } => {
-                peers.shippers.entry(lane).and_modify(|shipper| shipper.acknowledged(upto));
+                peers.shippers.entry(lane).and_modify(|shipper| shipper.acknowledged(upto, shared.now));
                 peers.witness(shared, lane, synced);
             }
             Message::Ping { number, synced, absorbed } => {
@@ -257,6 +257,12 @@ impl Node {
     /// Whether saving has work that the last turn left for the next.
     pub fn is_behind(&self) -> bool {
         self.shared.busy
+    }
+
+    /// Whether a round is waiting for its time. An offer that comes before [`Node::next_wake`] would only join it, so it
+    /// is as good to hand that in then.
+    pub fn is_gathering_offers(&self) -> bool {
+        self.peers.ping_at().is_some()
     }
 
     /// The next thing to do. Call it until `None` after any input. Saves come before frames for devices.

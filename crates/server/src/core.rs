@@ -81,7 +81,7 @@ impl Core {
             self.state_log.look(&self.node, now);
             self.timings.turn(now - began);
             if peers_drained && devices_drained && outputs_drained && !self.stopping {
-                self.inputs.wait(self.node.next_wake().saturating_sub(now));
+                self.inputs.wait(self.node.next_wake().saturating_sub(now), self.node.is_gathering_offers());
             }
         }
         Ok(())

@@ -3,6 +3,7 @@
 //! The lanes themselves have no bound. Frames are bounded by the [`Room`] that each one holds; everything else comes
 //! once for each connection, job, write or HTTP request, and those are bounded where they are made.
 
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst, fence};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::thread::{self, Thread};
 use std::time::Duration;
@@ -48,26 +49,37 @@ pub(crate) enum Input {
 #[derive(Clone)]
 pub(crate) struct Inbox {
     lanes: [mpsc::Sender<Input>; 2],
-    core: Arc<OnceLock<Thread>>,
+    core: Arc<Sleeper>,
 }
 
 /// The core's end.
 pub(crate) struct Inputs {
     lanes: [mpsc::Receiver<Input>; 2],
-    core: Arc<OnceLock<Thread>>,
+    core: Arc<Sleeper>,
+}
+
+#[derive(Default)]
+struct Sleeper {
+    thread: OnceLock<Thread>,
+    /// It will wake by itself in time for any offer.
+    is_gathering_offers: AtomicBool,
 }
 
 pub(crate) fn new() -> (Inbox, Inputs) {
     let ((to_peers, peers), (to_devices, devices)) = (mpsc::channel(), mpsc::channel());
-    let core = Arc::<OnceLock<Thread>>::default();
+    let core = Arc::<Sleeper>::default();
     (Inbox { lanes: [to_peers, to_devices], core: core.clone() }, Inputs { lanes: [peers, devices], core })
 }
 
 impl Inbox {
     /// Once the core has stopped, the input is dropped.
     pub(crate) fn post(&self, lane: Lane, input: Input) {
+        let is_offer = matches!(&input, Input::Received(_, incoming, _) if incoming.is_offer());
         self.leave(lane, input);
-        if let Some(core) = self.core.get() {
+        // With the fence in `wait`: if the core is seen to be gathering, it will see the offer when it wakes.
+        fence(SeqCst);
+        let can_wait = is_offer && self.core.is_gathering_offers.load(SeqCst);
+        if let Some(core) = self.core.thread.get().filter(|_| !can_wait) {
             core.unpark();
         }
     }
@@ -90,13 +102,17 @@ impl Inputs {
         self.lanes[lane as usize].try_recv().ok()
     }
 
-    /// Sleeps until something is posted, for `timeout` at most. It may return early.
-    pub(crate) fn wait(&self, timeout: Duration) {
+    /// Sleeps until something is posted, for `timeout` at most. It may return early. Offers do not end the sleep of a node
+    /// that `is_gathering_offers`.
+    pub(crate) fn wait(&self, timeout: Duration, is_gathering_offers: bool) {
         // What was posted before this thread was known woke nobody, so the first call only names the thread.
-        if self.core.get().is_some() {
+        if self.core.thread.get().is_some() {
+            self.core.is_gathering_offers.store(is_gathering_offers, SeqCst);
             thread::park_timeout(timeout);
+            self.core.is_gathering_offers.store(false, SeqCst);
+            fence(SeqCst);
         } else {
-            self.core.get_or_init(thread::current);
+            self.core.thread.get_or_init(thread::current);
         }
     }
 }

@@ -200,6 +200,7 @@ impl World {
                 let usual = instep_node::Config::new(machine.key.id(), self.maps[first_map].clone());
                 let (shipment_bytes, feed) = (self.options.shipment_bytes, self.options.feed.clone());
                 let mut config = instep_node::Config { recover, overlay_bytes, shipment_bytes, feed, ..usual };
+                config.stream_after *= u32::from(!self.options.always_streams);
                 config.recent_bytes = self.options.recent_bytes;
                 config.far_behind_bytes = self.options.far_behind_bytes.unwrap_or(config.far_behind_bytes);
                 config.scrub_trees_per_s = self.options.scrub_trees_per_s.unwrap_or(config.scrub_trees_per_s);

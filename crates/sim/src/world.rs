@@ -44,6 +44,8 @@ pub struct Options {
     pub recent_bytes: Option<usize>,
     /// How far behind a peer a node has to be to index in batches. At 0 it does whenever it reads a log for the first time.
     pub far_behind_bytes: Option<u64>,
+    /// Whether nodes always save with one co-owner at a time, as they otherwise do in a long stream of offers.
+    pub always_streams: bool,
     /// The pace of the nodes' scrub. A slow one leaves damage lying about, as in a large store.
     pub scrub_trees_per_s: Option<usize>,
     /// The nodes' frame sizes and memory budgets.
@@ -66,6 +68,7 @@ impl Options {
             shipment_bytes: None,
             recent_bytes: None,
             far_behind_bytes: None,
+            always_streams: false,
             scrub_trees_per_s: None,
             feed: Default::default(),
             check_each_step: true,

@@ -10,10 +10,11 @@ use super::{
     Backfill, LULL,
     marks::Marks,
     shipper::{WINDOW_BYTES, WINDOW_FRAMES},
+    standby::Stopwatch,
 };
 use crate::{
     foresight::Foresight,
-    layout::Lane,
+    layout::{Lane, Placement},
     log::Placed,
     message::{Batch, Message, Pong, TreeName},
     shared::Shared,
@@ -50,6 +51,7 @@ pub(crate) struct Follower {
     pub peer_end: Offset,
     /// Somebody is waiting for a `Pong` to a new `Ping`.
     pub wants_ping: bool,
+    pub pongs: Stopwatch,
     /// The nodes that have shipped changes of spaces shared with this peer, since the last `Ping` to it.
     pub news: Vec<NodeIndex>,
 }
@@ -137,6 +139,7 @@ impl Follower {
             bounds: Marks::default(),
             peer_end: 0,
             wants_ping: false,
+            pongs: Stopwatch::default(),
             news: Vec::new(),
         }
     }
@@ -167,6 +170,12 @@ impl Follower {
     /// Whether the peer has spoken within a few heartbeats.
     pub fn is_lively(&self, now: Now) -> bool {
         self.link.as_ref().is_some_and(|link| link.boot.is_some() && now < link.heard + LULL)
+    }
+
+    /// Whether a `Ping` can be expected to get a `Pong` that counts for the space.
+    pub fn can_answer(&self, now: Now, place: &Placement) -> bool {
+        let is_clear = self.pong.as_ref().is_some_and(|pong| pong.standing.is_clear(self.peer, place));
+        self.is_lively(now) && !self.is_catching_up() && is_clear
     }
 
     /// How much of the peer's log is still to be taken in, as last heard.
@@ -255,6 +264,7 @@ impl Follower {
                     link.due.push_back((shared.log.end(), Due::Read(pong.clone())));
                     link.is_whole = !pong.standing.awaited.contains(&shared.me());
                     self.whole = self.marks.latest().filter(|_| link.is_whole).or(self.whole);
+                    self.pongs.answered(pong.number, shared.now);
                     (self.pong, link.answered) = (Some(pong), true);
                     continue;
                 }

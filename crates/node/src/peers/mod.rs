@@ -12,6 +12,7 @@ mod parts;
 mod read_back;
 mod refill;
 mod shipper;
+mod standby;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -25,6 +26,7 @@ use instep_store::Offset;
 use instep_wire::{ConnId, Cut, Now, Position};
 use pace::Pace;
 use shipper::Shipper;
+use standby::Standby;
 
 use crate::{
     Output,
@@ -77,6 +79,7 @@ pub(crate) struct Peers {
     pub departure_known_to: BTreeSet<NodeIndex>,
     pinged: Round,
     pub pace: Pace,
+    standby: Standby,
     heartbeat_at: Now,
     dials: u64,
 }
@@ -99,7 +102,8 @@ impl Peers {
             started: shared.now,
             guessing: BTreeSet::new(),
             pinged: 0,
-            pace: Pace::default(),
+            pace: Pace::new(shared.config.stream_after),
+            standby: Standby::default(),
             heartbeat_at: shared.now,
             dials: 0,
         };
@@ -175,8 +179,8 @@ impl Peers {
     }
 
     /// When the `Ping` that somebody is waiting for may go.
-    fn ping_at(&self) -> Option<Now> {
-        let is_wanted = self.followers.values().any(|follower| follower.wants_ping);
+    pub fn ping_at(&self) -> Option<Now> {
+        let is_wanted = !self.standby.wanted.is_empty() || self.followers.values().any(|follower| follower.wants_ping);
         is_wanted.then(|| self.pace.next_round())
     }
 
@@ -185,6 +189,12 @@ impl Peers {
         for lane in place.co_owners(me).filter_map(|peer| Some((peer, place.lane(me, peer)?))) {
             self.followers.entry(lane).and_modify(|follower| follower.wants_ping = true);
         }
+        self.pinged + 1
+    }
+
+    /// [`Peers::begin_round`] for an offer, which may leave one co-owner standing by.
+    pub fn begin_saving_round(&mut self, space: SpaceId) -> Round {
+        self.standby.wanted.insert(space);
         self.pinged + 1
     }
 
@@ -200,12 +210,7 @@ impl Peers {
 
     /// Whether a round begun now can be expected to pass.
     pub fn has_quorum(&self, shared: &Shared, place: &Placement) -> bool {
-        let is_clear = |follower: &Follower| {
-            follower.is_lively(shared.now)
-                && !follower.is_catching_up()
-                && follower.pong.as_ref().is_some_and(|pong| pong.standing.is_clear(follower.peer, place))
-        };
-        self.is_clear(shared, place) && self.sources(shared.me(), place).any(is_clear)
+        self.is_clear(shared, place) && self.sources(shared.me(), place).any(|it| it.can_answer(shared.now, place))
     }
 
     /// Whether this node has to read much of a co-owner's log first: after a start, a loss of data or a long absence.
@@ -351,9 +356,9 @@ impl Peers {
 
     /// Ships what has been logged, and sends the turn's `Ping`. It is in a `hurry` if a reader waits for all of the log.
     pub fn send_out(&mut self, shared: &mut Shared, hurry: bool) {
-        let mut failed = Vec::new();
+        let (spared, mut failed) = (self.watch_rounds(shared), Vec::new());
         for shipper in self.shippers.values_mut() {
-            if let Err(error) = shipper.pump(shared, &self.followers, hurry) {
+            if let Err(error) = shipper.pump(shared, &self.followers, &spared, hurry) {
                 tracing::error!(peer = shipper.need.follower, %error, "cannot read the log to ship it");
                 failed.push(shipper.conn);
             }
@@ -364,6 +369,7 @@ impl Peers {
         if heartbeat || self.ping_at().is_some_and(|at| at <= shared.now) {
             self.pinged += 1;
             self.pace.round_began(shared.now);
+            self.choose_co_owners(shared);
             self.ping(shared, heartbeat);
         }
         if heartbeat {
@@ -371,20 +377,26 @@ impl Peers {
         }
     }
 
-    /// Pings the peers that somebody waits for, or with the `heartbeat` all. Each is told how far this node has the logs
-    /// that it could pass on, so that its `Pong` need not come behind a second copy of those.
+    /// Pings the peers that somebody waits for, or with the `heartbeat` all.
     fn ping(&mut self, shared: &mut Shared, heartbeat: bool) {
-        let pinged = |follower: &mut Follower| {
-            let is_due = std::mem::take(&mut follower.wants_ping) || heartbeat;
-            Some((follower.conn().filter(|_| is_due)?, std::mem::take(&mut follower.news)))
-        };
-        let pinged: Vec<_> = self.followers.values_mut().filter_map(pinged).collect();
-        let all = heartbeat.then(|| self.whole_positions());
-        for (conn, news) in pinged {
-            let latest = |source: &NodeIndex| self.followers.get(&(*source, Lane::Kept))?.whole;
-            let absorbed = all.clone().unwrap_or_else(|| news.iter().filter_map(latest).collect());
-            shared.send(conn, &Message::Ping { number: self.pinged, synced: shared.log.synced(), absorbed });
-        }
+        let due = self
+            .followers
+            .iter_mut()
+            .filter_map(|(lane, follower)| (std::mem::take(&mut follower.wants_ping) || heartbeat).then_some(*lane));
+        let (due, all): (Vec<_>, _) = (due.collect(), heartbeat.then(|| self.whole_positions()));
+        due.into_iter().for_each(|lane| self.ping_one(shared, lane, all.clone()));
+    }
+
+    /// The peer is told how far this node has `all` logs, or else those that it could pass on, so that its `Pong` need
+    /// not come behind a second copy of those.
+    fn ping_one(&mut self, shared: &mut Shared, lane: LaneOf, all: Option<Vec<Position>>) {
+        let Some(follower) = self.followers.get_mut(&lane) else { return };
+        let Some(conn) = follower.conn() else { return };
+        follower.pongs.asked(self.pinged, shared.now);
+        let news = std::mem::take(&mut follower.news);
+        let latest = |source: &NodeIndex| self.followers.get(&(*source, Lane::Kept))?.whole;
+        let absorbed = all.unwrap_or_else(|| news.iter().filter_map(latest).collect());
+        shared.send(conn, &Message::Ping { number: self.pinged, synced: shared.log.synced(), absorbed });
     }
 
     /// Closes silent links, dials, and stops waiting for peers that are not coming.
@@ -406,7 +418,11 @@ impl Peers {
     pub fn next_wake(&self, now: Now) -> Now {
         let followers = self.followers.values().filter_map(|follower| follower.next_wake(now));
         let shippers = self.shippers.values().filter_map(|shipper| shipper.next_wake(now));
-        followers.chain(shippers).chain(self.ping_at()).fold(self.heartbeat_at, Now::min)
+        followers
+            .chain(shippers)
+            .chain(self.ping_at())
+            .chain(self.standby.next_wake())
+            .fold(self.heartbeat_at, Now::min)
     }
 
     /// For how long the peer has been out of reach.

@@ -15,6 +15,7 @@ use super::{
     need::Need,
     parts::Parts,
     read_back::{Part, ReadBack},
+    standby::{Spared, Stopwatch},
 };
 use crate::{
     layout::Lane,
@@ -34,8 +35,10 @@ const YIELD: Duration = Duration::from_millis(100);
 const SKIP_BYTES_PER_S: u64 = 256 << 20;
 /// Beyond this many waiting answers, each new one replaces the last, which it also answers.
 const PONGS: usize = 64;
-/// How long records that came from other nodes may wait for company. No device's save depends on them.
+/// How long records that no save depends on may wait for company: those from other nodes, and those for a spare co-owner.
 const LINGER: Duration = Duration::from_millis(10);
+/// On a busy link they wait longer, until this long after the last `Ship`.
+const LAZY_GAP: Duration = Duration::from_millis(20);
 
 pub(crate) struct Shipper {
     pub conn: ConnId,
@@ -45,6 +48,8 @@ pub(crate) struct Shipper {
     pub takes_digests: bool,
     /// The follower durably has all that it needs of the log before this.
     pub acked: Offset,
+    /// Times the acknowledgements of changes.
+    pub acks: Stopwatch,
     spoke: Now,
     shipped_at: Now,
     /// The next record to look at.
@@ -92,6 +97,7 @@ impl Shipper {
             heard: shared.now,
             takes_digests: follow.absorbed.iter().any(|position| position.node == follower),
             acked: 0,
+            acks: Stopwatch::default(),
             shipped_at: shared.now,
             spoke: shared.now,
             next: 0,
@@ -123,7 +129,8 @@ impl Shipper {
         if self.need.lane == Lane::Copy { shared.log.all_visible_to() } else { shared.log.end() }
     }
 
-    pub fn acknowledged(&mut self, upto: Offset) {
+    pub fn acknowledged(&mut self, upto: Offset, now: Now) {
+        self.acks.answered(upto, now);
         self.acked = self.acked.max(upto.min(self.told));
         while let Some((_, bytes)) = self.in_flight.pop_front_if(|(end, _)| *end <= upto) {
             self.in_flight_bytes -= bytes;
@@ -163,8 +170,20 @@ impl Shipper {
         [Some(self.paced_until), self.load.due].into_iter().flatten().filter(|at| *at > now).min()
     }
 
-    /// Sends what it can, then the answers that are due. In a `hurry`, nothing waits for company.
-    pub fn pump(&mut self, shared: &mut Shared, sources: &BTreeMap<LaneOf, Follower>, mut hurry: bool) -> Result<()> {
+    /// Has what waits for company leave in this turn.
+    pub fn hasten(&mut self, now: Now) {
+        self.load.due = self.load.due.map(|_| now);
+    }
+
+    /// Sends what it can, then the answers that are due. No save depends on the follower in the spaces that it is
+    /// `spared`. In a `hurry`, nothing waits for company.
+    pub fn pump(
+        &mut self,
+        shared: &mut Shared,
+        sources: &BTreeMap<LaneOf, Follower>,
+        spared: &Spared,
+        mut hurry: bool,
+    ) -> Result<()> {
         let limit = self.limit(shared);
         let mut may_read = !(self.need.lane == Lane::Copy && shared.busy && shared.now < self.shipped_at + YIELD);
         while self.has_room() && self.paced_until <= shared.now {
@@ -174,7 +193,7 @@ impl Shipper {
                 hurry = true;
             } else if self.read_back.is_under_way() || self.next >= limit {
                 break;
-            } else if self.load_kept(shared, limit) {
+            } else if self.load_kept(shared, limit, spared) {
                 if self.load.bytes >= BATCH_BYTES {
                     self.ship(shared);
                 }
@@ -194,11 +213,10 @@ impl Shipper {
         if let Some((_, mut pong)) =
             std::iter::from_fn(|| self.pongs.pop_front_if(|(after, _)| *after <= self.next)).last()
         {
-            // A load with nothing in it only asks for an acknowledgement, and will leave by itself. One that has passed
-            // only other nodes' spaces just moves the cursor, which a busy link does soon enough.
-            self.drop_needless(shared);
+            // A load that would leave soon anyway shares the write, and spares both nodes a wake-up. One that has passed only other
+            // nodes' spaces just moves the cursor, which a busy link does soon enough.
             let is_busy = self.need.lane == Lane::Kept && shared.now < self.shipped_at + HEARTBEAT / 2;
-            if self.told < self.next && (self.load.due.is_none() && !is_busy || !self.load.batches.is_empty()) {
+            if self.told < self.next && (self.load.due.is_some() || !is_busy) {
                 self.ship(shared);
             }
             if shared.ledger.holes.any_open() {
@@ -216,12 +234,18 @@ impl Shipper {
     }
 
     /// Takes the next run of records from memory, if it is there.
-    fn load_kept(&mut self, shared: &mut Shared, limit: Offset) -> bool {
+    fn load_kept(&mut self, shared: &mut Shared, limit: Offset, spared: &Spared) -> bool {
         let Some(kept) = shared.log.shipment(self.next).filter(|kept| kept.end <= limit) else { return false };
         let (start, space, via) = (std::mem::replace(&mut self.next, kept.end), kept.batch.space, kept.via);
         let Some(floor) = self.floor(shared, space) else { return true };
-        let can_wait = via.is_some() && self.need.lane == Lane::Kept;
-        self.load.leave_by(if can_wait { shared.now + LINGER } else { shared.now });
+        let is_urgent =
+            self.need.lane != Lane::Kept || via.is_none() && spared.get(&space) != Some(&self.need.follower);
+        self.load.leave_by(match via {
+            _ if is_urgent => shared.now,
+            // This node shows the changes only once a co-owner has answered, and their sender has the least to do for it.
+            Some(via) if via == self.need.boot => shared.now + LINGER,
+            _ => (shared.now + LINGER).max(self.shipped_at + LAZY_GAP),
+        });
         if self.next > floor
             && via != Some(self.need.boot)
             && let Some(kept) = shared.log.shipment(start).filter(|kept| !self.has_by_origin(shared, &kept.batch))
@@ -282,6 +306,9 @@ impl Shipper {
         shared.send_frame(self.conn, frame);
         shared.counters.shipped_bytes += bytes as u64;
         (self.told, self.spoke, self.shipped_at) = (self.next, shared.now, shared.now);
+        if bytes > 0 {
+            self.acks.asked(self.next, shared.now);
+        }
         self.in_flight.push_back((self.next, bytes));
         self.in_flight_bytes += bytes;
         if self.need.lane == Lane::Copy {

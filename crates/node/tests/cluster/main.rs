@@ -12,3 +12,4 @@ mod refill;
 mod replays;
 mod saving;
 mod shuffled;
+mod streams;

@@ -37,6 +37,7 @@ pub fn run_log_seed(seed: u64, trace: bool) -> Outcome {
         nodes,
         overlay_bytes: [Some(512), Some(8192), None][(seed % 3) as usize],
         shipment_bytes: [Some(0), Some(0), Some(0), Some(0), Some(2000), Some(2000), None][(seed % 7) as usize],
+        always_streams: seed / 13 % 2 == 1,
         recent_bytes: [Some(0), Some(0), Some(1000), None][(seed % 4) as usize],
         scrub_trees_per_s: [Some(0), Some(0), Some(4), None][(seed / 4 % 4) as usize],
         far_behind_bytes: (seed % 13 < 6).then_some(0),
