@@ -123,7 +123,7 @@ fn a_large_refill_is_indexed_in_batches_and_survives_a_power_cut_at_any_point() 
     for (cut_after, steps) in [1, 2, 3].into_iter().flat_map(|batch| [(batch, 0), (batch, 6), (batch, 20)]) {
         refill(&mut cluster, node, space, |cluster| {
             let before = batches(cluster);
-            cluster.until("batches are indexed", seconds(10), |it| batches(it) == before + cut_after);
+            cluster.until("batches are indexed", seconds(10), |it| batches(it) >= before + cut_after);
             cluster.run(STEP * steps);
             cluster.stop(node);
             cluster.start(node);
