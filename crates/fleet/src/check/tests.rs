@@ -386,6 +386,9 @@ fn a_save_is_charged_to_the_last_fault_before_its_end() {
     let report = story.report();
     let worst: Vec<_> = report.stalls.iter().map(|stall| stall.worst_save_ms).collect();
     assert!(worst == [report.measures.save_ms.max, 0.0] && worst[0] > 0.0, "{worst:?}");
+    let save = report.stalls[0].worst_save.as_ref().unwrap();
+    assert!(((save.saved_s - save.due_s) * 1e3 - worst[0]).abs() < 0.01 && save.away_s.is_empty(), "{save:?}");
+    assert!(report.stalls[1].worst_save.is_none());
 }
 
 #[test]

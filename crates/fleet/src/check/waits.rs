@@ -6,7 +6,7 @@ use super::ledger::Ledger;
 use super::{Findings, Merged, seconds};
 use crate::plan::workload::TypeSet;
 use crate::record::{Broken, Happening, Time, Turn};
-use crate::report::{Measure, Tally};
+use crate::report::{Measure, Save, Tally, milliseconds};
 
 /// What a device was doing for a while.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -173,13 +173,17 @@ pub(super) fn tally_saves(run: &Merged, ledger: &Ledger, lives: &[Life], tally: 
         if change.wrote.online && !lost_in_crash {
             let waited = life.present_in(planned..acknowledged);
             tally.sample(&run.plan.devices[author], Measure::Save, planned, waited);
-            tally.sample(
-                &run.plan.devices[author],
-                Measure::Submit,
-                planned,
-                life.present_in(planned..change.wrote.made),
-            );
-            tally.charge_save(acknowledged, waited);
+            let submitting = life.present_in(planned..change.wrote.made);
+            tally.sample(&run.plan.devices[author], Measure::Submit, planned, submitting);
+            let away = life.away.iter().filter(|away| away.start < acknowledged && away.end > planned);
+            tally.charge_save(acknowledged, waited, || Save {
+                device: author,
+                bytes: change.wrote.bytes,
+                due_s: planned.as_secs_f64(),
+                saved_s: acknowledged.as_secs_f64(),
+                submit_ms: milliseconds(submitting),
+                away_s: away.map(|away| [away.start.as_secs_f64(), away.end.as_secs_f64()]).collect(),
+            });
         }
         if change.acknowledged.is_none() && !lost_in_crash {
             findings.add(Broken::TimedOut, || format!("{} was fsynced and never saved", ledger.describe(change)));

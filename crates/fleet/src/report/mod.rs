@@ -52,6 +52,26 @@ pub struct Stall {
     pub fault: String,
     /// The slowest of the saves that ended between this and the next.
     pub worst_save_ms: f64,
+    /// Which save that was.
+    #[serde(default)]
+    pub worst_save: Option<Save>,
+}
+
+/// One write's wait until it was saved.
+#[derive(Debug, Deserialize, Serialize)]
+pub struct Save {
+    /// The index of its author.
+    pub device: usize,
+    /// The size of its payload.
+    pub bytes: u64,
+    /// When it fell due, in seconds since play began.
+    pub due_s: f64,
+    /// When its author knew that it was saved.
+    pub saved_s: f64,
+    /// The part of the wait before the library took the write.
+    pub submit_ms: f64,
+    /// When its author left and came back meanwhile. That time is not part of the wait.
+    pub away_s: Vec<[f64; 2]>,
 }
 
 /// The distributions and byte totals of some devices.

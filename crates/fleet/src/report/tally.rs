@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::fill::widened_trees_per_s;
-use super::{Checked, Distribution, Fill, Measures, Report, Second, Stall, Step, Traffic};
+use super::{Checked, Distribution, Fill, Measures, Report, Save, Second, Stall, Step, Traffic};
 use crate::check::Merged;
 use crate::plan::DevicePlan;
 use crate::record::{Time, Usage, Violation, Worker};
@@ -47,7 +47,12 @@ impl Tally {
     pub fn new(run: &Merged) -> Self {
         let seconds = 0..=run.ended.as_secs() as usize;
         let of_nodes = run.faults.iter().filter(|(_, what)| what.starts_with("node"));
-        let stall = |at: Time, what: &String| Stall { at_s: at.as_secs_f64(), fault: what.clone(), worst_save_ms: 0.0 };
+        let stall = |at: Time, what: &String| Stall {
+            at_s: at.as_secs_f64(),
+            fault: what.clone(),
+            worst_save_ms: 0.0,
+            worst_save: None,
+        };
         let idle = vec![0.0; run.plan.all_nodes()];
         let empty = Second { node_cores: idle.clone(), node_core_busy: idle, ..Second::default() };
         Self {
@@ -85,9 +90,11 @@ impl Tally {
     }
 
     /// Lays a save that ended at `at` to the charge of the last fault of a node before it.
-    pub fn charge_save(&mut self, at: Time, waited: Duration) {
-        if let Some((_, stall)) = self.stalls.range_mut(..at).next_back() {
-            stall.worst_save_ms = stall.worst_save_ms.max(milliseconds(waited));
+    pub fn charge_save(&mut self, at: Time, waited: Duration, describe: impl FnOnce() -> Save) {
+        if let Some((_, stall)) = self.stalls.range_mut(..at).next_back()
+            && milliseconds(waited) > stall.worst_save_ms
+        {
+            (stall.worst_save_ms, stall.worst_save) = (milliseconds(waited), Some(describe()));
         }
     }
 
