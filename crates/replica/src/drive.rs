@@ -12,7 +12,7 @@ const INBOX_BYTES: usize = 2 << 20;
 /// A connection is dropped if its driver reads on regardless until this much waits.
 const INBOX_LIMIT_BYTES: usize = 64 << 20;
 /// A chunk is uploaded only while less than this waits for the socket, so that small writes do not queue behind chunks.
-const UPLOAD_UNSENT_BYTES: usize = 32 << 10;
+pub(crate) const UPLOAD_UNSENT_BYTES: usize = 32 << 10;
 
 impl Replica {
     /// The dial of `conn` succeeded.
@@ -77,6 +77,7 @@ impl Replica {
             if space.session.as_ref().is_none_or(|session| !core.links.open.contains_key(&session.conn)) {
                 space.end_session(core);
                 space.route.restart();
+                space.offers.restart();
             }
             space.ask_again();
         }

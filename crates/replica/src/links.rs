@@ -70,6 +70,7 @@ pub(crate) struct Links {
     pub dial_timeouts: u32,
     /// How long the last dial that worked took.
     dial_time: Duration,
+    quickest_dial: Option<Duration>,
 }
 
 impl Links {
@@ -77,9 +78,20 @@ impl Links {
         self.open.iter().find(|(_, link)| link.node == node).map(|(conn, link)| (*conn, link))
     }
 
+    /// The connection to `node`, if it is up and has missed no heartbeat.
+    pub fn heard_from(&self, node: NodeIndex, now: Now) -> Option<ConnId> {
+        self.to(node).filter(|(_, link)| !link.is_quiet(now)).map(|(conn, _)| conn)
+    }
+
+    /// The network's round trip, going by the quickest dial, which took two. Any other may have waited for its node.
+    pub fn round_trip(&self) -> Duration {
+        self.quickest_dial.unwrap_or_default() / 2
+    }
+
     pub fn connected(&mut self, conn: ConnId, now: Now) {
         let Some(link) = self.open.get_mut(&conn) else { return };
         self.dial_time = now.saturating_sub(link.heard);
+        self.quickest_dial = Some(self.quickest_dial.map_or(self.dial_time, |quickest| quickest.min(self.dial_time)));
         // The network is quick, so earlier time-outs were the fault of a node.
         if self.dial_time < DIAL_PATIENCE / 2 {
             self.dial_timeouts = 0;

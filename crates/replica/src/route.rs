@@ -48,7 +48,7 @@ pub(crate) struct Route {
     /// Attempts since the last that worked. Each owner gets one before there is any pause.
     attempts: usize,
     pub backoff: Backoff,
-    /// The dial that races a slow first one.
+    /// The dial to the next owner that runs beside a first attempt.
     rival: Option<ConnId>,
     /// When to try the owner of choice again, and the dial that does.
     homing: Option<(Now, Option<ConnId>)>,
@@ -131,11 +131,20 @@ impl Route {
     /// raced, so a device without a network dials no more often for it.
     pub fn is_overtaken(&mut self, core: &mut Core, conn: ConnId) -> bool {
         let is_slow = core.links.open.get(&conn).is_some_and(|link| core.clock.due(link.doubtful_at()));
-        if is_slow && self.rival.is_none() && self.attempts == 0 && self.detour.is_empty() {
+        if !is_slow || !self.detour.is_empty() {
+            return false;
+        }
+        self.dial_two_owners(core);
+        let rival = self.rival.and_then(|rival| core.links.open.get(&rival));
+        rival.is_some_and(|link| link.node == self.owner(1) && !link.is_quiet(core.clock.now))
+    }
+
+    /// Dials the owner whose turn it is and the next, once and only beside a first attempt.
+    pub fn dial_two_owners(&mut self, core: &mut Core) {
+        if self.rival.is_none() && self.attempts == 0 {
+            core.dial(self.owner(0));
             self.rival = core.dial(self.owner(1));
         }
-        let rival = self.rival.and_then(|rival| core.links.open.get(&rival));
-        is_slow && rival.is_some_and(|link| link.node == self.owner(1) && !link.is_quiet(core.clock.now))
     }
 
     /// Forgets past failures.

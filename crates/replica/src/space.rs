@@ -139,6 +139,10 @@ impl Space {
                 self.reload(core);
             }
             self.guarded(core, |space, core| {
+                if space.is_seeking_node() {
+                    // Ahead of the subscription, so that the verdicts do not queue behind what the device has missed.
+                    space.offer(core)?;
+                }
                 space.keep_session(core);
                 space.fetch(core)?;
                 space.offer(core)?;

@@ -5,11 +5,11 @@ use std::{
     time::Duration,
 };
 
-use instep_model::{ChangeId, OWNERS, TreeId};
+use instep_model::{ChangeId, NodeIndex, OWNERS, TreeId};
 use instep_wire::{ConnId, Now, PayloadKey, Refusal, ToNode, Verdict};
 
 use super::{Reason, Seq};
-use crate::{Result, core::Core, route::Backoff, space::Space};
+use crate::{Result, core::Core, drive::UPLOAD_UNSENT_BYTES, route::Backoff, space::Space};
 
 const FRAME_BYTES: usize = 64 << 10;
 /// No offer is made while the driver has this much to send, so that a new node can take over what is left.
@@ -19,6 +19,11 @@ const WINDOW_BYTES: usize = 4 << 20;
 const WINDOW_UPLOADS: usize = 64;
 /// With no verdict for this long plus twice the usual wait, small changes go to the next owner too.
 const HEDGE_AFTER: Duration = Duration::from_millis(400);
+/// The same, if the node has sent nothing else either. A killed process is silent until the system has freed its memory,
+/// and only then are its connections reset.
+const MUTE_AFTER: Duration = Duration::from_millis(150);
+/// A node asks for a payload up to this size at once. It may first have to check what it has of a larger one.
+const PROMPT_PAYLOAD_BYTES: u64 = 4 << 20;
 /// How long a full offer may take to go up a thin link, on top of that.
 const SLOW_FRAME: Duration = Duration::from_secs(1);
 const LONGEST_HEDGE: Duration = Duration::from_secs(10);
@@ -37,6 +42,8 @@ struct Sent {
     /// The size of the offer that it went in.
     offer_bytes: usize,
     large: bool,
+    /// Whether the node answers it at once, with a verdict or by asking for its payload.
+    is_prompt: bool,
     /// Whether the cluster was known to have all the membership held here. If not, a refusal may come of a lost grant.
     membership_agreed: bool,
 }
@@ -123,8 +130,16 @@ impl Offers {
         }
     }
 
-    /// Takes back what waits on a connection that is gone, a node that is slow, or a verdict that never came.
-    fn recall_overdue(&mut self, core: &mut Core) {
+    /// How long to wait for the answer to an offer of `offer_bytes`, if a node is allowed `slack`.
+    fn patience(&self, core: &Core, slack: Duration, offer_bytes: usize) -> Duration {
+        let sending = SLOW_FRAME.mul_f64(offer_bytes as f64 / FRAME_BYTES as f64);
+        let usual = self.usual_wait.max(core.links.round_trip());
+        ((slack + sending + 2 * usual) * (1 << self.stalls.min(5))).min(LONGEST_HEDGE)
+    }
+
+    /// Takes back what waits on a connection that is gone, a node that is slow, or a verdict that never came. New offers
+    /// are going to the node `current`.
+    fn recall_overdue(&mut self, core: &mut Core, current: NodeIndex) {
         let now = core.clock.now;
         for conn in self.conns.clone() {
             if core.using(conn).is_none() {
@@ -133,12 +148,13 @@ impl Offers {
             }
         }
         let oldest_bytes = self.sent.values().find(|sent| !sent.large).map_or(0, |sent| sent.offer_bytes);
-        let sending = SLOW_FRAME.mul_f64(oldest_bytes as f64 / FRAME_BYTES as f64);
-        let patience = ((HEDGE_AFTER + sending + 2 * self.usual_wait) * (1 << self.stalls.min(5))).min(LONGEST_HEDGE);
+        let patience = self.patience(core, HEDGE_AFTER, oldest_bytes);
         if self.sent.len() > self.uploads && core.clock.due(self.progress_at + patience) {
             self.stalls += 1;
             self.recall(|sent| !sent.large);
             self.hedge(core);
+        } else {
+            self.recall_from_mute(core, current);
         }
         self.recall_from_silent(core);
         if self.sent.is_empty() {
@@ -151,6 +167,26 @@ impl Offers {
             let uploaded = |sent: &Sent| core.links.open.get(&sent.conn).filter(|_| sent.large).map(|l| l.uploaded);
             self.recall(|sent| sent.at.max(uploaded(sent).unwrap_or_default()) + FORGOTTEN_AFTER < now);
             self.conns = self.sent.values().map(|sent| sent.conn).collect();
+        }
+    }
+
+    /// Takes back what a node should have answered by now, if it has said nothing at all. No upload is lost by that.
+    fn recall_from_mute(&mut self, core: &mut Core, current: NodeIndex) {
+        let links = &core.links.open;
+        let is_owed = |sent: &Sent| {
+            sent.is_prompt && (!sent.large || links.get(&sent.conn).is_some_and(|link| link.uploaded <= sent.at))
+        };
+        let Some(oldest) = self.sent.values().find(|sent| is_owed(sent)) else { return };
+        // Behind an upload, the offer may not even have left.
+        let Some(link) = links.get(&oldest.conn).filter(|link| link.unsent < UPLOAD_UNSENT_BYTES) else { return };
+        let (conn, node) = (oldest.conn, link.node);
+        let give_up_at = oldest.at.max(link.heard) + self.patience(core, MUTE_AFTER, oldest.offer_bytes);
+        if core.clock.due(give_up_at) {
+            self.stalls += 1;
+            self.recall(|sent| sent.conn == conn && is_owed(sent));
+            if node == current {
+                self.hedge(core);
+            }
         }
     }
 
@@ -170,7 +206,7 @@ impl Offers {
 impl Space {
     /// Offers a frame of what is durable and not yet on its way.
     pub fn offer(&mut self, core: &mut Core) -> Result<()> {
-        self.offers.recall_overdue(core);
+        self.offers.recall_overdue(core, self.route.owner(self.offers.hedges));
         if !self.offers.resting.is_empty() && core.clock.due(self.offers.rest.until) {
             self.offers.again.extend(self.offers.resting.drain(..));
         }
@@ -186,8 +222,14 @@ impl Space {
         Ok(())
     }
 
+    /// Whether the subscription has yet to reach a node.
+    pub fn is_seeking_node(&self) -> bool {
+        self.denied.is_none() && !self.session.as_ref().is_some_and(|session| session.subscribed)
+    }
+
     /// The connection to offer on, if there is something to offer and its node is heard.
     fn saver(&mut self, core: &mut Core) -> Option<ConnId> {
+        let is_seeking = self.is_seeking_node();
         let offers = &mut self.offers;
         let now = core.clock.now;
         if offers.again.is_empty()
@@ -197,13 +239,19 @@ impl Space {
             offers.saver = None;
             return None;
         }
-        let home_is_heard = core.links.to(self.route.owner(0)).is_some_and(|(_, link)| !link.is_quiet(now));
+        let home_is_heard = core.links.heard_from(self.route.owner(0), now).is_some();
         if offers.hedges > 0 && home_is_heard && offers.stalls == 0 && now > offers.hedged_at + HEDGE_LINGER {
             (offers.hedges, offers.saver) = (0, None);
         }
-        // While no node can be reached, the subscription's attempts are the only ones.
-        if self.denied.is_none() && !self.session.as_ref().is_some_and(|session| session.subscribed) {
-            return None;
+        // While no node can be reached, the subscription's attempts are the only ones. But writes do not wait for it: it may
+        // be going to a relay, or to the one owner that has failed.
+        if is_seeking {
+            let mut owners = [0, 1].into_iter().map(|ahead| self.route.owner((offers.hedges + ahead) % 2));
+            offers.saver = owners.find_map(|node| core.links.heard_from(node, now));
+            if offers.saver.is_none() && !self.outbox.unsaved.is_empty() {
+                self.route.dial_two_owners(core);
+            }
+            return offers.saver.filter(|_| core.clock.due(offers.redial.until));
         }
         if offers.saver.is_some_and(|conn| core.using(conn).is_none()) {
             offers.hedge(core);
@@ -231,20 +279,23 @@ impl Space {
     fn next_offer(&mut self, core: &mut Core, conn: ConnId) -> Result<Vec<u8>> {
         let membership_agreed = self.membership_agreed(core);
         let now = core.clock.now;
+        // The owner of choice may have most of an upload already, so another does not get it for answering a dial sooner.
+        let takes_uploads = !self.is_seeking_node() || core.links.heard_from(self.route.owner(0), now) == Some(conn);
         let (mut records, mut seqs) = (Vec::new(), Vec::new());
         while records.len() < FRAME_BYTES
             && self.offers.sent.len() < WINDOW_CHANGES
             && self.offers.sent_bytes < WINDOW_BYTES
-            && let Some((seq, large)) = self.next_to_offer(core.store.synced())
+            && let Some((seq, payload_bytes)) = self.next_to_offer(core.store.synced(), takes_uploads)
         {
             let record = super::read_encoded(&core.store, self.id, seq)?;
             let offers = &mut self.offers;
             if offers.sent.len() == offers.uploads {
                 offers.progress_at = now;
             }
-            offers
-                .sent
-                .insert(seq, Sent { conn, at: now, bytes: record.len(), offer_bytes: 0, large, membership_agreed });
+            let large = payload_bytes.is_some();
+            let is_prompt = payload_bytes.is_none_or(|bytes| bytes <= PROMPT_PAYLOAD_BYTES);
+            let sent = Sent { conn, at: now, bytes: record.len(), offer_bytes: 0, large, is_prompt, membership_agreed };
+            offers.sent.insert(seq, sent);
             offers.sent_bytes += record.len();
             offers.uploads += usize::from(large);
             offers.conns.insert(conn);
@@ -257,11 +308,11 @@ impl Space {
         Ok(records)
     }
 
-    /// The next change that can go now, and whether it is large.
-    fn next_to_offer(&mut self, durable: u64) -> Option<(Seq, bool)> {
+    /// The next change that can go now, and the size of its payload if that is large.
+    fn next_to_offer(&mut self, durable: u64, takes_uploads: bool) -> Option<(Seq, Option<u64>)> {
         let (offers, outbox) = (&mut self.offers, &self.outbox);
         loop {
-            let may_upload = offers.uploads < WINDOW_UPLOADS;
+            let may_upload = takes_uploads && offers.uploads < WINDOW_UPLOADS;
             let waiting = if may_upload { offers.large.pop_first() } else { None };
             let seq = waiting.or_else(|| offers.again.pop_first()).or_else(|| {
                 let (seq, _) = outbox.changes.range(offers.fresh..).next().filter(|(_, q)| q.commit <= durable)?;
@@ -276,7 +327,7 @@ impl Space {
             } else if queued.large.is_some() && !may_upload {
                 offers.large.insert(seq);
             } else {
-                return Some((seq, queued.large.is_some()));
+                return Some((seq, queued.large.as_ref().map(|key| key.len)));
             }
         }
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use instep_model::ChangeId;
 use instep_replica::{Link, SaveState};
 use instep_sim::{Crash, Host, Options, Tablet, World, ms, secs};
+use instep_wire::{End, ToDevice};
 
 use crate::{cluster, fill, link};
 
@@ -118,6 +119,156 @@ fn writer_at_home(megabits: f64, round_trip_ms: u64) -> (World, Tablet, Host) {
     let Link::Connected(node) = world.status(writer).link else { panic!("not connected") };
     let home = world.nodes()[usize::from(node)];
     (world, writer, home)
+}
+
+/// Runs until the writer knows that `change` is saved, and says how long that took.
+fn wait_told(world: &mut World, writer: Tablet, change: ChangeId) -> Duration {
+    let space = world.replica(writer).spaces()[0];
+    let is_told = |world: &mut World| world.replica(writer).save_state(space, change).unwrap() == SaveState::Saved;
+    world.wait_until("its writer knows that it is saved", secs(10), is_told)
+}
+
+/// How many changes the nodes other than `home` have been offered.
+fn offered_elsewhere(world: &World, home: Host) -> u64 {
+    let others = world.nodes().iter().filter(|node| **node != home);
+    others.map(|node| world.node(*node).status().counters.offered).sum()
+}
+
+#[test]
+fn writes_leave_a_silent_node_within_1_3_seconds() {
+    const ROUND_TRIP_MS: u64 = 4;
+    // The node's last frame comes down, the next owner is dialled, and the offer goes up.
+    let on_the_way = ms(4 * ROUND_TRIP_MS);
+    // The larger payloads are only moved by the missed heartbeat. With a lead, their upload has begun.
+    let writes = [(None, 0), (Some(PHOTO_BYTES), 0), (Some(PHOTO_BYTES), 15), (Some(5 << 20), 0), (Some(5 << 20), 15)];
+    for fault in [Fault::Freeze, Fault::PowerLoss, Fault::CutFromDevices] {
+        for ((bytes, lead_ms), phase_ms) in writes.into_iter().flat_map(|it| [0, 330, 660, 990].map(|at| (it, at))) {
+            let (mut world, writer, home) = writer_at_home(100.0, ROUND_TRIP_MS);
+            world.run_for(ms(phase_ms));
+            let before = offered_elsewhere(&world, home);
+            world.try_create(writer, "order", bytes).unwrap();
+            world.run_for(ms(lead_ms));
+            fault.strike(&mut world, home, writer);
+            world.run_for(ms(1300 + lead_ms / 2) + on_the_way);
+            let story = format!("{fault:?}, {bytes:?} bytes, a lead of {lead_ms} ms, phase {phase_ms} ms");
+            assert!(offered_elsewhere(&world, home) > before, "{story}");
+        }
+    }
+}
+
+/// The system resets a killed process's connections only once it has freed its memory, which here takes 0.8 s.
+#[test]
+fn a_write_does_not_wait_for_the_connections_of_a_killed_node_to_be_reset() {
+    for (bytes, limit) in [(None, ms(550)), (Some(PHOTO_BYTES), ms(850))] {
+        let (mut world, writer, home) = writer_at_home(50.0, 60);
+        for _ in 0..20 {
+            let change = world.create(writer, "order").change;
+            wait_told(&mut world, writer, change);
+        }
+        world.set_paused(home, true);
+        let (began, change) = (world.now(), world.try_create(writer, "order", bytes).unwrap().change);
+        if world.run_until(ms(800), |world| world.is_saved(change)).is_none() {
+            world.crash(home, Crash::Kill);
+        }
+        wait_told(&mut world, writer, change);
+        assert!(world.now() - began <= limit, "{:?} for {bytes:?} bytes", world.now() - began);
+    }
+}
+
+#[test]
+fn a_writer_on_a_sound_link_stays_with_its_node_however_long_the_round_trip() {
+    for (megabits, round_trip_ms) in [(100.0, 2), (10.0, 80), (1.0, 300), (0.25, 600)] {
+        let (mut world, writer, home) = writer_at_home(megabits, round_trip_ms);
+        let before = offered_elsewhere(&world, home);
+        for (pause_ms, bytes) in [(0, None), (900, Some(20_000)), (1500, None), (50, Some(3000)), (2300, None)] {
+            world.run_for(ms(pause_ms));
+            let change = world.try_create(writer, "order", bytes).unwrap().change;
+            wait_told(&mut world, writer, change);
+        }
+        assert_eq!(offered_elsewhere(&world, home), before, "at {megabits} Mbit/s and {round_trip_ms} ms");
+    }
+}
+
+/// A starting node listens before it answers, so to a caller it looks frozen.
+#[test]
+fn a_writer_that_comes_back_loses_no_time_to_an_owner_that_is_dead_or_starting() {
+    const ROUND_TRIP_MS: u64 = 80;
+    for (fault, restarts) in [Fault::Kill, Fault::Freeze].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        for victim in 0..3 {
+            let (mut world, writer, _) = writer_at_home(10.0, ROUND_TRIP_MS);
+            world.isolate(writer);
+            let change = world.create(writer, "order").change;
+            world.run_for(secs(12));
+            world.heal();
+            if restarts {
+                world.crash(writer, Crash::Kill);
+                world.start(writer);
+            } else {
+                world.call(writer, |replica, now| replica.wake(now));
+            }
+            let node = world.nodes()[victim];
+            fault.strike(&mut world, node, writer);
+            let took = wait_told(&mut world, writer, change);
+            // Two round trips dial, and one saves.
+            assert!(took < ms(3 * ROUND_TRIP_MS + 40), "{took:?} after {fault:?} of {victim}; restarts: {restarts}");
+        }
+    }
+}
+
+#[test]
+fn a_writer_that_comes_back_hears_its_verdicts_ahead_of_what_it_has_missed() {
+    let (mut world, space, _) = cluster(Options::large(5));
+    let [office, writer] = [(); 2].map(|()| world.join(space, &["order"]));
+    world.set_link(writer, link(2.0, 80));
+    world.sync(writer);
+    for _ in 0..5 {
+        world.isolate(writer);
+        let change = world.create(writer, "order").change;
+        fill(&mut world, office, "order", 100, Some(4000));
+        world.run_for(secs(12));
+        world.heal();
+        world.call(writer, |replica, now| replica.wake(now));
+        let took = wait_told(&mut world, writer, change);
+        assert!(took < ms(3 * 80 + 40), "{took:?}");
+        world.sync(writer);
+    }
+}
+
+#[test]
+fn an_upload_goes_on_at_its_node_after_an_absence_although_another_owner_answers_sooner() {
+    const BYTES: usize = 4 << 20;
+    let (mut world, writer, home) = writer_at_home(8.0, 60);
+    world.set_link(home, link(1000.0, 20));
+    let change = world.try_create(writer, "order", Some(BYTES)).unwrap().change;
+    world.run_for(secs(3));
+    world.isolate(writer);
+    world.run_for(secs(12));
+    world.heal();
+    world.call(writer, |replica, now| replica.wake(now));
+    wait_told(&mut world, writer, change);
+    assert!(world.traffic(writer).bytes_up < BYTES + BYTES / 5, "{:?}", world.traffic(writer).bytes_up);
+}
+
+#[test]
+fn writes_do_not_wait_for_a_relay_that_does_not_answer() {
+    let (mut world, space, owners) = cluster(Options { nodes: 4, ..Options::large(4) });
+    let writer = world.join(space, &["order"]);
+    world.set_link(writer, link(10.0, 80));
+    world.sync(writer);
+    let relay = world.nodes().iter().position(|node| !owners.contains(node)).unwrap();
+    world.set_paused(world.nodes()[relay], true);
+    world.intercept(writer, move |message| {
+        if let ToDevice::Started { channel, .. } = *message {
+            *message = ToDevice::Ended { channel, why: End::Redirect(vec![relay.try_into().unwrap()]) };
+        }
+    });
+    world.drop_connections(writer, None);
+    world.run_for(ms(400));
+    for _ in 0..20 {
+        let change = world.create(writer, "order").change;
+        let took = wait_told(&mut world, writer, change);
+        assert!(took < ms(120), "{took:?}");
+    }
 }
 
 #[test]
