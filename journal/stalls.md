@@ -114,3 +114,39 @@ started again with three of each five in memory. None of the twenty broke a prom
 during seeds 11 to 15, so their stalls measure the machine: 0.6 to 4.2 s while a node was down outside those five, and up to 52 s in them.
 
 Two at a time, at 80e38f6, all twenty passed again and could be timed. Three seeds had a save of 1.1 to 1.2 s around the first kill, while tablets were also crashing and going offline. They were not traced.
+
+## What a save waits for around a kill
+
+`faults.toml` was cut to 24 s, and every message of the slowest saves was traced: seeds 5, 7 and 9, five runs, three of them on a disk. The saves
+of 1.1 to 1.2 s did not come again; the slowest took 0.39 to 0.56 s. So their cause is not known, and the report now says which save was the slowest. The traces and the code
+showed these waits, which can add up in one save, since a device's time before and after an absence both count.
+
+| cause | cure | scenario's limit, missed before |
+|---|---|---|
+| a killed process's connections were reset only after 0.1 to 0.4 s, probably because Linux frees its memory first, and the hedge took 0.4 s plus two usual waits | 0.15 s plus two usual waits if the node sends nothing at all; a payload that has not been asked for moves too | 0.55 s; 0.85 s for a photo |
+| a returning device dialled a dead owner before a live one, waited 0.3 s for a starting one, and dialled an owner only after its relay | with unsaved writes it dials two owners at once | three round trips and 40 ms |
+| no write left while the subscription was dialling, which for a relay that does not answer is 1.5 s | writes use any connection to the first two owners | one round trip and 40 ms |
+| the verdicts came 0.1 to 0.2 s after `Started`, behind the catch-up | the offer leaves ahead of the subscription | three round trips and 40 ms; 0.67 s before, at 2 Mbit/s |
+
+A spare connection for as long as a device writes would save the dial at a kill as well, for twice the connections. It was not built. Nor does an upload
+that has begun leave a quiet node any sooner: on a thin link with deep buffers a sound node is just as quiet.
+
+**Real processes showed no gain.** The machine's load average was 70 to 270, and the median save, which is 22 ms with processors to spare, shows
+how much of each run is waiting for one. The runs alternated, with their data in memory, shortly before the cure's last small changes.
+
+| seed | before: slowest while down; after the return, s | median, ms | after: the same | median, ms |
+|---|---|---:|---|---:|
+| 5 | 0.86; 0.81 | 67 | 0.79; 0.87 | 81 |
+| 7 | 1.22; 1.65 | 222 | 2.26; 3.60 | 315 |
+| 9 | 1.25; 0.74 | 126 | 0.90; 1.16 | 167 |
+| 1 | 1.53; 1.90 | 340 | 1.47; 1.82 | 235 |
+| 2 | 1.06; 1.50 | 175 | 2.07; 1.80 | 348 |
+| 4 | 0.70; 0.56 | 63 | 0.80; 0.51 | 73 |
+| 6 | 0.54; 0.73 | 50 | 0.62; 1.17 | 43 |
+| 3 | 0.62; 0.47 | 43 | 0.72; 0.39 | 54 |
+| 7 again | 0.49; 0.42 | 22 | 0.47; 0.56 | 48 |
+| 2 again | 0.74; 0.55 | 54 | 0.86; 0.68 | 58 |
+| 9 again | 0.72; 0.39 | 37 | 0.45; 0.39 | 22 |
+
+Seven of the 22 slowest saves after the change were photos from unshaped devices. A photo takes about ten hops in a row, so it feels a loaded machine most. Two of them fetch
+its list of hashes, and could go with the first chunks; that was not tried. Seed 6's 1.17 s was a small write of a tablet that came back 0.6 s after the node. It was not traced.
