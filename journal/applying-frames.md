@@ -84,6 +84,9 @@ the types move one by one. All other changes wait in the stash, and past its roo
 "The node's order" was not enough for pulls either. A scripted node showed two more ways past the heads: a head that cannot be stored yet is never met, and an urgent pull can
 be answered by another node than the one that gave the heads. A tree's run of changes is now cut by ancestry, and order counts only for a run that ends before this node's heads.
 
+A review found two more. Narrowing stores pinned trees anew, so they seemed to have been stored in the catch-up. And a tree that is listed after its page was read has
+changes with no ids yet, so its run seemed to end early.
+
 | on 4 cores of a busy machine | 0.4.0 | now |
 |---|---|---|
 | `scaled.toml` with 5 returning tablets and no crowd, two seeds: bytes against the floor; median time to step | 0.97×, 0.98×; 7.6, 7.8 s | 0.97×, 0.97×; 7.6, 7.5 s |

@@ -58,6 +58,13 @@ impl Leads {
         }
     }
 
+    /// Follows narrowing, which stores the content of pinned trees anew.
+    pub fn note_moved(&mut self, ty: &TypeName) {
+        if let Some(lead) = self.0.get_mut(ty) {
+            lead.stored_from = None;
+        }
+    }
+
     pub(super) fn end(&mut self, ty: &TypeName) {
         self.0.remove(ty);
     }
@@ -81,16 +88,19 @@ impl Answer {
     fn has(&mut self, stub: &Stub, change: &Change, rest: &[Step]) -> bool {
         if self.run.as_ref().is_none_or(|(tree, _)| *tree != stub.id) {
             let later = rest.iter().map_while(Step::change).take_while(|later| later.tree() == stub.id);
-            let later = rest[..later.count()].iter().filter_map(Step::change);
-            self.run = Some((stub.id, self.covered(stub, std::iter::once(change).chain(later))));
+            let (later, after) = rest.split_at(later.count());
+            // If the tree was listed only after the batch was read, the rest of its run has no ids yet.
+            let is_whole = !matches!(after, [Step::Unresolved(next), ..] if next.tree.prefix() == stub.id.prefix());
+            let run = std::iter::once(change).chain(later.iter().filter_map(Step::change));
+            self.run = Some((stub.id, Self::covered(stub, run, self.is_in_order && is_whole)));
         }
         self.run.iter().flat_map(|(_, covered)| covered).all(|covered| covered.contains(&change.id()))
     }
 
     fn covered<'a>(
-        &self,
         stub: &Stub,
         run: impl DoubleEndedIterator<Item = &'a Change> + Clone,
+        is_in_order: bool,
     ) -> Option<HashSet<ChangeId>> {
         // In the order of the heads, all that comes before one of them is covered: the run ends with one, or lacks one.
         let ends_with_head = run.clone().next_back().is_some_and(|last| stub.known.has(&last.id()));
@@ -98,7 +108,7 @@ impl Answer {
             let ids: HashSet<_> = run.clone().map(Change::id).collect();
             stub.known.iter().any(|head| !ids.contains(head) && !stub.held.heads.has(head))
         };
-        if self.is_in_order && (ends_with_head || lacks_head()) {
+        if is_in_order && (ends_with_head || lacks_head()) {
             return None;
         }
         let mut ancestors: HashSet<_> = stub.known.iter().copied().collect();

@@ -16,6 +16,8 @@ use crate::{
 };
 
 const ADMIN: u8 = 9;
+/// An author whose grant has not arrived.
+const UNKNOWN: u8 = 5;
 /// The node's log is this long when the first stream begins, and the second.
 const FRONTIER: u64 = 1000;
 const LATER: u64 = 2000;
@@ -27,6 +29,16 @@ fn space() -> SpaceId {
 fn change(author: u8, tree: TreeId, parent: Option<&Change>, bytes: Vec<u8>) -> Change {
     let parents = Heads::one(parent.map_or(tree.as_change(), Change::id));
     Change::sign(&key(author), tree, parents, 0, Kind::Opaque, Payload::Inline(bytes.into())).unwrap()
+}
+
+/// Another object's `first`, `lacked` and `beyond`, of which `lacked` cannot be stored, and the feed's item for `first`.
+fn other_object() -> ([Change; 3], BatchWriter) {
+    let tree = Root { space: space(), ty: ty("order"), author: key(ADMIN).id(), nonce: [2; 16] }.id();
+    let first = change(ADMIN, tree, None, vec![0]);
+    let [lacked, beyond] = [UNKNOWN, ADMIN].map(|author| change(author, tree, Some(&first), vec![1]));
+    let mut announcement = BatchWriter::default();
+    announcement.first_change(&[2; 16], &first, &[lacked.id()]);
+    ([first, lacked, beyond], announcement)
 }
 
 fn state(trees: &[&Change]) -> Option<TypeState> {
@@ -49,6 +61,8 @@ struct Script {
     stream: Option<(ConnId, Channel)>,
     pulls: Vec<RequestId>,
     is_relay: bool,
+    /// Whether what is sent stays in the inbox for now.
+    is_held_up: bool,
     first: Change,
     lacked: Change,
     beyond: Change,
@@ -64,7 +78,8 @@ impl Script {
         let (mut replica, now) = (open(&SimDisk::new(0)).unwrap(), Now::ZERO);
         replica.select(space(), [ty("order")].into_iter().collect(), now).unwrap();
         let (dialled, stream, pulls) = Default::default();
-        let mut script = Self { replica, now, dialled, stream, pulls, is_relay, first, lacked, beyond };
+        let mut script =
+            Self { replica, now, dialled, stream, pulls, is_relay, is_held_up: false, first, lacked, beyond };
         script.start(FRONTIER);
         let mut batch = BatchWriter::default();
         batch.first_change(&[1; 16], &script.first, &[script.lacked.id()]);
@@ -97,7 +112,9 @@ impl Script {
     fn send(&mut self, message: impl FnOnce(Channel) -> ToDevice) {
         let (conn, channel) = self.stream.unwrap();
         self.replica.received(conn, instep_wire::encode(&message(channel)), self.now);
-        self.run();
+        if !self.is_held_up {
+            self.run();
+        }
     }
 
     /// Ends any stream, and begins one with the membership.
@@ -131,7 +148,7 @@ impl Script {
 
     #[track_caller]
     fn assert_holds(&self, heads: &[&Change]) {
-        let held = self.replica.entry(space(), self.first.tree()).unwrap().held_heads;
+        let held = self.replica.entry(space(), heads[0].tree()).unwrap().held_heads;
         assert_eq!(held, heads.iter().map(|head| head.id()).collect::<Heads>());
     }
 }
@@ -182,8 +199,7 @@ fn heads_from_an_earlier_stream_do_not_reach_as_far_as_this_one_began() {
 
 #[test]
 fn a_pull_stops_at_the_heads_although_one_of_them_cannot_be_stored() {
-    // The grant of this author has not arrived.
-    let mut script = Script::new(5, false);
+    let mut script = Script::new(UNKNOWN, false);
     script.feed(ty("order"), BatchWriter::default(), FRONTIER, state(&[&script.lacked]));
     script.answer_pull(bare([&script.lacked, &script.beyond]), 1);
     script.assert_holds(&[&script.first]);
@@ -209,4 +225,29 @@ fn an_urgent_pull_that_is_cut_short_before_such_heads_waits_for_this_node_s() {
     script.feed(ty("order"), BatchWriter::default(), LATER, state(&[&script.lacked]));
     script.answer_pull(bare([&script.lacked]), 1);
     script.assert_holds(&[&script.lacked]);
+}
+
+/// Narrowing stores a pinned object's content anew, behind that of the catch-up.
+#[test]
+fn a_pinned_object_that_narrowing_has_moved_does_not_pass_for_one_with_new_heads() {
+    let mut script = Script::new(ADMIN, false);
+    script.replica.pin(space(), script.first.tree(), true, script.now).unwrap();
+    script.start(LATER);
+    script.feed(ty("order"), other_object().1, LATER - 2, None);
+    script.replica.select(space(), [].into_iter().collect(), script.now).unwrap();
+    script.feed(ty("order"), bare([&script.beyond]), LATER - 1, None);
+    script.assert_holds(&[&script.first]);
+}
+
+/// A page can have such an object. Its changes cannot be hashed ahead, since the index does not have it yet.
+#[test]
+fn an_answer_stops_at_the_heads_of_an_object_that_is_listed_just_before_it() {
+    let mut script = Script::new(ADMIN, false);
+    script.feed(ty("order"), BatchWriter::default(), FRONTIER, state(&[&script.lacked]));
+    let ([first, lacked, beyond], announcement) = other_object();
+    script.is_held_up = true;
+    script.feed(ty("order"), announcement, FRONTIER + 1, state(&[&script.lacked, &lacked]));
+    script.answer_pull(bare([&lacked, &beyond]), 1);
+    script.run();
+    script.assert_holds(&[&first]);
 }
