@@ -98,16 +98,8 @@ impl Replica {
     fn act_on(&mut self, damage: Damage) {
         tracing::warn!(?damage, "stored data is damaged, and will be fetched again");
         for space in self.spaces.values_mut() {
-            space.guarded(&mut self.core, |space, core| match &damage {
-                Damage::Entries { space: id, ty } if *id == space.id => {
-                    space.set_index_complete(core, false)?;
-                    space.distrust(ty);
-                    space.content_lost(core, ty)
-                }
-                Damage::History { space: id, ty, .. } if *id == space.id => space.content_lost(core, ty),
-                Damage::Metadata => space.metadata_lost(core),
-                _ => Ok(()),
-            });
+            space.unheeded.insert(damage.clone());
+            space.guarded(&mut self.core, Space::heed_damage);
         }
         self.core.clock.again();
     }
@@ -149,6 +141,24 @@ impl Replica {
 }
 
 impl Space {
+    /// Acts on the damage that the store has told of. It tells only once, and the space may have been unreadable then.
+    pub fn heed_damage(&mut self, core: &mut Core) -> Result<()> {
+        while let Some(damage) = self.unheeded.first().cloned() {
+            match &damage {
+                Damage::Entries { space, ty } if *space == self.id => {
+                    self.set_index_complete(core, false)?;
+                    self.distrust(ty);
+                    self.content_lost(core, ty)?;
+                }
+                Damage::History { space, ty, .. } if *space == self.id => self.content_lost(core, ty)?,
+                Damage::Metadata => self.metadata_lost(core)?,
+                _ => {}
+            }
+            self.unheeded.remove(&damage);
+        }
+        Ok(())
+    }
+
     /// Follows the store's dropping some of a type's entries or content behind the space's back.
     fn content_lost(&mut self, core: &mut Core, ty: &TypeName) -> Result<()> {
         for tree in self.pins.of_type(ty) {

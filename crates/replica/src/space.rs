@@ -2,10 +2,15 @@
 //!
 //! Sync code changes memory and the store together. If anything fails before the commit, both go back to the last commit.
 
-use std::{collections::BTreeMap, ops::Range, sync::Mutex, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Mutex,
+    time::Duration,
+};
 
 use instep_model::{Change, Heads, Members, SpaceId, TreeId, TypeName};
-use instep_store::Stub;
+use instep_store::{Damage, Stub};
 use instep_wire::Cut;
 
 use crate::{
@@ -75,6 +80,7 @@ pub(crate) struct Space {
     pub rest: Backoff,
     /// Memory does not match the store, and reading it again has failed.
     pub must_reload: bool,
+    pub unheeded: BTreeSet<Damage>,
 }
 
 impl Space {
@@ -103,6 +109,7 @@ impl Space {
             uncommitted: Uncommitted::default(),
             rest: Backoff::default(),
             must_reload: false,
+            unheeded: BTreeSet::new(),
         }
     }
 
@@ -139,6 +146,7 @@ impl Space {
                 self.reload(core);
             }
             self.guarded(core, |space, core| {
+                space.heed_damage(core)?;
                 if space.is_seeking_node() {
                     // Ahead of the subscription, so that the verdicts do not queue behind what the device has missed.
                     space.offer(core)?;

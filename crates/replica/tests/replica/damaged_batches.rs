@@ -3,12 +3,15 @@
 use std::{fs, io::Read, path::Path};
 
 use instep_disk::SimDisk;
-use instep_model::{ChangeId, Heads, TreeId, codec::Reader};
+use instep_model::{ChangeId, Heads, Root, TreeId, codec::Reader};
 use instep_replica::{Filter, Refused, verify};
 use instep_wire::Record;
 use serde_json::json;
 
-use crate::alone::{Alone, SPACE, after, note};
+use crate::{
+    alone::{Alone, SPACE, after, key, note},
+    ty,
+};
 
 /// The objects in each long write here, of which one is a photo. They take several slices.
 const BATCH: usize = 200;
@@ -30,6 +33,12 @@ impl Alone {
         let keys: Vec<_> = store.scan_meta(&[], b"u").map(|entry| entry.unwrap().0).collect();
         keys.iter().for_each(|key| store.remove_meta(key).unwrap());
         store.commit_durably().unwrap();
+    }
+
+    /// Lists an object that no test has written.
+    fn list_stranger(&mut self, name: &str) {
+        let root = Root { space: SPACE, ty: ty(name), author: key(1).id(), nonce: [0; 16] };
+        self.replica.store_mut().insert(&root, Heads::one(ChangeId([1; 32]))).unwrap();
     }
 
     fn settled(mut self) -> Self {
@@ -159,6 +168,45 @@ fn of_a_write_in_doubt_an_object_that_the_cluster_has_is_not_called_refused() {
     alone.lose_marks_and_receipts();
     let alone = alone.lose_power().settled();
     assert_eq!((alone.refused().len(), alone.unsaved()), (BATCH - 1, 1));
+}
+
+/// A record of the space that does not decode stands in for a disk that fails reads for a while.
+#[test]
+fn damage_that_is_told_while_the_space_cannot_be_read_still_puts_a_write_in_doubt() {
+    let mut alone = Alone::new(6);
+    let write = alone.begin(BATCH - 1).unwrap();
+    alone.finish(write).unwrap();
+    alone.list_stranger("note");
+    let store = alone.replica.store_mut();
+    let (name, sound) = store.scan_meta(b"s", b"s").next().unwrap().unwrap();
+    store.put_meta(&name, &[0xff]).unwrap();
+    store.commit_durably().unwrap();
+    alone.write_note();
+    for damaged in alone.with_each_commit_damaged() {
+        let mut damaged = damaged.settled();
+        damaged.replica.store_mut().put_meta(&name, &sound).unwrap();
+        damaged.replica.store_mut().commit_durably().unwrap();
+        let damaged = damaged.settled();
+        let (queued, refused) = (damaged.unsaved(), damaged.refused().len());
+        assert!(queued + refused > BATCH - SLICE, "{queued} are queued and {refused} set aside");
+    }
+}
+
+#[test]
+fn a_write_fails_if_damage_is_found_while_it_goes_on() {
+    let mut alone = Alone::new(7);
+    let write = alone.begin(BATCH - 1).unwrap();
+    // Narrowing writes the index out.
+    alone.list_stranger("photo");
+    alone.replica.store_mut().narrow(SPACE, &ty("photo"), &[]).unwrap();
+    let mut alone = alone.settled();
+    let (path, len) = alone.disk.files().into_iter().find(|(path, _)| path.contains("/meta-")).unwrap();
+    alone.disk.flip_byte(&path, len / 2);
+    assert!(alone.stored(b"o") < BATCH);
+    let mut alone = alone.settled();
+    assert!(alone.finish(write).is_err());
+    let mut alone = alone.settled();
+    assert_eq!((alone.stored(b"o"), alone.unsaved(), alone.refused().len()), (0, 0, 0));
 }
 
 fn fixture() -> std::path::PathBuf {
