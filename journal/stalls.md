@@ -150,3 +150,7 @@ how much of each run is waiting for one. The runs alternated, with their data in
 
 Seven of the 22 slowest saves after the change were photos from unshaped devices. A photo takes about ten hops in a row, so it feels a loaded machine most. Two of them fetch
 its list of hashes, and could go with the first chunks; that was not tried. Seed 6's 1.17 s was a small write of a tablet that came back 0.6 s after the node. It was not traced.
+
+**The shorter patience could stop saving for good.** With nodes that were only slow, each answer came just after the device had moved on. It was ignored, and still
+reset the doubling of the patience. In the simulator, with 200 ms on each node's link, half the photos were not saved in 60 s; with 100 ms a refusal was never heeded. Now only an answer
+that is acted on resets the patience, payloads are moved once, and the device goes by how long a node last took to ask for one. Those photos take 2.9 s at first and then 2.0 s.

@@ -200,7 +200,8 @@ impl Replica {
                 self.core.send(conn, &ToNode::Payload(PayloadMessage::Missing { request }));
             }
             PayloadMessage::Want { request, key, part } => {
-                link.uploaded = now;
+                let before = std::mem::replace(&mut link.uploaded, now);
+                self.spaces.entry(key.space).and_modify(|space| space.offers.note_asked(conn, before, now));
                 link.uploads.push_back(Upload { request, key, part });
             }
             PayloadMessage::Part { request, .. } | PayloadMessage::Missing { request } => {

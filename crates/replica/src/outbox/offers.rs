@@ -78,6 +78,11 @@ pub(crate) struct Offers {
     /// The last verdict, or the first offer after a lull.
     progress_at: Now,
     usual_wait: Duration,
+    /// How long a node last took to ask for a payload.
+    asking_wait: Duration,
+    /// Whether payloads have been taken from a mute node since one was last saved. They then stay where they are: a node
+    /// that is only slow would otherwise never get to ask.
+    has_moved_uploads: bool,
     audited_at: Now,
     redial: Backoff,
 }
@@ -120,6 +125,16 @@ impl Offers {
         for seq in seqs {
             self.forget(seq);
             self.again.insert(seq);
+        }
+    }
+
+    /// Notes that the node on `conn` has asked for part of a payload, as it did last at `before`.
+    pub fn note_asked(&mut self, conn: ConnId, before: Now, now: Now) {
+        if let Some(oldest) = self.sent.values().find(|sent| sent.large && sent.conn == conn)
+            && oldest.is_prompt
+            && before <= oldest.at
+        {
+            self.asking_wait = now.saturating_sub(oldest.at);
         }
     }
 
@@ -172,18 +187,19 @@ impl Offers {
 
     /// Takes back what a node should have answered by now, if it has said nothing at all. No upload is lost by that.
     fn recall_from_mute(&mut self, core: &mut Core, current: NodeIndex) {
-        let links = &core.links.open;
-        let is_owed = |sent: &Sent| {
-            sent.is_prompt && (!sent.large || links.get(&sent.conn).is_some_and(|link| link.uploaded <= sent.at))
-        };
+        let (links, may_move) = (&core.links.open, !self.has_moved_uploads);
+        let is_unasked = |sent: &Sent| links.get(&sent.conn).is_some_and(|link| link.uploaded <= sent.at);
+        let is_owed = |sent: &Sent| sent.is_prompt && (!sent.large || may_move && is_unasked(sent));
         let Some(oldest) = self.sent.values().find(|sent| is_owed(sent)) else { return };
         // Behind an upload, the offer may not even have left.
         let Some(link) = links.get(&oldest.conn).filter(|link| link.unsent < UPLOAD_UNSENT_BYTES) else { return };
         let (conn, node) = (oldest.conn, link.node);
-        let give_up_at = oldest.at.max(link.heard) + self.patience(core, MUTE_AFTER, oldest.offer_bytes);
-        if core.clock.due(give_up_at) {
+        let slack = MUTE_AFTER + if oldest.large { self.asking_wait } else { Duration::ZERO };
+        if core.clock.due(oldest.at.max(link.heard) + self.patience(core, slack, oldest.offer_bytes)) {
+            let uploads = self.uploads;
             self.stalls += 1;
             self.recall(|sent| sent.conn == conn && is_owed(sent));
+            self.has_moved_uploads |= self.uploads < uploads;
             if node == current {
                 self.hedge(core);
             }
@@ -334,7 +350,7 @@ impl Space {
 
     pub fn take_verdicts(&mut self, core: &mut Core, conn: ConnId, verdicts: &[(ChangeId, Verdict)]) -> Result<()> {
         let now = core.clock.now;
-        let mut unavailable = false;
+        let (mut unavailable, mut is_answer) = (false, false);
         for &(id, verdict) in verdicts {
             let Some((seq, _)) = self.outbox.find(&id) else {
                 if verdict == Verdict::Saved {
@@ -351,8 +367,11 @@ impl Space {
             if let Some(sent) = sent.filter(|sent| !sent.large) {
                 offers.usual_wait = (7 * offers.usual_wait + now.saturating_sub(sent.at.max(offers.progress_at))) / 8;
             }
+            // A late refusal from a node that was left must not cut short the patience with the next.
+            is_answer |= sent.is_some() || verdict == Verdict::Saved;
             match (verdict, sent.map(|sent| sent.membership_agreed)) {
                 (Verdict::Saved, _) => {
+                    offers.has_moved_uploads &= !sent.is_some_and(|sent| sent.large);
                     offers.forget(seq);
                     offers.again.remove(&seq);
                     offers.redial = Backoff::default();
@@ -379,7 +398,9 @@ impl Space {
                 (Verdict::Refused(refusal), _) => self.refuse(core, seq, refusal.into())?,
             }
         }
-        (self.offers.progress_at, self.offers.stalls) = (now, 0);
+        if is_answer {
+            (self.offers.progress_at, self.offers.stalls) = (now, 0);
+        }
         if unavailable && self.offers.saver.is_none_or(|saver| saver == conn) {
             self.offers.hedge(core);
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use instep_model::ChangeId;
+use instep_model::{ChangeId, Role};
 use instep_replica::{Link, SaveState};
 use instep_sim::{Crash, Host, Options, Tablet, World, ms, secs};
 use instep_wire::{End, ToDevice};
@@ -186,6 +186,41 @@ fn a_writer_on_a_sound_link_stays_with_its_node_however_long_the_round_trip() {
             wait_told(&mut world, writer, change);
         }
         assert_eq!(offered_elsewhere(&world, home), before, "at {megabits} Mbit/s and {round_trip_ms} ms");
+    }
+}
+
+/// Lengthens the round trips of a writer that has dialled on a quick network, and those of the nodes.
+fn slow_down(world: &mut World, writer: Tablet, (device_ms, nodes_ms): (u64, u64)) {
+    world.set_link(writer, link(50.0, device_ms));
+    world.nodes().to_vec().into_iter().for_each(|node| world.set_link(node, link(1000.0, nodes_ms)));
+    world.run_for(secs(3));
+}
+
+#[test]
+fn photos_are_saved_although_every_node_is_slow_to_ask_for_them() {
+    for (device_ms, nodes_ms, usual) in [(700, 1, ms(1200)), (20, 200, ms(2100))] {
+        let (mut world, writer, _) = writer_at_home(50.0, 4);
+        slow_down(&mut world, writer, (device_ms, nodes_ms));
+        for limit in [secs(6), usual, usual, usual] {
+            let change = world.try_create(writer, "order", Some(20_000)).unwrap().change;
+            world.wait_until("the photo is saved", limit, |world| world.is_saved(change));
+            world.run_for(ms(1330));
+        }
+    }
+}
+
+#[test]
+fn a_refusal_is_heeded_although_every_node_is_slow_to_give_it() {
+    for (round_trips, role) in [((300, 1), Some(Role::Reader)), ((20, 100), Some(Role::Reader)), ((20, 100), None)] {
+        let (mut world, writer, _) = writer_at_home(50.0, 4);
+        world.isolate(writer);
+        let change = world.create(writer, "order").change;
+        let revocation = world.grant(&[writer], role);
+        world.wait_saved(revocation);
+        slow_down(&mut world, writer, round_trips);
+        world.heal();
+        let state = |world: &World| world.replica(writer).save_state(writer.space, change).unwrap();
+        world.wait_until("it is refused", secs(3), |world| matches!(state(world), SaveState::Refused(_)));
     }
 }
 
