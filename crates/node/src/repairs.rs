@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Bound::{Excluded, Unbounded},
     time::Duration,
 };
 
@@ -53,6 +54,8 @@ struct Attempt {
 #[derive(Default)]
 pub(crate) struct Repairs {
     damaged: BTreeMap<TreeName, Repair>,
+    /// The tree whose attempt was begun last. They take turns, or those that fail again and again would keep out the rest.
+    last_begun: Option<TreeName>,
     /// Whether a tree has found no room there.
     has_unlisted: bool,
     /// By the number of their requests.
@@ -103,8 +106,11 @@ impl Repairs {
         let is_due = |(tree, repair): &(&TreeName, &Repair)| {
             repair.due <= shared.now && self.attempts.values().all(|attempt| attempt.tree != **tree)
         };
-        let due = self.damaged.iter().filter(is_due).take(ACTIVE_REPAIRS - self.attempts.len());
+        let later = self.damaged.range((self.last_begun.as_ref().map_or(Unbounded, Excluded), Unbounded));
+        let in_turn = later.chain(&self.damaged).take(self.damaged.len());
+        let due = in_turn.filter(is_due).take(ACTIVE_REPAIRS - self.attempts.len());
         for tree in due.map(|(tree, _)| tree.clone()).collect::<Vec<_>>() {
+            self.last_begun = Some(tree.clone());
             self.begin(shared, peers, tree);
         }
         self.attempts.iter_mut().for_each(|(request, attempt)| attempt.ask(shared, *request));

@@ -355,3 +355,21 @@ fn a_hole_of_more_trees_than_are_listed_is_not_mended_until_all_are() {
     cluster.until("it serves", seconds(120), |it| it.status(2).ready);
     assert_eq!(cluster.read(2, space), Ok(110_001));
 }
+
+#[test]
+fn every_damaged_tree_gets_its_turn_however_many_are_tried_in_vain() {
+    let (mut cluster, space) = reading_from_disk();
+    let records = cluster.write(0, space, 2000, 1);
+    cluster.write(0, space, 1, 1);
+    cluster.run(seconds(2));
+    (1..3).for_each(|node| cluster.wipe(node));
+    let ((path, start), (_, end)) = (find(&cluster, 0, &records[0]), find(&cluster, 0, &records[1999]));
+    let log = cluster.machines[0].disk.open(&path).unwrap();
+    log.write_at(start, &vec![0xff; (end - start) as usize]).and_then(|()| log.sync()).unwrap();
+    cluster.machines[0].turn_gap = seconds(1) / 10;
+    (1..3).for_each(|node| cluster.start(node));
+    cluster.until_ready();
+    cluster.cut(1, 2);
+    cluster.run(seconds(5));
+    cluster.until("the hole is given up", seconds(1200), |it| it.status(1).ready);
+}
