@@ -80,3 +80,23 @@ impl Log {
         Some(job)
     }
 }
+
+#[test]
+fn the_types_of_a_batch_count_once_against_the_limit() {
+    use instep_model::{Change, Heads, Kind, Payload, Root, SecretKey, TypeName, limits::TYPES_PER_SPACE};
+    use instep_store::{Config, Store, Tip};
+
+    let (key, space) = (SecretKey::from_seed([1; 32]), SpaceId::default());
+    let store = Store::open(instep_disk::SimDisk::new(0).shared(), Config { overlay_bytes: 1, ..Config::node(0) });
+    let mut log = Log::new(store.unwrap(), key.id(), None);
+    for number in 0..TYPES_PER_SPACE / 2 {
+        let root = Root { space, ty: format!("t{number}").parse().unwrap(), author: key.id(), nonce: [0; 16] };
+        let (parents, payload) = (Heads::one(root.id().as_change()), Payload::Inline("".into()));
+        let change = Change::sign(&key, root.id(), parents, 0, Kind::Opaque, payload).unwrap();
+        let record = instep_wire::Record { ty: root.ty, nonce: Some(root.nonce), change };
+        log.append(space, &record, &Tip::default(), None).unwrap();
+    }
+    log.store.log_sync_job().into_iter().for_each(Job::run);
+    assert!(log.begin_batch(|_| Some(Offset::MAX)).is_some());
+    assert!(log.has_room_for(space, &TypeName::new("another").unwrap()));
+}

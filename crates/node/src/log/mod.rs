@@ -342,9 +342,11 @@ impl Log {
     /// Whether a tree of `ty` would keep the space within its limit on types.
     pub fn has_room_for(&self, space: SpaceId, ty: &TypeName) -> bool {
         let new_types = self.unsaved.get(&space).map(|unsaved| &unsaved.new_types);
+        // The index has a batch's new types before their trees.
+        let saved_types = || self.store.types(space).filter(|(_, summary)| summary.trees > 0).count();
         self.store.summary(space, ty).trees > 0
             || new_types.is_some_and(|types| types.contains(ty))
-            || self.store.types(space).count() + new_types.map_or(0, BTreeSet::len) < limits::TYPES_PER_SPACE
+            || saved_types() + new_types.map_or(0, BTreeSet::len) < limits::TYPES_PER_SPACE
     }
 
     /// The space's members.
