@@ -76,9 +76,9 @@ impl Pages {
     }
 
     /// Drops the pages of a space whose index was replaced.
-    pub fn forget(&mut self, space: SpaceId) {
-        self.ages.retain(|(_, key)| key.0 != space);
-        self.cached.retain(|key, _| key.0 != space);
+    pub fn forget(&mut self, is_chosen: impl Fn(&SpaceId) -> bool) {
+        self.ages.retain(|(_, key)| !is_chosen(&key.0));
+        self.cached.retain(|key, _| !is_chosen(&key.0));
         self.memory_bytes = self.cached.values().map(|page| page.batch.len() + PAGE_OVERHEAD_BYTES).sum();
     }
 

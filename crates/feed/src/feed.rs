@@ -111,19 +111,26 @@ impl Feed {
         false
     }
 
-    /// The index of `space` has changed other than as told to [`Feed::showing`], or is gone. Its sessions end.
-    pub fn reset(&mut self, source: &impl Source, space: SpaceId, why: &End) {
-        self.forget_relaying(space);
-        self.waiting.forget(space);
-        self.shared.spaces.forget(space);
-        self.shared.pages.forget(space);
-        self.shared.paging.forget(|key| key.0 == space);
-        self.shared.extending.forget(|key| key.0 == space);
+    /// The index of these spaces has changed other than as told to [`Feed::showing`], or is gone. Their sessions end, each
+    /// for its space's reason. A call goes through all sessions, so give it all the spaces at once.
+    pub fn reset(&mut self, source: &impl Source, spaces: impl IntoIterator<Item = (SpaceId, End)>) {
+        let spaces = BTreeMap::from_iter(spaces);
+        if spaces.is_empty() {
+            return;
+        }
+        for &space in spaces.keys() {
+            self.forget_relaying(space);
+            self.waiting.forget(space);
+            self.shared.spaces.forget(space);
+        }
+        self.shared.pages.forget(|space| spaces.contains_key(space));
+        self.shared.paging.forget(|key| spaces.contains_key(&key.0));
+        self.shared.extending.forget(|key| spaces.contains_key(&key.0));
         let sessions = self.connections.iter().flat_map(|(conn, connection)| {
-            let sessions = connection.sessions.iter().filter(|(_, session)| session.space == space);
-            sessions.map(|(channel, _)| (*conn, *channel))
+            let sessions = connection.sessions.iter();
+            sessions.filter_map(|(channel, session)| Some((*conn, *channel, spaces.get(&session.space)?)))
         });
-        for (conn, channel) in sessions.collect::<Vec<_>>() {
+        for (conn, channel, why) in sessions.collect::<Vec<_>>() {
             self.end_session(source, conn, channel, why.clone());
         }
     }

@@ -347,14 +347,15 @@ impl Node {
         let has_left = |shared: &Shared, space| !shared.peek_place(space).is_owner(shared.me());
         self.intake.withdraw(&mut self.shared, has_left);
         self.barriers.forget(|space| has_left(&self.shared, *space));
+        let mut redirects = Vec::new();
         for space in self.feed.subscriptions().into_keys() {
             let goes_on_relaying = self.feed.relays(space) && !self.shared.place(space).is_holder(self.shared.me());
             if has_left(&self.shared, space) && !goes_on_relaying {
-                let why = End::Redirect(self.shared.place(space).owners().to_vec());
-                let (feed, source) = self.feed_and_source();
-                feed.reset(&source, space, &why);
+                redirects.push((space, End::Redirect(self.shared.place(space).owners().to_vec())));
             }
         }
+        let (feed, source) = self.feed_and_source();
+        feed.reset(&source, redirects);
         self.payloads.relink(&mut self.shared, &self.peers);
         self.repairs.retain_held(&mut self.shared);
     }

@@ -227,6 +227,7 @@ impl Node {
 
         self.peers.restart(&self.shared);
         self.layout_changed();
+        self.end_sessions(dropped.iter().copied());
         dropped.into_iter().for_each(|space| self.drop_space(space));
         self.shared.busy = true;
     }
@@ -237,7 +238,6 @@ impl Node {
             return;
         }
         self.shared.log.discard(space);
-        self.end_sessions(space);
         let store = &mut self.shared.log.store;
         if let Err(error) = store.remove_space(space).and_then(|()| store.commit()) {
             // The next start tries again, before it takes in anything of the space.

@@ -156,11 +156,10 @@ impl Node {
 
     /// Has jobs index the spaces that this node cannot serve anyway, while it has much left to read.
     fn index_in_bulk(&mut self) {
-        for (space, count) in self.shared.log.end_batch() {
-            self.shared.counters.visible += count as u64;
-            self.audit.note_changed([space]);
-            self.end_sessions(space);
-        }
+        let (spaces, counts): (Vec<_>, Vec<_>) = self.shared.log.end_batch().into_iter().unzip();
+        self.shared.counters.visible += counts.iter().sum::<usize>() as u64;
+        self.audit.note_changed(spaces.iter().copied());
+        self.end_sessions(spaces);
         let is_far_behind = self.peers.is_far_behind(&self.shared);
         let (Shared { log, ledger, places, outputs, .. }, peers) = (&mut self.shared, &self.peers);
         // A batch sets the scrub back, and a node with damage needs that to finish.
@@ -196,15 +195,15 @@ impl Node {
                 if self.timers.index_trouble.replace(*now + DISK_RETRY).is_none() {
                     tracing::error!(%error, "cannot write the index; trying again");
                 }
-                shown.into_iter().for_each(|space| self.end_sessions(space));
+                self.end_sessions(shown);
             }
         }
     }
 
-    /// Sends a space's devices elsewhere, since its index is not what their feed has been told.
-    pub(crate) fn end_sessions(&mut self, space: SpaceId) {
+    /// Sends these spaces' devices elsewhere, since the index is not what their feed has been told.
+    pub(crate) fn end_sessions(&mut self, spaces: impl IntoIterator<Item = SpaceId>) {
         let (feed, source) = self.feed_and_source();
-        feed.reset(&source, space, &End::Unavailable);
+        feed.reset(&source, spaces.into_iter().map(|space| (space, End::Unavailable)));
     }
 
     fn move_payloads(&mut self) {
@@ -302,7 +301,7 @@ impl Node {
         self.peers.close_all(&mut self.shared);
         self.intake.withdraw(&mut self.shared, |_, _| true);
         self.barriers.forget(|_| true);
-        self.shared.log.spaces().into_iter().for_each(|space| self.end_sessions(space));
+        self.end_sessions(self.shared.log.spaces());
         self.shared.ledger.saved = self.shared.ledger.saved.max(self.shared.log.all_visible_to());
         if let Err(error) = start::catch_up_index(&mut self.shared, anew) {
             self.shared.fatal = Some(error);

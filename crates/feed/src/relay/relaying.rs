@@ -22,7 +22,7 @@ impl Feed {
             if !is_stranger || self.relays(space) || self.live_bytes_per_s > busy_from {
                 return self.mirrors.outbox.push_back((owner, Note::Decline(space)));
             }
-            self.reset(source, space, &End::Unavailable);
+            self.reset(source, [(space, End::Unavailable)]);
             self.mirrors.numbered += 1;
             let members = Members::new(space, source.map().admin);
             self.mirrors.spaces.insert(space, Mirror::new(owner, self.mirrors.numbered as u32, members, self.now));
@@ -141,7 +141,8 @@ impl Feed {
         let over: Vec<_> = over.map(|(space, mirror)| (*space, mirror.silent_owner(self.now))).collect();
         for (space, silent) in over {
             let owners = source.map().owners(&space);
-            self.reset(source, space, &End::Redirect(owners.into_iter().filter(|it| Some(*it) != silent).collect()));
+            let why = End::Redirect(owners.into_iter().filter(|it| Some(*it) != silent).collect());
+            self.reset(source, [(space, why)]);
         }
     }
 }
