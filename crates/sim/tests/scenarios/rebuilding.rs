@@ -118,3 +118,20 @@ fn a_device_leaves_a_node_whose_rebuild_does_not_end() {
     story.world.hold_jobs(story.owners[0], None);
     story.catch_up_without_comparing();
 }
+
+#[test]
+fn a_device_whose_stream_no_owner_starts_still_saves_at_once() {
+    let Story { mut world, owners, readers, .. } = Story::new(1);
+    owners.into_iter().for_each(|owner| world.hold_jobs(owner, Some(JOB)));
+    world.heal();
+    world.call(readers[0], |replica, now| replica.wake(now));
+    let save = |_| {
+        world.run_for(ms(500));
+        let made = world.create(readers[0], "order");
+        world.wait_saved(made.change)
+    };
+    let slowest = (0..240).map(save).max();
+    assert!(slowest < Some(secs(1)), "{slowest:?}");
+    owners.into_iter().for_each(|owner| world.hold_jobs(owner, None));
+    world.settle();
+}
