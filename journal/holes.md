@@ -106,6 +106,8 @@ a node served without a saved change, with one disk damaged. No seed had shown a
 | a hole has more than 100,000 trees | Those beyond the list were left to the paced scrub. | The hurried scrub is made again. |
 | no owner has the change | The repair gave up, but the peers' streams waited for ever at its child, so no node became ready. | The shipper then answers that it has nothing. That is safe only since giving up is. |
 | the tree was unsaved, and a replay dropped it | It stayed listed as damaged until a restart. | A history that is gone counts as mended. |
+| more trees fail than can be tried in 10 s | Attempts went to the first that were due, so the last never had one, and the hole stayed open. | Trees take turns. |
+| a device edits a tree whose change no owner has | The peers passed over the edit and acknowledged it, so it was called saved with one copy. | A node takes no change to a tree whose repair has failed. The device turns to another owner, and gives it the history. |
 
 The backstop had two of its own. An inquiry was made again only after two of the ways in which it can end early, and is now after all. And three that
 were made again and again, with a peer that could not vote, kept out those with the other peer for good. The one that has waited longest now goes first.

@@ -17,7 +17,7 @@ use crate::{
     foresight::Foresight,
     incoming::Offer,
     log::{BATCH_BYTES, Placed},
-    message::Message,
+    message::{Message, TreeName},
     payloads::Payloads,
     peers::{Peers, Round},
     share::fair_share,
@@ -239,7 +239,9 @@ impl Intake {
         if record.nonce.is_some() && !shared.log.has_room_for(space, &record.ty) {
             return refuse(Refusal::TooManyTypes);
         }
-        if self.paused || shared.has_too_much_unsaved() {
+        let tree = || TreeName { space, ty: record.ty.clone(), id: record.change.tree() };
+        let is_unmended = !shared.unmended.is_empty() && shared.unmended.contains(&tree());
+        if self.paused || shared.has_too_much_unsaved() || is_unmended {
             return Ok(Outcome::Now(Verdict::Unavailable));
         }
         if let Some(key) = record.large_payload(space).filter(|key| Some(key) != held) {

@@ -101,7 +101,7 @@ impl Repairs {
             !attempt.holders.iter().all(|conn| peers.holders(&place).any(|linked| linked == *conn))
         };
         for (_, attempt) in self.attempts.extract_if(.., has_lost_link).collect::<Vec<_>>() {
-            self.failed(shared.now, &attempt.tree, false);
+            self.failed(shared, &attempt.tree, false);
         }
         let is_due = |(tree, repair): &(&TreeName, &Repair)| {
             repair.due <= shared.now && self.attempts.values().all(|attempt| attempt.tree != **tree)
@@ -119,14 +119,14 @@ impl Repairs {
     fn begin(&mut self, shared: &mut Shared, peers: &Peers, tree: TreeName) {
         // Even if that has failed before: no peer could help since, and the disk yet may.
         if mend(shared, &tree, |store, tip| store.repair_from_own_log(tree.space, &tree.ty, tree.id, tip)).is_ok() {
-            self.damaged.remove(&tree);
+            self.mended(shared, &tree);
             shared.busy = true;
             return;
         }
         let place = shared.place(tree.space);
         let mut holders: Vec<_> = peers.holders(&place).collect();
         let Some(first) = (self.requests as usize).checked_rem(holders.len()) else {
-            return self.failed(shared.now, &tree, false);
+            return self.failed(shared, &tree, false);
         };
         holders.rotate_left(first);
         self.requests += 1;
@@ -136,16 +136,23 @@ impl Repairs {
         self.attempts.insert(STALL_REQUEST + self.requests, attempt);
     }
 
-    fn failed(&mut self, now: Now, tree: &TreeName, was_vain: bool) {
+    fn mended(&mut self, shared: &mut Shared, tree: &TreeName) {
+        self.damaged.remove(tree);
+        shared.unmended.remove(tree);
+    }
+
+    fn failed(&mut self, shared: &mut Shared, tree: &TreeName, was_vain: bool) {
         let Some(repair) = self.damaged.get_mut(tree) else { return };
         repair.attempts += 1;
         repair.vain_attempts = if was_vain { repair.vain_attempts + 1 } else { 0 };
-        repair.due = now + RETRY * repair.attempts.min(40) as u32;
+        repair.due = shared.now + RETRY * repair.attempts.min(40) as u32;
+        shared.unmended.insert(tree.clone());
     }
 
     /// Forgets the trees of spaces that this node no longer keeps.
     pub fn retain_held(&mut self, shared: &mut Shared) {
         self.damaged.retain(|tree, _| shared.place(tree.space).is_holder(shared.me()));
+        shared.unmended.retain(|tree| self.damaged.contains_key(tree));
         self.attempts.clear();
     }
 
@@ -165,12 +172,12 @@ impl Repairs {
         let Some(Attempt { tree, reaches_all_holders, .. }) = self.attempts.remove(&request) else { return };
         match outcome {
             Ok(()) => {
-                self.damaged.remove(&tree);
+                self.mended(shared, &tree);
                 shared.counters.repaired_trees += 1;
             }
             Err(error) => {
                 tracing::debug!(tree = %tree.id, %error, "the peers' copies did not mend the history");
-                self.failed(shared.now, &tree, is_short && reaches_all_holders);
+                self.failed(shared, &tree, is_short && reaches_all_holders);
             }
         }
     }

@@ -1,6 +1,9 @@
 //! The state that all parts of a node work on.
 
-use std::{collections::VecDeque, ops::Range};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    ops::Range,
+};
 
 use bytes::Bytes;
 use instep_model::{NodeIndex, SpaceId};
@@ -14,7 +17,7 @@ use crate::{
     layout::{Placement, Placements},
     ledger::{Ledger, LedgerFile},
     log::Log,
-    message::{Message, View},
+    message::{Message, TreeName, View},
 };
 
 /// With this much unsaved, a node takes in nothing that no peer is there to acknowledge.
@@ -36,6 +39,8 @@ pub(crate) struct Shared {
     pub busy: bool,
     /// A hole may have held a change that is not yet saved. An acknowledgement past it must not make it so.
     pub unsaved_is_damaged: bool,
+    /// The damaged trees that the peers have failed to mend. They may lack the history, and so pass over a change to one.
+    pub unmended: BTreeSet<TreeName>,
     /// How many changes this turn may take from devices, and from the peers together.
     pub allowance: usize,
     /// Why the node has to stop. Nothing is sent once this is set.

@@ -1,7 +1,7 @@
 //! Streams that meet a part of the log that cannot be read.
 
 use instep_disk::{Disk, SimDisk};
-use instep_wire::Record;
+use instep_wire::{Record, Verdict};
 
 use crate::{
     client::writer,
@@ -301,20 +301,39 @@ fn a_history_of_which_each_peer_has_a_part_is_mended_from_both() {
     assert_never_serves_without(&mut cluster, 2, space, &forks[0]);
 }
 
-/// All three owners have lost data, so the change is gone. The rest should not be.
-#[test]
-fn a_change_that_no_owner_has_any_more_does_not_stop_the_streams_at_its_child() {
+/// All three owners have lost data, so the change is gone. Gives it and its child, which node 0 has.
+fn lost_for_good() -> (Cluster, instep_model::SpaceId, [Record; 2]) {
     let (mut cluster, space) = reading_from_disk();
     let first = cluster.write(0, space, 1, 100).remove(0);
     let lost = cluster.client.edit(&first, 100);
     let child = cluster.client.edit(&lost, 100);
-    cluster.save(0, space, &[lost.clone(), child]);
+    cluster.save(0, space, &[lost.clone(), child.clone()]);
     cluster.write(0, space, 5, 100);
     cluster.run(seconds(2));
     (1..3).for_each(|node| cluster.wipe(node));
     damage(&cluster, 0, &lost);
     (1..3).for_each(|node| cluster.start(node));
     cluster.until("all ready", seconds(60), |it| (0..3).all(|node| it.status(node).ready));
+    (cluster, space, [lost, child])
+}
+
+#[test]
+fn a_change_that_streams_would_pass_over_is_not_called_saved() {
+    let (mut cluster, space, [lost, child]) = lost_for_good();
+    let next = cluster.client.edit(&child, 100);
+    assert_eq!(cluster.decide(0, space, std::slice::from_ref(&next)), [Verdict::Unavailable]);
+    // Its device turns to another owner, which asks for the parents.
+    cluster.save(1, space, &[lost, child, next.clone()]);
+    cluster.until("it is mended", seconds(15), |it| it.status(0).damaged_trees == 0);
+    let last = cluster.client.edit(&next, 100);
+    cluster.save(0, space, std::slice::from_ref(&last));
+    cluster.agree(space);
+    assert!((0..3).all(|node| cluster.shows(node, space, &last)));
+}
+
+#[test]
+fn a_change_that_no_owner_has_any_more_does_not_stop_the_streams_at_its_child() {
+    let (mut cluster, space, _) = lost_for_good();
     cluster.write(1, space, 1, 100);
     assert_eq!([0, 1, 2].map(|node| cluster.read(node, space)), [(); 3].map(|()| Ok(7)));
     assert_eq!(cluster.status(0).damaged_trees, 1);
