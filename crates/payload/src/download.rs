@@ -18,6 +18,8 @@ use crate::{
 pub(crate) enum Rejected {
     /// It does not match its hash.
     Wrong,
+    /// It has come ahead of the hashes that would check it.
+    Early,
     /// The disk refused it.
     Disk(io::Error),
     /// The file is gone or damaged, and with it the progress.
@@ -55,10 +57,10 @@ impl Parts {
         self.stored
     }
 
-    /// The next part to ask for, if one can be checked yet.
+    /// The next part to ask for. The first chunk is asked for right behind the hashes, which saves a round trip.
     pub(crate) fn take_next(&mut self) -> Option<PayloadPart> {
         self.again.pop_first().or_else(|| {
-            ((self.listed || self.chunks == 1) && self.next < self.chunks).then(|| {
+            ((self.listed || self.next == 0) && self.next < self.chunks).then(|| {
                 self.next += 1;
                 PayloadPart::Chunk(self.next - 1)
             })
@@ -82,7 +84,9 @@ impl Parts {
         if bytes.len() as u64 != part_bytes(key, part) {
             return Err(Rejected::Wrong);
         }
-        if !self.listed {
+        if !self.listed && self.chunks > 1 {
+            return Err(Rejected::Early);
+        } else if !self.listed {
             self.start_file(files, key, &hash)?;
         }
         let file = files.disk.open(&partial_path(key)).map_err(Rejected::FileLost)?;

@@ -258,6 +258,10 @@ impl Fetcher {
                 }
                 return self.advance(attempt, part == PayloadPart::Hashes);
             }
+            Some(Err(Rejected::Early)) => {
+                parts.put_back(part);
+                return self.advance(attempt, false);
+            }
             None => Setback::Missing(conn),
             Some(Err(Rejected::Wrong)) => Setback::Wrong(conn),
             Some(Err(Rejected::Disk(error))) => Setback::Disk(error),
@@ -380,9 +384,7 @@ impl Fetcher {
                 continue;
             };
             fetch.asked += 1;
-            if part == PayloadPart::Hashes {
-                fetch.queued_on = None;
-            } else if fetch.asked % TURN_CHUNKS == 0 && !fetch.urgent {
+            if fetch.asked % TURN_CHUNKS == 0 && !fetch.urgent {
                 link.queue.push_back(attempt);
             } else {
                 link.queue.push_front(attempt);

@@ -284,6 +284,27 @@ fn a_power_cut_undoes_only_what_came_after_the_last_checkpoint() {
 }
 
 #[test]
+fn the_first_chunk_comes_with_the_hashes_and_again_if_it_overtakes_them() {
+    let bytes = noise(0, CHUNK_BYTES + 1);
+    let (_, source) = sim_files(0);
+    let key = store(&source, &bytes);
+    for (overtakes, first_chunks) in [(false, 1), (true, 2)] {
+        let (_, files) = sim_files(0);
+        let mut rig = Rig::new(&source, &files, 10.0, 80);
+        rig.fetcher.want(&key, ConnId(1), false);
+        rig.run(0.0);
+        assert_eq!(rig.answers.len(), 2);
+        if overtakes {
+            (rig.answers[0].2, rig.answers[1].2) = (rig.answers[1].2.clone(), rig.answers[0].2.clone());
+        }
+        rig.run(5.0);
+        assert_eq!((content(&files, &key).unwrap(), rig.setbacks.len()), (bytes.clone(), 0));
+        assert_eq!(rig.bytes_received / CHUNK_BYTES, first_chunks);
+        assert!(overtakes || rig.fetched[0].1 < rig.link_time(bytes.len()) + rig.round_trip * 3 / 2);
+    }
+}
+
+#[test]
 fn a_liar_a_full_disk_and_a_failed_fsync_only_delay_a_fetch() {
     let bytes = noise(0, 4 * CHUNK_BYTES);
     let (_, source) = sim_files(0);
