@@ -114,7 +114,7 @@ fn a_large_refill_is_indexed_in_batches_and_survives_a_power_cut_at_any_point() 
     let mut cluster = Cluster::new(4);
     let space = cluster.create_space("depot");
     let [first, _, node] = cluster.owners(space);
-    let objects = cluster.write(first, space, 4000, 10);
+    let objects = cluster.write(first, space, 7000, 10);
     let edits: Vec<_> = objects.iter().map(|object| cluster.client.edit(object, 10)).collect();
     cluster.save(first, space, &edits);
     let config = &mut cluster.machines[node].config;
@@ -125,10 +125,11 @@ fn a_large_refill_is_indexed_in_batches_and_survives_a_power_cut_at_any_point() 
             let before = batches(cluster);
             cluster.until("batches are indexed", seconds(10), |it| batches(it) >= before + cut_after);
             cluster.run(STEP * steps);
+            assert!(!cluster.status(node).ready);
             cluster.stop(node);
             cluster.start(node);
         });
-        assert_eq!(cluster.agree(space), 4000);
+        assert_eq!(cluster.agree(space), 7000);
         assert_eq!(cluster.status(node).counters.repaired_trees, 0);
     }
 }
