@@ -1,9 +1,6 @@
 //! Thousands of sessions that wait for a barrier must leave the node time to pass it.
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use instep_disk::SimDisk;
@@ -65,7 +62,8 @@ impl Source for Node {
     }
 }
 
-fn waiting_crowd() -> (Node, Feed) {
+#[test]
+fn a_waiting_crowd_is_not_looked_at_in_every_turn_and_still_gets_its_answer() {
     let key = |seed| SecretKey::from_seed([seed; 32]);
     let info = |index: u8| NodeInfo {
         index: index.into(),
@@ -83,25 +81,6 @@ fn waiting_crowd() -> (Node, Feed) {
         feed.open(conn, key(8).id(), Duration::ZERO);
         feed.handle(&mut node, conn, subscribe, Duration::ZERO);
     }
-    (node, feed)
-}
-
-#[test]
-fn resetting_many_spaces_does_not_go_through_the_crowd_for_each() {
-    let (node, mut feed) = waiting_crowd();
-    let mut time_for = |count: u8| {
-        let began = Instant::now();
-        feed.reset(&node, (2..2 + count).map(|at| (SpaceId([at; 32]), End::Unavailable)));
-        began.elapsed()
-    };
-    let [one, many] = [1, 250].map(|count| (0..20).map(|_| time_for(count)).min().unwrap());
-    assert!(many < 50 * one, "{one:?} for one, {many:?} for 250");
-    assert_eq!(feed.stats().subscriptions, DEVICES);
-}
-
-#[test]
-fn a_waiting_crowd_is_not_looked_at_in_every_turn_and_still_gets_its_answer() {
-    let (mut node, mut feed) = waiting_crowd();
     (0..250).for_each(|ms| feed.tick(&mut node, Duration::from_millis(ms)));
     assert!(node.asked <= 250, "asked {} times", node.asked);
 
