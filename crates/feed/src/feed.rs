@@ -111,6 +111,12 @@ impl Feed {
         false
     }
 
+    /// Says whether the changes being shown are so old that no device's cursor is likely to lie before them. While they
+    /// are, only a device starts a space's history.
+    pub fn set_far_behind(&mut self, is_far_behind: bool) {
+        self.shared.spaces.is_far_behind = is_far_behind;
+    }
+
     /// The index of these spaces has changed other than as told to [`Feed::showing`], or is gone. Their sessions end, each
     /// for its space's reason. A call goes through all sessions, so give it all the spaces at once.
     pub fn reset(&mut self, source: &impl Source, spaces: impl IntoIterator<Item = (SpaceId, End)>) {

@@ -76,6 +76,8 @@ pub(crate) struct Spaces {
     spaces: BTreeMap<SpaceId, Space>,
     /// As of the last [`Spaces::tidy`], plus what rebuilding has added since.
     pub memory_bytes: usize,
+    /// See [`crate::Feed::set_far_behind`].
+    pub is_far_behind: bool,
 }
 
 impl Spaces {
@@ -132,7 +134,7 @@ impl Spaces {
     /// Adds a change to its type's history, and says whether anyone may be following it.
     pub fn record(&mut self, store: &Store, logged: &Logged, now: Now) -> bool {
         let is_large = || store.summary(logged.space, &logged.ty).trees >= LARGE_TYPE_TREES;
-        if !self.spaces.contains_key(&logged.space) && is_large() {
+        if !self.is_far_behind && !self.spaces.contains_key(&logged.space) && is_large() {
             self.begin(store, logged.space, now);
         }
         let Some(space) = self.spaces.get_mut(&logged.space) else { return false };
@@ -197,6 +199,20 @@ mod tests {
             (1..5000).for_each(|end| _ = spaces.record(&store, &Logged { end, ..logged.clone() }, Now::ZERO));
             spaces.tidy(budget_bytes, LINGER / 2);
             assert!(expected.contains(&spaces.memory_bytes), "{}", spaces.memory_bytes);
+        }
+    }
+
+    #[test]
+    fn old_changes_start_no_history_but_go_into_one_that_a_device_has_started() {
+        let (store, logged) = large_type();
+        let (space, ty) = (logged.space, logged.ty.clone());
+        for (is_far_behind, is_followed, is_kept) in [(false, false, true), (true, false, false), (true, true, true)] {
+            let mut spaces = Spaces { is_far_behind, ..Spaces::default() };
+            if is_followed {
+                spaces.follow(&store, space, Now::ZERO);
+            }
+            spaces.record(&store, &logged, Now::ZERO);
+            assert_eq!(spaces.get(space).map(|space| space.history(&store, &ty).added), is_kept.then_some(1));
         }
     }
 }

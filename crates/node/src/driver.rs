@@ -27,9 +27,6 @@ pub struct Config {
     pub shipment_bytes: Option<usize>,
     /// How many bytes at the end of the log the store reads from memory, if not the usual 4 MiB.
     pub recent_bytes: Option<usize>,
-    /// With this much of a peer's log left to read, jobs index it in batches. The rest goes into the feed's history,
-    /// so it should be what devices' cursors are likely to lie in: over a minute of a busy space.
-    pub far_behind_bytes: u64,
     /// How long offers have to keep overlapping before the node saves with one co-owner at a time. With zero it always does.
     pub stream_after: Duration,
     /// The sizes and budgets for serving devices.
@@ -49,7 +46,6 @@ impl Config {
             overlay_bytes: None,
             shipment_bytes: None,
             recent_bytes: None,
-            far_behind_bytes: 128 << 20,
             stream_after: Duration::from_secs(1),
             feed: instep_feed::Config::default(),
         }

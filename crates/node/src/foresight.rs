@@ -9,8 +9,6 @@ use instep_model::{SpaceId, TreeId, TypeName};
 use instep_store::{Foreseen, Store, WARMED_TREES};
 use instep_wire::Record;
 
-use crate::log::Log;
-
 /// Fewer changes than this are not worth a thread's waking.
 const FEWEST_CHANGES: usize = 32;
 /// About how many lookups go in one job.
@@ -56,18 +54,18 @@ impl Foresight {
     /// Speeds up placing the records that are `coming`, once in every so many that are `done`.
     pub fn prepare<'a>(
         &mut self,
-        log: &Log,
+        store: &Store,
         space: SpaceId,
         done: usize,
-        coming: impl Iterator<Item = &'a Record> + Clone,
+        coming: impl Iterator<Item = &'a Record>,
     ) {
         if !done.is_multiple_of(WARMED_TREES) {
             return;
         }
-        log.warm_tips(space, coming.take(WARMED_TREES).map(name));
+        store.warm_lookups(space, coming.take(WARMED_TREES).map(name));
         self.collect();
         if let Self::Found(found) = self {
-            found.take(WARMED_TREES).flatten().for_each(|foreseen| log.store.prime(foreseen));
+            found.take(WARMED_TREES).flatten().for_each(|foreseen| store.prime(foreseen));
         }
     }
 }

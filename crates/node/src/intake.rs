@@ -171,7 +171,7 @@ impl Intake {
         let (mut later, mut at_once) = (Vec::new(), Vec::new());
         let (mut start, mut encoded) = (shared.log.end(), Vec::new());
         for (at, record) in records.iter().enumerate() {
-            foresight.prepare(&shared.log, space, at, records[at..].iter());
+            foresight.prepare(&shared.log.store, space, at, records[at..].iter());
             let id = record.change.id();
             match self.decide(shared, conn, space, record, held).unwrap_or(Outcome::Now(Verdict::Unavailable)) {
                 Outcome::Logged => {

@@ -98,7 +98,6 @@ impl Node {
         self.intake.admit(&mut self.shared, &self.peers, &mut self.payloads);
         self.sync_log();
         self.peers.send_out(&mut self.shared, self.barriers.are_awaited());
-        self.index_in_bulk();
         self.reveal();
         self.intake.conclude(&mut self.shared);
 
@@ -154,24 +153,6 @@ impl Node {
         }
     }
 
-    /// Has jobs index the spaces that this node cannot serve anyway, while it has much left to read.
-    fn index_in_bulk(&mut self) {
-        let (spaces, counts): (Vec<_>, Vec<_>) = self.shared.log.end_batch().into_iter().unzip();
-        self.shared.counters.visible += counts.iter().sum::<usize>() as u64;
-        self.audit.note_changed(spaces.iter().copied());
-        self.end_sessions(spaces);
-        let is_far_behind = self.peers.is_far_behind(&self.shared);
-        let (Shared { log, ledger, places, outputs, .. }, peers) = (&mut self.shared, &self.peers);
-        // A batch sets the scrub back, and a node with damage needs that to finish.
-        let is_sound = !ledger.holes.any_open() && !log.store.needs_scrub();
-        let (is_wanted, synced) = (is_sound && is_far_behind, log.synced());
-        let frontier = |space| {
-            let place = is_wanted.then(|| places.of(&ledger.layout, space))?;
-            (!peers.standing.is_clear(ledger.index, &place)).then(|| peers.frontier(ledger.index, synced, &place))
-        };
-        outputs.extend(log.begin_batch(frontier).map(Output::Job));
-    }
-
     /// Makes the changes that have become saved visible.
     fn reveal(&mut self) {
         let Shared { log, ledger, places, now, allowance, .. } = &mut self.shared;
@@ -180,6 +161,7 @@ impl Node {
         }
         let (synced, end, mut shown) = (log.synced(), log.end(), BTreeSet::new());
         let frontier = |space| self.peers.frontier(ledger.index, synced, &places.of(&ledger.layout, space));
+        self.feed.set_far_behind(self.peers.is_far_behind());
         let revealed = log.reveal(frontier, end, 2 * *allowance, |store, logged| {
             shown.insert(logged.space);
             self.feed.showing(store, logged)

@@ -1,9 +1,6 @@
 //! One space's changes that are logged and not yet in the index, in log order.
 
-use std::{
-    collections::{BTreeSet, VecDeque},
-    hint::black_box,
-};
+use std::collections::{BTreeSet, VecDeque};
 
 use foldhash::HashMap;
 use instep_model::{Change, TreeId, TypeName};
@@ -56,11 +53,6 @@ impl Unsaved {
     /// A tree's last change, if that is here.
     pub fn newest(&self, tree: &TreeId) -> Option<&Logged> {
         self.changes.get(self.newest.get(tree)?.checked_sub(self.left)?)
-    }
-
-    /// Brings what [`Unsaved::newest`] and [`Unsaved::push`] read for these trees into the processor's cache.
-    pub fn warm(&self, trees: impl Iterator<Item = TreeId>) {
-        black_box(trees.filter_map(|tree| self.newest(&tree)).fold(0, |all, logged| all ^ logged.end));
     }
 
     /// How many of the changes end by `frontier`.

@@ -202,7 +202,6 @@ impl World {
                 let mut config = instep_node::Config { recover, overlay_bytes, shipment_bytes, feed, ..usual };
                 config.stream_after *= u32::from(!self.options.always_streams);
                 config.recent_bytes = self.options.recent_bytes;
-                config.far_behind_bytes = self.options.far_behind_bytes.unwrap_or(config.far_behind_bytes);
                 config.scrub_trees_per_s = self.options.scrub_trees_per_s.unwrap_or(config.scrub_trees_per_s);
                 Process::Node(Box::new(Node::open(disk, config, seed, Now::ZERO).map_err(|error| error.to_string())?))
             }

@@ -136,7 +136,6 @@ pub fn run_seed(seed: u64, trace: bool) -> Outcome {
     let shipment_bytes = [None, None, Some(0), Some(2000), None, None, None][(seed / 7 % 7) as usize];
     let stash_bytes = [Some(0), Some(0), Some(1000), Some(1000)].get((seed % 11) as usize).copied().flatten();
     let options = Options { nodes, overlay_bytes, stash_bytes, shipment_bytes, feed, trace, ..Options::small(seed) };
-    let options = Options { far_behind_bytes: (seed % 13 < 6).then_some(0), ..options };
     let options = Options { always_streams: seed / 13 % 2 == 1, ..options };
     let mut run = Run::new(World::new(options));
     let steps = run.world.random.random_range(30..160);

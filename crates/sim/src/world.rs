@@ -42,8 +42,6 @@ pub struct Options {
     pub shipment_bytes: Option<usize>,
     /// How much of the end of its log a node's store reads from memory. With little, replays and scrubs meet damage too.
     pub recent_bytes: Option<usize>,
-    /// How far behind a peer a node has to be to index in batches. At 0 it does whenever it reads a log for the first time.
-    pub far_behind_bytes: Option<u64>,
     /// Whether nodes always save with one co-owner at a time, as they otherwise do in a long stream of offers.
     pub always_streams: bool,
     /// The pace of the nodes' scrub. A slow one leaves damage lying about, as in a large store.
@@ -67,7 +65,6 @@ impl Options {
             stash_bytes: None,
             shipment_bytes: None,
             recent_bytes: None,
-            far_behind_bytes: None,
             always_streams: false,
             scrub_trees_per_s: None,
             feed: Default::default(),

@@ -32,7 +32,7 @@ pub use error::{Damage, Error, Result};
 pub use folder::{Config, Layout};
 pub use harm::{Half, Harm};
 pub use history::{Fit, Lacking, StoredChange};
-pub use index::{Branch, FSYNC_JOB, Foreseen, Graft, LookAhead, RootRange, RootSeeker, StubRange, Summary, TreesAhead};
+pub use index::{FSYNC_JOB, Foreseen, LookAhead, RootRange, RootSeeker, StubRange, Summary, TreesAhead};
 pub use node_log::{DurableLog, WARMED_TREES};
 pub use record::{Entry, Logged, Record};
 pub use store::Store;

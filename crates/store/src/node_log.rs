@@ -107,11 +107,6 @@ pub fn open(folder: &Folder, index: Result<(Index, bool)>) -> Result<(Index, Nod
 }
 
 impl NodeLog {
-    /// A copy to read on another thread, which ends where the durable part does.
-    pub fn durable_part(&self) -> Self {
-        Self { log: self.log.durable_part(), patches: self.patches.clone(), marked: 0, syncing: None, error: None }
-    }
-
     /// Where a history goes on instead of at `offset`. Always further on, so that no walk loops.
     pub fn patch(&self, offset: Offset) -> Option<Offset> {
         self.patches.get(&offset).copied().filter(|&copy| copy > offset)

@@ -157,11 +157,6 @@ impl Store {
         self.entries_in_doubt() || !locked(&self.suspects).histories.is_empty()
     }
 
-    /// Whether any read has met damage that has not been seen to.
-    pub(crate) fn has_met_damage(&self) -> bool {
-        self.needs_scrub() || !locked(&self.suspects).damage.is_empty()
-    }
-
     /// Whether entries may be missing without their summaries showing it yet. Ask after a read: until this is false, a
     /// device's lookup that finds nothing, or its scan, proves nothing. [`Damage::Entries`] then names what to refill.
     pub fn entries_in_doubt(&self) -> bool {

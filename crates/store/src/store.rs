@@ -47,8 +47,9 @@ impl Store {
             true => node_log::open(&folder, opened).map(|(index, log, reset)| (index, Some(log), reset))?,
             false => opened.map(|(index, lost)| (index, None, lost))?,
         };
-        let mut store = Self::new(index, log);
-        (store.scrub, store.opened_damaged, store.is_new) = (Scrub::resume(&store.index), damaged, is_new);
+        let (chains, suspects, shunned) = Default::default();
+        let scrub = Scrub::resume(&index);
+        let mut store = Self { index, log, chains, suspects, scrub, shunned, opened_damaged: damaged, is_new };
         if damaged && !folder.is_node() {
             store.suspect_everything(true);
             store.scrub.lost_commit = true;
@@ -57,16 +58,6 @@ impl Store {
             store.recall_losses()?;
         }
         Ok(store)
-    }
-
-    pub(crate) fn new(index: Index, log: Option<NodeLog>) -> Self {
-        let (chains, suspects, scrub, shunned) = Default::default();
-        Self { index, log, chains, suspects, scrub, shunned, opened_damaged: false, is_new: false }
-    }
-
-    /// About how much of the index's newest writes is kept in memory.
-    pub fn overlay_bytes(&self) -> usize {
-        self.index.folder.overlay_bytes
     }
 
     /// Whether `open` made the store.
@@ -90,7 +81,7 @@ impl Store {
         self.commit_with(Reach::Disk)
     }
 
-    pub(crate) fn commit_with(&mut self, reach: Reach) -> Result<()> {
+    fn commit_with(&mut self, reach: Reach) -> Result<()> {
         self.index.collect();
         let mark = self.log.as_ref().filter(|_| self.index.has_writes()).map(|log| log.put_mark(&mut self.index));
         self.index.commit(reach).inspect_err(|_| self.rollback())?;

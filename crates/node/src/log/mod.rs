@@ -3,13 +3,11 @@
 //! The store's index holds saved changes only. Those still waiting for a second owner are kept here, in log order for
 //! each space, and are read back from the log after a restart.
 
-mod bulk;
 mod lately;
 pub(crate) mod replay;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map};
 
-use bulk::Bulk;
 use bytes::Bytes;
 use instep_model::{Body, Change, DeviceId, Heads, Members, SpaceId, TreeId, TypeName, limits};
 use instep_store::{self as store, Fit, Logged, Offset, Result, Store, Tip, WARMED_TREES};
@@ -53,9 +51,6 @@ pub(crate) struct Shipment {
     pub via: Option<BootId>,
 }
 
-/// For each of some spaces, in order, a number of its first unsaved changes.
-pub(crate) type Counts = Vec<(SpaceId, usize)>;
-
 /// What one commit made visible.
 pub(crate) struct Revealed {
     pub count: usize,
@@ -79,7 +74,6 @@ pub(crate) struct Log {
     /// How many changes have been logged since the last call of [`Log::reveal`].
     /// A turn takes whole batches, which can be large, and the index must not fall behind.
     fresh_changes: usize,
-    bulk: Bulk,
     /// Every one of these is held.
     lately: Lately,
     /// Only for spaces in use.
@@ -112,7 +106,6 @@ impl Log {
             unsaved: BTreeMap::new(),
             unsaved_bytes: 0,
             fresh_changes: 0,
-            bulk: Bulk::default(),
             lately: Lately::default(),
             members: BTreeMap::new(),
             tail: VecDeque::new(),
@@ -135,12 +128,6 @@ impl Log {
             Some(newest) if newest.ty == *ty => Ok(newest.tip.clone()),
             _ => Ok(self.store.stub(space, ty, tree)?.map(|stub| stub.held).unwrap_or_default()),
         }
-    }
-
-    /// Speeds up [`Log::tip`] for these trees, of which there should be up to [`WARMED_TREES`].
-    pub fn warm_tips<'a>(&self, space: SpaceId, trees: impl Iterator<Item = (&'a TypeName, TreeId)> + Clone) {
-        self.unsaved.get(&space).inspect(|unsaved| unsaved.warm(trees.clone().map(|(_, tree)| tree)));
-        self.store.warm_lookups(space, trees);
     }
 
     pub fn place(&self, space: SpaceId, record: &Record) -> Result<Placed> {
@@ -234,16 +221,19 @@ impl Log {
         extra: usize,
         mut showing: impl FnMut(&Store, &Logged) -> bool,
     ) -> Result<Revealed> {
-        let saved = self.unsaved.iter().filter(|(space, _)| !self.bulk.aside.contains(space));
-        let saved: Counts = saved.map(|(space, unsaved)| (*space, unsaved.count_to(frontier(*space)))).collect();
+        let (mut counts, mut indexed) = (Vec::new(), tracked.min(self.synced()));
+        let saved: Vec<_> = self.unsaved.iter().map(|(space, unsaved)| unsaved.count_to(frontier(*space))).collect();
         let most = extra + std::mem::take(&mut self.fresh_changes);
-        let share = fair_share(most, saved.iter().map(|(_, count)| *count)).max(LEAST_SHARE);
-        let counts = saved.iter().filter(|(_, count)| *count > 0);
-        let counts: Counts = counts.map(|&(space, count)| (space, count.min(share))).collect();
+        let share = fair_share(most, saved.iter().copied()).max(LEAST_SHARE);
+        for ((space, unsaved), count) in self.unsaved.iter().zip(&saved) {
+            let count = share.min(*count);
+            indexed = unsaved.changes().get(count).map_or(indexed, |logged| indexed.min(start_of(logged)));
+            counts.extend((count > 0).then_some((*space, count)));
+        }
         if counts.is_empty() {
             return Ok(Revealed { count: 0, more: false });
         }
-        let more = saved.iter().any(|(_, count)| *count > share);
+        let more = saved.iter().any(|count| *count > share);
         let index = |&(space, count): &(SpaceId, usize)| {
             let (changes, mut first) = (self.unsaved[&space].changes(), 0);
             changes.range(..count).enumerate().try_for_each(|(at, logged)| {
@@ -257,27 +247,11 @@ impl Log {
                 self.store.index_changes(&changes[std::mem::replace(&mut first, at + 1)], logged)
             })
         };
-        counts.iter().try_for_each(index).inspect_err(|_| self.store.rollback())?;
-        self.commit_indexed(&counts, tracked, Store::commit)?;
-        Ok(Revealed { count: counts.iter().map(|(_, count)| count).sum(), more })
-    }
-
-    /// Notes how far the index reaches with the changes that `commit` adds to it, and forgets those.
-    fn commit_indexed(
-        &mut self,
-        counts: &Counts,
-        tracked: Offset,
-        commit: impl FnOnce(&mut Store) -> Result<()>,
-    ) -> Result<()> {
-        let first_left = |(space, unsaved): (&SpaceId, &Unsaved)| {
-            let count = counts.binary_search_by_key(space, |(of, _)| *of).map_or(0, |at| counts[at].1);
-            unsaved.changes().get(count).map(start_of)
-        };
-        let indexed = self.unsaved.iter().filter_map(first_left).fold(tracked.min(self.synced()), Offset::min);
-        (self.store.put_meta(INDEXED, &indexed.to_le_bytes()))
-            .and_then(|()| commit(&mut self.store))
+        (counts.iter().try_for_each(index))
+            .and_then(|()| self.store.put_meta(INDEXED, &indexed.to_le_bytes()))
+            .and_then(|()| self.store.commit())
             .inspect_err(|_| self.store.rollback())?;
-        for &(space, count) in counts {
+        for &(space, count) in &counts {
             let Some(unsaved) = self.unsaved.get_mut(&space) else { continue };
             self.unsaved_bytes -= unsaved.changes().range(..count).map(weight).sum::<u64>();
             unsaved.drop_first(count, |change| {
@@ -288,13 +262,12 @@ impl Log {
                 self.unsaved.remove(&space);
             }
         }
-        Ok(())
+        Ok(Revealed { count: counts.iter().map(|(_, count)| count).sum(), more })
     }
 
     /// Forgets a space's unsaved changes.
     pub fn discard(&mut self, space: SpaceId) {
         self.members.remove(&space);
-        self.bulk.forget(space);
         self.lately.clear();
         self.unsaved_bytes -=
             self.unsaved.remove(&space).map_or(0, |unsaved| unsaved.changes().iter().map(weight).sum());
@@ -342,11 +315,9 @@ impl Log {
     /// Whether a tree of `ty` would keep the space within its limit on types.
     pub fn has_room_for(&self, space: SpaceId, ty: &TypeName) -> bool {
         let new_types = self.unsaved.get(&space).map(|unsaved| &unsaved.new_types);
-        // The index has a batch's new types before their trees.
-        let saved_types = || self.store.types(space).filter(|(_, summary)| summary.trees > 0).count();
         self.store.summary(space, ty).trees > 0
             || new_types.is_some_and(|types| types.contains(ty))
-            || saved_types() + new_types.map_or(0, BTreeSet::len) < limits::TYPES_PER_SPACE
+            || self.store.types(space).count() + new_types.map_or(0, BTreeSet::len) < limits::TYPES_PER_SPACE
     }
 
     /// The space's members.

@@ -27,7 +27,6 @@ impl Log {
     pub fn begin_replay(&mut self, saved: Offset, holes: &Holes) -> Result<Replay> {
         let spaces: Vec<_> = self.unsaved.keys().copied().collect();
         spaces.into_iter().for_each(|space| self.discard(space));
-        self.bulk = Default::default();
         self.members.clear();
         self.lately.clear();
         (self.tail, self.tail_bytes) = Default::default();

@@ -364,7 +364,7 @@ impl Link {
         foresight.retain(&is_new);
         let new: Vec<_> = (0..records.len()).filter(|at| is_new[*at]).collect();
         let stop = new.iter().enumerate().find_map(|(step, &at)| {
-            foresight.prepare(&shared.log, space, step, new[step..].iter().map(|at| &records[*at]));
+            foresight.prepare(&shared.log.store, space, step, new[step..].iter().map(|at| &records[*at]));
             match self.pass(shared, space, &records[at], via, done) {
                 Ok(true) => None,
                 outcome => Some((at, outcome.map(drop))),

@@ -308,7 +308,7 @@ impl Peers {
         for (lane, follower) in &mut self.followers {
             // Holding back only a peer that is not there to acknowledge bounds memory, and cannot deadlock.
             let crowded = shared.has_too_much_unsaved() && !self.shippers.contains_key(lane);
-            if !crowded && !shared.log.is_backlogged() {
+            if !crowded && !shared.log.store.is_backlogged() {
                 follower.absorb(shared, share, &covered, &mut self.absorbed);
             }
             follower.look_ahead(shared, &covered);

@@ -10,16 +10,18 @@ use instep_wire::Position;
 use super::{LULL, Peers};
 use crate::{layout::Lane, shared::Shared};
 
+/// The end of a peer's log that devices' cursors are likely to lie in: over a minute of a busy space.
+const RECENT_BYTES: u64 = 128 << 20;
+
 /// Whether one node's cursor is true of any other that has read that node's log.
 pub(super) fn all_share_all(shared: &Shared) -> bool {
     shared.ledger.layout.extra_lane().is_none() && shared.ledger.layout.map.nodes.len() == OWNERS
 }
 
 impl Peers {
-    /// Whether some peer's log is being read for the first time since the start, and far from its end.
-    pub fn is_far_behind(&self, shared: &Shared) -> bool {
-        let mut unread = self.followers.iter().filter(|(lane, it)| it.conn().is_some() && !self.read.contains(lane));
-        unread.any(|(_, follower)| follower.behind_bytes() >= shared.config.far_behind_bytes)
+    /// Whether some peer's log is being read far from its end.
+    pub fn is_far_behind(&self) -> bool {
+        self.followers.values().any(|follower| follower.link.is_some() && follower.behind_bytes() > RECENT_BYTES)
     }
 
     /// The peer to read first and the one that can wait, while the latter has no cursor or link yet.

@@ -43,8 +43,6 @@ pub struct Machine {
     pub turn_gap: Duration,
     /// How many reads of the disk jobs have made.
     pub job_reads: u64,
-    /// How many jobs have been started, by label.
-    pub job_counts: BTreeMap<&'static str, u32>,
     turned_at: Now,
     jobs: VecDeque<Job>,
 }
@@ -108,7 +106,7 @@ impl Cluster {
         let mut config = Config::new(info(index).id, self.map.clone());
         config.overlay_bytes = Some(64 << 10);
         let disk = SimDisk::new(self.serial + index as u64);
-        let (turn_gap, job_reads, job_counts, turned_at, jobs) = Default::default();
+        let (turn_gap, job_reads, turned_at, jobs) = Default::default();
         self.machines.push(Machine {
             disk,
             node: None,
@@ -116,7 +114,6 @@ impl Cluster {
             disk_hangs: false,
             turn_gap,
             job_reads,
-            job_counts,
             turned_at,
             jobs,
         });
@@ -289,10 +286,7 @@ impl Cluster {
                 }
                 Output::Close { conn } => self.close(conn),
                 Output::Dial { dial, node } => self.dials.push((index, dial, node.index.into())),
-                Output::Job(job) => {
-                    *self.machines[index].job_counts.entry(job.label()).or_default() += 1;
-                    self.machines[index].jobs.push_back(job);
-                }
+                Output::Job(job) => self.machines[index].jobs.push_back(job),
                 Output::Fatal(error) => panic!("node {index} has stopped: {error}"),
             }
         }

@@ -110,31 +110,6 @@ fn waiting_changes_are_looked_up_in_jobs_again_when_the_index_gets_new_files() {
 }
 
 #[test]
-fn a_large_refill_is_indexed_in_batches_and_survives_a_power_cut_at_any_point() {
-    let mut cluster = Cluster::new(4);
-    let space = cluster.create_space("depot");
-    let [first, _, node] = cluster.owners(space);
-    let objects = cluster.write(first, space, 7000, 10);
-    let edits: Vec<_> = objects.iter().map(|object| cluster.client.edit(object, 10)).collect();
-    cluster.save(first, space, &edits);
-    let config = &mut cluster.machines[node].config;
-    (config.overlay_bytes, config.far_behind_bytes) = (Some(1 << 18), 1 << 18);
-    let batches = |cluster: &Cluster| cluster.machines[node].job_counts.get("index a batch").copied().unwrap_or(0);
-    for (cut_after, steps) in [1, 2, 3].into_iter().flat_map(|batch| [(batch, 0), (batch, 6), (batch, 20)]) {
-        refill(&mut cluster, node, space, |cluster| {
-            let before = batches(cluster);
-            cluster.until("batches are indexed", seconds(10), |it| batches(it) >= before + cut_after);
-            cluster.run(STEP * steps);
-            assert!(!cluster.status(node).ready);
-            cluster.stop(node);
-            cluster.start(node);
-        });
-        assert_eq!(cluster.agree(space), 7000);
-        assert_eq!(cluster.status(node).counters.repaired_trees, 0);
-    }
-}
-
-#[test]
 fn a_run_of_changes_to_one_tree_is_indexed_once_and_as_if_one_by_one() {
     let mut cluster = Cluster::new(3);
     let space = cluster.create_space("depot");

@@ -40,7 +40,6 @@ pub fn run_log_seed(seed: u64, trace: bool) -> Outcome {
         always_streams: seed / 13 % 2 == 1,
         recent_bytes: [Some(0), Some(0), Some(1000), None][(seed % 4) as usize],
         scrub_trees_per_s: [Some(0), Some(0), Some(4), None][(seed / 4 % 4) as usize],
-        far_behind_bytes: (seed % 13 < 6).then_some(0),
         trace,
         ..Options::small(seed)
     };

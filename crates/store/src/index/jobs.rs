@@ -184,10 +184,6 @@ impl Jobs {
         Self { generation, flushed, runs_changed: true, ..Self::default() }
     }
 
-    pub fn is_flushing(&self) -> bool {
-        self.flush.is_some()
-    }
-
     pub fn wrote_content(&mut self, number: u64, files: &Arc<Segments>, offset: Offset, len: usize) {
         let (_, range) = self.content.entry(number).or_insert_with(|| (files.clone(), offset..offset));
         self.unsynced_content_bytes += len;

@@ -4,7 +4,6 @@
 //! works out the effect of the few commits after the last of those from the stubs that they replace.
 
 mod authors;
-mod branch;
 mod catalog;
 mod hashing;
 mod jobs;
@@ -20,7 +19,6 @@ use std::{
     sync::{Arc, Mutex, OnceLock, atomic::AtomicBool},
 };
 
-pub use branch::{Branch, Graft};
 use catalog::{Catalog, moves_digest, rehash};
 pub use catalog::{Recount, Summary, Tally, TypeState};
 use hashing::LazyHash;
@@ -38,7 +36,7 @@ use crate::{
     locked,
     log::{BODY_BYTES, Log, Segments},
     stub::{prefix_key, tree_key, tree_of},
-    table::{Overlay, Table},
+    table::Table,
 };
 
 /// A commit settles once this many stubs have been written since the last that did,
@@ -106,8 +104,6 @@ struct Uncommitted {
     must_settle: bool,
     must_flush: bool,
     cleanup: Vec<Cleanup>,
-    /// Writes that the draft has and the tables do not.
-    grafted: Option<[Overlay; 3]>,
 }
 
 #[derive(Debug)]
@@ -131,8 +127,6 @@ pub struct Index {
     pub era: u64,
     authors: Mutex<authors::Cache>,
     scratch: Vec<u8>,
-    /// The types that a branch has, until an entry of one of them is written here.
-    lease: Option<Arc<BTreeSet<u64>>>,
     /// Whether anything has been committed since opening.
     written: bool,
 }
@@ -144,7 +138,6 @@ impl Index {
 
     /// Sets or removes a key, with no effect on the catalog or on the cache of recent stubs.
     pub fn put(&mut self, table: TableId, key: &[u8], value: Option<&[u8]>) {
-        self.end_lease_at(table, key);
         self.draft.push(Operation::Put(table, key, value));
         self.tables[table as usize].put(key, value);
     }
@@ -280,7 +273,6 @@ impl Index {
 
     /// Removes a type at once. Its entries stay, out of reach, until merges drop them.
     pub fn remove_type(&mut self, number: u64) {
-        self.end_lease_of(number);
         self.drop_content_before(number, u64::MAX);
         self.catalog.set(number, None);
         for section in [Section::Type, Section::Hash] {
@@ -360,8 +352,6 @@ impl Index {
             return Err(error.into());
         }
         self.tables.iter_mut().for_each(Table::commit);
-        let grafted = self.uncommitted.grafted.take().into_iter().flatten();
-        self.tables.iter_mut().zip(grafted).for_each(|(table, overlay)| table.adopt(overlay));
         self.catalog.commit();
         self.draft.clear();
         for number in edited {

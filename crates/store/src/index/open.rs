@@ -81,26 +81,20 @@ impl Index {
             settled.extend((body[0] == operation::SETTLED).then_some(offset));
         })?;
         let last_settled = settled.into_iter().rfind(|&offset| offset < commits.end());
-        let jobs = Jobs::new(generation, flushed);
-        let mut index = Self { jobs, ..Self::new(folder, edition, tables, commits, alarm) };
+        let (catalog, draft, uncommitted, unsettled, authors, scratch) = Default::default();
+        let recent = Recent::new(folder.overlay_bytes).into();
+        let (folder, jobs) = (folder.clone(), Jobs::new(generation, flushed));
+        #[rustfmt::skip]
+        let mut index = Self {
+            folder, edition, tables, commits, catalog, draft, uncommitted, unsettled, unsettled_stubs: 0, jobs, alarm,
+            recent, era: 0, authors, scratch, written: false,
+        };
         let lost = index.replay(flushed, last_settled)?;
         if !index.folder.is_node() {
             index.restore_content(flushed)?;
         }
         index.catalog.commit();
         Ok((index, lost))
-    }
-
-    /// One with an empty catalog, which has never been flushed.
-    pub(super) fn new(folder: &Folder, edition: u64, tables: [Table; 3], commits: Log, alarm: Arc<AtomicBool>) -> Self {
-        let (catalog, draft, uncommitted, unsettled, jobs, authors, scratch) = Default::default();
-        let (recent, folder) = (Recent::new(folder.overlay_bytes).into(), folder.clone());
-        #[rustfmt::skip]
-        let index = Self {
-            folder, edition, tables, commits, catalog, draft, uncommitted, unsettled, unsettled_stubs: 0, jobs, alarm,
-            recent, era: 0, authors, scratch, lease: None, written: false,
-        };
-        index
     }
 
     fn replay(&mut self, from: Offset, last_settled: Option<Offset>) -> Result<bool> {

@@ -48,14 +48,6 @@ impl Draft {
         bytes.inspect(|bytes| put_counted(out, bytes));
     }
 
-    /// Adds the operations of another draft. Its first key shares nothing with any before it.
-    pub fn append(&mut self, later: Self) {
-        if !later.bytes.is_empty() {
-            self.bytes.extend_from_slice(&later.bytes);
-            self.last_key = later.last_key;
-        }
-    }
-
     pub fn clear(&mut self) {
         self.bytes.clear();
         self.bytes.shrink_to(256 << 10);

@@ -25,7 +25,7 @@ pub use cursor::Cursor;
 use instep_disk::Disk;
 use key::Key;
 pub use key::shared_len;
-pub use overlay::Overlay;
+use overlay::Overlay;
 pub use run::Run;
 use run::{Probe, RunFile};
 pub use snapshot::{Excerpt, Snapshot};
@@ -195,29 +195,6 @@ impl Table {
             self.overlay.erase(key);
         } else {
             self.overlay.put(key, value);
-        }
-    }
-
-    /// A table of its own, with all but the writes since the last freeze.
-    pub fn without_overlay(&self) -> Self {
-        let (shape, frozen, runs) = (self.shape.clone(), self.frozen.clone(), self.runs.clone());
-        Self { shape, overlay: Overlay::default(), frozen, runs }
-    }
-
-    /// Commits, and takes out the writes since the last freeze.
-    pub fn take_overlay(&mut self) -> Overlay {
-        self.commit();
-        std::mem::take(&mut self.overlay)
-    }
-
-    /// Adds committed writes of keys that the overlay does not have. It takes time for those that it does have.
-    pub fn adopt(&mut self, writes: Overlay) {
-        if writes.bytes() > 0 {
-            let (own, mut place) = (std::mem::replace(&mut self.overlay, writes), (0, 0));
-            while let Some((key, value)) = own.next(&mut place) {
-                self.overlay.put(key, value);
-            }
-            self.commit();
         }
     }
 

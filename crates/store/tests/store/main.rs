@@ -1,6 +1,5 @@
 //! The store through its public interface, on the simulated disk.
 
-mod branch;
 mod bulk;
 mod crash;
 mod damage;
