@@ -148,6 +148,33 @@ load, so it may do some of the same. The history was kept again until that rebui
 What is left is spread thin: writing to the overlays about a fifth, appending to the log 15%, the feed's history, and waking other threads 6%.
 Encoding records off the thread and carrying a stub from placing to indexing were not tried. Halving the rest would take indexing on a second thread.
 
+## Indexing a refill on a second thread
+
+With [history built in jobs](core-thread.md#building-history-again), the feed was left out of a refill again (7c4a6c3). A profile of a wiped owner of 3M objects and 8M changes
+was then flat: placing and logging changes 33%, indexing them 31%, and no function above 5% but `memmove`. Indexing was the only part that could leave the thread whole.
+
+| option | |
+|---|---|
+| a job indexes 60,000 changes at a time in a copy of the index that shares its files, and the store takes the outcome in as one commit (64c575d) | built, and taken out (7d43391) |
+| link-time optimisation of the whole program, in one unit | not kept: 3.5 and 3.9 µs against 4.0 and 4.1, side by side on a full machine, for a build that takes twice as long |
+| read each space from one co-owner, and only the rest from the other | not built: it would spare the tenth or so that repeats cost, but needs a second pass over each stream, in the code where holes have caused most bugs |
+| fetch the heads first, so that digests agree before the content is there | not built: the node could serve nothing sooner, and a device's join takes 15 s, so 60 on a quarter of a core |
+| copy a peer's log and index as files | not built: records and stubs hold offsets in their own node's log, which has other spaces between them |
+
+The batches looked good on the shared machine, at a load average of 250: 3.9 µs of the core thread for each change against 6.0, and a peak of 0.6 GB against 1.9. `hot-owners.toml`
+with slowed owners settled in 90 s where it had taken 150, which still breaks the promise. Then a0f4fe1 and dc194a1 took three turns each at `saving -- 3000000 128 2 4` on an idle machine.
+
+| | a0f4fe1 | with batches |
+|---|---|---|
+| refill, changes/s | 226,000, 244,000, 233,000 | 136,000, 139,000, 150,000 |
+| core thread, µs for each change | 4.4, 4.1, 4.3 | 3.3, 3.5, 2.9 |
+
+**The wrong guess** was that the core thread's time is the refill's time. The thread was now idle for half of it, presumably behind the one job. That job also did the lookups and the
+hashing, which had been spread over many, and each batch had to wait for the flush before it; which of these mattered most was not profiled. `slow-cores.py` hides all this, since it slows the core thread alone, and
+so rewards moving work anywhere else. Jobs for each type might have won the time back, for a gain of a quarter at best, and 400 lines in the store's commit path.
+
+No constant factor would keep the promise in any case. A refill copies the space's whole history, which only grows.
+
 ## Many peers
 
 From 3 to 30 nodes, at the same load for each, the core thread went from 66% busy to 91%. The cause is the number of messages. Between
