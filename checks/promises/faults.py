@@ -103,7 +103,7 @@ class Faults:
         self.cluster.wait_until_whole()
 
     def _restarting(self, process: Node | Device) -> AbstractContextManager[None]:
-        return self.rig.during(process.name, "restart", outdated=process.binary != self.rig.binary)
+        return self.rig.during(process.name, "restart")
 
     def _linger(self, most: float = 2) -> None:
         time.sleep(self.random.uniform(most / 4, most))
@@ -254,7 +254,7 @@ class Faults:
             self._add(self.rig.binary)
 
     def remove_outdated(self) -> None:
-        """A node joins on the old binary, sees another upgraded, and is removed without ever being upgraded itself."""
+        """A node joins on the old binary, sees another upgraded if that is still due, and is removed as it came."""
         upgraded, self.outdated_leaves_after = self.outdated_leaves_after, None
         leaving = self._add(self.cluster.spare[0].binary)
         if upgraded:

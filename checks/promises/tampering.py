@@ -44,6 +44,8 @@ def _lies(history: History) -> Iterator[Lie]:
     read = last("read", AUDITOR, lambda e: e.answer["value"])
     yield outcomes.values_are_the_merged_patches, "a value is wrong", read, _answering(read, value={})
     yield views.no_tree_is_partial, "present too early", read, _answering(read, held_heads=[read.answer["id"]])
+    uncovered = _answering(read, state="pending", heads=[read.answer["id"]])
+    yield views.no_tree_is_partial, "heads do not cover what is held", read, uncovered
     yield views.states_follow_the_selection, "selected but skipped", read, _answering(read, state="skipped")
     yield views.sync_is_a_barrier, "sync leaves content behind", read, _answering(read, held_heads=[])
     held = last("history", "office")

@@ -46,9 +46,13 @@ def judge(entries: list[Entry]) -> bool:
     for space, history in histories.items():
         saved = sum(write.answer["saved"] for write in history.writes.values())
         merges = sum(len(change.parents) > 1 for change in history.changes.values())
+        pending = sum(
+            e.ok and e.answer["state"] == "pending" and bool(e.answer["held_heads"]) for e in history.of("read")
+        )
         print(
             f"{space}: {len(history.entries)} entries, {len(history.trees)} objects, {len(history.writes)} writes "
             f"({saved} answered as saved, {merges} joining heads), {sum(e.ok for e in history.of('sync'))} syncs, "
+            f"{pending} reads of partly held objects, "
             f"converged in {sum(e.end - e.start for e in history.of('converge')):.1f} s"
         )
     held = not failures

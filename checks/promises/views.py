@@ -56,19 +56,13 @@ class Floor:
 
 
 def heads_never_go_backwards(history: History) -> Iterator[str]:
-    """Kills included, except those of a release that is being upgraded from, which may not have promised that."""
+    """Kills and upgrades included."""
     for who in history.members():
-        restarts, floor = [e for e in history.of("restart", who) if e.asked["outdated"]], Floor(history)
-        latest = 0.0
+        floor = Floor(history)
         for entry, _ in calls(history, who):
-            if entry.op not in ("read", "list"):
-                continue
-            if any(restart.start < entry.end and restart.end > latest for restart in restarts):
-                floor.bits.clear()
             yield from floor.breaches(entry)
             for item in shown(entry):
                 floor.add(item["id"], item["heads"])
-            latest = entry.start
 
 
 def own_writes_are_always_shown(history: History) -> Iterator[str]:
@@ -143,6 +137,8 @@ def no_tree_is_partial(history: History) -> Iterator[str]:
             if entry.op == "read" and entry.ok:
                 if entry.answer["state"] == "present" and entry.answer["held_heads"] != entry.answer["heads"]:
                     yield f"present, but not held up to its heads: {entry}"
+                if history.past(entry.answer["held_heads"]) & ~history.past(entry.answer["heads"]):
+                    yield f"it holds a change that its heads do not cover: {entry}"
             elif entry.op == "history" and entry.ok:
                 yield from _gaps(history, entry)
             undisturbed = before and not any(r.start < entry.end and r.end > before.start for r in restarts)
