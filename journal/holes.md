@@ -119,3 +119,9 @@ means that no peer could help, and then a read that succeeds is the only way out
 
 That a repaired hole is harmless. A `Ping` that arrived before the repair is answered before the copy, so the shipper now drops its waiting
 answers at every hole.
+
+## A repaired change forgot its payload
+
+Seed 36,978 of the runs that damage logs left a tablet asking one node for a payload for ever. That node had lost power before it fetched the payload, and the change's
+record was then damaged and repaired. Both the search for missing payloads and their scrub read the log for changes, and passed over a repair's copies. So the node
+was a copy short for good, and reported none missing. Earlier runs of 40,000 seeds had not met it. Copies now count, and the search goes back to them after each repair.

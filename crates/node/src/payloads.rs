@@ -37,9 +37,9 @@ pub(crate) struct Payloads {
     unscanned: Option<Offset>,
 }
 
-/// The name of a logged change's payload, if it is large.
+/// The name of a logged change's payload, if it is large. A repair's copy may be all that still tells of it.
 pub(crate) fn large_payload(entry: &Entry) -> Option<(PayloadKey, Offset)> {
-    let Entry::Change(logged, body) = entry else { return None };
+    let (Entry::Change(logged, body) | Entry::Copy(logged, body)) = entry else { return None };
     let Payload::Large { len, hash } = body.payload else { return None };
     Some((PayloadKey { space: logged.space, ty: logged.ty.clone(), tree: logged.tree, hash, len }, start_of(logged)))
 }
@@ -57,11 +57,15 @@ impl Payloads {
             return;
         }
         if self.missing.len() >= MISSING {
-            self.unscanned = Some(self.unscanned.map_or(start, |from| from.min(start)));
+            self.scan_from(start);
         } else {
             ask_holders(&mut self.fetcher, shared, peers, &key);
             self.missing.insert(key, Missing { start, refusals: 0 });
         }
+    }
+
+    fn scan_from(&mut self, start: Offset) {
+        self.unscanned = Some(self.unscanned.map_or(start, |from| from.min(start)));
     }
 
     /// Takes a peer's `Hold`.
@@ -127,6 +131,7 @@ impl Payloads {
         for key in self.files.take_damaged() {
             self.need(shared, peers, key, 0);
         }
+        shared.mended_from.take().into_iter().for_each(|start| self.scan_from(start));
         let Some(from) = self.unscanned.take_if(|_| self.missing.len() < MISSING / 2) else { return };
         let records: Vec<_> = shared.log.store.read_log(from).take(SCAN_RECORDS).map_while(Result::ok).collect();
         let next = records.last().map_or(from, |record| record.end);

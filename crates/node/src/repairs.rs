@@ -212,5 +212,8 @@ impl Attempt {
 /// Commits a `repair` of the tree's history, or leaves the store as it was.
 fn mend(shared: &mut Shared, tree: &TreeName, repair: impl FnOnce(&mut Store, &Tip) -> Result<()>) -> Result<()> {
     let (tip, store) = (shared.log.tip(tree.space, &tree.ty, tree.id)?, &mut shared.log.store);
-    repair(store, &tip).and_then(|()| store.commit()).inspect_err(|_| store.rollback())
+    let end = store.log_end();
+    let outcome = repair(store, &tip).and_then(|()| store.commit()).inspect_err(|_| store.rollback());
+    shared.mended_from = shared.mended_from.or((store.log_end() > end).then_some(end));
+    outcome
 }

@@ -41,6 +41,8 @@ pub(crate) struct Shared {
     pub unsaved_is_damaged: bool,
     /// The damaged trees that the peers have failed to mend. They may lack the history, and so pass over a change to one.
     pub unmended: BTreeSet<TreeName>,
+    /// Where the copies of the last repairs begin. Their payloads have yet to be looked for.
+    pub mended_from: Option<Offset>,
     /// How many changes this turn may take from devices, and from the peers together.
     pub allowance: usize,
     /// Why the node has to stop. Nothing is sent once this is set.

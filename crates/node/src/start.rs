@@ -58,6 +58,7 @@ pub(crate) fn open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) ->
         to_devices: Vec::new(),
         busy: true,
         unsaved_is_damaged: false,
+        mended_from: None,
         unmended: Default::default(),
         allowance: 0,
         fatal: None,

@@ -120,6 +120,27 @@ fn a_damaged_large_payload_is_fetched_again() {
 }
 
 #[test]
+fn the_payload_of_a_change_that_was_repaired_is_still_fetched_and_scrubbed() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    let record = cluster.write(0, space, 1, 100_000).remove(0);
+    cluster.write(0, space, 5, 10);
+    cluster.run(seconds(3));
+    cluster.stop(2);
+    let (path, disk) = (cluster.payload_file(2, &record).unwrap(), cluster.machines[2].disk.clone());
+    let sound = disk.read(&path).unwrap();
+    disk.remove(&path).unwrap();
+    damage(&cluster, 2, &record);
+    cluster.machines[2].config.recent_bytes = Some(0);
+    cluster.start(2);
+    // The scrub's second pass is 30 s away.
+    cluster.until("the payload comes again", seconds(10), |it| it.payload_file(2, &record).is_some());
+    disk.flip_byte(&path, 50_000);
+    cluster.run(seconds(40));
+    assert!(disk.read(&path).unwrap() == sound);
+}
+
+#[test]
 fn verify_tells_a_lost_payload_from_one_that_is_yet_to_come() {
     let mut cluster = Cluster::new(3);
     let space = cluster.create_space("depot");
