@@ -240,12 +240,12 @@ impl Space {
                 }
             }
             ToDevice::Page { request, batch, rest } => {
-                if let Some(request) = session.requests.remove(&request) {
+                if let Some(request) = session.take_answered(request, core.clock.now) {
                     self.page_applied(core, &request.ty, request.asked, batch.len(), rest)?;
                 }
             }
             ToDevice::Pulled { request, batch, answered, diverged } => {
-                if let Some(request) = session.requests.remove(&request) {
+                if let Some(request) = session.take_answered(request, core.clock.now) {
                     let outcome = (answered as usize, batch.len(), diverged);
                     self.pull_applied(core, &request.ty, request.asked, outcome)?;
                 }

@@ -210,13 +210,16 @@ impl Space {
                 filler.sweep = None;
                 continue;
             }
-            while self.may_ask(ty) && self.ask_next(core, ty, &mut scanned)? {}
+            while self.may_ask(ty, core.clock.now) && self.ask_next(core, ty, &mut scanned)? {}
         }
         Ok(())
     }
 
-    fn may_ask(&self, ty: &TypeName) -> bool {
-        self.session.as_ref().is_some_and(|session| session.window.has_room() && session.inbox.bytes < INBOX_BYTES)
+    fn may_ask(&self, ty: &TypeName, now: Now) -> bool {
+        let Some(session) = &self.session else { return false };
+        (now >= session.fill_at || session.freed > 0)
+            && session.window.has_room()
+            && session.inbox.bytes < INBOX_BYTES
             && self.stash.has_room_for_downloads(ty)
     }
 
@@ -326,6 +329,7 @@ impl Space {
 
     fn ask_content(&mut self, core: &mut Core, ty: &TypeName, asked: Asked, what: Fetch, expected_bytes: usize) {
         let Some(session) = &mut self.session else { return };
+        session.freed = session.freed.saturating_sub(1);
         let flight = Some(session.window.sent(expected_bytes as u64, core.clock.now));
         self.meter.sent += session.ask(core, Request { ty: ty.clone(), asked, flight }, what);
     }

@@ -112,6 +112,8 @@ pub(crate) struct Session {
     /// The node has asked for no comparison, and no fetch of content, before these times.
     compare_at: Now,
     fill_at: Now,
+    /// How many fetches of content have been answered during that pause and not replaced. The node has room for those.
+    freed: usize,
 }
 
 impl Session {
@@ -127,6 +129,12 @@ impl Session {
         let message = ToNode::Fetch { channel: self.channel, request: id, ty: request.ty.clone(), what };
         self.requests.insert(id, request);
         core.send(self.conn, &message)
+    }
+
+    /// Takes out a fetch of content that has been answered.
+    fn take_answered(&mut self, request: RequestId, now: Now) -> Option<Request> {
+        self.freed = if now < self.fill_at { self.freed + 1 } else { 0 };
+        self.requests.remove(&request)
     }
 
     /// Whether the index has the heads of all that was saved before the barrier for `token`.
@@ -193,6 +201,7 @@ impl Space {
             window: Window::new(WINDOW_BYTES),
             compare_at: Now::ZERO,
             fill_at: Now::ZERO,
+            freed: 0,
         });
     }
 
@@ -343,7 +352,7 @@ impl Space {
     /// Asks for heads and content, as far as the node and the inbox allow.
     pub fn fetch(&mut self, core: &mut Core) -> Result<()> {
         let Some(session) = self.session.as_ref().filter(|session| session.started) else { return Ok(()) };
-        let (compare_at, fill_at) = (session.compare_at, session.fill_at);
+        let (compare_at, fill_at, freed) = (session.compare_at, session.fill_at, session.freed);
         if session.covers(0) && !core.store.needs_scrub() {
             self.set_index_complete(core, true)?;
         }
@@ -351,7 +360,7 @@ impl Space {
             self.compare(core)?;
         }
         // Heads never wait for content, so content takes none of the room that a comparison is waiting for.
-        if core.clock.due(fill_at.max(compare_at)) {
+        if core.clock.due(compare_at) && (core.clock.due(fill_at) || freed > 0) {
             self.fill(core)?;
         }
         Ok(())
