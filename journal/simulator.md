@@ -112,3 +112,12 @@ A third of the episodes now begin that way. The fork took one seed in some 20,00
 
 Two fixes can still be taken out unnoticed in 1,500 seeds: ending a link that has been answered before it passes a hole, and dropping the waiting
 answers once a hole is mended. The first probably needs a stream that is held up by its window, and no seed's log is that long.
+
+## Two waits that 100,000 seeds found
+
+Both showed at 7d43391, after 5,000 to 30,000 seeds had passed on each commit before it.
+
+| seed | what it showed | cure |
+|---|---|---|
+| 30,209 | The node had room for a small pull and put off a large one. That paused all fetches, so the small type moved by one answer in each pause, and the large one never. | an answered fetch may be replaced during the pause |
+| 45,614 | A saved change was still in the outbox when a restore took it from the cluster, and its payload was damaged. Only unsaved changes were refused for that, so it was offered for ever. | a node's asking for the payload shows that it is not saved any more |

@@ -232,7 +232,7 @@ impl Replica {
                 let is_missing = matches!(answer, PayloadMessage::Missing { .. });
                 space.meter.sent += core.send(conn, &ToNode::Payload(answer));
                 if is_missing {
-                    space.guarded(core, |space, core| space.payload_lost(core, &key));
+                    space.guarded(core, |space, core| space.payload_lost(core, &key, true));
                 }
             }
         }

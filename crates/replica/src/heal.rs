@@ -84,7 +84,7 @@ impl Replica {
         lost.append(self.core.lost_payloads.get_mut().unwrap_or_else(PoisonError::into_inner));
         for key in lost {
             if let Some(space) = self.spaces.get_mut(&key.space) {
-                space.guarded(&mut self.core, |space, core| space.payload_lost(core, &key));
+                space.guarded(&mut self.core, |space, core| space.payload_lost(core, &key, false));
             }
         }
     }
@@ -182,12 +182,14 @@ impl Space {
     }
 
     /// Deals with a large payload that is damaged or missing. Its tree turns pending until it has come again.
-    pub fn payload_lost(&mut self, core: &mut Core, key: &PayloadKey) -> Result<()> {
+    ///
+    /// If a node has `asked` for it, the cluster lacks its change, even one that was once saved.
+    pub fn payload_lost(&mut self, core: &mut Core, key: &PayloadKey, asked: bool) -> Result<()> {
         if core.files.has(key) {
             return Ok(());
         }
         let queued = self.outbox.of_tree(key.tree).filter(|(_, queued)| queued.large.as_deref() == Some(key));
-        let unsaved = queued.map(|(seq, _)| seq).find(|seq| self.outbox.unsaved.contains(seq));
+        let unsaved = queued.map(|(seq, _)| seq).find(|seq| asked || self.outbox.unsaved.contains(seq));
         if let Some(seq) = unsaved {
             self.refuse(core, seq, Reason::PayloadLost)?;
         }

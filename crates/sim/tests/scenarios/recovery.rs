@@ -103,6 +103,27 @@ fn a_cluster_restored_from_a_backup_is_refilled_by_its_devices() {
 }
 
 #[test]
+fn a_saved_change_that_a_restore_takes_and_whose_payload_is_damaged_is_listed_as_refused() {
+    let (mut world, space, _) = cluster(Options::small(5));
+    let writer = world.join(space, &["order"]);
+    world.settle();
+    let backup = world.back_up_cluster();
+    // Without its feed the change stays in the outbox, although it is saved.
+    world.intercept(writer, |message| {
+        if let ToDevice::Feed { .. } = message {
+            *message = ToDevice::Later { request: 0, after_ms: 10 };
+        }
+    });
+    let change = world.try_create(writer, "order", Some(20_000)).unwrap().change;
+    world.wait_saved(change);
+    world.flip_payload_byte(writer, change);
+    world.restore_cluster(&backup);
+    world.end_faults();
+    world.wait_until("it is refused", secs(60), |world| world.status(writer).refused == 1);
+    world.settle();
+}
+
+#[test]
 fn a_lost_change_that_waited_for_its_parent_does_not_move_the_heads_of_a_device_in_step() {
     let (mut world, space, [node, ..]) = cluster(Options::small(9));
     let writer = world.join(space, &["order"]);
