@@ -59,7 +59,9 @@ impl Parts {
 
     /// The next part to ask for. The first chunk is asked for right behind the hashes, which saves a round trip.
     pub(crate) fn take_next(&mut self) -> Option<PayloadPart> {
-        self.again.pop_first().or_else(|| {
+        let is_checkable = self.listed || self.chunks == 1;
+        let again = if is_checkable { self.again.pop_first() } else { self.again.take(&PayloadPart::Hashes) };
+        again.or_else(|| {
             ((self.listed || self.next == 0) && self.next < self.chunks).then(|| {
                 self.next += 1;
                 PayloadPart::Chunk(self.next - 1)

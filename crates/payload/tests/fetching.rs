@@ -305,6 +305,20 @@ fn the_first_chunk_comes_with_the_hashes_and_again_if_it_overtakes_them() {
 }
 
 #[test]
+fn a_chunk_that_came_without_the_hashes_is_not_asked_for_again_until_they_come() {
+    let ((_, source), (_, files)) = (sim_files(0), sim_files(1));
+    let key = store(&source, &noise(0, 2 * CHUNK_BYTES));
+    let mut rig = Rig::new(&source, &files, 10.0, 80);
+    rig.fetcher.want(&key, ConnId(1), false);
+    rig.run(0.0);
+    rig.answers.pop_front();
+    rig.run(10.0);
+    assert_eq!(rig.bytes_received, CHUNK_BYTES);
+    rig.run(30.0);
+    assert_eq!(rig.fetched.len(), 1);
+}
+
+#[test]
 fn a_liar_a_full_disk_and_a_failed_fsync_only_delay_a_fetch() {
     let bytes = noise(0, 4 * CHUNK_BYTES);
     let (_, source) = sim_files(0);
