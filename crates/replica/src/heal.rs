@@ -189,8 +189,10 @@ impl Space {
             return Ok(());
         }
         let queued = self.outbox.of_tree(key.tree).filter(|(_, queued)| queued.large.as_deref() == Some(key));
-        let unsaved = queued.map(|(seq, _)| seq).find(|seq| asked || self.outbox.unsaved.contains(seq));
-        if let Some(seq) = unsaved {
+        let seqs: Vec<_> = queued.map(|(seq, _)| seq).collect();
+        // Several changes can share a payload, and the node may be asking for the sake of an unsaved one alone.
+        let unsaved = seqs.iter().find(|seq| self.outbox.unsaved.contains(seq));
+        if let Some(&seq) = unsaved.or(seqs.first().filter(|_| asked)) {
             self.refuse(core, seq, Reason::PayloadLost)?;
         }
         if let Some(mut stub) = self.holder_of(core, key)? {

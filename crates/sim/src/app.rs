@@ -136,6 +136,14 @@ impl World {
         self.write(tablet, Target::Append { object, parents: None }, body).expect("the write is taken").change
     }
 
+    /// Gives an object the opaque payload of an `earlier` change again.
+    #[track_caller]
+    pub fn repeat(&mut self, tablet: Tablet, earlier: &Written) -> ChangeId {
+        let body = Body::Opaque(self.record.changes[&earlier.change].payload.clone().unwrap_or_default());
+        let target = Target::Append { object: earlier.object, parents: None };
+        self.write(tablet, target, body).expect("the write is taken").change
+    }
+
     /// Content that no other change has.
     pub(crate) fn invent(&mut self, opaque_bytes: Option<usize>) -> Body {
         let Some(len) = opaque_bytes else {

@@ -57,6 +57,25 @@ fn a_large_outbox_goes_up_a_thin_link_once() {
 }
 
 #[test]
+fn a_damaged_payload_does_not_refuse_a_saved_change_that_shares_it() {
+    let mut depot = Depot::new(3);
+    let (crew, space, mut want, mut verdicts) = (depot.crew, depot.space, None, 0);
+    // The stream is held back, so the first change stays queued. For the second, the node asks for the payload again.
+    depot.world.intercept(crew, move |message| match message {
+        ToDevice::Feed { channel, .. } => *channel = 0,
+        ToDevice::Payload(_) => want = Some(message.clone()),
+        ToDevice::Verdicts { .. } if std::mem::replace(&mut verdicts, 1) == 1 => *message = want.clone().unwrap(),
+        _ => {}
+    });
+    let first = depot.world.try_create(crew, "order", Some(20_000)).unwrap();
+    depot.save(first.change);
+    depot.world.repeat(crew, &first);
+    depot.world.flip_payload_byte(crew, first.change);
+    depot.world.wait_until("a change is refused", secs(1), |world| world.status(crew).refused > 0);
+    assert_eq!(depot.world.replica(crew).save_state(space, first.change).unwrap(), SaveState::Saved);
+}
+
+#[test]
 fn a_refused_change_takes_its_descendants_along_and_leaves_the_list_if_it_was_saved_after_all() {
     let mut depot = Depot::new(3);
     let (crew, space) = (depot.crew, depot.space);
