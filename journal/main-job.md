@@ -171,3 +171,27 @@ about 1.5 ms for a tenth more CPU, and was not kept.
 
 Real tablets' widenings ranged from 12 to 41 s, and seemed to slow as the run went on. But a report's samples are sorted, not
 in order of time. The cause was in [the runner's links](workload-runner.md).
+
+## Long saves in 0.5.0
+
+Four seeds at 7d43391 gave no report. The first two passed a limit of 620 s, on a host for which they waited 191 and 118 s, and in the other two the nodes did not become ready, perhaps
+on a disk that the first two had left full. Seed 1 then ran at 4066469 in 511 s, with 158 s of waiting. It broke no promise.
+
+| measure | seed 1 at 80e38f6 | at 4066469 |
+|---|---|---|
+| time to step, slowest of 78 | 11.5 s | 13.5 s, with a median of 11.8 |
+| longest save after each kill; after each return | under 1 s | 9.1, 6.0, 10.5 s; 29.5, 2.9, 13.6 s |
+| save p99 of the office; of the tablets | | 6.2 s; 0.34 s |
+| peak memory of a node | 2.05 GB | 1.56 GB |
+
+**The cause is not known.** Long saves have now shown three times, always at 3M objects and short of processor time: here, [with slowed owners](../docs/scale.md#slow-owners), and
+[after history was first built in jobs](core-thread.md#the-feed-in-a-crowd). Where it is known, they were those of the device that selects everything and writes most, and with slowed owners its local writes waited
+too, for up to 2 s, while the owners' threads were mostly idle. One pair of `scaled.toml` with processors to spare showed no difference from 0.4.0: 0.5 s against 0.7. Four runs that mixed old and new devices and
+nodes, on 8 cores each, were all too starved to compare.
+
+| suspect | why |
+|---|---|
+| a pending object's changes are dropped past the stash's room, and pulled later (45e67d9) | a device that has fallen behind gets more work |
+| a device turns sooner from a silent node (6a81143) | changes that reach another owner ahead of their parents rest with a growing pause. The first sighting was before it |
+| sessions wait for rebuilt history (ba03147) | but no node had been restarted before the first kill |
+| saving with one co-owner (8424fa9) | the first sighting was before it |
