@@ -86,6 +86,7 @@ fn every_event_works_beside_the_others() {
     let report = report_of(&mut fleet("run", "tests/workloads/every-event.toml", &folder), &folder);
     assert!(report.violations.is_empty());
     assert!(report.timeline.iter().flat_map(|second| &second.faults).any(|fault| fault == "node map 3 in force"));
+    assert!((2.5..3.0).contains(&report.payload_ratio) && report.measures.live_ms.n == report.measures.step_ms.n);
     assert!(report.measures.widen_ms.n > 0 && report.measures.light_widen_ms.n > 0 && report.unwritten > 0);
 }
 

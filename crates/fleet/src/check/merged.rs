@@ -33,6 +33,8 @@ pub struct Merged {
     pub busy: Vec<(Worker, Range<Time>, f64)>,
     /// Writes that no device could make.
     pub unwritten: u64,
+    /// What each block of selected payloads shrank to.
+    pub shrunk_bytes: Vec<u64>,
     pub(super) writes: Vec<Wrote>,
     pub(super) durable: HashSet<Mark>,
     pub(super) saved: HashMap<Mark, Time>,
@@ -76,6 +78,7 @@ impl Merged {
             usage: BTreeMap::new(),
             busy: Vec::new(),
             unwritten: 0,
+            shrunk_bytes: Vec::new(),
             writes: Vec::new(),
             durable: HashSet::default(),
             saved: HashMap::default(),
@@ -129,6 +132,7 @@ impl Merged {
             Entry::Violation(violation) => self.violations.push(violation),
             Entry::MapComplete { at } => self.map_complete = self.map_complete.max(Some(at)),
             Entry::Busy { worker, during, busy_s } => self.busy.push((worker, during, busy_s)),
+            Entry::Shrunk { bytes } => self.shrunk_bytes.push(bytes),
             Entry::End { at } => {
                 self.parts.insert(self.part.index, true);
                 self.ended = self.ended.max(at);

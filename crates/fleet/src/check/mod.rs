@@ -5,6 +5,7 @@
 mod endings;
 mod fills;
 mod ledger;
+mod live;
 mod merged;
 mod sightings;
 mod traffic;

@@ -8,6 +8,7 @@ use instep_model::Prefix;
 use rayon::prelude::*;
 
 use super::ledger::{Change, Cover, Ledger, Tree};
+use super::live::{self, LIVE_WITHIN, Late};
 use super::waits::Life;
 use super::{Findings, Merged, seconds};
 use crate::plan::DevicePlan;
@@ -60,7 +61,8 @@ pub(super) fn follow(run: &Merged, ledger: &Ledger, lives: &[Life], tally: &mut 
     let real = run.plan.devices.par_iter().filter(|device| !device.light);
     let followers = real.map(|device| {
         let life = &lives[device.index];
-        let mut follower = Follower { run, ledger, device, life, seen: HashMap::default(), lags: Vec::new() };
+        let mut follower =
+            Follower { run, ledger, device, life, seen: HashMap::default(), lags: Vec::new(), late: Vec::new() };
         for (at, sighting) in &run.sightings[device.index] {
             follower.see(*at, sighting, findings);
         }
@@ -86,6 +88,7 @@ struct Follower<'l, 'a> {
     life: &'l Life,
     seen: HashMap<Prefix, Seen>,
     lags: Vec<(Measure, Time, Duration)>,
+    late: Vec<Late>,
 }
 
 impl Follower<'_, '_> {
@@ -123,6 +126,10 @@ impl Follower<'_, '_> {
     /// Takes a sample if the device was in step when another's change was saved, counting until it no longer was.
     fn time(&mut self, measure: Measure, change: &Change, seen: Time) {
         let Some(saved) = change.saved.filter(|_| change.wrote.device != self.device.index) else { return };
+        if seen > saved + LIVE_WITHIN {
+            let (kind, content) = (change.wrote.kind, measure == Measure::ContentLag);
+            self.late.push(Late { saved, shown: seen, kind, content });
+        }
         let Some(stretch) = self.life.in_step_at(saved) else { return };
         if stretch.types.has(change.wrote.kind) == (measure == Measure::ContentLag) {
             let sequel = self.life.in_step_at(stretch.time.end).filter(|next| next.types == stretch.types);
@@ -131,7 +138,7 @@ impl Follower<'_, '_> {
         }
     }
 
-    /// Counts the changes that the device never showed, with the time waited.
+    /// Counts the changes that the device never showed, with the time waited, and adds its waits until it was live.
     fn finish(mut self) -> Vec<(Measure, Time, Duration)> {
         let space = &self.run.plan.spaces[self.device.space];
         for (prefix, tree) in self.ledger.spaces[self.device.space].iter().filter(|(tree, _)| space.watches(**tree)) {
@@ -142,6 +149,8 @@ impl Follower<'_, '_> {
                 }
             }
         }
+        let lives = live::waits(self.run, self.device, self.life, self.late);
+        self.lags.extend(lives.into_iter().map(|(back, waited)| (Measure::Live, back, waited)));
         self.lags
     }
 }

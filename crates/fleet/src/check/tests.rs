@@ -380,6 +380,36 @@ fn an_interrupted_wait_goes_on_and_a_withdrawn_one_gives_no_sample() {
 }
 
 #[test]
+fn a_device_is_live_once_it_shows_what_was_saved_two_seconds_before() {
+    // It is back at 2.5 s, so the changes saved at 3.02 and 4.02 s come after its return.
+    let live_ms = |in_step_ms, shown_ms: [u64; 2], later: &[(u64, Happening)]| {
+        let mut story = Story::honest();
+        let sightings = std::mem::take(&mut story.probe().sightings).into_iter().zip(shown_ms);
+        story.entries.retain(|entry| !matches!(entry, Entry::Turn(_) | Entry::Sighting { .. }));
+        story.entries.extend(sightings.map(|(sighting, ms)| Entry::Sighting { device: CREW, at: at(ms), sighting }));
+        let turns = [(2_000, Happening::Left), (2_500, Happening::Back), (in_step_ms, Happening::InStep)];
+        story.entries.extend(turns.iter().chain(later).map(|&(ms, what)| turn(CREW, ms, what)));
+        let report = story.report();
+        assert_eq!(report.by_group["crew"].live_ms, report.measures.live_ms);
+        report.measures.samples["live_ms"].clone()
+    };
+    assert_eq!(live_ms(4_900, [8_000, 9_000], &[]), [2_400.0]);
+    assert_eq!(live_ms(5_300, [5_200, 9_000], &[]), [2_800.0]);
+    assert_eq!(live_ms(5_300, [5_900, 9_000], &[]), [3_400.0]);
+    assert_eq!(live_ms(5_300, [6_100, 9_000], &[]), [6_500.0]);
+    let crash = [(6_000, Happening::Crashed), (7_000, Happening::Back), (7_500, Happening::InStep)];
+    assert_eq!(live_ms(5_300, [10_000, 10_000], &crash), [500.0, 4_000.0]);
+    // The sightings have no content, which is owed from before the claim until the type is dropped.
+    let mut story = Story::honest();
+    story.entries.retain(|entry| !matches!(entry, Entry::Turn(_)));
+    let [all, none] = [TypeSet::ALL, TypeSet::NONE].map(Happening::Selected);
+    let turns =
+        [(2_000, Happening::Left), (2_500, Happening::Back), (2_600, all), (5_300, Happening::InStep), (5_800, none)];
+    story.entries.extend(turns.map(|(ms, what)| turn(CREW, ms, what)));
+    assert_eq!(story.report().measures.samples["live_ms"], [3_300.0]);
+}
+
+#[test]
 fn a_save_is_charged_to_the_last_fault_before_its_end() {
     let mut story = Story::honest();
     story.entries.extend([1_001, 9_000].map(|ms| Entry::Fault { at: at(ms), what: "node 0 killed".into() }));

@@ -129,6 +129,12 @@ impl Life {
         (stretch.doing == Doing::InStep).then_some(stretch)
     }
 
+    /// Each return, until the device was next in step.
+    pub fn returns(&self, run: &Merged) -> impl Iterator<Item = Range<Time>> {
+        let returns = self.waits.iter().filter(|wait| wait.measure == Measure::Step);
+        returns.map(|wait| wait.began..wait.ended.unwrap_or(run.ended))
+    }
+
     /// When the device first claimed that all its writes from before `at` were saved.
     fn current_after(&self, at: Time) -> Option<Time> {
         self.waits.iter().filter(|wait| wait.began > at).find_map(|wait| wait.ended)

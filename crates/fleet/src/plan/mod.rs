@@ -3,6 +3,7 @@
 //! Every part of a split run, and the checker, derives the same plan on its own.
 
 pub mod event;
+pub mod json;
 pub mod objects;
 pub mod schedule;
 pub mod workload;
@@ -15,8 +16,9 @@ use instep_model::{Prefix, SecretKey, Selection, SpaceId, TypeName};
 use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
 
+use self::json::Schema;
 use self::objects::Preloaded;
-use self::workload::{GroupTable, TypeSet, Workload};
+use self::workload::{GroupTable, Payloads, TypeSet, Workload};
 use crate::link::Shape;
 
 /// The seeded generator behind every draw.
@@ -34,6 +36,7 @@ pub(crate) enum Stream {
     AdminKey,
     NodeKey,
     DeviceKey,
+    Schema,
 }
 
 /// One of the processes that share a run.
@@ -107,6 +110,8 @@ pub struct Plan {
     pub devices: Vec<DevicePlan>,
     /// The cluster's admin key, which also signs the preloaded objects.
     pub admin: SecretKey,
+    /// The fields of each type, if payloads are JSON.
+    schemas: Vec<Schema>,
 }
 
 impl Plan {
@@ -114,7 +119,12 @@ impl Plan {
     pub fn new(workload: Workload) -> Result<Self> {
         let types = workload.types.iter().map(|t| TypeName::new(&t.name)).collect::<Result<_, _>>()?;
         let admin = SecretKey::from_seed(derive(workload.seed, Stream::AdminKey, 0));
-        let mut plan = Self { workload, types, spaces: Vec::new(), devices: Vec::new(), admin };
+        let mut plan = Self { workload, types, spaces: Vec::new(), devices: Vec::new(), admin, schemas: Vec::new() };
+        if plan.workload.payloads == Payloads::Json {
+            let types = (0..).zip(&plan.workload.types);
+            plan.schemas =
+                types.map(|(kind, spec)| Schema::new(spec.bytes, &mut plan.rng(Stream::Schema, kind))).collect();
+        }
         plan.add_spaces()?;
         for light in [false, true] {
             for group in 0..plan.workload.groups.len() {

@@ -5,10 +5,10 @@ use instep_model::limits::{CHUNK_BYTES, INLINE_PAYLOAD_BYTES};
 use instep_model::{
     Body, Change, Heads, Kind, Payload, Prefix, Root, Signature, TreeId, chunk_hash, large_payload_hash,
 };
-use rand::Rng;
+use rand::{Rng, RngCore};
 use rayon::prelude::*;
 
-use super::{Plan, Stream};
+use super::{Plan, Stream, json};
 use crate::record::{Fingerprint, Mark};
 
 /// The informational time of every preloaded change: the start of 2026.
@@ -47,8 +47,8 @@ impl Plan {
         let tree = root.id();
         let mut head = tree.as_change();
         let changes = (0..log_uniform(spec.history, &mut rng)).map(|_| {
-            let bytes = random_payload(spec.bytes, &mut rng);
-            let (parents, payload, kind) = (Heads::one(head), payload_of(&bytes), Kind::Opaque);
+            let (kind, bytes) = self.payload(kind, &mut rng);
+            let (parents, payload) = (Heads::one(head), payload_of(&bytes));
             let change = if signed {
                 Change::sign(&self.admin, tree, parents, TIME_MS, kind, payload)
             } else {
@@ -60,6 +60,19 @@ impl Plan {
             (change, bytes)
         });
         Object { changes: changes.collect(), root }
+    }
+
+    /// Draws a payload of a type. No JSON object is shorter than 2 bytes.
+    pub fn payload(&self, kind: usize, rng: &mut super::Rng) -> (Kind, Bytes) {
+        let length = log_uniform(self.workload.types[kind].bytes, rng);
+        if let Some(schema) = self.schemas.get(kind).filter(|_| (2..=json::MOST_BYTES).contains(&length)) {
+            let mut patch = Vec::with_capacity(length as usize);
+            schema.object(length as usize, &mut patch, rng);
+            return (Kind::Patch, patch.into());
+        }
+        let mut bytes = vec![0; length as usize];
+        rng.fill_bytes(&mut bytes);
+        (Kind::Opaque, bytes.into())
     }
 
     /// A space's preloaded objects of one type, in order of id. The first call for a space works them all out.
@@ -95,13 +108,6 @@ impl Plan {
         objects.par_sort_unstable_by_key(|object| object.id);
         objects
     }
-}
-
-/// Incompressible bytes, of a length that is log-uniform in `range`.
-pub fn random_payload(range: [u64; 2], rng: &mut impl Rng) -> Bytes {
-    let mut bytes = vec![0; log_uniform(range, rng) as usize];
-    rng.fill_bytes(&mut bytes);
-    bytes.into()
 }
 
 /// A log-uniform number, rounded up or down at random so that the mean is kept.

@@ -23,9 +23,19 @@ fn refusal(text: &str) -> String {
 fn every_shipped_workload_unrolls_and_survives_its_record_form() {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
     let targets = ["targets/overload", "targets/refetch", "targets/widen-twin"];
-    for name in ["smoke", "headline", "faults", "widen", "larkspur", "larkspur-tenth", "larkspur-tenth-writes"]
-        .into_iter()
-        .chain(targets)
+    for name in [
+        "smoke",
+        "headline",
+        "headline-json",
+        "aged",
+        "faults",
+        "widen",
+        "larkspur",
+        "larkspur-tenth",
+        "larkspur-tenth-writes",
+    ]
+    .into_iter()
+    .chain(targets)
     {
         let workload = Workload::read(&folder.join(name).with_extension("toml")).unwrap();
         assert_eq!(Workload::from_json(&workload.to_json()).unwrap().to_json(), workload.to_json());
@@ -54,6 +64,7 @@ fn a_mistake_is_named() {
         ("types = \"all\"", "types = [\"poem\"]", "no type \"poem\""),
         ("types = \"all\"", "types = \"photo\"", "not \"photo\""),
         ("share = 0.7", "share = 7", "`share` must be from 0 to 1"),
+        ("duration_s = 20", "duration_s = 20\npayloads = \"xml\"", "`random` or `json`"),
         ("duration_s = 20", "duration_s = nan", "`duration_s`"),
         ("name = \"spare\"", "name = \"crew\"", "are called \"crew\""),
         ("do = \"kill_node\"\nnode = \"busiest\"\nfor_s = 5", "do = \"remove_node\"\nnode = 0", "would have 2 nodes"),
@@ -101,6 +112,15 @@ fn an_object_has_the_same_ids_signed_or_not() {
         let [signed, unsigned] = [true, false].map(|signed| plan.object(0, kind, 0, signed).changes);
         assert!(signed.iter().all(|(change, _)| change.is_signed()));
         assert!(signed.iter().map(|(change, _)| change.id()).eq(unsigned.iter().map(|(change, _)| change.id())));
+    }
+}
+
+#[test]
+fn json_payloads_are_patches_unless_they_are_large() {
+    let plan = plan_of(&format!("payloads = \"json\"\n{SMOKE}")).unwrap();
+    for (change, bytes) in (0..plan.types.len()).flat_map(|kind| plan.object(0, kind, 0, false).changes) {
+        let is_json = serde_json::from_slice::<serde_json::Value>(&bytes).is_ok();
+        assert_eq!([is_json, change.kind == instep_model::Kind::Patch], [bytes.len() <= 16 << 10; 2]);
     }
 }
 

@@ -36,6 +36,9 @@ pub struct Workload {
     /// About how many of a space's changes a second are followed to every device, for lag and backward moves.
     #[serde(default = "default_watched_per_s")]
     pub watched_per_s: f64,
+    /// What payloads are made of.
+    #[serde(default)]
+    pub payloads: Payloads,
     /// A file with more `[[type]]` tables, relative to this one.
     #[serde(default, skip_serializing)]
     pub types_from: Option<PathBuf>,
@@ -51,6 +54,17 @@ pub struct Workload {
     /// Faults and other happenings.
     #[serde(default, rename = "event")]
     pub events: Vec<Event>,
+}
+
+/// What payloads are made of.
+#[derive(Clone, Copy, Debug, Default, Deserialize, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Payloads {
+    /// Bytes that do not compress.
+    #[default]
+    Random,
+    /// JSON merge patches, but for large payloads.
+    Json,
 }
 
 /// A `[[type]]` table.

@@ -35,7 +35,7 @@ impl Cache {
         let types: Vec<_> = workload.types.iter().map(|spec| (&spec.name, spec.bytes, spec.history)).collect();
         let spaces: Vec<_> = plan.spaces.iter().map(|space| (&space.name, &space.objects)).collect();
         let stores: Vec<_> = patterns(plan).into_keys().collect();
-        let preload = format!("{:?}", (workload.nodes, plan.all_nodes(), types, spaces, stores));
+        let preload = format!("{:?}", (workload.nodes, plan.all_nodes(), workload.payloads, types, spaces, stores));
         let hash = xxhash_rust::xxh3::xxh3_64(preload.as_bytes());
         Self { folder: parent.join(format!("seed-{}-{hash:016x}", workload.seed)) }
     }

@@ -6,6 +6,7 @@ mod downloads;
 mod gauges;
 mod light;
 mod load;
+mod ratio;
 mod reads;
 mod real;
 mod runtimes;
@@ -68,6 +69,7 @@ pub struct Stage {
     pub(crate) runtime: tokio::runtime::Handle,
     folder: PathBuf,
     trails: Vec<Trail>,
+    blocks: ratio::Blocks,
     playing: AtomicBool,
     /// The first failure of a node or a device.
     failure: watch::Sender<Option<String>>,
@@ -181,6 +183,7 @@ pub fn play(role: Role<'_>, scratch: &Scratch, runtime: &tokio::runtime::Handle)
     scratch.guard(&cluster);
     let stage = Arc::new(Stage {
         trails: (0..role.plan.spaces.len()).map(|_| Trail::new(&role.plan)).collect(),
+        blocks: ratio::Blocks::new(&role.plan),
         plan: role.plan,
         part: role.part,
         alone: role.start.is_none(),
@@ -218,6 +221,7 @@ pub fn play(role: Role<'_>, scratch: &Scratch, runtime: &tokio::runtime::Handle)
     for (node, process) in stage.cluster.processes() {
         stage.recorder.note(&Entry::Usage { node, usage: process.usage() });
     }
+    stage.blocks.finish(&stage);
     read_replicas(&stage, fleet, &writes, past.map(|past| past.changes));
     eprintln!("reading every replica: {:.1} s", (stage.recorder.now() - ended).as_secs_f64());
     stage.recorder.note(&Entry::End { at: ended });

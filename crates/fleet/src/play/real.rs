@@ -9,13 +9,12 @@ use anyhow::Result;
 use bytes::Bytes;
 use foldhash::HashMap;
 use instep_device::{Content, Device, Error, Event, Observer, Options, Space, SyncId, Write, Written};
-use instep_model::{ChangeId, TreeId};
+use instep_model::{ChangeId, Kind, TreeId};
 use tokio::sync::watch;
 
 use super::reads::{self, Claim};
 use super::station::{Cue, Duties, Station};
 use super::writes::Job;
-use crate::plan::objects::random_payload;
 use crate::plan::workload::TypeSet;
 use crate::plan::{Rng, Stream};
 use crate::record::{Broken, Entry, Mark, Time, Wrote};
@@ -280,24 +279,24 @@ impl Actor {
     fn write_due(&mut self) {
         let Some(space) = self.open.as_ref().map(|(_, space)| space.clone()) else { return };
         let stage = self.station.stage.clone();
-        let draw = |job: Job| (job, random_payload(stage.plan.workload.types[job.kind].bytes, &mut self.rng));
+        let draw = |job: Job| (job, stage.plan.payload(job.kind, &mut self.rng));
         let due: Vec<_> = self.due.drain(..).map(draw).collect();
-        let write = |(job, bytes): &(Job, Bytes)| match job.tree {
-            Some(tree) => Write::change(tree, Content::bytes(bytes.clone())),
-            None => Write::create(stage.plan.types[job.kind].clone(), Content::bytes(bytes.clone())),
+        let write = |(job, (kind, bytes)): &(Job, (Kind, Bytes))| match job.tree {
+            Some(tree) => Write::change(tree, Content::new(*kind, bytes.clone())),
+            None => Write::create(stage.plan.types[job.kind].clone(), Content::new(*kind, bytes.clone())),
         };
         // A batch is all or nothing, so after a failure each write gets its own answer.
         if due.len() >= SHORTEST_BATCH
             && let Ok(all) = space.batch(due.iter().map(write))
         {
-            for ((job, bytes), written) in due.iter().zip(all) {
+            for ((job, (_, bytes)), written) in due.iter().zip(all) {
                 self.record(job, bytes, &written);
                 stage.recorder.note(&Entry::Durable { change: written.change.into() });
             }
             return;
         }
         let device = self.station.device.index;
-        for one @ (job, bytes) in &due {
+        for one @ (job, (_, bytes)) in &due {
             let recorder = stage.recorder.clone();
             let submitted = space.submit(write(one), move |durable| match durable {
                 Ok(written) => recorder.note(&Entry::Durable { change: written.change.into() }),
@@ -333,5 +332,6 @@ impl Actor {
             made: recorder.now(),
             online: job.online,
         }));
+        self.station.stage.blocks.add(job.kind, payload, recorder);
     }
 }

@@ -116,6 +116,8 @@ pub enum Entry {
     MapComplete { at: Time },
     /// A process or a thread worked for this long between two readings.
     Busy { worker: Worker, during: Range<Time>, busy_s: f64 },
+    /// A block of one selected type's consecutive payloads shrank to this many bytes.
+    Shrunk { bytes: u64 },
 }
 
 /// Whose work is timed.

@@ -29,6 +29,8 @@ pub struct Report {
     pub saved_per_s: f64,
     #[serde(default)]
     pub widened_trees_per_s: f64,
+    #[serde(default)]
+    pub payload_ratio: f64,
     pub unwritten: u64,
     pub devices: usize,
     pub light_devices: usize,
@@ -80,6 +82,8 @@ pub struct Save {
 pub struct Measures {
     pub step_ms: Distribution,
     pub content_step_ms: Distribution,
+    #[serde(default)]
+    pub live_ms: Distribution,
     pub join_ms: Distribution,
     pub widen_ms: Distribution,
     pub save_ms: Distribution,
@@ -223,6 +227,7 @@ impl fmt::Display for Report {
         let rows = [
             ("step_ms", all.step_ms),
             ("content_step_ms", all.content_step_ms),
+            ("live_ms", all.live_ms),
             ("join_ms", all.join_ms),
             ("widen_ms", all.widen_ms),
             ("save_ms", all.save_ms),
@@ -260,6 +265,9 @@ impl fmt::Display for Report {
         }
         if self.widened_trees_per_s > 0.0 {
             writeln!(f, "widened {:.0} trees/s", self.widened_trees_per_s)?;
+        }
+        if self.payload_ratio > 0.0 {
+            writeln!(f, "payload_ratio    {:.2}", self.payload_ratio)?;
         }
         let (offered, saved) = (self.offered_per_s, self.saved_per_s);
         writeln!(f, "offered {offered:.1}/s, saved {saved:.1}/s, settled in {:.0} ms", self.settle_ms)?;

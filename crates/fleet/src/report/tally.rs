@@ -8,6 +8,7 @@ use super::fill::widened_trees_per_s;
 use super::{Checked, Distribution, Fill, Measures, Report, Save, Second, Stall, Step, Traffic};
 use crate::check::Merged;
 use crate::plan::DevicePlan;
+use crate::plan::json::BLOCK_BYTES;
 use crate::record::{Time, Usage, Violation, Worker};
 
 /// What a sample is of.
@@ -15,6 +16,7 @@ use crate::record::{Time, Usage, Violation, Worker};
 pub(crate) enum Measure {
     Step,
     ContentStep,
+    Live,
     Join,
     Widen,
     Save,
@@ -166,6 +168,8 @@ impl Tally {
             settle_ms: milliseconds(settle),
             offered_per_s: per_s(self.written),
             saved_per_s: per_s(self.saved),
+            payload_ratio: (run.shrunk_bytes.len() * BLOCK_BYTES) as f64
+                / run.shrunk_bytes.iter().sum::<u64>().max(1) as f64,
             unwritten: run.unwritten,
             devices: plan.devices.len() - light_devices,
             light_devices,
@@ -194,6 +198,7 @@ impl Samples {
         Measures {
             step_ms: sum_up(Measure::Step, false, Some("step_ms")),
             content_step_ms: sum_up(Measure::ContentStep, false, Some("content_step_ms")),
+            live_ms: sum_up(Measure::Live, false, Some("live_ms")),
             join_ms: sum_up(Measure::Join, false, Some("join_ms")),
             widen_ms: sum_up(Measure::Widen, false, Some("widen_ms")),
             save_ms: sum_up(Measure::Save, false, None),
