@@ -5,6 +5,8 @@ use std::fmt;
 use crate::{Digest, Heads, TreeId, TypeName, ids::Domain};
 
 const LANES: usize = 1024;
+/// This many heads are hashed in one piece, which is several times faster.
+const MANY_HEADS: usize = 128;
 
 /// The LtHash (1,024 lanes of 16 bits) of a set of (tree, known heads). Updates take constant time, and a writer
 /// cannot craft two sets that collide.
@@ -52,8 +54,12 @@ impl SetHash {
     fn combine(&mut self, tree: &TreeId, heads: &Heads, op: impl Fn(u16, u16) -> u16) {
         let mut hasher = Domain::Entry.hasher();
         hasher.update(&tree.0);
-        for head in heads.iter() {
-            hasher.update(&head.0);
+        if heads.len() < MANY_HEADS {
+            heads.iter().for_each(|head| _ = hasher.update(&head.0));
+        } else {
+            let mut bytes = Vec::with_capacity(32 * heads.len());
+            heads.iter().for_each(|head| bytes.extend_from_slice(&head.0));
+            hasher.update(&bytes);
         }
         let mut bytes = [0; Self::BYTES];
         hasher.finalize_xof().fill(&mut bytes);

@@ -19,7 +19,7 @@ mod value;
 pub use change::{Body, Change, InvalidChange, Kind};
 pub use cluster::{ClusterMap, MapError, NodeIndex, NodeInfo, OWNERS};
 pub use digest::{SetHash, space_digest};
-pub use heads::Heads;
+pub use heads::{Heads, Since};
 pub use ids::{ChangeId, DeviceId, Digest, ParseIdError, PayloadHash, Prefix, SpaceId, TreeId};
 pub use keys::{SecretKey, Signature, verify_changes};
 pub use members::{MemberEdit, Members, Role};
