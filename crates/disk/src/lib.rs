@@ -11,14 +11,18 @@
 //!
 //! A full disk is [`io::ErrorKind::StorageFull`].
 
+pub mod durable;
 mod job;
+mod lock;
 mod real;
+mod shadow;
 mod simulated;
 
 use std::{fmt::Debug, io, sync::Arc};
 
 pub use job::{Job, Ticket};
 pub use real::RealDisk;
+pub use shadow::ShadowDisk;
 pub use simulated::{Misread, SimDisk};
 
 /// One data directory.

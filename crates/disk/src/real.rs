@@ -9,7 +9,10 @@ use std::{
     sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
 
-use crate::{Disk, File, Lock, folder_of};
+use crate::{
+    Disk, File, Lock, durable, folder_of,
+    lock::{self, Access},
+};
 
 /// A [`Disk`] on a real directory. Its files are readable by their owner alone, since some hold keys.
 #[derive(Debug)]
@@ -23,11 +26,7 @@ impl RealDisk {
     /// Opens the directory, creating it durably if it is missing.
     pub fn open(root: impl AsRef<Path>) -> io::Result<RealDisk> {
         let root = std::path::absolute(root)?;
-        let missing = root.ancestors().take_while(|folder| !folder.exists()).count();
-        fs::create_dir_all(&root).map_err(|error| naming(&root, error))?;
-        for parent in root.ancestors().skip(1).take(missing) {
-            fs::File::open(parent)?.sync_all()?;
-        }
+        durable::make_folder(&root).map_err(|error| naming(&root, error))?;
         Ok(RealDisk { root, anchored: Mutex::default() })
     }
 
@@ -62,7 +61,7 @@ impl RealDisk {
     }
 }
 
-fn naming(path: &Path, error: io::Error) -> io::Error {
+pub(crate) fn naming(path: &Path, error: io::Error) -> io::Error {
     io::Error::new(full_if_over_quota(error.kind()), format!("{}: {error}", path.display()))
 }
 
@@ -73,7 +72,17 @@ fn full_if_over_quota(kind: ErrorKind) -> ErrorKind {
     }
 }
 
-fn missing_is_fine<T: Default>(result: io::Result<T>) -> io::Result<T> {
+/// The sorted names in a real folder, but for the lock's.
+pub(crate) fn names_in(dir: &Path) -> io::Result<Vec<String>> {
+    let entries = fs::read_dir(dir).and_then(|entries| entries.collect::<io::Result<Vec<_>>>());
+    let mut names: Vec<_> =
+        missing_is_fine(entries)?.iter().filter_map(|entry| entry.file_name().into_string().ok()).collect();
+    names.retain(|name| name != lock::FILE);
+    names.sort();
+    Ok(names)
+}
+
+pub(crate) fn missing_is_fine<T: Default>(result: io::Result<T>) -> io::Result<T> {
     match result {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(T::default()),
         other => other,
@@ -104,12 +113,7 @@ impl Disk for RealDisk {
     }
 
     fn list(&self, dir: &str) -> io::Result<Vec<String>> {
-        let entries = fs::read_dir(self.root.join(dir)).and_then(|entries| entries.collect::<io::Result<Vec<_>>>());
-        let mut names: Vec<_> =
-            missing_is_fine(entries)?.iter().filter_map(|entry| entry.file_name().into_string().ok()).collect();
-        names.retain(|name| name != LOCK_FILE);
-        names.sort();
-        Ok(names)
+        names_in(&self.root.join(dir))
     }
 
     fn sync_dir(&self, dir: &str) -> io::Result<()> {
@@ -128,27 +132,8 @@ impl Disk for RealDisk {
     }
 
     fn lock(&self) -> io::Result<Lock> {
-        let file = self.open_file(LOCK_FILE, true).map_err(|error| naming(&self.root, error))?;
-        match file.try_lock() {
-            Ok(()) => Ok(Lock { _guard: Box::new(Locked(file)) }),
-            Err(fs::TryLockError::WouldBlock) => Err(io::Error::new(
-                ErrorKind::WouldBlock,
-                format!("{} is in use by another process", self.root.display()),
-            )),
-            Err(fs::TryLockError::Error(error)) => Err(error),
-        }
-    }
-}
-
-const LOCK_FILE: &str = ".lock";
-
-/// Unlocks when dropped. Closing is not enough: a child that another thread is just starting shares the open file.
-#[derive(Debug)]
-struct Locked(fs::File);
-
-impl Drop for Locked {
-    fn drop(&mut self) {
-        let _ = self.0.unlock();
+        let file = self.open_file(lock::FILE, true).map_err(|error| naming(&self.root, error))?;
+        lock::take(file, &self.root, Access::Exclusive)
     }
 }
 
@@ -175,16 +160,4 @@ impl File for RealFile {
     fn sync(&self) -> io::Result<()> {
         self.0.sync_data()
     }
-}
-
-#[test]
-fn a_lock_ends_although_a_copy_of_its_file_is_still_open() {
-    let folder = tempfile::tempdir().unwrap();
-    let file = fs::File::create(folder.path().join(LOCK_FILE)).unwrap();
-    file.lock().unwrap();
-    let _inherited = file.try_clone().unwrap();
-    let disk = RealDisk::open(folder.path()).unwrap();
-    assert!(disk.lock().is_err());
-    drop(Locked(file));
-    assert!(disk.lock().is_ok());
 }

@@ -2,7 +2,8 @@
 
 use std::{collections::BTreeSet, io::ErrorKind};
 
-use instep_disk::{Disk, Job, Misread, RealDisk, SimDisk};
+use instep_disk::{Disk, Job, Misread, RealDisk, ShadowDisk, SimDisk};
+use rand::{Rng, SeedableRng, rngs::StdRng};
 
 fn keeps_the_contract(disk: &dyn Disk) {
     assert_eq!(disk.open("a/b").unwrap_err().kind(), ErrorKind::NotFound);
@@ -28,6 +29,47 @@ fn keeps_the_contract(disk: &dyn Disk) {
 fn both_disks_keep_the_contract() {
     keeps_the_contract(&SimDisk::new(0));
     keeps_the_contract(&RealDisk::open(tempfile::tempdir().unwrap().path().join("new/data")).unwrap());
+}
+
+#[test]
+fn a_shadow_acts_as_the_real_disk_would_and_leaves_it_alone() {
+    let paths = ["a", "d/a", "d/b", "d/e/a"];
+    let state = |disk: &dyn Disk| (paths.map(|path| disk.read(path).unwrap()), disk.list("d/e").unwrap());
+    for seed in 0..100 {
+        let (folders, random) = ([(); 2].map(|()| tempfile::tempdir().unwrap()), &mut StdRng::seed_from_u64(seed));
+        let [beneath, twin] = folders.each_ref().map(|folder| RealDisk::open(folder).unwrap());
+        for (path, disk) in paths.iter().flat_map(|path| [(path, &beneath), (path, &twin)]) {
+            disk.create(path).unwrap().write_at(0, &path.as_bytes().repeat(3000)).unwrap();
+        }
+        let (before, shadow) = (state(&beneath), ShadowDisk::over(beneath.root()).unwrap());
+        for step in 1..20 {
+            let [path, other] = [(); 2].map(|()| paths[random.random_range(0..paths.len())]);
+            let (action, at, len) =
+                (random.random_range(0..12), random.random_range(0..13_000), random.random_range(0..9000));
+            let act = |disk: &dyn Disk| match action {
+                0 => disk.create(path).map(drop),
+                1 => disk.remove(path),
+                2 => disk.remove_dir("d"),
+                3 | 4 => disk.rename(path, other),
+                5..8 => disk.open(path)?.truncate(at),
+                _ => disk.open(path)?.write_at(at, &vec![step; len]),
+            };
+            assert_eq!(act(&shadow).map_err(|error| error.kind()), act(&twin).map_err(|error| error.kind()));
+            assert!(state(&shadow) == state(&twin), "seed {seed}, step {step}");
+        }
+        assert!(state(&beneath) == before);
+    }
+}
+
+#[test]
+fn shadows_share_the_lock_and_keep_a_writer_out() {
+    let folder = tempfile::tempdir().unwrap();
+    let (real, shadow) = (RealDisk::open(&folder).unwrap(), ShadowDisk::over(&folder).unwrap());
+    let writing = real.lock().unwrap();
+    assert_eq!(shadow.lock().unwrap_err().kind(), ErrorKind::WouldBlock);
+    drop(writing);
+    let _reading = [shadow.lock().unwrap(), shadow.lock().unwrap()];
+    assert_eq!(real.lock().unwrap_err().kind(), ErrorKind::WouldBlock);
 }
 
 #[test]

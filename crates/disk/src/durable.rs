@@ -1,0 +1,47 @@
+//! Files and folders outside a data directory that must outlast a power cut: keys, cluster files and exports.
+
+use std::{fs, io, path::Path};
+
+use tempfile::NamedTempFile;
+
+/// An empty file beside `path`, with mode 0600, to fill and then [`keep`].
+pub fn draft_of(path: &Path) -> io::Result<NamedTempFile> {
+    NamedTempFile::new_in(parent_of(path))
+}
+
+/// Puts a full draft in the place of `path`, atomically and durably.
+pub fn keep(draft: NamedTempFile, path: &Path) -> io::Result<()> {
+    draft.as_file().sync_all()?;
+    draft.persist(path)?;
+    sync_name(path)
+}
+
+/// [`keep`], which fails if there is a file at `path`.
+pub fn keep_new(draft: NamedTempFile, path: &Path) -> io::Result<()> {
+    draft.as_file().sync_all()?;
+    draft.persist_noclobber(path)?;
+    sync_name(path)
+}
+
+/// Makes a folder, and any that lead to it, durably.
+pub fn make_folder(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
+    fs::create_dir_all(&path)?;
+    path.ancestors().take(missing).try_for_each(sync_name)
+}
+
+/// Makes the name of a file or folder durable.
+pub fn sync_name(path: &Path) -> io::Result<()> {
+    match fs::File::open(parent_of(path)) {
+        // A folder that may be written but not read cannot be synced alone.
+        #[cfg(any(target_os = "linux", target_os = "android"))]
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(rustix::fs::syncfs(fs::File::open(path)?)?),
+        parent => parent?.sync_all(),
+    }
+}
+
+/// The folder that holds `path`.
+pub fn parent_of(path: &Path) -> &Path {
+    path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
