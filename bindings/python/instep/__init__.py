@@ -63,6 +63,7 @@ def _error(name: str) -> type[InstepError]:
 
 
 Closed = _error("Closed")
+Deleted = _error("Deleted")
 EventsMissed = _error("EventsMissed")
 Invalid = _error("Invalid")
 Io = _error("Io")
@@ -90,6 +91,7 @@ __all__ = [
     "Closed",
     "ConnectedEvent",
     "Content",
+    "Deleted",
     "Device",
     "Entry",
     "EntryPage",

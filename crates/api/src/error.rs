@@ -29,6 +29,8 @@ pub enum Code {
     TimedOut,
     /// The content is not on this device yet.
     NotHeld,
+    /// A write to an object that is deleted.
+    Deleted,
     /// The body is over a limit.
     TooLarge,
     /// The `Range` lies outside the payload.
@@ -51,6 +53,7 @@ impl Code {
             Self::NotFound => StatusCode::NOT_FOUND,
             Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             Self::NotHeld | Self::TimedOut => StatusCode::CONFLICT,
+            Self::Deleted => StatusCode::GONE,
             Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Self::BadRange => StatusCode::RANGE_NOT_SATISFIABLE,
             Self::Internal => StatusCode::INTERNAL_SERVER_ERROR,
@@ -85,8 +88,9 @@ impl From<Error> for ApiError {
             Error::NotHeld(_) => Code::NotHeld,
             Error::NotFound(_) => Code::NotFound,
             Error::NotJoined(_) => return Code::NotFound.because(format!("{error}; a PUT of its `types` joins it")),
+            Error::Deleted(_) => Code::Deleted,
             Error::TooLarge(_) => Code::TooLarge,
-            Error::Invalid(_) => Code::Invalid,
+            Error::Invalid(_) | Error::ReadOnly => Code::Invalid,
             Error::StorageFull => Code::StorageFull,
             Error::TimedOut => Code::TimedOut,
             Error::Closed => Code::Unavailable,

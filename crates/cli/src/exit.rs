@@ -49,7 +49,7 @@ pub fn report(outcome: anyhow::Result<()>) -> ExitCode {
     }
     let (code, hint) = match code_of(&error) {
         Some(Code::Invalid | Code::TooLarge) => (2, None),
-        Some(Code::NotFound) => (3, None),
+        Some(Code::NotFound | Code::Deleted) => (3, None),
         Some(Code::NotHeld) => (
             4,
             Some(

@@ -30,12 +30,17 @@ pub struct Options {
     pub beat: Option<Duration>,
     /// Never connect.
     pub offline: bool,
+    /// Never connect, and leave the folder as it is, so that it need not be writable. Calls that write or wait for the
+    /// cluster fail with [`Error::ReadOnly`](crate::Error::ReadOnly).
+    pub read_only: bool,
 }
 
 /// An open device folder. Clones share it; it closes when the last clone and [`Space`] is dropped.
+///
+/// It belongs to the process that opened it. In a fork, calls fail with [`Error::Forked`](crate::Error::Forked).
 #[derive(Clone)]
 pub struct Device {
-    driver: Arc<Driver>,
+    pub(crate) driver: Arc<Driver>,
     id: DeviceId,
     admin: DeviceId,
 }
@@ -60,12 +65,13 @@ impl Device {
     /// [`Device::open`], with options.
     pub fn open_with(dir: impl AsRef<Path>, options: Options) -> Result<Self> {
         let waiting = Arc::default();
-        let (endpoint, replica) = folder::open(dir.as_ref(), |disk, key, cluster| {
+        let options = Options { offline: options.offline || options.read_only, ..options };
+        let (endpoint, replica) = folder::open(dir.as_ref(), options.read_only, |disk, key, cluster| {
             let endpoint = Endpoint::new(&key);
             let mut config = Config::new(key, cluster);
             config.beat = options.beat.unwrap_or(config.beat);
             config.waiting = Some(Arc::clone(&waiting));
-            Ok((endpoint, Replica::open(disk, config, rand::random(), Now::ZERO)?))
+            Ok((endpoint, Replica::open(disk, config, instep_net::fresh_random(), Now::ZERO)?))
         })?;
         let (id, admin) = (replica.id(), replica.map().admin);
         Ok(Self { driver: Arc::new(Driver::start(replica, endpoint, waiting, options)?), id, admin })
@@ -130,7 +136,12 @@ impl fmt::Debug for Device {
     }
 }
 
-/// Checks a stopped device's folder against its hashes, signatures and digests.
+/// Checks a stopped device's folder against its hashes, signatures and digests. It writes nothing.
 pub fn verify(dir: impl AsRef<Path>) -> Result<Verified> {
-    folder::open(dir.as_ref(), |disk, _, _| instep_replica::verify(disk)).map(Verified::from)
+    folder::open(dir.as_ref(), true, |disk, _, _| instep_replica::verify(disk)).map(Verified::from)
+}
+
+/// [`verify`], which also drops what cannot be trusted, so that the next sync fetches it again.
+pub fn repair(dir: impl AsRef<Path>) -> Result<Verified> {
+    folder::open(dir.as_ref(), false, |disk, _, _| instep_replica::verify(disk)).map(Verified::from)
 }

@@ -27,6 +27,9 @@ pub enum Error {
     /// No such object or change.
     #[error("{0}")]
     NotFound(String),
+    /// A write to an object that the device knows to be deleted.
+    #[error("{0}")]
+    Deleted(String),
     /// The device has not joined the space.
     #[error("this device has not joined the space {0}")]
     NotJoined(SpaceId),
@@ -60,6 +63,15 @@ pub enum Error {
     /// The device was closed.
     #[error("the device is closed")]
     Closed,
+    /// The handle was inherited from the process with this id, which alone runs the device.
+    #[error(
+        "this handle came through a fork, and only process {0}, which opened the device, can use it: use threads, \
+         or open the device after the fork"
+    )]
+    Forked(u32),
+    /// The device was opened with [`Options::read_only`](crate::Options::read_only).
+    #[error("the device's folder is open for reading only, so nothing can be written or fetched")]
+    ReadOnly,
     /// The disk, or a payload's source, failed.
     #[error(transparent)]
     Io(io::Error),
@@ -73,14 +85,15 @@ impl Error {
             Self::NotPermitted(_) => "not_permitted",
             Self::NotHeld(_) => "not_held",
             Self::NotFound(_) | Self::NotJoined(_) => "not_found",
+            Self::Deleted(_) => "deleted",
             Self::TooLarge(_) => "too_large",
-            Self::Invalid(_) | Self::NotADevice(_) | Self::Exists(_) => "invalid",
+            Self::Invalid(_) | Self::NotADevice(_) | Self::Exists(_) | Self::ReadOnly => "invalid",
             Self::StorageFull => "storage_full",
             Self::Refused(_) => "refused",
             Self::TimedOut => "timed_out",
             Self::EventsMissed => "events_missed",
             Self::Locked(_) => "locked",
-            Self::Closed => "closed",
+            Self::Closed | Self::Forked(_) => "closed",
             Self::Io(_) => "io",
         }
     }
@@ -118,6 +131,7 @@ impl From<instep_replica::Error> for Error {
             Cause::NotPermitted => Self::NotPermitted(text),
             Cause::NotHeld(_) | Cause::Damaged => Self::NotHeld(text),
             Cause::NotFound(_) => Self::NotFound(text),
+            Cause::Deleted(_) => Self::Deleted(text),
             Cause::TooLarge(_) => Self::TooLarge(text),
             Cause::Invalid(_) => Self::Invalid(text),
             Cause::StorageFull => Self::StorageFull,

@@ -103,6 +103,11 @@ pub struct EventCursor {
     seen: u64,
 }
 
+impl EventCursor {
+    /// A cursor of no opening.
+    pub(crate) const NOWHERE: Self = Self { opening: 0, seen: 0 };
+}
+
 impl fmt::Display for EventCursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:016x}-{}", self.opening, self.seen)
@@ -146,7 +151,7 @@ impl Kept {
 
 impl EventLog {
     pub(crate) fn new() -> Self {
-        Self { opening: rand::random(), kept: Mutex::default(), grown: Condvar::new() }
+        Self { opening: instep_net::fresh_random(), kept: Mutex::default(), grown: Condvar::new() }
     }
 
     pub(crate) fn push(&self, space: SpaceId, event: Event) {

@@ -7,7 +7,7 @@ use std::{
     sync::Arc,
 };
 
-use instep_disk::{Disk, RealDisk};
+use instep_disk::{Disk, RealDisk, ShadowDisk};
 use instep_model::{ClusterMap, SecretKey};
 use instep_net::{read_cluster, read_key, write_cluster, write_key};
 
@@ -43,20 +43,22 @@ fn write_token(path: &Path) -> io::Result<()> {
     #[cfg(unix)]
     std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
     let mut file = options.write(true).create_new(true).open(path)?;
-    file.write_all(hex::encode(rand::random::<[u8; 32]>()).as_bytes())?;
+    file.write_all(hex::encode(instep_net::fresh_random::<[u8; 32]>()).as_bytes())?;
     file.sync_all()
 }
 
 /// Reads the folder's key and cluster, and lets `open` take its disk.
 pub(crate) fn open<T>(
     dir: &Path,
+    read_only: bool,
     open: impl FnOnce(Arc<dyn Disk>, SecretKey, ClusterMap) -> instep_replica::Result<T>,
 ) -> Result<T> {
     if !dir.join(KEY_FILE).try_exists().or_else(not_a_folder)? {
         return Err(Error::NotADevice(dir.into()));
     }
     let (key, cluster) = (read_key(&dir.join(KEY_FILE))?, read_cluster(&dir.join(CLUSTER_FILE))?);
-    open(Arc::new(RealDisk::open(dir)?), key, cluster).map_err(|error| match error {
+    let disk: Arc<dyn Disk> = if read_only { Arc::new(ShadowDisk::over(dir)?) } else { Arc::new(RealDisk::open(dir)?) };
+    open(disk, key, cluster).map_err(|error| match error {
         instep_replica::Error::Locked => Error::Locked(dir.into()),
         error => error.into(),
     })

@@ -27,6 +27,7 @@
 //! The protocol itself is in `instep-replica`. This crate gives it a disk, a clock, links and threads.
 
 mod batch;
+mod clock;
 mod device;
 mod driver;
 mod error;
@@ -36,7 +37,7 @@ mod space;
 mod views;
 mod write;
 
-pub use device::{Device, Observer, Options, verify};
+pub use device::{Device, Observer, Options, repair, verify};
 pub use error::{Error, Result};
 pub use events::{Event, EventCursor, SyncId};
 pub use instep_model::{

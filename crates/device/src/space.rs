@@ -67,8 +67,10 @@ impl Space {
     /// after a time-out.
     pub fn fetch(&self, object: TreeId, timeout: Duration) -> Result<Object> {
         let started = Instant::now();
-        if self.entry(object)?.state == State::Skipped {
-            self.pin(object)?;
+        match self.entry(object)?.state {
+            State::Present => return self.get(object),
+            State::Skipped => self.pin(object)?,
+            State::Pending => {}
         }
         while let Some(wait) = self.driver.update(|core, now| match core.replica.entry(self.id, object)?.state {
             State::Present => Ok(None),
@@ -97,7 +99,7 @@ impl Space {
         self.write(Write::change(object, content))
     }
 
-    /// Deletes an object, by writing a tombstone.
+    /// Deletes an object, by writing a tombstone. Any later write to it fails with [`Error::Deleted`].
     pub fn delete(&self, object: TreeId) -> Result<Written> {
         self.change(object, Content::tombstone())
     }
@@ -133,7 +135,7 @@ impl Space {
 
     fn stage<'a>(&self, writes: impl IntoIterator<Item = Write<'a>>) -> Result<Batch<'_>> {
         // Staging writes to the folder, which may be another process's once this device has closed.
-        self.driver.ensure_open()?;
+        self.driver.ensure_writable()?;
         let (mut batch, mut selection) = (Batch::new(&self.driver, self.id), None);
         for write in writes {
             // Better to refuse now than after gigabytes have been copied.
@@ -301,13 +303,14 @@ impl Space {
 
     /// The cursor of the latest event. Take it before reading the state that events are to keep fresh.
     pub fn event_cursor(&self) -> EventCursor {
-        self.driver.events.cursor()
+        self.driver.ensure_unforked().map_or(EventCursor::NOWHERE, |()| self.driver.events.cursor())
     }
 
     /// The events after `cursor`, each with its own cursor, waiting for one if need be. Empty on a time-out.
     ///
     /// Fails with [`Error::EventsMissed`] if the cursor is too old or from an earlier opening.
     pub fn events(&self, cursor: EventCursor, timeout: Duration) -> Result<Vec<(EventCursor, Event)>> {
+        self.driver.ensure_unforked()?;
         self.driver.events.after(self.id, cursor, timeout)
     }
 }

@@ -1,6 +1,6 @@
 //! What an app asks to have written, and what it gets back.
 
-use std::io::Read;
+use std::{fmt::Display, io::Read};
 
 use bytes::Bytes;
 use instep_model::{ChangeId, Heads, Kind, TreeId, TypeName, limits};
@@ -21,8 +21,8 @@ enum Source<'a> {
 }
 
 impl<'a> Content<'a> {
-    /// An RFC 7396 merge patch.
-    pub fn json(patch: &serde_json::Value) -> Self {
+    /// An RFC 7396 merge patch: a `serde_json::Value`, an object's value, or JSON text.
+    pub fn json(patch: &(impl Display + ?Sized)) -> Self {
         Self::new(Kind::Patch, patch.to_string())
     }
 
@@ -94,6 +94,9 @@ impl<'a> Write<'a> {
     }
 
     pub(crate) fn stage(self, stager: &Stager) -> Result<Staged> {
+        if self.contents.iter().rev().skip(1).any(|content| content.kind == Kind::Tombstone) {
+            return Err(Error::Deleted("a change follows the tombstone by which its object is deleted".into()));
+        }
         let mut contents = Vec::with_capacity(self.contents.len());
         for content in self.contents {
             contents.push(content.stage(stager)?);

@@ -41,12 +41,15 @@ pub enum InstepError {
     /// The folder is open elsewhere.
     #[error("{0}")]
     Locked(String),
-    /// The device was shut down.
+    /// The device was shut down, or this process is a fork of the one that opened it.
     #[error("{0}")]
     Closed(String),
     /// A file could not be read or written.
     #[error("{0}")]
     Io(String),
+    /// A write to an object that is deleted.
+    #[error("{0}")]
+    Deleted(String),
 }
 
 impl<E: Into<Error>> From<E> for InstepError {
@@ -57,6 +60,7 @@ impl<E: Into<Error>> From<E> for InstepError {
             Error::NotPermitted(_) => Self::NotPermitted,
             Error::NotHeld(_) => Self::NotHeld,
             Error::NotFound(_) | Error::NotJoined(_) => Self::NotFound,
+            Error::Deleted(_) => Self::Deleted,
             Error::TooLarge(_) => Self::TooLarge,
             Error::Invalid(_) | Error::NotADevice(_) | Error::Exists(_) => Self::Invalid,
             Error::StorageFull => Self::StorageFull,
@@ -64,7 +68,7 @@ impl<E: Into<Error>> From<E> for InstepError {
             Error::TimedOut => Self::TimedOut,
             Error::EventsMissed => Self::EventsMissed,
             Error::Locked(_) => Self::Locked,
-            Error::Closed => Self::Closed,
+            Error::Closed | Error::Forked(_) => Self::Closed,
             _ => Self::Io,
         };
         variant(error.to_string())

@@ -3,12 +3,14 @@
 use std::{
     io::{self, Read, Seek},
     path::Path,
+    process,
     str::FromStr,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
     time::Duration,
 };
 
-use instep_device::Query;
+use instep_device::{Error, Query};
+use instep_disk::durable;
 
 use crate::{
     ChangePage, Content, Entry, EntryPage, EventPage, ObjectView, RefusedPage, Status, Write, Written,
@@ -151,15 +153,23 @@ fn parse<T: FromStr>(text: Option<String>) -> std::result::Result<Option<T>, T::
 
 /// A payload's bytes, checked against its hash as they are read.
 #[derive(uniffi::Object)]
-pub struct PayloadReader(Mutex<instep_device::PayloadReader>);
+pub struct PayloadReader {
+    reader: Mutex<instep_device::PayloadReader>,
+    size: u64,
+    /// A fork of this process may have copied the lock while it was held.
+    process: u32,
+}
 
 impl PayloadReader {
     fn new(reader: instep_device::PayloadReader) -> Arc<Self> {
-        Arc::new(Self(Mutex::new(reader)))
+        Arc::new(Self { size: reader.size(), reader: Mutex::new(reader), process: process::id() })
     }
 
-    fn reader_at(&self, offset: u64) -> io::Result<MutexGuard<'_, instep_device::PayloadReader>> {
-        let mut reader = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+    fn reader_at(&self, offset: u64) -> Result<MutexGuard<'_, instep_device::PayloadReader>> {
+        if process::id() != self.process {
+            return Err(Error::Forked(self.process).into());
+        }
+        let mut reader = self.reader.lock().unwrap_or_else(PoisonError::into_inner);
         reader.seek(io::SeekFrom::Start(offset))?;
         Ok(reader)
     }
@@ -169,7 +179,7 @@ impl PayloadReader {
 impl PayloadReader {
     /// The payload's length.
     pub fn size(&self) -> u64 {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner).size()
+        self.size
     }
 
     /// `length` bytes from `offset`, or fewer at the end.
@@ -179,12 +189,13 @@ impl PayloadReader {
         Ok(bytes)
     }
 
-    /// Copies the payload to a file, which appears only once it is whole.
+    /// Copies the payload to a file, which appears only once it is whole, and is durable on return.
     pub fn save_to(&self, path: &str) -> Result<()> {
-        let copy = || {
-            let mut draft = tempfile::NamedTempFile::new_in(Path::new(path).parent().unwrap_or(Path::new(path)))?;
-            io::copy(&mut *self.reader_at(0)?, &mut draft)?;
-            draft.persist(path).map(drop).map_err(io::Error::from)
+        let mut reader = self.reader_at(0)?;
+        let mut copy = || {
+            let mut draft = durable::draft_of(Path::new(path))?;
+            io::copy(&mut *reader, &mut draft)?;
+            durable::keep(draft, Path::new(path))
         };
         Ok(copy().map_err(|error| io::Error::new(error.kind(), format!("cannot write {path}: {error}")))?)
     }

@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 use std::{fs, str};
 
 use instep_model::{ClusterMap, MapError, NodeIndex, SecretKey};
-use rand::Rng;
+use rand::distr::{Distribution, StandardUniform};
+use rand::{Rng, TryRngCore, rngs::OsRng};
 
 /// Far above the largest cluster file. It keeps a wrong path from filling memory.
 const FILE_BYTES_MAX: u64 = 4 << 20;
@@ -43,9 +44,17 @@ pub enum FileError {
     Edited(PathBuf),
 }
 
+/// Random bits straight from the system. A generator in memory would give every fork of a process the same ones.
+pub fn fresh_random<T>() -> T
+where
+    StandardUniform: Distribution<T>,
+{
+    OsRng.unwrap_err().random()
+}
+
 /// A new random key.
 pub fn generate_key() -> SecretKey {
-    SecretKey::from_seed(rand::rng().random())
+    SecretKey::from_seed(fresh_random())
 }
 
 /// Reads a key file.

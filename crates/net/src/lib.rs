@@ -23,7 +23,9 @@ mod turnstile;
 pub use client::{Client, ClientError, Session};
 pub use dial::{ByteStream, Dialer, Dialing, Rerouted, Stream, TcpDialer, tune};
 pub use error::LinkError;
-pub use files::{ClusterFolder, FileError, generate_key, read_cluster, read_key, write_cluster, write_key};
+pub use files::{
+    ClusterFolder, FileError, fresh_random, generate_key, read_cluster, read_key, write_cluster, write_key,
+};
 pub use link::{Connection, Link, LinkEvent, Outgoing};
 pub use meter::Traffic;
 pub use tls::Endpoint;

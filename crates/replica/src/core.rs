@@ -13,7 +13,9 @@ use instep_store::Store;
 use instep_wire::{Channel, ConnId, Now, PayloadKey, ToNode};
 use rand::rngs::StdRng;
 
-use crate::{Commit, Config, Error, Event, Output, Result, Stager, links::Links, replay::LongHistories};
+use crate::{
+    Commit, Config, Error, Event, Output, Result, Stager, deleted::LiveTrees, links::Links, replay::LongHistories,
+};
 
 /// How long received data may go without an fsync. It can be fetched again, so a slow pace costs little and saves flash.
 const LAZY_SYNC: Duration = Duration::from_secs(1);
@@ -82,6 +84,7 @@ pub(crate) struct Core {
     /// Large payloads that reads have found missing or damaged.
     pub lost_payloads: Mutex<BTreeSet<PayloadKey>>,
     pub long_histories: LongHistories,
+    pub live_trees: LiveTrees,
     pub links: Links,
     pub clock: Clock,
     pub rng: StdRng,

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use instep_model::{InvalidChange, InvalidPatch, SpaceId, TypeName};
+use instep_model::{InvalidChange, InvalidPatch, SpaceId, TreeId, TypeName};
 
 /// The result of a call on a replica.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -28,6 +28,9 @@ pub enum Error {
     /// The index is complete, and has no such object or change.
     #[error("no such {0}")]
     NotFound(&'static str),
+    /// A write to an object whose held history has a tombstone.
+    #[error("the object {0} is deleted, and takes no more changes")]
+    Deleted(TreeId),
     /// The input is over a limit.
     #[error("{0}")]
     TooLarge(String),
@@ -53,6 +56,7 @@ impl Error {
             Self::NotPermitted => "not_permitted",
             Self::NotHeld(_) | Self::Damaged => "not_held",
             Self::NotJoined(_) | Self::NotFound(_) => "not_found",
+            Self::Deleted(_) => "deleted",
             Self::TooLarge(_) => "too_large",
             Self::Invalid(_) => "invalid",
             Self::StorageFull => "storage_full",

@@ -10,6 +10,7 @@
 mod config;
 mod content;
 mod core;
+mod deleted;
 mod drive;
 mod error;
 mod event;

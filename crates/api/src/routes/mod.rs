@@ -32,12 +32,13 @@ use crate::{ApiError, Code, server::Api};
 struct Description;
 
 /// The failures that any route may answer with.
-const FAILURES: [(Code, &str); 9] = [
+const FAILURES: [(Code, &str); 10] = [
     (Code::Invalid, "`invalid`"),
     (Code::Unauthorized, "`unauthorized`"),
     (Code::NotPermitted, "`type_not_selected` or `not_permitted`"),
     (Code::NotFound, "`not_found`"),
     (Code::NotHeld, "`not_held` or `timed_out`"),
+    (Code::Deleted, "`deleted`"),
     (Code::TooLarge, "`too_large`"),
     (Code::Internal, "`internal`"),
     (Code::Unavailable, "`unavailable`"),

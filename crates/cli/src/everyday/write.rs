@@ -10,10 +10,7 @@ use std::{
 use anyhow::{Context, Result};
 use clap::{ArgGroup, Args, ValueEnum};
 use indicatif::ProgressBar;
-use instep_api::{
-    Code, as_utf8,
-    bodies::{Object, Written},
-};
+use instep_api::{Code, as_utf8, bodies::Written};
 use instep_model::limits::{PATCH_BYTES, PAYLOAD_BYTES};
 use serde::de::IgnoredAny;
 use ureq::{SendBody, http::Method};
@@ -113,11 +110,6 @@ impl Action for Put {
                 space.upload(request, file, &bar).with_context(|| format!("cannot put {name}"))?
             }
         };
-        if let Some(id) = object
-            && space.client.call(space.get(&format!("/objects/{id}"))).is_ok_and(|object: Object| object.deleted)
-        {
-            note("warning: the object is deleted, and stays so; the change is only in its history");
-        }
         self.waiting.report(space, &written, format)
     }
 }

@@ -5,7 +5,7 @@ use std::fs;
 use rustix::process::Signal;
 use serde_json::json;
 
-use crate::fixture::{Cluster, Device, Process, noise_bytes};
+use crate::fixture::{Cluster, Device, JSON, Process, noise_bytes};
 
 #[test]
 fn everyday_work_is_the_same_with_and_without_device_run() {
@@ -98,17 +98,18 @@ fn a_mistyped_space_can_be_set_aside() {
 }
 
 #[test]
-fn put_blames_the_payload_only_when_it_is_bad_and_warns_of_a_deleted_object() {
+fn put_blames_the_payload_only_when_it_is_bad_and_refuses_a_deleted_object() {
     let cluster = Cluster::offline();
     let device = cluster.device("tablet", "order");
     device.pipe("put - --type order --as json", "{").fails(2, "--as bytes");
     device.pipe("put - --type photo", "{}").fails(5, "cannot put -: the type");
 
     let id = device.pipe("put - --type order", "{}").text();
-    let warns = || device.pipe(&format!("put - --object {id}"), "{}").notes.contains("is deleted");
-    assert!(!warns());
     device.run(&format!("rm {id}")).text();
-    assert!(warns());
+    device.pipe(&format!("put - --object {id}"), "{}").fails(3, "is deleted");
+    device.pipe(&format!("put - --object {id}"), noise_bytes("scan", 300_000)).fails(3, "is deleted");
+    device.run(&format!("rm {id}")).fails(3, "is deleted");
+    device.serve().send(&format!("POST /objects/{id}/changes"), JSON, "{}").fails(410, "deleted");
 }
 
 #[test]

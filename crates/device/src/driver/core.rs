@@ -4,6 +4,7 @@ use instep_disk::Job;
 use instep_model::SpaceId;
 use instep_net::LinkEvent;
 use instep_replica::{Commit, Now, Output, Replica};
+use tokio::sync::Notify;
 
 use super::{
     Waiters, is_fsync,
@@ -11,18 +12,30 @@ use super::{
     links::{Input, Links},
     waiters::OnDurable,
 };
-use crate::{Result, Status};
+use crate::{Result, Status, clock::Clock};
 
 pub(crate) struct Core {
     pub(crate) replica: Replica,
     pub(crate) waiters: Waiters,
+    pub(crate) clock: Clock,
     links: Links,
     jobs: Jobs,
 }
 
 impl Core {
     pub(super) fn new(replica: Replica, links: Links, waiters: Waiters, jobs: Jobs) -> Self {
-        Self { replica, waiters, links, jobs }
+        Self { replica, waiters, clock: Clock::start(), links, jobs }
+    }
+
+    /// The time. After a sleep, the links are given up before anything that waited in them is taken for news.
+    pub(super) fn now(&mut self, work: &Notify) -> Now {
+        let (now, has_slept) = self.clock.read();
+        if has_slept {
+            self.replica.wake(now);
+            self.drain(now);
+            work.notify_one();
+        }
+        now
     }
 
     pub(crate) fn status(&self, space: SpaceId, now: Now) -> Result<Status> {

@@ -12,6 +12,7 @@ mod waiters;
 use std::{
     io, mem,
     panic::{self, AssertUnwindSafe},
+    process,
     sync::{
         Arc, OnceLock,
         atomic::{
@@ -66,6 +67,9 @@ pub(crate) struct Driver {
     shared: Arc<Shared>,
     thread: Mutex<Option<JoinHandle<Result<()>>>>,
     thread_id: ThreadId,
+    /// The process that has the threads. A fork has a copy of the memory, in which any lock may be held for ever.
+    process: u32,
+    read_only: bool,
     pub(crate) stager: Stager,
     pub(crate) events: Arc<EventLog>,
 }
@@ -74,7 +78,6 @@ struct Shared {
     /// `None` once stopped.
     core: Mutex<Option<Core>>,
     signal: Arc<Signal>,
-    opened: Instant,
     /// How often the app has asked for the lock.
     calls: AtomicU64,
     /// Shared by the app's threads while they run a job, which stopping has to wait for.
@@ -139,24 +142,35 @@ impl Driver {
         let waiters = Waiters::new(options.observer, events.clone());
         let core = Core::new(replica, links, waiters, Jobs::new(signal.clone())?);
         let (core, (calls, app_jobs)) = (Mutex::new(Some(core)), Default::default());
-        let shared = Arc::new(Shared { core, signal, opened: Instant::now(), calls, app_jobs });
+        let shared = Arc::new(Shared { core, signal, calls, app_jobs });
         let thread = thread::Builder::new().name("instep-device".into()).spawn({
             let shared = shared.clone();
             move || shared.run(runtime, inbox)
         })?;
-        Ok(Self { shared, thread_id: thread.thread().id(), thread: Mutex::new(Some(thread)), stager, events })
+        let (thread_id, thread) = (thread.thread().id(), Mutex::new(Some(thread)));
+        Ok(Self { shared, thread, thread_id, process: process::id(), read_only: options.read_only, stager, events })
     }
 
-    pub(crate) fn ensure_open(&self) -> Result<()> {
+    pub(crate) fn ensure_unforked(&self) -> Result<()> {
+        if process::id() == self.process { Ok(()) } else { Err(Error::Forked(self.process)) }
+    }
+
+    pub(crate) fn ensure_writable(&self) -> Result<()> {
+        self.ensure_unforked()?;
+        if self.read_only {
+            return Err(Error::ReadOnly);
+        }
         if self.shared.is_running() { Ok(()) } else { Err(Error::Closed) }
     }
 
     /// Uses the core without giving the replica anything to do.
     pub(crate) fn inspect<T>(&self, look: impl FnOnce(&mut Core, Now) -> Result<T>) -> Result<T> {
+        self.ensure_unforked()?;
         self.shared.calls.fetch_add(1, Relaxed);
         let mut core = self.shared.lock();
         let core = core.as_mut().filter(|_| self.shared.is_running()).ok_or(Error::Closed)?;
-        look(core, self.shared.opened.elapsed())
+        let now = core.now(&self.shared.signal.work);
+        look(core, now)
     }
 
     /// [`Driver::inspect`], for a read of the replica.
@@ -166,6 +180,7 @@ impl Driver {
 
     /// Changes the core from an app's thread.
     pub(crate) fn update<T>(&self, change: impl FnOnce(&mut Core, Now) -> Result<T>) -> Result<T> {
+        self.ensure_writable()?;
         self.shared.calls.fetch_add(1, Relaxed);
         let result = self.shared.update(change);
         self.shared.signal.work.notify_one();
@@ -174,6 +189,7 @@ impl Driver {
 
     /// Makes a commit, and waits until it is durable.
     pub(crate) fn commit<T>(&self, change: impl FnOnce(&mut Replica, Now) -> Result<(Commit, T)>) -> Result<T> {
+        self.ensure_writable()?;
         let (tell, told) = mpsc::sync_channel(1);
         let shared = &*self.shared;
         shared.calls.fetch_add(1, Relaxed);
@@ -204,6 +220,7 @@ impl Driver {
 
     /// Returns once the folder is unlocked.
     pub(crate) fn stop(&self, how: Stop) -> Result<()> {
+        self.ensure_unforked()?;
         self.shared.signal.stop(how);
         // A callback may own the last handle, and is dropped on the driver's thread, which cannot wait for itself.
         if thread::current().id() == self.thread_id {
@@ -216,7 +233,10 @@ impl Driver {
 
 impl Drop for Driver {
     fn drop(&mut self) {
-        if let Err(error) = self.stop(Stop::Cleanly) {
+        if self.ensure_unforked().is_err() {
+            // The thread is not in this process. Its share of the memory keeps the folder's lock from being released.
+            mem::forget(self.thread.get_mut().take());
+        } else if let Err(error) = self.stop(Stop::Cleanly) {
             tracing::warn!(%error, "the device did not close cleanly");
         }
     }
@@ -239,8 +259,8 @@ impl Shared {
     fn update<T>(&self, change: impl FnOnce(&mut Core, Now) -> Result<T>) -> Result<T> {
         let mut locked = self.lock();
         let core = locked.as_mut().filter(|_| self.is_running()).ok_or(Error::Closed)?;
-        let now = self.opened.elapsed();
         let result = self.signal.guard(|| {
+            let now = core.now(&self.signal.work);
             let result = change(core, now);
             core.drain(now);
             result
@@ -268,7 +288,10 @@ impl Shared {
         let served = panic::catch_unwind(AssertUnwindSafe(|| runtime.get().block_on(self.serve(inbox))));
         let mut core = self.core.lock().take().ok_or(Error::Closed)?;
         let outcome = match (served, self.signal.stop.get()) {
-            (Ok(()), Some(Stop::Cleanly)) => core.flush(self.opened.elapsed()),
+            (Ok(()), Some(Stop::Cleanly)) => {
+                let (now, _) = core.clock.read();
+                core.flush(now)
+            }
             (Err(_), _) | (_, Some(Stop::Panicked)) => Err(panicked()),
             (Ok(()), _) => Ok(()),
         };
@@ -282,12 +305,13 @@ impl Shared {
 
     async fn serve(&self, mut inbox: Inbox) {
         let mut arrived = Vec::new();
-        while let Ok((began, calls, next_wake)) = self.update(|core, now| {
+        while let Ok((began, calls, wake_in)) = self.update(|core, now| {
             self.signal.waiting.fetch_sub(self.signal.unseen_fsyncs.swap(0, SeqCst), SeqCst);
-            Ok((now, self.calls.load(Relaxed), core.step(arrived.drain(..), now)))
+            let (began, calls) = (Instant::now(), self.calls.load(Relaxed));
+            Ok((began, calls, core.step(arrived.drain(..), now).map(|at| at.saturating_sub(now))))
         }) {
-            self.give_way(calls, self.opened.elapsed() - began);
-            let pause = next_wake.map_or(IDLE, |at| at.saturating_sub(self.opened.elapsed()).min(IDLE));
+            self.give_way(calls, began.elapsed());
+            let pause = wake_in.map_or(IDLE, |time| time.saturating_sub(began.elapsed()).min(IDLE));
             if pause.is_zero() {
                 // Lets the links that share this thread run between two slices.
                 tokio::task::yield_now().await;

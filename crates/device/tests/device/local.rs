@@ -57,7 +57,7 @@ fn chains_stay_whole_in_a_batch_that_is_signed_on_several_threads() {
     };
     for (n, written) in space.batch((0..301).map(chain)).unwrap().into_iter().enumerate() {
         let object = space.get(written.id).unwrap();
-        assert_eq!((&object.value["n"], &*object.entry.heads), (&json!(n * 6), &[written.change][..]));
+        assert!(object.value["n"] == n * 6 && *object.entry.heads == [written.change], "{object:?}");
     }
     assert_eq!(space.status().unwrap().unsaved, 7 * 301);
 }
@@ -152,7 +152,7 @@ fn writers_on_many_threads_extend_one_chain() {
             scope.spawn(move || {
                 for n in 1..=20 {
                     space.change(note, Content::json(&json!({ thread.to_string(): n }))).unwrap();
-                    assert_eq!(space.get(note).unwrap().value[thread.to_string()], n);
+                    assert_eq!(space.get(note).unwrap().value[&*thread.to_string()], n);
                 }
             });
         }

@@ -1,6 +1,7 @@
 //! The library as an app uses it: on real disks, and against real nodes over loopback sockets.
 
 mod content;
+mod deleted;
 mod folder;
 mod lifecycle;
 mod local;

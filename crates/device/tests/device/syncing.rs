@@ -68,7 +68,8 @@ fn edits_made_offline_survive_a_crash_and_merge_with_the_office() {
     for space in [&tablet, &office] {
         space.sync(WAIT).unwrap();
         let merged = space.get(note.id).unwrap();
-        assert_eq!((merged.value, merged.entry.heads.len()), (json!({"n": 0, "office": true, "tablet": true}), 2));
+        assert_eq!(merged.value, json!({"n": 0, "office": true, "tablet": true}));
+        assert_eq!(merged.entry.heads.len(), 2);
     }
     tablet.change(note.id, numbered(1)).unwrap();
     tablet.wait_saved(&edit, Duration::ZERO).unwrap();

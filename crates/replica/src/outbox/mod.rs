@@ -13,7 +13,7 @@ mod write;
 use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
-use instep_model::{ChangeId, Heads, SetHash, SpaceId, TreeId, TypeName, codec::Reader};
+use instep_model::{ChangeId, Heads, Kind, SetHash, SpaceId, TreeId, TypeName, codec::Reader};
 use instep_store::{Store, Stub};
 use instep_wire::{PayloadKey, Record};
 pub use long_write::{LongWrite, Stored};
@@ -50,6 +50,7 @@ pub(crate) struct Queued {
     pub tree: TreeId,
     pub parents: Heads,
     pub large: Option<Box<PayloadKey>>,
+    is_tombstone: bool,
     /// It is not offered until this commit is durable.
     commit: u64,
     /// Whether it extends the held content: its parents are readable here, and it is not stored itself.
@@ -67,6 +68,7 @@ impl Queued {
             tree: change.tree(),
             parents: change.parents.clone(),
             large,
+            is_tombstone: change.kind == Kind::Tombstone,
             commit,
             overlaid: false,
             covered: false,
@@ -82,6 +84,8 @@ pub(crate) struct Overlay {
     indexed_present: bool,
     pub heads: Heads,
     pub held: Heads,
+    /// Whether the outbox has a tombstone of it.
+    deleted: bool,
 }
 
 impl Overlay {
@@ -91,11 +95,13 @@ impl Overlay {
             indexed_present: stub.is_present(),
             heads: stub.known.clone(),
             held: stub.held.heads.clone(),
+            deleted: false,
         })
     }
 
     fn add(&mut self, queued: &Queued) {
         self.heads.replace(&queued.parents, queued.id);
+        self.deleted |= queued.is_tombstone;
         if queued.overlaid {
             self.held.replace(&queued.parents, queued.id);
         }

@@ -170,6 +170,9 @@ impl Space {
         let (id, tree) = (record.change.id(), record.change.tree());
         batch.written.push(Written::of(&record.change));
         let (ty, overlay) = batch.trees.entry(tree).or_insert_with(|| (record.ty.clone(), Overlay::default()));
+        if overlay.deleted {
+            return Err(Error::Deleted(tree));
+        }
         // The same edit on the same parents within a millisecond is the same change.
         if batch.ids.insert(id, tree).is_some() || (chosen_parents && self.lacking(core, ty, tree, &[id])?.is_empty()) {
             return Ok(());
@@ -191,6 +194,11 @@ impl Space {
             btree_map::Entry::Vacant(entry) => {
                 let (ty, stub) = self.locate(core, tree)?;
                 self.check_writable(core, &ty)?;
+                if let Some(stub) = &stub
+                    && core.live_trees.is_deleted(&core.store, self.id, &ty, stub)?
+                {
+                    return Err(Error::Deleted(tree));
+                }
                 let queued = self.outbox.trees.get(&tree).map(|edited| edited.overlay.clone());
                 entry.insert((ty, queued.unwrap_or_else(|| Overlay::of(stub.as_ref()))))
             }

@@ -1,0 +1,82 @@
+"""Devices and `multiprocessing`."""
+
+import gc
+import multiprocessing
+from collections.abc import Callable
+from datetime import timedelta
+from typing import Any
+
+import pytest
+from conftest import Site
+
+import instep
+
+WAIT = timedelta(seconds=30)
+
+pytestmark = pytest.mark.filterwarnings("ignore:.*use of fork")
+
+
+def in_a_fork(work: Callable[[], object]) -> Any:
+    """What `work` returns, or the text of its error."""
+    forks = multiprocessing.get_context("fork")
+    answers, answer = forks.Pipe()
+
+    def run() -> None:
+        try:
+            answer.send(work())
+        except instep.InstepError as error:
+            answer.send(str(error))
+
+    child = forks.Process(target=run, daemon=True)
+    child.start()
+    assert answers.poll(WAIT.total_seconds()), "the child hangs"
+    child.join()
+    return answers.recv()
+
+
+def test_a_fork_cannot_use_or_harm_its_parents_device(site: Site) -> None:
+    folder = site.enrol("tablet")
+    spaces = [site.join(folder, ["note"])]
+    note = spaces[0].create("note", instep.Content.BYTES(bytes(100_000)))
+    reader, cursor = spaces[0].payload(note.id, note.change), spaces[0].event_cursor()
+    calls: list[Callable[[], object]] = [
+        lambda: spaces[0].create("note", instep.patch({})).id,
+        lambda: spaces[0].create("note", instep.Content.BYTES(bytes(100_000))).id,
+        lambda: spaces[0].delete(note.id).id,
+        lambda: spaces[0].select([]),
+        lambda: spaces[0].get(note.id).json,
+        lambda: spaces[0].status().digest,
+        lambda: spaces[0].sync(WAIT),
+        lambda: spaces[0].wait_saved(note, WAIT),
+        lambda: spaces[0].events(cursor, WAIT).cursor,
+        lambda: reader.read(0, 10),
+        lambda: site.devices[0].shutdown(),
+    ]
+    for call in calls:
+        assert "came through a fork" in str(in_a_fork(call))
+
+    def drop_and_open() -> None:
+        site.devices[0].wake()
+        spaces.clear()
+        site.devices.clear()
+        gc.collect()
+        instep.Device(folder)
+
+    assert "in use" in in_a_fork(drop_and_open)
+    spaces[0].wait_saved(spaces[0].create("note", instep.patch({})), WAIT)
+    assert spaces[0].status().present == 2
+    site.devices[0].shutdown()
+    assert instep.verify_device(folder) == []
+
+
+def test_forks_make_keys_and_objects_of_their_own(site: Site) -> None:
+    folder = site.enrol("tablet")
+
+    def enrol() -> str:
+        return instep.init_device(f"{folder}-{multiprocessing.current_process().pid}", f"{site.cluster}/cluster.toml")
+
+    def create() -> str:
+        return site.join(folder, ["note"], offline=True).create("note", instep.patch({})).id
+
+    for work in (enrol, create):
+        assert len({bytes.fromhex(in_a_fork(work)) for _ in range(3)}) == 3
