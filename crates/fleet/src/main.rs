@@ -4,7 +4,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser, Subcommand};
@@ -13,7 +13,7 @@ use instep_fleet::cluster::{Placement, write_files};
 use instep_fleet::plan::workload::Workload;
 use instep_fleet::plan::{Part, Plan};
 use instep_fleet::play::{Cache, Role, Scratch, play};
-use instep_fleet::report::{Report, plot, pool};
+use instep_fleet::report::{Report, Summary, plot, pool};
 use instep_net::ClusterFolder;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -33,6 +33,9 @@ enum Command {
         /// Keep the loaded spaces here, and start from them when a later run has the same seed and objects
         #[arg(long, value_name = "DIR")]
         cache: Option<PathBuf>,
+        /// End with a few lines on each group's waits and on what the run cost
+        #[arg(long)]
+        summary: bool,
     },
     /// Play one part of a run that is split over machines, and write its record. Repeat the command if the part dies
     Part(PartArgs),
@@ -84,6 +87,9 @@ struct WorkloadArgs {
     /// Use this seed in place of the file's
     #[arg(long)]
     seed: Option<u64>,
+    /// Use this seed for the keys and the preloaded objects, so that runs with other seeds can share a cache
+    #[arg(long, value_name = "SEED")]
+    preload_seed: Option<u64>,
 }
 
 #[derive(Args)]
@@ -159,8 +165,16 @@ impl Command {
     /// Returns whether every promise held.
     fn execute(self) -> Result<bool> {
         let output = match self {
-            Self::Run { workload, scratch, report, cache } => {
-                return run(workload.plan()?, &scratch, report.as_deref(), cache.as_deref());
+            Self::Run { workload, scratch, report: path, cache, summary } => {
+                if let Some(folder) = path.as_deref().and_then(Path::parent).filter(|it| !it.as_os_str().is_empty()) {
+                    std::fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))?;
+                }
+                let report = run(workload.plan()?, &scratch, cache.as_deref())?;
+                let held = publish(&report, path.as_deref())?;
+                if summary {
+                    write!(std::io::stdout(), "\n{}", Summary(&report))?;
+                }
+                return Ok(held);
             }
             Self::Merge { records, report, skew_ms } => {
                 return publish(
@@ -181,10 +195,7 @@ impl Command {
     }
 }
 
-fn run(plan: Arc<Plan>, scratch: &ScratchArgs, report: Option<&Path>, cache: Option<&Path>) -> Result<bool> {
-    if let Some(folder) = report.and_then(Path::parent).filter(|folder| !folder.as_os_str().is_empty()) {
-        std::fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))?;
-    }
+fn run(plan: Arc<Plan>, scratch: &ScratchArgs, cache: Option<&Path>) -> Result<Report> {
     let mut placement = Placement::local(&plan, scratch.program()?)?;
     let cache = cache.map(|folder| Cache::new(folder, &plan));
     if let Some(cache) = &cache {
@@ -198,8 +209,11 @@ fn run(plan: Arc<Plan>, scratch: &ScratchArgs, report: Option<&Path>, cache: Opt
         &scratch,
         runtime,
     )?;
-    scratch.stop_nodes();
-    publish(&check(&Merged::read(&[record], Some(plan))?, Duration::ZERO), report)
+    let began = Instant::now();
+    let merged = Merged::read(&[record], Some(plan))?;
+    let (report, ()) = rayon::join(|| check(&merged, Duration::ZERO), || drop(scratch));
+    eprintln!("checking: {:.1} s", began.elapsed().as_secs_f64());
+    Ok(report)
 }
 
 fn publish(report: &Report, path: Option<&Path>) -> Result<bool> {
@@ -215,6 +229,7 @@ impl WorkloadArgs {
     fn plan(&self) -> Result<Arc<Plan>> {
         let mut workload = Workload::read(&self.workload)?;
         workload.seed = self.seed.unwrap_or(workload.seed);
+        workload.preload_seed = self.preload_seed.or(workload.preload_seed);
         Plan::new(workload)
             .map(Arc::new)
             .with_context(|| format!("{} is not a valid workload", self.workload.display()))

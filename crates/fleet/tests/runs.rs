@@ -87,6 +87,7 @@ fn every_event_works_beside_the_others() {
     assert!(report.violations.is_empty());
     assert!(report.timeline.iter().flat_map(|second| &second.faults).any(|fault| fault == "node map 3 in force"));
     assert!((2.5..3.0).contains(&report.payload_ratio) && report.measures.live_ms.n == report.measures.step_ms.n);
+    assert!(report.refills.len() >= 2 && report.refills.iter().all(|refill| refill.whole_ms > 0.0 && refill.bytes > 0));
     assert!(report.measures.widen_ms.n > 0 && report.measures.light_widen_ms.n > 0 && report.unwritten > 0);
 }
 

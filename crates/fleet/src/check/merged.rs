@@ -13,8 +13,8 @@ use super::Findings;
 use crate::plan::workload::Workload;
 use crate::plan::{Part, Plan};
 use crate::record::{
-    self, Broken, Difference, Entry, Happening, Mark, Probe, Replica, Sighting, Time, Turn, Usage, View, Violation,
-    Worker, Wrote,
+    self, Broken, Difference, Entry, Happening, Mark, Probe, Refill, Replica, Sighting, Time, Turn, Usage, View,
+    Violation, Worker, Wrote,
 };
 
 /// Everything that the parts of one run wrote down.
@@ -35,6 +35,8 @@ pub struct Merged {
     pub unwritten: u64,
     /// What each block of selected payloads shrank to.
     pub shrunk_bytes: Vec<u64>,
+    /// The refills, by their beginning and node.
+    pub refills: BTreeMap<(Time, usize), Refill>,
     pub(super) writes: Vec<Wrote>,
     pub(super) durable: HashSet<Mark>,
     pub(super) saved: HashMap<Mark, Time>,
@@ -79,6 +81,7 @@ impl Merged {
             busy: Vec::new(),
             unwritten: 0,
             shrunk_bytes: Vec::new(),
+            refills: BTreeMap::new(),
             writes: Vec::new(),
             durable: HashSet::default(),
             saved: HashMap::default(),
@@ -133,6 +136,7 @@ impl Merged {
             Entry::MapComplete { at } => self.map_complete = self.map_complete.max(Some(at)),
             Entry::Busy { worker, during, busy_s } => self.busy.push((worker, during, busy_s)),
             Entry::Shrunk { bytes } => self.shrunk_bytes.push(bytes),
+            Entry::Refill(refill) => drop(self.refills.insert((refill.began, refill.node), refill)),
             Entry::End { at } => {
                 self.parts.insert(self.part.index, true);
                 self.ended = self.ended.max(at);

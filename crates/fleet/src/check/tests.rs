@@ -10,9 +10,9 @@ use super::*;
 use crate::plan::workload::{TypeSet, Workload};
 use crate::plan::{Part, Plan};
 use crate::record::{
-    Difference, Entry, Fingerprint, Happening, Mark, Marks, Probe, Replica, Sighting, Turn, View, Worker, Wrote,
+    Difference, Entry, Fingerprint, Happening, Mark, Marks, Probe, Refill, Replica, Sighting, Turn, View, Worker, Wrote,
 };
-use crate::report::Step;
+use crate::report::{Step, Summary};
 
 const WORKLOAD: &str = r#"
 duration_s = 10
@@ -407,6 +407,31 @@ fn a_device_is_live_once_it_shows_what_was_saved_two_seconds_before() {
         [(2_000, Happening::Left), (2_500, Happening::Back), (2_600, all), (5_300, Happening::InStep), (5_800, none)];
     story.entries.extend(turns.map(|(ms, what)| turn(CREW, ms, what)));
     assert_eq!(story.report().measures.samples["live_ms"], [3_300.0]);
+}
+
+#[test]
+fn a_refill_is_timed_from_its_start_and_until_the_end_if_it_never_ends() {
+    let mut story = Story::honest();
+    let begun = Refill { node: 1, began: at(2_000), ..Refill::default() };
+    let matched = Refill { digest: Some(at(2_500)), ..begun.clone() };
+    story.entries.extend([begun, matched].map(Entry::Refill));
+    let report = story.report();
+    let refills: Vec<_> =
+        report.refills.iter().map(|refill| (refill.node, refill.digest_ms, refill.whole_ms)).collect();
+    assert_eq!(refills, [(1, 500.0, 9_000.0)]);
+}
+
+#[test]
+fn the_summary_gives_the_longest_waits_and_whether_the_run_counts() {
+    let summary = |story: Story| Summary(&story.report()).to_string();
+    let honest = summary(Story::honest());
+    assert!(
+        honest.contains("crew step_ms: n 1, p50 300, top 300\n") && honest.ends_with("the run counts\n"),
+        "{honest}"
+    );
+    let mut spoilt = Story::honest();
+    spoilt.entries.pop();
+    assert!(summary(spoilt).ends_with("do not count\n"));
 }
 
 #[test]

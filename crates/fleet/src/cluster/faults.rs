@@ -2,7 +2,7 @@
 //!
 //! Every part keeps the same account of which node suffers what. Each acts on its own links and on the nodes it runs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,19 +10,29 @@ use anyhow::Result;
 use instep_model::{ClusterMap, NodeIndex};
 use instep_node::AdminRequest;
 use rand::seq::IndexedRandom;
+use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
+use super::refills;
 use crate::plan::Stream;
 use crate::plan::event::{CutFrom, NodePick, NodeRule};
 use crate::plan::schedule::{NodeAction, NodeFault};
 use crate::play::Stage;
 use crate::record::Entry;
 
+/// The faults during which a node has no process.
+const DEADLY: [NodeFault; 3] = [NodeFault::Kill, NodeFault::Wipe, NodeFault::Rewind];
+
 /// The faults in force, and the map that the cluster has or is moving to.
 pub struct Faults {
     stage: Arc<Stage>,
     struck: BTreeMap<usize, (usize, NodeFault)>,
     map: ClusterMap,
+    /// Tells the timers of refills of each new `map`.
+    latest: watch::Sender<ClusterMap>,
+    /// The nodes that have lost their data and have not been started since.
+    emptied: BTreeSet<usize>,
+    refills: Vec<(usize, JoinHandle<()>)>,
     /// The map with which each node joined.
     joined_with: Vec<ClusterMap>,
     /// Ends once the last map is in force.
@@ -31,11 +41,31 @@ pub struct Faults {
     pub replaying: bool,
 }
 
+/// What is still under way when play ends.
+pub struct Aftermath {
+    /// The last map.
+    pub map: ClusterMap,
+    /// If that is not the first, the task that ends once the change to it is complete.
+    pub transition: Option<JoinHandle<()>>,
+    /// Each node that had to be refilled, and the task that ends once it is whole.
+    pub refills: Vec<(usize, JoinHandle<()>)>,
+}
+
 impl Faults {
     pub fn new(stage: &Arc<Stage>) -> Self {
         let map = stage.cluster.map_in_force();
         let joined_with = vec![map.clone(); map.nodes.len()];
-        Self { stage: stage.clone(), struck: BTreeMap::new(), map, joined_with, transition: None, replaying: false }
+        Self {
+            stage: stage.clone(),
+            struck: BTreeMap::new(),
+            latest: watch::Sender::new(map.clone()),
+            emptied: BTreeSet::new(),
+            refills: Vec::new(),
+            map,
+            joined_with,
+            transition: None,
+            replaying: false,
+        }
     }
 
     pub fn apply(&mut self, action: NodeAction) -> Result<()> {
@@ -55,7 +85,9 @@ impl Faults {
                 self.change_map(nodes, None)?;
                 self.joined_with.push(self.map.clone());
                 self.note(node, "added");
-                self.bring_in_line(node)
+                self.bring_in_line(node)?;
+                self.time_refill(node);
+                Ok(())
             }
             NodeAction::Remove { id, pick } => {
                 let Some(node) = self.pick(id, pick) else { return Ok(()) };
@@ -71,9 +103,19 @@ impl Faults {
         (0..self.joined_with.len()).try_for_each(|node| self.bring_in_line(node))
     }
 
-    /// The last map, and if it is not the first, the task that ends once the change to it is complete.
-    pub fn into_last_map(self) -> (ClusterMap, Option<JoinHandle<()>>) {
-        (self.map, self.transition)
+    pub fn into_aftermath(self) -> Aftermath {
+        Aftermath { map: self.map, transition: self.transition, refills: self.refills }
+    }
+
+    fn time_refill(&mut self, node: usize) {
+        if self.stage.cluster.nodes[node].process.is_some() && !self.replaying {
+            let timer = refills::time(self.stage.clone(), node as NodeIndex, self.latest.subscribe());
+            self.refills.push((node, self.stage.runtime.spawn(timer)));
+        }
+    }
+
+    fn suffers(&self, index: usize, faults: &[NodeFault]) -> bool {
+        self.struck.values().any(|(node, fault)| *node == index && faults.contains(fault))
     }
 
     /// A rule passes over nodes that are already struck, unless all are. An index that has left the map strikes nothing.
@@ -106,8 +148,9 @@ impl Faults {
         nodes.into_iter().max_by_key(|&node| devices.get(&(node as NodeIndex)))
     }
 
-    fn strike(&self, index: usize, fault: NodeFault, begins: bool) -> Result<()> {
-        let node = &self.stage.cluster.nodes[index];
+    fn strike(&mut self, index: usize, fault: NodeFault, begins: bool) -> Result<()> {
+        let stage = self.stage.clone();
+        let node = &stage.cluster.nodes[index];
         if let NodeFault::Isolate(from) = fault {
             let gates = [(&node.from_nodes, CutFrom::Devices), (&node.from_devices, CutFrom::Nodes)];
             for (gate, _) in gates.into_iter().filter(|(_, spared)| from != *spared) {
@@ -115,6 +158,11 @@ impl Faults {
             }
         }
         self.bring_in_line(index)?;
+        if begins && fault == NodeFault::Wipe {
+            self.emptied.insert(index);
+        } else if !self.suffers(index, &DEADLY) && self.emptied.remove(&index) {
+            self.time_refill(index);
+        }
         let what = match fault {
             _ if !begins => "back",
             NodeFault::Kill => "killed",
@@ -136,9 +184,7 @@ impl Faults {
     fn bring_in_line(&self, index: usize) -> Result<()> {
         let cluster = &self.stage.cluster;
         let Some(process) = cluster.nodes[index].process.as_ref().filter(|_| !self.replaying) else { return Ok(()) };
-        let suffers =
-            |faults: &[NodeFault]| self.struck.values().any(|(node, fault)| *node == index && faults.contains(fault));
-        if suffers(&[NodeFault::Kill, NodeFault::Wipe, NodeFault::Rewind]) {
+        if self.suffers(index, &DEADLY) {
             process.measure(Duration::from_millis(50));
             process.kill();
             return Ok(());
@@ -146,7 +192,7 @@ impl Faults {
         let (in_force, joined_with) = (cluster.map_in_force(), &self.joined_with[index]);
         let newer = in_force.version > joined_with.version && in_force.node(index as NodeIndex).is_some();
         process.start(&cluster.map_file(if newer { &in_force } else { joined_with })?)?;
-        Ok(process.set_paused(suffers(&[NodeFault::Pause]))?)
+        Ok(process.set_paused(self.suffers(index, &[NodeFault::Pause]))?)
     }
 
     fn note(&self, node: usize, what: &str) {
@@ -159,6 +205,7 @@ impl Faults {
 
     fn change_map(&mut self, nodes: Vec<instep_model::NodeInfo>, leaver: Option<usize>) -> Result<()> {
         self.map = self.map.successor(&self.stage.plan.admin, nodes)?;
+        self.latest.send_replace(self.map.clone());
         let (stage, map, earlier) = (self.stage.clone(), self.map.clone(), self.transition.take());
         self.transition = Some(self.stage.runtime.spawn(async move {
             if let Some(earlier) = earlier {

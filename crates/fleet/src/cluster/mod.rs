@@ -2,6 +2,7 @@
 
 mod faults;
 mod process;
+mod refills;
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, TcpListener};
@@ -12,13 +13,13 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use instep_model::{ClusterMap, NodeIndex, NodeInfo, SpaceId};
-use instep_net::{Client, ClusterFolder, tune, write_cluster, write_key};
+use instep_net::{Client, ClusterFolder, Session, tune, write_cluster, write_key};
 use instep_node::{AdminReply, AdminRequest, SpaceStatus, Status};
 use instep_wire::{ToDevice, ToNode};
 use tokio::net::TcpStream;
 use tokio::time::Instant;
 
-pub(crate) use self::faults::Faults;
+pub(crate) use self::faults::{Aftermath, Faults};
 pub use self::process::{NodeProcess, cpu_s, peak_rss_mb, remove_folder};
 use crate::link::{Gate, Link, Shape, passable};
 use crate::plan::Plan;
@@ -119,12 +120,7 @@ impl Cluster {
     }
 
     async fn ask(&self, node: &NodeInfo, request: &AdminRequest) -> Option<AdminReply> {
-        let mut session = self.admin.session(node);
-        session.send(&ToNode::Admin(instep_wire::encode(request)));
-        match session.receive_by(Instant::now() + ANSWER).await {
-            Ok(ToDevice::Admin(reply)) => instep_wire::decode(&reply).ok(),
-            _ => None,
-        }
+        ask_over(&mut self.admin.session(node), request).await
     }
 
     async fn ask_all(&self, request: AdminRequest) -> impl Iterator<Item = (NodeIndex, AdminReply)> {
@@ -160,6 +156,14 @@ impl Cluster {
         while self.statuses().await.values().filter(|status| status.ready).count() < nodes {
             tokio::time::sleep(Duration::from_millis(200)).await;
         }
+    }
+}
+
+async fn ask_over(session: &mut Session, request: &AdminRequest) -> Option<AdminReply> {
+    session.send(&ToNode::Admin(instep_wire::encode(request)));
+    match session.receive_by(Instant::now() + ANSWER).await {
+        Ok(ToDevice::Admin(reply)) => instep_wire::decode(&reply).ok(),
+        _ => None,
     }
 }
 

@@ -15,6 +15,7 @@ use crate::record::Usage;
 /// Linux reports a process's CPU time in hundredths of a second.
 const TICKS_PER_S: f64 = 100.0;
 const SENT_BYTES_METRIC: &str = "instep_sent_bytes_total";
+const RECEIVED_BYTES_METRIC: &str = "instep_received_bytes_total";
 const CORE_BUSY_METRIC: &str = "instep_core_turn_seconds_sum";
 const LOG_TAIL_LINES: usize = 8;
 
@@ -159,7 +160,7 @@ impl NodeProcess {
             (state.child.as_ref()?.id(), state.paused)
         };
         let metrics = if paused { None } else { self.metrics(patience) }.unwrap_or_default();
-        let metric = |name| metrics.lines().find_map(|line| line.strip_prefix(name)?.trim().parse::<f64>().ok());
+        let metric = |name| metric(&metrics, name);
         let state = &mut *self.state();
         state.child.as_ref().filter(|child| child.id() == pid)?;
         let cpu_s = cpu_s(pid).unwrap_or(0.0).max(state.last.cpu_s);
@@ -189,11 +190,20 @@ impl NodeProcess {
         Usage { disk_bytes: files.filter(fs::Metadata::is_file).map(|file| file.len()).sum(), ..self.state().total }
     }
 
+    /// The bytes that it has received since it started.
+    pub fn received_bytes(&self) -> Option<u64> {
+        metric(&self.metrics(Duration::from_secs(2))?, RECEIVED_BYTES_METRIC).map(|bytes| bytes as u64)
+    }
+
     fn metrics(&self, patience: Duration) -> Option<String> {
         let request =
             ureq::get(format!("http://{}/metrics", self.http)).config().proxy(None).timeout_global(Some(patience));
         request.build().call().ok()?.body_mut().read_to_string().ok()
     }
+}
+
+fn metric(metrics: &str, name: &str) -> Option<f64> {
+    metrics.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok())
 }
 
 /// The user and system time that a process has used.

@@ -118,7 +118,7 @@ impl Plan {
     /// Spells out a validated workload.
     pub fn new(workload: Workload) -> Result<Self> {
         let types = workload.types.iter().map(|t| TypeName::new(&t.name)).collect::<Result<_, _>>()?;
-        let admin = SecretKey::from_seed(derive(workload.seed, Stream::AdminKey, 0));
+        let admin = SecretKey::from_seed(derive(&workload, Stream::AdminKey, 0));
         let mut plan = Self { workload, types, spaces: Vec::new(), devices: Vec::new(), admin, schemas: Vec::new() };
         if plan.workload.payloads == Payloads::Json {
             let types = (0..).zip(&plan.workload.types);
@@ -179,17 +179,17 @@ impl Plan {
     }
 
     pub(crate) fn rng(&self, stream: Stream, index: u64) -> Rng {
-        Rng::from_seed(derive(self.workload.seed, stream, index))
+        Rng::from_seed(derive(&self.workload, stream, index))
     }
 
     /// The key of a node. Anyone with the seed can derive it, so it suits test clusters alone.
     pub fn node_key(&self, node: usize) -> SecretKey {
-        SecretKey::from_seed(derive(self.workload.seed, Stream::NodeKey, node as u64))
+        SecretKey::from_seed(derive(&self.workload, Stream::NodeKey, node as u64))
     }
 
     /// The key of a device.
     pub fn device_key(&self, device: usize) -> SecretKey {
-        SecretKey::from_seed(derive(self.workload.seed, Stream::DeviceKey, device as u64))
+        SecretKey::from_seed(derive(&self.workload, Stream::DeviceKey, device as u64))
     }
 
     /// How long play lasts.
@@ -236,7 +236,13 @@ impl Plan {
     }
 }
 
-fn derive(seed: u64, stream: Stream, index: u64) -> [u8; 32] {
+fn derive(workload: &Workload, stream: Stream, index: u64) -> [u8; 32] {
+    let seed = match stream {
+        Stream::Object | Stream::Schema | Stream::AdminKey | Stream::NodeKey | Stream::DeviceKey => {
+            workload.preload_seed()
+        }
+        Stream::Event | Stream::NodePick | Stream::Writes | Stream::Local | Stream::Payloads => workload.seed,
+    };
     blake3::hash([seed.to_le_bytes(), (stream as u64).to_le_bytes(), index.to_le_bytes()].as_flattened()).into()
 }
 

@@ -124,6 +124,17 @@ fn json_payloads_are_patches_unless_they_are_large() {
     }
 }
 
+#[test]
+fn runs_with_one_preload_seed_share_their_objects_and_not_their_play() {
+    let [one, other] = [1, 2].map(|seed| {
+        let workload = Workload::parse(SMOKE, |_| Ok(TYPES.into())).unwrap();
+        Plan::new(Workload { seed, preload_seed: Some(7), ..workload }).unwrap()
+    });
+    assert_eq!(one.preloaded(0, 0)[0].content, other.preloaded(0, 0)[0].content);
+    assert_eq!(one.node_key(0).id(), other.node_key(0).id());
+    assert_ne!(unroll(&one).unwrap(), unroll(&other).unwrap());
+}
+
 proptest! {
     #[test]
     fn no_value_makes_planning_panic(

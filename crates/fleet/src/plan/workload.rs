@@ -26,6 +26,8 @@ pub struct Workload {
     /// Fixes keys, preloaded objects, writes and the picks of events.
     #[serde(default)]
     pub seed: u64,
+    /// Takes the place of `seed` for the keys and the preloaded objects.
+    pub preload_seed: Option<u64>,
     /// How long writes and events go on.
     pub duration_s: f64,
     /// Sync node processes at the start.
@@ -231,6 +233,11 @@ impl Workload {
         let workload: Self = serde_json::from_str(text)?;
         workload.validate()?;
         Ok(workload)
+    }
+
+    /// The seed of all that exists before play.
+    pub fn preload_seed(&self) -> u64 {
+        self.preload_seed.unwrap_or(self.seed)
     }
 
     /// The index of the `[[space]]` table called `name`.

@@ -5,29 +5,24 @@
 use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
 use std::io::Read;
+use std::ops::Range;
 use std::sync::Mutex;
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use instep_device::{ChangeInfo, Query, Space, State};
-use instep_model::{
-    Change, ChangeId, DeviceId, Heads, NodeInfo, Payload, Prefix, Selection, TreeId, TypeName, chunk_count,
-};
-use instep_net::Session;
-use instep_wire::{BatchReader, PayloadKey, ToDevice, ToNode, TreeRef};
-use tokio::time::Instant;
+use instep_model::{Change, ChangeId, DeviceId, Heads, NodeInfo, Payload, Prefix, TreeId, TypeName, chunk_count};
+use instep_wire::{BatchReader, PayloadKey, TreeRef};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::Stage;
-use super::downloads::{Downloads, Got, large_payload, until};
+use super::downloads::{Downloads, Got, large_payload};
+use super::owner::Owner;
 use crate::plan::workload::TypeSet;
 use crate::record::{Broken, Difference, Entry, Fingerprint, Mark, Marks, Replica, View, Wrote};
 
 const LIST_PAGE: usize = 8_192;
-/// How long a node may give nothing that was asked for.
-const NODE_PATIENCE: Duration = Duration::from_secs(60);
 
 /// One tree as a replica shows it.
 struct Shown {
@@ -127,22 +122,17 @@ impl<'a> Audit<'a> {
         }
     }
 
-    /// Reads a space from one node, over the protocol that devices use.
-    pub async fn node(&self, node: &NodeInfo, space: usize) -> Result<()> {
+    /// Reads some types of a space from one node, over the protocol that devices use.
+    pub async fn node(&self, node: &NodeInfo, space: usize, kinds: Range<usize>) -> Result<()> {
         let (plan, id) = (&self.stage.plan, self.stage.plan.spaces[space].id);
-        let mut session = self.stage.cluster.admin.session(node);
-        let selection = Selection::from_iter([]);
-        session.send(&ToNode::Subscribe { channel: 1, space: id, selection, beat_ms: 60_000, cursors: Vec::new() });
-        let types = match session.receive_by(Instant::now() + NODE_PATIENCE).await? {
-            ToDevice::Started { types, .. } => types,
-            other => bail!("it does not serve the space: {other:?}"),
-        };
+        let mut owner = Owner::subscribe(&self.stage.cluster.admin, node, id).await?;
+        let types = owner.types.clone();
         if let Some((ty, _)) =
             types.iter().find(|(ty, trees)| *trees > 0 && !ty.is_members() && plan.kind_of(ty).is_none())
         {
             self.stage.recorder.violation(Broken::NeverWritten, format!("node {} has the type {ty}", node.index));
         }
-        for (kind, ty) in plan.types.iter().enumerate() {
+        for (kind, ty) in kinds.clone().zip(&plan.types[kinds]) {
             let mut reading = NodeReading {
                 ty,
                 space: id,
@@ -151,7 +141,7 @@ impl<'a> Audit<'a> {
                 large: HashMap::default(),
             };
             if let Some(&(_, trees)) = types.iter().find(|(listed, _)| listed == ty) {
-                reading.read(&mut session, trees).await.with_context(|| format!("in {ty}"))?;
+                reading.read(&mut owner, trees).await.with_context(|| format!("in {ty}"))?;
             }
             let mut shown: Vec<_> = reading.trees.into_values().map(|(shown, _)| shown).collect();
             tokio::task::block_in_place(|| {
@@ -199,34 +189,20 @@ struct NodeReading<'a> {
 }
 
 impl NodeReading<'_> {
-    async fn read(&mut self, session: &mut Session, trees: u64) -> Result<()> {
+    async fn read(&mut self, owner: &mut Owner<'_>, trees: u64) -> Result<()> {
         self.downloads.list(self.ty, trees);
         self.downloads.page(self.ty, trees, None);
-        self.drain(session).await?;
+        self.drain(owner).await?;
         // Pages leave out long histories, and may be from a while ago.
         for (shown, held) in self.trees.values().filter(|(shown, held)| Mark::all(held) != shown.heads) {
             self.downloads.pull(self.ty, shown.id, held.clone());
         }
-        self.drain(session).await
+        self.drain(owner).await
     }
 
-    async fn drain(&mut self, session: &mut Session) -> Result<()> {
-        let mut deadline = Instant::now() + NODE_PATIENCE;
-        while !self.downloads.is_done() {
-            while let Some(request) = self.downloads.next_request(1)? {
-                session.send(&request);
-            }
-            let message = tokio::select! {
-                message = session.receive_by(deadline) => message.context("it stopped giving what was asked for")?,
-                () = until(self.downloads.paused_until) => continue,
-            };
-            if let ToDevice::Ended { why, .. } = message {
-                bail!("it ended the stream: {why:?}");
-            }
-            if let Some(got) = self.downloads.answered(message)? {
-                self.take(got)?;
-                deadline = Instant::now() + NODE_PATIENCE;
-            }
+    async fn drain(&mut self, owner: &mut Owner<'_>) -> Result<()> {
+        while let Some(got) = owner.fetch(&mut self.downloads).await? {
+            self.take(got)?;
         }
         Ok(())
     }

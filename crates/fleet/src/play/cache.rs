@@ -37,7 +37,7 @@ impl Cache {
         let stores: Vec<_> = patterns(plan).into_keys().collect();
         let preload = format!("{:?}", (workload.nodes, plan.all_nodes(), workload.payloads, types, spaces, stores));
         let hash = xxhash_rust::xxh3::xxh3_64(preload.as_bytes());
-        Self { folder: parent.join(format!("seed-{}-{hash:016x}", workload.seed)) }
+        Self { folder: parent.join(format!("seed-{}-{hash:016x}", workload.preload_seed())) }
     }
 
     pub(super) fn is_complete(&self) -> bool {

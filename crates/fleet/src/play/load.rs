@@ -16,7 +16,7 @@ use crate::plan::{Plan, SpacePlan};
 const LOT_BYTES: f64 = 8e6;
 /// What a change takes besides its payload.
 const CHANGE_BYTES: f64 = 200.0;
-const MOST_LOTS_AT_ONCE: usize = 12;
+const MOST_LOTS_AT_ONCE: usize = 24;
 const SPACES_AT_ONCE: usize = 32;
 
 /// Some objects of one type.

@@ -6,6 +6,7 @@ mod downloads;
 mod gauges;
 mod light;
 mod load;
+mod owner;
 mod ratio;
 mod reads;
 mod real;
@@ -41,6 +42,8 @@ const LOAD_LIMIT: Duration = Duration::from_secs(3_600);
 /// The longest that a part keeps its nodes up for other parts to read them.
 const LINGER_LIMIT: Duration = Duration::from_secs(900);
 const NODES_READ_AT_ONCE: usize = 12;
+/// A space with more objects than this has its types read side by side.
+const LARGE_SPACE: u64 = 100_000;
 
 /// What one process is to play.
 pub struct Role<'a> {
@@ -214,8 +217,7 @@ pub fn play(role: Role<'_>, scratch: &Scratch, runtime: &tokio::runtime::Handle)
     }
     let faults = conduct(&stage, &fleet, moments, faults, &mut writes)?;
     eprintln!("play is over");
-    let (map, transition) = faults.into_last_map();
-    settle::wait(&stage, &fleet, &map, transition)?;
+    settle::wait(&stage, &fleet, faults.into_aftermath())?;
     let ended = stage.recorder.now();
     eprintln!("settling: {:.1} s", ended.saturating_sub(stage.plan.duration()).as_secs_f64());
     for (node, process) in stage.cluster.processes() {
@@ -397,13 +399,19 @@ fn read_replicas(stage: &Stage, fleet: Fleet, writes: &Writes, recorded: Option<
     drop((fleet.light, fleet.light_runtimes));
     let map = stage.cluster.map_in_force();
     let spaces = (0..plan.spaces.len()).filter(|&space| stage.part.has(space));
-    let owners = spaces.flat_map(|space| map.owners(&plan.spaces[space].id).map(|node| (map.node(node), space)));
-    let owners = std::sync::Mutex::new(owners.filter_map(|(node, space)| Some((node?, space))));
+    let shares = spaces.flat_map(|space| {
+        let step = if plan.spaces[space].objects.iter().sum::<u64>() > LARGE_SPACE { 1 } else { plan.types.len() };
+        (0..plan.types.len()).step_by(step).map(move |first| (space, first..first + step))
+    });
+    let readings = shares.flat_map(|(space, kinds)| {
+        map.owners(&plan.spaces[space].id).map(|node| Some((map.node(node)?, space, kinds.clone())))
+    });
+    let readings = std::sync::Mutex::new(readings.flatten());
     std::thread::scope(|scope| {
         for _ in 0..NODES_READ_AT_ONCE {
             scope.spawn(|| {
-                for (node, space) in std::iter::from_fn(|| owners.lock().ok()?.next()) {
-                    if let Err(error) = stage.runtime.block_on(audit.node(node, space)) {
+                for (node, space, kinds) in std::iter::from_fn(|| readings.lock().ok()?.next()) {
+                    if let Err(error) = stage.runtime.block_on(audit.node(node, space, kinds)) {
                         stage.fail(format!(
                             "cannot read {} from node {}: {error:#}",
                             plan.spaces[space].name, node.index

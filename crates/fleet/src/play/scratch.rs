@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, OnceLock};
 
 use anyhow::{Context, Result};
+use rayon::prelude::*;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::cluster::{Cluster, remove_folder};
@@ -55,11 +56,6 @@ impl Scratch {
     pub(super) fn guard(&self, cluster: &Arc<Cluster>) {
         self.0.cluster.get_or_init(|| cluster.clone());
     }
-
-    /// Ends the node processes now.
-    pub fn stop_nodes(&self) {
-        self.0.stop_nodes();
-    }
 }
 
 impl Remains {
@@ -76,6 +72,11 @@ impl Remains {
         const ATTEMPTS: usize = 20;
         let clearing = self.clearing.lock();
         self.stop_nodes();
+        if !self.keep {
+            // Freeing tens of gigabytes takes one thread many seconds. Whatever fails here is tried again below.
+            let parts = std::fs::read_dir(&self.folder).into_iter().flatten().flatten().par_bridge();
+            parts.for_each(|part| drop(remove_folder(&part.path())));
+        }
         if self.keep {
             eprintln!("kept {}", self.folder.display());
         } else if !(0..ATTEMPTS).any(|_| remove_folder(&self.folder).is_ok()) {

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
-use instep_model::{ClusterMap, Digest, NodeIndex};
-use tokio::task::JoinHandle;
+use instep_model::{Digest, NodeIndex};
 
 use super::{Fleet, Stage};
 use crate::check::SETTLE_LIMIT;
+use crate::cluster::Aftermath;
 use crate::record::{Broken, Entry, Replica};
 
 const POLL: Duration = Duration::from_millis(50);
@@ -16,9 +16,8 @@ const POLL: Duration = Duration::from_millis(50);
 /// long. A device's longest back-off fits twice.
 const QUIET: Duration = Duration::from_secs(25);
 
-/// Waits for the end, or records what it waited for in vain. The owners are those of the last `map`, which is in force
-/// once `transition` has ended.
-pub fn wait(stage: &Stage, fleet: &Fleet, map: &ClusterMap, mut transition: Option<JoinHandle<()>>) -> Result<()> {
+/// Waits for the end, or records what it waited for in vain. The owners are those of the last map.
+pub fn wait(stage: &Stage, fleet: &Fleet, Aftermath { map, mut transition, refills }: Aftermath) -> Result<()> {
     let (plan, recorder) = (&stage.plan, &stage.recorder);
     let devices: Vec<_> = fleet.real.iter().filter_map(|real| Some((real.index, real.space()?))).collect();
     let (spaces, began) = (stage.spaces(), recorder.now());
@@ -45,6 +44,8 @@ pub fn wait(stage: &Stage, fleet: &Fleet, map: &ClusterMap, mut transition: Opti
         };
         let mut open = Vec::new();
         open.extend(transition.as_ref().map(|_| "the last change of map is not complete".to_owned()));
+        let refilling = refills.iter().filter(|(_, timer)| !timer.is_finished());
+        open.extend(refilling.map(|(node, _)| format!("node {node} is not refilled")));
         for &space in &spaces {
             for node in map.owners(&plan.spaces[space].id) {
                 match served.get(&(node, plan.spaces[space].id)) {

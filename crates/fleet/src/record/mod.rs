@@ -118,6 +118,25 @@ pub enum Entry {
     Busy { worker: Worker, during: Range<Time>, busy_s: f64 },
     /// A block of one selected type's consecutive payloads shrank to this many bytes.
     Shrunk { bytes: u64 },
+    /// How far a refill has come. It replaces the last entry with the same node and beginning.
+    Refill(Refill),
+}
+
+/// The refill of a wiped or added node.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub struct Refill {
+    /// The node.
+    pub node: usize,
+    /// When it was started.
+    pub began: Time,
+    /// When the last of its spaces showed a digest that a co-owner had just had.
+    pub digest: Option<Time>,
+    /// When it was ready, with all content.
+    pub whole: Option<Time>,
+    /// When it began to serve each of its spaces.
+    pub served: Vec<Time>,
+    /// What it had received when it was whole.
+    pub bytes: u64,
 }
 
 /// Whose work is timed.

@@ -3,6 +3,7 @@
 mod fill;
 pub mod plot;
 pub mod pool;
+mod summary;
 mod tally;
 
 use std::collections::BTreeMap;
@@ -12,8 +13,8 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
-pub use self::fill::Fill;
 pub(crate) use self::tally::{Measure, Tally, milliseconds};
+pub use self::{fill::Fill, summary::Summary};
 use crate::record::Violation;
 
 /// What a run measured, and which promises it broke. docs/workloads.md explains each key.
@@ -42,7 +43,35 @@ pub struct Report {
     pub by_group: BTreeMap<String, Measures>,
     #[serde(default)]
     pub stalls: Vec<Stall>,
+    #[serde(default)]
+    pub refills: Vec<Refill>,
     pub timeline: Vec<Second>,
+}
+
+/// How long a wiped or added node took to get its data, from its start.
+#[derive(Debug, Deserialize, Serialize)]
+pub struct Refill {
+    /// Its index.
+    pub node: usize,
+    /// When it started, in seconds since play began.
+    pub at_s: f64,
+    /// Until each of its spaces had shown a digest that a co-owner had within 2 s of that.
+    pub digest_ms: f64,
+    /// Until it was ready, with all content.
+    pub whole_ms: f64,
+    /// What it had received by then.
+    pub bytes: u64,
+    /// Until it served each of its spaces.
+    pub space_ms: Distribution,
+}
+
+impl fmt::Display for Refill {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { node, digest_ms, whole_ms, bytes, space_ms, .. } = self;
+        let (mb, median_ms) = (*bytes as f64 / 1e6, space_ms.p50);
+        write!(f, "refill of node {node}: digest_ms {digest_ms:.0}, whole_ms {whole_ms:.0}, {mb:.1} MB")?;
+        write!(f, "; the median of {} spaces in {median_ms:.0} ms", space_ms.n)
+    }
 }
 
 /// How long saving stalled after a node's fault began or ended.
@@ -255,6 +284,7 @@ impl fmt::Display for Report {
                 stall.worst_save_ms, stall.fault, stall.at_s
             )?;
         }
+        self.refills.iter().try_for_each(|refill| writeln!(f, "{refill}"))?;
         for (name, group) in &self.by_group {
             for (is_join, verb) in [(true, "joining"), (false, "widening")] {
                 let fills: Vec<_> = group.fills.iter().filter(|fill| fill.is_join == is_join).collect();

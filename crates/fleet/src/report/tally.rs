@@ -5,11 +5,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::fill::widened_trees_per_s;
-use super::{Checked, Distribution, Fill, Measures, Report, Save, Second, Stall, Step, Traffic};
+use super::{Checked, Distribution, Fill, Measures, Refill, Report, Save, Second, Stall, Step, Traffic};
 use crate::check::Merged;
 use crate::plan::DevicePlan;
 use crate::plan::json::BLOCK_BYTES;
-use crate::record::{Time, Usage, Violation, Worker};
+use crate::record::{self, Time, Usage, Violation, Worker};
 
 /// What a sample is of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -179,6 +179,7 @@ impl Tally {
             node_disk_bytes: usage.iter().map(|node| node.disk_bytes).collect(),
             checked: Checked { probed_trees, sightings, listings },
             by_group: names.zip(self.groups.into_iter().map(Samples::into_measures)).collect(),
+            refills: run.refills.values().map(|refill| sum_up_refill(refill, run.ended)).collect(),
             stalls: self.stalls.into_values().collect(),
             timeline: self.timeline,
         }
@@ -212,6 +213,18 @@ impl Samples {
             steps: self.steps,
             samples,
         }
+    }
+}
+
+fn sum_up_refill(refill: &record::Refill, ended: Time) -> Refill {
+    let since_start = |at: Time| milliseconds(at.saturating_sub(refill.began));
+    Refill {
+        node: refill.node,
+        at_s: refill.began.as_secs_f64(),
+        digest_ms: since_start(refill.digest.unwrap_or(ended)),
+        whole_ms: since_start(refill.whole.unwrap_or(ended)),
+        bytes: refill.bytes,
+        space_ms: Distribution::of(&mut refill.served.iter().copied().map(since_start).collect::<Vec<_>>()),
     }
 }
 

@@ -1,0 +1,83 @@
+//! A run in a few lines, for comparing versions: the waits of each group, the saves, and what they cost.
+
+use std::fmt;
+
+use super::{Distribution, Report, Second, pool};
+
+/// The longest waits that are shown. They give the 99th percentile of up to 599 samples pooled from several runs.
+const LONGEST: usize = 6;
+
+/// Shows a report briefly.
+pub struct Summary<'a>(pub &'a Report);
+
+impl fmt::Display for Summary<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let report = self.0;
+        for (name, group) in &report.by_group {
+            for (key, ms) in group.samples.iter().filter(|(_, ms)| !ms.is_empty()) {
+                let Distribution { n, p50, .. } = Distribution::of(&mut ms.clone());
+                write!(f, "{name} {key}: n {n}, p50 {p50:.0}, top")?;
+                ms.iter().rev().take(LONGEST).try_for_each(|ms| write!(f, " {ms:.0}"))?;
+                writeln!(f)?;
+            }
+            if group.light_step_ms.n > 0 {
+                writeln!(f, "{name} light_step_ms: {}", brief(group.light_step_ms))?;
+            }
+            let (bytes, floor) = (group.traffic.step_bytes as f64, group.traffic.step_floor_bytes as f64);
+            if group.step_ms.n > 0 && floor > 0.0 {
+                let mb = bytes / 1e6 / group.step_ms.n as f64;
+                writeln!(f, "{name} step_bytes: {mb:.2} MB a return, {:.3} times the floor", bytes / floor)?;
+            }
+        }
+        let all = &report.measures;
+        for (key, waits) in [("save_ms", all.save_ms), ("content_lag_ms", all.content_lag_ms)] {
+            writeln!(f, "{key}: {}", brief(waits))?;
+        }
+        report.refills.iter().try_for_each(|refill| writeln!(f, "{refill}"))?;
+        self.costs(f)?;
+        writeln!(
+            f,
+            "seed {}, payload_ratio {:.2}, settle_ms {:.0}",
+            report.seed, report.payload_ratio, report.settle_ms
+        )?;
+        let verdict = pool::ensure_counts(report).map_or_else(|why| why.to_string(), |()| "the run counts".into());
+        let (saved, offered, broken) = (report.saved_per_s, report.offered_per_s, report.violations.len());
+        writeln!(f, "saved {saved:.1} of {offered:.1}/s, {broken} violations: {verdict}")
+    }
+}
+
+impl Summary<'_> {
+    fn costs(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (report, seconds) = (self.0, &self.0.timeline);
+        let most = |of: fn(&Second) -> f64| seconds.iter().map(of).fold(0.0, f64::max);
+        let busiest = most(|second| second.node_core_busy.iter().copied().fold(0.0, f64::max));
+        let rss_mb = report.node_peak_rss_mb.iter().copied().fold(0.0, f64::max);
+        let (cpu_s, cores) = (report.node_cpu_s.iter().sum::<f64>(), most(node_cores));
+        writeln!(f, "nodes: {cpu_s:.0} core-s, at most {cores:.1} cores together and {rss_mb:.0} MB each")?;
+        writeln!(f, "a saving thread's busiest second: {:.0}%", 100.0 * busiest)?;
+        let devices = report.devices + report.light_devices;
+        let is_calm = |second: &Second| second.in_step + second.light_in_step == devices && second.saved > 0;
+        let calm = seconds.windows(3).filter(|three| three.iter().all(is_calm));
+        let mut calm: Vec<_> = calm.map(|three| node_cores(&three[1])).collect();
+        let calm = Distribution::of(&mut calm);
+        if calm.p50 > 0.0 {
+            writeln!(
+                f,
+                "devices in step for each node core: {:.0}, median of {} s",
+                devices as f64 / calm.p50,
+                calm.n
+            )?;
+        }
+        let cpu_s: f64 = seconds.iter().map(|second| second.runner_cores).sum();
+        let (cores, late_ms) = (most(|second| second.runner_cores), most(|second| second.runner_late_ms));
+        writeln!(f, "runner: {cpu_s:.0} core-s, at most {cores:.1} cores and {late_ms:.0} ms late")
+    }
+}
+
+fn node_cores(second: &Second) -> f64 {
+    second.node_cores.iter().sum()
+}
+
+fn brief(Distribution { n, p50, p99, max }: Distribution) -> String {
+    format!("n {n}, p50 {p50:.0}, p99 {p99:.0}, max {max:.0}")
+}
