@@ -194,7 +194,7 @@ pub(crate) fn pull(
                 let changes = lacking.changes.iter().map(|stored| &stored.change);
                 let root = if changes.clone().any(Change::is_first) { store.root(space, ty, *tree)? } else { None };
                 put_changes(&mut batch, root.as_ref(), ambiguous, changes);
-                if !lacking.rest.is_empty() {
+                if lacking.rest.is_some() {
                     break;
                 }
             }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use foldhash::HashMap;
-use instep_model::{Change, TreeId, TypeName};
+use instep_model::{Change, ChangeId, TreeId, TypeName};
 use instep_store::{Logged, Offset};
 
 #[derive(Default)]
@@ -14,6 +14,8 @@ pub(crate) struct Unsaved {
     /// The number of each tree's last change. Trees whose changes have all left are swept out in bulk, which is
     /// cheaper than finding each.
     newest: HashMap<TreeId, usize>,
+    /// The numbers of the changes that are not their trees' last. Swept out in the same way.
+    earlier: HashMap<ChangeId, usize>,
     /// The changes of the space's members, which alone are needed whole.
     of_members: VecDeque<Change>,
     /// Types that the index does not have yet.
@@ -25,7 +27,11 @@ impl Unsaved {
         if logged.ty.is_members() {
             self.of_members.push_back(change.clone());
         }
-        self.newest.insert(logged.tree, self.left + self.changes.len());
+        if let Some(number) = self.newest.insert(logged.tree, self.left + self.changes.len())
+            && let Some(earlier) = self.numbered(number)
+        {
+            self.earlier.insert(earlier.id, number);
+        }
         self.changes.push_back(logged);
     }
 
@@ -40,6 +46,9 @@ impl Unsaved {
         if self.newest.len() > 2 * self.changes.len() {
             self.newest.retain(|_, number| *number >= self.left);
         }
+        if self.earlier.len() > 2 * self.changes.len() {
+            self.earlier.retain(|_, number| *number >= self.left);
+        }
     }
 
     pub fn changes(&self) -> &VecDeque<Logged> {
@@ -52,7 +61,17 @@ impl Unsaved {
 
     /// A tree's last change, if that is here.
     pub fn newest(&self, tree: &TreeId) -> Option<&Logged> {
-        self.changes.get(self.newest.get(tree)?.checked_sub(self.left)?)
+        self.numbered(*self.newest.get(tree)?)
+    }
+
+    /// Whether a change of `tree` is here.
+    pub fn has(&self, tree: &TreeId, id: &ChangeId) -> bool {
+        let earlier = self.earlier.get(id).and_then(|number| self.numbered(*number));
+        earlier.or_else(|| self.newest(tree)).is_some_and(|logged| (&logged.tree, &logged.id) == (tree, id))
+    }
+
+    fn numbered(&self, number: usize) -> Option<&Logged> {
+        self.changes.get(number.checked_sub(self.left)?)
     }
 
     /// How many of the changes end by `frontier`.
@@ -67,5 +86,6 @@ impl Unsaved {
     pub fn shrink(&mut self) {
         self.changes.shrink_to(2 * self.changes.len());
         self.newest.shrink_to(2 * self.newest.len());
+        self.earlier.shrink_to(2 * self.earlier.len());
     }
 }

@@ -21,7 +21,7 @@ impl Store {
         put_record(&mut content.uncommitted, salt, offset, offset, |out| Link::put(out, tip.last, change));
         tip.last = Some(offset);
         tip.heads.advance(change);
-        Ok(())
+        self.note_place(number, change.tree(), tip, change.id())
     }
 
     /// On a device: empties the held heads of all of a type's trees but `keep`, and frees the disk. Takes time for `keep` alone.

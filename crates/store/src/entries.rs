@@ -107,7 +107,11 @@ impl Store {
     #[inline]
     fn stubs<'a>(&'a self, entries: Cursor<'a>, number: u64, content_start: u64) -> impl Iterator<Item = Result<Stub>> {
         entries.map(move |key, value| {
-            Stub::decode(tree_of(key), value, content_start).inspect_err(|_| self.suspect_type(number)).ok()
+            let stub = self.index.crowded.decode(number, tree_of(key), value, content_start);
+            if stub.is_none() {
+                self.suspect_type(number);
+            }
+            stub
         })
     }
 
@@ -181,7 +185,6 @@ impl Store {
     pub fn remove_space(&mut self, space: SpaceId) -> Result<()> {
         let numbers: Vec<_> = self.index.catalog.types(space).map(|(number, _)| number).collect();
         numbers.into_iter().for_each(|number| self.index.remove_type(number));
-        self.chains = Default::default();
         Ok(())
     }
 }

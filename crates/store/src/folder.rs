@@ -11,8 +11,12 @@ use crate::{
 
 const FORMAT_PATH: &str = "store/format";
 const MAGIC: u64 = u64::from_le_bytes(*b"instep\0\0");
-/// Format 2 adds short skip records, which only devices write. So a node's store stays at format 1.
-const VERSION: u64 = 2;
+const VERSION: u64 = 3;
+/// A history of this many changes is long, and a tree with more than this many heads is crowded.
+const LONG_HISTORY: u64 = 128;
+pub const FEW_HEADS: usize = 16;
+/// Below this size of overlay, which only tests have, both limits shrink with it.
+const SMALL_OVERLAY_BYTES: usize = 256 << 10;
 /// A small file repeats its content this often: without it a device cannot open, and copies cost next to nothing.
 const COPIES: usize = 8;
 
@@ -50,6 +54,16 @@ impl Config {
     }
 }
 
+/// How far a store has come from an earlier format.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Upgrade {
+    /// It is still marked with that, so nothing may be committed.
+    Due,
+    /// Earlier programs refuse it, but its long histories may not be indexed.
+    Marked,
+    Done,
+}
+
 /// A locked folder. Jobs hold a clone, so that the lock outlasts their writes.
 #[derive(Debug, Clone)]
 pub struct Folder {
@@ -58,8 +72,7 @@ pub struct Folder {
     pub salt: u64,
     pub overlay_bytes: usize,
     pub recent_bytes: usize,
-    /// Whether it is marked as format 2, so that no program that knows only format 1 takes them for damage.
-    pub has_short_roots: bool,
+    pub upgrade: Upgrade,
     _lock: Arc<Lock>,
 }
 
@@ -71,7 +84,7 @@ impl Folder {
             other => Arc::new(other?),
         };
         let stored = read_format(&*disk)?;
-        let (layout, salt, version) = stored.unwrap_or((config.layout, config.seed, VERSION));
+        let (layout, salt, upgrade) = stored.unwrap_or((config.layout, config.seed, Upgrade::Done));
         if layout != config.layout {
             return Err(Error::Format(format!("it holds the store of a {layout:?}").to_lowercase()));
         }
@@ -87,20 +100,38 @@ impl Folder {
                 }
             }
         }
-        let has_short_roots = layout == Layout::Device;
         let Config { overlay_bytes, recent_bytes, .. } = *config;
-        let mut folder = Self { disk, layout, salt, overlay_bytes, recent_bytes, has_short_roots, _lock: lock };
-        // On a full disk the store stays at format 1 until it is next opened.
-        if has_short_roots && version == 1 {
-            folder.has_short_roots = folder.write_format().is_ok();
-        }
+        let mut folder = Self { disk, layout, salt, overlay_bytes, recent_bytes, upgrade, _lock: lock };
+        // On a full disk the first commit tries again.
+        folder.reach(Upgrade::Marked).ok();
         Ok((folder, stored.is_none()))
     }
 
     /// Marks the store as made.
-    pub fn write_format(&self) -> Result<()> {
-        let version = if self.has_short_roots { VERSION } else { 1 };
-        write_numbers(&*self.disk, FORMAT_PATH, &[MAGIC, version, self.layout as u64, self.salt])
+    pub fn write_format(&self, upgrade: Upgrade) -> Result<()> {
+        let numbers = [MAGIC, VERSION, self.layout as u64, self.salt, u64::from(upgrade != Upgrade::Done)];
+        write_numbers(&*self.disk, FORMAT_PATH, &numbers)
+    }
+
+    /// Records that the upgrade has come this far, unless it had.
+    pub fn reach(&mut self, upgrade: Upgrade) -> Result<()> {
+        if self.upgrade < upgrade {
+            self.write_format(upgrade)?;
+            self.upgrade = upgrade;
+        }
+        Ok(())
+    }
+
+    /// How many changes make a history long. A power of two, and at least 4.
+    pub fn long_history(&self) -> u64 {
+        (LONG_HISTORY * self.overlay_bytes.min(SMALL_OVERLAY_BYTES) as u64 / SMALL_OVERLAY_BYTES as u64)
+            .max(4)
+            .next_power_of_two()
+    }
+
+    /// The most heads that a commit stores whole.
+    pub fn few_heads(&self) -> usize {
+        (FEW_HEADS * self.overlay_bytes.min(SMALL_OVERLAY_BYTES) / SMALL_OVERLAY_BYTES).max(1)
     }
 
     pub fn is_node(&self) -> bool {
@@ -108,12 +139,15 @@ impl Folder {
     }
 }
 
-/// The layout, salt and format of the store, if there is one.
-pub fn read_format(disk: &dyn Disk) -> Result<Option<(Layout, u64, u64)>> {
+/// The layout and salt of the store, and how far its upgrade is, if there is a store.
+pub fn read_format(disk: &dyn Disk) -> Result<Option<(Layout, u64, Upgrade)>> {
+    let found =
+        |layout, salt, upgrade| Ok(Some((if layout == 0 { Layout::Node } else { Layout::Device }, salt, upgrade)));
     match read_numbers(disk, FORMAT_PATH)?.as_deref() {
         None => Ok(None),
-        Some(&[MAGIC, version @ 1..=VERSION, 0, salt]) => Ok(Some((Layout::Node, salt, version))),
-        Some(&[MAGIC, version @ 1..=VERSION, 1, salt]) => Ok(Some((Layout::Device, salt, version))),
+        Some(&[MAGIC, 1..VERSION, layout @ 0..=1, salt]) => found(layout, salt, Upgrade::Due),
+        Some(&[MAGIC, VERSION, layout @ 0..=1, salt, 1]) => found(layout, salt, Upgrade::Marked),
+        Some(&[MAGIC, VERSION, layout @ 0..=1, salt, 0]) => found(layout, salt, Upgrade::Done),
         Some(&[MAGIC, version, ..]) if !(1..=VERSION).contains(&version) => {
             Err(Error::Format(format!("it has format {version}, and this program reads formats 1 to {VERSION}")))
         }

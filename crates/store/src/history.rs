@@ -1,32 +1,14 @@
-//! Questions about a tree's history, answered by walking back from its last stored change.
+//! A tree's history: a chain of records, walked back from its last stored change.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 
 use instep_model::{Change, ChangeId, SpaceId, TreeId, TypeName, codec::Reader};
 
 use crate::{
-    Error, Offset, Result, Store, Tip, locked,
+    Error, Offset, Result, Store, Tip,
     log::{HEADER_BYTES, View},
     record::{Address, Link},
 };
-
-/// A search that goes further back than this reads the whole history into the cache.
-const SHORT_WALK: usize = 32;
-/// About what one cached id takes.
-const CACHED_ID_BYTES: usize = 96;
-/// The cache may hold at least this many ids, or as much memory as the overlay.
-const FEWEST_CACHED_IDS: usize = 1 << 16;
-
-/// How a change relates to a stored history.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub enum Fit {
-    /// It is there already.
-    Held,
-    /// It is not there, and all its parents are.
-    New,
-    /// These parents are not there.
-    MissingParents(Vec<ChangeId>),
-}
 
 /// A change read back from a history, checked against its checksum and its id.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -37,17 +19,6 @@ pub struct StoredChange {
     pub end: Offset,
     /// The change.
     pub change: Change,
-}
-
-/// What somebody lacks of a tree.
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
-pub struct Lacking {
-    /// The oldest of the changes, in stored order, so parents first.
-    pub changes: Vec<StoredChange>,
-    /// Where the others are, in the same order, if not all fitted. See [`Store::read_change`].
-    pub rest: Vec<Offset>,
-    /// The heads that were named and are not in this history.
-    pub unknown: Vec<ChangeId>,
 }
 
 /// A record that a walk has read.
@@ -122,10 +93,10 @@ impl Iterator for Walk<'_> {
     type Item = Result<Visited>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let mut offset = self.next.filter(|_| !self.failed)?;
-        while let Some(copy) = self.store.and_then(|store| store.log.as_ref()?.patch(offset)) {
-            self.patched.get_or_insert(offset);
-            offset = copy;
+        let named = self.next.filter(|_| !self.failed)?;
+        let offset = self.store.map_or(named, |store| store.stand_in(named));
+        if offset != named {
+            self.patched.get_or_insert(named);
         }
         let visited = self.note(self.read(offset));
         self.failed = visited.is_err();
@@ -134,20 +105,68 @@ impl Iterator for Walk<'_> {
     }
 }
 
-/// The whole of one long history.
-#[derive(Debug, Default)]
-struct Chain {
-    /// Each change's place, counted from the first.
-    places: BTreeMap<ChangeId, usize>,
-    /// The place of the change at each offset, so that any tip on the chain can use it.
-    tips: BTreeMap<Offset, usize>,
+/// A tree in a store.
+#[derive(Clone, Copy)]
+pub(crate) struct Tree<'a> {
+    pub store: &'a Store,
+    pub space: SpaceId,
+    pub ty: &'a TypeName,
+    pub id: TreeId,
 }
 
-/// The ids of long histories that have been searched lately.
-#[derive(Debug, Default)]
-pub(crate) struct Chains {
-    chains: BTreeMap<TreeId, Chain>,
-    ids: usize,
+impl<'a> Tree<'a> {
+    pub fn walk(self, last: Option<Offset>) -> Walk<'a> {
+        self.store.walk(self.space, self.ty, self.id, last)
+    }
+
+    /// The record at `offset`.
+    pub fn visit(self, offset: Offset) -> Result<Visited> {
+        let walk = self.walk(None);
+        walk.note(walk.read(offset))
+    }
+
+    pub fn id_at(self, offset: Offset) -> Result<ChangeId> {
+        Ok(self.visit(offset)?.link.id)
+    }
+
+    /// Reports the history as damaged.
+    pub fn damaged<T>(self, why: &'static str) -> Result<T> {
+        self.walk(None).note(Err(Error::Damaged(why)))
+    }
+}
+
+/// A check that a history is readable, and is exactly the ancestry of its heads. It can stop anywhere and go on.
+#[derive(Debug)]
+pub(crate) struct HistoryCheck {
+    next: Option<Offset>,
+    /// The changes that are still to come.
+    open: BTreeSet<ChangeId>,
+}
+
+impl HistoryCheck {
+    pub fn new(tip: &Tip) -> Self {
+        Self { next: tip.last, open: tip.heads.iter().copied().collect() }
+    }
+
+    /// Reads up to `most` more changes, which `each` sees, and says whether they were the last.
+    pub fn go_on(&mut self, tree: Tree<'_>, most: usize, each: &mut dyn FnMut(Change)) -> Result<bool> {
+        const MISFIT: &str = "a history does not fit its heads";
+        let mut walk = tree.walk(self.next);
+        for _ in 0..most {
+            let Some(visited) = walk.next() else { break };
+            let StoredChange { offset, change, .. } = walk.load(&visited?)?;
+            if !self.open.remove(&change.id()) || tree.store.is_shunned(offset) {
+                return tree.damaged(MISFIT);
+            }
+            self.open.extend(change.parents.iter());
+            self.next = walk.next;
+            each(change);
+        }
+        match self.next {
+            None if self.open.iter().any(|id| *id != tree.id.as_change()) => tree.damaged(MISFIT),
+            next => Ok(next.is_none()),
+        }
+    }
 }
 
 impl Store {
@@ -164,86 +183,16 @@ impl Store {
         Walk { store: Some(self), ..Walk::apart(self.changes(space, ty), space, ty, tree, last) }
     }
 
-    /// Whether a change is in the history that ends at `tip`, could be added to it, or lacks parents.
-    pub fn fit(&self, space: SpaceId, ty: &TypeName, tip: &Tip, change: &Change) -> Result<Fit> {
-        if tip.heads.has(&change.id()) {
-            return Ok(Fit::Held);
-        } else if tip.last.is_none() && change.is_first() {
-            return Ok(Fit::New);
+    /// Where a history goes on that leads to `offset`: there, unless a repair has put a copy in its place.
+    pub(crate) fn stand_in(&self, mut offset: Offset) -> Offset {
+        while let Some(copy) = self.log.as_ref().and_then(|log| log.patch(offset)) {
+            offset = copy;
         }
-        // If the change were held, none of its parents would be a head.
-        let may_be_held = !change.parents.iter().any(|parent| tip.heads.has(parent));
-        let mut sought: Vec<_> = change.parents.iter().copied().filter(|parent| !tip.heads.has(parent)).collect();
-        let held = self.search(space, ty, change.tree(), tip, &mut sought, may_be_held.then_some(change.id()))?;
-        Ok(match () {
-            () if held => Fit::Held,
-            () if sought.is_empty() => Fit::New,
-            () => Fit::MissingParents(sought),
-        })
+        offset
     }
 
-    /// Those of `ids` that are not in the history. The root always is.
-    pub fn missing(
-        &self,
-        space: SpaceId,
-        ty: &TypeName,
-        tree: TreeId,
-        tip: &Tip,
-        ids: &[ChangeId],
-    ) -> Result<Vec<ChangeId>> {
-        let mut sought: Vec<_> =
-            ids.iter().copied().filter(|id| !tip.heads.has(id) && *id != tree.as_change()).collect();
-        self.search(space, ty, tree, tip, &mut sought, None)?;
-        Ok(sought)
-    }
-
-    /// Takes the ids that are in the history out of `sought`, but stops and returns true if it meets `child`. That has
-    /// all of `sought` as parents, so it would come before them.
-    fn search(
-        &self,
-        space: SpaceId,
-        ty: &TypeName,
-        tree: TreeId,
-        tip: &Tip,
-        sought: &mut Vec<ChangeId>,
-        child: Option<ChangeId>,
-    ) -> Result<bool> {
-        if sought.is_empty() {
-            return Ok(false);
-        }
-        let mut walk = self.walk(space, ty, tree, tip.last);
-        let mut chains = locked(&self.chains);
-        let mut steps_left = if chains.chains.contains_key(&tree) { 0 } else { SHORT_WALK };
-        while steps_left > 0
-            && !sought.is_empty()
-            && let Some(visited) = walk.next()
-        {
-            let id = visited?.link.id;
-            if Some(id) == child {
-                return Ok(true);
-            }
-            sought.retain(|sought| *sought != id);
-            steps_left -= 1;
-        }
-        let mut held = false;
-        if !sought.is_empty() && walk.next.is_some() {
-            let mut chain = chains.chains.remove(&tree).unwrap_or_default();
-            chains.ids -= chain.tips.len();
-            let last_place = chain.reach(self.walk(space, ty, tree, tip.last))?;
-            let has = |id: &ChangeId| chain.places.get(id).is_some_and(|&place| place <= last_place);
-            held = child.as_ref().is_some_and(has);
-            sought.retain(|id| !has(id));
-            let limit = FEWEST_CACHED_IDS.max(self.index.folder.overlay_bytes / CACHED_ID_BYTES);
-            if chains.ids + chain.tips.len() > limit {
-                *chains = Chains::default();
-            }
-            if chain.tips.len() <= limit {
-                chains.ids += chain.tips.len();
-                chains.chains.insert(tree, chain);
-            }
-        }
-        sought.retain(|id| *id != tree.as_change());
-        Ok(held)
+    pub(crate) fn tree<'a>(&'a self, space: SpaceId, ty: &'a TypeName, id: TreeId) -> Tree<'a> {
+        Tree { store: self, space, ty, id }
     }
 
     /// A history from its last change back to its first.
@@ -257,103 +206,9 @@ impl Store {
         self.walk(space, ty, tree, tip.last).changes()
     }
 
-    /// What somebody who holds `held` lacks. Loads at least one change, and otherwise no more than `max_bytes`.
-    pub fn changes_after(
-        &self,
-        space: SpaceId,
-        ty: &TypeName,
-        tree: TreeId,
-        tip: &Tip,
-        held: &[ChangeId],
-        max_bytes: usize,
-    ) -> Result<Lacking> {
-        // Among the changes not yet visited: those that the other side has, and those that it may lack.
-        let mut covered: BTreeSet<_> = held.iter().copied().chain([tree.as_change()]).collect();
-        let mut wanted: BTreeSet<_> = tip.heads.iter().copied().filter(|head| !covered.contains(head)).collect();
-        let mut unseen: BTreeSet<_> = held.iter().copied().filter(|id| !tip.heads.has(id)).collect();
-        unseen.remove(&tree.as_change());
-        let (mut oldest, mut bytes, mut rest) = (VecDeque::<Visited>::new(), 0, Vec::new());
-        let mut walk = self.walk(space, ty, tree, tip.last);
-        while !(wanted.is_empty() && unseen.is_empty())
-            && let Some(visited) = walk.next()
-        {
-            let visited = visited?;
-            let Link { id, parents, .. } = &visited.link;
-            unseen.retain(|id| !parents.has(id));
-            if covered.remove(id) {
-                covered.extend(parents.iter());
-                wanted.retain(|id| !parents.has(id));
-                continue;
-            }
-            wanted.remove(id);
-            wanted.extend(parents.iter().filter(|parent| !covered.contains(parent)));
-            bytes += visited.bytes.len();
-            while bytes > max_bytes
-                && let Some(newest) = oldest.pop_back()
-            {
-                bytes -= newest.bytes.len();
-                rest.push(newest.offset);
-            }
-            oldest.push_front(visited);
-        }
-        if !wanted.is_empty() {
-            return walk.note(Err(Error::Damaged("a history lacks a change")));
-        }
-        rest.reverse();
-        let changes = oldest.iter().map(|visited| walk.load(visited)).collect::<Result<_>>()?;
-        Ok(Lacking { changes, rest, unknown: unseen.into_iter().collect() })
-    }
-
     /// The change of `tree` at `offset`.
     pub fn read_change(&self, space: SpaceId, ty: &TypeName, tree: TreeId, offset: Offset) -> Result<StoredChange> {
-        let walk = self.walk(space, ty, tree, None);
-        walk.load(&walk.note(walk.read(offset))?)
-    }
-
-    /// Reads all of a history, and checks that it is exactly the ancestry of its heads. `each` sees every change.
-    pub(crate) fn check_history(
-        &self,
-        space: SpaceId,
-        ty: &TypeName,
-        tree: TreeId,
-        tip: &Tip,
-        each: &mut dyn FnMut(Change),
-    ) -> Result<()> {
-        let broken = || self.walk(space, ty, tree, None).note(Err(Error::Damaged("a history does not fit its heads")));
-        let mut open: BTreeSet<_> = tip.heads.iter().copied().collect();
-        for stored in self.history(space, ty, tree, tip) {
-            let StoredChange { offset, change, .. } = stored?;
-            if !open.remove(&change.id()) || self.is_shunned(offset) {
-                return broken();
-            }
-            open.extend(change.parents.iter());
-            each(change);
-        }
-        if open.iter().all(|id| *id == tree.as_change()) { Ok(()) } else { broken() }
-    }
-}
-
-impl Chain {
-    /// Makes the chain cover `walk`, and returns the place at which that starts.
-    fn reach(&mut self, mut walk: Walk<'_>) -> Result<usize> {
-        let mut newer = Vec::new();
-        let joined = loop {
-            let Some(offset) = walk.next else { break None };
-            match self.tips.get(&offset) {
-                Some(&place) if newer.is_empty() => return Ok(place),
-                Some(&place) => break Some(place),
-                None => newer.extend(walk.next().transpose()?.map(|visited| (offset, visited.link.id))),
-            }
-        };
-        let kept = joined.map_or(0, |place| place + 1);
-        if kept < self.tips.len() {
-            self.places.retain(|_, place| *place < kept);
-            self.tips.retain(|_, place| *place < kept);
-        }
-        for (place, (offset, id)) in (kept..).zip(newer.into_iter().rev()) {
-            self.places.insert(id, place);
-            self.tips.insert(offset, place);
-        }
-        Ok(self.tips.len().saturating_sub(1))
+        let tree = self.tree(space, ty, tree);
+        tree.walk(None).load(&tree.visit(offset)?)
     }
 }

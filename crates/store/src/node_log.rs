@@ -87,7 +87,7 @@ pub fn open(folder: &Folder, index: Result<(Index, bool)>) -> Result<(Index, Nod
             () => Ok((index, marked, patches, false)),
         }
     });
-    let (index, marked, mut patches, reset) = match trusted {
+    let (mut index, marked, mut patches, reset) = match trusted {
         Err(error @ Error::Damaged(_)) => {
             tracing::warn!(%error, "starting the index afresh, to be built from the log");
             (Index::create(folder, 0)?, 0, BTreeMap::new(), true)
@@ -102,6 +102,8 @@ pub fn open(folder: &Folder, index: Result<(Index, bool)>) -> Result<(Index, Nod
             copies.push((tag - 1, offset));
         }
     })?;
+    // The commit that gave up the index of a patched history may have been lost.
+    index.doubts_places = !copies.is_empty() && !reset;
     patches.extend(copies.into_iter().filter(|&(_, copy)| copy < log.end()));
     Ok((index, NodeLog { log, patches, marked, syncing: None, error: None }, reset))
 }
@@ -165,7 +167,8 @@ impl NodeLog {
             tree: change.tree(),
             id: change.id(),
             root: root.cloned(),
-            tip: Tip { last: Some(self.log.end()), heads: tip.heads.clone() },
+            tip: Tip { last: Some(self.log.end()), heads: tip.heads.clone(), length: tip.length + 1, edition: None },
+            previous: tip.last,
             end: 0,
             tag,
         };
@@ -266,12 +269,13 @@ impl Store {
     /// On a node: makes a logged, durable change visible in the index, as part of the next commit.
     /// Does nothing if the tree's stub is already as new.
     pub fn index_change(&mut self, logged: &Logged) -> Result<()> {
-        self.index_changes(logged, logged)
+        self.index_changes(std::iter::once(logged))
     }
 
-    /// [`Store::index_change`] for a run of changes from `first` to `logged`, at the cost of one. Each
+    /// [`Store::index_change`] for a run of changes, at about the cost of one. Each
     /// [continues](Logged::continues) the one before.
-    pub fn index_changes(&mut self, first: &Logged, logged: &Logged) -> Result<()> {
+    pub fn index_changes<'a>(&mut self, run: impl DoubleEndedIterator<Item = &'a Logged> + Clone) -> Result<()> {
+        let Some((first, logged)) = run.clone().next().zip(run.clone().next_back()) else { return Ok(()) };
         if logged.end > self.log_synced() {
             return Err(Error::Invalid("a change has to be durable before it is indexed"));
         }
@@ -282,8 +286,14 @@ impl Store {
             return Ok(());
         }
         let (created, pinned) = old.as_ref().map_or((first.end, false), |old| (old.created, old.pinned));
-        let (known, held) = (logged.tip.heads.clone(), logged.tip.clone());
-        let new = Stub { id, known, held, pinned, created, changed: logged.end };
+        let (mut held, changed) = old.as_ref().map(|old| (old.held.clone(), old.changed)).unwrap_or_default();
+        for next in run.filter(|next| next.end > changed) {
+            // If not, the record between them is damaged, and is missing from the history's index.
+            held.edition = held.edition.filter(|_| held.last == next.previous);
+            (held.last, held.heads) = (next.tip.last, next.tip.heads.clone());
+            self.note_place(number, id, &mut held, next.id)?;
+        }
+        let new = Stub { id, known: held.heads.clone(), held, pinned, created, changed: logged.end };
         match (&first.root, &old) {
             (Some(root), _) => self.put_root(number, id, root, old.is_some())?,
             // The first change was not indexed, so its record is damaged or has been patched.
@@ -321,7 +331,7 @@ impl Store {
         self.index = Index::create(&self.index.folder, self.index.commits.end())?;
         self.index.era += era + 1;
         self.node_log()?.marked = 0;
-        (self.suspects, self.scrub) = Default::default();
+        (self.backlog, self.suspects, self.scrub) = Default::default();
         Ok(())
     }
 }

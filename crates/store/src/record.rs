@@ -5,12 +5,16 @@ use instep_model::{
     codec::{Malformed, Reader, put_varint},
 };
 
-use crate::{Error, Offset, Result, Tip};
+use crate::{Error, Offset, Result, Tip, folder::FEW_HEADS};
 
 /// The first byte of a record in a node's log.
 pub const NOTE: u8 = 0;
 pub const CHANGE: u8 = 1;
 pub const COPY: u8 = 2;
+
+/// The flags of an [`Address`].
+const HAS_NONCE: u8 = 1;
+const CROWDED: u8 = 2;
 
 /// What the index needs to know of a change in a node's log.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -25,8 +29,11 @@ pub struct Logged {
     pub id: ChangeId,
     /// The root, if the change's parent is the root.
     pub root: Option<Root>,
-    /// The tree's tip with this change: `tip.last` is where the record starts.
+    /// The tree's tip with this change: `tip.last` is where the record starts. A record leaves out the length,
+    /// and the heads if there are many: read from the log, those are 0 and empty.
     pub tip: Tip,
+    /// Where the tree's previous change starts.
+    pub previous: Option<Offset>,
     /// Where the record ends.
     pub end: Offset,
     /// The caller's own number.
@@ -93,8 +100,8 @@ pub struct Address<'a> {
     ty: &'a [u8],
     pub tree: TreeId,
     nonce: Option<Nonce>,
-    /// The tree's heads with this change. Empty if they are the change alone.
-    heads: Heads,
+    /// The tree's heads with this change. Empty if they are the change alone, and `None` if they are left out.
+    heads: Option<Heads>,
 }
 
 impl<'a> Address<'a> {
@@ -103,9 +110,14 @@ impl<'a> Address<'a> {
         put_varint(out, logged.tag);
         put_type(out, logged.space, &logged.ty);
         out.extend_from_slice(&logged.tree.0);
-        out.push(logged.root.is_some().into());
+        let is_crowded = logged.tip.heads.len() > FEW_HEADS;
+        out.push((HAS_NONCE * u8::from(logged.root.is_some())) | (CROWDED * u8::from(is_crowded)));
         logged.root.iter().for_each(|root| out.extend_from_slice(&root.nonce));
-        if logged.tip.heads.len() == 1 { out.push(0) } else { logged.tip.heads.encode(out) }
+        match logged.tip.heads.len() {
+            _ if is_crowded => {}
+            1 => out.push(0),
+            _ => logged.tip.heads.encode(out),
+        }
     }
 
     pub fn read(input: &mut Reader<'a>) -> Result<Self, Malformed> {
@@ -114,8 +126,10 @@ impl<'a> Address<'a> {
             return Err(Malformed("not a change"));
         }
         let (tag, (space, ty), tree) = (input.varint()?, read_raw_type(input)?, TreeId(input.array()?));
-        let nonce = (input.byte()? != 0).then(|| input.array()).transpose()?;
-        Ok(Self { kind, tag, space, ty, tree, nonce, heads: Heads::decode(input)? })
+        let flags = input.byte()?;
+        let nonce = (flags & HAS_NONCE != 0).then(|| input.array()).transpose()?;
+        let heads = (flags & CROWDED == 0).then(|| Heads::decode(input)).transpose()?;
+        Ok(Self { kind, tag, space, ty, tree, nonce, heads })
     }
 }
 
@@ -157,10 +171,11 @@ impl Entry {
         }
         let input = &mut Reader::new(body);
         let Address { kind, tag, space, ty, tree, nonce, heads } = Address::read(input)?;
-        let (ty, Link { id, author, parents, .. }) = (type_name(ty)?, Link::read(input)?);
+        let (ty, Link { previous, id, author, parents }) = (type_name(ty)?, Link::read(input)?);
         let root = nonce.map(|nonce| Root { space, ty: ty.clone(), author, nonce });
-        let tip = Tip { last: Some(offset), heads: if heads.is_empty() { Heads::one(id) } else { heads } };
-        let logged = Logged { space, ty, tree, id, root, tip, end, tag };
+        let heads = heads.map(|heads| if heads.is_empty() { Heads::one(id) } else { heads }).unwrap_or_default();
+        let tip = Tip { last: Some(offset), heads, ..Tip::default() };
+        let logged = Logged { space, ty, tree, id, root, tip, previous, end, tag };
         let body = Body::decode_tail(input, author, parents)?;
         Ok(if kind == CHANGE { Self::Change(logged, body) } else { Self::Copy(logged, body) })
     }

@@ -2,9 +2,9 @@
 
 use std::{collections::BTreeSet, ops::Range};
 
-use instep_model::{Change, ChangeId, Root, SpaceId, TreeId, TypeName};
+use instep_model::{Change, ChangeId, Heads, Root, SpaceId, TreeId, TypeName};
 
-use crate::{Error, Offset, Result, Store, Tip, record::COPY};
+use crate::{Error, Offset, Result, Store, Stub, Tip, record::COPY};
 
 /// The newest record of a history that is unreadable or shunned.
 struct Break {
@@ -75,9 +75,28 @@ impl Store {
         }
         self.acquit_history(root.space, &root.ty, tree);
         match self.index.catalog.number(root.space, &root.ty) {
-            Some(number) if self.index.stub(number, tree)?.is_some() => self.put_root(number, tree, root, true),
+            Some(number) if self.index.stub(number, tree)?.is_some() => {
+                self.edit_stub(number, tree, |store, stub| store.retrace(root, stub))?;
+                self.backlog.patched(number, tree, self.log_end());
+                self.put_root(number, tree, root, true)
+            }
             _ => Ok(()),
         }
+    }
+
+    /// Gives up the index of a patched history, and works out its heads: records that leave them out cannot make up for
+    /// one that was lost.
+    fn retrace(&self, root: &Root, stub: &mut Stub) -> Result<()> {
+        let (mut heads, mut parents) = (Heads::default(), BTreeSet::<ChangeId>::new());
+        for visited in self.walk(root.space, &root.ty, stub.id, stub.held.last) {
+            let link = visited?.link;
+            if !parents.remove(&link.id) {
+                heads.insert(link.id);
+            }
+            parents.extend(link.parents.iter());
+        }
+        (stub.known, stub.held.heads, stub.held.edition) = (heads.clone(), heads, None);
+        Ok(())
     }
 
     /// On a node: names the parts of the log, in order, that no history should lead through. The scrub reports one that

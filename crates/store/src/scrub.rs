@@ -3,15 +3,19 @@
 //! A device drops what it cannot trust and counts what is left, so that its digest differs from a node's and the
 //! comparison refills it. A node has its log, so it restores a skip record from there, and for worse rebuilds the index.
 
-use std::{collections::BTreeSet, sync::atomic::Ordering};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::atomic::Ordering,
+};
 
 use instep_model::{Change, SpaceId, TreeId, TypeName};
 
 use crate::{
     Damage, Error, Result, Store, Stub, Tip,
+    history::HistoryCheck,
     index::{Index, Recount, Section, TableId, Tally, last_number},
     locked,
-    stub::{tree_key, tree_of},
+    stub::{Edition, tree_key, tree_of},
     table::Cursor,
 };
 
@@ -59,6 +63,26 @@ pub(crate) struct Scrub {
     taken: BTreeSet<u64>,
     /// The end of the commits after the last step, and how many steps have found it unmoved.
     idle: (u64, u32),
+    /// The long histories that the pass has come to. They are read before it goes on.
+    long: VecDeque<LongCheck>,
+}
+
+/// The check of a history that takes more than one step.
+#[derive(Debug)]
+struct LongCheck {
+    number: u64,
+    tree: TreeId,
+    /// A history only grows while this stays the same.
+    edition: Option<Edition>,
+    check: HistoryCheck,
+    /// Whether a read has met damage in it.
+    is_suspect: bool,
+}
+
+impl LongCheck {
+    fn new(number: u64, stub: &Stub, is_suspect: bool) -> Self {
+        Self { number, tree: stub.id, edition: stub.held.edition, check: HistoryCheck::new(&stub.held), is_suspect }
+    }
 }
 
 impl Scrub {
@@ -76,10 +100,26 @@ pub(crate) enum Flaw {
     Summary,
 }
 
+/// What a look at some of a type's entries has found.
+#[derive(Default)]
+struct Inspected {
+    flaws: Vec<Flaw>,
+    /// The histories that it has left unread.
+    long: Vec<LongCheck>,
+    /// The sound ones that lack an index.
+    unindexed: Vec<TreeId>,
+    /// Whether the entries were the type's last.
+    ended: bool,
+}
+
 /// Sees what a check of a type finds.
 pub(crate) trait Witness {
     /// Whether histories are read too.
     fn reads_content(&self) -> bool;
+    /// Whether long histories are left for later steps.
+    fn is_hurried(&self) -> bool {
+        false
+    }
     fn change(&mut self, _change: Change) {}
     fn flaw(&mut self, _flaw: &Flaw) {}
 }
@@ -92,6 +132,10 @@ struct Quiet {
 impl Witness for Quiet {
     fn reads_content(&self) -> bool {
         self.content
+    }
+
+    fn is_hurried(&self) -> bool {
+        true
     }
 }
 
@@ -149,12 +193,15 @@ impl Store {
     fn heed_alarm(&mut self) {
         if self.index.alarm.swap(false, Ordering::AcqRel) {
             self.suspect_everything(self.index.table(TableId::Meta).holes() > 0);
+            self.index.doubts_places = !self.trusts_places();
         }
     }
 
-    /// Whether damage is waiting for [`Store::scrub`], which should then be called without pause.
+    /// Whether damage, or a history without its index, is waiting for [`Store::scrub`], which should then be called without pause.
     pub fn needs_scrub(&self) -> bool {
-        self.entries_in_doubt() || !locked(&self.suspects).histories.is_empty()
+        let is_checking = self.scrub.long.front().is_some_and(|long| long.is_suspect);
+        let is_indexing = self.index.doubts_places || self.is_indexing();
+        self.entries_in_doubt() || is_indexing || is_checking || !locked(&self.suspects).histories.is_empty()
     }
 
     /// Whether entries may be missing without their summaries showing it yet. Ask after a read: until this is false, a
@@ -211,6 +258,7 @@ impl Store {
 
     fn scrub_step(&mut self, mut budget: usize) -> Result<bool> {
         let budget = &mut budget;
+        self.distrust_places()?;
         for number in std::mem::take(&mut self.scrub.taken) {
             self.index.put(TableId::Meta, &Section::Loss.key(number), None);
         }
@@ -222,9 +270,16 @@ impl Store {
         {
             *budget -= 1;
             let Some(stub) = self.index.stub(number, tree)? else { continue };
-            if self.history_flaw(number, &stub, &mut |_| {})?.is_some() {
+            if stub.held.edition.is_some() {
+                if !self.scrub.long.iter().any(|long| long.is_suspect && (long.number, long.tree) == (number, tree)) {
+                    self.scrub.long.push_front(LongCheck::new(number, &stub, true));
+                }
+            } else if self.history_flaw(number, &stub, &mut |_| {})?.is_some() {
                 self.drop_history(number, &stub)?;
             }
+        }
+        while *budget > 0 && self.scrub.long.front().is_some_and(|long| long.is_suspect) {
+            self.check_long_history(budget)?;
         }
         // A suspect type takes a whole step, so that a failed commit has only that type to try again.
         if self.scrub.urgent.is_none()
@@ -247,10 +302,15 @@ impl Store {
             self.commit()?;
             self.scrub.lost_commit = false;
         }
+        self.index_backlog(budget)?;
         if self.log.is_none() {
             self.check_a_spot()?;
         }
         while *budget > 0 && !self.scrub.alerted {
+            if !self.scrub.long.is_empty() {
+                self.check_long_history(budget)?;
+                continue;
+            }
             let Some((number, trees)) = self.next_to_check(self.scrub.next_type) else {
                 self.check_metadata()?;
                 if self.index.number(Section::ScrubMark, 0)?.is_some_and(|mark| mark > 0) {
@@ -283,7 +343,7 @@ impl Store {
             }
             let mut from = Recount::default();
             from.next.0[..8].copy_from_slice(&((place / trees) as u64).to_be_bytes());
-            if !self.inspect(number, &mut from, &mut { SPOT_TREES }, &mut Quiet { content: false })?.0.is_empty() {
+            if !self.inspect(number, &mut from, &mut { SPOT_TREES }, &mut Quiet { content: false })?.flaws.is_empty() {
                 self.suspect_type(number);
             }
             break;
@@ -315,10 +375,25 @@ impl Store {
 
     fn history_flaw(&self, number: u64, stub: &Stub, each: &mut dyn FnMut(Change)) -> Result<Option<&'static str>> {
         let Some(state) = self.index.catalog.get(number) else { return Ok(None) };
-        match self.check_history(state.space, &state.ty, stub.id, &stub.held, each) {
+        match HistoryCheck::new(&stub.held).go_on(self.tree(state.space, &state.ty, stub.id), usize::MAX, each) {
             Err(Error::Damaged(why)) => Ok(Some(why)),
-            other => other.map(|()| None),
+            other => other.map(|_| None),
         }
+    }
+
+    /// Goes on with the first of the long histories, unless it has been dropped or moved meanwhile.
+    fn check_long_history(&mut self, budget: &mut usize) -> Result<()> {
+        let Some(mut long) = self.scrub.long.pop_front() else { return Ok(()) };
+        let stub = self.index.stub(long.number, long.tree)?.filter(|stub| stub.held.edition == long.edition);
+        let Some((stub, state)) = stub.zip(self.index.catalog.get(long.number)) else { return Ok(()) };
+        let tree = self.tree(state.space, &state.ty, stub.id);
+        match long.check.go_on(tree, *budget, &mut |_| *budget -= 1) {
+            Ok(true) => {}
+            Ok(false) => self.scrub.long.push_front(long),
+            Err(Error::Damaged(_)) => self.drop_history(long.number, &stub)?,
+            Err(error) => return Err(error),
+        }
+        Ok(())
     }
 
     /// Makes a device's tree pending. A node's has been reported, and waits for a repair.
@@ -334,7 +409,10 @@ impl Store {
     pub(crate) fn check_type(&mut self, number: u64, budget: &mut usize, witness: &mut dyn Witness) -> Result<bool> {
         let Some(state) = self.index.catalog.get(number) else { return Ok(true) };
         let mut recount = state.recount.as_deref().cloned().unwrap_or_default();
-        let (flaws, ended) = self.inspect(number, &mut recount, budget, witness)?;
+        let Inspected { flaws, long, unindexed, ended } = self.inspect(number, &mut recount, budget, witness)?;
+        self.backlog.trees.extend(unindexed.into_iter().map(|tree| (number, tree)));
+        self.scrub.long.extend(long);
+        recount.tally.hash.add_loose();
         // These trees lie beyond the stored recount, so mending them does not touch it.
         for flaw in &flaws {
             witness.flaw(flaw);
@@ -376,18 +454,21 @@ impl Store {
         recount: &mut Recount,
         budget: &mut usize,
         witness: &mut dyn Witness,
-    ) -> Result<(Vec<Flaw>, bool)> {
-        let Some(state) = self.index.catalog.get(number) else { return Ok((Vec::new(), true)) };
+    ) -> Result<Inspected> {
+        let Some(state) = self.index.catalog.get(number) else {
+            return Ok(Inspected { ended: true, ..Inspected::default() });
+        };
         let mut stubs = self.index.table(TableId::Stubs).scan(&number.to_be_bytes(), &tree_key(number, recount.next));
         let advance = |stubs: &mut Cursor<'_>| Ok::<_, Error>(stubs.advance()?.then(|| tree_of(stubs.key())));
         let (mut next, mut roots) = (advance(&mut stubs)?, self.index.roots(number, state, recount.next.prefix())?);
-        let (mut flaws, mut records, is_node) = (Vec::new(), Vec::new(), self.log.is_some());
+        let Inspected { mut flaws, mut long, mut unindexed, .. } = Inspected::default();
+        let (mut records, is_node) = (Vec::new(), self.log.is_some());
         *budget = budget.saturating_sub(usize::from(next.is_none() && roots.next_prefix().is_none()));
         while let Some(prefix) = next.map(|id| id.prefix()).into_iter().chain(roots.next_prefix()).min() {
             if *budget == 0 {
                 recount.next = TreeId::default();
                 recount.next.0[..8].copy_from_slice(&prefix.0.to_be_bytes());
-                return Ok((flaws, false));
+                return Ok(Inspected { flaws, long, unindexed, ended: false });
             }
             roots.take(prefix, &mut records)?;
             let mut changes = 0;
@@ -395,16 +476,21 @@ impl Store {
                 let rooted = records.iter().any(|record| record.id == id && record.root.is_some());
                 // An unsound record is taken for this tree's, and goes when that is mended.
                 records.retain(|record| record.id != id && (rooted || record.root.is_some()));
-                match stubs.value().and_then(|bytes| Stub::decode(id, bytes, state.content.start).ok()) {
+                match stubs.value().and_then(|bytes| self.index.crowded.decode(number, id, bytes, state.content.start))
+                {
                     None => flaws.push(Flaw::NoStub(id)),
                     Some(stub) if !rooted && !is_node => flaws.push(Flaw::NoRoot(stub)),
                     Some(mut stub) => {
                         flaws.extend((!rooted).then(|| Flaw::NoRoot(stub.clone())));
-                        if witness.reads_content() && stub.held.last.is_some() {
+                        if witness.reads_content() && witness.is_hurried() && stub.held.edition.is_some() {
+                            long.push(LongCheck::new(number, &stub, false));
+                        } else if witness.reads_content() && stub.held.last.is_some() {
                             let mut each = |change| (changes += 1, witness.change(change)).0;
                             if let Some(why) = self.history_flaw(number, &stub, &mut each)? {
                                 flaws.push(Flaw::History(stub.clone(), why));
                                 stub.held = if is_node { stub.held } else { Tip::default() };
+                            } else if self.lacks_index(&stub) {
+                                unindexed.push(id);
                             }
                         }
                         recount.tally.count(None, Some(&stub));
@@ -415,12 +501,13 @@ impl Store {
             flaws.extend(records.iter().map(|record| Flaw::NoStub(record.id)));
             *budget = budget.saturating_sub(changes.max(1));
         }
-        Ok((flaws, true))
+        Ok(Inspected { flaws, long, unindexed, ended: true })
     }
 
     /// Compares a type's summary with a finished recount, which a device then takes as the truth.
     fn adopt(&mut self, number: u64, recount: Recount, witness: &mut dyn Witness) -> Result<()> {
         let Recount { tally: Tally { summary, hash }, dropped, .. } = recount;
+        let hash = hash.value();
         let stored_hash = self.index.hash(number)?;
         let Some(state) = self.index.catalog.get(number) else { return Ok(()) };
         let counts_agree = (summary.trees, summary.present) == (state.summary.trees, state.summary.present);

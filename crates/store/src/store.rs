@@ -9,9 +9,9 @@ use instep_disk::{Disk, Job};
 
 use crate::{
     Config, Error, Offset, Result,
-    folder::Folder,
-    history::Chains,
+    folder::{Folder, Upgrade},
     index::{Index, Reach},
+    indexing::Backlog,
     node_log::{self, NodeLog},
     scrub::{Scrub, Suspects},
 };
@@ -22,7 +22,7 @@ pub struct Store {
     pub(crate) index: Index,
     /// A device has none.
     pub(crate) log: Option<NodeLog>,
-    pub(crate) chains: Mutex<Chains>,
+    pub(crate) backlog: Backlog,
     pub(crate) suspects: Mutex<Suspects>,
     pub(crate) scrub: Scrub,
     /// See [`Store::shun`].
@@ -39,7 +39,7 @@ impl Store {
         let (folder, is_new) = Folder::lock(disk, &config)?;
         let opened = if is_new {
             folder.disk.remove_dir("store/index-1")?;
-            Index::create(&folder, 0).and_then(|index| folder.write_format().map(|()| (index, false)))
+            Index::create(&folder, 0).and_then(|index| folder.write_format(Upgrade::Done).map(|()| (index, false)))
         } else {
             Index::open(&folder)
         };
@@ -47,15 +47,21 @@ impl Store {
             true => node_log::open(&folder, opened).map(|(index, log, reset)| (index, Some(log), reset))?,
             false => opened.map(|(index, lost)| (index, None, lost))?,
         };
-        let (chains, suspects, shunned) = Default::default();
+        let (backlog, suspects, shunned) = Default::default();
         let scrub = Scrub::resume(&index);
-        let mut store = Self { index, log, chains, suspects, scrub, shunned, opened_damaged: damaged, is_new };
+        let mut store = Self { index, log, backlog, suspects, scrub, shunned, opened_damaged: damaged, is_new };
         if damaged && !folder.is_node() {
             store.suspect_everything(true);
             store.scrub.lost_commit = true;
+            store.index.doubts_places = true;
         }
         if !folder.is_node() {
             store.recall_losses()?;
+        }
+        // Until this has succeeded, long histories are only slow.
+        if let Err(error) = store.finish_upgrade() {
+            tracing::warn!(%error, "cannot index the long histories yet");
+            store.rollback();
         }
         Ok(store)
     }
@@ -94,9 +100,7 @@ impl Store {
     /// Undoes the writes since the last commit.
     pub fn rollback(&mut self) {
         self.index.rollback();
-        if self.log.is_none() {
-            self.chains = Mutex::default();
-        }
+        self.backlog.restart();
     }
 
     /// Makes all commits durable, blocking. After a failure they stay readable, and a later call can succeed.

@@ -1,5 +1,7 @@
 //! The hot half of a tree's entry, its stored form, and the keys of both halves.
 
+use std::num::NonZeroU64;
+
 use instep_model::{
     ChangeId, Heads, Prefix, TreeId,
     codec::{Malformed, Reader, put_varint},
@@ -15,6 +17,11 @@ const HELD: u8 = 2;
 const PRESENT: u8 = 4;
 const LOGGED: u8 = 8;
 const ONE_HEAD: u8 = 16;
+const COUNTED: u8 = 32;
+const INDEXED: u8 = 64;
+
+/// Names one indexing of one long history.
+pub type Edition = NonZeroU64;
 
 /// The end of a tree's stored history.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -23,6 +30,10 @@ pub struct Tip {
     pub last: Option<Offset>,
     /// The held heads. Empty if nothing is held.
     pub heads: Heads,
+    /// How many changes are held. Until it is indexed, a history that an earlier format stored may have more.
+    pub length: u64,
+    /// Set if the history is long, and so has an index of its changes.
+    pub edition: Option<Edition>,
 }
 
 /// The hot half of a tree's entry.
@@ -56,11 +67,13 @@ impl Stub {
             (PRESENT, present),
             (LOGGED, logged),
             (ONE_HEAD, self.known.len() == 1),
+            (COUNTED, self.held.length > 1),
+            (INDEXED, self.held.edition.is_some()),
         ];
         out.push(flags.iter().map(|&(flag, set)| flag * u8::from(set)).sum());
-        match &self.known[..] {
-            [head] => out.extend_from_slice(&head.0),
-            _ => self.known.encode(out),
+        match self.known.sole() {
+            Some(head) => out.extend_from_slice(&head.0),
+            None => self.known.encode(out),
         }
         if let Some(last) = self.held.last {
             put_varint(out, last);
@@ -72,27 +85,47 @@ impl Stub {
             put_varint(out, self.created);
             put_varint(out, self.changed);
         }
+        if self.held.length > 1 {
+            put_varint(out, self.held.length);
+        }
+        self.held.edition.inspect(|edition| out.extend_from_slice(&edition.get().to_le_bytes()));
+    }
+
+    /// How many heads it has, known or held.
+    pub(crate) fn head_count(&self) -> usize {
+        self.known.len().max(self.held.heads.len())
     }
 
     /// What was held before `content_start` has been narrowed away.
     #[inline]
+    pub(crate) fn narrowed(mut self, content_start: Offset) -> Self {
+        if self.held.last.is_some_and(|last| last < content_start) {
+            self.held = Tip::default();
+        }
+        self
+    }
+
+    #[inline]
     pub(crate) fn decode(id: TreeId, bytes: &[u8], content_start: Offset) -> Result<Self, Malformed> {
-        let input = &mut Reader::new(bytes);
+        Self::read(id, &mut Reader::new(bytes)).map(|stub| stub.narrowed(content_start))
+    }
+
+    #[inline]
+    pub(crate) fn read(id: TreeId, input: &mut Reader<'_>) -> Result<Self, Malformed> {
         let flags = input.byte()?;
         let known = if flags & ONE_HEAD != 0 { Heads::one(ChangeId(input.array()?)) } else { Heads::decode(input)? };
         let mut held = Tip::default();
         if flags & HELD != 0 {
-            let last = input.varint()?;
-            let heads = match &known[..] {
-                _ if flags & PRESENT == 0 => Heads::decode(input)?,
-                [head] => Heads::one(*head),
-                _ => known.clone(),
-            };
-            if last >= content_start {
-                held = Tip { last: Some(last), heads };
-            }
+            (held.last, held.length) = (Some(input.varint()?), 1);
+            held.heads = if flags & PRESENT == 0 { Heads::decode(input)? } else { known.clone() };
         }
         let (created, changed) = if flags & LOGGED != 0 { (input.varint()?, input.varint()?) } else { (0, 0) };
+        if flags & COUNTED != 0 {
+            held.length = crate::plausible(input.varint()?).map_err(|_| Malformed("a history is too long"))?;
+        }
+        if flags & INDEXED != 0 {
+            held.edition = Edition::new(u64::from_le_bytes(input.array()?));
+        }
         Ok(Self { id, known, held, pinned: flags & PINNED != 0, created, changed })
     }
 }

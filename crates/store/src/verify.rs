@@ -144,6 +144,7 @@ impl Store {
             }
         }
         self.index.table(TableId::Meta).scan(&[], &[]).read_through()?;
+        self.index.table(TableId::Changes).scan(&[], &[]).read_through()?;
         if let holes @ 1.. = self.index.holes() {
             report.add(format!("{holes} blocks of the index fail their checksums"));
         }

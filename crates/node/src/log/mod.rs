@@ -9,7 +9,7 @@ pub(crate) mod replay;
 use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map};
 
 use bytes::Bytes;
-use instep_model::{Body, Change, DeviceId, Heads, Members, SpaceId, TreeId, TypeName, limits};
+use instep_model::{Body, Change, ChangeId, DeviceId, Heads, Members, SpaceId, TreeId, TypeName, limits};
 use instep_store::{self as store, Fit, Logged, Offset, Result, Store, Tip, WARMED_TREES};
 use instep_wire::{BootId, Position, Record};
 use lately::Lately;
@@ -124,18 +124,55 @@ impl Log {
 
     /// The end of a tree's logged history.
     pub fn tip(&self, space: SpaceId, ty: &TypeName, tree: TreeId) -> Result<Tip> {
-        match self.unsaved.get(&space).and_then(|unsaved| unsaved.newest(&tree)) {
-            Some(newest) if newest.ty == *ty => Ok(newest.tip.clone()),
-            _ => Ok(self.store.stub(space, ty, tree)?.map(|stub| stub.held).unwrap_or_default()),
+        match self.unsaved_of(space, ty, tree) {
+            Some((_, newest)) => Ok(newest.tip.clone()),
+            None => self.saved_tip(space, ty, tree),
         }
     }
 
-    pub fn place(&self, space: SpaceId, record: &Record) -> Result<Placed> {
-        let tip = self.tip(space, &record.ty, record.change.tree())?;
-        Ok(match self.store.fit(space, &record.ty, &tip, &record.change)? {
+    /// The end of its saved history, which the store can search in a time that does not grow with it.
+    fn saved_tip(&self, space: SpaceId, ty: &TypeName, tree: TreeId) -> Result<Tip> {
+        Ok(self.store.stub(space, ty, tree)?.map(|stub| stub.held).unwrap_or_default())
+    }
+
+    /// The space's unsaved changes and the tree's last, if it has any among them.
+    fn unsaved_of(&self, space: SpaceId, ty: &TypeName, tree: TreeId) -> Option<(&Unsaved, &Logged)> {
+        let unsaved = self.unsaved.get(&space)?;
+        unsaved.newest(&tree).filter(|newest| newest.ty == *ty).map(|newest| (unsaved, newest))
+    }
+
+    /// Whether a tree's logged history has all of `ids`.
+    pub fn has_all(&self, space: SpaceId, ty: &TypeName, tree: TreeId, ids: &Heads) -> Result<bool> {
+        let unsaved = self.unsaved_of(space, ty, tree);
+        let is_new =
+            |id: &ChangeId| unsaved.is_some_and(|(all, newest)| newest.tip.heads.has(id) || all.has(&tree, id));
+        let older: Vec<_> = ids.iter().copied().filter(|id| !is_new(id)).collect();
+        Ok(older.is_empty()
+            || self.store.missing(space, ty, tree, &self.saved_tip(space, ty, tree)?, &older)?.is_empty())
+    }
+
+    pub fn place(&self, space: SpaceId, Record { ty, change, .. }: &Record) -> Result<Placed> {
+        let (tree, parents) = (change.tree(), &change.parents);
+        let placed = |fit, tip| match fit {
             Fit::Held => Placed::Held,
             Fit::New => Placed::New(tip),
             Fit::MissingParents(_) => Placed::Orphan,
+        };
+        let Some((unsaved, Logged { tip, .. })) = self.unsaved_of(space, ty, tree) else {
+            let tip = self.saved_tip(space, ty, tree)?;
+            return Ok(placed(self.store.fit(space, ty, &tip, change)?, tip));
+        };
+        if !self.store.is_long(tip) {
+            return Ok(placed(self.store.fit(space, ty, tip, change)?, tip.clone()));
+        }
+        // A held change has no parent that is a head, and a saved one has none that is unsaved.
+        let follows_a_head = parents.iter().any(|id| tip.heads.has(id));
+        Ok(if !follows_a_head && unsaved.has(&tree, &change.id()) {
+            Placed::Held
+        } else if follows_a_head || parents.iter().any(|id| unsaved.has(&tree, id)) {
+            if self.has_all(space, ty, tree, parents)? { Placed::New(tip.clone()) } else { Placed::Orphan }
+        } else {
+            placed(self.store.fit(space, ty, &self.saved_tip(space, ty, tree)?, change)?, tip.clone())
         })
     }
 
@@ -244,7 +281,7 @@ impl Log {
                 if !showing(&self.store, logged) && is_continued {
                     return Ok(());
                 }
-                self.store.index_changes(&changes[std::mem::replace(&mut first, at + 1)], logged)
+                self.store.index_changes(changes.range(std::mem::replace(&mut first, at + 1)..=at))
             })
         };
         (counts.iter().try_for_each(index))
@@ -342,7 +379,8 @@ impl Log {
         let (mut members, ty) = (Members::new(space, self.admin), TypeName::members());
         if !self.members.contains_key(&space) {
             let stub = self.store.stub(space, &ty, members.tree()).ok()??;
-            members.apply(&self.store.history(space, &ty, stub.id, &stub.held).last()?.ok()?.change);
+            let start = self.store.changes_after(space, &ty, stub.id, &stub.held, &Heads::default(), 0).ok()?;
+            members.apply(&start.changes.first()?.change);
         }
         self.members.get(&space).map_or(&members, |known| &known.saved).name().map(str::to_owned)
     }
@@ -356,13 +394,20 @@ impl Log {
     /// The oldest logged changes of a tree that `held` does not cover, and whether there are more.
     pub fn history(&self, tree: &TreeName, held: &Heads) -> Result<(Batch, bool)> {
         let TreeName { space, ty, id } = tree;
-        let lacking = self.store.changes_after(*space, ty, *id, &self.tip(*space, ty, *id)?, held, BATCH_BYTES)?;
+        let after = |tip| self.store.changes_after(*space, ty, *id, &tip, held, BATCH_BYTES);
+        let mut lacking = after(self.saved_tip(*space, ty, *id)?)?;
+        // The unsaved changes are not indexed, so they wait until a walk back from the last is short.
+        if let Some((unsaved, newest)) = self.unsaved_of(*space, ty, *id)
+            && (lacking.rest.is_none() || held.iter().any(|head| unsaved.has(id, head)))
+        {
+            lacking = after(newest.tip.clone())?;
+        }
         let mut records = Vec::new();
         for stored in lacking.changes {
             let nonce = stored.change.is_first().then(|| self.nonce(tree)).transpose()?;
             Record { ty: ty.clone(), nonce, change: stored.change }.encode(&mut records);
         }
-        Ok((Batch { space: *space, origin: None, records: records.into() }, !lacking.rest.is_empty()))
+        Ok((Batch { space: *space, origin: None, records: records.into() }, lacking.rest.is_some()))
     }
 
     fn nonce(&self, tree: &TreeName) -> Result<instep_model::Nonce> {

@@ -1,7 +1,7 @@
 //! Reading back the records that the index lacks, at a start or after damage.
 
 use instep_model::{Body, ChangeId, SpaceId};
-use instep_store::{Entry, Error, Logged, Offset, Result};
+use instep_store::{Entry, Error, Logged, Offset, Result, Tip};
 
 use super::{INDEXED, Log, record_of};
 use crate::holes::Holes;
@@ -86,21 +86,24 @@ impl Log {
     }
 
     /// Returns false if the change is left out.
-    fn replay_change(&mut self, logged: Logged, body: Body, doubtful: bool) -> Result<bool> {
+    fn replay_change(&mut self, mut logged: Logged, body: Body, doubtful: bool) -> Result<bool> {
         let stub = self.store.stub(logged.space, &logged.ty, logged.tree)?;
         if stub.is_some_and(|stub| stub.changed >= logged.end) {
             return Ok(true);
         }
         let change = record_of(&logged, body)?.change;
-        if doubtful {
-            // Perhaps no peer has what its history lost in the hole. It is left out, and comes again if it was saved.
-            let mut heads = self.tip(logged.space, &logged.ty, logged.tree)?.heads;
-            let rooted = change.is_first() || !heads.is_empty();
-            heads.advance(&change);
-            // The heads do not show the loss of a parent that forked from behind them.
-            if !rooted || heads != logged.tip.heads || !self.surely_has(&logged, &change.parents)? {
-                return Ok(false);
-            }
+        let Tip { mut heads, last, length, .. } = self.tip(logged.space, &logged.ty, logged.tree)?;
+        let (rooted, is_crowded) = (change.is_first() || !heads.is_empty(), logged.tip.heads.is_empty());
+        heads.advance(&change);
+        let follows = if is_crowded { last == logged.previous } else { heads == logged.tip.heads };
+        // Perhaps no peer has what its history lost in the hole. It is left out, and comes again if it was saved.
+        // The heads do not show the loss of a parent that forked from behind them.
+        if doubtful && !(rooted && follows && self.surely_has(&logged, &change.parents)?) {
+            return Ok(false);
+        }
+        logged.tip.length = length + 1;
+        if is_crowded {
+            logged.tip.heads = heads;
         }
         self.track(logged, &change);
         Ok(true)

@@ -60,7 +60,13 @@ pub fn run(dir: &Path, spaces: u64, count: u64) {
     let (space, ty) = (trees.root(0).space, trees.root(0).ty);
     measure("read a type's histories", store.summary(space, &ty).trees, || {
         for stub in store.scan(space, &ty, Default::default()).map(Result::unwrap) {
-            assert!(!store.changes_after(space, &ty, stub.id, &stub.held, &[], usize::MAX).unwrap().changes.is_empty());
+            assert!(
+                !store
+                    .changes_after(space, &ty, stub.id, &stub.held, &Default::default(), usize::MAX)
+                    .unwrap()
+                    .changes
+                    .is_empty()
+            );
         }
     });
     // An idle node goes on scrubbing.

@@ -6,7 +6,7 @@ use std::{
 };
 
 use instep_model::{
-    Digest, SetHash, SpaceId, TreeId, TypeName,
+    Digest, SpaceId, TreeId, TypeName,
     codec::{Reader, put_varint},
 };
 
@@ -33,13 +33,15 @@ pub struct Summary {
 #[derive(Debug, Clone, Default)]
 pub struct Tally {
     pub summary: Summary,
-    pub hash: SetHash,
+    pub hash: LazyHash,
 }
 
 impl Tally {
     pub fn count(&mut self, old: Option<&Stub>, new: Option<&Stub>) {
         self.summary.count(old, new);
-        rehash(&mut self.hash, old, new);
+        if moves_digest(old, new) {
+            self.hash.replace(old, new);
+        }
     }
 }
 
@@ -56,14 +58,6 @@ impl Summary {
 /// Whether replacing a stub moves the digest.
 pub fn moves_digest(old: Option<&Stub>, new: Option<&Stub>) -> bool {
     old.map(|stub| &stub.known) != new.map(|stub| &stub.known)
-}
-
-/// Follows the replacement of a stub.
-pub fn rehash(hash: &mut SetHash, old: Option<&Stub>, new: Option<&Stub>) {
-    if moves_digest(old, new) {
-        old.inspect(|stub| hash.remove(&stub.id, &stub.known));
-        new.inspect(|stub| hash.insert(&stub.id, &stub.known));
-    }
 }
 
 /// A scrub's tally of the stubs before `next`, which writes to those stubs keep true.

@@ -3,11 +3,17 @@
 //! The hash is a sum, so its terms can be added in any order. Nothing waits for a job: whoever needs the hash first
 //! works out what is missing, so its value never depends on which jobs have run.
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+};
 
 use instep_model::{Heads, SetHash, TreeId};
 
-use crate::Stub;
+use crate::{Stub, folder::FEW_HEADS};
+
+/// Hashing this many heads takes about as long as the rest of a term.
+const HEADS_PER_TERM: usize = 64;
 
 /// A tree with these heads enters the set, or leaves it.
 #[derive(Debug, Clone)]
@@ -41,46 +47,75 @@ impl Lot {
     }
 }
 
-/// The sum of its three parts.
+/// The sum of its parts.
 #[derive(Debug, Clone, Default)]
 pub struct LazyHash {
     known: SetHash,
     lots: Vec<Arc<Lot>>,
     loose: Vec<Term>,
+    /// The loose terms of trees that enter with many heads. Such a tree is hashed once, however often it changes.
+    crowded: BTreeMap<TreeId, Heads>,
 }
 
 impl From<SetHash> for LazyHash {
     fn from(known: SetHash) -> Self {
-        Self { known, lots: Vec::new(), loose: Vec::new() }
+        Self { known, ..Self::default() }
     }
 }
 
 impl LazyHash {
     /// Notes the replacement of a stub.
     pub fn replace_later(&mut self, old: Option<&Stub>, new: Option<&Stub>) {
-        for (stub, enters) in [(old, false), (new, true)] {
-            self.loose.extend(stub.map(|stub| Term { tree: stub.id, heads: stub.known.clone(), enters }));
+        self.note(old, new, |hash, stub, enters| {
+            hash.loose.push(Term { tree: stub.id, heads: stub.known.clone(), enters });
+        });
+    }
+
+    /// Follows the replacement of a stub at once, unless it has many heads.
+    pub fn replace(&mut self, old: Option<&Stub>, new: Option<&Stub>) {
+        self.note(
+            old,
+            new,
+            |hash, Stub { id, known, .. }, enters| {
+                if enters { hash.known.insert(id, known) } else { hash.known.remove(id, known) }
+            },
+        );
+    }
+
+    fn note(&mut self, old: Option<&Stub>, new: Option<&Stub>, add: impl Fn(&mut Self, &Stub, bool)) {
+        if let Some(old) = old.filter(|old| self.crowded.remove(&old.id).is_none()) {
+            add(self, old, false);
+        }
+        match new {
+            Some(new) if new.known.len() > FEW_HEADS => _ = self.crowded.insert(new.id, new.known.clone()),
+            Some(new) => add(self, new, true),
+            None => {}
         }
     }
 
-    /// How many terms are in no lot.
+    /// About how much work is in no lot, in ordinary terms.
     pub fn loose_terms(&self) -> usize {
-        self.loose.len()
+        self.loose.len() + self.crowded.values().map(|heads| 1 + heads.len() / HEADS_PER_TERM).sum::<usize>()
+    }
+
+    fn take_loose(&mut self) -> Vec<Term> {
+        let crowded = std::mem::take(&mut self.crowded);
+        self.loose.extend(crowded.into_iter().map(|(tree, heads)| Term { tree, heads, enters: true }));
+        std::mem::take(&mut self.loose)
     }
 
     /// Makes a lot of the loose terms, for a job, and takes in the lots that have been worked out.
     pub fn hand_out(&mut self) -> Option<Arc<Lot>> {
         self.lots.retain(|lot| lot.sum.get().inspect(|sum| self.known.add(sum)).is_none());
-        if self.loose.is_empty() {
-            return None;
-        }
-        self.lots.push(Arc::new(Lot { terms: std::mem::take(&mut self.loose), sum: OnceLock::new() }));
+        let terms = Some(self.take_loose()).filter(|terms| !terms.is_empty())?;
+        self.lots.push(Arc::new(Lot { terms, sum: OnceLock::new() }));
         self.lots.last().cloned()
     }
 
     /// Works out the loose terms here.
     pub fn add_loose(&mut self) {
-        add_terms(&mut self.known, &std::mem::take(&mut self.loose));
+        let terms = self.take_loose();
+        add_terms(&mut self.known, &terms);
     }
 
     /// Works out all that is missing.
@@ -94,6 +129,7 @@ impl LazyHash {
         let mut sum = self.known.clone();
         self.lots.iter().for_each(|lot| sum.add(lot.sum()));
         add_terms(&mut sum, &self.loose);
+        self.crowded.iter().for_each(|(tree, heads)| sum.insert(tree, heads));
         sum
     }
 }

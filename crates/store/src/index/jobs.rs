@@ -102,6 +102,7 @@ struct Flush {
     folder: Folder,
     edition: u64,
     generation: u64,
+    first_of_changes: u64,
     commit_files: Arc<Segments>,
     commits: Range<Offset>,
     content: WrittenContent,
@@ -123,7 +124,11 @@ impl Flush {
         self.content.values().try_for_each(|(files, range)| files.sync(range.clone()))?;
         let runs = self.rewrites.iter().map(Rewrite::run).collect::<Result<_>>()?;
         disk.sync_dir(&index_dir(self.edition))?;
-        write_numbers(&**disk, &checkpoint_path(self.edition), &[self.generation, self.commits.end])?;
+        write_numbers(
+            &**disk,
+            &checkpoint_path(self.edition),
+            &[self.generation, self.commits.end, self.first_of_changes],
+        )?;
         self.commit_files.drop_before(self.commits.end).ok();
         Ok(runs)
     }
@@ -140,7 +145,7 @@ pub fn copy_content(
         let Some(body) = record.body else { continue };
         operation::for_each(body, |operation| match operation {
             Operation::Content(number, offset, bytes) => Ok(write(number, offset, bytes)?),
-            Operation::Put(..) => Ok(()),
+            Operation::Put(..) | Operation::Amend(..) => Ok(()),
         })?;
     }
     Ok(())
@@ -198,12 +203,13 @@ impl Index {
         // A flush stores the hashes that are in memory, and frees them.
         let held_bytes =
             self.tables.iter().map(Table::overlay_bytes).sum::<usize>() + self.unsettled.len() * HASH_LOAD_BYTES;
-        held_bytes.max(commit_bytes / COMMIT_BYTES_PER_OVERLAY_BYTE)
+        (held_bytes + self.crowded.bytes).max(commit_bytes / COMMIT_BYTES_PER_OVERLAY_BYTE)
     }
 
     pub(super) fn is_flush_due(&self, wanted: bool) -> bool {
         let due = wanted || self.jobs.flush_wanted || self.load_bytes() >= self.folder.overlay_bytes;
-        due && self.jobs.flush.is_none()
+        // A flush would retire the lost commit that the doubt comes from.
+        due && self.jobs.flush.is_none() && !self.doubts_places
     }
 
     /// Follows a commit. With `flush`, which needs it to have been settled, sets the overlays aside.
@@ -211,9 +217,10 @@ impl Index {
         self.jobs.cleanup.extend(cleanup);
         self.jobs.flush_wanted = !flush && (flush_wanted || self.jobs.flush_wanted);
         if flush {
+            self.write_crowded();
             let jobs = &mut self.jobs;
-            let numbers = self.catalog.from(0).map(|(number, _)| number);
-            let live = Some(Arc::new(numbers.chain([AUTHORS_NUMBER]).collect()));
+            let starts = self.catalog.from(0).map(|(number, state)| (number, state.content.start));
+            let live = Some(Arc::new(starts.chain([(AUTHORS_NUMBER, 0)]).collect()));
             jobs.generation += 1;
             jobs.unsynced_content_bytes = 0;
             let freeze = |table: TableId| {
@@ -224,6 +231,7 @@ impl Index {
                 folder: self.folder.clone(),
                 edition: self.edition,
                 generation: jobs.generation,
+                first_of_changes: self.first_of_changes,
                 commit_files: self.commits.segments().clone(),
                 commits: std::mem::replace(&mut jobs.flushed, self.commits.end())..self.commits.end(),
                 content: std::mem::take(&mut jobs.content),
@@ -362,9 +370,8 @@ impl Index {
         let trees = self.catalog.from(0).map(|(_, state)| state.summary.trees).sum();
         let (id, rewrite) = TableId::ALL.into_iter().find_map(|id| {
             let table = Some(self.table(id)).filter(|table| mended || table.holes() == 0)?;
-            let of_trees = id != TableId::Meta;
-            let live = self.jobs.live.clone().filter(|_| of_trees);
-            Some((id, table.plan_merge(of_trees.then_some(trees), live)?))
+            let live = self.jobs.live.clone().filter(|_| id != TableId::Meta);
+            Some((id, table.plan_merge(matches!(id, TableId::Stubs | TableId::Roots).then_some(trees), live)?))
         })?;
         // The merge removes the trace of any damage, so what was done about it has to be durable first.
         let save = (self.table(id).holes() > 0).then(|| self.commits.saver());

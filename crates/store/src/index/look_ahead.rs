@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 
 use instep_model::{Prefix, SpaceId, TreeId, TypeName};
 
-use super::TableId;
+use super::{TableId, crowded::Crowded};
 use crate::{
     Offset, Result, Store, Stub, locked,
     stub::{prefix_key, tree_of},
@@ -89,15 +89,28 @@ fn foresee(
 pub struct StubRange {
     /// `None` for an unknown type.
     entries: Option<(Excerpt, u64, Offset)>,
+    crowded: Crowded,
+    /// `None` if the type has twins.
+    era: Option<u64>,
     last: Prefix,
 }
 
 impl StubRange {
+    /// A stub that [`StubRange::scan`] gave, for [`Store::prime`].
+    pub fn foresee(&self, stub: Stub) -> Option<Foreseen> {
+        let (era, (_, number, _)) = self.era.zip(self.entries.as_ref())?;
+        Some(Foreseen { era, number: *number, prefix: stub.id.prefix(), stub: Some(stub) })
+    }
+
     /// [`Store::scan`], from a prefix in the range to its end.
     pub fn scan(&self, from: Prefix) -> impl Iterator<Item = Result<Stub>> {
         let stubs = self.entries.as_ref().map(|(excerpt, number, content_start)| {
             excerpt.scan(&number.to_be_bytes(), &prefix_key(*number, from)).map(|key, value| {
-                Stub::decode(tree_of(key), value, *content_start).inspect_err(|_| excerpt.raise_alarm()).ok()
+                let stub = self.crowded.decode(*number, tree_of(key), value, *content_start);
+                if stub.is_none() {
+                    excerpt.raise_alarm();
+                }
+                stub
             })
         });
         stubs.into_iter().flatten().take_while(|stub| !stub.as_ref().is_ok_and(|stub| stub.id.prefix() > self.last))
@@ -112,7 +125,9 @@ impl Store {
                 self.index.table(TableId::Stubs).excerpt(&prefix_key(number, first), &prefix_key(number, last));
             (excerpt, number, state.content.start)
         });
-        StubRange { entries, last }
+        let era = self.index.catalog.find(space, ty).filter(|(_, state)| !state.has_twins).map(|_| self.index.era);
+        let crowded = entries.as_ref().map(|(_, number, _)| self.index.crowded.part(*number, first, last));
+        StubRange { entries, crowded: crowded.unwrap_or_default(), era, last }
     }
 
     /// A way to do the slow part of many lookups in a type on another thread, unless that would gain nothing.

@@ -1,10 +1,11 @@
-//! The index: three tables and the catalog of types, changed together by commits in one log.
+//! The index: four tables and the catalog of types, changed together by commits in one log.
 //!
 //! A type's hash is 2 KiB, too much for every commit. So the catalog is stored only by *settled* commits, and opening
 //! works out the effect of the few commits after the last of those from the stubs that they replace.
 
 mod authors;
 mod catalog;
+mod crowded;
 mod hashing;
 mod jobs;
 mod look_ahead;
@@ -19,8 +20,9 @@ use std::{
     sync::{Arc, Mutex, OnceLock, atomic::AtomicBool},
 };
 
-use catalog::{Catalog, moves_digest, rehash};
+use catalog::{Catalog, moves_digest};
 pub use catalog::{Recount, Summary, Tally, TypeState};
+use crowded::Crowded;
 use hashing::LazyHash;
 use instep_model::{Prefix, SetHash, SpaceId, TreeId, TypeName};
 use jobs::{Cleanup, Jobs};
@@ -32,7 +34,7 @@ pub use root_range::{RootRange, RootSeeker};
 
 use crate::{
     Error, Result, Stub,
-    folder::Folder,
+    folder::{Folder, Upgrade},
     locked,
     log::{BODY_BYTES, Log, Segments},
     stub::{prefix_key, tree_key, tree_of},
@@ -56,10 +58,11 @@ pub enum TableId {
     Stubs,
     Roots,
     Meta,
+    Changes,
 }
 
 impl TableId {
-    const ALL: [Self; 3] = [Self::Stubs, Self::Roots, Self::Meta];
+    const ALL: [Self; 4] = [Self::Stubs, Self::Roots, Self::Meta, Self::Changes];
 }
 
 /// The first byte of a key in the metadata table.
@@ -111,7 +114,12 @@ pub struct Index {
     pub folder: Folder,
     /// Counts the times that the index has been started afresh, and names its folder.
     edition: u64,
-    tables: [Table; 3],
+    tables: [Table; 4],
+    /// The first flush that wrote a run of [`TableId::Changes`], which earlier formats lack.
+    first_of_changes: u64,
+    /// Whether that table may lack entries, or have wrong ones, that no damaged block shows.
+    pub doubts_places: bool,
+    pub crowded: Crowded,
     pub commits: Log,
     pub catalog: Catalog,
     draft: Draft,
@@ -165,7 +173,7 @@ impl Index {
         if let Some(stub) = locked(&self.recent).get(number, prefix) {
             return Ok(stub.clone());
         }
-        let decode = |key: &[u8], bytes: &[u8]| Stub::decode(tree_of(key), bytes, state.content.start).ok();
+        let decode = |key: &[u8], bytes: &[u8]| self.crowded.decode(number, tree_of(key), bytes, state.content.start);
         let stub = self.table(TableId::Stubs).sole(&prefix_key(number, prefix), decode)?.flatten();
         locked(&self.recent).set(number, prefix, stub.clone());
         Ok(stub)
@@ -177,7 +185,7 @@ impl Index {
         if !state.has_twins {
             return Ok(self.sole_stub(number, state, id.prefix())?.filter(|stub| stub.id == id));
         }
-        let decode = |bytes: &[u8]| Stub::decode(id, bytes, state.content.start).ok();
+        let decode = |bytes: &[u8]| self.crowded.decode(number, id, bytes, state.content.start);
         Ok(self.table(TableId::Stubs).get(&tree_key(number, id), decode)?.flatten())
     }
 
@@ -190,11 +198,15 @@ impl Index {
             self.settle_next();
         }
         self.count(number, id, old, new.as_ref())?;
-        let mut bytes = std::mem::take(&mut self.scratch);
-        bytes.clear();
-        new.iter().for_each(|stub| stub.encode(&mut bytes));
-        self.put(TableId::Stubs, &tree_key(number, id), new.as_ref().map(|_| &bytes[..]));
-        self.scratch = bytes;
+        if let Some((old, new)) = old.zip(new.as_ref()).filter(|(_, new)| new.head_count() > self.folder.few_heads()) {
+            self.amend(number, old, new);
+        } else {
+            let mut bytes = std::mem::take(&mut self.scratch);
+            bytes.clear();
+            new.iter().for_each(|stub| stub.encode(&mut bytes));
+            self.put(TableId::Stubs, &tree_key(number, id), new.as_ref().map(|_| &bytes[..]));
+            self.scratch = bytes;
+        }
         if !twin {
             locked(&self.recent).set(number, id.prefix(), new);
         }
@@ -214,7 +226,7 @@ impl Index {
             if is_node {
                 hash.replace_later(old, new)
             } else {
-                rehash(hash.finish(), old, new)
+                hash.replace(old, new)
             }
             state.digest = OnceLock::new();
         }
@@ -251,12 +263,17 @@ impl Index {
         self.uncommitted.must_settle = true;
     }
 
+    /// A number that grows with every write.
+    pub fn position(&self) -> u64 {
+        self.commits.end() + self.draft.bytes.len() as u64
+    }
+
     /// The number of a type, which is added if it is new.
     pub fn add_type(&mut self, space: SpaceId, ty: &TypeName) -> u64 {
         self.catalog.number(space, ty).unwrap_or_else(|| {
             // The log's end only grows, and by more than a byte for each type, so no stored key has this number.
             let after_all = self.catalog.from(0).next_back().map_or(0, |(number, _)| number + 1);
-            let number = after_all.max(self.commits.end() + self.draft.bytes.len() as u64);
+            let number = after_all.max(self.position());
             let state = TypeState { files: self.content_files(number), ..TypeState::new(space, ty.clone()) };
             self.catalog.set(number, Some(state));
             self.unsettled.insert(number);
@@ -321,6 +338,9 @@ impl Index {
         if self.has_writes() && self.jobs.overflowing {
             return Err(Error::Full);
         }
+        if self.has_writes() {
+            self.folder.reach(Upgrade::Marked)?;
+        }
         self.write_content()?;
         let flush = self.has_writes() && self.is_flush_due(self.uncommitted.must_flush);
         let edited = self.catalog.edited();
@@ -353,6 +373,7 @@ impl Index {
         }
         self.tables.iter_mut().for_each(Table::commit);
         self.catalog.commit();
+        self.crowded.commit();
         self.draft.clear();
         for number in edited {
             let Some(hash) = self.catalog.hash_mut(number) else { continue };
@@ -395,6 +416,7 @@ impl Index {
     pub fn rollback(&mut self) {
         self.tables.iter_mut().for_each(Table::rollback);
         self.catalog.rollback();
+        self.crowded.rollback();
         self.draft.clear();
         self.uncommitted = Uncommitted::default();
         self.forget_recent();

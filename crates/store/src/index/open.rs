@@ -4,6 +4,7 @@ use std::sync::{Arc, atomic::AtomicBool};
 
 use super::{
     Index, Section, TableId, TypeState,
+    crowded::amended,
     hashing::LazyHash,
     jobs::{Jobs, copy_content},
     last_number,
@@ -29,6 +30,11 @@ pub fn checkpoint_path(edition: u64) -> String {
     format!("{}/checkpoint", index_dir(edition))
 }
 
+/// The type's number in a tree's key.
+fn number_of(key: &[u8]) -> u64 {
+    last_number(key.get(..8).unwrap_or_default())
+}
+
 fn editions(folder: &Folder) -> Result<Vec<u64>> {
     let names = folder.disk.list("store")?;
     Ok(names.iter().filter_map(|name| name.strip_prefix("index-")?.parse::<u32>().ok().map(u64::from)).collect())
@@ -39,7 +45,7 @@ impl Index {
     /// running: that is why it has a folder of its own.
     pub fn create(folder: &Folder, from: Offset) -> Result<Self> {
         let edition = editions(folder)?.into_iter().max().unwrap_or(0) + 1;
-        write_numbers(&*folder.disk, &checkpoint_path(edition), &[0, from.next_multiple_of(COMMIT_SEGMENT_BYTES)])?;
+        write_numbers(&*folder.disk, &checkpoint_path(edition), &[0, from.next_multiple_of(COMMIT_SEGMENT_BYTES), 1])?;
         Ok(Self::open(folder)?.0)
     }
 
@@ -47,8 +53,11 @@ impl Index {
     pub fn open(folder: &Folder) -> Result<(Self, bool)> {
         let (disk, editions) = (&folder.disk, editions(folder)?);
         let edition = editions.iter().copied().max().unwrap_or(0);
-        let Some(&[generation, flushed]) = read_numbers(&**disk, &checkpoint_path(edition))?.as_deref() else {
-            return Err(Error::Damaged("the index has no checkpoint"));
+        let (generation, flushed, first_of_changes) = match read_numbers(&**disk, &checkpoint_path(edition))?.as_deref()
+        {
+            Some(&[generation, flushed]) => (generation, flushed, plausible(generation)? + 1),
+            Some(&[generation, flushed, first]) => (generation, flushed, plausible(first)?),
+            _ => return Err(Error::Damaged("the index has no checkpoint")),
         };
         let (dir, generation, flushed) = (index_dir(edition), plausible(generation)?, plausible(flushed)?);
         // The last process may have died between writing the checkpoint and syncing its name.
@@ -56,6 +65,7 @@ impl Index {
         editions.iter().filter(|&&old| old < edition).for_each(|&old| drop(disk.remove_dir(&index_dir(old))));
         let alarm = Arc::<AtomicBool>::default();
         let table = |name, filtered_bytes, most_runs| {
+            let is_changes = name == "changes";
             let (disk, dir, alarm) = (disk.clone(), dir.clone(), alarm.clone());
             let shape = Shape {
                 disk,
@@ -64,6 +74,8 @@ impl Index {
                 salt: folder.salt,
                 filtered_bytes,
                 most_runs,
+                first_generation: if is_changes { first_of_changes } else { 1 },
+                points_into_content: is_changes,
                 strict: folder.is_node(),
                 alarm,
             };
@@ -72,7 +84,12 @@ impl Index {
         let trees = PREFIX_KEY_BYTES;
         // Roots are written once, so merging them gains least. But a device's are short, and every read checks one.
         let root_runs = if folder.is_node() { 64 } else { 24 };
-        let tables = [table("stubs", trees, 24)?, table("roots", trees, root_runs)?, table("meta", usize::MAX, 24)?];
+        let tables = [
+            table("stubs", trees, 24)?,
+            table("roots", trees, root_runs)?,
+            table("meta", usize::MAX, 24)?,
+            table("changes", trees, 24)?,
+        ];
 
         let files = Segments::new(disk.clone(), format!("{dir}/commits"), COMMIT_SEGMENT_BYTES);
         files.drop_before(flushed)?;
@@ -81,13 +98,13 @@ impl Index {
             settled.extend((body[0] == operation::SETTLED).then_some(offset));
         })?;
         let last_settled = settled.into_iter().rfind(|&offset| offset < commits.end());
-        let (catalog, draft, uncommitted, unsettled, authors, scratch) = Default::default();
+        let (catalog, draft, uncommitted, unsettled, authors, scratch, crowded) = Default::default();
         let recent = Recent::new(folder.overlay_bytes).into();
         let (folder, jobs) = (folder.clone(), Jobs::new(generation, flushed));
         #[rustfmt::skip]
         let mut index = Self {
             folder, edition, tables, commits, catalog, draft, uncommitted, unsettled, unsettled_stubs: 0, jobs, alarm,
-            recent, era: 0, authors, scratch, written: false,
+            recent, era: 0, authors, scratch, written: false, first_of_changes, doubts_places: false, crowded,
         };
         let lost = index.replay(flushed, last_settled)?;
         if !index.folder.is_node() {
@@ -110,14 +127,25 @@ impl Index {
                 continue;
             };
             operation::for_each(body, |operation| {
-                let Operation::Put(table, key, value) = operation else { return Ok(()) };
+                let (table, key, value) = match operation {
+                    Operation::Put(table, key, value) => (table, key, value),
+                    // After a lost commit, the stub that it amends may not be the one that is here.
+                    Operation::Amend(key, amendment) if !lost && self.replay_amendment(key, amendment, counting)? => {
+                        return Ok(());
+                    }
+                    Operation::Amend(key, _) => (TableId::Stubs, key, None),
+                    Operation::Content(..) => return Ok(()),
+                };
                 if counting && table == TableId::Stubs {
-                    self.count_replayed(key, value)?;
+                    let number = number_of(key);
+                    self.count_replayed(key, value.and_then(|bytes| Stub::decode(tree_of(key), bytes, 0).ok()))?;
+                    self.catalog.hash_mut(number).into_iter().for_each(LazyHash::add_loose);
                 }
                 self.tables[table as usize].put(key, value);
                 Ok(())
             })?;
             self.tables.iter_mut().for_each(Table::commit);
+            self.crowded.commit();
         }
         if !counting {
             self.load_catalog()?;
@@ -125,14 +153,24 @@ impl Index {
         Ok(lost)
     }
 
-    fn count_replayed(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
-        let (number, id) = (last_number(key.get(..8).unwrap_or_default()), tree_of(key));
+    /// Says whether the stub was there to amend.
+    fn replay_amendment(&mut self, key: &[u8], amendment: &[u8], counting: bool) -> Result<bool> {
+        let (number, id) = (number_of(key), tree_of(key));
+        let old = self.table(TableId::Stubs).get(key, |bytes| self.crowded.decode(number, id, bytes, 0))?.flatten();
+        let Some(new) = old.and_then(|old| amended(&old, amendment).ok()) else { return Ok(false) };
+        if counting {
+            self.count_replayed(key, Some(new.clone()))?;
+        }
+        self.keep_amended(number, new);
+        Ok(true)
+    }
+
+    fn count_replayed(&mut self, key: &[u8], new: Option<Stub>) -> Result<()> {
+        let (number, id) = (number_of(key), tree_of(key));
         let content_start = self.catalog.get(number).map_or(0, |state| state.content.start);
-        let (old, new) = (self.stub(number, id)?, value.and_then(|bytes| Stub::decode(id, bytes, content_start).ok()));
+        let (old, new) = (self.stub(number, id)?, new.map(|stub| stub.narrowed(content_start)));
         self.forget_recent();
-        self.count(number, id, old.as_ref(), new.as_ref())?;
-        self.catalog.hash_mut(number).into_iter().for_each(LazyHash::add_loose);
-        Ok(())
+        self.count(number, id, old.as_ref(), new.as_ref())
     }
 
     fn load_catalog(&mut self) -> Result<()> {

@@ -11,10 +11,15 @@ use crate::{
 /// The first byte of a record after which the stored catalog describes the stubs exactly.
 pub const SETTLED: u8 = 1;
 const CONTENT: u8 = 6;
+const AMEND: u8 = 7;
+/// By table, the code that sets a key. One more removes it.
+const SET: [u8; 4] = [0, 2, 4, 8];
 
 pub enum Operation<'a> {
     /// Sets or removes a key.
     Put(TableId, &'a [u8], Option<&'a [u8]>),
+    /// Changes the stub at a key by a difference.
+    Amend(&'a [u8], &'a [u8]),
     /// Bytes of a type's content.
     Content(u64, Offset, &'a [u8]),
 }
@@ -29,14 +34,21 @@ pub struct Draft {
 impl Draft {
     pub fn push(&mut self, operation: Operation<'_>) {
         let out = &mut self.bytes;
+        let mut put_key = |code: u8, key: &[u8]| {
+            let shared = shared_len(&self.last_key, key);
+            out.push(code);
+            put_varint(out, shared as u64);
+            put_counted(out, &key[shared..]);
+            key.clone_into(&mut self.last_key);
+        };
         let bytes = match operation {
             Operation::Put(table, key, value) => {
-                let shared = shared_len(&self.last_key, key);
-                out.push(2 * table as u8 + u8::from(value.is_none()));
-                put_varint(out, shared as u64);
-                put_counted(out, &key[shared..]);
-                key.clone_into(&mut self.last_key);
+                put_key(SET[table as usize] + u8::from(value.is_none()), key);
                 value
+            }
+            Operation::Amend(key, amendment) => {
+                put_key(AMEND, key);
+                Some(amendment)
             }
             Operation::Content(number, offset, bytes) => {
                 out.push(CONTENT);
@@ -75,12 +87,17 @@ pub fn for_each(body: &[u8], mut each: impl FnMut(Operation<'_>) -> crate::Resul
             each(Operation::Content(input.varint()?, plausible(input.varint()?)?, counted(input)?))?;
             continue;
         }
-        let table = *TableId::ALL.get(usize::from(code / 2)).ok_or(Malformed("unknown operation in a commit"))?;
         key.truncate(input.varint()? as usize);
         key.extend_from_slice(counted(input)?);
         if key.len() > KEY_BYTES {
             return Err(Malformed("a key is too long").into());
         }
+        if code == AMEND {
+            each(Operation::Amend(&key, counted(input)?))?;
+            continue;
+        }
+        let table = TableId::ALL.into_iter().find(|table| SET[*table as usize] == code & !1);
+        let table = table.ok_or(Malformed("unknown operation in a commit"))?;
         each(Operation::Put(table, &key, (code % 2 == 0).then(|| counted(input)).transpose()?))?;
     }
     Ok(())

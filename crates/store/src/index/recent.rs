@@ -3,7 +3,7 @@
 //! Stubs go round a ring, and a small table of marks finds them. So a miss reads only that table, and a write goes to
 //! the memory next to the last one.
 
-use std::hint::black_box;
+use std::{collections::VecDeque, hint::black_box};
 
 use instep_model::Prefix;
 
@@ -12,8 +12,9 @@ use crate::Stub;
 /// The cache takes about this share of an overlay's memory.
 const OVERLAY_SHARE: usize = 32;
 const MARKS_PER_SET: usize = 4;
-/// A few trees with very many heads must not pin much memory.
+/// Stubs with more heads than this must not pin much memory, so only the last few of them are kept.
 const MOST_HEADS: usize = 8;
+const LARGE_LINES: usize = 4;
 
 #[derive(Debug, Clone, Default)]
 struct Line {
@@ -31,6 +32,8 @@ pub struct Recent {
     next_line: usize,
     /// By the low bits of a prefix, newest first. There are as many sets as lines, so few marks are pushed out early.
     marks: Vec<[Mark; MARKS_PER_SET]>,
+    /// The lines that were last given large stubs, oldest first.
+    large: VecDeque<usize>,
     /// Lines of earlier eras are void.
     era: u64,
 }
@@ -38,7 +41,7 @@ pub struct Recent {
 impl Recent {
     pub fn new(overlay_bytes: usize) -> Self {
         let lines = (overlay_bytes / OVERLAY_SHARE / size_of::<Line>()).clamp(4, 1 << 14).next_power_of_two();
-        Self { lines: Vec::new(), next_line: 0, marks: vec![Default::default(); lines], era: 1 }
+        Self { lines: Vec::new(), next_line: 0, marks: vec![Default::default(); lines], large: VecDeque::new(), era: 1 }
     }
 
     /// Which set has a prefix's mark, and the bits that it holds.
@@ -78,8 +81,15 @@ impl Recent {
             self.marks[set] = [(bits, line as u16), first, second, third];
             line
         });
-        let small = stub.as_ref().is_none_or(|stub| stub.known.len() + stub.held.heads.len() <= MOST_HEADS);
-        self.lines[line] = if small { Line { key: (self.era, number, prefix), stub } } else { Line::default() };
+        if stub.as_ref().is_some_and(|stub| stub.head_count() > MOST_HEADS) && !self.large.contains(&line) {
+            self.large.push_back(line);
+            if self.large.len() > LARGE_LINES
+                && let Some(oldest) = self.large.pop_front()
+            {
+                self.lines[oldest] = Line::default();
+            }
+        }
+        self.lines[line] = Line { key: (self.era, number, prefix), stub };
     }
 
     pub fn clear(&mut self) {

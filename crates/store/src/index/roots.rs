@@ -116,7 +116,7 @@ impl Index {
             return Ok(());
         }
         let (mut tag, mut is_alone) = (None, false);
-        if self.folder.has_short_roots {
+        if !self.folder.is_node() {
             if likely {
                 self.remove_root(number, id)?;
             }

@@ -1,9 +1,11 @@
 //! Turning an overlay into a run, and many runs into one: when, and how.
 
 use std::{
-    collections::BTreeSet,
+    collections::BTreeMap,
     sync::{Arc, atomic::Ordering},
 };
+
+use instep_model::codec::Reader;
 
 use super::{
     Cursor, Shape, Table,
@@ -18,8 +20,9 @@ const ENTRIES_PER_TWO_LIVE: u64 = 3;
 /// The fewest runs worth merging for their number alone.
 const FEWEST_MERGED: usize = 4;
 
-/// The numbers of the types that exist. A tree's key starts with its type's, and is dropped if that is not among them.
-pub type LiveTypes = Option<Arc<BTreeSet<u64>>>;
+/// The numbers of the types that exist, each with the start of its content. A tree's key starts with its type's number,
+/// and is dropped if that is not among them.
+pub type LiveTypes = Option<Arc<BTreeMap<u64, u64>>>;
 
 /// What a new run has replaced.
 #[derive(Debug)]
@@ -57,9 +60,9 @@ impl Rewrite {
     }
 
     fn write(&self, path: &str) -> Result<()> {
-        let oldest = self.generations.0 == 1;
+        let oldest = self.generations.0 == self.shape.first_generation;
         // Most lookups that get as far as the oldest run end there, so only a node spends memory on filtering it.
-        let filtered = !oldest || self.shape.strict;
+        let filtered = !oldest || self.shape.strict || self.shape.points_into_content;
         let mut writer = RunWriter::new(self.shape.disk.create(path)?, self.shape.clone(), filtered);
         let runs: Vec<_> = self.runs.iter().map(|(generations, file)| Run::new(*generations, file.clone())).collect();
         let mut entries = Cursor::new(&[], self.shape.strict);
@@ -70,10 +73,14 @@ impl Rewrite {
             let (key, value) = (entries.key(), entries.value());
             if let Some((live, number)) = self.live.as_ref().zip(key.first_chunk()) {
                 let number = u64::from_be_bytes(*number);
-                if last_type != Some(number) && !live.contains(&number) {
+                if last_type.is_none_or(|(last, _)| last != number) {
+                    last_type = Some((number, live.get(&number)));
+                }
+                let Some((_, Some(&start))) = last_type else { continue };
+                let offset = value.filter(|_| self.shape.points_into_content).map(|value| Reader::new(value).varint());
+                if offset.is_some_and(|offset| offset.is_ok_and(|offset| offset < start)) {
                     continue;
                 }
-                last_type = Some(number);
             }
             if value.is_some() || !oldest {
                 writer.push(key, value)?;

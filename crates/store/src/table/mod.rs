@@ -49,6 +49,10 @@ pub struct Shape {
     pub filtered_bytes: usize,
     /// More runs than this slow lookups and scans too much.
     pub most_runs: usize,
+    /// The first flush that wrote a run of it.
+    pub first_generation: u64,
+    /// Whether each value starts with an offset in its type's content, and is of no use once that is narrowed away.
+    pub points_into_content: bool,
     /// Whether reading a damaged block is an error. Otherwise its keys are absent.
     pub strict: bool,
     /// Raised when a damaged block is first met, on any thread.
@@ -76,7 +80,7 @@ pub struct Table {
 }
 
 impl Table {
-    /// Opens the runs that hold flushes 1 to `generation`, and deletes what interrupted jobs left behind.
+    /// Opens the runs that hold the flushes up to `generation`, and deletes what interrupted jobs left behind.
     pub fn open(shape: Shape, generation: u64) -> Result<Self> {
         let (disk, mut stored, mut stale) = (&*shape.disk, Vec::new(), Vec::new());
         for name in disk.list(&shape.dir)? {
@@ -90,7 +94,7 @@ impl Table {
         }
         stored.sort_unstable();
         // A gap becomes a run whose file is missing.
-        let (mut ranges, mut next) = (Vec::new(), 1);
+        let (mut ranges, mut next) = (Vec::new(), shape.first_generation);
         for (first, Reverse(last)) in stored {
             if first < next {
                 stale.push(shape.path((first, last)));
@@ -142,6 +146,11 @@ impl Table {
     /// Speeds up the coming lookups, or the `inserting`, of keys whose first 16 bytes are these numbers.
     pub fn warm(&self, ranks: &[u128], inserting: bool) {
         self.overlays().take(if inserting { 1 } else { 2 }).for_each(|overlay| overlay.warm(ranks, inserting));
+    }
+
+    /// The value of `key`, if it has been set since the overlay was last set aside.
+    pub fn newest(&self, key: &[u8]) -> Option<&[u8]> {
+        self.overlay.first(key).filter(|(found, _)| *found == key)?.1
     }
 
     /// Reads the value of `key`.

@@ -92,9 +92,10 @@ fn writes_that_do_not_fit_are_refused() {
     hold(&mut store, &root(&photo, 0), "a").unwrap();
     let before = Model::read(&store);
     let stub = store.stub(SPACE, &photo, root(&photo, 0).id()).unwrap().unwrap();
-    for stub in
-        [Stub { id: root(&photo, 1).id(), ..stub.clone() }, Stub { held: Tip { last: None, heads: head(1) }, ..stub }]
-    {
+    for stub in [
+        Stub { id: root(&photo, 1).id(), ..stub.clone() },
+        Stub { held: Tip { last: None, heads: head(1), ..Tip::default() }, ..stub },
+    ] {
         assert!(matches!(store.update(SPACE, &photo, &stub), Err(Error::Invalid(_))));
     }
     assert!(matches!(store.put_meta(&[0; 1025], b""), Err(Error::Invalid(_))));

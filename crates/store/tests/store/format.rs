@@ -55,12 +55,13 @@ fn stored_format(disk: &SimDisk) -> u8 {
 }
 
 #[test]
-fn a_device_of_format_1_moves_to_format_2_once_there_is_room_and_mixes_both_forms() {
+fn a_device_of_format_1_is_marked_with_this_format_before_its_first_commit_and_mixes_both_forms() {
     let (disk, photo) = (SimDisk::new(0), ty("photo"));
     load(&fixture_dir(1, "device"), "store", &disk);
     disk.set_capacity(Some(disk.used_bytes()));
-    for (format, numbers) in [(1, 10..40), (2, 30..300)] {
+    for (format, numbers) in [(1, 10..40), (3, 30..300)] {
         let mut store = device(&disk, 4 << 10);
+        assert_eq!(stored_format(&disk), format);
         disk.set_capacity(None);
         store.remove(SPACE, &photo, root(&photo, format.into()).id()).unwrap();
         for number in numbers {
@@ -70,19 +71,12 @@ fn a_device_of_format_1_moves_to_format_2_once_there_is_room_and_mixes_both_form
         }
         let model = Model::read(&store);
         disk.power_loss();
-        assert_eq!(stored_format(&disk), format);
+        assert_eq!(stored_format(&disk), 3);
         assert_eq!(Model::read(&device(&disk.snapshot(), 4 << 10)), model);
     }
     disk.set_capacity(None);
     let report = verify(disk.shared(), &mut |_, _, _| None).unwrap();
     assert_eq!((report.trees, report.problem_count), (6 + 298, 0));
-}
-
-#[test]
-fn a_node_stays_at_format_1() {
-    let disk = SimDisk::new(0);
-    write_sample("node", &disk);
-    assert_eq!(stored_format(&disk), 1);
 }
 
 #[test]
@@ -111,10 +105,10 @@ fn a_folder_of_another_kind_is_refused_and_left_alone() {
     assert!(refusal(Config::node(1)).ends_with("it holds the store of a device"));
 
     let mut format = disk.shared().read("store/format").unwrap().unwrap()[..32].to_vec();
-    format[8] = 3;
+    format[8] = 4;
     format.extend(xxhash_rust::xxh3::xxh3_64(&format).to_le_bytes());
     disk.shared().replace("store/format", &format.repeat(8)).unwrap();
-    assert!(refusal(Config::device(1)).ends_with("it has format 3, and this program reads formats 1 to 2"));
+    assert!(refusal(Config::device(1)).ends_with("it has format 4, and this program reads formats 1 to 3"));
 
     disk.shared().remove("store/format").unwrap();
     assert!(refusal(Config::device(1)).ends_with("store/format is missing"));

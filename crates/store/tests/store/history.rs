@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use instep_disk::SimDisk;
-use instep_model::{Change, ChangeId};
-use instep_store::{Fit, Tip};
+use instep_model::{Change, ChangeId, Heads, Root, Since};
+use instep_store::{Fit, Store, Tip};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use crate::world::*;
@@ -19,34 +19,45 @@ fn ancestry(changes: &[Change], heads: &[ChangeId]) -> BTreeSet<ChangeId> {
     ids
 }
 
+/// Asks until nothing is left, and gives all that came.
+pub fn pull_all(store: &Store, root: &Root, tip: &Tip, held: Heads, max_bytes: usize) -> Vec<Change> {
+    let (mut all, mut next) = (Vec::new(), Some(Since::Heads(held)));
+    while let Some(since) = next {
+        let lacking = store.changes_since((SPACE, &root.ty, root.id()), tip, &since, max_bytes).unwrap();
+        assert!(lacking.changes.len() <= 1 + max_bytes / 150);
+        all.extend(lacking.changes.into_iter().map(|stored| stored.change));
+        next = lacking.rest;
+    }
+    all
+}
+
 #[test]
 fn answers_match_the_definitions_at_every_tip() {
-    for seed in 0..16 {
+    for seed in 0..32 {
         let (disk, random) = (SimDisk::new(0), &mut SmallRng::seed_from_u64(seed));
-        let is_node = seed % 2 == 0;
-        let mut store = if is_node { node(&disk, 1 << 20) } else { device(&disk, 1 << 20) };
+        // The smaller the overlay, the sooner a history counts as long.
+        let (is_node, overlay_bytes) = (seed % 2 == 0, [2 << 10, 30 << 10, 1 << 20][seed as usize % 3]);
+        let mut store = if is_node { node(&disk, overlay_bytes) } else { device(&disk, overlay_bytes) };
         let (root, order) = (root(&ty("order"), seed), ty("order"));
         let (tree, mut changes, mut tips) = (root.id(), Vec::<Change>::new(), vec![Tip::default()]);
-        for number in 0..[8usize, 120][seed as usize / 8] {
+        for number in 0..[8usize, 120, 120, 200][seed as usize / 8] {
             let reach = if random.random_ratio(1, 8) { number } else { 3 };
             let count = if number == 0 || random.random_ratio(1, 30) { 0 } else { random.random_range(1..3) };
-            let parents: Vec<_> =
+            let mut parents: Vec<_> =
                 (0..count).map(|_| changes[random.random_range(number.saturating_sub(reach)..number)].id()).collect();
-            let (change, mut tip) = (change(tree, &parents, &format!("{number:100}")), tips[number].clone());
-            assert_eq!(store.fit(SPACE, &order, &tip, &change).unwrap(), Fit::New);
-            if is_node {
-                tip = store.log_change(SPACE, &order, Some(&root), &tip, &change, 0).unwrap().tip;
-            } else {
-                store.append(SPACE, &order, &mut tip, &change).unwrap();
+            if seed >= 16 && random.random_ratio(1, 4) {
+                parents = tips[number].heads.to_vec();
             }
-            if random.random() {
-                sync_log(&mut store);
-                store.commit().unwrap();
-            }
+            let change = change(tree, &parents, &format!("{number:100}"));
+            assert_eq!(store.fit(SPACE, &order, &tips[number], &change).unwrap(), Fit::New);
+            tips.push(add(&mut store, is_node, &root, &change).held);
             changes.push(change);
-            tips.push(tip);
+            if random.random() {
+                store.commit().unwrap();
+                store.run_jobs();
+            }
         }
-        for _ in 0..300 {
+        for _ in 0..200 {
             let stored = random.random_range(0..tips.len());
             let (tip, has) = (&tips[stored], |id: &ChangeId| changes[..stored].iter().any(|change| change.id() == *id));
             let absent = |ids: &[ChangeId]| -> Vec<_> {
@@ -60,23 +71,26 @@ fn answers_match_the_definitions_at_every_tip() {
             };
             assert_eq!(store.fit(SPACE, &order, tip, probe).unwrap(), expected);
 
-            let held: BTreeSet<_> =
+            let held: Heads =
                 (0..random.random_range(0..3)).map(|_| changes[random.random_range(0..changes.len())].id()).collect();
-            let held: Vec<_> = held.into_iter().collect();
             assert_eq!(store.missing(SPACE, &order, tree, tip, &held).unwrap(), absent(&held));
             let covered = ancestry(&changes[..stored], &held);
-            let expected: Vec<_> =
-                changes[..stored].iter().filter(|change| !covered.contains(&change.id())).cloned().collect();
+            let is_lacking = |change: &&Change| !covered.contains(&change.id());
+            let expected: Vec<_> = changes[..stored].iter().filter(is_lacking).collect();
             let max_bytes = [0, 2000, usize::MAX][random.random_range(0..3)];
             let lacking = store.changes_after(SPACE, &order, tree, tip, &held, max_bytes).unwrap();
             assert_eq!(lacking.unknown, absent(&held));
             assert_eq!(lacking.changes.is_empty(), expected.is_empty());
+            assert_eq!(lacking.rest.is_some(), lacking.changes.len() < expected.len());
             assert!(
-                lacking.changes.len() <= 1 + max_bytes / 200 && (max_bytes < usize::MAX || lacking.rest.is_empty())
+                lacking
+                    .changes
+                    .iter()
+                    .map(|stored| &stored.change)
+                    .eq(expected[..lacking.changes.len()].iter().copied())
             );
-            let rest = lacking.rest.iter().map(|&offset| store.read_change(SPACE, &order, tree, offset).unwrap());
-            let all: Vec<_> = lacking.changes.iter().cloned().chain(rest).map(|stored| stored.change).collect();
-            assert_eq!(all, expected);
+            let pulled = pull_all(&store, &root, tip, held, max_bytes);
+            assert!(pulled.iter().filter(is_lacking).eq(expected));
         }
     }
 }
@@ -91,7 +105,8 @@ fn the_usual_questions_read_no_old_change() {
     let tip = store.stub(SPACE, &root.ty, root.id()).unwrap().unwrap().held;
     assert_eq!(store.fit(SPACE, &root.ty, &tip, &changes[4]).unwrap(), Fit::Held);
     assert_eq!(store.fit(SPACE, &root.ty, &tip, &change(root.id(), &tip.heads, "next")).unwrap(), Fit::New);
-    let lacking = store.changes_after(SPACE, &root.ty, root.id(), &tip, &[changes[3].id()], usize::MAX).unwrap();
+    let lacking =
+        store.changes_after(SPACE, &root.ty, root.id(), &tip, &Heads::one(changes[3].id()), usize::MAX).unwrap();
     assert_eq!(lacking.changes.len(), 1);
     assert!(store.fit(SPACE, &root.ty, &tip, &changes[1]).is_err());
 }
@@ -100,7 +115,7 @@ fn the_usual_questions_read_no_old_change() {
 fn a_rolled_back_history_is_forgotten() {
     let (mut store, root) = (device(&SimDisk::new(0), 1 << 20), root(&ty("order"), 0));
     let grow = |store: &mut instep_store::Store, text: &str| {
-        let changes: Vec<_> = (0..50).map(|_| hold(store, &root, text).unwrap()).collect();
+        let changes: Vec<_> = (0..200).map(|_| hold(store, &root, text).unwrap()).collect();
         (changes, store.stub(SPACE, &root.ty, root.id()).unwrap().unwrap().held)
     };
     let (undone, tip) = grow(&mut store, "one");

@@ -62,10 +62,8 @@ fn the_log_is_readable_before_it_is_written_and_indexed_only_after() {
     let note_end = store.log_note(b"").unwrap();
     let (second, _) = log(&mut store, &root, &first.tip, "b");
     let entries: Vec<_> = store.read_log(0).map(|record| record.unwrap().entry).collect();
-    assert_eq!(
-        entries[..2],
-        [Entry::Change(first.clone(), change.clone().into_body()), Entry::Note(Default::default())]
-    );
+    let uncounted = instep_store::Logged { tip: Tip { length: 0, ..first.tip.clone() }, ..first.clone() };
+    assert_eq!(entries[..2], [Entry::Change(uncounted, change.clone().into_body()), Entry::Note(Default::default())]);
     assert_eq!(store.read_log(note_end).next().unwrap().unwrap().end, second.end);
     assert_eq!((first.root.as_ref(), &second.root, first.tag), (Some(&root), &None, 3));
     assert_eq!(history(&store, &root, &second.tip).unwrap().len(), 2);

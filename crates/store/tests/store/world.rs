@@ -56,6 +56,25 @@ pub fn hold(store: &mut Store, root: &Root, text: &str) -> Result<Change> {
     Ok(change)
 }
 
+/// Adds a change that fits to a node or a device, and gives the tree's stub.
+pub fn add(store: &mut Store, is_node: bool, root: &Root, change: &Change) -> Stub {
+    let stub = |store: &Store| store.stub(SPACE, &root.ty, root.id()).unwrap();
+    let mut new = stub(store).unwrap_or_else(|| Stub { id: root.id(), ..Stub::default() });
+    if is_node {
+        let logged = store.log_change(SPACE, &root.ty, Some(root), &new.held, change, 0).unwrap();
+        sync_log(store);
+        store.index_change(&logged).unwrap();
+    } else {
+        if new.known.is_empty() {
+            store.insert(root, Heads::one(change.id())).unwrap();
+        }
+        store.append(SPACE, &root.ty, &mut new.held, change).unwrap();
+        new.known = new.held.heads.clone();
+        store.update(SPACE, &root.ty, &new).unwrap();
+    }
+    stub(store).unwrap()
+}
+
 /// Logs one more change of a tree on a node.
 pub fn log(store: &mut Store, root: &Root, tip: &Tip, text: &str) -> (Logged, Change) {
     let change = change(root.id(), &tip.heads, text);

@@ -1,0 +1,240 @@
+//! What somebody lacks of a tree, a bounded part at a time.
+//!
+//! A walk back from the tip settles most cases. For somebody far behind in a long history, it starts at the latest
+//! change that they hold instead, and ends at a milestone whose heads they hold. What is later is read forwards.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use instep_model::{ChangeId, Heads, Since, SpaceId, TreeId, TypeName};
+
+use crate::{
+    Error, Result, Store, StoredChange, Tip,
+    history::{Tree, Visited},
+    places::{Milestone, Place, Places},
+    record::Link,
+};
+
+/// How far back a search goes, in lengths of the shortest long history: from the tip, and from a held change.
+const REACH_FROM_TIP: u64 = 2;
+const REACH_FROM_HELD: u64 = 8;
+
+/// What somebody lacks of a tree.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Lacking {
+    /// The oldest of the changes, in stored order, so parents first.
+    pub changes: Vec<StoredChange>,
+    /// What to ask with for the others, if there are any. What that brings may include changes that are held.
+    pub rest: Option<Since>,
+    /// The ids that were named and are not in this history.
+    pub unknown: Vec<ChangeId>,
+}
+
+/// The oldest of the lacking changes that have been met: at least one, and otherwise no more than `max_bytes`.
+struct Part {
+    oldest: VecDeque<Visited>,
+    bytes: usize,
+    max_bytes: usize,
+    is_cut: bool,
+}
+
+impl Part {
+    fn new(max_bytes: usize) -> Self {
+        Self { oldest: VecDeque::new(), bytes: 0, max_bytes, is_cut: false }
+    }
+
+    fn add_older(&mut self, visited: Visited) {
+        self.bytes += visited.bytes.len();
+        while self.bytes > self.max_bytes
+            && let Some(newest) = self.oldest.pop_back()
+        {
+            self.bytes -= newest.bytes.len();
+            self.is_cut = true;
+        }
+        self.oldest.push_front(visited);
+    }
+
+    fn add_newer(&mut self, visited: Visited) {
+        self.bytes += visited.bytes.len();
+        self.is_cut |= self.bytes > self.max_bytes && !self.oldest.is_empty();
+        self.oldest.extend((!self.is_cut).then_some(visited));
+    }
+
+    fn load(self, tree: Tree<'_>, unknown: Vec<ChangeId>) -> Result<Lacking> {
+        let walk = tree.walk(None);
+        let rest = self.oldest.back().filter(|_| self.is_cut).map(|last| Since::After(last.link.id));
+        Ok(Lacking {
+            changes: self.oldest.iter().map(|visited| walk.load(visited)).collect::<Result<_>>()?,
+            rest,
+            unknown,
+        })
+    }
+}
+
+impl Store {
+    /// The oldest changes that somebody lacks. Loads at least one, and otherwise no more than `max_bytes`, unless it
+    /// has only got on with finding where they start.
+    pub fn changes_since(
+        &self,
+        (space, ty, tree): (SpaceId, &TypeName, TreeId),
+        tip: &Tip,
+        since: &Since,
+        max_bytes: usize,
+    ) -> Result<Lacking> {
+        let tree = self.tree(space, ty, tree);
+        match since {
+            Since::Heads(held) => {
+                tree.uncovered(tip, held, max_bytes, REACH_FROM_HELD * self.index.folder.long_history())
+            }
+            Since::After(id) => tree.stored_after(tip, *id, max_bytes),
+        }
+    }
+
+    /// [`Store::changes_since`], for somebody who asks again with their heads, and so must be given only what they
+    /// lack. It reads all that they hold after the first of that.
+    pub fn changes_after(
+        &self,
+        space: SpaceId,
+        ty: &TypeName,
+        tree: TreeId,
+        tip: &Tip,
+        held: &Heads,
+        max_bytes: usize,
+    ) -> Result<Lacking> {
+        self.tree(space, ty, tree).uncovered(tip, held, max_bytes, u64::MAX)
+    }
+}
+
+impl Tree<'_> {
+    fn uncovered(self, tip: &Tip, held: &Heads, max_bytes: usize, reach: u64) -> Result<Lacking> {
+        let places = Places::of(self, tip);
+        let near = match places {
+            Some(_) if held.is_empty() => 0,
+            Some(_) => REACH_FROM_TIP * self.store.index.folder.long_history(),
+            None => u64::MAX,
+        };
+        if let Some(lacking) = self.uncovered_near_tip(tip, held, max_bytes, near)? {
+            return Ok(lacking);
+        }
+        let places = places.ok_or(Error::Damaged("a history has no end"))?;
+        let (mut covered, mut unknown, mut latest) = (BTreeSet::new(), Vec::new(), None);
+        for &id in held.iter().filter(|id| **id != self.id.as_change()) {
+            let place = places.find(id)?;
+            if place.is_some() {
+                _ = covered.insert(id)
+            } else {
+                unknown.push(id)
+            }
+            latest = latest.max(place);
+        }
+        let mut part = Part::new(max_bytes);
+        if !latest.map_or(Ok(true), |latest| self.uncovered_up_to(places, latest, &mut covered, reach, &mut part))? {
+            let rest = Some(Since::Heads(covered.into_iter().collect()));
+            return Ok(Lacking { changes: Vec::new(), rest, unknown });
+        }
+        self.read_on(places, latest, &mut part)?;
+        part.load(self, unknown)
+    }
+
+    /// `None` if it takes more than `steps` steps back from the tip.
+    fn uncovered_near_tip(self, tip: &Tip, held: &Heads, max_bytes: usize, mut steps: u64) -> Result<Option<Lacking>> {
+        if steps == 0 {
+            return Ok(None);
+        }
+        // Among the changes not yet visited: those that the other side has, and those that it may lack.
+        let (mut covered, mut wanted) = (held.clone(), tip.heads.difference(held).collect::<BTreeSet<_>>());
+        let mut unseen: Heads = held.difference(&tip.heads).filter(|id| *id != self.id.as_change()).collect();
+        covered.insert(self.id.as_change());
+        let (mut part, mut walk) = (Part::new(max_bytes), self.walk(tip.last));
+        while !(wanted.is_empty() && unseen.is_empty())
+            && let Some(visited) = walk.next()
+        {
+            let Some(left) = steps.checked_sub(1) else { return Ok(None) };
+            steps = left;
+            let visited = visited?;
+            let Link { id, parents, .. } = &visited.link;
+            parents.iter().for_each(|parent| unseen.remove(parent));
+            if covered.has(id) {
+                for parent in parents.iter() {
+                    covered.insert(*parent);
+                    wanted.remove(parent);
+                }
+            } else {
+                wanted.remove(id);
+                wanted.extend(parents.iter().filter(|parent| !covered.has(parent)));
+                part.add_older(visited);
+            }
+        }
+        if !wanted.is_empty() {
+            return self.damaged("a history lacks a change");
+        }
+        part.load(self, unseen.iter().copied().collect()).map(Some)
+    }
+
+    /// Adds what `covered` does not cover of the changes up to `latest`, and says whether that was all found within
+    /// `reach`. If not, `covered` is left with the heads of what is held further back.
+    fn uncovered_up_to(
+        self,
+        places: Places<'_>,
+        latest: Place,
+        covered: &mut BTreeSet<ChangeId>,
+        reach: u64,
+        part: &mut Part,
+    ) -> Result<bool> {
+        let (mut walk, mut milestones) = (self.walk(Some(latest.offset)), Vec::new());
+        let mut listed_from = latest.ordinal + 1;
+        for ordinal in (latest.ordinal.saturating_sub(reach) + 1..=latest.ordinal).rev() {
+            if ordinal < listed_from {
+                listed_from = listed_from.saturating_sub(self.store.index.folder.long_history());
+                let is_later = |found: &Result<Milestone>| found.as_ref().is_ok_and(|it| it.place.ordinal > ordinal);
+                milestones =
+                    places.milestones(listed_from).take_while(|found| !is_later(found)).collect::<Result<_>>()?;
+            }
+            if let Some(milestone) = milestones.pop_if(|milestone: &mut Milestone| milestone.place.ordinal == ordinal)
+                && milestone.heads().is_some_and(|heads| heads.iter().all(|head| covered.contains(head)))
+            {
+                return Ok(true);
+            }
+            let Some(visited) = walk.next().transpose()? else { break };
+            if covered.remove(&visited.link.id) {
+                covered.extend(visited.link.parents.iter().filter(|parent| **parent != self.id.as_change()));
+            } else {
+                part.add_older(visited);
+            }
+        }
+        Ok(walk.next.is_none())
+    }
+
+    /// Adds the changes that follow `after`, or all, while they fit.
+    fn read_on(self, places: Places<'_>, mut after: Option<Place>, part: &mut Part) -> Result<()> {
+        let ordinal = |place: Option<Place>| place.map_or(0, |place| place.ordinal);
+        let mut ends = places.milestones(ordinal(after) + 1).map(|milestone| milestone.map(|it| it.place));
+        while !part.is_cut && ordinal(after) < places.last.ordinal {
+            let end = ends.next().transpose()?.unwrap_or(places.last);
+            let mut walk = self.walk(Some(end.offset));
+            let stretch = walk.by_ref().take((end.ordinal - ordinal(after)) as usize).collect::<Result<Vec<_>>>()?;
+            if walk.next.map(|next| self.store.stand_in(next)) != after.map(|place| place.offset) {
+                return self.damaged("a history does not fit its index");
+            }
+            stretch.into_iter().rev().for_each(|visited| part.add_newer(visited));
+            after = Some(end);
+        }
+        Ok(())
+    }
+
+    fn stored_after(self, tip: &Tip, id: ChangeId, max_bytes: usize) -> Result<Lacking> {
+        let (mut part, unknown) = (Part::new(max_bytes), Lacking { unknown: vec![id], ..Lacking::default() });
+        if let Some(places) = Places::of(self, tip) {
+            let Some(place) = places.find(id)? else { return Ok(unknown) };
+            self.read_on(places, Some(place), &mut part)?;
+            return part.load(self, Vec::new());
+        }
+        for visited in self.walk(tip.last) {
+            let visited = visited?;
+            if visited.link.id == id {
+                return part.load(self, Vec::new());
+            }
+            part.add_older(visited);
+        }
+        Ok(unknown)
+    }
+}

@@ -1,0 +1,233 @@
+//! Whether a change is held, and where. A short history is walked. A long one is indexed, in the table `changes`.
+//!
+//! The table has each change's place under the start of its id, and a *milestone* every few changes, from which the
+//! history can be read forwards. It is derived from the histories alone, and can always be made again.
+
+use instep_model::{
+    Change, ChangeId, Heads, SpaceId, TreeId, TypeName,
+    codec::{Malformed, Reader, put_varint},
+};
+
+use crate::{
+    Error, Offset, Result, Store, Tip,
+    history::Tree,
+    index::{Index, TableId, last_number},
+    stub::{Edition, PREFIX_KEY_BYTES},
+};
+
+/// How many milestones a history has when it becomes long.
+const FIRST_MILESTONES: u64 = 4;
+
+const CHANGE: u8 = 0;
+const MILESTONE: u8 = 1;
+
+/// How a change relates to a stored history.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Fit {
+    /// It is there already.
+    Held,
+    /// It is not there, and all its parents are.
+    New,
+    /// These parents are not there.
+    MissingParents(Vec<ChangeId>),
+}
+
+/// Where a change is in its history.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Place {
+    /// The first change has 1.
+    pub ordinal: u64,
+    pub offset: Offset,
+}
+
+pub(crate) struct Milestone {
+    pub place: Place,
+    /// The history's heads as of that change, encoded. Where there are many, few milestones have them.
+    heads: Vec<u8>,
+}
+
+impl Milestone {
+    pub fn heads(&self) -> Option<Heads> {
+        Heads::decode(&mut Reader::new(&self.heads)).ok()
+    }
+}
+
+/// The type's number, the start of the change's id or else the edition, the kind of entry, the edition, the ordinal.
+fn key(number: u64, edition: Edition, id: Option<ChangeId>, ordinal: u64) -> [u8; 33] {
+    let (mut key, edition) = ([0; 33], edition.get().to_be_bytes());
+    key[..8].copy_from_slice(&number.to_be_bytes());
+    key[8..16].copy_from_slice(id.as_ref().map_or(&edition, |id| &id.0[..8]));
+    key[16] = if id.is_some() { CHANGE } else { MILESTONE };
+    key[17..25].copy_from_slice(&edition);
+    key[25..].copy_from_slice(&ordinal.to_be_bytes());
+    key
+}
+
+/// All of a [`key`] but the ordinal.
+fn stem(key: &[u8]) -> &[u8] {
+    &key[..key.len().saturating_sub(8)]
+}
+
+/// An entry's place, and the rest of its value.
+fn entry<'a>(key: &[u8], value: &'a [u8]) -> Result<(Place, &'a [u8]), Malformed> {
+    let input = &mut Reader::new(value);
+    Ok((Place { ordinal: last_number(key), offset: input.varint()? }, input.rest()))
+}
+
+impl Index {
+    /// Adds the entries for the last change of an indexed history.
+    pub fn put_place(&mut self, number: u64, tip: &Tip, id: ChangeId) {
+        let Some((edition, offset)) = tip.edition.zip(tip.last) else { return };
+        let mut value = Vec::new();
+        put_varint(&mut value, offset);
+        self.put(TableId::Changes, &key(number, edition, Some(id), tip.length), Some(&value));
+        if tip.length.is_multiple_of(self.folder.long_history() / FIRST_MILESTONES) {
+            // So the heads never take more than an id for each change.
+            if tip.length.is_multiple_of(tip.heads.len().next_power_of_two() as u64) {
+                tip.heads.encode(&mut value);
+            }
+            self.put(TableId::Changes, &key(number, edition, None, tip.length), Some(&value));
+        }
+    }
+}
+
+/// The index of one long history, as far as one of its tips.
+#[derive(Clone, Copy)]
+pub(crate) struct Places<'a> {
+    tree: Tree<'a>,
+    number: u64,
+    edition: Edition,
+    pub last: Place,
+}
+
+impl<'a> Places<'a> {
+    /// `None` if the history is short, or its index cannot be trusted.
+    pub fn of(tree: Tree<'a>, tip: &Tip) -> Option<Self> {
+        let (edition, offset) = tip.edition.zip(tip.last).filter(|_| tree.store.trusts_places())?;
+        let number = tree.store.index.catalog.number(tree.space, tree.ty)?;
+        Some(Self { tree, number, edition, last: Place { ordinal: tip.length, offset: tree.store.stand_in(offset) } })
+    }
+
+    /// Where a change is. On a device, `None` proves nothing unless [`Store::trusts_places`] afterwards.
+    pub fn find(&self, id: ChangeId) -> Result<Option<Place>> {
+        let (table, sought) =
+            (self.tree.store.index.table(TableId::Changes), key(self.number, self.edition, Some(id), 0));
+        let read =
+            |key: &[u8], value: &[u8]| entry(key, value).ok().filter(|_| stem(key) == stem(&sought)).map(|it| it.0);
+        // Only the record has the whole id.
+        let is_it = |place: Place| Ok::<_, Error>(place <= self.last && self.tree.id_at(place.offset)? == id);
+        match table.sole(&sought[..PREFIX_KEY_BYTES], read)? {
+            None => return Ok(None),
+            Some(Some(place)) if is_it(place)? => return Ok(Some(place)),
+            Some(_) => {}
+        }
+        for place in table.scan(stem(&sought), &[]).map(read) {
+            let place = place?;
+            if is_it(place)? {
+                return Ok(Some(place));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The milestones from the change with this ordinal on.
+    pub fn milestones(&self, from: u64) -> impl Iterator<Item = Result<Milestone>> + use<'a> {
+        let (first, last) = (key(self.number, self.edition, None, from), self.last);
+        let entries = self.tree.store.index.table(TableId::Changes).scan(stem(&first), &first);
+        let read = |key: &[u8], value: &[u8]| {
+            entry(key, value).ok().map(|(place, heads)| Milestone { place, heads: heads.to_vec() })
+        };
+        entries.map(read).take_while(move |found| !found.as_ref().is_ok_and(|found| found.place > last))
+    }
+}
+
+impl Tree<'_> {
+    /// Takes the ids that are in the history out of `sought`, but stops and returns true if it finds `child`. That has
+    /// all of `sought` as parents, so a walk would meet it before them.
+    fn search(self, tip: &Tip, sought: &mut Vec<ChangeId>, child: Option<ChangeId>) -> Result<bool> {
+        if let Some(places) = Places::of(self, tip) {
+            if child.map_or(Ok(None), |child| places.find(child))?.is_some() {
+                return Ok(true);
+            }
+            let mut missing = Vec::new();
+            for &id in sought.iter().filter(|id| **id != self.id.as_change()) {
+                missing.extend(places.find(id)?.is_none().then_some(id));
+            }
+            if self.store.trusts_places() {
+                *sought = missing;
+                return Ok(false);
+            }
+        }
+        let (mut walk, mut unmet) = (self.walk(tip.last), sought.iter().copied().collect::<Heads>());
+        while !unmet.is_empty()
+            && let Some(visited) = walk.next()
+        {
+            let id = visited?.link.id;
+            if Some(id) == child {
+                return Ok(true);
+            }
+            unmet.remove(&id);
+        }
+        sought.retain(|id| unmet.has(id) && *id != self.id.as_change());
+        Ok(false)
+    }
+}
+
+impl Store {
+    /// Whether a change is in the history that ends at `tip`, could be added to it, or lacks parents.
+    pub fn fit(&self, space: SpaceId, ty: &TypeName, tip: &Tip, change: &Change) -> Result<Fit> {
+        if tip.heads.has(&change.id()) {
+            return Ok(Fit::Held);
+        }
+        let mut sought: Vec<_> = change.parents.iter().copied().filter(|parent| !tip.heads.has(parent)).collect();
+        if sought.is_empty() || (tip.last.is_none() && change.is_first()) {
+            return Ok(Fit::New);
+        }
+        // If the change were held, none of its parents would be a head.
+        let may_be_held = sought.len() == change.parents.len();
+        let held = self.tree(space, ty, change.tree()).search(tip, &mut sought, may_be_held.then_some(change.id()))?;
+        Ok(match () {
+            () if held => Fit::Held,
+            () if sought.is_empty() => Fit::New,
+            () => Fit::MissingParents(sought),
+        })
+    }
+
+    /// Those of `ids` that are not in the history. The root always is.
+    pub fn missing(
+        &self,
+        space: SpaceId,
+        ty: &TypeName,
+        tree: TreeId,
+        tip: &Tip,
+        ids: &[ChangeId],
+    ) -> Result<Vec<ChangeId>> {
+        let mut sought: Vec<_> =
+            ids.iter().copied().filter(|id| !tip.heads.has(id) && *id != tree.as_change()).collect();
+        if !sought.is_empty() {
+            self.tree(space, ty, tree).search(tip, &mut sought, None)?;
+        }
+        Ok(sought)
+    }
+
+    /// Whether a history is too long to be searched by walking it.
+    pub fn is_long(&self, tip: &Tip) -> bool {
+        tip.length >= self.index.folder.long_history()
+    }
+
+    /// Whether the table has lost nothing that would go unnoticed. On a node a lookup fails at a damaged block.
+    pub(crate) fn trusts_places(&self) -> bool {
+        !self.index.doubts_places && (self.log.is_some() || self.index.table(TableId::Changes).holes() == 0)
+    }
+
+    /// Counts the change `id`, which `tip` now ends with, and indexes the history if it is long or becomes so.
+    pub(crate) fn note_place(&mut self, number: u64, tree: TreeId, tip: &mut Tip, id: ChangeId) -> Result<()> {
+        tip.length += 1;
+        if tip.edition.is_some() {
+            self.index.put_place(number, tip, id);
+        } else if tip.length.is_multiple_of(self.index.folder.long_history()) {
+            self.index_history(number, tree, tip)?;
+        }
+        Ok(())
+    }
+}
