@@ -6,6 +6,7 @@ and events, `patch`, and checks on the arguments that are easiest to get wrong.
 
 import json
 from datetime import timedelta
+from decimal import Decimal
 from typing import Any
 
 from ._native import instep as _native
@@ -36,8 +37,22 @@ from ._native.instep import (
 
 
 def patch(value: Any) -> Content:
-    """Returns `value` as a JSON merge patch, in which `None` removes a field."""
-    return _native.UniffiEnumVariantContentJson(json.dumps(value, ensure_ascii=False, separators=(",", ":")))
+    """Returns `value` as a JSON merge patch, in which `None` removes a field and a `Decimal` keeps its digits."""
+    return _native.UniffiEnumVariantContentJson(_as_json(value))
+
+
+def _as_json(value: Any) -> str:
+    try:
+        return json.dumps(value, ensure_ascii=False, separators=(",", ":"))
+    except TypeError:
+        # `json` cannot write a Decimal, so what holds one is written part by part.
+        if isinstance(value, Decimal):
+            return str(value)
+        if isinstance(value, list | tuple):
+            return "[" + ",".join(map(_as_json, value)) + "]"
+        if isinstance(value, dict) and all(isinstance(name, str | int) for name in value):
+            return "{" + ",".join(f"{_as_json(str(name))}:{_as_json(part)}" for name, part in value.items()) + "}"
+        raise
 
 
 def _require(converter: Any, kinds: type | tuple[type, ...], expected: str) -> None:

@@ -4,6 +4,7 @@ import json
 import random
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
+from decimal import Decimal
 from pathlib import Path
 
 import pytest
@@ -76,6 +77,19 @@ def test_a_thread_that_waits_for_events_sees_another_devices_change(site: Site) 
         changed = threads.submit(first_changed, watcher.event_cursor())
         note = writer.create("note", Content.BYTES(b"\x00\xff"))
         assert set(changed.result()) == {note.id}
+
+
+def test_numbers_and_odd_names_read_back_exactly_until_the_object_is_deleted(site: Site) -> None:
+    space = site.join(site.enrol("tablet"), ["note"], offline=True)
+    value = {"sim": 89490200001234567890, "x": [Decimal("1234567890123456.78")], "$serde_json::private::Number": "1"}
+    note = space.create("note", instep.patch(value))
+    space.change(note.id, instep.patch({"done": True}))
+    assert json.loads(space.get(note.id).json, parse_float=Decimal) == value | {"done": True}
+    with pytest.raises(instep.Invalid):
+        space.change(note.id, instep.patch({"x": Decimal("NaN")}))
+    space.delete(note.id)
+    with pytest.raises(instep.Deleted, match="is deleted"):
+        space.change(note.id, instep.patch({}))
 
 
 def test_an_argument_of_the_wrong_type_is_named_and_changes_nothing(site: Site) -> None:

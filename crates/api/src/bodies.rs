@@ -7,11 +7,12 @@ use instep_device as device;
 pub use instep_device::State;
 use instep_model::{ChangeId, DeviceId, Digest, Heads, Kind, Selection, SpaceId, TreeId, TypeName};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use serde_json::{Value, value::RawValue};
 use utoipa::{
     PartialSchema, ToSchema,
     openapi::{self, ObjectBuilder, RefOr, Schema},
 };
+
+use crate::JsonText;
 
 /// An id or a digest: 32 bytes in lowercase hex.
 #[derive(ToSchema)]
@@ -282,13 +283,19 @@ pub struct Object {
     /// Whether a tombstone is held.
     pub deleted: bool,
     /// The merged JSON at `held_heads`, or null.
-    pub value: Value,
+    #[schema(value_type = Value)]
+    pub value: JsonText,
 }
 
 impl From<device::Object> for Object {
     fn from(mut object: device::Object) -> Self {
         let held_heads = std::mem::take(&mut object.entry.held_heads);
-        Self { entry: object.entry.into(), held_heads, deleted: object.deleted, value: object.value }
+        Self {
+            entry: object.entry.into(),
+            held_heads,
+            deleted: object.deleted,
+            value: JsonText(object.value.to_string()),
+        }
     }
 }
 
@@ -309,7 +316,7 @@ pub struct Content {
     pub deleted: bool,
     /// Its JSON: the very text of its patch if it has had only one, and otherwise the merged value.
     #[schema(value_type = Value)]
-    pub json: Option<Box<RawValue>>,
+    pub json: Option<JsonText>,
     /// Its last opaque payload.
     pub bytes: Option<Opaque>,
 }
@@ -430,7 +437,7 @@ pub struct BatchWrite {
     /// A JSON merge patch.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Value>)]
-    pub patch: Option<Box<RawValue>>,
+    pub patch: Option<JsonText>,
     /// Opaque bytes.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub bytes: Option<Base64>,

@@ -4,6 +4,7 @@
 pub mod bodies;
 mod error;
 mod extract;
+mod json_text;
 pub mod limits;
 mod routes;
 mod server;
@@ -11,6 +12,7 @@ mod streams;
 mod text;
 
 pub use error::{ApiError, Code};
+pub use json_text::{JsonText, from_json};
 pub use routes::openapi;
 pub use server::Server;
 pub use text::as_utf8;

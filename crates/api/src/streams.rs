@@ -53,7 +53,8 @@ impl Upload {
         while let Some(piece) = self.next_piece()? {
             text.extend_from_slice(&piece);
         }
-        serde_json::from_slice(&text).map_err(|error| Code::Invalid.because(format!("the body is wrong: {error}")))
+        let text = String::from_utf8(text).map_err(|_| Code::Invalid.because("the body is not UTF-8"))?;
+        crate::from_json(&text).map_err(|error| Code::Invalid.because(format!("the body is wrong: {error}")))
     }
 
     fn next_piece(&mut self) -> Result<Option<Bytes>> {

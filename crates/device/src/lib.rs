@@ -41,8 +41,8 @@ pub use device::{Device, Observer, Options, repair, verify};
 pub use error::{Error, Result};
 pub use events::{Event, EventCursor, SyncId};
 pub use instep_model::{
-    ChangeId, ClusterMap, DeviceId, Digest, Heads, Kind, PayloadHash, Role, SecretKey, Selection, SpaceId, TreeId,
-    TypeName,
+    ChangeId, ClusterMap, DeviceId, Digest, Heads, Json, Kind, PayloadHash, Role, SecretKey, Selection, SpaceId,
+    TreeId, TypeName,
 };
 pub use instep_net::{Dialer, Dialing, Stream, TcpDialer};
 pub use instep_replica::{ChangeInfo, Counts, Entry, Object, Page, PayloadReader, Refused as RefusedChange, State};

@@ -5,38 +5,36 @@ use std::{
     collections::{BinaryHeap, HashMap},
 };
 
-use serde_json::Value;
+use crate::{ChangeId, Heads, Json};
 
-use crate::{ChangeId, Heads};
-
-/// Bytes that are not JSON, or nest more than 127 deep.
+/// Bytes that are not JSON, or nest too deep.
 #[derive(Debug, thiserror::Error)]
 #[error("the payload is not valid JSON: {0}")]
 pub struct InvalidPatch(serde_json::Error);
 
 /// Reads a merge patch.
-pub fn parse_patch(bytes: &[u8]) -> Result<Value, InvalidPatch> {
-    serde_json::from_slice(bytes).map_err(InvalidPatch)
+pub fn parse_patch(bytes: &[u8]) -> Result<Json, InvalidPatch> {
+    str::from_utf8(bytes).map_err(serde::de::Error::custom).and_then(str::parse).map_err(InvalidPatch)
 }
 
 /// Applies an RFC 7396 merge patch.
-pub fn merge_patch(value: &mut Value, patch: Value) {
-    let Value::Object(edits) = patch else {
+pub fn merge_patch(value: &mut Json, patch: Json) {
+    let Json::Object(edits) = patch else {
         *value = patch;
         return;
     };
-    let mut fields = match value.take() {
-        Value::Object(fields) => fields,
-        _ => serde_json::Map::new(),
+    let mut fields = match std::mem::take(value) {
+        Json::Object(fields) => fields,
+        _ => Default::default(),
     };
     for (name, edit) in edits {
         if edit.is_null() {
             fields.remove(&name);
         } else {
-            merge_patch(fields.entry(name).or_insert(Value::Null), edit);
+            merge_patch(fields.entry(name).or_default(), edit);
         }
     }
-    *value = Value::Object(fields);
+    *value = Json::Object(fields);
 }
 
 /// The order in which distinct `changes`, each an (id, parents), are replayed, as indexes into that list: parents

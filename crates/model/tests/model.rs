@@ -2,9 +2,9 @@
 
 use bytes::Bytes;
 use instep_model::{
-    Change, ChangeId, ClusterMap, DeviceId, Heads, InvalidChange, Kind, MemberEdit, Members, NodeInfo, Payload,
-    PayloadHash, Role, Root, SecretKey, SetHash, SpaceId, TreeId, TypeName, limits, merge_patch, replay_order,
-    space_digest, verify_changes,
+    Change, ChangeId, ClusterMap, DeviceId, Heads, InvalidChange, Json, Kind, MemberEdit, Members, NodeInfo, Payload,
+    PayloadHash, Role, Root, SecretKey, SetHash, SpaceId, TreeId, TypeName, limits, merge_patch, parse_patch,
+    replay_order, space_digest, verify_changes,
 };
 use proptest::prelude::*;
 use serde_json::json;
@@ -64,14 +64,40 @@ fn one_altered_change_fails_alone_and_in_a_batch() {
 
 #[test]
 fn merge_patches_replace_remove_and_nest() {
-    let mut value = json!({"crew": {"lead": "A", "size": 3}, "parts": [1, 2], "note": "x"});
-    merge_patch(
-        &mut value,
-        json!({"crew": {"size": null, "van": {"id": 7, "gone": null}}, "parts": [3], "note": null}),
-    );
-    assert_eq!(value, json!({"crew": {"lead": "A", "van": {"id": 7}}, "parts": [3]}));
-    merge_patch(&mut value, json!("done"));
-    assert_eq!(value, json!("done"));
+    let merged = |patches: &[&str]| {
+        let mut value = Json::Null;
+        patches.iter().for_each(|patch| merge_patch(&mut value, parse_patch(patch.as_bytes()).unwrap()));
+        value
+    };
+    let first = r#"{"crew": {"lead": "A", "size": 3}, "parts": [1, 2], "note": "x"}"#;
+    let second = r#"{"crew": {"size": null, "van": {"id": 7, "gone": null}}, "parts": [3], "note": null}"#;
+    assert_eq!(merged(&[first, second]), json!({"crew": {"lead": "A", "van": {"id": 7}}, "parts": [3]}));
+    assert_eq!(merged(&[first, r#" "done" "#]), json!("done"));
+}
+
+#[test]
+fn json_prints_as_it_was_written() {
+    let numbers =
+        "[89490200001234567890,-9223372036854775809,1234567890123456.78,1.10,-0,-0.0,1E5,1e400,1e-400,0.1,-7]";
+    let magic = ["RawValue", "Number"].map(|name| format!(r#"{{"k":{{"$serde_json::private::{name}":"1"}}}}"#));
+    let deepest = format!("{}{}", "[".repeat(limits::JSON_DEPTH), "]".repeat(limits::JSON_DEPTH));
+    for text in [numbers, &magic[0], &magic[1], &deepest, r#"{"":"\u0000\"","b":[null,true,{}]}"#] {
+        let value = parse_patch(text.as_bytes()).unwrap();
+        assert_eq!(value.to_string(), text);
+        assert_eq!(format!("{value:#}").parse::<Json>().unwrap(), value);
+    }
+    assert_eq!(numbers.parse::<Json>().unwrap()[0].to::<u128>().unwrap(), 89490200001234567890);
+    assert_eq!(parse_patch(br#"{"b":1,"a":2,"\u0062":3}"#).unwrap().to_string(), r#"{"a":2,"b":3}"#);
+}
+
+#[test]
+fn what_is_not_json_is_no_patch() {
+    let deep = [limits::JSON_DEPTH + 1, 1_000_000].map(|depth| format!("{}{}", "[".repeat(depth), "]".repeat(depth)));
+    let wrong = ["", "01", "1.", "+1", "NaN", "[Infinity]", "nul", "1 2", "{}x", r#"["\ud800"]"#, "[\"\n\"]", "\x0c1"];
+    for text in wrong.into_iter().chain(deep.iter().map(String::as_str)) {
+        assert!(parse_patch(text.as_bytes()).is_err(), "{text:.20}");
+    }
+    assert!(parse_patch(b"\"\xff\"").is_err());
 }
 
 #[test]

@@ -9,9 +9,8 @@ use std::{
 };
 
 use foldhash::HashMap;
-use instep_model::{Change, ChangeId, Heads, Kind, TreeId, TypeName, merge_patch, parse_patch, replay_order};
+use instep_model::{Change, ChangeId, Heads, Json, Kind, TreeId, TypeName, merge_patch, parse_patch, replay_order};
 use instep_store::{Offset, Stub};
-use serde_json::Value;
 
 use crate::{Error, Result, core::Core, outbox::read_record, space::Space};
 
@@ -28,7 +27,7 @@ const AT_HAND: usize = LONG;
 #[derive(Debug, Default, Clone)]
 pub(crate) struct Merged {
     changes: usize,
-    pub value: Value,
+    pub value: Json,
     pub deleted: bool,
 }
 
@@ -156,7 +155,7 @@ impl<'a> Replay<'a> {
             }
             let change = self.change(self.walked.order[merged.changes])?.ok_or(Error::Damaged)?;
             match change.kind {
-                Kind::Tombstone => (merged.value, merged.deleted) = (Value::Null, true),
+                Kind::Tombstone => (merged.value, merged.deleted) = (Json::Null, true),
                 Kind::Opaque => {}
                 Kind::Patch => {
                     let bytes = self.space.open_payload(self.core, self.ty, &change)?.into_bytes()?;

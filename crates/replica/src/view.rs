@@ -77,7 +77,7 @@ pub struct Object {
     /// Whether the held history has a tombstone.
     pub deleted: bool,
     /// The merged JSON at the held heads. Null if nothing is held, no change is JSON, or it is deleted.
-    pub value: serde_json::Value,
+    pub value: instep_model::Json,
 }
 
 /// One step of an object's history. The root is listed as a step with no parents, kind or payload.

@@ -43,7 +43,7 @@ pub(crate) struct Record {
     /// Each tablet's roles, oldest first, with the membership changes that gave them.
     pub(crate) roles: BTreeMap<Tablet, Vec<(ChangeId, Option<Role>)>>,
     /// The first value that any device showed for these held heads.
-    pub(crate) values: BTreeMap<Vec<ChangeId>, (bool, serde_json::Value)>,
+    pub(crate) values: BTreeMap<Vec<ChangeId>, (bool, instep_model::Json)>,
     /// The one node that has lost data and is not yet known to have it back.
     pub(crate) lossy_node: Option<Host>,
     /// The whole cluster went back to a backup, so "saved" promises nothing about what came after it.

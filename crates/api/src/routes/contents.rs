@@ -4,10 +4,10 @@ use std::io::Read;
 
 use axum::Json;
 use instep_device::{self as device, ChangeInfo, Kind, Space, TreeId};
-use serde_json::value::{RawValue, to_raw_value};
 
 use super::reads::Filter;
 use crate::{
+    JsonText,
     bodies::{Base64, Content, Contents, Entry, Opaque},
     error::Result,
     extract::{Joined, ObjectPath, Paging, Path, Query, SpacePath},
@@ -40,7 +40,7 @@ pub async fn list_contents(space: Joined, filter: Query<Filter>, paging: Query<P
                 break;
             }
             let content = content(&space, entry)?;
-            carried += content.json.as_ref().map_or(0, |json| json.get().len());
+            carried += content.json.as_ref().map_or(0, |json| json.0.len());
             carried += content.bytes.as_ref().and_then(|bytes| bytes.data.as_ref()).map_or(0, |data| data.0.len());
             contents.objects.push(content);
         }
@@ -62,9 +62,12 @@ fn content(space: &Space, entry: device::Entry) -> Result<Content> {
     let mut patches = of_kind(Kind::Patch);
     content.json = match (patches.next(), patches.next()) {
         (None, _) => None,
-        // Merging would drop a record's nulls, reorder its fields and round its long numbers.
-        (Some(only), None) => serde_json::from_slice::<Box<RawValue>>(&payload(space, id, only)?).ok(),
-        (Some(_), Some(_)) => to_raw_value(&space.get(id)?.value).ok(),
+        // Merging would drop a record's nulls and reorder its fields.
+        (Some(only), None) => String::from_utf8(payload(space, id, only)?)
+            .ok()
+            .filter(|text| text.parse::<device::Json>().is_ok())
+            .map(JsonText),
+        (Some(_), Some(_)) => Some(JsonText(space.get(id)?.value.to_string())),
     };
     if let Some(last) = of_kind(Kind::Opaque).next_back() {
         let data = (last.size <= limits::INLINE_BYTES).then(|| payload(space, id, last)).transpose()?;

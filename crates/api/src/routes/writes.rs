@@ -216,7 +216,7 @@ pub async fn write_batch(space: Joined, headers: HeaderMap, body: Body) -> Resul
 }
 
 fn batch_write(write: BatchWrite) -> Result<Write<'static>> {
-    let patch = write.patch.map(|patch| Content::new(Kind::Patch, String::from(Box::<str>::from(patch))));
+    let patch = write.patch.map(|patch| Content::new(Kind::Patch, patch.0));
     let mut contents = patch.into_iter().chain(write.bytes.map(|bytes| Content::bytes(bytes.0)));
     let first = contents.next().ok_or_else(|| Code::Invalid.because("give `patch`, `bytes` or both"))?;
     let write = match (write.ty, write.object) {

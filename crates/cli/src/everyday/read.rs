@@ -8,7 +8,7 @@ use instep_api::{
     Code,
     bodies::{Changes, Content, Entry, Object, Opaque, State},
 };
-use instep_device::{ChangeId, TreeId};
+use instep_device::{ChangeId, Json, TreeId};
 use ureq::http::Method;
 
 use super::{Action, Space, space::parse_timeout};
@@ -71,7 +71,7 @@ impl Action for Get {
             // A bar would garble bytes that go to the same terminal.
             Some(bytes) if self.output.as_os_str() == "-" => space.copy_bytes(id, bytes, out),
             Some(bytes) => space.copy_bytes(id, bytes, &mut byte_bar("reading", bytes.size).wrap_write(out)),
-            None => Ok(writeln!(out, "{:#}", object.value)?),
+            None => Ok(writeln!(out, "{:#}", object.value.0.parse::<Json>()?)?),
         })
     }
 }

@@ -166,5 +166,5 @@ fn lost(why: impl ToString) -> Failure {
 
 fn parse<T: DeserializeOwned>(body: Body) -> Result<T, Failure> {
     let text = io::read_to_string(body.into_reader()).map_err(lost)?;
-    serde_json::from_str(&text).map_err(|error| Failure::Final(anyhow!("the device's answer makes no sense: {error}")))
+    instep_api::from_json(&text).map_err(|error| Failure::Final(anyhow!("the device's answer makes no sense: {error}")))
 }

@@ -33,7 +33,7 @@ impl<'a> Batches<'a> {
         if self.batch.writes.len() >= WRITES || self.bytes >= BYTES {
             self.flush()?;
         }
-        self.bytes += write.patch.as_ref().map_or(0, |patch| patch.get().len());
+        self.bytes += write.patch.as_ref().map_or(0, |patch| patch.0.len());
         self.bytes += write.bytes.as_ref().map_or(0, |bytes| bytes.0.len());
         self.progress += progress;
         self.batch.writes.push(write);

@@ -132,7 +132,7 @@ fn to_folder(wanted: &Wanted, folder: &Path) -> Result<Summary> {
         let label = FileLabel::path_of(content);
         let unnamed = Path::new(&content.ty.as_str().replace('/', "%2F")).join(id.to_string());
         if let (None, Some(json)) = (&label, &content.json) {
-            let text = format!("{}\n", json.get().trim());
+            let text = format!("{}\n", json.0.trim());
             write(id, &unnamed.with_extension("json"), text.len() as u64, &|out| Ok(out.write_all(text.as_bytes())?))?;
         }
         match &content.bytes {
@@ -163,7 +163,7 @@ fn to_records(wanted: &Wanted, file: &Path) -> Result<Summary> {
                 return Err(failure(Code::Invalid, message));
             };
             // In JSON a line break can only be spacing.
-            for part in json.get().split(['\n', '\r']) {
+            for part in json.0.split(['\n', '\r']) {
                 out.write_all(part.trim().as_bytes())?;
             }
             records += 1;

@@ -12,12 +12,12 @@ use std::{
 use anyhow::{Context, Result};
 use indicatif::{HumanBytes, HumanCount, ProgressBar};
 use instep_api::{
-    Code,
+    Code, JsonText,
     bodies::{Base64, BatchWrite, Content, Status},
 };
 use instep_device::{TreeId, TypeName};
 use instep_model::limits::{PAYLOAD_BYTES, TYPES_PER_SPACE};
-use serde_json::{json, value::to_raw_value};
+use serde_json::json;
 use ureq::http::Method;
 use walkdir::WalkDir;
 
@@ -176,7 +176,7 @@ fn store(space: &Space, folder: &Path, file: &Found, batches: &mut Batches, bar:
     let write = match file.earlier {
         Earlier::Different(object) => BatchWrite { object: Some(object), ..BatchWrite::default() },
         _ => {
-            let label = to_raw_value(&FileLabel::new(&file.path))?;
+            let label = JsonText(serde_json::to_string(&FileLabel::new(&file.path))?);
             BatchWrite { ty: Some(file.ty.to_string()), patch: Some(label), ..BatchWrite::default() }
         }
     };

@@ -7,12 +7,12 @@ use std::{
 
 use anyhow::{Context, Result};
 use instep_api::{
-    Code, as_utf8,
+    Code, JsonText, as_utf8,
     bodies::{BatchWrite, Status},
 };
 use instep_device::TypeName;
-use instep_model::limits::PATCH_BYTES;
-use serde_json::{Value, json, value::RawValue};
+use instep_model::{Json, limits::PATCH_BYTES};
+use serde_json::json;
 
 use super::{Summary, batches::Batches, ensure_selected, open_input};
 use crate::{
@@ -35,7 +35,7 @@ pub fn import(space: &Space, status: &Status, path: &Path, ty: &TypeName, skip: 
     let bar = object_bar("importing", records.saturating_sub(skip));
     let mut batches = Batches::new(space, &bar);
     let stored = BufReader::new(checked).lines().skip(skip.try_into()?).try_for_each(|line| {
-        let patch = Some(RawValue::from_string(line?)?);
+        let patch = Some(JsonText(line?));
         batches.add(BatchWrite { ty: Some(ty.to_string()), patch, ..BatchWrite::default() }, 1)
     });
     stored.and_then(|()| batches.flush()).with_context(|| match skip + batches.written {
@@ -72,10 +72,10 @@ fn record(line: &[u8]) -> Result<&str, String> {
     let text = str::from_utf8(line).ok().filter(|text| !text.contains('\0'));
     // Files that were joined together can have a byte order mark on any line.
     let text = text.ok_or("is not UTF-8; save the file as UTF-8")?.trim_start_matches('\u{feff}').trim_end();
-    match serde_json::from_str(text) {
+    match text.parse::<Json>() {
         _ if text.is_empty() => Ok(""),
-        Ok(Value::Object(_)) if text.trim_start().len() as u64 <= PATCH_BYTES => Ok(text.trim_start()),
-        Ok(Value::Object(_)) => Err(format!("is over the limit of {PATCH_BYTES} bytes")),
+        Ok(Json::Object(_)) if text.trim_start().len() as u64 <= PATCH_BYTES => Ok(text.trim_start()),
+        Ok(Json::Object(_)) => Err(format!("is over the limit of {PATCH_BYTES} bytes")),
         _ if text.trim_start().starts_with('[') => {
             Err(format!("starts a JSON array, but {ONE_A_LINE}; `jq -c '.[]'` converts an array"))
         }
@@ -86,8 +86,7 @@ fn record(line: &[u8]) -> Result<&str, String> {
         }
         Err(error) => {
             let cause = error.to_string();
-            let cause = cause.split(" at line ").next().unwrap_or_default();
-            Err(format!("is not a JSON object: {cause} at column {}", error.column()))
+            Err(format!("is not a JSON object: {}", cause.replace(" at line 1 column ", " at column ")))
         }
     }
 }
@@ -126,14 +125,14 @@ mod tests {
         let deep = format!("{}1{}", "{\"a\":".repeat(200), "}".repeat(200));
         let long = format!("{{\"a\":\"{}\"}}", "x".repeat(PATCH_BYTES as usize));
         let cases: [(&[u8], &str); 9] = [
-            (b"{}\n\n{\"a\":1,}\n", "line 3 is not a JSON object: trailing comma at column 8"),
+            (b"{}\n\n{\"a\":1,}\n", "line 3 is not a JSON object: key must be a string at column 8"),
             (b"{}\n{\"a\":\"Gr\xf6\xdfe\"}\n", "line 2 is not UTF-8"),
             (b"[\n{\"a\":1}\n]\n", "line 1 starts a JSON array"),
             (b"{\n  \"a\": 1\n}\n", "line 1 ends in mid-record"),
             (b"{}\n7\n", "line 2 is not a JSON object"),
             (b"{}\r{}\r", "line 1 has a lone carriage return"),
             (b"{\"a\":\"\\ud800\"}", "line 1 is not a JSON object"),
-            (deep.as_bytes(), "line 1 is not a JSON object: recursion limit"),
+            (deep.as_bytes(), "line 1 is not a JSON object: it nests more than 127 deep"),
             (long.as_bytes(), "line 1 is over the limit"),
         ];
         for (input, expected) in cases {

@@ -5,3 +5,4 @@ mod fixture;
 mod http;
 mod sharing;
 mod transfer;
+mod values;

@@ -1,0 +1,35 @@
+//! JSON that is easy to get wrong, on every way in and out.
+
+use crate::fixture::{Cluster, JSON};
+
+#[test]
+fn what_is_accepted_reads_back_exactly_on_every_way_and_after_an_edit() {
+    let cluster = Cluster::start();
+    let (office, tablet) = (cluster.device("office", "--all"), cluster.device("tablet", "--all"));
+    let (api, deepest) = (office.serve(), format!("{}1{}", r#"{"a":"#.repeat(126), "}".repeat(126)));
+    let values = [
+        "[89490200001234567890,1234567890123456.78,-9223372036854775809,0.10,1e400]",
+        r#"{"$serde_json::private::RawValue":"x"}"#,
+        r#"{"$serde_json::private::Number":"1"}"#,
+        &deepest,
+    ];
+    for (number, value) in values.into_iter().enumerate() {
+        let (ty, patch) = (format!("t{number}"), format!(r#"{{"a":{value}}}"#));
+        office.pipe(&format!("put - --type {ty}"), &patch).text();
+        office.pipe(&format!("import --records - --type {ty}"), &patch).text();
+        api.send("POST /batch", JSON, format!(r#"{{"writes":[{{"type":"{ty}","patch":{patch}}}]}}"#)).json(200);
+        for line in office.run(&format!("ls --type {ty}")).text().lines() {
+            api.patch(&format!("/objects/{}/changes", &line[..64]), r#"{"b":2}"#);
+        }
+        office.sync();
+        tablet.sync();
+
+        let edited = format!(r#"{{"a":{value},"b":2}}"#);
+        assert_eq!(tablet.run(&format!("export --records - --type {ty}")).text(), [&*edited; 3].join("\n"));
+        let id = &tablet.run(&format!("ls --type {ty}")).text()[..64];
+        assert_eq!(tablet.run(&format!("get {id}")).text().replace(['\n', ' '], ""), edited);
+        assert!(tablet.run(&format!("get {id} --json")).text().contains(&edited));
+        assert!(String::from_utf8(api.call(&format!("GET /objects/{id}")).bytes(200)).unwrap().contains(&edited));
+    }
+    office.pipe("put - --type t0", format!(r#"{{"a":[{deepest}]}}"#)).fails(2, "more than 127 deep");
+}
