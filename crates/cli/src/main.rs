@@ -7,6 +7,7 @@ mod link;
 mod logging;
 mod operate;
 mod output;
+mod ownership;
 mod signals;
 mod transfer;
 mod verify;

@@ -7,23 +7,27 @@ use clap::Args;
 use indicatif::{ProgressBar, ProgressFinish};
 use instep_api::Code;
 use instep_device::{Error, Verified};
-use instep_disk::RealDisk;
+use instep_disk::{Disk, RealDisk, ShadowDisk};
 use serde_json::json;
 
 use crate::{
     exit::failure,
     output::{Format, count, plain},
+    ownership::why_read_only,
 };
 
 /// Check a stopped device's or node's store against its hashes, signatures and digests
 ///
-/// Exits with 0 only if the store is sound. Whatever cannot be trusted is dropped, and the next sync fetches it again.
+/// Exits with 0 only if the store is sound. It writes nothing without --repair, so the folder can be read-only.
 #[derive(Args)]
 #[command(after_help = "Example:\n  instep verify tablet")]
 pub struct Verify {
     /// A device's folder, or a node's data folder
     #[arg(env = "INSTEP_DEVICE")]
     dir: PathBuf,
+    /// Drop whatever cannot be trusted, so that the next start fetches it again
+    #[arg(long)]
+    repair: bool,
     #[command(flatten)]
     format: Format,
 }
@@ -41,7 +45,8 @@ impl Verify {
         lines.push(format!("{verdict}: {}, {}", count(objects, "object"), count(changes, "change")));
         let report = json!({"sound": sound, "objects": objects, "changes": changes, "problems": problems});
         let printed = self.format.print(&report, lines.join("\n"));
-        ensure!(sound, "{} is damaged; once it is started, it fetches what it lacks", self.dir.display());
+        let advice = if self.repair { "it" } else { "after `instep verify --repair`, it" };
+        ensure!(sound, "{} is damaged; {advice} fetches what it lacks at its next start", self.dir.display());
         printed
     }
 
@@ -50,13 +55,17 @@ impl Verify {
         if !self.dir.is_dir() {
             return Err(failure(Code::Invalid, format!("{dir} is not a folder")));
         }
-        let disk = RealDisk::open(&self.dir).with_context(|| format!("cannot open {dir}"))?;
-        if instep_node::is_node_folder(&disk) {
-            let report = instep_node::verify(Arc::new(disk));
+        if let Some(why) = why_read_only(&self.dir).filter(|_| self.repair) {
+            return Err(failure(Code::Invalid, format!("nothing was repaired: {dir} {why}")));
+        }
+        let disk: Arc<dyn Disk> =
+            if self.repair { Arc::new(RealDisk::open(&self.dir)?) } else { Arc::new(ShadowDisk::over(&self.dir)?) };
+        if instep_node::is_node_folder(&*disk) {
+            let report = instep_node::verify(disk);
             let report = report.with_context(|| format!("cannot verify {dir}; is its node stopped?"))?;
             return Ok(report.into());
         }
-        match instep_device::verify(&self.dir) {
+        match if self.repair { instep_device::repair(&self.dir) } else { instep_device::verify(&self.dir) } {
             Err(Error::Locked(_)) => bail!("{dir} is in use; stop the device first"),
             Err(Error::NotADevice(_)) => {
                 Err(failure(Code::Invalid, format!("{dir} is neither a device's folder nor a node's data folder")))

@@ -262,6 +262,44 @@ fn devices_are_enrolled_from_a_file_or_not_at_all() {
 }
 
 #[test]
+fn no_secret_is_taken_for_an_id_or_shown() {
+    let cluster = TestCluster::start(3);
+    let shell = Shell::beside(&cluster);
+    let space = cluster.create_space("north");
+    let [member, _] = ["member", "new"].map(|name| shell.run(&format!("device init {name} --cluster c/cluster.toml")));
+    cluster.grant(space, &[member.trim().parse().unwrap()], instep_model::Role::Writer);
+    let refused = |whom: &str, secret: &str| {
+        for command in ["grant north --role reader", "revoke north"] {
+            let Output { status, stderr, .. } =
+                shell.command(&format!("space {command} {whom} {ACCESS}")).output().unwrap();
+            let said = String::from_utf8(stderr).unwrap();
+            assert!(
+                status.code() == Some(2) && said.contains("is a secret") && !said.contains(secret),
+                "{whom}: {said}"
+            );
+        }
+    };
+    for file in ["c/admin.key", "c/node-1.key", "member/device.key", "new/device.key", "new/token"] {
+        let text = fs::read_to_string(shell.path(file)).unwrap();
+        fs::write(shell.path("list"), format!("{member}{text}")).unwrap();
+        [&format!("--from {file}"), "--from list", text.trim()].iter().for_each(|whom| refused(whom, text.trim()));
+
+        // As 0.5.0 wrote it.
+        let old = DeviceId(*instep_net::read_key(&shell.path(file)).unwrap_or_else(|_| generate_key()).seed());
+        fs::write(shell.path(file), format!("{old}\n")).unwrap();
+        refused(&format!("--from {file}"), &old.to_string());
+        if !file.starts_with("new") {
+            refused(&old.to_string(), &old.to_string());
+        }
+    }
+    assert_eq!(shell.run(&format!("space members north {ACCESS}")).lines().count(), 1);
+
+    shell.run("select --all --space north --device member");
+    shell.fails(2, "put c/admin.key --type file --device member", "is a secret");
+    assert_eq!(shell.json("import new --device member")["left_out"], 2);
+}
+
+#[test]
 fn a_cluster_restored_from_backups_gets_later_work_and_revocations_back_from_a_device() {
     let mut cluster = TestCluster::start(3);
     let shell = Shell::beside(&cluster);

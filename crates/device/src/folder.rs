@@ -1,15 +1,10 @@
 //! A device's folder: its key, its copy of the cluster file and the token of its HTTP API, beside the replica's files.
 
-use std::{
-    fs,
-    io::{self, Write},
-    path::Path,
-    sync::Arc,
-};
+use std::{fs, io, path::Path, sync::Arc};
 
-use instep_disk::{Disk, RealDisk, ShadowDisk};
+use instep_disk::{Disk, RealDisk, ShadowDisk, durable};
 use instep_model::{ClusterMap, SecretKey};
-use instep_net::{read_cluster, read_key, write_cluster, write_key};
+use instep_net::{FileError, read_cluster, read_key, write_cluster, write_key, write_token};
 
 use crate::{Error, Result};
 
@@ -17,10 +12,20 @@ const KEY_FILE: &str = "device.key";
 const CLUSTER_FILE: &str = "cluster.toml";
 const TOKEN_FILE: &str = "token";
 
-/// Fills a new or empty folder. The cluster file comes last, so a folder that has it is complete.
+/// Fills a new or empty folder, or leaves nothing. The cluster file comes last, so a folder that has it is complete.
 pub(crate) fn create(dir: &Path, cluster: &ClusterMap, key: &SecretKey) -> Result<()> {
+    let absent = |folder: &&Path| !folder.as_os_str().is_empty() && !folder.exists();
+    let (folders, mut files): (Vec<_>, _) = (dir.ancestors().take_while(absent).collect(), Vec::new());
+    fill(dir, cluster, key, &mut files).inspect_err(|_| {
+        files.iter().rev().for_each(|name| drop(fs::remove_file(dir.join(name))));
+        folders.iter().for_each(|folder| drop(fs::remove_dir(folder)));
+    })
+}
+
+/// Adds to `begun` each file that may be there because of this call.
+fn fill(dir: &Path, cluster: &ClusterMap, key: &SecretKey, begun: &mut Vec<&str>) -> Result<()> {
     let named = |error: io::Error| io::Error::new(error.kind(), format!("cannot make {}: {error}", dir.display()));
-    fs::create_dir_all(dir).map_err(named)?;
+    durable::make_folder(dir).map_err(named)?;
     // A freshly mounted volume, or a folder that a file manager has looked at, counts as empty.
     let is_clutter = |name: &str| name.starts_with('.') || name == "lost+found";
     for entry in fs::read_dir(dir).map_err(named)? {
@@ -28,23 +33,18 @@ pub(crate) fn create(dir: &Path, cluster: &ClusterMap, key: &SecretKey) -> Resul
             return Err(Error::Exists(dir.into()));
         }
     }
-    write_key(&dir.join(KEY_FILE), key)?;
-    write_token(&dir.join(TOKEN_FILE)).map_err(named)?;
-    write_cluster(&dir.join(CLUSTER_FILE), cluster)?;
-    if let (true, Some(parent)) = (cfg!(unix), fs::canonicalize(dir)?.parent()) {
-        fs::File::open(parent)?.sync_all()?;
+    match write_key(&dir.join(KEY_FILE), key) {
+        // Another process was quicker.
+        Err(FileError::Write(_, error)) if error.kind() == io::ErrorKind::AlreadyExists => {
+            return Err(Error::Exists(dir.into()));
+        }
+        written => {
+            begun.extend([KEY_FILE, TOKEN_FILE, CLUSTER_FILE]);
+            written?;
+        }
     }
-    Ok(())
-}
-
-/// The token has no line ending, so that the file's text can go into a header as it is.
-fn write_token(path: &Path) -> io::Result<()> {
-    let mut options = fs::OpenOptions::new();
-    #[cfg(unix)]
-    std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
-    let mut file = options.write(true).create_new(true).open(path)?;
-    file.write_all(hex::encode(instep_net::fresh_random::<[u8; 32]>()).as_bytes())?;
-    file.sync_all()
+    write_token(&dir.join(TOKEN_FILE))?;
+    Ok(write_cluster(&dir.join(CLUSTER_FILE), cluster)?)
 }
 
 /// Reads the folder's key and cluster, and lets `open` take its disk.

@@ -16,10 +16,11 @@ pub fn init_device(folder: &str, cluster_file: &str) -> Result<String> {
     Ok(instep_device::Device::init(folder, cluster_file)?.to_string())
 }
 
-/// Checks a stopped device's folder, and returns what is wrong with it: nothing, if it is sound.
-#[uniffi::export]
-pub fn verify_device(folder: &str) -> Result<Vec<String>> {
-    Ok(instep_device::verify(folder)?.problems)
+/// Checks a stopped device's folder, and returns what is wrong with it: nothing, if it is sound. It writes only with
+/// `repair`, which drops what cannot be trusted so that the next sync fetches it again.
+#[uniffi::export(default(repair = false))]
+pub fn verify_device(folder: &str, repair: bool) -> Result<Vec<String>> {
+    Ok(if repair { instep_device::repair(folder) } else { instep_device::verify(folder) }?.problems)
 }
 
 /// An open device folder, which syncs in the background. Calls block, and may come from any thread.

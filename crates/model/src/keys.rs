@@ -10,6 +10,9 @@ use crate::{Change, DeviceId, ParseIdError};
 /// Sets signed hashes apart from what the same key signs in a TLS handshake.
 const CONTEXT: &[u8; 15] = b"instep signed 1";
 
+/// How the text of every secret starts, so that none can be taken for an id.
+pub const SECRET_MARK: &str = "instep-secret-";
+
 /// An Ed25519 signature.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Signature(pub [u8; 64]);
@@ -35,9 +38,14 @@ impl SecretKey {
         Self { seed, id: DeviceId(VerificationKeyBytes::from(&signing).into()), signing }
     }
 
-    /// The secret bytes. In text they are 64 hex digits, which `str::parse` reads.
+    /// The secret bytes.
     pub fn seed(&self) -> &[u8; 32] {
         &self.seed
+    }
+
+    /// The secret as text, which `str::parse` reads. Its digits come in groups, so that no search for ids finds them.
+    pub fn reveal(&self) -> String {
+        format!("{SECRET_MARK}key-{}", self.seed.chunks(8).map(hex::encode).collect::<Vec<_>>().join("-"))
     }
 
     /// The public key.
@@ -53,8 +61,10 @@ impl SecretKey {
 impl FromStr for SecretKey {
     type Err = ParseIdError;
 
+    /// Up to 0.5.0 a key was its 64 hex digits alone.
     fn from_str(text: &str) -> Result<Self, ParseIdError> {
-        text.parse().map(|DeviceId(seed)| Self::from_seed(seed))
+        let groups = text.strip_prefix(SECRET_MARK).and_then(|rest| rest.strip_prefix("key-"));
+        groups.map_or(text.into(), |groups| groups.replace('-', "")).parse().map(|DeviceId(seed)| Self::from_seed(seed))
     }
 }
 

@@ -23,7 +23,7 @@ pub use digest::{SetHash, space_digest};
 pub use heads::{Heads, Since};
 pub use ids::{ChangeId, DeviceId, Digest, ParseIdError, PayloadHash, Prefix, SpaceId, TreeId};
 pub use json::{Json, Number};
-pub use keys::{SecretKey, Signature, verify_changes};
+pub use keys::{SECRET_MARK, SecretKey, Signature, verify_changes};
 pub use members::{MemberEdit, Members, Role};
 pub use payload::{ChunkHash, Payload, chunk_count, chunk_hash, large_payload_hash};
 pub use root::{Nonce, Root};

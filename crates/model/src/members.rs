@@ -122,6 +122,11 @@ impl Members {
         if *device == self.admin { Some(Role::Admin) } else { self.members.get(device)?.role }
     }
 
+    /// Whether any grant or revocation has named `device`.
+    pub fn has_named(&self, device: &DeviceId) -> bool {
+        self.members.contains_key(device)
+    }
+
     /// Whether `author` may now write a change to a tree of `ty`.
     pub fn may_write(&self, author: &DeviceId, ty: &TypeName) -> bool {
         self.role(author) >= Some(Role::to_write(ty))

@@ -4,7 +4,8 @@ use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 use std::{fs, str};
 
-use instep_model::{ClusterMap, MapError, NodeIndex, SecretKey};
+use instep_disk::durable;
+use instep_model::{ClusterMap, MapError, NodeIndex, SECRET_MARK, SecretKey};
 use rand::distr::{Distribution, StandardUniform};
 use rand::{Rng, TryRngCore, rngs::OsRng};
 
@@ -23,8 +24,11 @@ pub enum FileError {
     /// The file is in another encoding, or is not text.
     #[error("{} is not UTF-8 text: save it as UTF-8", .0.display())]
     NotText(PathBuf),
+    /// A secret was given in place of a file's name.
+    #[error("a secret was given in place of a file's name")]
+    SecretForPath,
     /// The file does not hold a key.
-    #[error("{} is not a key file: it should hold 64 hex digits", .0.display())]
+    #[error("{} is not a key file, such as admin.key, node-0.key or a device's device.key", .0.display())]
     NotKey(PathBuf),
     /// A key file was given for a cluster file. A syntax error would quote the key.
     #[error("{} is a key file; give the cluster file, cluster.toml", .0.display())]
@@ -64,11 +68,32 @@ pub fn read_key(path: &Path) -> Result<SecretKey, FileError> {
 
 /// Durably writes a new key file that only its owner can read. It fails if the file exists.
 pub fn write_key(path: &Path, key: &SecretKey) -> Result<(), FileError> {
-    let write = || {
-        draft(path, &(hex::encode(key.seed()) + "\n"))?.persist_noclobber(path)?;
-        sync_folder(path)
+    write_secret(path, &(key.reveal() + "\n"))
+}
+
+/// Like [`write_key`], for a new random token. It has no line ending, so that it can go into a header as it is.
+pub fn write_token(path: &Path) -> Result<(), FileError> {
+    write_secret(path, &format!("{SECRET_MARK}{}", hex::encode(fresh_random::<[u8; 25]>())))
+}
+
+fn write_secret(path: &Path, text: &str) -> Result<(), FileError> {
+    let written = draft(path, text).and_then(|draft| durable::keep_new(draft, path));
+    written.map_err(|error| FileError::Write(path.into(), error))
+}
+
+/// Whether this is a key file or a device's token. Those of 0.5.0 look like ids, and only their names give them away.
+pub fn is_secret_file(path: &Path) -> bool {
+    let is_small = fs::metadata(path).is_ok_and(|about| about.is_file() && (64..256).contains(&about.len()));
+    let Some(text) = is_small.then(|| read_text(path).ok()).flatten() else { return false };
+    let is_named_so = |path: PathBuf| {
+        // As in `admin.key`, or `admin.key.bak`.
+        let name = path.file_name().unwrap_or_default().to_string_lossy().to_lowercase();
+        name.split('.').skip(1).any(|part| part == "key")
+            || name == "token" && path.with_file_name("device.key").exists()
     };
-    write().map_err(|error| FileError::Write(path.into(), error))
+    text.trim().starts_with(SECRET_MARK)
+        || text.trim().parse::<SecretKey>().is_ok()
+            && path.canonicalize().into_iter().chain([path.into()]).any(is_named_so)
 }
 
 /// Reads a cluster file, and checks that it is as the admin key named in it signed it.
@@ -77,7 +102,7 @@ pub fn read_cluster(path: &Path) -> Result<ClusterMap, FileError> {
         return Err(FileError::FolderForMap(path.into()));
     }
     let text = read_text(path)?;
-    if text.trim().parse::<SecretKey>().is_ok() {
+    if text.contains(SECRET_MARK) || text.lines().any(|line| line.trim().parse::<SecretKey>().is_ok()) {
         return Err(FileError::KeyForMap(path.into()));
     }
     let map = ClusterMap::from_toml(&text).map_err(|error| FileError::NotMap(path.into(), error))?;
@@ -90,8 +115,7 @@ pub fn write_cluster(path: &Path, map: &ClusterMap) -> Result<(), FileError> {
         let file = draft(path, &map.to_toml())?;
         #[cfg(unix)]
         file.as_file().set_permissions(std::os::unix::fs::PermissionsExt::from_mode(0o644))?;
-        file.persist(path)?;
-        sync_folder(path)
+        durable::keep(file, path)
     };
     write().map_err(|error| FileError::Write(path.into(), error))
 }
@@ -119,7 +143,7 @@ impl ClusterFolder {
     /// Writes a new cluster's files; `node_keys` are in the order of the map's nodes. The cluster file comes last, so
     /// a folder that has it is complete.
     pub fn create(&self, map: &ClusterMap, admin: &SecretKey, node_keys: &[SecretKey]) -> Result<(), FileError> {
-        fs::create_dir_all(&self.0).map_err(|error| FileError::Write(self.0.clone(), error))?;
+        durable::make_folder(&self.0).map_err(|error| FileError::Write(self.0.clone(), error))?;
         write_key(&self.admin_key(), admin)?;
         for (node, key) in map.nodes.iter().zip(node_keys) {
             write_key(&self.node_key(node.index), key)?;
@@ -129,6 +153,9 @@ impl ClusterFolder {
 }
 
 fn read_text(path: &Path) -> Result<String, FileError> {
+    if path.to_string_lossy().starts_with(SECRET_MARK) && !path.exists() {
+        return Err(FileError::SecretForPath);
+    }
     let mut bytes = Vec::new();
     fs::File::open(path)
         .and_then(|file| file.take(FILE_BYTES_MAX).read_to_end(&mut bytes))
@@ -137,18 +164,8 @@ fn read_text(path: &Path) -> Result<String, FileError> {
     Ok(text.trim_start_matches('\u{feff}').to_owned())
 }
 
-/// A synced temporary file beside `path`, with mode 0600.
 fn draft(path: &Path, text: &str) -> io::Result<tempfile::NamedTempFile> {
-    let mut file = tempfile::NamedTempFile::new_in(folder_of(path))?;
+    let mut file = durable::draft_of(path)?;
     file.write_all(text.as_bytes())?;
-    file.as_file().sync_all()?;
     Ok(file)
-}
-
-fn sync_folder(path: &Path) -> io::Result<()> {
-    if cfg!(unix) { fs::File::open(folder_of(path))?.sync_all() } else { Ok(()) }
-}
-
-fn folder_of(path: &Path) -> &Path {
-    path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }

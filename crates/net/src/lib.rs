@@ -24,7 +24,8 @@ pub use client::{Client, ClientError, Session};
 pub use dial::{ByteStream, Dialer, Dialing, Rerouted, Stream, TcpDialer, tune};
 pub use error::LinkError;
 pub use files::{
-    ClusterFolder, FileError, fresh_random, generate_key, read_cluster, read_key, write_cluster, write_key,
+    ClusterFolder, FileError, fresh_random, generate_key, is_secret_file, read_cluster, read_key, write_cluster,
+    write_key, write_token,
 };
 pub use link::{Connection, Link, LinkEvent, Outgoing};
 pub use meter::Traffic;

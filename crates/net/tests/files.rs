@@ -57,3 +57,15 @@ fn a_key_file_is_never_overwritten() {
     assert_eq!(read_key(&path).unwrap().id(), key.id());
     assert_eq!(fs::read_dir(&folder).unwrap().count(), 1);
 }
+
+#[test]
+fn a_key_file_of_0_5_0_is_read_and_a_new_one_has_no_id_in_it() {
+    let (folder, key) = (tempfile::tempdir().unwrap(), generate_key());
+    let [old, new] = ["old.key", "new"].map(|name| folder.path().join(name));
+    fs::write(&old, hex::encode(key.seed()) + "\n").unwrap();
+    write_key(&new, &key).unwrap();
+    for path in [&old, &new] {
+        assert!(read_key(path).unwrap().id() == key.id() && instep_net::is_secret_file(path));
+    }
+    assert!(fs::read_to_string(&new).unwrap().split(|c: char| !c.is_ascii_hexdigit()).all(|run| run.len() < 64));
+}

@@ -66,6 +66,8 @@ pub struct List {
 }
 
 impl Action for List {
+    const READS: bool = true;
+
     fn run(self, space: &Space, format: Format) -> Result<()> {
         if !space.status()?.index_complete {
             note("the index is not complete, so there may be more objects; `instep sync` completes it");
@@ -89,6 +91,8 @@ pub struct Log {
 }
 
 impl Action for Log {
+    const READS: bool = true;
+
     fn run(self, space: &Space, format: Format) -> Result<()> {
         let request = space.get(&format!("/objects/{}/changes", space.object(&self.object)?));
         let mut listing = Listing::new(format, "changes");
@@ -116,6 +120,8 @@ pub struct Refused {
 }
 
 impl Action for Refused {
+    const READS: bool = true;
+
     fn run(self, space: &Space, format: Format) -> Result<()> {
         if let Some(change) = self.discard {
             return space.client.open(space.request(Method::DELETE, &format!("/refused/{change}"))).map(drop);

@@ -27,6 +27,9 @@ pub trait Action {
     /// Whether it works on a space that the device has not joined.
     const JOINS: bool = false;
 
+    /// Whether it can do without writing in the device's folder.
+    const READS: bool = false;
+
     /// Does it.
     fn run(self, space: &Space, format: Format) -> Result<()>;
 }
@@ -45,6 +48,9 @@ pub struct OnSpace<A: Args> {
 impl<A: Args + Action> OnSpace<A> {
     fn run(self) -> Result<()> {
         self.target.with(A::SIGNAL, |space| {
+            if !A::READS {
+                space.client.link.ensure_writable()?;
+            }
             if !A::JOINS {
                 space.ensure_joined()?;
             }

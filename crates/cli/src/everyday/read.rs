@@ -41,6 +41,8 @@ pub struct Get {
 }
 
 impl Action for Get {
+    const READS: bool = true;
+
     fn run(self, space: &Space, format: Format) -> Result<()> {
         let id = space.object(&self.object)?;
         if let Some(change) = &self.change {

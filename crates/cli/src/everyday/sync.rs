@@ -34,6 +34,8 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
 pub struct ShowStatus {}
 
 impl Action for ShowStatus {
+    const READS: bool = true;
+
     fn run(self, space: &Space, format: Format) -> Result<()> {
         let started = Instant::now();
         let mut status = space.status()?;

@@ -93,6 +93,11 @@ impl Action for Put {
         };
         let request = self.waiting.request(request.query_if("type", self.ty).query_if("parents", self.parents));
         let name = self.file.display();
+        if self.kind.is_none() && instep_net::is_secret_file(&self.file) {
+            let message =
+                format!("{name} is a secret, which every member could read; --as bytes stores it all the same");
+            return Err(failure(Code::Invalid, message));
+        }
         let mut file = seekable(open_input(&self.file)?, space)
             .with_context(|| format!("cannot copy {name} into the device's folder"))?;
         let written = match self.kind.map_or_else(|| guess_kind(&self.file, &mut file), Ok)? {

@@ -9,6 +9,8 @@
 //! | `address` | the host, while it takes new writes. It holds the address, and counts only while it is locked. |
 //! | `write.lock` | each client (shared) during a write; the host (alone) before it stops, so no write is cut off |
 //! | `run.lock` | `device run`, to which any other host gives way |
+//!
+//! A process that must not write in the folder can be a client. With no host, it reads the device for itself alone.
 
 use std::{
     fs::{self, File, OpenOptions, TryLockError},
@@ -20,10 +22,10 @@ use std::{
 use anyhow::{Context, Result};
 use instep_api::Code;
 
-use crate::exit::failure;
+use crate::{exit::failure, ownership::why_read_only};
 
 /// A lock that lasts until it is dropped.
-pub struct Lock(#[expect(dead_code, reason = "it is only held")] File);
+pub struct Lock(#[expect(dead_code, reason = "it is only held")] Option<File>);
 
 /// A device's folder.
 pub struct Folder {
@@ -31,6 +33,8 @@ pub struct Folder {
     pub path: PathBuf,
     /// The API's token.
     pub token: String,
+    /// Why this process must not write in it, if it must not.
+    pub read_only: Option<&'static str>,
     locks: PathBuf,
 }
 
@@ -45,8 +49,16 @@ impl Folder {
             token => token.with_context(|| format!("cannot read the token in {}", path.display()))?,
         };
         let locks = path.join("api");
-        fs::create_dir_all(&locks).with_context(|| format!("cannot make {}", locks.display()))?;
-        Ok(Self { path: path.into(), token: token.trim().into(), locks })
+        let read_only = why_read_only(path);
+        if read_only.is_none() {
+            fs::create_dir_all(&locks).with_context(|| format!("cannot make {}", locks.display()))?;
+        }
+        Ok(Self { path: path.into(), token: token.trim().into(), read_only, locks })
+    }
+
+    /// Fails unless this process may write in the folder.
+    pub fn ensure_writable(&self) -> Result<()> {
+        self.read_only.map_or(Ok(()), |why| Err(failure(Code::Invalid, format!("{} {why}", self.path.display()))))
     }
 
     /// Becomes the host, unless another process is.
@@ -57,6 +69,11 @@ impl Folder {
     /// Becomes the folder's `device run`, unless another process is, or is just asking whether one is.
     pub fn try_run(&self) -> Result<Option<Lock>> {
         self.try_lock("run.lock", File::try_lock)
+    }
+
+    /// Whether a process is the host, or is about to be or has just been.
+    pub fn has_host(&self) -> Result<bool> {
+        Ok(self.try_lock("host.lock", File::try_lock_shared)?.is_none())
     }
 
     /// Whether `device run` is up, or starting.
@@ -82,7 +99,7 @@ impl Folder {
             let mut file = open_to_write(&path)?;
             file.write_all(format!("{:79}\n", address.to_string()).as_bytes())?;
             file.lock()?;
-            io::Result::Ok(Lock(file))
+            io::Result::Ok(Lock(Some(file)))
         };
         announce().with_context(|| format!("cannot write {}", path.display()))
     }
@@ -103,9 +120,14 @@ impl Folder {
     fn try_lock(&self, name: &str, lock: fn(&File) -> Result<(), TryLockError>) -> Result<Option<Lock>> {
         let path = self.locks.join(name);
         let attempt = || {
-            let file = open_to_write(&path)?;
+            let file = match self.read_only.map_or_else(|| open_to_write(&path), |_| File::open(&path)) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound && self.read_only.is_some() => {
+                    return Ok(Some(Lock(None)));
+                }
+                file => file?,
+            };
             match lock(&file) {
-                Ok(()) => Ok(Some(Lock(file))),
+                Ok(()) => Ok(Some(Lock(Some(file)))),
                 Err(TryLockError::WouldBlock) => Ok(None),
                 Err(TryLockError::Error(error)) => Err(error),
             }

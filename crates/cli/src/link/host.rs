@@ -30,11 +30,7 @@ pub struct Host {
 impl Host {
     /// Opens the device and serves it on `listener`. `role` comes from [`Folder::try_host`].
     pub fn start(folder: &Folder, role: Lock, listener: TcpListener, observer: Observer) -> Result<Self> {
-        let dir = folder.path.display();
-        let device = match Device::open_with(&folder.path, Options { observer: Some(observer), ..Options::default() }) {
-            Err(Error::Locked(_)) => bail!("{dir} is held by an app or by `instep verify`; stop that first"),
-            device => device.with_context(|| format!("cannot open the device in {dir}"))?,
-        };
+        let device = open(folder, Options { observer: Some(observer), ..Options::default() })?;
         let address = reachable(listener.local_addr()?);
         let server = Server::start(device.clone(), listener, &folder.token)?;
         Ok(Self { device, server, announced: folder.announce(address)?, role })
@@ -52,6 +48,28 @@ impl Host {
         let closed = device.close();
         drop(role);
         closed.context("cannot close the device")
+    }
+}
+
+/// A device that is open for reading only, and served to this process alone.
+pub struct Reader {
+    pub address: SocketAddr,
+    _server: Server,
+}
+
+impl Reader {
+    /// Opens the device without writing in its folder.
+    pub fn start(folder: &Folder, listener: TcpListener) -> Result<Self> {
+        let device = open(folder, Options { read_only: true, ..Options::default() })?;
+        Ok(Self { address: listener.local_addr()?, _server: Server::start(device, listener, &folder.token)? })
+    }
+}
+
+fn open(folder: &Folder, options: Options) -> Result<Device> {
+    let dir = folder.path.display();
+    match Device::open_with(&folder.path, options) {
+        Err(Error::Locked(_)) => bail!("{dir} is held by an app, `instep verify` or another user; stop that first"),
+        device => device.with_context(|| format!("cannot open the device in {dir}")),
     }
 }
 

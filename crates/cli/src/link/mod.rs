@@ -22,7 +22,7 @@ use instep_device::{Event, SpaceId};
 pub use self::client::{Client, Request};
 use self::{
     folder::{Folder, Lock},
-    host::Host,
+    host::{Host, Reader},
 };
 use crate::{
     output::note,
@@ -39,6 +39,7 @@ const QUIET_WAIT: Duration = Duration::from_secs(5);
 enum Role {
     Client,
     Host(Host),
+    Reader(Reader),
     Closed,
 }
 
@@ -66,6 +67,7 @@ impl Link {
 
     /// Serves the device on `listener` until a signal ends the process, and calls `ready` once it does.
     pub fn run(&self, listener: TcpListener, ready: impl FnOnce()) -> Result<()> {
+        self.folder.ensure_writable()?;
         let started = Instant::now();
         let _run = wait_for(|| {
             // Commands take this lock for an instant, to see whether it is held.
@@ -116,14 +118,16 @@ impl Link {
         }
         match std::mem::replace(&mut *role, next) {
             Role::Host(host) => host.stop(&self.folder),
-            Role::Client | Role::Closed => Ok(()),
+            Role::Client | Role::Reader(_) | Role::Closed => Ok(()),
         }
     }
 
     /// The host's address. This process becomes the host if there is none.
     fn address(self: &Arc<Self>) -> Result<SocketAddr> {
         wait_for(|| {
-            if let Some(address) = self.folder.address()? {
+            if self.folder.read_only.is_some() {
+                return self.address_for_reader();
+            } else if let Some(address) = self.folder.address()? {
                 return Ok(Some(address));
             }
             self.try_to_host()?;
@@ -131,10 +135,31 @@ impl Link {
         })
     }
 
+    /// [`Link::address`] for a process that must not write in the folder.
+    fn address_for_reader(&self) -> Result<Option<SocketAddr>> {
+        let mut role = self.role();
+        if matches!(*role, Role::Client) && !self.folder.has_host()? {
+            *role = Role::Reader(Reader::start(&self.folder, TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?)?);
+        }
+        match &*role {
+            Role::Reader(reader) => Ok(Some(reader.address)),
+            Role::Closed => bail!("the device is closed"),
+            Role::Client | Role::Host(_) => self.folder.address(),
+        }
+    }
+
+    /// Fails if this process must not write in the folder, and no other serves it.
+    pub fn ensure_writable(&self) -> Result<()> {
+        if self.folder.read_only.is_some() && self.folder.has_host()? { Ok(()) } else { self.folder.ensure_writable() }
+    }
+
     /// The address of a host that will not stop of its own accord until the lock is dropped.
     fn address_for_write(self: &Arc<Self>) -> Result<(SocketAddr, Lock)> {
         wait_for(|| {
             self.address()?;
+            if matches!(*self.role(), Role::Reader(_)) {
+                self.folder.ensure_writable()?;
+            }
             let Some(writing) = self.folder.try_begin_write()? else { return Ok(None) };
             Ok(self.folder.address()?.map(|address| (address, writing)))
         })

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod demo;
+mod device_list;
 mod node;
 mod process;
 mod signals;

@@ -1,17 +1,17 @@
 //! `instep space`: creating spaces, and enrolling devices in them.
 
-use std::collections::BTreeSet;
-use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
-use std::path::{Path, PathBuf};
+use std::io::{self, BufWriter, Write};
+use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand, ValueEnum};
-use instep_api::{Code, as_utf8};
-use instep_model::{DeviceId, OWNERS, Role, SpaceId};
+use instep_api::Code;
+use instep_model::{OWNERS, Role, SECRET_MARK, SpaceId};
 use instep_net::{Client, ClientError, read_cluster, read_key};
 use serde_json::json;
 
+use super::device_list;
 use super::survey::{Depth, SpaceSummary, Survey, read_admin_key};
 use crate::everyday::SHORTEST_SPACE_PREFIX;
 use crate::exit::{bad_input, failure};
@@ -92,7 +92,7 @@ pub struct Whom {
     space: String,
     /// Device ids, as `instep device init` prints them
     #[arg(value_name = "DEVICE", required_unless_present = "from")]
-    devices: Vec<DeviceId>,
+    devices: Vec<String>,
     /// Read device ids from a file, one on each line (`#` starts a comment); `-` is standard input
     #[arg(long, value_name = "FILE")]
     from: Option<PathBuf>,
@@ -111,6 +111,7 @@ pub enum RoleName {
 pub async fn run(command: Command) -> Result<()> {
     match command {
         Command::Create { name, access, format } => {
+            ensure!(!name.contains(SECRET_MARK), bad_input("that is a secret, and a space's name is public"));
             let client = access.client()?;
             read_admin_key(&access.admin, &client.map()).context("only the cluster's admin creates spaces")?;
             let id = client.create_space(&name).await?;
@@ -176,43 +177,19 @@ fn in_space(space: &str) -> impl Fn(ClientError) -> anyhow::Error {
 }
 
 async fn set_role(client: &Client, whom: Whom, role: Option<Role>) -> Result<()> {
-    let mut devices = BTreeSet::from_iter(whom.devices);
-    if let Some(path) = &whom.from {
-        let unusable = |error| bad_input(format!("nothing was changed: {}: {error:#}", path.display()));
-        devices.extend(read_devices(path).map_err(unusable)?);
-    }
-    ensure!(!devices.contains(&client.map().admin), bad_input("the cluster's admin key always has every right"));
-    let devices = Vec::from_iter(devices);
+    let named = device_list::read(&whom.devices, whom.from.as_deref());
+    let devices = named.map_err(|error| bad_input(format!("nothing was changed: {error:#}")))?;
+    let map = client.map();
+    ensure!(!devices.contains(&map.admin), bad_input("the cluster's admin key always has every right"));
     let space = space_id(client, &whom.space).await?;
+    let members = client.members(space).await.map_err(in_space(&whom.space))?;
+    device_list::ensure_public(&devices, &map, &members)?;
     let before = client.set_role(space, &devices, role).await.map_err(in_space(&whom.space))?;
     let unchanged = devices.iter().filter(|device| before.role(device) == role).count();
     let (done, already) =
         if role.is_some() { ("granted", "already had that role") } else { ("revoked", "were not members") };
     note(format_args!("{done}: {}; {already}: {unchanged}", devices.len() - unchanged));
     Ok(())
-}
-
-fn read_devices(path: &Path) -> Result<Vec<DeviceId>> {
-    let input: Box<dyn Read> =
-        if path == Path::new("-") { Box::new(io::stdin().lock()) } else { Box::new(std::fs::File::open(path)?) };
-    let mut devices = Vec::new();
-    for (number, line) in (1..).zip(BufReader::new(as_utf8(input)).lines()) {
-        let line = line.with_context(|| format!("line {number} cannot be read as UTF-8 text"))?;
-        // Spreadsheets add quotes and separators for empty cells, and joined files keep their byte order marks.
-        let padding = |c: char| c.is_whitespace() || "\u{feff}\",;".contains(c);
-        let entry = line.split('#').next().unwrap_or_default().trim_matches(padding);
-        match entry.parse() {
-            Ok(device) => devices.push(device),
-            Err(_) if entry.is_empty() => {}
-            Err(_) => bail!(
-                "line {number} is not one device id of 64 hex digits: {:?} (put `#` before titles and notes; \
-                 `cut` takes one column of a table)",
-                entry.chars().take(80).collect::<String>()
-            ),
-        }
-    }
-    ensure!(!devices.is_empty(), "it names no device");
-    Ok(devices)
 }
 
 async fn list_spaces(access: &Access, format: Format) -> Result<()> {

@@ -48,6 +48,8 @@ pub struct Export {
 }
 
 impl Action for Export {
+    const READS: bool = true;
+
     fn run(self, space: &Space, format: Format) -> Result<()> {
         let status = space.status()?;
         let wanted = Wanted::new(space, &status, self.ty.as_ref()).context("nothing was exported")?;
@@ -120,7 +122,7 @@ fn to_folder(wanted: &Wanted, folder: &Path) -> Result<Summary> {
     let mut writer = FolderWriter::new(folder, wanted.space.client.link.dir())?;
     let (mut files, mut bytes, mut unfinished) = (0, 0, Vec::new());
     let mut write = |id, path: &Path, size, fill: &dyn Fn(&mut dyn Write) -> Result<()>| {
-        let written = writer.write(id, path, fill).with_context(|| format!("cannot write {path:?} in {folder:?}"))?;
+        let written = writer.write(id, path, fill).with_context(|| format!("cannot export {path:?} to {folder:?}"))?;
         if written != path {
             note(format_args!("wrote {path:?} as {written:?}: its name was taken or unsafe"));
         }
@@ -143,6 +145,7 @@ fn to_folder(wanted: &Wanted, folder: &Path) -> Result<Summary> {
         }
         Ok(())
     })?;
+    writer.finish().with_context(|| format!("cannot write in {folder:?}"))?;
     if let Some((id, path)) = unfinished.first() {
         let lacking = count(unfinished.len() as u64, "file");
         let message = format!("the bytes of {lacking}, such as {path:?} ({id}), have yet to come from their importer");

@@ -8,16 +8,19 @@ use std::{
     ffi::OsString,
     io::Write,
     os::unix::ffi::{OsStrExt, OsStringExt},
+    panic::resume_unwind,
     path::{Path, PathBuf},
+    thread,
 };
 
 use anyhow::{Context, Result};
 use cap_std::{
     ambient_authority,
-    fs::{Dir, OpenOptions},
+    fs::{Dir, File, OpenOptions},
 };
 use instep_api::Code;
 use instep_device::TreeId;
+use instep_disk::durable;
 
 use crate::exit::failure;
 
@@ -25,6 +28,8 @@ use crate::exit::failure;
 const NAME_BYTES: usize = 255;
 /// The longest path that is kept. Longer ones could not be opened by other programs.
 const PATH_BYTES: usize = 3500;
+/// This many files are fsynced side by side, which takes little longer than one.
+const GROUP_FILES: usize = 64;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Taken {
@@ -36,22 +41,44 @@ enum Taken {
 pub struct FolderWriter {
     root: Dir,
     taken: HashMap<PathBuf, Taken>,
+    /// Whole, and neither fsynced nor in place.
+    drafts: Vec<Draft>,
+}
+
+struct Draft {
+    file: File,
+    name: PathBuf,
+    path: PathBuf,
+}
+
+impl Drop for FolderWriter {
+    fn drop(&mut self) {
+        self.drafts.iter().for_each(|draft| drop(self.root.remove_file(&draft.name)));
+    }
+}
+
+/// Does `work` on all `items` at once.
+fn side_by_side<T: Sync>(items: &[T], work: impl Fn(&T) -> Result<()> + Sync) -> Result<()> {
+    thread::scope(|scope| {
+        let threads: Vec<_> = items.chunks(4).map(|part| scope.spawn(|| part.iter().try_for_each(&work))).collect();
+        threads.into_iter().try_for_each(|thread| thread.join().unwrap_or_else(|panic| resume_unwind(panic)))
+    })
 }
 
 impl FolderWriter {
     /// Makes `folder` if need be. Nothing will be written in `device`, the device's own folder.
     pub fn new(folder: &Path, device: &Path) -> Result<Self> {
-        std::fs::create_dir_all(folder).with_context(|| format!("cannot make the folder {}", folder.display()))?;
+        durable::make_folder(folder).with_context(|| format!("cannot make the folder {}", folder.display()))?;
         let (folder, device) = (folder.canonicalize()?, device.canonicalize()?);
         if folder.starts_with(&device) {
             return Err(failure(Code::Invalid, "that is the device's own folder; export to another"));
         }
         let taken = device.strip_prefix(&folder).map(|inside| (inside.into(), Taken::File)).into_iter().collect();
-        Ok(Self { root: Dir::open_ambient_dir(folder, ambient_authority())?, taken })
+        Ok(Self { root: Dir::open_ambient_dir(folder, ambient_authority())?, taken, drafts: Vec::new() })
     }
 
     /// Lets `fill` write the file of object `id`, as near to `wanted` as is safe and free, and returns its path.
-    /// The file appears only once it is whole. It replaces an old file or link, and never writes through one.
+    /// The file appears only once it is whole, by [`finish`](Self::finish) at the latest. It replaces an old file or link, and never writes through one.
     pub fn write(
         &mut self,
         id: TreeId,
@@ -59,13 +86,33 @@ impl FolderWriter {
         fill: impl FnOnce(&mut dyn Write) -> Result<()>,
     ) -> Result<PathBuf> {
         let path = self.place(id, wanted)?;
-        let draft = path.with_file_name(format!(".instep-{}-{id:.16}", std::process::id()));
-        let mut file = self.root.open_with(&draft, OpenOptions::new().write(true).create_new(true))?;
-        let written = fill(&mut file).and_then(|()| Ok(self.root.rename(&draft, &self.root, &path)?));
-        if written.is_err() {
-            drop(self.root.remove_file(&draft));
+        let name = path.with_file_name(format!(".instep-{}-{id:.16}-{}", std::process::id(), self.drafts.len()));
+        let mut file = self.root.open_with(&name, OpenOptions::new().write(true).create_new(true))?;
+        fill(&mut file).inspect_err(|_| drop(self.root.remove_file(&name)))?;
+        self.drafts.push(Draft { file, name, path: path.clone() });
+        if self.drafts.len() == GROUP_FILES {
+            self.place_drafts()?;
         }
-        written.map(|()| path)
+        Ok(path)
+    }
+
+    /// Makes all files and their names durable.
+    pub fn finish(mut self) -> Result<()> {
+        self.place_drafts()?;
+        let folders = self.taken.iter().filter(|(_, taken)| **taken == Taken::Folder).map(|(path, _)| &**path);
+        let folders: Vec<_> = folders.chain([Path::new(".")]).collect();
+        let sync = |folder: &&Path| self.root.open(folder)?.sync_all().with_context(|| format!("at {folder:?}"));
+        folders.chunks(GROUP_FILES).try_for_each(|group| side_by_side(group, sync))
+    }
+
+    fn place_drafts(&mut self) -> Result<()> {
+        side_by_side(&self.drafts, |Draft { file, name, path }| {
+            file.sync_all()
+                .and_then(|()| self.root.rename(name, &self.root, path))
+                .with_context(|| format!("at {path:?}"))
+        })?;
+        self.drafts.clear();
+        Ok(())
     }
 
     /// Picks the path, and makes its folders. A name that another object has taken gets this one's id added.
@@ -122,6 +169,7 @@ mod tests {
 
     fn write(writer: &mut FolderWriter, id: u8, wanted: &str) -> Result<String> {
         let path = writer.write(TreeId([id; 32]), Path::new(wanted), |out| Ok(out.write_all(&[id])?))?;
+        writer.place_drafts()?;
         Ok(path.to_string_lossy().into())
     }
 

@@ -102,7 +102,10 @@ fn find(folder: &Path, device: &Path, ty: Option<&TypeName>) -> Result<(Vec<Foun
     while let Some(entry) = walk.next() {
         let entry = entry?;
         let path = entry.path().strip_prefix(&folder)?;
-        if entry.file_type().is_file() {
+        if entry.file_type().is_file() && instep_net::is_secret_file(entry.path()) {
+            note(format_args!("left out {path:?}: it is a secret of instep's, which every member could read"));
+            left_out += 1;
+        } else if entry.file_type().is_file() {
             let size = entry.metadata()?.len();
             if size > PAYLOAD_BYTES {
                 let message = format!("{path:?} is over the limit of {}", HumanBytes(PAYLOAD_BYTES));

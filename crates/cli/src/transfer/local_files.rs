@@ -9,6 +9,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use instep_api::Code;
+use instep_disk::durable;
 
 use crate::{exit::failure, signals};
 
@@ -24,7 +25,7 @@ pub fn open_input(path: &Path) -> Result<File> {
     file.map_err(|error| failure(Code::Invalid, format!("cannot read {}: {error}", path.display())))
 }
 
-/// Lets `fill` write a file. A plain file appears, or replaces the old one, only once it is whole.
+/// Lets `fill` write a file. A plain file appears, or replaces the old one, only once it is whole, and is durable on return.
 pub fn write_output(path: &Path, fill: impl FnOnce(&mut dyn Write) -> Result<()>) -> Result<()> {
     let write = |file: &File| {
         let mut out = BufWriter::with_capacity(BUFFER_BYTES, file);
@@ -37,12 +38,18 @@ pub fn write_output(path: &Path, fill: impl FnOnce(&mut dyn Write) -> Result<()>
     let cannot = || format!("cannot write {}", path.display());
     let old = fs::symlink_metadata(path).ok();
     if old.as_ref().is_some_and(|old| !old.is_file()) {
-        return write(&File::create(path).with_context(cannot)?);
+        // A device, a pipe, or a link, which may lead to a plain file.
+        let file = File::create(path).with_context(cannot)?;
+        write(&file)?;
+        if let (true, Ok(real)) = (file.metadata()?.is_file(), path.canonicalize()) {
+            file.sync_all().and_then(|()| durable::sync_name(&real)).with_context(cannot)?;
+        }
+        return Ok(());
     }
     let _tidy = signals::tidy();
     let permissions = old.map_or(Permissions::from_mode(0o666), |old| old.permissions());
-    let folder = path.parent().unwrap_or(path);
+    let folder = durable::parent_of(path);
     let draft = tempfile::Builder::new().permissions(permissions).tempfile_in(folder).with_context(cannot)?;
     write(draft.as_file())?;
-    draft.persist(path).map(drop).with_context(cannot)
+    durable::keep(draft, path).with_context(cannot)
 }

@@ -2,6 +2,7 @@
 
 mod commands;
 mod fixture;
+mod folders;
 mod http;
 mod sharing;
 mod transfer;

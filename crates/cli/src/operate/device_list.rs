@@ -1,0 +1,86 @@
+//! The devices that a grant or a revocation names. All members see their ids, so no secret may pass for one.
+
+use std::collections::BTreeSet;
+use std::io::Read;
+use std::path::Path;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use instep_api::as_utf8;
+use instep_model::{ClusterMap, DeviceId, Members, SECRET_MARK, SecretKey};
+use instep_net::is_secret_file;
+
+use crate::exit::bad_input;
+use crate::transfer::open_input;
+
+const NOT_AN_ID: &str = "is a secret, not a device's id; `instep device id DIR` prints the id";
+/// All that Unicode ends a line with. Otherwise a comment would hide the lines after it.
+const LINE_ENDS: [char; 7] = ['\n', '\r', '\x0b', '\x0c', '\u{85}', '\u{2028}', '\u{2029}'];
+/// Room for a million devices. It keeps a wrong path from filling memory.
+const LIST_BYTES: usize = 128 << 20;
+
+/// The distinct devices of the arguments and of the list file.
+pub fn read(arguments: &[String], list: Option<&Path>) -> Result<Vec<DeviceId>> {
+    let mut devices = BTreeSet::new();
+    for (number, argument) in (1..).zip(arguments) {
+        devices.insert(parse_id(argument, "").map_err(|why| anyhow!("DEVICE {number} {why}"))?);
+    }
+    if let Some(path) = list {
+        let source = if path == "-" { Path::new("/dev/stdin") } else { path };
+        ensure!(!is_secret_file(source), "{} {NOT_AN_ID}", path.display());
+        ensure!(!path.is_dir(), "{} is a folder, not a list of ids", path.display());
+        let mut bytes = Vec::new();
+        as_utf8(open_input(path)?).take(LIST_BYTES as u64 + 1).read_to_end(&mut bytes)?;
+        devices.extend(parse_list(&bytes).with_context(|| path.display().to_string())?);
+    }
+    Ok(devices.into_iter().collect())
+}
+
+/// Fails if one of `devices` is in truth the secret of a known key. Up to 0.5.0 a key file's text looked like an id.
+pub fn ensure_public(devices: &[DeviceId], map: &ClusterMap, members: &Members) -> Result<()> {
+    let strangers = devices.iter().filter(|device| members.role(device).is_none());
+    for owner in strangers.map(|device| SecretKey::from_seed(device.0).id()) {
+        let is_known = members.has_named(&owner) || owner == map.admin || map.node_with_id(&owner).is_some();
+        ensure!(!is_known, bad_input(format!("nothing was changed: what was given for {owner} {NOT_AN_ID}")));
+    }
+    Ok(())
+}
+
+fn parse_list(bytes: &[u8]) -> Result<Vec<DeviceId>> {
+    ensure!(bytes.len() <= LIST_BYTES, "it is too long for a list of ids");
+    // A note may be in any encoding. Anywhere else, a byte that is not UTF-8 spoils its line.
+    let text = String::from_utf8_lossy(bytes).replace("\r\n", "\n");
+    ensure!(!text.contains('\0'), "it is not UTF-8 text: save it as UTF-8");
+    let mut devices = Vec::new();
+    for (number, line) in (1..).zip(text.split(LINE_ENDS)) {
+        // Spreadsheets add quotes and separators for empty cells, and joined files keep their byte order marks.
+        let padding = |c: char| c.is_whitespace() || "\u{feff}\",;".contains(c);
+        let entry = line.split('#').next().unwrap_or_default().trim_matches(padding);
+        if !entry.is_empty() {
+            let advice = " (put `#` before titles and notes; `cut` takes one column of a table)";
+            devices.push(parse_id(entry, advice).map_err(|why| anyhow!("line {number} {why}"))?);
+        }
+    }
+    ensure!(!devices.is_empty(), "it names no device");
+    Ok(devices)
+}
+
+/// The id, or what is wrong with it, in words that quote too little to give a secret away.
+fn parse_id(text: &str, advice: &str) -> Result<DeviceId, String> {
+    if text.contains(SECRET_MARK) {
+        return Err(NOT_AN_ID.into());
+    }
+    let more = if text.chars().count() > 16 { "..." } else { "" };
+    text.parse()
+        .map_err(|_| format!("is not one device id of 64 hex digits: {:?}{more}{advice}", format!("{text:.16}")))
+}
+
+#[test]
+fn a_note_ends_with_its_line_however_lines_end() {
+    let devices = [1, 2, 3].map(|byte| DeviceId([byte; 32]));
+    for end in LINE_ENDS.map(String::from).into_iter().chain(["\r\n".into(), "\r\r\n".into()]) {
+        let text = format!("# lost{end}{}", devices.map(|id| format!("{id} # van")).join(&end));
+        assert_eq!(parse_list(text.as_bytes()).unwrap(), devices, "{end:?}");
+    }
+    let cause = parse_list(format!("{} # van\rben\r", devices[0]).as_bytes()).unwrap_err().to_string();
+    assert!(cause.starts_with("line 2 is not one device id"), "{cause}");
+}
