@@ -170,7 +170,7 @@ impl Merged {
             let last_seen = self.sightings[device].last().map(|(at, _)| *at);
             let signs = [turns.last().map(|last| last.at), last_seen, last_writes.get(&device).copied()];
             let at = signs.into_iter().flatten().fold(self.part_alive, Ord::max);
-            turns.push(Turn { device, at, bytes: 0, what: Happening::Crashed });
+            turns.push(Turn { device, at, bytes: 0, received_bytes: 0, what: Happening::Crashed });
         }
     }
 

@@ -43,7 +43,7 @@ fn heads(numbers: &[u8]) -> Marks {
 }
 
 fn turn(device: usize, ms: u64, what: Happening) -> Entry {
-    Entry::Turn(Turn { device, at: at(ms), bytes: 100, what })
+    Entry::Turn(Turn { device, at: at(ms), bytes: 100, received_bytes: 70, what })
 }
 
 /// The office changes a preloaded tree at 1 s and 3 s and starts one at 4 s. The crew is away from 2 s to 5 s.
@@ -432,6 +432,12 @@ fn the_summary_gives_the_longest_waits_and_whether_the_run_counts() {
     let mut spoilt = Story::honest();
     spoilt.entries.pop();
     assert!(summary(spoilt).ends_with("do not count\n"));
+}
+
+#[test]
+fn received_bytes_are_counted_apart() {
+    let traffic = Story::honest().report().measures.traffic;
+    assert_eq!([traffic.step_bytes, traffic.step_received_bytes, traffic.live_received_bytes], [300, 210, 70]);
 }
 
 #[test]

@@ -50,10 +50,12 @@ fn total(run: &Merged, life: &Life, saves: &[Save]) -> Traffic {
         match stretch.doing {
             Doing::CatchingUp => {
                 traffic.step_bytes += stretch.bytes;
+                traffic.step_received_bytes += stretch.received_bytes;
                 traffic.step_floor_bytes += floor(stretch, saves);
             }
             Doing::InStep if stretch.time.start < run.plan.duration() => {
                 traffic.live_bytes += stretch.bytes;
+                traffic.live_received_bytes += stretch.received_bytes;
                 traffic.live_floor_bytes += floor(stretch, saves);
             }
             _ => {}

@@ -25,6 +25,7 @@ pub(super) struct Stretch {
     pub time: Range<Time>,
     pub types: TypeSet,
     pub bytes: u64,
+    pub received_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -50,10 +51,12 @@ impl Life {
     pub fn of(run: &Merged, device: usize) -> Self {
         let mut life = Self::default();
         let types = run.plan.devices[device].types;
-        let mut stretch = Stretch { doing: Doing::InStep, time: Time::ZERO..run.ended, types, bytes: 0 };
+        let mut stretch =
+            Stretch { doing: Doing::InStep, time: Time::ZERO..run.ended, types, bytes: 0, received_bytes: 0 };
         let mut left = None;
-        for &Turn { at, bytes, what, .. } in &run.turns[device] {
+        for &Turn { at, bytes, received_bytes, what, .. } in &run.turns[device] {
             stretch.bytes += bytes;
+            stretch.received_bytes += received_bytes;
             let (mut doing, mut types) = (stretch.doing, stretch.types);
             match what {
                 Happening::Joined => {
@@ -91,7 +94,7 @@ impl Life {
                 || (doing == Doing::InStep && (types != stretch.types || what == Happening::PlayEnded))
             {
                 life.stretches.push(Stretch { time: stretch.time.start..at, ..stretch });
-                stretch = Stretch { doing, time: at..run.ended, types, bytes: 0 };
+                stretch = Stretch { doing, time: at..run.ended, types, bytes: 0, received_bytes: 0 };
             }
             stretch.types = types;
         }

@@ -115,6 +115,11 @@ impl Link {
         self.down.delivered.load(Relaxed) + self.up.delivered.load(Relaxed)
     }
 
+    /// Those of them that went to the device.
+    pub fn received_bytes(&self) -> u64 {
+        self.down.delivered.load(Relaxed)
+    }
+
     /// Opens a TCP connection over the link and through `gates`, which takes a round trip.
     pub async fn connect(self: &Arc<Self>, address: &str, gates: Vec<Arc<Gate>>) -> io::Result<Stream> {
         passable(&gates).await;

@@ -22,24 +22,12 @@ fn refusal(text: &str) -> String {
 #[test]
 fn every_shipped_workload_unrolls_and_survives_its_record_form() {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
-    let targets = ["targets/overload", "targets/refetch", "targets/widen-twin"];
-    for name in [
-        "smoke",
-        "headline",
-        "headline-json",
-        "aged",
-        "faults",
-        "widen",
-        "larkspur",
-        "larkspur-tenth",
-        "larkspur-tenth-writes",
-    ]
-    .into_iter()
-    .chain(targets)
-    {
-        let workload = Workload::read(&folder.join(name).with_extension("toml")).unwrap();
+    let files = walkdir::WalkDir::new(folder).into_iter().map(Result::unwrap);
+    for file in files.filter(|file| file.file_type().is_file() && file.file_name() != "types.toml") {
+        let workload = Workload::read(file.path()).unwrap();
         assert_eq!(Workload::from_json(&workload.to_json()).unwrap().to_json(), workload.to_json());
-        assert!(!unroll(&Plan::new(workload).unwrap()).unwrap().is_empty());
+        let has_events = !workload.events.is_empty();
+        assert_eq!(!unroll(&Plan::new(workload).unwrap()).unwrap().is_empty(), has_events);
     }
 }
 
@@ -50,6 +38,15 @@ fn the_twin_of_the_widening_workload_differs_only_in_that_nobody_widens() {
         ["widen.toml", "targets/widen-twin.toml"].map(|name| Workload::read(&folder.join(name)).unwrap());
     widen.events[0].types = Some(widen.groups[1].types.clone());
     assert_eq!(widen.to_json(), twin.to_json());
+}
+
+#[test]
+fn the_twin_of_the_aged_workload_differs_only_in_its_history() {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
+    let [mut aged, twin] =
+        ["aged.toml", "targets/aged-twin.toml"].map(|name| Workload::read(&folder.join(name)).unwrap());
+    aged.types.iter_mut().for_each(|spec| spec.history = [1, 3]);
+    assert_eq!(aged.to_json(), twin.to_json());
 }
 
 #[test]

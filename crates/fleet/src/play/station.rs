@@ -47,7 +47,9 @@ pub struct Station {
     /// Whether its link is held silent. It returns only in [`Station::relink`], once the device is ready for it.
     silenced: bool,
     in_step: watch::Sender<bool>,
-    last_turn: (Time, u64),
+    last_turn: Time,
+    /// The bytes on its link by then: both ways, and received.
+    counted: [u64; 2],
 }
 
 impl Station {
@@ -62,7 +64,8 @@ impl Station {
             dialer: Arc::new(ShapedDialer { stage: stage.clone(), link, gate: Arc::default() }),
             silenced: false,
             in_step: watch::Sender::new(false),
-            last_turn: (Time::ZERO, 0),
+            last_turn: Time::ZERO,
+            counted: [0; 2],
         }
     }
 
@@ -86,7 +89,7 @@ impl Station {
         match cue {
             Cue::Play => {
                 self.dialer.link.start_shaping();
-                self.last_turn.1 = self.dialer.link.bytes();
+                self.count_bytes();
                 if self.starts_early() || !self.condition.is_alive() {
                     return Duties::default();
                 }
@@ -159,10 +162,17 @@ impl Station {
     }
 
     fn turn(&mut self, at: Time, what: Happening) {
-        let (at, total) = (at.max(self.last_turn.0), self.dialer.link.bytes());
-        let turn = Turn { device: self.device.index, at, bytes: total - self.last_turn.1, what };
-        self.last_turn = (at, total);
+        self.last_turn = at.max(self.last_turn);
+        let [bytes, received_bytes] = self.count_bytes();
+        let turn = Turn { device: self.device.index, at: self.last_turn, bytes, received_bytes, what };
         self.stage.recorder.note(&Entry::Turn(turn));
+    }
+
+    /// The bytes on its link since the last call: both ways, and received.
+    fn count_bytes(&mut self) -> [u64; 2] {
+        let before =
+            std::mem::replace(&mut self.counted, [self.dialer.link.bytes(), self.dialer.link.received_bytes()]);
+        [0, 1].map(|which| self.counted[which] - before[which])
     }
 }
 

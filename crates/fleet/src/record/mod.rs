@@ -184,6 +184,8 @@ pub struct Turn {
     pub at: Time,
     /// Bytes on its link since its last turn.
     pub bytes: u64,
+    /// Those of them that it received.
+    pub received_bytes: u64,
     /// What happened.
     pub what: Happening,
 }

@@ -148,8 +148,12 @@ pub struct Step {
 #[allow(missing_docs, reason = "the manual has the table")]
 pub struct Traffic {
     pub step_bytes: u64,
+    #[serde(default)]
+    pub step_received_bytes: u64,
     pub step_floor_bytes: u64,
     pub live_bytes: u64,
+    #[serde(default)]
+    pub live_received_bytes: u64,
     pub live_floor_bytes: u64,
 }
 
@@ -235,6 +239,8 @@ impl fmt::Display for Distribution {
 impl std::ops::AddAssign for Traffic {
     fn add_assign(&mut self, more: Self) {
         self.step_bytes += more.step_bytes;
+        self.step_received_bytes += more.step_received_bytes;
+        self.live_received_bytes += more.live_received_bytes;
         self.step_floor_bytes += more.step_floor_bytes;
         self.live_bytes += more.live_bytes;
         self.live_floor_bytes += more.live_floor_bytes;
@@ -269,7 +275,7 @@ impl fmt::Display for Report {
         for (key, distribution) in rows.iter().filter(|(_, distribution)| distribution.n > 0) {
             writeln!(f, "{key:<16} {distribution}")?;
         }
-        let Traffic { step_bytes, step_floor_bytes, live_bytes, live_floor_bytes } = all.traffic;
+        let Traffic { step_bytes, step_floor_bytes, live_bytes, live_floor_bytes, .. } = all.traffic;
         for (key, bytes, floor) in
             [("step_bytes", step_bytes, step_floor_bytes), ("live_bytes", live_bytes, live_floor_bytes)]
         {

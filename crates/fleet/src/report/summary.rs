@@ -26,7 +26,11 @@ impl fmt::Display for Summary<'_> {
             let (bytes, floor) = (group.traffic.step_bytes as f64, group.traffic.step_floor_bytes as f64);
             if group.step_ms.n > 0 && floor > 0.0 {
                 let mb = bytes / 1e6 / group.step_ms.n as f64;
-                writeln!(f, "{name} step_bytes: {mb:.2} MB a return, {:.3} times the floor", bytes / floor)?;
+                let [both_ways, received] = [bytes, group.traffic.step_received_bytes as f64].map(|it| it / floor);
+                writeln!(
+                    f,
+                    "{name} step_bytes: {mb:.2} MB a return, {both_ways:.3} times the floor, {received:.3} received"
+                )?;
             }
         }
         let all = &report.measures;

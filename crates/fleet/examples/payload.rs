@@ -7,14 +7,16 @@
 
 mod site;
 
+use std::io::{self, Read};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
-use instep_device::{Content, Kind, Selection};
+use instep_device::{Content, Kind, Selection, Space, TreeId};
+use instep_fleet::cluster::peak_rss_mb;
 use instep_fleet::link::Shape;
-use site::{Site, holds_noise, noise, peak_mb};
+use site::Site;
 
 const PATIENCE: Duration = Duration::from_secs(24 * 3600);
 
@@ -42,11 +44,9 @@ fn main() -> Result<()> {
     let Options { mib, mbit_s, rtt_ms, dir } = Options::parse();
     let (len, bytes_per_s) = (mib << 20, mbit_s * 125_000.0);
     let shape = Shape { one_way: Duration::from_millis(rtt_ms) / 2, bytes_per_s: Some(bytes_per_s) };
-    let own = std::env::current_exe()?;
-    let programs = own.ancestors().nth(2).context("examples lie in a folder beside the programs")?;
-    let site = Site::start(programs, &dir.unwrap_or_else(std::env::temp_dir))?;
+    let site = Site::start(dir)?;
 
-    let office = site.device("office", Selection::All, shape)?;
+    let (office, _) = site.device("office", Selection::All, shape)?;
     office.wait_saved(&office.create("note", Content::bytes("a few bytes"))?, PATIENCE)?;
     let memory_before = peak_mb()?;
     let report = |what: &str, began: Instant| {
@@ -65,7 +65,7 @@ fn main() -> Result<()> {
     drop(office);
     std::fs::remove_dir_all(site.folder.path().join("office"))?;
 
-    let tablet = site.device("tablet", Selection::from_iter([]), shape)?;
+    let (tablet, _) = site.device("tablet", Selection::from_iter([]), shape)?;
     tablet.sync(PATIENCE)?;
     let began = Instant::now();
     tablet.select(Selection::All)?;
@@ -73,4 +73,20 @@ fn main() -> Result<()> {
     report("down, from selecting its type until in step", began)?;
     ensure!(holds_noise(&tablet, written.id, len)?, "other bytes arrived than were written");
     Ok(())
+}
+
+/// `len` incompressible bytes, the same each time.
+fn noise(len: u64) -> impl Read {
+    io::BufReader::with_capacity(64 << 10, blake3::Hasher::new().finalize_xof().take(len))
+}
+
+/// Whether the bytes of `object` are those of [`noise`].
+fn holds_noise(space: &Space, object: TreeId, len: u64) -> Result<bool> {
+    let hash = |bytes: &mut dyn Read| blake3::Hasher::new().update_reader(bytes).map(|hasher| hasher.finalize());
+    Ok(hash(&mut space.bytes(object)?.context("it has no bytes")?)? == hash(&mut noise(len))?)
+}
+
+/// The most memory that this process has had so far.
+fn peak_mb() -> Result<f64> {
+    peak_rss_mb(std::process::id()).context("cannot read the peak memory")
 }

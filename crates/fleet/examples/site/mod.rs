@@ -1,12 +1,11 @@
 //! Three node processes with one space, and devices in this process that reach them over shaped links.
 
-use std::io::{self, Read};
-use std::path::Path;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use instep_device::{Device, Options, Role, Selection, Space, SpaceId, TreeId};
-use instep_fleet::cluster::{Cluster, Placement, peak_rss_mb};
+use instep_device::{Device, Options, Role, Selection, Space, SpaceId};
+use instep_fleet::cluster::{Cluster, Placement};
 use instep_fleet::link::{Link, Shape, Ungated};
 use instep_fleet::plan::Plan;
 use instep_fleet::plan::workload::Workload;
@@ -29,10 +28,12 @@ pub struct Site {
 }
 
 impl Site {
-    /// Runs the nodes with the `instep` program in `programs`, and keeps all data in a new folder in `parent`.
-    pub fn start(programs: &Path, parent: &Path) -> Result<Self> {
+    /// Runs the nodes with the `instep` program that was built with the example, and keeps all data in a new folder in `parent`.
+    pub fn start(parent: Option<PathBuf>) -> Result<Self> {
+        let own = std::env::current_exe()?;
+        let programs = own.ancestors().nth(2).context("examples lie in a folder beside the programs")?;
         let plan = Plan::new(Workload::parse(WORKLOAD, |_| unreachable!("it names no file"))?)?;
-        let folder = tempfile::tempdir_in(parent)?;
+        let folder = tempfile::tempdir_in(parent.unwrap_or_else(std::env::temp_dir))?;
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         let cluster = Cluster::new(&plan, &Placement::local(&plan, programs.join("instep"))?, folder.path())?;
         let map_file = cluster.map_file(&cluster.map_in_force())?;
@@ -42,16 +43,18 @@ impl Site {
         Ok(Self { cluster, space, runtime, folder })
     }
 
-    /// A new writer that selects `types`.
-    pub fn device(&self, name: &str, types: Selection, shape: Shape) -> Result<Space> {
+    /// Opens a writer that selects `types`, on a link of its own. It is new unless the name has been used.
+    pub fn device(&self, name: &str, types: Selection, shape: Shape) -> Result<(Space, Arc<Link>)> {
         let folder = self.folder.path().join(name);
-        let id = Device::init_with(&folder, &self.cluster.map_in_force(), &instep_net::generate_key())?;
-        self.runtime.block_on(self.cluster.admin.set_role(self.space, &[id], Some(Role::Writer)))?;
+        if !folder.exists() {
+            let id = Device::init_with(&folder, &self.cluster.map_in_force(), &instep_net::generate_key())?;
+            self.runtime.block_on(self.cluster.admin.set_role(self.space, &[id], Some(Role::Writer)))?;
+        }
         let link = Arc::new(Link::new(shape));
         link.start_shaping();
-        let (dialer, runtime) = (Arc::new(Ungated(link)), self.runtime.handle().clone());
+        let (dialer, runtime) = (Arc::new(Ungated(link.clone())), self.runtime.handle().clone());
         let options = Options { dialer: Some(dialer), runtime: Some(runtime), ..Options::default() };
-        Ok(Device::open_with(folder, options)?.join(self.space, types)?)
+        Ok((Device::open_with(folder, options)?.join(self.space, types)?, link))
     }
 }
 
@@ -59,20 +62,4 @@ impl Drop for Site {
     fn drop(&mut self) {
         self.cluster.processes().for_each(|(_, process)| process.retire());
     }
-}
-
-/// `len` incompressible bytes, the same each time.
-pub fn noise(len: u64) -> impl Read {
-    io::BufReader::with_capacity(64 << 10, blake3::Hasher::new().finalize_xof().take(len))
-}
-
-/// Whether the bytes of `object` are those of [`noise`].
-pub fn holds_noise(space: &Space, object: TreeId, len: u64) -> Result<bool> {
-    let hash = |bytes: &mut dyn Read| blake3::Hasher::new().update_reader(bytes).map(|hasher| hasher.finalize());
-    Ok(hash(&mut space.bytes(object)?.context("it has no bytes")?)? == hash(&mut noise(len))?)
-}
-
-/// The most memory that this process has had so far.
-pub fn peak_mb() -> Result<f64> {
-    peak_rss_mb(std::process::id()).context("cannot read the peak memory")
 }
