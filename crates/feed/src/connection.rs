@@ -4,8 +4,9 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use bytes::Bytes;
 use instep_model::DeviceId;
-use instep_wire::{Channel, ConnId, End, Fetch, Frame, Now, PayloadMessage, ToDevice};
+use instep_wire::{Channel, ConnId, End, Fetch, Frame, Now, PayloadMessage, ToDevice, limits::FRAME_BYTES};
 
 use crate::{
     Config, Source, Totals,
@@ -25,6 +26,11 @@ use crate::{
 const RELAY_WINDOWS: usize = 16;
 /// A relay leaves less than this unacknowledged until its next beat. Its window is that much larger, whatever the settings.
 pub(crate) const UNTOLD_BYTES: usize = 128 << 10;
+
+/// A link that asks for frames shorter than a TLS record would take too long over a full one.
+const THIN_FRAME_BYTES: usize = 16 << 10;
+/// A frame goes in fragments if it is longer than this many of those that the device has asked for.
+const WHOLE_FRAMES: usize = 4;
 
 /// What all connections share.
 #[derive(Debug, Default)]
@@ -47,7 +53,11 @@ pub(crate) struct Connection {
     /// `None` for a relay.
     pub device: Option<DeviceId>,
     pub sessions: BTreeMap<Channel, Session>,
-    /// Frames that go out before all else.
+    /// Frames that belong to no stream. They go out before all else, and need no credit.
+    urgent: VecDeque<Frame>,
+    /// What is left of a frame that is going out in fragments.
+    unfinished: Bytes,
+    /// Frames of streams that are made already, and go out next.
     messages: VecDeque<Frame>,
     pub message_bytes: usize,
     /// In order of rank.
@@ -62,6 +72,11 @@ pub(crate) struct Connection {
     last_channel: Channel,
     /// Bytes handed to the driver and not yet on the socket.
     pub link_bytes: usize,
+    /// Bytes of all frames so far, and how far the device lets them go with streams and answers.
+    pub sent_bytes: u64,
+    pub credit_bytes: u64,
+    /// The longest frame that the device's link takes in good time.
+    pub frame_bytes: usize,
     /// For each class, whether it has a place in the scheduler's queue. It never has two in one.
     pub queued: [bool; 4],
     pub heard_at: Now,
@@ -75,6 +90,8 @@ impl Connection {
         Self {
             device,
             sessions: BTreeMap::new(),
+            urgent: VecDeque::new(),
+            unfinished: Bytes::new(),
             messages: VecDeque::new(),
             message_bytes: 0,
             requests: VecDeque::new(),
@@ -83,6 +100,9 @@ impl Connection {
             round_lead: 0,
             last_channel: 0,
             link_bytes: 0,
+            sent_bytes: 0,
+            credit_bytes: u64::MAX,
+            frame_bytes: FRAME_BYTES,
             queued: [false; 4],
             heard_at: now,
             sent_at: now,
@@ -91,13 +111,22 @@ impl Connection {
         }
     }
 
+    /// Queues a frame that may overtake all streams.
     pub fn push_frame(&mut self, frame: Frame) {
         self.message_bytes += frame.len();
-        self.messages.push_back(frame);
+        self.urgent.push_back(frame);
     }
 
     pub fn push(&mut self, message: &ToDevice) {
-        self.push_frame(Frame::of(message));
+        let frame = Frame::of(message);
+        if matches!(
+            message,
+            ToDevice::Verdicts { .. } | ToDevice::Echo { .. } | ToDevice::Payload(PayloadMessage::Want { .. })
+        ) {
+            return self.push_frame(frame);
+        }
+        self.message_bytes += frame.len();
+        self.messages.push_back(frame);
     }
 
     pub fn open_requests(&self) -> usize {
@@ -150,10 +179,12 @@ impl Connection {
     pub fn class(&self, config: &Config, now: Now) -> Option<Class> {
         let window =
             if self.device.is_some() { config.link_bytes } else { config.link_bytes * RELAY_WINDOWS + UNTOLD_BYTES };
-        if !self.messages.is_empty() && self.link_bytes < 4 * window {
+        let has_credit = self.sent_bytes < self.credit_bytes;
+        let is_made = !self.messages.is_empty() || !self.unfinished.is_empty();
+        if (!self.urgent.is_empty() || is_made && has_credit) && self.link_bytes < 4 * window {
             return Some(Class::Urgent);
         }
-        if !self.messages.is_empty() || !self.answers.is_empty() || self.link_bytes >= window {
+        if is_made || !self.urgent.is_empty() || !self.answers.is_empty() || self.link_bytes >= window || !has_credit {
             return None;
         }
         let due = self.sessions.values().filter(|session| session.has_selected_due() || session.has_round_due(now));
@@ -185,6 +216,33 @@ impl Connection {
         class: Class,
         now: Now,
     ) -> Result<Option<Frame>, &'static str> {
+        if let Some(frame) = self.urgent.pop_front() {
+            self.message_bytes -= frame.len();
+            return Ok(Some(frame));
+        }
+        let is_apart = self.frame_bytes < THIN_FRAME_BYTES;
+        if self.unfinished.is_empty() {
+            let Some(mut frame) = self.next_whole_frame(conn, origin, shared, class, now)? else { return Ok(None) };
+            if frame.len() <= WHOLE_FRAMES * self.frame_bytes {
+                frame.is_apart = is_apart && frame.len() > self.frame_bytes / 4;
+                return Ok(Some(frame));
+            }
+            self.unfinished = frame.joined();
+        }
+        let bytes = self.unfinished.split_to(self.unfinished.len().min(self.frame_bytes));
+        let mut frame = Frame::of(&ToDevice::Fragment { bytes, is_last: self.unfinished.is_empty() });
+        frame.is_apart = is_apart;
+        Ok(Some(frame))
+    }
+
+    fn next_whole_frame(
+        &mut self,
+        conn: ConnId,
+        origin: &mut Origin<'_>,
+        shared: &mut Shared,
+        class: Class,
+        now: Now,
+    ) -> Result<Option<Frame>, &'static str> {
         if let Some(frame) = self.messages.pop_front() {
             self.message_bytes -= frame.len();
             return Ok(Some(frame));
@@ -206,7 +264,7 @@ impl Connection {
         self.last_channel = channel;
         match self.take_step(conn, origin, shared, channel, step, now) {
             Ok(message) => {
-                let frame = message.as_ref().map(Frame::of);
+                let frame = message.map(|message| Frame::of(&self.first_piece(shared, channel, message)));
                 let bytes = frame.as_ref().map_or(0, Frame::len) as isize;
                 self.round_lead = match step {
                     Step::Selected => self.round_lead,
@@ -221,6 +279,19 @@ impl Connection {
             }
             Err(Failure::Protocol(reason)) => Err(reason),
         }
+    }
+
+    /// Cuts a part of a payload to the size of a frame, and leaves the rest first in line.
+    fn first_piece(&mut self, shared: &mut Shared, channel: Channel, message: ToDevice) -> ToDevice {
+        let ToDevice::Payload(PayloadMessage::Part { request: id, mut bytes }) = message else { return message };
+        let piece = PayloadMessage::next_of(id, &mut bytes, self.frame_bytes);
+        if !bytes.is_empty() {
+            let rest = ToDevice::Payload(PayloadMessage::Part { request: id, bytes });
+            let request = Request { channel, id, want: Want::Answered(Box::new(rest)) };
+            shared.request_bytes += request.bytes();
+            self.requests.insert(self.requests.partition_point(|other| other.rank() < request.rank()), request);
+        }
+        ToDevice::Payload(piece)
     }
 
     fn next_session(&self, is_due: impl Fn(&Session) -> bool) -> Option<Channel> {
@@ -245,8 +316,8 @@ impl Connection {
         }
         let session = self.sessions.get_mut(&channel).ok_or(End::Unavailable)?;
         let space = shared.spaces.get(session.space).ok_or(End::Unavailable)?;
-        let turn =
-            &mut Turn { origin, space, device: self.device, config: &shared.config, braking: shared.braking, now };
+        let config = &Config { frame_bytes: shared.config.frame_bytes.min(self.frame_bytes), ..shared.config.clone() };
+        let turn = &mut Turn { origin, space, device: self.device, config, braking: shared.braking, now };
         if let Some(frame) = session.members_frame(turn)? {
             return Ok(Some(frame));
         }

@@ -29,6 +29,8 @@ pub(crate) const FLUSH: Duration = Duration::from_millis(60);
 const TIDY: Duration = Duration::from_secs(1);
 /// A device that lets this many bytes of verdicts and the like pile up is disconnected.
 const MOST_MESSAGE_BYTES: usize = 32 << 20;
+/// A device that asks for shorter frames gets these.
+const LEAST_FRAME_BYTES: usize = 1 << 10;
 /// A device counts as widening for this long after a page.
 const WIDENING: Duration = Duration::from_secs(3);
 
@@ -202,6 +204,15 @@ impl Feed {
                     session.sync(token, barrier);
                     self.waiting.add(session.space, barrier, conn);
                 }
+                return Ok(());
+            }
+            ToNode::Credit { until, frame_bytes } => {
+                (connection.credit_bytes, connection.frame_bytes) =
+                    (until, LEAST_FRAME_BYTES.max(frame_bytes as usize));
+                return Ok(());
+            }
+            ToNode::Mark => {
+                connection.push(&ToDevice::Echo { at_us: self.now.as_micros() as u64 });
                 return Ok(());
             }
             ToNode::Unsubscribe { channel } => {
@@ -394,6 +405,7 @@ impl Feed {
                 }
                 Ok(Some(frame)) => {
                     connection.link_bytes += frame.len();
+                    connection.sent_bytes += frame.len() as u64;
                     connection.sent_at = now;
                     self.all_links_bytes += frame.len();
                     self.shared.totals.sent_bytes += frame.len() as u64;

@@ -1,37 +1,24 @@
 //! Frames on a byte stream: a length (`u32`, little-endian), then that many bytes.
 
 use std::io::{self, IoSlice};
-use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
 use instep_wire::Frame;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::time::Instant;
 
 use crate::LinkError;
 
 /// An announced length reserves no more than this: beyond it, memory follows the bytes that really arrive.
 const RESERVE_BYTES_MAX: usize = 256 << 10;
-const PROGRESS_EVERY: Duration = Duration::from_millis(500);
 
-/// Reads one frame into an allocation of its own, so that keeping a frame keeps nothing else alive. While a
-/// long frame is slowly arriving, `progress` is called now and then.
-pub(crate) async fn read<F: Future<Output = ()>>(
-    stream: &mut (impl AsyncRead + Unpin),
-    limit: usize,
-    progress: impl Fn() -> F,
-) -> Result<Bytes, LinkError> {
+/// Reads one frame into an allocation of its own, so that keeping a frame keeps nothing else alive.
+pub(crate) async fn read(stream: &mut (impl AsyncRead + Unpin), limit: usize) -> Result<Bytes, LinkError> {
     let bytes = stream.read_u32_le().await? as usize;
     if bytes > limit {
         return Err(LinkError::FrameTooLarge { bytes, limit });
     }
     let mut frame = Vec::new();
-    let mut last_progress = None;
     while frame.len() < bytes {
-        if !frame.is_empty() && last_progress.get_or_insert_with(Instant::now).elapsed() >= PROGRESS_EVERY {
-            progress().await;
-            last_progress = Some(Instant::now());
-        }
         let missing = bytes - frame.len();
         if frame.len() == frame.capacity() {
             frame.reserve_exact(missing.min(RESERVE_BYTES_MAX.max(frame.len())));

@@ -1,15 +1,19 @@
 //! A running link: a handle that queues frames without blocking, and a task that moves them and reports what happens.
 
 use std::convert::Infallible;
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
 use instep_model::DeviceId;
-use instep_wire::Frame;
+use instep_wire::{Frame, limits::ARRIVING_EVERY};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
 use tokio_rustls::TlsStream;
 
 use crate::meter::Metered;
@@ -28,9 +32,10 @@ const LINGER: Duration = Duration::from_secs(2);
 pub enum LinkEvent {
     /// The handshake is done, and the other end holds this key. It comes first, unless connecting fails.
     Connected(DeviceId),
-    /// A frame arrived. The next one is not read until the report of this one has finished. While a long frame is
-    /// slowly arriving, empty ones are reported as signs of life.
+    /// A frame arrived. The next one is not read until the report of this one has finished.
     Frame(Bytes),
+    /// This many more bytes have come, TLS included, but no whole frame for a while.
+    Arriving(usize),
     /// Frames of this total length (without their prefixes) have been handed to the socket.
     Flushed(usize),
     /// The link is over. It comes last, exactly once, also after a local close.
@@ -76,6 +81,13 @@ impl Link {
         }
     }
 
+    /// [`Link::send`], for a frame that should not wait for the next long one to cross the link as well.
+    pub fn send_apart(&mut self, frame: Bytes) {
+        let mut frame = Frame::from(frame);
+        frame.is_apart = true;
+        self.send(frame);
+    }
+
     /// Bytes queued and not yet handed to the socket.
     pub fn queued_bytes(&self) -> usize {
         self.queued_bytes.load(Relaxed)
@@ -113,7 +125,7 @@ impl Connection {
 
     /// Waits for the next frame. If the wait is cancelled, the connection must be dropped.
     pub async fn receive(&mut self) -> Result<Bytes, LinkError> {
-        frame::read(&mut self.stream, self.frame_bytes_max, || async {}).await
+        frame::read(&mut self.stream, self.frame_bytes_max).await
     }
 
     /// Moves frames both ways until the link ends, and reports each step, from `Connected` to `Closed`.
@@ -123,9 +135,10 @@ impl Connection {
     pub async fn run<F: Future<Output = ()>>(self, outgoing: Outgoing, report: impl Fn(LinkEvent) -> F) {
         let Outgoing { frames, queued_bytes, stop } = outgoing;
         report(LinkEvent::Connected(self.peer)).await;
+        let given = self.stream.get_ref().0.given.clone();
         let (reader, writer) = tokio::io::split(self.stream);
         let cause = tokio::select! {
-            Err(cause) = read_frames(reader, self.frame_bytes_max, &report) => cause,
+            Err(cause) = read_frames(reader, &given, self.frame_bytes_max, &report) => cause,
             Err(cause) = write_frames(writer, frames, &queued_bytes, self.turnstile, &report) => cause,
             cause = stopped(stop) => cause,
         };
@@ -173,13 +186,29 @@ async fn stopped(stop: oneshot::Receiver<LinkError>) -> LinkError {
     }
 }
 
+/// Progress is counted in the bytes `given` to TLS, since one record of that takes seconds on a thin link.
 async fn read_frames<F: Future<Output = ()>>(
     mut stream: impl AsyncRead + Unpin,
+    given: &AtomicU64,
     limit: usize,
     report: &impl Fn(LinkEvent) -> F,
 ) -> Result<Infallible, LinkError> {
     loop {
-        let frame = frame::read(&mut stream, limit, || report(LinkEvent::Frame(Bytes::new()))).await?;
+        let (mut told, mut told_at) = (given.load(Relaxed), Instant::now());
+        let mut reading = pin!(frame::read(&mut stream, limit));
+        let frame = loop {
+            let step = poll_fn(|context| match reading.as_mut().poll(context) {
+                Poll::Ready(frame) => Poll::Ready(Some(frame)),
+                Poll::Pending if given.load(Relaxed) > told && told_at.elapsed() >= ARRIVING_EVERY => Poll::Ready(None),
+                Poll::Pending => Poll::Pending,
+            });
+            if let Some(frame) = step.await {
+                break frame?;
+            }
+            let before = std::mem::replace(&mut told, given.load(Relaxed));
+            told_at = Instant::now();
+            report(LinkEvent::Arriving((told - before) as usize)).await;
+        };
         report(LinkEvent::Frame(frame)).await;
     }
 }
@@ -191,15 +220,19 @@ async fn write_frames<F: Future<Output = ()>>(
     turnstile: Option<Turnstile>,
     report: &impl Fn(LinkEvent) -> F,
 ) -> Result<Infallible, LinkError> {
-    let mut frames = Vec::new();
-    while let Some(first) = queue.recv().await {
-        let mut bytes = first.len();
+    let (mut frames, mut held_back) = (Vec::new(), None);
+    while let Some(first) = if held_back.is_some() { held_back.take() } else { queue.recv().await } {
+        let (mut bytes, mut is_apart) = (first.len(), first.is_apart);
         frames.push(first);
         while bytes < WRITE_BYTES
             && frames.len() < WRITE_FRAMES_MAX
             && let Ok(next) = queue.try_recv()
         {
-            bytes += next.len();
+            if is_apart && next.is_apart {
+                held_back = Some(next);
+                break;
+            }
+            (bytes, is_apart) = (bytes + next.len(), is_apart || next.is_apart);
             frames.push(next);
         }
         if let Some(turnstile) = &turnstile {

@@ -42,6 +42,8 @@ impl Traffic {
 pub(crate) struct Metered {
     stream: Stream,
     traffic: Arc<Traffic>,
+    /// The bytes that TLS has been given, which it may not have been able to pass on.
+    pub(crate) given: Arc<AtomicU64>,
     ahead: Vec<u8>,
     /// How much of `ahead` has been passed on.
     passed: usize,
@@ -49,7 +51,7 @@ pub(crate) struct Metered {
 
 impl Metered {
     pub(crate) fn new(stream: Stream, traffic: Arc<Traffic>) -> Self {
-        Self { stream, traffic, ahead: Vec::new(), passed: 0 }
+        Self { stream, traffic, given: Arc::default(), ahead: Vec::new(), passed: 0 }
     }
 
     fn count_sent(&self, written: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
@@ -75,6 +77,7 @@ impl AsyncRead for Metered {
         let taken = unread.len().min(out.remaining());
         out.put_slice(&unread[..taken]);
         this.passed += taken;
+        this.given.fetch_add(taken as u64, Relaxed);
         if this.passed == this.ahead.len() {
             this.passed = 0;
             this.ahead.clear();

@@ -7,7 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use instep_model::{DeviceId, SecretKey};
-use instep_wire::{PROTOCOL, limits::FRAME_BYTES};
+use instep_wire::PROTOCOL;
+use instep_wire::limits::{FRAME_BYTES, LONGEST_DIAL};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, ring};
@@ -21,7 +22,6 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use crate::meter::Metered;
 use crate::{Connection, Dialer, LinkError, Stream, Traffic};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// RFC 8410's encodings of an Ed25519 key are these fixed prefixes, followed by the key's 32 bytes.
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 const SECRET_KEY_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
@@ -103,7 +103,7 @@ impl Endpoint {
 
 async fn handshake(work: impl Future<Output = Result<TlsStream<Metered>, LinkError>>) -> Result<Connection, LinkError> {
     // Boxed, so that the handshake's large state is not part of every link's task for as long as it lives.
-    let stream = tokio::time::timeout(CONNECT_TIMEOUT, Box::pin(work)).await.map_err(|_| LinkError::TimedOut)??;
+    let stream = tokio::time::timeout(LONGEST_DIAL, Box::pin(work)).await.map_err(|_| LinkError::TimedOut)??;
     let presented = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
     let peer = presented.and_then(public_key).ok_or_else(|| LinkError::Handshake(io::Error::other("no key shown")))?;
     Ok(Connection { stream, peer, frame_bytes_max: FRAME_BYTES, turnstile: None })

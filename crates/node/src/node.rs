@@ -120,7 +120,10 @@ impl Node {
 
     fn hear_device(&mut self, conn: ConnId, id: DeviceId, frame: Frame) -> bool {
         let now = self.shared.now;
-        self.stirred |= !matches!(frame, Frame::Heartbeat | Frame::Device(ToNode::Fetch { .. }));
+        self.stirred |= !matches!(
+            frame,
+            Frame::Heartbeat | Frame::Device(ToNode::Fetch { .. } | ToNode::Credit { .. } | ToNode::Mark)
+        );
         if matches!(frame, Frame::Offer(_) | Frame::Device(ToNode::Subscribe { .. } | ToNode::Sync { .. })) {
             self.tell_map(conn);
         }
@@ -128,7 +131,7 @@ impl Node {
             Frame::Heartbeat => {}
             Frame::Offer(offer) => self.intake.offer(&mut self.shared, &mut self.peers, conn, id, offer),
             Frame::Device(ToNode::Admin(request)) => self.answer_operator(conn, id, &request),
-            Frame::Device(ToNode::Payload(answer @ (PayloadMessage::Part { .. } | PayloadMessage::Missing { .. }))) => {
+            Frame::Device(ToNode::Payload(answer)) if !matches!(answer, PayloadMessage::Want { .. }) => {
                 self.payloads.fetcher.received(conn, answer, now);
             }
             Frame::Device(message) => {

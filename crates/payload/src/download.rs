@@ -1,12 +1,15 @@
 //! One payload on its way in: which parts it still needs, and its `.part` file.
 //!
-//! The file is the only record of progress. After a restart it is read again, and the fetch goes on from the first chunk
-//! that fails its hash.
+//! The file is the only lasting record of progress. After a restart it is read again, and the fetch goes on from the first
+//! chunk that fails its hash. The pieces of a chunk wait in memory until it can be checked.
 
-use std::{collections::BTreeSet, io};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+};
 
 use instep_disk::File;
-use instep_model::{chunk_count, chunk_hash};
+use instep_model::{chunk_count, chunk_hash, limits::CHUNK_BYTES};
 use instep_wire::{PayloadKey, PayloadPart};
 
 use crate::{
@@ -14,12 +17,16 @@ use crate::{
     files::{HASH_BYTES, chunk_span, is_damage, is_hash_list, listed_hash, partial_path, read_chunk, read_hashes},
 };
 
+/// The most parts of one payload that are kept in pieces. A source sends one at a time.
+const BEGUN_PARTS: usize = 4;
+
 /// Why a part was not stored.
 pub(crate) enum Rejected {
     /// It does not match its hash.
     Wrong,
-    /// It has come ahead of the hashes that would check it.
-    Early,
+    /// It has to be asked for again, and its source is not to blame: it has come ahead of the hashes that would check
+    /// it, or another source sent its first bytes.
+    Again,
     /// The disk refused it.
     Disk(io::Error),
     /// The file is gone or damaged, and with it the progress.
@@ -36,6 +43,10 @@ pub(crate) struct Parts {
     next: u32,
     /// Parts to ask for ahead of `next`.
     again: BTreeSet<PayloadPart>,
+    /// Parts that have been asked for, and have not come.
+    asked: BTreeSet<PayloadPart>,
+    /// The first bytes of parts that come in pieces.
+    begun: BTreeMap<PayloadPart, Vec<u8>>,
     stored: u32,
 }
 
@@ -46,7 +57,15 @@ impl Parts {
         let stored = sound.unwrap_or(0);
         // A lone chunk is its own list, which saves a round trip.
         let again = (sound.is_none() && chunks > 1).then_some(PayloadPart::Hashes).into_iter().collect();
-        Self { chunks, listed: sound.is_some(), next: stored, again, stored }
+        Self {
+            chunks,
+            listed: sound.is_some(),
+            next: stored,
+            again,
+            asked: BTreeSet::new(),
+            begun: BTreeMap::new(),
+            stored,
+        }
     }
 
     pub(crate) fn is_complete(&self) -> bool {
@@ -57,24 +76,77 @@ impl Parts {
         self.stored
     }
 
+    pub(crate) fn stored_bytes(&self) -> u64 {
+        u64::from(self.stored) * CHUNK_BYTES as u64 + self.begun.values().map(|bytes| bytes.len() as u64).sum::<u64>()
+    }
+
+    /// Whether what is known here still holds for the disk.
+    pub(crate) fn is_on_disk(&self, files: &Files, key: &PayloadKey) -> bool {
+        !self.listed || files.disk.open(&partial_path(key)).is_ok()
+    }
+
     /// The next part to ask for. The first chunk is asked for right behind the hashes, which saves a round trip.
     pub(crate) fn take_next(&mut self) -> Option<PayloadPart> {
         let is_checkable = self.listed || self.chunks == 1;
         let again = if is_checkable { self.again.pop_first() } else { self.again.take(&PayloadPart::Hashes) };
-        again.or_else(|| {
+        let part = again.or_else(|| {
             ((self.listed || self.next == 0) && self.next < self.chunks).then(|| {
                 self.next += 1;
                 PayloadPart::Chunk(self.next - 1)
             })
+        })?;
+        self.asked.insert(part);
+        Some(match (part, self.begun.get(&part)) {
+            (PayloadPart::Chunk(chunk), Some(begun)) => PayloadPart::Rest { chunk, from: begun.len() as u32 },
+            _ => part,
         })
     }
 
     pub(crate) fn put_back(&mut self, part: PayloadPart) {
-        self.again.insert(part);
+        if part == PayloadPart::Hashes {
+            self.begun.remove(&part);
+        }
+        self.asked.remove(&whole(part));
+        self.again.insert(whole(part));
     }
 
-    /// Checks a part that was asked for, and writes it.
+    pub(crate) fn put_all_back(&mut self) {
+        std::mem::take(&mut self.asked).into_iter().for_each(|part| self.put_back(part));
+    }
+
+    /// Keeps the next bytes of a part that was asked for, unless they cannot be right.
+    pub(crate) fn add_piece(&mut self, key: &PayloadKey, part: PayloadPart, bytes: &[u8]) -> Result<(), Rejected> {
+        let (part, others) = (whole(part), self.begun.len());
+        let begun = self.begun.entry(part).or_default();
+        let is_too_many = begun.is_empty() && others >= BEGUN_PARTS;
+        if is_too_many || bytes.is_empty() || (begun.len() + bytes.len()) as u64 >= part_bytes(key, part) {
+            self.begun.remove(&part);
+            return Err(Rejected::Wrong);
+        }
+        begun.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    /// Checks a part that was asked for, of which these are the last bytes, and writes it.
     pub(crate) fn store(
+        &mut self,
+        files: &Files,
+        key: &PayloadKey,
+        part: PayloadPart,
+        bytes: &[u8],
+    ) -> Result<(), Rejected> {
+        self.asked.remove(&whole(part));
+        let stored = match self.begun.remove(&whole(part)) {
+            Some(begun) => self.store_whole(files, key, whole(part), &[&begun, bytes].concat()),
+            None => self.store_whole(files, key, whole(part), bytes),
+        };
+        match stored {
+            Err(Rejected::Wrong) if part != whole(part) => Err(Rejected::Again),
+            stored => stored,
+        }
+    }
+
+    fn store_whole(
         &mut self,
         files: &Files,
         key: &PayloadKey,
@@ -87,7 +159,7 @@ impl Parts {
             return Err(Rejected::Wrong);
         }
         if !self.listed && self.chunks > 1 {
-            return Err(Rejected::Early);
+            return Err(Rejected::Again);
         } else if !self.listed {
             self.start_file(files, key, &hash)?;
         }
@@ -116,10 +188,15 @@ impl Parts {
 
 /// How long a part is.
 pub(crate) fn part_bytes(key: &PayloadKey, part: PayloadPart) -> u64 {
-    match part {
-        PayloadPart::Hashes => chunk_count(key.len) * HASH_BYTES,
-        PayloadPart::Chunk(chunk) => chunk_span(key, chunk).1 as u64,
+    match part.in_chunk() {
+        None => chunk_count(key.len) * HASH_BYTES,
+        Some((chunk, from)) => chunk_span(key, chunk).1.saturating_sub(from) as u64,
     }
+}
+
+/// The part that can be checked, of which `part` is all or the end.
+fn whole(part: PayloadPart) -> PayloadPart {
+    part.in_chunk().map_or(PayloadPart::Hashes, |(chunk, _)| PayloadPart::Chunk(chunk))
 }
 
 /// How many chunks at the start of a `.part` file are sound, or `None` if its list of hashes is not. Slow.

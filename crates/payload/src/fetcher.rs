@@ -7,7 +7,7 @@ use std::{
 };
 
 use instep_disk::{Job, Ticket, folder_of};
-use instep_model::limits::{CHUNK_BYTES, PAYLOAD_BYTES};
+use instep_model::limits::PAYLOAD_BYTES;
 use instep_wire::{ConnId, Now, PayloadKey, PayloadMessage, PayloadPart, RequestId};
 
 use crate::{
@@ -27,9 +27,11 @@ const CHECKPOINT_CHUNKS: u32 = 128;
 /// Complete payloads wait while this many jobs are publishing others, and then go together.
 const PUBLISH_JOBS: usize = 4;
 const PUBLISH_BATCH: usize = 32;
-/// A source that answers nothing for this long is taken not to have what was asked. It doubles each time, so that even
-/// the thinnest link gets a chunk through in the end.
+/// A source that sends no piece for this long is taken not to have what was asked. It doubles each time, so that even
+/// one that sends whole chunks over a thin link gets one through in the end.
 const FIRST_PATIENCE: Duration = Duration::from_secs(20);
+/// How many cancelled fetches are remembered, so that they can go on from the very byte.
+const SHELVED: usize = 256;
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(3);
 
@@ -115,6 +117,7 @@ pub struct Fetcher {
     /// When to look for links that have stopped answering.
     watch_at: Option<Now>,
     complete: Vec<Attempt>,
+    shelved: VecDeque<(PayloadKey, Parts)>,
     jobs: Vec<(Vec<Attempt>, Ticket<io::Result<Done>>)>,
     outputs: VecDeque<Output>,
     /// The last attempt or request number given out.
@@ -136,6 +139,7 @@ impl Fetcher {
             pauses: BTreeSet::new(),
             watch_at: None,
             complete: Vec::new(),
+            shelved: VecDeque::new(),
             jobs: Vec::new(),
             outputs: VecDeque::new(),
             serial: 0,
@@ -201,8 +205,22 @@ impl Fetcher {
         let Some(&attempt) = self.attempts.get(key) else { return };
         match self.fetches.get_mut(&attempt) {
             Some(fetch) if fetch.in_job => fetch.cancelled = true,
-            _ => drop(self.remove(attempt)),
+            _ => self.shelve(attempt),
         }
+    }
+
+    fn shelve(&mut self, attempt: Attempt) {
+        let Some(Fetch { key, parts: Some(mut parts), .. }) = self.remove(attempt) else { return };
+        if parts.stored_bytes() > 0 && !parts.is_complete() {
+            parts.put_all_back();
+            self.shelved.truncate(SHELVED - 1);
+            self.shelved.push_front((key, parts));
+        }
+    }
+
+    /// Holds no source's silence until `now` against it, because the link is full of what goes first.
+    pub fn excuse(&mut self, now: Now) {
+        self.links.values_mut().for_each(|link| link.moved_at = now);
     }
 
     /// The payloads being fetched, in order.
@@ -227,23 +245,26 @@ impl Fetcher {
 
     /// About how many bytes of the wanted payloads have yet to arrive.
     pub fn bytes_left(&self) -> u64 {
-        let stored = |fetch: &Fetch| u64::from(fetch.parts.as_ref().map_or(0, Parts::stored_chunks));
+        let stored = |fetch: &Fetch| fetch.parts.as_ref().map_or(0, Parts::stored_bytes);
         let wanted = self.fetches.values().filter(|fetch| !fetch.cancelled);
-        wanted.map(|fetch| fetch.key.len.saturating_sub(stored(fetch) * CHUNK_BYTES as u64)).sum()
+        wanted.map(|fetch| fetch.key.len.saturating_sub(stored(fetch))).sum()
     }
 
-    /// Takes in a `Part` or a `Missing`. Anything that was not asked for on this connection is dropped.
+    /// Takes in a `Piece`, a `Part` or a `Missing`. Anything that was not asked for on this connection is dropped.
     pub fn received(&mut self, conn: ConnId, message: PayloadMessage, now: Now) {
         let (request, bytes) = match message {
             PayloadMessage::Part { request, bytes } => (request, Some(bytes)),
             PayloadMessage::Missing { request } => (request, None),
+            PayloadMessage::Piece { request, bytes } if self.take_piece(conn, request, &bytes, now) => return,
+            // No part is empty, so this ends the request as a wrong answer.
+            PayloadMessage::Piece { request, .. } => (request, Some(Default::default())),
             PayloadMessage::Want { .. } => return,
         };
         let Some(link) = self.links.get_mut(&conn) else { return };
         let Some((attempt, part, flight)) = link.requests.remove(&request) else { return };
         link.moved_at = now;
-        match &bytes {
-            Some(bytes) => link.window.answered(flight, bytes.len() as u64, now),
+        match bytes.as_ref().map(|_| flight.expected_bytes()) {
+            Some(bytes) => link.window.answered(flight, bytes, now),
             None => link.window.lost(flight),
         }
         self.ready.insert(conn);
@@ -258,7 +279,7 @@ impl Fetcher {
                 }
                 return self.advance(attempt, part == PayloadPart::Hashes);
             }
-            Some(Err(Rejected::Early)) => {
+            Some(Err(Rejected::Again)) => {
                 parts.put_back(part);
                 return self.advance(attempt, false);
             }
@@ -274,6 +295,15 @@ impl Fetcher {
             self.set_back(attempt, setback, now);
         }
         self.advance(attempt, false);
+    }
+
+    /// Says whether the piece can be right.
+    fn take_piece(&mut self, conn: ConnId, request: RequestId, bytes: &[u8], now: Now) -> bool {
+        let Some(link) = self.links.get_mut(&conn) else { return true };
+        let Some((attempt, part, _)) = link.requests.get(&request) else { return true };
+        link.moved_at = now;
+        let Some(Fetch { key, parts: Some(parts), setbacks, .. }) = self.fetches.get_mut(attempt) else { return true };
+        parts.add_piece(key, *part, bytes).inspect(|()| *setbacks = 0).is_ok()
     }
 
     /// Forgets a connection. Fetches left without a source keep their progress, and wait for [`Fetcher::want`].
@@ -334,6 +364,12 @@ impl Fetcher {
     /// Moves a fetch on to whatever it can do next. One that is `under_way` is queued ahead of those not yet begun.
     fn advance(&mut self, attempt: Attempt, under_way: bool) {
         let Some(fetch) = self.fetches.get_mut(&attempt).filter(|fetch| !fetch.paused) else { return };
+        if fetch.parts.is_none()
+            && let Some(place) = self.shelved.iter().position(|(key, _)| *key == fetch.key)
+        {
+            let is_current = |parts: &Parts| !self.files.has(&fetch.key) && parts.is_on_disk(&self.files, &fetch.key);
+            fetch.parts = self.shelved.remove(place).map(|(_, parts)| parts).filter(is_current);
+        }
         match &fetch.parts {
             None if fetch.in_job => {}
             None if self.files.has(&fetch.key) => self.finish(attempt),

@@ -9,6 +9,7 @@ use std::{
     sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
 
+use bytes::Bytes;
 use instep_disk::{Disk, File, folder_of};
 use instep_model::{ChunkHash, SpaceId, TreeId, TypeName, chunk_count, chunk_hash, large_payload_hash, limits};
 use instep_wire::{PayloadKey, PayloadMessage, PayloadPart, RequestId};
@@ -110,6 +111,17 @@ pub(crate) fn read_chunk(file: &dyn File, key: &PayloadKey, chunk: u32, buffer: 
     if chunk_hash(buffer) == listed_hash(file, key, chunk)? { Ok(()) } else { Err(damage(key)) }
 }
 
+/// Reads and checks a part of a payload's file.
+pub(crate) fn read_part(file: &dyn File, key: &PayloadKey, part: PayloadPart) -> io::Result<Bytes> {
+    let Some((chunk, from)) = part.in_chunk() else { return read_hashes(file, key).map(Bytes::from) };
+    if from >= chunk_span(key, chunk).1 {
+        return Err(ErrorKind::InvalidInput.into());
+    }
+    let mut bytes = Vec::new();
+    read_chunk(file, key, chunk, &mut bytes)?;
+    Ok(Bytes::from(bytes).slice(from..))
+}
+
 impl Files {
     /// Opens the payloads under `payloads/`, and clears away unfinished drafts. Hold the disk's lock first.
     pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
@@ -179,30 +191,22 @@ impl Files {
     /// Checks one chunk, so that a paced scrub can spread a payload over time. Chunk 0 includes the list of hashes.
     pub fn verify_chunk(&self, key: &PayloadKey, chunk: u32) -> io::Result<()> {
         if chunk == 0 {
-            self.read_part(key, PayloadPart::Hashes)?;
+            self.read(key, PayloadPart::Hashes)?;
         }
-        self.read_part(key, PayloadPart::Chunk(chunk)).map(drop)
+        self.read(key, PayloadPart::Chunk(chunk)).map(drop)
     }
 
     /// The answer to a [`PayloadMessage::Want`]. The caller has checked that the asker may read the space.
     pub fn serve(&self, request: RequestId, key: &PayloadKey, part: PayloadPart) -> PayloadMessage {
-        match self.read_part(key, part) {
-            Ok(bytes) => PayloadMessage::Part { request, bytes: bytes.into() },
+        match self.read(key, part) {
+            Ok(bytes) => PayloadMessage::Part { request, bytes },
             Err(_) => PayloadMessage::Missing { request },
         }
     }
 
-    fn read_part(&self, key: &PayloadKey, part: PayloadPart) -> io::Result<Vec<u8>> {
-        let file = self.disk.open(&path(key))?;
-        let bytes = match part {
-            PayloadPart::Hashes => read_hashes(&*file, key),
-            PayloadPart::Chunk(chunk) if u64::from(chunk) < chunk_count(key.len) => {
-                let mut bytes = Vec::new();
-                read_chunk(&*file, key, chunk, &mut bytes).map(|()| bytes)
-            }
-            PayloadPart::Chunk(_) => Err(ErrorKind::InvalidInput.into()),
-        };
-        self.noting_damage(key, bytes)
+    /// A part's bytes, checked.
+    pub fn read(&self, key: &PayloadKey, part: PayloadPart) -> io::Result<Bytes> {
+        self.noting_damage(key, read_part(&*self.disk.open(&path(key))?, key, part))
     }
 
     /// Sets a payload aside if `result` shows it to be damaged. A fetch then resumes from its sound beginning.

@@ -45,6 +45,12 @@ pub struct Flight {
     is_probe: bool,
 }
 
+impl Flight {
+    pub(crate) fn expected_bytes(&self) -> u64 {
+        self.expected_bytes
+    }
+}
+
 impl Window {
     /// A window that never grows beyond `max_bytes`.
     pub fn new(max_bytes: u64) -> Self {

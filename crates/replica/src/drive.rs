@@ -1,5 +1,7 @@
 //! The driver's side: connections, frames and time come in, and outputs go out.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use instep_model::ClusterMap;
 use instep_payload::Setback;
@@ -7,46 +9,50 @@ use instep_wire::{ConnId, Now, PayloadMessage, ToDevice, ToNode, limits::OPEN_RE
 
 use crate::{Output, Replica, links::Upload, meta, space::Space, stream::Session};
 
-/// The driver is asked to stop reading while this much waits to be applied.
-const INBOX_BYTES: usize = 2 << 20;
-/// A connection is dropped if its driver reads on regardless until this much waits.
+/// Nodes get no more credit while this much waits to be applied, beyond what the link holds.
+const INBOX_BYTES: isize = 2 << 20;
+/// A connection is dropped if its node sends on regardless until this much waits.
 const INBOX_LIMIT_BYTES: usize = 64 << 20;
 /// A chunk is uploaded only while less than this waits for the socket, so that small writes do not queue behind chunks.
 pub(crate) const UPLOAD_UNSENT_BYTES: usize = 32 << 10;
+/// An upload gets a frame at least this often, however many offers there are.
+const UPLOAD_TURN: Duration = Duration::from_secs(2);
 
 impl Replica {
     /// The dial of `conn` succeeded.
     pub fn connected(&mut self, conn: ConnId, now: Now) {
         self.stir(now);
-        self.core.links.connected(conn, self.core.clock.now);
+        self.core.connected(conn);
     }
 
-    /// A frame arrived. Most are only queued; `tick` does the work.
+    /// This many more bytes have come of a frame that is not whole yet.
+    pub fn arriving(&mut self, conn: ConnId, bytes: usize, now: Now) {
+        self.core.links.hear(conn, bytes, false, now);
+    }
+
+    /// A frame arrived. Most are only queued; `tick` does the work. A driver never has to stop reading.
     pub fn received(&mut self, conn: ConnId, frame: Bytes, now: Now) {
-        let Some(link) = self.core.links.open.get_mut(&conn).filter(|link| link.up) else { return };
-        link.heard = link.heard.max(now);
-        if frame.is_empty() {
+        if !self.core.links.hear(conn, frame.len(), true, now) || frame.is_empty() {
             return;
         }
         self.stir(now);
-        let bytes = frame.len();
-        match instep_wire::decode(&frame) {
-            Ok(ToDevice::Verdicts { space, verdicts }) => {
+        let (message, bytes) = match self.core.links.open.get_mut(&conn).map(|link| link.fragments.read(&frame)) {
+            Some(Ok(Some(whole))) => whole,
+            Some(Err(malformed)) => return self.core.close(conn, malformed.0),
+            None | Some(Ok(None)) => return,
+        };
+        match message {
+            ToDevice::Verdicts { space, verdicts } => {
                 let Some(space) = self.spaces.get_mut(&space) else { return };
                 space.meter.received += bytes as u64;
                 space.hear_appeal(&verdicts);
                 space.guarded(&mut self.core, |space, core| space.take_verdicts(core, conn, &verdicts));
             }
-            Ok(ToDevice::Map(map)) => self.learn_map(map),
-            Ok(ToDevice::Payload(message)) => self.payload_message(conn, message, bytes),
-            Ok(message) => self.queue(conn, message, bytes),
-            Err(malformed) => self.core.close(conn, malformed.0),
+            ToDevice::Echo { at_us } => self.core.links.echoed(conn, Duration::from_micros(at_us), now),
+            ToDevice::Map(map) => self.learn_map(map),
+            ToDevice::Payload(message) => self.payload_message(conn, message, bytes),
+            message => self.queue(conn, message, bytes),
         }
-    }
-
-    /// Whether the driver should read from its sockets. While false, silence is not held against a node.
-    pub fn wants_input(&self) -> bool {
-        self.inbox_bytes() < INBOX_BYTES
     }
 
     /// The socket took frames with this many bytes in all, not counting lengths.
@@ -69,10 +75,7 @@ impl Replica {
     pub fn wake(&mut self, now: Now) {
         self.stir(now);
         let core = &mut self.core;
-        let quiet: Vec<_> =
-            core.links.open.iter().filter(|(_, link)| link.is_quiet(now)).map(|(conn, _)| *conn).collect();
-        quiet.into_iter().for_each(|conn| core.close(conn, "it was quiet while the network was away"));
-        core.links.dial_timeouts = 0;
+        core.close_quiet("it was quiet while the network was away");
         for space in self.spaces.values_mut() {
             if space.session.as_ref().is_none_or(|session| !core.links.open.contains_key(&session.conn)) {
                 space.end_session(core);
@@ -90,6 +93,7 @@ impl Replica {
         self.collect_store_jobs();
         self.heal();
         self.is_applying = self.apply_inboxes();
+        self.renew_credit();
         // Between the slices of one frame, there is mostly nothing else to do.
         let clock = &mut self.core.clock;
         self.stirred = was_stirred || !self.is_applying || clock.wake_at.is_some_and(|at| at <= clock.now);
@@ -123,8 +127,12 @@ impl Replica {
         }
     }
 
-    fn inbox_bytes(&self) -> usize {
-        self.spaces.values().filter_map(|space| space.session.as_ref()).map(|session| session.inbox.bytes).sum()
+    fn renew_credit(&mut self) {
+        let sessions = self.spaces.values().filter_map(|space| space.session.as_ref());
+        let room_bytes = INBOX_BYTES - sessions.map(|session| session.inbox.bytes as isize).sum::<isize>();
+        for conn in Vec::from_iter(self.core.links.open.keys().copied()) {
+            self.core.renew_credit(conn, room_bytes);
+        }
     }
 
     /// Gives one slice to the next space that has something to apply, and says whether there is more.
@@ -148,8 +156,8 @@ impl Replica {
         self.spaces.values_mut().for_each(|space| space.take_turn(&mut self.core));
         self.download();
         self.upload();
-        let reading = self.wants_input();
-        self.core.tend_links(reading);
+        self.renew_credit();
+        self.core.tend_links();
         self.collect_store_jobs();
         self.core.start_sync();
     }
@@ -202,10 +210,16 @@ impl Replica {
             PayloadMessage::Want { request, key, part } => {
                 let before = std::mem::replace(&mut link.uploaded, now);
                 self.spaces.entry(key.space).and_modify(|space| space.offers.note_asked(conn, before, now));
-                link.uploads.push_back(Upload { request, key, part });
+                link.uploads.push_back(Upload { request, key, part, rest: None });
             }
-            PayloadMessage::Part { request, .. } | PayloadMessage::Missing { request } => {
-                if let Some(space) = link.downloads.remove(&request).and_then(|space| self.spaces.get_mut(&space)) {
+            PayloadMessage::Piece { request, .. }
+            | PayloadMessage::Part { request, .. }
+            | PayloadMessage::Missing { request } => {
+                let space = match message {
+                    PayloadMessage::Piece { .. } => link.downloads.get(&request).copied(),
+                    _ => link.downloads.remove(&request),
+                };
+                if let Some(space) = space.and_then(|space| self.spaces.get_mut(&space)) {
                     space.meter.received += bytes as u64;
                     space.meter.content_bytes += bytes as u64;
                     space.meter.moved = true;
@@ -215,31 +229,42 @@ impl Replica {
         }
     }
 
-    /// Answers nodes' requests for parts of payloads, as fast as the sockets take them.
+    /// Answers nodes' requests for parts of payloads, as fast as the link takes them.
     fn upload(&mut self) {
-        let core = &mut self.core;
+        let (now, core) = (self.core.clock.now, &mut self.core);
         let conns: Vec<_> = core.links.open.iter().filter(|(_, l)| !l.uploads.is_empty()).map(|(c, _)| *c).collect();
         for conn in conns {
-            while let Some(link) = core.links.open.get_mut(&conn).filter(|link| link.unsent < UPLOAD_UNSENT_BYTES)
-                && let Some(Upload { request, key, part }) = link.uploads.pop_front()
+            while let (has_room, frame_bytes) = (core.links.has_room_for_upload(conn), core.links.frame_bytes())
+                && let Some(link) = core.links.open.get_mut(&conn)
+                && (has_room || now >= link.uploaded + UPLOAD_TURN && !link.is_crossing(link.upload_place, now))
+                && let Some(Upload { request, key, part, rest }) = link.uploads.pop_front()
             {
                 // A payload that has gone to another owner since must not go up twice.
                 let Some(space) = self.spaces.get_mut(&key.space).filter(|space| space.is_uploading(&key, conn)) else {
                     core.send(conn, &ToNode::Payload(PayloadMessage::Missing { request }));
                     continue;
                 };
-                let answer = core.files.serve(request, &key, part);
-                let is_missing = matches!(answer, PayloadMessage::Missing { .. });
-                space.meter.sent += core.send(conn, &ToNode::Payload(answer));
-                if is_missing {
+                let Some(mut rest) = rest.or_else(|| core.files.read(&key, part).ok()) else {
+                    space.meter.sent += core.send(conn, &ToNode::Payload(PayloadMessage::Missing { request }));
                     space.guarded(core, |space, core| space.payload_lost(core, &key, true));
+                    continue;
+                };
+                let answer = PayloadMessage::next_of(request, &mut rest, frame_bytes);
+                link.uploaded = now;
+                if !rest.is_empty() {
+                    link.uploads.push_front(Upload { request, key, part, rest: Some(rest) });
                 }
+                space.meter.sent += core.send(conn, &ToNode::Payload(answer));
+                core.links.open.entry(conn).and_modify(|link| link.upload_place = link.place());
             }
         }
     }
 
     fn download(&mut self) {
         let core = &mut self.core;
+        if core.links.is_receiving() {
+            core.fetcher.excuse(core.clock.now);
+        }
         while let Some(output) = core.fetcher.poll(core.clock.now) {
             match output {
                 instep_payload::Output::Job(job) => core.outputs.push_back(Output::Job(job)),

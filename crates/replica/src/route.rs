@@ -48,10 +48,12 @@ pub(crate) struct Route {
     /// Attempts since the last that worked. Each owner gets one before there is any pause.
     attempts: usize,
     pub backoff: Backoff,
-    /// The dial to the next owner that runs beside a first attempt.
-    rival: Option<ConnId>,
+    /// The dials to the next owners that run beside a first attempt.
+    rivals: Vec<ConnId>,
     /// When to try the owner of choice again, and the dial that does.
     homing: Option<(Now, Option<ConnId>)>,
+    /// The last late dial that has been considered.
+    late: Option<ConnId>,
 }
 
 impl Route {
@@ -66,8 +68,9 @@ impl Route {
             host: None,
             attempts: 0,
             backoff: Backoff::default(),
-            rival: None,
+            rivals: Vec::new(),
             homing: None,
+            late: core.links.late,
         }
     }
 
@@ -115,7 +118,7 @@ impl Route {
         let now = core.clock.now;
         let (at, dial) =
             self.homing.get_or_insert_with(|| (now + Duration::from_secs(core.rng.random_range(HOMING_SECONDS)), None));
-        if dial.is_none() && core.clock.due(*at) {
+        if dial.is_none() && core.clock.due(*at) && !core.links.is_busy() {
             *dial = core.dial(self.owners[0]);
         }
         let is_up = dial.map(|conn| core.using(conn));
@@ -127,7 +130,7 @@ impl Route {
         is_up == Some(Some(true))
     }
 
-    /// Races the slow dial `conn` with one to the next owner, and says whether that has won. Only a first attempt is
+    /// Races the slow dial `conn` with one to each other owner in turn, and says whether one has won. Only a first attempt is
     /// raced, so a device without a network dials no more often for it.
     pub fn is_overtaken(&mut self, core: &mut Core, conn: ConnId) -> bool {
         let is_slow = core.links.open.get(&conn).is_some_and(|link| core.clock.due(link.doubtful_at()));
@@ -135,21 +138,39 @@ impl Route {
             return false;
         }
         self.dial_two_owners(core);
-        let rival = self.rival.and_then(|rival| core.links.open.get(&rival));
-        rival.is_some_and(|link| link.node == self.owner(1) && !link.is_quiet(core.clock.now))
+        let open = &core.links.open;
+        let rival = self.rivals.first().and_then(|rival| open.get(rival)).filter(|link| !link.up);
+        if self.rivals.len() == 1 && self.attempts == 0 && rival.is_some_and(|link| core.clock.due(link.doubtful_at()))
+        {
+            self.rivals.extend(core.dial(self.owner(2)));
+        }
+        let mut rivals = self.rivals.iter().filter_map(|rival| core.links.open.get(rival));
+        let ahead = 1..OWNERS.saturating_sub(self.attempts);
+        rivals.any(|link| ahead.clone().any(|ahead| link.node == self.owner(ahead)) && !link.is_quiet(core.clock.now))
+    }
+
+    /// Turns to the owner that a dial has just reached after it was passed over, unless the space `is_connected`.
+    pub fn turns_to_late_dial(&mut self, core: &Core, is_connected: bool) -> bool {
+        let is_new = std::mem::replace(&mut self.late, core.links.late) != self.late;
+        let link = self.late.filter(|_| is_new && !is_connected).and_then(|conn| core.links.open.get(&conn));
+        let Some(turn) = link.and_then(|link| self.owners.iter().position(|owner| *owner == link.node)) else {
+            return false;
+        };
+        (self.turn, self.detour, self.backoff.until) = (turn, Vec::new(), Now::ZERO);
+        true
     }
 
     /// Dials the owner whose turn it is and the next, once and only beside a first attempt.
     pub fn dial_two_owners(&mut self, core: &mut Core) {
-        if self.rival.is_none() && self.attempts == 0 {
+        if self.rivals.is_empty() && self.attempts == 0 {
             core.dial(self.owner(0));
-            self.rival = core.dial(self.owner(1));
+            self.rivals.extend(core.dial(self.owner(1)));
         }
     }
 
     /// Forgets past failures.
     pub fn worked(&mut self) {
-        (self.attempts, self.backoff, self.rival) = (0, Backoff::default(), None);
+        (self.attempts, self.backoff, self.rivals) = (0, Backoff::default(), Vec::new());
     }
 
     /// Moves on from `node`, unless the route has moved on already.

@@ -151,6 +151,7 @@ impl Links {
             match event {
                 LinkEvent::Connected(_) => debug!(conn = conn.0, %peer, "connected"),
                 LinkEvent::Frame(frame) => relay.frame(frame).await,
+                LinkEvent::Arriving(_) => relay.frame(Bytes::new()).await,
                 LinkEvent::Flushed(0) => {}
                 LinkEvent::Flushed(bytes) if pressure.is_high() => self.inbox.post(lane, Input::Sent(conn, bytes)),
                 LinkEvent::Flushed(bytes) => self.inbox.leave(lane, Input::Sent(conn, bytes)),

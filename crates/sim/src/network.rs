@@ -6,17 +6,17 @@ use std::{
 };
 
 use bytes::Bytes;
-use instep_wire::{ConnId, Now};
+use instep_wire::{
+    ConnId, Now,
+    limits::{ARRIVING_EVERY, FRAMING_BYTES, LONGEST_DIAL, PACKET_BYTES},
+};
 
-use crate::{Host, World, ms, process::Input, secs, world::Event};
+use crate::{Host, World, ms, process::Input, world::Event};
 
 /// What a socket takes beyond the bytes that fill its path.
 const SOCKET_BUFFER_BYTES: usize = 32 << 10;
-/// What framing and encryption add to a frame.
-const FRAME_OVERHEAD_BYTES: usize = 26;
-/// How often the transport hands up an empty frame while a long one is arriving.
-const SIGN_OF_LIFE: Duration = ms(500);
-const DIAL_TIMEOUT: Duration = secs(5);
+/// What TCP and TLS send, both ways, before the first frame.
+const HANDSHAKE_BYTES: usize = 1000;
 
 /// One machine's way to the network. A connection has the sum of both ends' delays, and the lower of their rates.
 #[derive(Debug, Clone, Copy)]
@@ -46,14 +46,21 @@ impl PipeId {
     }
 }
 
+/// What comes out of a pipe.
+enum Arrival {
+    /// This many more bytes of a frame that takes long.
+    Bytes(usize),
+    Frame(Bytes),
+    End,
+}
+
 struct Pipe {
     from: Host,
     /// The sender's name for the connection, until the sender is done with it.
     conn: Option<ConnId>,
     /// Frames that the socket has not taken.
     waiting: VecDeque<Bytes>,
-    /// Frames with their times of arrival. `None` is the end of the stream.
-    flying: VecDeque<(Now, Option<Bytes>)>,
+    flying: VecDeque<(Now, Arrival)>,
     flying_bytes: usize,
     /// The flying frames whose ends have not fitted into the socket's buffer yet.
     unreported_bytes: usize,
@@ -90,8 +97,10 @@ impl World {
 
     pub(crate) fn dial(&mut self, from: Host, dial: u64, to: Host) {
         self.machines[from.0].dials.insert(dial);
-        let (life, deadline) = (self.machines[from.0].life, self.now + DIAL_TIMEOUT);
-        self.schedule(self.now + 4 * self.path(from, to).delay, Event::Handshake { from, life, dial, to, deadline });
+        let (life, deadline) = (self.machines[from.0].life, self.now + LONGEST_DIAL);
+        let path = self.path(from, to);
+        let sending = Duration::from_secs_f64(8.0 * HANDSHAKE_BYTES as f64 / path.bits_per_second as f64);
+        self.schedule(self.now + 4 * path.delay + sending, Event::Handshake { from, life, dial, to, deadline });
     }
 
     pub(crate) fn handshake(&mut self, from: Host, life: u64, dial: u64, to: Host, deadline: Now) {
@@ -153,12 +162,13 @@ impl World {
             let delay = path.delay + self.jitter(0..path.jitter.as_micros() as u64 + 1);
             let (pipe, len) = (&mut self.network.pipes[id.0], frame.len());
             let mut at = pipe.busy_until.max(self.now);
-            pipe.busy_until = at + Duration::from_secs_f64((len + FRAME_OVERHEAD_BYTES) as f64 / bytes_per_second);
-            while at + SIGN_OF_LIFE < pipe.busy_until {
-                at += SIGN_OF_LIFE;
-                pipe.flying.push_back((at + delay, Some(Bytes::new())));
+            pipe.busy_until = at + Duration::from_secs_f64((len + FRAMING_BYTES) as f64 / bytes_per_second);
+            let step = ARRIVING_EVERY.max(Duration::from_secs_f64(PACKET_BYTES as f64 / bytes_per_second));
+            while at + step < pipe.busy_until {
+                at += step;
+                pipe.flying.push_back((at + delay, Arrival::Bytes((step.as_secs_f64() * bytes_per_second) as usize)));
             }
-            pipe.flying.push_back((pipe.busy_until + delay, Some(frame)));
+            pipe.flying.push_back((pipe.busy_until + delay, Arrival::Frame(frame)));
             pipe.flying_bytes += len;
             // The socket has taken all of a frame once its end fits into the buffer.
             let taken_at =
@@ -213,18 +223,15 @@ impl World {
             }
             return;
         };
-        if self.machines[to.0].process.as_ref().is_some_and(|process| !process.wants_input()) {
-            return self.schedule_delivery(id, self.now + ms(2));
-        }
         let pipe = &mut self.network.pipes[id.0];
-        if pipe.flying.front().is_some_and(|(at, _)| *at <= self.now) {
-            match pipe.flying.pop_front().and_then(|(_, frame)| frame) {
-                Some(frame) => {
-                    pipe.flying_bytes -= frame.len();
-                    self.input(to, Input::Received(conn, frame));
-                }
-                None => self.break_end(id.reverse()),
+        match pipe.flying.pop_front_if(|(at, _)| *at <= self.now) {
+            Some((_, Arrival::Bytes(bytes))) => self.input(to, Input::Arriving(conn, bytes)),
+            Some((_, Arrival::Frame(frame))) => {
+                pipe.flying_bytes -= frame.len();
+                self.input(to, Input::Received(conn, frame));
             }
+            Some((_, Arrival::End)) => self.break_end(id.reverse()),
+            None => {}
         }
         self.transmit(id);
     }
@@ -237,7 +244,7 @@ impl World {
     fn end_stream(&mut self, id: PipeId) {
         let (from, to) = self.ends(id);
         let at = self.now + self.path(from, to).delay;
-        self.network.pipes[id.0].flying.push_back((at, None));
+        self.network.pipes[id.0].flying.push_back((at, Arrival::End));
         self.schedule_delivery(id, at);
     }
 

@@ -31,6 +31,7 @@ pub(crate) enum Input {
     Connected { conn: ConnId, peer: DeviceId, dial: Option<u64> },
     DialFailed(u64),
     Received(ConnId, Bytes),
+    Arriving(ConnId, usize),
     Sent(ConnId, usize),
     Closed(ConnId),
     Tick,
@@ -47,6 +48,7 @@ impl Process {
                 Input::Connected { conn, peer, dial } => node.connected(conn, peer, dial.map(DialId), now),
                 Input::DialFailed(dial) => node.dial_failed(DialId(dial), now),
                 Input::Received(conn, frame) => node.received(conn, decoded(frame), now),
+                Input::Arriving(conn, _) => node.received(conn, decoded(Bytes::new()), now),
                 Input::Sent(conn, bytes) => node.sent(conn, bytes, now),
                 Input::Closed(conn) => node.closed(conn, now),
                 Input::Tick => node.tick(now),
@@ -55,6 +57,7 @@ impl Process {
                 Input::Connected { conn, .. } => replica.connected(conn, now),
                 Input::DialFailed(dial) => replica.closed(ConnId(dial), now),
                 Input::Received(conn, frame) => replica.received(conn, frame, now),
+                Input::Arriving(conn, bytes) => replica.arriving(conn, bytes, now),
                 Input::Sent(conn, bytes) => replica.sent(conn, bytes, now),
                 Input::Closed(conn) => replica.closed(conn, now),
                 Input::Tick => replica.tick(now),
@@ -92,9 +95,5 @@ impl Process {
             Self::Device(replica) => replica.next_wake(),
             Self::Operator(operator) => operator.next_wake(),
         }
-    }
-
-    pub(crate) fn wants_input(&self) -> bool {
-        !matches!(self, Self::Device(replica) if !replica.wants_input())
     }
 }

@@ -14,6 +14,8 @@ pub struct Frame {
     own: Bytes,
     /// Bytes that belong in `own`, at this place.
     shared: (usize, Bytes),
+    /// A TLS record is of no use until all of it has come. So no two frames with this flag share one.
+    pub is_apart: bool,
 }
 
 impl Frame {
@@ -22,7 +24,7 @@ impl Frame {
         let bulk = match message {
             ToDevice::Feed { batch, .. } | ToDevice::Page { batch, .. } | ToDevice::Pulled { batch, .. } => batch,
             ToDevice::Compared { answer, .. } => answer,
-            ToDevice::Payload(PayloadMessage::Part { bytes, .. }) => bytes,
+            ToDevice::Payload(PayloadMessage::Part { bytes, .. } | PayloadMessage::Piece { bytes, .. }) => bytes,
             _ => &Bytes::new(),
         };
         if bulk.len() < LEAST_SHARED_BYTES {
@@ -56,7 +58,7 @@ impl Frame {
 
 impl From<Bytes> for Frame {
     fn from(own: Bytes) -> Self {
-        Self { own, shared: Default::default() }
+        Self { own, ..Self::default() }
     }
 }
 
@@ -84,7 +86,7 @@ impl Flavor for Around<'_> {
     }
 
     fn finalize(self) -> postcard::Result<Frame> {
-        Ok(Frame { own: self.own.into(), shared: self.shared })
+        Ok(Frame { own: self.own.into(), shared: self.shared, is_apart: false })
     }
 }
 

@@ -1,12 +1,13 @@
 //! What devices and nodes say to each other, and the few terms that their drivers share.
 //!
-//! A frame holds one message; the transport adds the length. An empty frame is a heartbeat. The transport also hands
-//! one up while a long frame is slowly arriving, so that a thin link does not look dead.
+//! A frame holds one message; the transport adds the length. An empty frame is a heartbeat. The transport also tells
+//! of the bytes of a frame that is slowly arriving, so that a thin link does not look dead.
 //!
 //! The crate depends on the model alone.
 
 mod batch;
 mod cut;
+mod flow;
 mod frame;
 pub mod limits;
 mod payload;
@@ -19,6 +20,7 @@ use std::time::Duration;
 pub use batch::{BatchReader, BatchWriter, Item, TreeRef};
 use bytes::Bytes;
 pub use cut::{BootId, Cut, Position};
+pub use flow::{Credit, Downlink, Fragments};
 pub use frame::Frame;
 pub use instep_model::codec::Malformed;
 pub use payload::{PayloadKey, PayloadMessage, PayloadPart};

@@ -19,11 +19,25 @@ pub const CUT_POSITIONS: usize = 16;
 
 /// Each end sends some frame at least this often.
 pub const HEARTBEAT: Duration = Duration::from_secs(1);
-/// A device gives up on a node that has sent nothing for this long.
-pub const NODE_SILENCE: Duration = Duration::from_secs(4);
-/// A node gives up on a device that has sent nothing for this long.
+/// A node gives up on a device from which no byte has come for this long: three of the longest round trips.
 pub const DEVICE_SILENCE: Duration = Duration::from_secs(15);
+/// A dial may take this long: six of the longest round trips, for a name, a proxy, TCP, TLS and some loss.
+pub const LONGEST_DIAL: Duration = Duration::from_secs(30);
+/// While a frame is not whole, the transport tells of its bytes at most this often.
+pub const ARRIVING_EVERY: Duration = Duration::from_millis(100);
+/// The thinnest link that has to work: 20 kbit/s.
+pub const LEAST_BYTES_PER_S: f64 = 2500.0;
+/// About the most that a link delivers at once.
+pub const PACKET_BYTES: usize = 1460;
+/// What its length and TLS add to a frame that travels alone.
+pub const FRAMING_BYTES: usize = 26;
 /// How often skipped types flow, unless the device asks otherwise.
 pub const DEFAULT_BEAT: Duration = Duration::from_secs(1);
 /// The fastest beat. A request for a faster one gets this.
 pub const SHORTEST_BEAT: Duration = Duration::from_millis(50);
+
+/// A device gives up on a node from which no byte has come for this long, on a link that takes `lag` there and back.
+/// That leaves a long link the time to send a lost packet again.
+pub fn node_silence(lag: Duration) -> Duration {
+    (4 * HEARTBEAT).max(2 * HEARTBEAT + 3 * lag)
+}

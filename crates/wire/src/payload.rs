@@ -28,6 +28,24 @@ pub enum PayloadPart {
     Hashes,
     /// The chunk with this number.
     Chunk(u32),
+    /// The end of a chunk whose first bytes came before a link was cut.
+    Rest {
+        /// The chunk's number.
+        chunk: u32,
+        /// How many of its bytes to leave out.
+        from: u32,
+    },
+}
+
+impl PayloadPart {
+    /// The chunk that it lies in and where it begins there, or `None` for the hashes.
+    pub fn in_chunk(self) -> Option<(u32, usize)> {
+        match self {
+            Self::Hashes => None,
+            Self::Chunk(chunk) => Some((chunk, 0)),
+            Self::Rest { chunk, from } => Some((chunk, from as usize)),
+        }
+    }
 }
 
 /// A request for a part, or its answer.
@@ -42,7 +60,7 @@ pub enum PayloadMessage {
         /// Which part.
         part: PayloadPart,
     },
-    /// The part.
+    /// The part, or what its pieces have left of it.
     Part {
         /// What it answers.
         request: RequestId,
@@ -54,4 +72,21 @@ pub enum PayloadMessage {
         /// What it answers.
         request: RequestId,
     },
+    /// The next bytes of a part that would hold up a thin link for too long in one frame. A `Part` or `Missing` follows.
+    Piece {
+        /// What it answers.
+        request: RequestId,
+        /// The bytes.
+        bytes: Bytes,
+    },
+}
+
+impl PayloadMessage {
+    /// The next message of an answer of which `rest` is left, with about `frame_bytes` taken off that.
+    pub fn next_of(request: RequestId, rest: &mut Bytes, frame_bytes: usize) -> Self {
+        match rest.len() > frame_bytes + frame_bytes / 4 {
+            true => Self::Piece { request, bytes: rest.split_to(frame_bytes) },
+            false => Self::Part { request, bytes: std::mem::take(rest) },
+        }
+    }
 }

@@ -107,6 +107,19 @@ pub enum ToDevice {
     Payload(PayloadMessage),
     /// Answers `Admin`.
     Admin(Bytes),
+    /// Answers [`crate::ToNode::Mark`], ahead of all streams.
+    Echo {
+        /// When the mark came, by a clock of the node's with any start.
+        at_us: u64,
+    },
+    /// The next bytes of a frame that would hold up a thin link for too long. Only verdicts, echoes, requests for
+    /// payloads and heartbeats come between the fragments of one frame.
+    Fragment {
+        /// The bytes.
+        bytes: Bytes,
+        /// Whether they complete it.
+        is_last: bool,
+    },
 }
 
 /// One type on the node at one instant.

@@ -63,6 +63,16 @@ pub enum ToNode {
     Payload(PayloadMessage),
     /// An operator's request, in the node's own format. Answered by `Admin`.
     Admin(Bytes),
+    /// Limits streams and the answers to fetches and payload requests. Verdicts and other short messages always go.
+    /// Before the first of these, there is no limit.
+    Credit {
+        /// The node begins no such frame once all its frames on this connection add up to this many bytes.
+        until: u64,
+        /// The size that they should have at most.
+        frame_bytes: u32,
+    },
+    /// Asks for an `Echo`, which shows that all before it has arrived.
+    Mark,
 }
 
 /// The things a device can ask for. The node keeps nothing about them once it has answered.

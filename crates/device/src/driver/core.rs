@@ -52,15 +52,13 @@ impl Core {
             match self.links.accept(input) {
                 (conn, LinkEvent::Connected(_)) => self.replica.connected(conn, now),
                 (conn, LinkEvent::Frame(frame)) => self.replica.received(conn, frame, now),
+                (conn, LinkEvent::Arriving(bytes)) => self.replica.arriving(conn, bytes, now),
                 (conn, LinkEvent::Flushed(bytes)) => self.replica.sent(conn, bytes, now),
                 (conn, LinkEvent::Closed(_)) => self.replica.closed(conn, now),
             }
         }
         self.replica.tick(now);
         self.drain(now);
-        if self.replica.wants_input() {
-            self.links.read_on();
-        }
         self.replica.next_wake()
     }
 

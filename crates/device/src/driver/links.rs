@@ -14,11 +14,12 @@ use tokio::{
 
 use crate::Options;
 
-/// Sockets are read until this many bytes of frames have come since the replica last wanted input. A longer frame
-/// takes the whole window.
+/// Sockets are read until this many bytes of frames wait for the driver's thread. A longer frame takes the whole window.
 const WINDOW_BYTES: usize = 256 << 10;
 /// What a frame counts as at the least, so that the number of empty ones is bounded too.
 const FRAME_COST_BYTES: usize = 256;
+/// Frames of this length share no TLS record, so that each is confirmed as soon as it is over a thin link.
+const APART_BYTES: usize = 512;
 
 pub(super) type Input = (ConnId, LinkEvent);
 /// Bounded by the window for frames, and for the other reports by what the replica has asked for.
@@ -32,8 +33,6 @@ pub(super) struct Links {
     open: HashMap<ConnId, OpenLink>,
     inbox: mpsc::UnboundedSender<Input>,
     window: Arc<Semaphore>,
-    /// The part of the window taken by frames that the replica has been given.
-    withheld_bytes: usize,
     last_failure: Option<String>,
 }
 
@@ -59,7 +58,6 @@ impl Links {
             open: HashMap::new(),
             inbox,
             window: Arc::new(Semaphore::new(WINDOW_BYTES)),
-            withheld_bytes: 0,
             last_failure: None,
         };
         (links, received)
@@ -86,7 +84,7 @@ impl Links {
 
     pub(super) fn send(&mut self, conn: ConnId, frame: Bytes) {
         if let Some(open) = self.open.get_mut(&conn) {
-            open.link.send(frame);
+            if frame.len() < APART_BYTES { open.link.send(frame) } else { open.link.send_apart(frame) }
         }
     }
 
@@ -97,7 +95,7 @@ impl Links {
     /// Accounts for a report on its way to the replica.
     pub(super) fn accept(&mut self, input: Input) -> Input {
         match &input {
-            (_, LinkEvent::Frame(frame)) => self.withheld_bytes += cost(frame),
+            (_, LinkEvent::Frame(frame)) => self.window.add_permits(cost(frame)),
             (_, LinkEvent::Connected(_)) => self.last_failure = None,
             (conn, LinkEvent::Closed(cause)) => {
                 if let Some(open) = self.open.remove(conn) {
@@ -105,14 +103,9 @@ impl Links {
                     self.last_failure = Some(format!("no link to the node at {}: {cause}", open.address));
                 }
             }
-            (_, LinkEvent::Flushed(_)) => {}
+            (_, LinkEvent::Arriving(_) | LinkEvent::Flushed(_)) => {}
         }
         input
-    }
-
-    /// Opens the window again.
-    pub(super) fn read_on(&mut self) {
-        self.window.add_permits(std::mem::take(&mut self.withheld_bytes));
     }
 
     pub(super) fn traffic(&self) -> &Traffic {

@@ -192,7 +192,7 @@ impl Downloads {
             }
             (Want::Part(key, part), ToDevice::Payload(PayloadMessage::Part { bytes, .. })) => match part {
                 PayloadPart::Chunk(number) => Some(Got::Chunk(key, number, bytes)),
-                PayloadPart::Hashes => None,
+                _ => None,
             },
             (want, message) => {
                 let pause = match message {

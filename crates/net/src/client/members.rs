@@ -6,7 +6,6 @@ use std::time::{Duration, SystemTime};
 use instep_model::limits::{DEVICES_PER_EDIT, PARENTS};
 use instep_model::{Change, DeviceId, Heads, Kind, MemberEdit, Members, Role, Root, Selection, SpaceId, TypeName};
 use instep_wire::{BatchReader, End, Fetch, Malformed, Record, ToDevice, ToNode};
-use tokio::time::Instant;
 
 use super::{Attempts, Client, ClientError, Session};
 
@@ -79,9 +78,8 @@ async fn pull_membership(
     let selection = Selection::Only(BTreeSet::new());
     session.send(&ToNode::Subscribe { channel, space, selection, beat_ms: 60_000, cursors: Vec::new() });
     let mut seen = BTreeSet::from([tree.as_change()]);
-    let mut deadline = Instant::now() + STEP;
     for request in 0.. {
-        match session.receive_by(deadline).await? {
+        match session.receive_within(STEP).await? {
             ToDevice::Started { types, .. } if !types.iter().any(|(listed, _)| *listed == ty) => break,
             ToDevice::Started { .. } => {}
             ToDevice::Ended { why: End::NotAMember, .. } => break,
@@ -98,7 +96,6 @@ async fn pull_membership(
                     if seen.insert(change.id()) {
                         members.apply(&change);
                         heads.advance(&change);
-                        deadline = Instant::now() + STEP;
                     }
                 }
                 if answered > 0 {

@@ -70,6 +70,7 @@ pub struct Client {
     key: SecretKey,
     endpoint: Endpoint,
     map: Arc<Mutex<ClusterMap>>,
+    measured: Arc<Mutex<session::Measured>>,
     /// How nodes are reached; TCP at first.
     pub dialer: Arc<dyn Dialer>,
     /// A call gives up after this long without progress; 20 s at first.
@@ -80,7 +81,14 @@ impl Client {
     /// A client of the cluster that `map` describes.
     pub fn new(key: SecretKey, map: ClusterMap) -> Self {
         let endpoint = Endpoint::new(&key);
-        Self { key, endpoint, map: Arc::new(map.into()), dialer: Arc::new(TcpDialer), patience: PATIENCE }
+        Self {
+            key,
+            endpoint,
+            map: Arc::new(map.into()),
+            measured: Arc::default(),
+            dialer: Arc::new(TcpDialer),
+            patience: PATIENCE,
+        }
     }
 
     /// The newest map that the client has seen.

@@ -7,7 +7,6 @@ use bytes::Bytes;
 use instep_model::limits::CHUNK_BYTES;
 use instep_model::{ChangeId, PayloadHash, SpaceId, chunk_hash};
 use instep_wire::{PayloadKey, PayloadMessage, PayloadPart, Record, ToDevice, ToNode, Verdict};
-use tokio::time::Instant;
 
 use super::{Attempts, Client, ClientError, Session};
 
@@ -62,7 +61,6 @@ impl<P: Fn(&PayloadKey) -> Option<Bytes>> Offering<'_, P> {
         let mut undecided = HashMap::new();
         let mut undecided_bytes = 0;
         let mut setback = None;
-        let mut deadline = Instant::now() + STALL;
         loop {
             while setback.is_none() && undecided_bytes < WINDOW_BYTES && unsent.len() > 0 {
                 let mut offer = Vec::new();
@@ -84,9 +82,8 @@ impl<P: Fn(&PayloadKey) -> Option<Bytes>> Offering<'_, P> {
             if undecided.is_empty() {
                 return setback.map_or(Ok(()), Err);
             }
-            match session.receive_by(deadline).await? {
+            match session.receive_within(STALL).await? {
                 ToDevice::Verdicts { verdicts, .. } => {
-                    deadline = Instant::now() + STALL;
                     for (id, verdict) in verdicts {
                         undecided_bytes -= undecided.remove(&id).unwrap_or(0);
                         match verdict {
@@ -99,10 +96,7 @@ impl<P: Fn(&PayloadKey) -> Option<Bytes>> Offering<'_, P> {
                 }
                 ToDevice::Payload(PayloadMessage::Want { request, key, part }) => {
                     session.send(&ToNode::Payload(match self.part(&key, part) {
-                        Some(bytes) => {
-                            deadline = Instant::now() + STALL;
-                            PayloadMessage::Part { request, bytes }
-                        }
+                        Some(bytes) => PayloadMessage::Part { request, bytes },
                         None => PayloadMessage::Missing { request },
                     }));
                 }
@@ -119,9 +113,7 @@ impl<P: Fn(&PayloadKey) -> Option<Bytes>> Offering<'_, P> {
         }
         let (_, bytes) = self.recent_payloads.iter().find(|(hash, _)| *hash == key.hash)?;
         let mut chunks = bytes.chunks(CHUNK_BYTES);
-        match part {
-            PayloadPart::Hashes => Some(chunks.flat_map(chunk_hash).collect()),
-            PayloadPart::Chunk(number) => Some(bytes.slice_ref(chunks.nth(number as usize)?)),
-        }
+        let Some((chunk, from)) = part.in_chunk() else { return Some(chunks.flat_map(chunk_hash).collect()) };
+        Some(bytes.slice_ref(chunks.nth(chunk as usize)?.get(from..)?))
     }
 }

@@ -1,11 +1,14 @@
 //! One connection from a client to one node, in terms of messages.
 
+use std::collections::HashMap;
 use std::pin::Pin;
+use std::sync::PoisonError;
+use std::time::Duration;
 
 use bytes::Bytes;
 use instep_model::NodeInfo;
-use instep_wire::limits::{HEARTBEAT, NODE_SILENCE};
-use instep_wire::{ToDevice, ToNode};
+use instep_wire::limits::{FRAME_BYTES, HEARTBEAT, node_silence};
+use instep_wire::{Credit, Downlink, Fragments, Malformed, Now, PayloadMessage, RequestId, ToDevice, ToNode};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, Sleep, sleep};
 
@@ -13,12 +16,43 @@ use super::{Client, ClientError};
 use crate::{Link, LinkError, LinkEvent};
 
 const EVENTS_MAX: usize = 64;
+/// Shorter writes, such as heartbeats, are no sign that the node is getting anywhere.
+const LONG_WRITE_BYTES: usize = 1 << 10;
+/// What a session is ready to take in, beyond what the link holds.
+const ROOM_BYTES: isize = 2 << 20;
 
-/// A connection to one node. It sends heartbeats for as long as somebody waits in [`Session::receive`].
+/// What a client's sessions have found out about its link.
+#[derive(Debug)]
+pub(super) struct Measured {
+    since: Instant,
+    downlink: Downlink,
+    /// As of the last dial that worked.
+    round_trip: Option<Duration>,
+    /// How many dials have been given up since. Each doubles the patience with the next.
+    timeouts: u32,
+}
+
+impl Default for Measured {
+    fn default() -> Self {
+        Self { since: Instant::now(), downlink: Downlink::default(), round_trip: None, timeouts: 0 }
+    }
+}
+
+/// A connection to one node. It sends heartbeats and renews the node's credit for as long as somebody waits in
+/// [`Session::receive`].
 pub struct Session {
     client: Client,
     link: Link,
     events: mpsc::Receiver<LinkEvent>,
+    opened: Instant,
+    is_up: bool,
+    round_trip: Duration,
+    credit: Credit,
+    fragments: Fragments,
+    /// When bytes last moved that were no heartbeat.
+    moved: Instant,
+    /// The first bytes of a part of a payload that comes in pieces.
+    begun: HashMap<RequestId, Vec<u8>>,
     /// Both timers outlive a wait, since setting one for each message would cost more than reading it.
     heartbeat: Pin<Box<Sleep>>,
     silence: Pin<Box<Sleep>>,
@@ -28,16 +62,40 @@ impl Session {
     pub(super) fn open(client: Client, node: &NodeInfo) -> Self {
         let (sender, events) = mpsc::channel(EVENTS_MAX);
         let report = move |event| {
-            let sender = matches!(event, LinkEvent::Frame(_) | LinkEvent::Closed(_)).then(|| sender.clone());
+            let sender = (!matches!(event, LinkEvent::Flushed(..LONG_WRITE_BYTES))).then(|| sender.clone());
             async move {
-                if let Some(sender) = sender {
-                    sender.send(event).await.unwrap_or_default();
+                match (sender, &event) {
+                    // Writing must not wait for a caller that only sends.
+                    (Some(sender), LinkEvent::Flushed(_)) => sender.try_send(event).unwrap_or_default(),
+                    (Some(sender), _) => sender.send(event).await.unwrap_or_default(),
+                    (None, _) => {}
                 }
             }
         };
         let (link, task) = client.endpoint.open(client.dialer.clone(), node.address.clone(), node.id, report);
         tokio::spawn(task);
-        Self { client, link, events, heartbeat: Box::pin(sleep(HEARTBEAT)), silence: Box::pin(sleep(NODE_SILENCE)) }
+        let (round_trip, patience) = measure(&client, |measured, _| {
+            let round_trip = measured.round_trip.unwrap_or_default();
+            (round_trip, node_silence(round_trip) * (1 << measured.timeouts.min(3)))
+        });
+        let (opened, heartbeat, silence) = (Instant::now(), Box::pin(sleep(HEARTBEAT)), Box::pin(sleep(patience)));
+        let (credit, fragments, begun) = Default::default();
+        let mut session = Self {
+            client,
+            link,
+            events,
+            opened,
+            is_up: false,
+            round_trip,
+            credit,
+            fragments,
+            moved: opened,
+            begun,
+            heartbeat,
+            silence,
+        };
+        session.count(|_, _, _| {});
+        session
     }
 
     /// Queues a message.
@@ -45,8 +103,26 @@ impl Session {
         self.link.send(instep_wire::encode(message));
     }
 
-    /// The next message other than a heartbeat or a map, which the client keeps. It is safe to cancel.
+    /// The next message other than a heartbeat or a map, which the client keeps. Parts of payloads come whole. It is
+    /// safe to cancel.
     pub async fn receive(&mut self) -> Result<ToDevice, ClientError> {
+        self.receive_unless(|_| false).await
+    }
+
+    /// [`Session::receive`], but a node counts as unavailable if it has sent nothing but heartbeats for `patience`
+    /// since the call or the last progress on the link, and for two round trips more.
+    pub async fn receive_within(&mut self, patience: Duration) -> Result<ToDevice, ClientError> {
+        self.moved = Instant::now();
+        self.receive_unless(|session| session.is_up && session.moved.elapsed() > patience + 2 * session.round_trip)
+            .await
+    }
+
+    /// [`Session::receive`], but a node that only sends heartbeats until `deadline` counts as unavailable.
+    pub async fn receive_by(&mut self, deadline: Instant) -> Result<ToDevice, ClientError> {
+        tokio::time::timeout_at(deadline, self.receive()).await.unwrap_or(Err(ClientError::Unavailable))
+    }
+
+    async fn receive_unless(&mut self, is_stalled: impl Fn(&Self) -> bool) -> Result<ToDevice, ClientError> {
         let mut heard = Instant::now();
         loop {
             let event = tokio::select! {
@@ -54,31 +130,92 @@ impl Session {
                 () = &mut self.heartbeat => {
                     self.link.send(Bytes::new());
                     self.heartbeat.as_mut().reset(Instant::now() + HEARTBEAT);
+                    if is_stalled(self) {
+                        return Err(ClientError::Unavailable);
+                    }
                     continue;
                 }
                 event = self.events.recv() => event.unwrap_or(LinkEvent::Closed(LinkError::ClosedLocally)),
                 () = &mut self.silence => {
-                    if heard.elapsed() >= NODE_SILENCE {
+                    if !self.is_up {
+                        measure(&self.client, |measured, _| measured.timeouts += 1);
+                    }
+                    if !self.is_up || heard.elapsed() >= node_silence(self.round_trip) {
                         return Err(ClientError::Silent);
                     }
-                    self.silence.as_mut().reset(heard + NODE_SILENCE);
+                    self.silence.as_mut().reset(heard + node_silence(self.round_trip));
                     continue;
                 }
             };
+            let round_trip = self.round_trip;
             match event {
-                LinkEvent::Frame(frame) if frame.is_empty() => heard = Instant::now(),
-                LinkEvent::Frame(frame) => match instep_wire::decode(&frame)? {
-                    ToDevice::Map(map) => self.client.learn(&map),
-                    message => return Ok(message),
-                },
+                LinkEvent::Connected(_) => {
+                    let round_trip = self.opened.elapsed() / 2;
+                    (self.is_up, self.round_trip) = (true, round_trip);
+                    (heard, self.moved) = (Instant::now(), Instant::now());
+                    measure(&self.client, |it, _| (it.round_trip, it.timeouts) = (Some(self.round_trip), 0));
+                    self.count(|_, downlink, _| downlink.dialled(round_trip));
+                    self.silence.as_mut().reset(heard + node_silence(self.round_trip));
+                }
+                LinkEvent::Arriving(bytes) => {
+                    (heard, self.moved) = (Instant::now(), Instant::now());
+                    self.count(|credit, downlink, now| credit.arriving(downlink, bytes, round_trip, now));
+                }
+                LinkEvent::Frame(frame) => {
+                    heard = Instant::now();
+                    self.count(|credit, downlink, now| credit.received(downlink, frame.len(), round_trip, now));
+                    if let Some(message) = self.read(&frame)? {
+                        return Ok(message);
+                    }
+                }
+                LinkEvent::Flushed(_) => self.moved = Instant::now(),
                 LinkEvent::Closed(cause) => return Err(cause.into()),
-                LinkEvent::Connected(_) | LinkEvent::Flushed(_) => {}
             }
         }
     }
 
-    /// [`Session::receive`], but a node that only sends heartbeats until `deadline` counts as unavailable.
-    pub async fn receive_by(&mut self, deadline: Instant) -> Result<ToDevice, ClientError> {
-        tokio::time::timeout_at(deadline, self.receive()).await.unwrap_or(Err(ClientError::Unavailable))
+    /// Counts what has arrived, and renews the node's credit if that is due.
+    fn count(&mut self, count: impl FnOnce(&mut Credit, &mut Downlink, Now)) {
+        let renewal = measure(&self.client, |measured, now| {
+            count(&mut self.credit, &mut measured.downlink, now);
+            self.credit.renewal(&measured.downlink, self.round_trip, ROOM_BYTES)
+        });
+        renewal.inspect(|credit| self.send(credit));
     }
+
+    /// The message in a frame, if it is one for the caller.
+    fn read(&mut self, frame: &[u8]) -> Result<Option<ToDevice>, ClientError> {
+        if frame.is_empty() {
+            return Ok(None);
+        }
+        self.moved = Instant::now();
+        let Some((mut message, _)) = self.fragments.read(frame)? else { return Ok(None) };
+        match &mut message {
+            ToDevice::Map(map) => self.client.learn(map),
+            ToDevice::Payload(PayloadMessage::Piece { request, bytes }) => {
+                self.begun.entry(*request).or_default().extend_from_slice(bytes);
+                if self.begun.values().map(Vec::len).sum::<usize>() > FRAME_BYTES {
+                    return Err(Malformed("too many pieces").into());
+                }
+            }
+            ToDevice::Payload(PayloadMessage::Part { request, bytes }) => {
+                if let Some(begun) = self.begun.remove(request) {
+                    *bytes = [&begun, &bytes[..]].concat().into();
+                }
+                return Ok(Some(message));
+            }
+            ToDevice::Payload(PayloadMessage::Missing { request }) => {
+                self.begun.remove(request);
+                return Ok(Some(message));
+            }
+            _ => return Ok(Some(message)),
+        }
+        Ok(None)
+    }
+}
+
+fn measure<T>(client: &Client, work: impl FnOnce(&mut Measured, Now) -> T) -> T {
+    let mut measured = client.measured.lock().unwrap_or_else(PoisonError::into_inner);
+    let now = measured.since.elapsed();
+    work(&mut measured, now)
 }

@@ -9,7 +9,7 @@ use instep_model::{
     limits::{CHUNK_BYTES, INLINE_PAYLOAD_BYTES},
 };
 use instep_node::{AdminReply, AdminRequest};
-use instep_wire::{ConnId, End, PayloadMessage, PayloadPart, Record, ToDevice, ToNode, Verdict, decode, encode};
+use instep_wire::{ConnId, End, PayloadMessage, Record, ToDevice, ToNode, Verdict, decode, encode};
 
 use crate::network::{Cluster, admin, key, seconds};
 
@@ -53,9 +53,9 @@ impl Client {
             ToDevice::Admin(reply) => _ = self.replies.insert(conn, decode(&reply).unwrap()),
             ToDevice::Payload(PayloadMessage::Want { request, key, part }) => {
                 let whole = &self.payloads[&key.hash];
-                let bytes = match part {
-                    PayloadPart::Hashes => chunk_hashes(whole).concat().into(),
-                    PayloadPart::Chunk(at) => whole.slice_ref(whole.chunks(CHUNK_BYTES).nth(at as usize).unwrap()),
+                let bytes = match part.in_chunk() {
+                    None => chunk_hashes(whole).concat().into(),
+                    Some((at, from)) => whole.slice_ref(&whole.chunks(CHUNK_BYTES).nth(at as usize).unwrap()[from..]),
                 };
                 return Some(encode(&ToNode::Payload(PayloadMessage::Part { request, bytes })));
             }

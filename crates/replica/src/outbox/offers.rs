@@ -12,8 +12,6 @@ use super::{Reason, Seq};
 use crate::{Result, core::Core, drive::UPLOAD_UNSENT_BYTES, route::Backoff, space::Space};
 
 const FRAME_BYTES: usize = 64 << 10;
-/// No offer is made while the driver has this much to send, so that a new node can take over what is left.
-const UNSENT_BYTES: usize = 256 << 10;
 const WINDOW_CHANGES: usize = 4096;
 const WINDOW_BYTES: usize = 4 << 20;
 const WINDOW_UPLOADS: usize = 64;
@@ -227,7 +225,7 @@ impl Space {
             self.offers.again.extend(self.offers.resting.drain(..));
         }
         let Some(conn) = self.saver(core) else { return Ok(()) };
-        if core.links.open.get(&conn).is_none_or(|link| link.unsent >= UNSENT_BYTES) {
+        if !core.links.has_room(conn) {
             return Ok(());
         }
         let records = self.next_offer(core, conn)?;
@@ -298,7 +296,7 @@ impl Space {
         // The owner of choice may have most of an upload already, so another does not get it for answering a dial sooner.
         let takes_uploads = !self.is_seeking_node() || core.links.heard_from(self.route.owner(0), now) == Some(conn);
         let (mut records, mut seqs) = (Vec::new(), Vec::new());
-        while records.len() < FRAME_BYTES
+        while records.len() < core.links.frame_bytes()
             && self.offers.sent.len() < WINDOW_CHANGES
             && self.offers.sent_bytes < WINDOW_BYTES
             && let Some((seq, payload_bytes)) = self.next_to_offer(core.store.synced(), takes_uploads)

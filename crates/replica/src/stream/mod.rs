@@ -93,6 +93,8 @@ pub(crate) struct Session {
     pub conn: ConnId,
     pub channel: Channel,
     pub subscribed: bool,
+    /// Where the subscription ends, among what was sent on the connection.
+    subscribed_place: u64,
     /// When the subscription was sent, and then when it started.
     since: Now,
     pub started: bool,
@@ -122,6 +124,12 @@ impl Session {
         (request >> 32) as Channel
     }
 
+    /// When a stream that has not begun is given up. The subscription may still be behind offers on a thin link.
+    fn start_by(&self, core: &Core) -> Now {
+        let crossed = core.links.open.get(&self.conn).map_or(Now::ZERO, |link| link.due_at(self.subscribed_place));
+        self.since.max(crossed) + START_PATIENCE + 2 * core.links.lag()
+    }
+
     /// Sends a fetch, and says how many bytes it took.
     fn ask(&mut self, core: &mut Core, request: Request, what: Fetch) -> u64 {
         self.last_request = self.last_request.wrapping_add(1);
@@ -146,6 +154,10 @@ impl Session {
 impl Space {
     /// Dials, subscribes, and moves on to another node when this one fails.
     pub fn keep_session(&mut self, core: &mut Core) {
+        let is_connected = self.session.as_ref().is_some_and(|session| core.using(session.conn) == Some(true));
+        if self.route.turns_to_late_dial(core, is_connected) {
+            self.end_session(core);
+        }
         if self.session.as_ref().is_some_and(|session| core.using(session.conn).is_none()) {
             self.fail_session(core, "the connection ended");
         }
@@ -161,7 +173,7 @@ impl Space {
         }
         if !session.subscribed {
             self.subscribe(core);
-        } else if !session.started && session.inbox.is_empty() && core.clock.due(session.since + START_PATIENCE) {
+        } else if !session.started && session.inbox.is_empty() && core.clock.due(session.start_by(core)) {
             self.fail_session(core, "the stream did not start");
         } else if session.covers(session.token) && session.requests.is_empty() && self.route.may_go_home(core) {
             self.end_session(core);
@@ -188,6 +200,7 @@ impl Space {
             conn,
             channel: core.last_channel,
             subscribed: false,
+            subscribed_place: 0,
             since: core.clock.now,
             started: false,
             selection: Selection::from_iter([]),
@@ -212,7 +225,7 @@ impl Space {
             session.selection = self.joined.selection.clone();
         }
         (session.subscribed, session.since) = (true, core.clock.now);
-        core.clock.wake(session.since + START_PATIENCE);
+        core.clock.wake(session.start_by(core));
         let subscribe = ToNode::Subscribe {
             channel: session.channel,
             space: self.id,
@@ -221,6 +234,7 @@ impl Space {
             cursors: self.cursors.iter().map(|(ty, cursor)| (ty.clone(), cursor.clone())).collect(),
         };
         self.meter.sent += core.send(session.conn, &subscribe);
+        session.subscribed_place = core.links.open.get(&session.conn).map_or(0, |link| link.place());
         self.syncs.subscribed();
         self.offers.restart();
     }
@@ -292,7 +306,7 @@ impl Space {
                 denial.is_final = !appealed;
                 denial.backoff.pause(core);
                 if appealed {
-                    denial.backoff.until = core.clock.now + APPEAL_PATIENCE;
+                    denial.backoff.until = core.clock.now + APPEAL_PATIENCE + 2 * core.links.lag();
                 } else {
                     self.syncs.deny();
                     self.end_rest();

@@ -5,6 +5,7 @@ mod damaged_batches;
 mod fetching;
 mod links;
 mod saving;
+mod thin;
 mod within_heads;
 
 use instep_model::{SpaceId, TreeId, TypeName};

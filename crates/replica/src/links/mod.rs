@@ -1,0 +1,357 @@
+//! Connections to nodes: at most one to each, shared by all spaces, dialled on demand and closed when silent or unused.
+//!
+//! Every time-out here follows the measured round trip, and counts from the last byte that came, not the last frame.
+
+mod uplink;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use instep_model::{NodeIndex, SpaceId};
+use instep_wire::{
+    ConnId, Credit, Downlink, Fragments, Now, PayloadKey, PayloadPart, RequestId, ToNode,
+    limits::{HEARTBEAT, LEAST_BYTES_PER_S, LONGEST_DIAL, PACKET_BYTES, node_silence},
+};
+
+use self::uplink::{Path, Uplink};
+use crate::{Output, core::Core};
+
+/// A dial is passed over after this long, or after four round trips, so that a frozen node holds nothing up.
+const DIAL_PATIENCE: Duration = Duration::from_millis(1500);
+/// A connection that no space has used for this long is closed.
+const UNUSED: Duration = Duration::from_secs(30);
+/// A dial is raced by one to the next owner once it has taken this long, and three round trips.
+const SLOW_DIAL: Duration = Duration::from_millis(300);
+/// How late a heartbeat may be on a good link.
+const HEARTBEAT_SLACK: Duration = Duration::from_millis(300);
+
+/// A node's request for part of a payload, not yet answered in full.
+#[derive(Debug)]
+pub(crate) struct Upload {
+    pub request: RequestId,
+    pub key: PayloadKey,
+    pub part: PayloadPart,
+    /// What is left to send, once the part has been read.
+    pub rest: Option<Bytes>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Connection {
+    pub node: NodeIndex,
+    pub up: bool,
+    /// When the last bytes came, or else when the dial began. No bytes can come until a round trip after the dial's end.
+    pub heard: Now,
+    /// For how long after that it is above doubt.
+    trust: Duration,
+    spoke: Now,
+    used: Now,
+    path: Path,
+    credit: Credit,
+    pub fragments: Fragments,
+    /// The device's rate of sending, as last measured.
+    bytes_per_s: f64,
+    /// Bytes given to the driver that the socket has not yet taken.
+    pub unsent: usize,
+    pub uploads: VecDeque<Upload>,
+    /// When the node last asked for part of a payload, or was sent some.
+    pub uploaded: Now,
+    /// The end of the last that it was sent.
+    pub upload_place: u64,
+    /// The space of each part asked of the node.
+    pub downloads: BTreeMap<RequestId, SpaceId>,
+}
+
+impl Connection {
+    fn dialling(node: NodeIndex, round_trip: Duration, now: Now) -> Self {
+        Self {
+            node,
+            up: false,
+            heard: now,
+            trust: SLOW_DIAL.max(3 * round_trip),
+            spoke: now,
+            used: now,
+            path: Path::default(),
+            credit: Credit::default(),
+            fragments: Fragments::default(),
+            bytes_per_s: LEAST_BYTES_PER_S,
+            unsent: 0,
+            uploads: VecDeque::new(),
+            uploaded: now,
+            upload_place: 0,
+            downloads: BTreeMap::new(),
+        }
+    }
+
+    pub fn is_quiet(&self, now: Now) -> bool {
+        !self.up || now >= self.doubtful_at()
+    }
+
+    /// When another node is worth trying as well, unless this one is heard first.
+    pub fn doubtful_at(&self) -> Now {
+        self.heard + self.trust
+    }
+
+    /// Names the end of all that has been sent so far.
+    pub fn place(&self) -> u64 {
+        self.path.sent
+    }
+
+    /// Whether the frame that ends at `place` is still on its way up, on a link that may be as thin as any.
+    pub fn is_crossing(&self, place: u64, now: Now) -> bool {
+        self.path.due_at(place, LEAST_BYTES_PER_S).is_some_and(|at| now < at + self.trust)
+    }
+
+    /// When the node should have said that it has the frame that ends at `place`. Zero if it owes no such word.
+    pub fn due_at(&self, place: u64) -> Now {
+        self.path.due_at(place, self.bytes_per_s).unwrap_or_default()
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Links {
+    pub open: BTreeMap<ConnId, Connection>,
+    last: u64,
+    /// Dials that were passed over and go on, one to a node at most, since the link may be longer than was thought.
+    overdue: BTreeMap<ConnId, Connection>,
+    /// The last of them that has got through.
+    pub late: Option<ConnId>,
+    round_trip: Duration,
+    /// How long a message from a node waits behind feed and content, as of the last input.
+    queue: Duration,
+    uplink: Uplink,
+    downlink: Downlink,
+}
+
+impl Links {
+    pub fn to(&self, node: NodeIndex) -> Option<(ConnId, &Connection)> {
+        self.open.iter().find(|(_, link)| link.node == node).map(|(conn, link)| (*conn, link))
+    }
+
+    /// The connection to `node`, if it is up and has missed no heartbeat.
+    pub fn heard_from(&self, node: NodeIndex, now: Now) -> Option<ConnId> {
+        self.to(node).filter(|(_, link)| !link.is_quiet(now)).map(|(conn, _)| conn)
+    }
+
+    /// The network's round trip, going by the quickest connection. Any other may be waiting for its node.
+    pub fn round_trip(&self) -> Duration {
+        self.round_trip
+    }
+
+    /// How long the link now takes over a short message and its answer.
+    pub fn lag(&self) -> Duration {
+        self.round_trip + self.queue + self.packet_time()
+    }
+
+    /// How long a packet takes up a link that is known to be thin.
+    fn packet_time(&self) -> Duration {
+        Duration::from_secs_f64(self.uplink.bytes_per_s().map_or(0.0, |rate| PACKET_BYTES as f64 / rate))
+    }
+
+    /// The size that a frame to a node should have.
+    pub fn frame_bytes(&self) -> usize {
+        self.uplink.frame_bytes()
+    }
+
+    /// Whether to send an offer now. Offers may go one frame beyond the window, so that uploads never keep them out.
+    pub fn has_room(&self, conn: ConnId) -> bool {
+        self.has_room_within(conn, self.frame_bytes(), 256 << 10)
+    }
+
+    /// Whether to send more of a payload now.
+    pub fn has_room_for_upload(&self, conn: ConnId) -> bool {
+        self.has_room_within(conn, 0, 32 << 10)
+    }
+
+    fn has_room_within(&self, conn: ConnId, extra_bytes: usize, unsent_bytes: usize) -> bool {
+        self.open.get(&conn).is_some_and(|link| {
+            let window_bytes = self.uplink.window_bytes(link.path.round_trip() + self.queue);
+            link.unsent < unsent_bytes && link.path.has_room(window_bytes + extra_bytes)
+        })
+    }
+
+    /// Whether feed, content or an upload would be interrupted by a change of node.
+    pub fn is_busy(&self) -> bool {
+        self.is_receiving() || self.open.values().any(|link| !link.uploads.is_empty())
+    }
+
+    /// Whether feed or content is filling the link.
+    pub fn is_receiving(&self) -> bool {
+        !self.queue.is_zero()
+    }
+
+    /// Takes in `bytes` from the node on `conn`: a whole frame, or more of one. Says whether the connection is up.
+    pub fn hear(&mut self, conn: ConnId, bytes: usize, is_whole: bool, now: Now) -> bool {
+        let Some(link) = self.open.get_mut(&conn).filter(|link| link.up) else { return false };
+        link.heard = now;
+        match is_whole {
+            true => link.credit.received(&mut self.downlink, bytes, link.path.round_trip(), now),
+            false => link.credit.arriving(&mut self.downlink, bytes, link.path.round_trip(), now),
+        }
+        self.review(now);
+        true
+    }
+
+    pub fn echoed(&mut self, conn: ConnId, arrived_at: Duration, now: Now) {
+        if let Some(link) = self.open.get_mut(&conn) {
+            link.path.echoed(&mut self.uplink, arrived_at, self.queue, now);
+            self.review(now);
+        }
+    }
+
+    /// Brings what follows from the measurements up to date.
+    fn review(&mut self, now: Now) {
+        let up = self.open.values().filter(|link| link.up);
+        self.round_trip = up.map(|link| link.path.round_trip()).min().unwrap_or(self.round_trip);
+        self.queue = self.downlink.queue(self.round_trip, now);
+        let trust = HEARTBEAT + HEARTBEAT_SLACK.max(self.lag() / 2 + self.queue / 2);
+        for link in self.open.values_mut().filter(|link| link.up) {
+            (link.trust, link.bytes_per_s) = (trust, self.uplink.bytes_per_s().unwrap_or(LEAST_BYTES_PER_S));
+        }
+    }
+}
+
+impl Core {
+    /// The connection to `node`, which may still be dialling. `None` if the map has no such node.
+    pub fn dial(&mut self, node: NodeIndex) -> Option<ConnId> {
+        if let Some((conn, _)) = self.links.to(node) {
+            return Some(conn);
+        }
+        let info = self.config.map.node(node)?.clone();
+        self.links.last += 1;
+        let conn = ConnId(self.links.last);
+        self.links.open.insert(conn, Connection::dialling(node, self.links.round_trip, self.clock.now));
+        self.outputs.push_back(Output::Dial { conn, node: info });
+        Some(conn)
+    }
+
+    /// Takes in that a dial has worked. One that was passed over takes the place of a later one that has not.
+    pub fn connected(&mut self, conn: ConnId) {
+        if let Some(link) = self.links.overdue.remove(&conn) {
+            match self.links.to(link.node).map(|(later, link)| (later, link.up)) {
+                Some((_, true)) => return self.outputs.push_back(Output::Close { conn }),
+                Some((later, false)) => self.close(later, "an earlier dial has got through"),
+                None => {}
+            }
+            self.links.open.insert(conn, link);
+            self.links.late = Some(conn);
+        }
+        let now = self.clock.now;
+        let Some(link) = self.links.open.get_mut(&conn) else { return };
+        let round_trip = now.saturating_sub(link.heard) / 2;
+        (link.up, link.heard, link.used, link.path) = (true, now + round_trip, now, Path::new(round_trip));
+        self.links.downlink.dialled(round_trip);
+        self.links.uplink.first_bytes = self.links.downlink.first_window_bytes();
+        self.links.review(now);
+        self.probe(conn, true);
+        self.renew_credit(conn, isize::MAX / 2);
+    }
+
+    /// Keeps a connection open, and says whether it is up. `None` if it is gone.
+    pub fn using(&mut self, conn: ConnId) -> Option<bool> {
+        let link = self.links.open.get_mut(&conn)?;
+        link.used = self.clock.now;
+        Some(link.up)
+    }
+
+    pub fn send_frame(&mut self, conn: ConnId, frame: Bytes) {
+        let Some(link) = self.links.open.get_mut(&conn) else { return };
+        let needs_mark = link.path.send(frame.len(), &self.links.uplink, self.clock.now);
+        self.put_frame(conn, frame);
+        if needs_mark {
+            self.put_frame(conn, instep_wire::encode(&ToNode::Mark));
+        }
+    }
+
+    /// Sends a frame of the link's own, which is too short to count.
+    fn put_frame(&mut self, conn: ConnId, frame: Bytes) {
+        if let Some(link) = self.links.open.get_mut(&conn) {
+            link.spoke = self.clock.now;
+            link.unsent += frame.len();
+            self.outputs.push_back(Output::Send { conn, frame });
+        }
+    }
+
+    /// Measures a connection's round trip, if that is due.
+    pub fn probe(&mut self, conn: ConnId, is_idle: bool) {
+        if self.links.open.get_mut(&conn).is_some_and(|link| link.path.probe(is_idle, self.clock.now)) {
+            self.put_frame(conn, instep_wire::encode(&ToNode::Mark));
+        }
+    }
+
+    /// Lets the node on `conn` send more, if it has used enough of its credit and the device has `room_bytes`.
+    pub fn renew_credit(&mut self, conn: ConnId, room_bytes: isize) {
+        let Some(link) = self.links.open.get_mut(&conn).filter(|link| link.up) else { return };
+        if let Some(credit) = link.credit.renewal(&self.links.downlink, link.path.round_trip(), room_bytes) {
+            self.put_frame(conn, instep_wire::encode(&credit));
+        }
+    }
+
+    /// Forgets a connection that has ended. Its spaces notice at their next turn.
+    pub fn forget_link(&mut self, conn: ConnId) {
+        if let Some(link) = self.links.open.remove(&conn) {
+            link.path.ended(&mut self.links.uplink, link.heard.saturating_sub(self.links.queue));
+        }
+        self.links.overdue.remove(&conn);
+        self.fetcher.closed(conn);
+        self.clock.again();
+    }
+
+    pub fn close(&mut self, conn: ConnId, why: &str) {
+        if let Some(link) = self.links.open.get(&conn).or(self.links.overdue.get(&conn)) {
+            tracing::debug!(node = link.node, why, "closing a connection");
+            self.outputs.push_back(Output::Close { conn });
+            self.forget_link(conn);
+        }
+    }
+
+    /// Closes the dials, and the connections that have missed a heartbeat.
+    pub fn close_quiet(&mut self, why: &str) {
+        let links = self.links.open.iter().chain(&self.links.overdue);
+        let quiet: Vec<_> = links.filter(|(_, link)| link.is_quiet(self.clock.now)).map(|(conn, _)| *conn).collect();
+        quiet.into_iter().for_each(|conn| self.close(conn, why));
+    }
+
+    /// Has the spaces go on without a dial, which itself goes on unless an older one to its node does.
+    fn pass_over(&mut self, conn: ConnId) {
+        let Some(node) = self.links.open.get(&conn).map(|link| link.node) else { return };
+        if self.links.overdue.values().any(|link| link.node == node) {
+            return self.close(conn, "the dial took too long");
+        }
+        self.links.overdue.extend(self.links.open.remove_entry(&conn));
+        self.clock.again();
+    }
+
+    /// Sends heartbeats and probes, and closes what has timed out.
+    pub fn tend_links(&mut self) {
+        let now = self.clock.now;
+        self.links.review(now);
+        let (dial_patience, silence) = (DIAL_PATIENCE.max(4 * self.links.round_trip), node_silence(self.links.lag()));
+        let is_idle = !self.links.is_receiving();
+        for conn in Vec::from_iter(self.links.open.keys().copied()) {
+            let link = &self.links.open[&conn];
+            if !link.up {
+                if self.clock.due(link.heard + dial_patience) {
+                    self.pass_over(conn);
+                }
+            } else if self.clock.due(link.heard + silence) {
+                self.close(conn, "the node is silent");
+            } else if self.clock.due(link.used + UNUSED) {
+                self.close(conn, "no space needs it");
+            } else {
+                self.probe(conn, is_idle);
+                if self.clock.due(self.links.open[&conn].spoke + HEARTBEAT) {
+                    self.clock.wake(now + HEARTBEAT);
+                    self.put_frame(conn, Bytes::new());
+                }
+            }
+        }
+        for (conn, began) in Vec::from_iter(self.links.overdue.iter().map(|(conn, link)| (*conn, link.heard))) {
+            if self.clock.due(began + LONGEST_DIAL) {
+                self.close(conn, "the dial took too long");
+            }
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! What a device knows of the way to a node: its round trip, its rate, and which frames are still on it.
+//!
+//! A socket takes bytes long before they cross a thin link. So a mark follows each long frame, and the node echoes it.
+
+use std::{collections::VecDeque, time::Duration};
+
+use instep_wire::{
+    Now,
+    limits::{FRAMING_BYTES, LEAST_BYTES_PER_S},
+};
+
+/// A frame should take this long. It is what a cut loses, and what a small write waits for at the least.
+const FRAME_TIME: Duration = Duration::from_millis(125);
+const LEAST_FRAME_BYTES: usize = 1 << 10;
+const MOST_FRAME_BYTES: usize = 64 << 10;
+/// The window covers at least this long, since a busy node is late to echo.
+const SHORTEST_SPAN: Duration = Duration::from_millis(750);
+const MOST_WINDOW_BYTES: usize = 10 << 20;
+/// The rate forgets what lies further back than one window, or than this much time of sending.
+const MEMORY: Duration = Duration::from_secs(2);
+/// How often an idle link's round trip is measured.
+const PROBE_EVERY: Duration = Duration::from_secs(10);
+
+/// The rate at which the device can send, which all its connections share.
+#[derive(Debug, Default)]
+pub(super) struct Uplink {
+    /// Recent bytes, and the seconds for which the link was busy with them.
+    recent: (f64, f64),
+    bytes_per_s: Option<f64>,
+    /// The window until that is known.
+    pub first_bytes: usize,
+}
+
+impl Uplink {
+    pub fn bytes_per_s(&self) -> Option<f64> {
+        self.bytes_per_s
+    }
+
+    pub fn frame_bytes(&self) -> usize {
+        let measured = self.bytes_per_s.map(|rate| (rate * FRAME_TIME.as_secs_f64()) as usize);
+        measured.unwrap_or(self.first_bytes / 8).clamp(LEAST_FRAME_BYTES, MOST_FRAME_BYTES)
+    }
+
+    /// How much may be unconfirmed, if an echo takes `lag` when nothing is ahead of its mark.
+    pub fn window_bytes(&self, lag: Duration) -> usize {
+        let span = (lag * 9 / 8 + 2 * FRAME_TIME).max(SHORTEST_SPAN);
+        let measured = self.bytes_per_s.map(|rate| (rate * span.as_secs_f64()) as usize + LEAST_FRAME_BYTES);
+        measured.unwrap_or(self.first_bytes).min(MOST_WINDOW_BYTES)
+    }
+
+    fn measure(&mut self, bytes: u64, busy: Duration, round_trip: Duration) {
+        let (bytes, busy) = (self.recent.0 + bytes as f64, self.recent.1 + busy.as_secs_f64());
+        // Frames that arrive together may only have been held up together.
+        let rate = bytes / busy.max((round_trip / 16).as_secs_f64()).max(0.002);
+        // The first frames back cannot show the rate of a long link, and must not close the first window.
+        let is_telling = self.bytes_per_s.is_some() || busy >= (round_trip / 16).as_secs_f64().max(0.05);
+        if is_telling || bytes >= self.first_bytes as f64 / 4.0 {
+            self.bytes_per_s = Some(rate.max(LEAST_BYTES_PER_S));
+        }
+        let kept = (self.window_bytes(round_trip) as f64 / bytes).min(MEMORY.as_secs_f64() / busy).min(1.0);
+        self.recent = (bytes * kept, busy * kept);
+    }
+}
+
+#[derive(Debug)]
+struct Mark {
+    /// How much was sent before it.
+    place: u64,
+    at: Now,
+    /// The length of the frame that it follows. A probe follows none.
+    frame_bytes: u64,
+}
+
+/// One connection's way to its node.
+#[derive(Debug, Default)]
+pub(super) struct Path {
+    /// Bytes sent, and those of them that are known to have arrived.
+    pub sent: u64,
+    confirmed: u64,
+    marks: VecDeque<Mark>,
+    /// The last echo's time here, and by the node's clock.
+    echoed_at: Now,
+    arrived_at: Duration,
+    /// The last few round trips. One or two may have waited for the node.
+    round_trips: [Duration; 3],
+    probe_at: Now,
+    /// The best rate since the last probe.
+    best_bytes_per_s: f64,
+    /// A path that has become longer looks just like a slower one. So when the rate falls it is emptied, and probed.
+    is_draining: bool,
+}
+
+impl Path {
+    pub fn new(round_trip: Duration) -> Self {
+        Self { round_trips: [round_trip; 3], ..Self::default() }
+    }
+
+    pub fn round_trip(&self) -> Duration {
+        self.round_trips.into_iter().min().unwrap_or_default()
+    }
+
+    pub fn has_room(&self, window_bytes: usize) -> bool {
+        !self.is_draining && (self.marks.is_empty() || self.sent < self.confirmed + window_bytes as u64)
+    }
+
+    /// Counts a frame, and says whether a mark has to follow it.
+    pub fn send(&mut self, bytes: usize, uplink: &Uplink, now: Now) -> bool {
+        let frame_bytes = (bytes + FRAMING_BYTES) as u64;
+        self.sent += frame_bytes;
+        let unmarked = self.sent - self.marks.back().map_or(self.confirmed, |mark| mark.place);
+        let is_due = unmarked >= self.marked_bytes(uplink);
+        self.marks.extend(is_due.then_some(Mark { place: self.sent, at: now, frame_bytes }));
+        is_due
+    }
+
+    /// Less than this is over the link at once, and needs no mark.
+    fn marked_bytes(&self, uplink: &Uplink) -> u64 {
+        let frame_bytes = uplink.bytes_per_s.map_or(LEAST_FRAME_BYTES, |_| uplink.frame_bytes());
+        (frame_bytes as u64 / 2).min(16 << 10)
+    }
+
+    /// Says whether to send a mark that measures the round trip. It would wait behind feed unless `is_idle`.
+    pub fn probe(&mut self, is_idle: bool, now: Now) -> bool {
+        let is_due = self.marks.is_empty() && (self.is_draining || is_idle && now >= self.probe_at);
+        if is_due {
+            self.marks.push_back(Mark { place: self.sent, at: now, frame_bytes: 0 });
+            self.probe_at = now + PROBE_EVERY;
+        }
+        is_due
+    }
+
+    /// Takes in the echo of the oldest mark, which reached the node when its clock read `arrived_at`.
+    pub fn echoed(&mut self, uplink: &mut Uplink, arrived_at: Duration, queue: Duration, now: Now) {
+        let Some(mark) = self.marks.pop_front() else { return };
+        let (took, round_trip) = (now.saturating_sub(mark.at), self.round_trip());
+        let gap = arrived_at.saturating_sub(std::mem::replace(&mut self.arrived_at, arrived_at));
+        let bytes = mark.place - std::mem::replace(&mut self.confirmed, mark.place);
+        self.echoed_at = now;
+        if mark.frame_bytes == 0 || took < round_trip {
+            self.round_trips.rotate_right(1);
+            self.round_trips[0] = if took < round_trip { took } else { took.saturating_sub(queue).max(round_trip) };
+        }
+        if mark.frame_bytes == 0 {
+            if self.round_trips[0] > 2 * self.round_trip() + FRAME_TIME {
+                self.probe_at = now;
+            } else {
+                (self.is_draining, self.best_bytes_per_s) = (false, 0.0);
+            }
+            return;
+        }
+        let waited = took.saturating_sub(round_trip);
+        if gap <= waited {
+            uplink.measure(bytes, gap, round_trip);
+        } else if mark.frame_bytes >= self.marked_bytes(uplink).max(LEAST_FRAME_BYTES as u64) {
+            uplink.measure(mark.frame_bytes, waited, round_trip);
+        }
+        let rate = uplink.bytes_per_s.unwrap_or(0.0);
+        self.best_bytes_per_s = self.best_bytes_per_s.max(rate);
+        self.is_draining |= rate < self.best_bytes_per_s / 4.0 && waited > SHORTEST_SPAN;
+    }
+
+    /// Learns from a frame that was still not across when the node was last `heard`, and that the connection's end has
+    /// lost. The next must be short enough to get through.
+    pub fn ended(&self, uplink: &mut Uplink, heard: Now) {
+        let Some((mark, began)) = self.oldest() else { return };
+        let (bytes, busy) = ((mark.place - self.confirmed) as f64, heard.saturating_sub(began).as_secs_f64());
+        if busy > 1.0 && uplink.bytes_per_s.is_none_or(|rate| bytes / busy < rate) {
+            (uplink.recent, uplink.bytes_per_s) = ((bytes, busy), Some((bytes / busy).max(LEAST_BYTES_PER_S)));
+        }
+    }
+
+    /// The oldest mark behind a frame, and when its echo would have come if the frame had no length.
+    fn oldest(&self) -> Option<(&Mark, Now)> {
+        let mark = self.marks.iter().find(|mark| mark.frame_bytes > 0)?;
+        Some((mark, self.echoed_at.max(mark.at + self.round_trip())))
+    }
+
+    /// When the node should have confirmed all before `place`, at half of `bytes_per_s`. `None` if nothing is owed.
+    pub fn due_at(&self, place: u64, bytes_per_s: f64) -> Option<Now> {
+        let (_, began) = self.oldest().filter(|_| place > self.confirmed)?;
+        Some(began + Duration::from_secs_f64(2.0 * (place - self.confirmed) as f64 / bytes_per_s))
+    }
+}

@@ -1,0 +1,130 @@
+//! Links at the edge of coverage: thin, long, and cut again and again.
+
+use std::time::Duration;
+
+use instep_replica::SaveState;
+use instep_sim::{Crash, Link, World, ms, secs};
+
+use crate::Depot;
+
+/// Rates in kbit/s, and round trips in ms.
+const LINKS: [(u64, u64); 6] = [(20, 40), (20, 5000), (64, 600), (64, 2800), (1000, 1500), (1000, 5000)];
+
+struct Edge {
+    depot: Depot,
+    bytes_per_s: f64,
+    round_trip: Duration,
+}
+
+impl Edge {
+    /// A depot whose crew is off, and will start on this link without knowing anything about it.
+    fn new((kbit_s, round_trip_ms): (u64, u64)) -> Self {
+        let mut depot = Depot::new(kbit_s + round_trip_ms);
+        depot.world.crash(depot.crew, Crash::Kill);
+        let link = Link { delay: ms(round_trip_ms / 2), jitter: ms(0), bits_per_second: kbit_s * 1000 };
+        depot.world.set_link(depot.crew, link);
+        Self { depot, bytes_per_s: kbit_s as f64 * 125.0, round_trip: ms(round_trip_ms) }
+    }
+
+    /// What the link takes in `seconds`.
+    fn bytes_in(&self, seconds: f64) -> usize {
+        (self.bytes_per_s * seconds) as usize
+    }
+
+    fn start(&mut self) -> &mut World {
+        self.depot.world.start(self.depot.crew);
+        &mut self.depot.world
+    }
+
+    #[track_caller]
+    fn assert_syncs_in_good_time(&mut self, bytes: usize) {
+        let took = self.depot.world.try_sync(self.depot.crew, secs(1000)).expect("the sync ends");
+        let limit = Duration::from_secs_f64(1.3 * bytes as f64 / self.bytes_per_s) + 8 * self.round_trip;
+        println!("{} B/s, {:?}: {took:?} of {limit:?}", self.bytes_per_s, self.round_trip);
+        assert!(took <= limit, "{} B/s, {:?}: {took:?} of {limit:?}", self.bytes_per_s, self.round_trip);
+    }
+
+    /// Resets the crew's connections every 10 s, until `is_done`.
+    fn cut_until(&mut self, is_done: impl Fn(&mut World) -> bool) {
+        let Depot { world, crew, .. } = &mut self.depot;
+        for _ in 0..100 {
+            if world.run_until(secs(10), &is_done).is_some() {
+                return;
+            }
+            world.drop_connections(*crew, None);
+        }
+        panic!("it does not end at {} B/s, {:?}", self.bytes_per_s, self.round_trip);
+    }
+}
+
+#[test]
+fn records_and_a_payload_come_down_any_link_in_little_more_than_its_time() {
+    for mut edge in LINKS.map(Edge::new) {
+        let (records, payload_bytes) = (edge.bytes_in(30.0) / 400, edge.bytes_in(60.0));
+        edge.depot.publish("order", records, 250);
+        edge.depot.publish("order", 1, payload_bytes);
+        edge.start();
+        edge.assert_syncs_in_good_time(records * 400 + payload_bytes);
+    }
+}
+
+#[test]
+fn a_payload_goes_up_any_link_in_little_more_than_its_time() {
+    for mut edge in LINKS.map(Edge::new) {
+        let (crew, bytes) = (edge.depot.crew, edge.bytes_in(90.0));
+        edge.start().try_create(crew, "order", Some(bytes)).unwrap();
+        edge.assert_syncs_in_good_time(bytes);
+    }
+}
+
+#[test]
+fn a_download_goes_on_from_the_byte_after_each_cut() {
+    for mut edge in [(20, 40), (64, 1500), (1000, 600)].map(Edge::new) {
+        let (crew, bytes) = (edge.depot.crew, edge.bytes_in(90.0));
+        edge.depot.publish("order", 1, bytes);
+        let before = edge.start().traffic(crew).bytes_down;
+        edge.cut_until(|world| world.status(crew).counts.present == 1);
+        let sent = edge.depot.world.traffic(crew).bytes_down - before;
+        println!("{} B/s: {sent} for {bytes}", edge.bytes_per_s);
+        assert!(sent < 2 * bytes, "{} B/s: {sent} for {bytes}", edge.bytes_per_s);
+    }
+}
+
+#[test]
+fn a_write_is_saved_within_seconds_while_a_thin_link_is_full_either_way() {
+    for is_uploading in [false, true] {
+        let mut edge = Edge::new((64, 600));
+        let (crew, space) = (edge.depot.crew, edge.depot.space);
+        edge.depot.publish("order", 3000, 250);
+        let world = edge.start();
+        if is_uploading {
+            world.try_create(crew, "order", Some(1_000_000)).unwrap();
+        }
+        world.run_for(secs(10));
+        for _ in 0..10 {
+            let change = world.create(crew, "order").change;
+            let is_saved =
+                |world: &mut World| world.replica(crew).save_state(space, change).unwrap() == SaveState::Saved;
+            world.wait_until("the crew hears of its save", secs(3), is_saved);
+            world.run_for(secs(3));
+        }
+        assert!(!world.status(crew).in_step);
+    }
+}
+
+#[test]
+fn verdicts_come_while_feed_waits_to_be_applied_and_that_feed_is_bounded() {
+    let mut depot = Depot::new(1);
+    let (crew, space) = (depot.crew, depot.space);
+    depot.world.hold_jobs(crew.host, Some(instep_replica::PREPARE_JOB));
+    let downloaded = depot.downloaded(|depot| {
+        depot.publish("order", 2000, 4000);
+        depot.world.run_for(secs(10));
+    });
+    assert!((2 << 20..3 << 20).contains(&downloaded), "{downloaded}");
+    let change = depot.world.create(crew, "order").change;
+    let is_saved = |world: &mut World| world.replica(crew).save_state(space, change).unwrap() == SaveState::Saved;
+    depot.world.wait_until("the crew hears of its save", ms(100), is_saved);
+    depot.world.hold_jobs(crew.host, None);
+    depot.world.sync(crew);
+}

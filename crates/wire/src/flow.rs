@@ -1,0 +1,245 @@
+//! How much a device lets a node send: enough to fill its link, and so little more that a verdict never waits long.
+//!
+//! The device measures its link with one [`Downlink`], and keeps a [`Credit`] for each connection.
+
+use std::time::Duration;
+
+use crate::{
+    Malformed, Now, ToDevice, ToNode,
+    limits::{FRAME_BYTES, FRAMING_BYTES, LEAST_BYTES_PER_S, PACKET_BYTES},
+};
+
+/// A frame should take this long. It is what a cut loses, and what a verdict waits for at the least.
+const FRAME_TIME: Duration = Duration::from_millis(250);
+const LEAST_FRAME_BYTES: usize = 2 << 10;
+/// The window's allowance for a renewal that waits at either end.
+const SLACK: Duration = Duration::from_millis(500);
+/// 1 Gbit/s over 60 ms.
+const MOST_WINDOW_BYTES: usize = 10 << 20;
+/// About the most that a node puts ahead of a verdict, whatever the credit.
+const NODE_QUEUE_BYTES: f64 = 300e3;
+/// Arrivals are added up over a short time, which finds a fast link within a round trip, and over a long one, in which
+/// single packets matter little on a thin link.
+const SHORT_SPAN: Duration = Duration::from_millis(20);
+const LONG_SPAN: Duration = Duration::from_secs(2);
+/// The rate is lowered once frames have been arriving for this long, and then by this factor at most: it may be a hiccup.
+const SLOW_SPAN: Duration = Duration::from_millis(400);
+const STEEPEST_FALL: f64 = 8.0;
+
+/// How many seconds of the link a window covers.
+fn window_span(round_trip: Duration) -> f64 {
+    (round_trip * 3 / 2 + SLACK).as_secs_f64()
+}
+
+/// The rate at which a device can receive.
+///
+/// Whatever has arrived in some time shows that the link is at least that fast. Only a frame that is seen arriving bit
+/// by bit shows that it is slower, since a pause between frames may be the node's.
+#[derive(Debug, Clone, Default)]
+pub struct Downlink {
+    /// Half of the quickest dial.
+    handshake: Option<Duration>,
+    bytes_per_s: Option<f64>,
+    /// When the short and the long span began, and what has arrived since.
+    spans: [(Now, usize); 2],
+    /// What has arrived within frames, and how long that took.
+    slow: (usize, Duration),
+    busy_at: Option<Now>,
+}
+
+impl Downlink {
+    /// Takes in that a dial took twice `round_trip`.
+    pub fn dialled(&mut self, round_trip: Duration) {
+        self.handshake = Some(self.handshake.map_or(round_trip, |quickest| quickest.min(round_trip)));
+    }
+
+    /// What may be on its way, in either direction, before the rate is known. A quick handshake rules out the thinnest links.
+    pub fn first_window_bytes(&self) -> usize {
+        if self.handshake.is_some_and(|time| time < Duration::from_millis(100)) { 64 << 10 } else { 16 << 10 }
+    }
+
+    /// The measured bytes per second, once enough has arrived to tell.
+    pub fn bytes_per_s(&self) -> Option<f64> {
+        self.bytes_per_s
+    }
+
+    /// How long a message from a node now waits behind feed and content.
+    pub fn queue(&self, round_trip: Duration, now: Now) -> Duration {
+        if self.busy_at.is_none_or(|at| now > at + round_trip + 2 * SLACK) {
+            return Duration::ZERO;
+        }
+        let Some(rate) = self.bytes_per_s else { return SLACK };
+        let queued = (self.window_bytes(round_trip) + self.frame_bytes()) as f64;
+        let wait = Duration::from_secs_f64(queued / rate).saturating_sub(round_trip);
+        wait.min(Duration::from_secs_f64(NODE_QUEUE_BYTES / rate))
+    }
+
+    /// The size that frames should have.
+    pub fn frame_bytes(&self) -> usize {
+        let measured = self.bytes_per_s.map(|rate| (rate * FRAME_TIME.as_secs_f64()) as usize);
+        measured
+            .unwrap_or(self.first_window_bytes().saturating_sub(16 << 10) * 2 / 3)
+            .clamp(LEAST_FRAME_BYTES, MOST_WINDOW_BYTES)
+    }
+
+    fn window_bytes(&self, round_trip: Duration) -> usize {
+        let measured = self.bytes_per_s.map(|rate| (rate * window_span(round_trip)) as usize);
+        measured.unwrap_or(self.first_window_bytes()).clamp(3 * LEAST_FRAME_BYTES, MOST_WINDOW_BYTES)
+    }
+
+    fn arrived(&mut self, bytes: usize, round_trip: Duration, now: Now) {
+        let (first_bytes, window_span) = (self.first_window_bytes(), window_span(round_trip));
+        for ((since, total), span) in self.spans.iter_mut().zip([SHORT_SPAN.max(round_trip / 16), LONG_SPAN]) {
+            *total += bytes;
+            let took = now.saturating_sub(*since);
+            // One packet may have been on its way before the span began.
+            let least = total.saturating_sub(PACKET_BYTES) as f64 / took.max(span).as_secs_f64();
+            // A few small frames say little, and must not close the first window.
+            let is_full = self.busy_at.is_some_and(|at| at > *since) && span == LONG_SPAN && took >= span;
+            let is_telling = is_full && *total >= first_bytes * 3 / 8 || least * window_span >= first_bytes as f64;
+            if self.bytes_per_s.map_or(is_telling, |rate| least > rate) {
+                self.bytes_per_s = Some(least.max(LEAST_BYTES_PER_S));
+            }
+            if took >= span {
+                (*since, *total) = (now, 0);
+            }
+        }
+    }
+
+    /// Takes in that `bytes` in the middle of a frame `took` this long.
+    fn arrived_slowly(&mut self, bytes: usize, took: Duration, now: Now) {
+        self.busy_at = Some(now);
+        self.slow = (self.slow.0 + bytes, self.slow.1 + took);
+        if self.slow.1 >= SLOW_SPAN {
+            let (bytes, took) = std::mem::take(&mut self.slow);
+            let least = self.bytes_per_s.map_or(0.0, |rate| rate / STEEPEST_FALL).max(LEAST_BYTES_PER_S);
+            self.bytes_per_s = Some(least.max(bytes as f64 / took.as_secs_f64()));
+        }
+    }
+}
+
+/// Puts a frame together from its [`ToDevice::Fragment`]s.
+#[derive(Debug, Default)]
+pub struct Fragments(Vec<u8>);
+
+impl Fragments {
+    /// The message in a frame that is not empty, and that message's length, unless more of it is to come.
+    pub fn read(&mut self, frame: &[u8]) -> Result<Option<(ToDevice, usize)>, Malformed> {
+        let (bytes, is_last) = match crate::decode(frame)? {
+            ToDevice::Fragment { bytes, is_last } => (bytes, is_last),
+            message => return Ok(Some((message, frame.len()))),
+        };
+        if self.0.len() + bytes.len() > FRAME_BYTES {
+            return Err(Malformed("the fragments of a frame are too long"));
+        }
+        self.0.extend_from_slice(&bytes);
+        let whole = is_last.then(|| std::mem::take(&mut self.0));
+        whole.map(|whole| Ok((crate::decode(&whole)?, whole.len()))).transpose()
+    }
+}
+
+/// What one connection has received, and what its node has been allowed.
+#[derive(Debug, Clone, Default)]
+pub struct Credit {
+    received: u64,
+    until: u64,
+    frame_bytes: usize,
+    /// Bytes that have been seen arriving, and are in no whole frame yet.
+    early_bytes: usize,
+    /// When they were last seen, unless a frame has ended since.
+    arriving_at: Option<Now>,
+}
+
+impl Credit {
+    /// Takes in that `bytes` more have come of a frame that is not whole yet.
+    pub fn arriving(&mut self, downlink: &mut Downlink, bytes: usize, round_trip: Duration, now: Now) {
+        self.early_bytes += bytes;
+        downlink.arrived(bytes, round_trip, now);
+        if let Some(before) = self.arriving_at.replace(now) {
+            downlink.arrived_slowly(bytes, now.saturating_sub(before), now);
+        }
+    }
+
+    /// Takes in a whole frame of `bytes`.
+    pub fn received(&mut self, downlink: &mut Downlink, bytes: usize, round_trip: Duration, now: Now) {
+        self.received += bytes as u64;
+        self.arriving_at = None;
+        downlink.arrived(bytes.saturating_sub(self.early_bytes), round_trip, now);
+        self.early_bytes = self.early_bytes.saturating_sub(bytes + FRAMING_BYTES);
+        if bytes >= (self.frame_bytes / 2).clamp(LEAST_FRAME_BYTES, 48 << 10) {
+            downlink.busy_at = Some(now);
+        }
+    }
+
+    /// The message that renews the credit, if a quarter of the window is used or frames should have another size.
+    /// `room_bytes` is what the device can take in beyond what it gets through in a round trip; it may be negative.
+    pub fn renewal(&mut self, downlink: &Downlink, round_trip: Duration, room_bytes: isize) -> Option<ToNode> {
+        let flying_bytes = downlink.bytes_per_s.unwrap_or(0.0) * 1.5 * round_trip.as_secs_f64();
+        let room_bytes = (room_bytes + (flying_bytes as isize).min(MOST_WINDOW_BYTES as isize)).max(0) as usize;
+        let window_bytes = downlink.window_bytes(round_trip);
+        let until = self.received + window_bytes.min(room_bytes) as u64;
+        let frame_bytes = downlink.frame_bytes();
+        let step = (window_bytes / 4).min(512 << 10) as u64;
+        if until < self.until + step && 2 * frame_bytes > self.frame_bytes {
+            return None;
+        }
+        (self.until, self.frame_bytes) = (until, frame_bytes);
+        Some(ToNode::Credit { until, frame_bytes: frame_bytes as u32 })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    /// Lets a node with endless frames send over a link for `time`. Gives the share of the link that was used, and the
+    /// longest wait in front of the link during the second half.
+    fn run(bits_per_s: f64, round_trip: Duration, time: Duration) -> (f64, Duration) {
+        let (mut downlink, mut credit, rate) = (Downlink::default(), Credit::default(), bits_per_s / 8.0);
+        let (mut sent, mut busy_until, mut longest) = (0, Now::ZERO, Duration::ZERO);
+        let (mut now, mut arrivals) = (Now::ZERO, VecDeque::new());
+        downlink.dialled(round_trip + Duration::from_secs_f64(500.0 / rate));
+        while now < time {
+            if let Some(ToNode::Credit { until, frame_bytes }) = credit.renewal(&downlink, round_trip, 2 << 20) {
+                let (at, bytes) = (now + round_trip / 2, frame_bytes.min(112 << 10) as usize);
+                while sent < until {
+                    busy_until = busy_until.max(at) + Duration::from_secs_f64(bytes as f64 / rate);
+                    longest = if now > time / 2 { longest.max(busy_until - at) } else { longest };
+                    arrivals.push_back((busy_until + round_trip / 2, bytes));
+                    sent += bytes as u64;
+                }
+            }
+            let (at, bytes) = arrivals.pop_front().expect("the node has credit");
+            for packets in (1..=(bytes - 1) / PACKET_BYTES).rev().filter(|_| bits_per_s < 100e3) {
+                let early = Duration::from_secs_f64((packets * PACKET_BYTES) as f64 / rate);
+                credit.arriving(&mut downlink, PACKET_BYTES, round_trip, at - early);
+            }
+            now = at;
+            credit.received(&mut downlink, bytes, round_trip, now);
+        }
+        (credit.received as f64 / rate / (now - 4 * round_trip).as_secs_f64(), longest)
+    }
+
+    #[test]
+    fn the_window_fills_any_link_and_keeps_its_queue_short() {
+        let links = [(20e3, 20), (20e3, 5000), (64e3, 600), (1e6, 5000), (20e6, 60), (1e9, 1), (1e9, 60)];
+        for (bits_per_s, round_trip) in links.map(|(rate, ms)| (rate, Duration::from_millis(ms))) {
+            let time = if bits_per_s > 1e6 { Duration::from_secs(5) } else { Duration::from_secs(200) };
+            let (share, wait) = run(bits_per_s, round_trip, time);
+            assert!(share > 0.95, "{bits_per_s} bit/s, {round_trip:?}: {share}");
+            assert!(wait < round_trip + Duration::from_secs(4), "{bits_per_s} bit/s, {round_trip:?}: {wait:?}");
+        }
+    }
+
+    #[test]
+    fn a_device_without_room_gives_no_credit_until_it_has_some() {
+        let (mut downlink, mut credit, round_trip) = (Downlink::default(), Credit::default(), Duration::ZERO);
+        assert!(credit.renewal(&downlink, round_trip, 2 << 20).is_some());
+        credit.received(&mut downlink, 2 << 20, round_trip, Now::from_millis(1));
+        assert_eq!(credit.renewal(&downlink, round_trip, -1).map(|_| credit.until), Some(2 << 20));
+        assert_eq!(credit.renewal(&downlink, round_trip, 0), None);
+        assert_eq!(credit.renewal(&downlink, round_trip, 1 << 20).map(|_| credit.until), Some(3 << 20));
+    }
+}
