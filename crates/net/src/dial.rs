@@ -9,7 +9,7 @@ use tokio::net::TcpStream;
 
 /// The kernel takes no more while this many bytes wait unsent in a socket. Whatever it has taken can no longer be
 /// overtaken or replaced by something newer, so this is kept small.
-#[cfg(any(target_os = "linux", target_os = "android"))]
+#[cfg(any(target_os = "linux", target_os = "android", target_vendor = "apple"))]
 const UNSENT_BYTES_MAX: u32 = 32 << 10;
 
 /// Any ordered, reliable stream of bytes.
@@ -56,10 +56,17 @@ impl Dialer for Rerouted {
 /// Makes a socket send at once and push back early.
 pub fn tune(stream: &TcpStream) -> io::Result<()> {
     stream.set_nodelay(true)?;
+    // Some sandboxed kernels lack the option. Links work without it, with more queued in the kernel.
     #[cfg(any(target_os = "linux", target_os = "android"))]
+    let _ = socket2::SockRef::from(stream).set_tcp_notsent_lowat(UNSENT_BYTES_MAX);
+    #[cfg(target_vendor = "apple")]
+    #[expect(unsafe_code, reason = "no crate wraps this option on Apple's systems")]
     {
-        // Some sandboxed kernels lack the option. Links work without it, with more queued in the kernel.
-        let _ = socket2::SockRef::from(stream).set_tcp_notsent_lowat(UNSENT_BYTES_MAX);
+        /// From `<netinet/tcp.h>`.
+        const TCP_NOTSENT_LOWAT: libc::c_int = 0x201;
+        let (socket, bytes) = (std::os::fd::AsRawFd::as_raw_fd(stream), UNSENT_BYTES_MAX);
+        // SAFETY: the socket is open while `stream` is borrowed, and the call only reads the four bytes of `bytes`.
+        unsafe { libc::setsockopt(socket, libc::IPPROTO_TCP, TCP_NOTSENT_LOWAT, (&raw const bytes).cast(), 4) };
     }
     Ok(())
 }

@@ -5,7 +5,7 @@
 //! they cost nothing.
 
 use std::io;
-use std::net::{TcpListener, ToSocketAddrs};
+use std::net::{Ipv4Addr, Ipv6Addr, TcpListener, ToSocketAddrs};
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,14 +26,27 @@ const BURST: Duration = Duration::from_millis(20);
 const HANDSHAKES_MAX: usize = 8192;
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(250);
 
-/// Binds `address` with a long backlog, and so that a restarted node can bind it again at once.
+/// Binds `address` with a long backlog, and so that a restarted node can bind it again at once. `[::]` takes IPv4 too,
+/// whatever the system's default, and IPv4 alone on a system without IPv6.
 pub fn listen(address: &str) -> io::Result<TcpListener> {
     let mut failure = io::Error::new(io::ErrorKind::NotFound, "the host has no address");
-    for address in address.to_socket_addrs()? {
-        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
-        socket.set_reuse_address(true)?;
-        match socket.bind(&address.into()).and_then(|()| socket.listen(BACKLOG)) {
-            Ok(()) => return Ok(socket.into()),
+    for mut address in address.to_socket_addrs()? {
+        let is_any = address.ip() == Ipv6Addr::UNSPECIFIED;
+        let socket = match Socket::new(Domain::for_address(address), Type::STREAM, None) {
+            Ok(socket) if is_any => socket.set_only_v6(false).map(|()| socket),
+            Err(_) if is_any => {
+                address.set_ip(Ipv4Addr::UNSPECIFIED.into());
+                Socket::new(Domain::IPV4, Type::STREAM, None)
+            }
+            socket => socket,
+        };
+        let bound = socket.and_then(|socket| {
+            socket.set_reuse_address(true)?;
+            socket.bind(&address.into())?;
+            socket.listen(BACKLOG).map(|()| socket)
+        });
+        match bound {
+            Ok(socket) => return Ok(socket.into()),
             Err(error) => failure = error,
         }
     }
@@ -84,6 +97,17 @@ impl Pace {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_units_address_takes_callers_over_both_protocols() {
+        let unit = include_str!("../../../deploy/instep-node.service");
+        let host = unit.split_once("--listen ").unwrap().1.split_once(":7400").unwrap().0;
+        let listener = listen(&format!("{host}:0")).unwrap();
+        let port = listener.local_addr().unwrap().port();
+        for host in ["127.0.0.1", "::1"].into_iter().filter(|host| TcpListener::bind((*host, 0)).is_ok()) {
+            std::net::TcpStream::connect((host, port)).unwrap();
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_few_callers_pass_at_once_and_a_storm_at_the_pace() {
