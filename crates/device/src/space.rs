@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use instep_model::{ChangeId, Digest, Kind, Selection, SpaceId, TreeId, TypeName};
+use instep_model::{ChangeId, Digest, Selection, SpaceId, TreeId, TypeName};
 use instep_replica::{Filter, Replica, SaveState, Target};
 
 use crate::{
@@ -233,9 +233,8 @@ impl Space {
 
     /// The payload of the object's last opaque change in replay order, if it has one: the bytes of a photo or a file.
     pub fn bytes(&self, object: TreeId) -> Result<Option<PayloadReader>> {
-        let history = self.history(object, None, usize::MAX)?.items;
-        let last = history.iter().rfind(|change| change.kind == Some(Kind::Opaque));
-        last.map(|change| self.payload(object, change.id)).transpose()
+        let last = self.driver.read(|replica| replica.last_opaque(self.id, object))?;
+        last.map(|change| self.payload(object, change)).transpose()
     }
 
     /// Lists objects. Only the last page is short.

@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use instep_compare::StoredType;
-use instep_model::{Change, Heads, Payload, Prefix, Root, SpaceId, TreeId, TypeName};
+use instep_model::{Change, Payload, Prefix, Root, Since, SpaceId, TreeId, TypeName};
 use instep_store::{DurableLog, Found, Result, RootRange, Store, Stub, StubRange};
 use instep_wire::{BatchWriter, Fetch, Now, RequestId, ToDevice};
 
@@ -132,6 +132,9 @@ impl PageSource {
 
     /// A tree's changes from last to first, unless they are too many for a page, or damaged.
     fn short_history(&self, stub: &Stub, max_bytes: usize) -> Option<Vec<Change>> {
+        if stub.held.length > PAGE_HISTORY as u64 {
+            return None;
+        }
         let (mut changes, mut bytes) = (Vec::new(), 0);
         for stored in self.log.history(self.key.0, &self.key.1, stub.id, &stub.held) {
             let change = stored.ok()?.change;
@@ -173,20 +176,20 @@ pub(crate) fn find(StoredType { store, space, ty }: StoredType<'_>, tree: TreeId
 pub(crate) fn pull(
     index: StoredType<'_>,
     request: RequestId,
-    trees: &[(TreeId, Heads)],
+    trees: &[(TreeId, Since)],
     max_bytes: usize,
     totals: &mut Totals,
 ) -> Result<ToDevice> {
     let StoredType { store, space, ty } = index;
     let mut batch = BatchWriter::default();
-    let (mut answered, mut diverged) = (0, Vec::new());
-    for (tree, held) in trees {
+    let (mut answered, mut diverged, mut rest) = (0, Vec::new(), None);
+    for (tree, since) in trees {
         if batch.len() >= max_bytes {
             break;
         }
         let (stub, ambiguous) = find(index, *tree)?;
-        match stub.map(|stub| store.changes_after(space, ty, *tree, &stub.held, held, max_bytes - batch.len())) {
-            None => diverged.extend(held.first().map(|_| *tree)),
+        match stub.map(|stub| store.changes_since((space, ty, *tree), &stub.held, since, max_bytes - batch.len())) {
+            None => diverged.extend((*since != Since::Heads(Default::default())).then_some(*tree)),
             // The store has noted the damage, and the tree stays pending on the device until it is mended.
             Some(Err(error)) => tracing::warn!(%error, %tree, "cannot read a tree's history"),
             Some(Ok(lacking)) if !lacking.unknown.is_empty() => diverged.push(*tree),
@@ -194,7 +197,8 @@ pub(crate) fn pull(
                 let changes = lacking.changes.iter().map(|stored| &stored.change);
                 let root = if changes.clone().any(Change::is_first) { store.root(space, ty, *tree)? } else { None };
                 put_changes(&mut batch, root.as_ref(), ambiguous, changes);
-                if lacking.rest.is_some() {
+                if lacking.is_cut {
+                    rest = lacking.rest;
                     break;
                 }
             }
@@ -202,5 +206,5 @@ pub(crate) fn pull(
         answered += 1;
     }
     totals.trees_served += u64::from(answered);
-    Ok(ToDevice::Pulled { request, batch: batch.finish(), answered, diverged })
+    Ok(ToDevice::Pulled { request, batch: batch.finish(), answered, diverged, rest })
 }

@@ -1,7 +1,7 @@
 //! A device's request, from waiting for its turn to its answer.
 
 use instep_compare::StoredType;
-use instep_model::{SpaceId, TypeName};
+use instep_model::{Since, SpaceId, TypeName};
 use instep_wire::{
     Channel, ConnId, End, Fetch, Now, PayloadKey, PayloadMessage, PayloadPart, RequestId, ToDevice, ToNode,
 };
@@ -35,7 +35,10 @@ impl Request {
     pub fn bytes(&self) -> usize {
         256 + match &self.want {
             Want::Fetch(_, Fetch::Compare(ask)) => ask.len(),
-            Want::Fetch(_, Fetch::Pull { trees, .. }) => trees.iter().map(|(_, held)| 48 + 32 * held.len()).sum(),
+            Want::Fetch(_, Fetch::Pull { trees, .. }) => {
+                let named = |since: &Since| if let Since::Heads(held) = since { held.len() } else { 0 };
+                trees.iter().map(|(_, since)| 48 + 32 * named(since)).sum()
+            }
             Want::Answered(answer) => match &**answer {
                 ToDevice::Page { batch, .. } | ToDevice::Pulled { batch, .. } => batch.len(),
                 ToDevice::Payload(PayloadMessage::Part { bytes, .. }) => bytes.len(),

@@ -7,7 +7,7 @@ use std::{
     cmp::Ordering,
     fmt,
     hash::{Hash, Hasher},
-    ops::Deref,
+    ops::{Deref, Range},
     sync::{Arc, OnceLock},
 };
 
@@ -80,8 +80,8 @@ impl Many {
 pub enum Since {
     /// With whatever these heads do not cover.
     Heads(Heads),
-    /// With all that the answering replica stored after this change. Another replica's order differs.
-    After(ChangeId),
+    /// With these of its changes, counted from 1 in the order that the answering replica has. Another's order differs.
+    Changes(Range<u64>),
 }
 
 impl Heads {
@@ -207,6 +207,9 @@ impl Heads {
                 *ids = parts.split_off_first().map_or(&[], |part| part);
             }
         };
+        if std::ptr::eq(own_parts, other_parts) {
+            (own_parts, other_parts) = (&[], &[]);
+        }
         std::iter::from_fn(move || {
             loop {
                 refill(&mut own, &mut own_parts);
@@ -253,6 +256,7 @@ impl PartialEq for Heads {
     fn eq(&self, other: &Self) -> bool {
         match (&self.0, &other.0) {
             (Form::One(own), Form::One(other)) => own == other,
+            (Form::Many(own), Form::Many(other)) if Arc::ptr_eq(own, other) => true,
             _ => self.len() == other.len() && self.difference(other).next().is_none(),
         }
     }

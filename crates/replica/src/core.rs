@@ -15,6 +15,7 @@ use rand::rngs::StdRng;
 
 use crate::{
     Commit, Config, Error, Event, Output, Result, Stager, deleted::LiveTrees, links::Links, replay::LongHistories,
+    value::Checkpoints,
 };
 
 /// How long received data may go without an fsync. It can be fetched again, so a slow pace costs little and saves flash.
@@ -84,6 +85,7 @@ pub(crate) struct Core {
     /// Large payloads that reads have found missing or damaged.
     pub lost_payloads: Mutex<BTreeSet<PayloadKey>>,
     pub long_histories: LongHistories,
+    pub checkpoints: Checkpoints,
     pub live_trees: LiveTrees,
     pub links: Links,
     pub clock: Clock,

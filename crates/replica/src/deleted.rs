@@ -1,7 +1,7 @@
 //! Whether an object's held history has a tombstone, which every write to it asks.
 //!
-//! A tombstone need not be a head, since 0.5.0 wrote on top of them. So a history is walked once, and from then on only
-//! as far back as the last walk began.
+//! A tombstone need not be a head, since 0.5.0 wrote on top of them. The index of a long history has the answer. A short
+//! one is walked once, and from then on only as far back as the last walk began.
 
 use std::collections::BTreeMap;
 
@@ -22,6 +22,11 @@ pub(crate) struct LiveTrees(BTreeMap<TreeId, (Offset, ChangeId)>);
 impl LiveTrees {
     /// What lies behind damage is not known to be deleted, and does not stop a write.
     pub fn is_deleted(&mut self, store: &Store, space: SpaceId, ty: &TypeName, stub: &Stub) -> Result<bool> {
+        if let Some(is_deleted) =
+            undamaged(store.has_tombstone((space, ty, stub.id), &stub.held))?.unwrap_or(Some(false))
+        {
+            return Ok(is_deleted);
+        }
         let (known, mut newest, mut walked) = (self.0.remove(&stub.id), None, 0);
         for stored in store.history(space, ty, stub.id, &stub.held) {
             let Some(stored) = undamaged(stored)? else { return Ok(false) };

@@ -2,9 +2,9 @@
 
 use std::{collections::VecDeque, sync::PoisonError, time::Duration};
 
-use instep_model::{Prefix, SpaceId, TypeName, chunk_count};
+use instep_model::{Prefix, Since, SpaceId, TreeId, TypeName, chunk_count};
 use instep_store::{Damage, Tip};
-use instep_wire::{Now, PayloadKey, TreeRef};
+use instep_wire::{Now, PayloadKey, Record, TreeRef};
 
 use crate::{
     Replica, Result,
@@ -21,6 +21,8 @@ const REPAIR_TREES: usize = 256;
 /// In one step, the trees searched for large payloads and the chunks of those that are checked.
 const PAYLOAD_TREES: usize = 12;
 const PAYLOAD_CHUNKS: usize = 1;
+/// Or else, how much of a long history is searched.
+const PAYLOAD_SEARCH_BYTES: usize = 64 << 10;
 /// The rest between two passes, in steps. It keeps an idle device with a small store from reading it without end.
 const REST_STEPS: u32 = 600;
 
@@ -32,6 +34,8 @@ pub(crate) struct Scrub {
     repair_at: Now,
     /// Where the search for large payloads goes on.
     position: Option<(SpaceId, TypeName, Prefix)>,
+    /// The long histories that the search has come to, each with the ordinal at which it goes on.
+    long: Vec<(SpaceId, TypeName, TreeId, u64)>,
     /// Payloads to check, each with its next chunk.
     payloads: VecDeque<(PayloadKey, u32)>,
 }
@@ -41,6 +45,11 @@ impl Scrub {
         let first = now + pause.unwrap_or_default();
         // The two kinds of step take turns, so that a local call waits for one at most.
         Self { store_at: first, payloads_at: first + pause.unwrap_or_default() / 2, ..Self::default() }
+    }
+
+    /// Whether the check of large payloads has nothing under way.
+    fn is_between_passes(&self) -> bool {
+        self.position.is_none() && self.long.is_empty() && self.payloads.is_empty()
     }
 }
 
@@ -118,6 +127,21 @@ impl Replica {
         if !scrub.payloads.is_empty() {
             return Ok(false);
         }
+        if let Some((id, ty, tree, next)) = scrub.long.pop() {
+            let tip = core.store.stub(id, &ty, tree)?.map(|stub| stub.held).unwrap_or_default();
+            let part = core.store.changes_since(
+                (id, &ty, tree),
+                &tip,
+                &Since::Changes(next..u64::MAX),
+                PAYLOAD_SEARCH_BYTES,
+            )?;
+            let records = part.changes.into_iter().map(|it| Record { ty: ty.clone(), nonce: None, change: it.change });
+            scrub.payloads.extend(records.filter_map(|record| Some((record.large_payload(id)?, 0))));
+            if let Some(Since::Changes(rest)) = part.rest {
+                scrub.long.push((id, ty, tree, rest.start));
+            }
+            return Ok(scrub.is_between_passes());
+        }
         let from = scrub.position.take();
         let spaces = self.spaces.keys().filter(|id| from.as_ref().is_none_or(|(space, ..)| *id >= space));
         let mut types = spaces.flat_map(|id| {
@@ -130,13 +154,18 @@ impl Replica {
         scrub.position = types.next().map(|(id, ty)| (id, ty, Prefix::MIN));
         let mut stubs = core.store.scan(id, &ty, first);
         for stub in stubs.by_ref().take(PAYLOAD_TREES) {
-            let records = self.spaces[&id].held_records(core, &ty, &stub?)?;
+            let stub = stub?;
+            if stub.held.edition.is_some() {
+                scrub.long.push((id, ty.clone(), stub.id, 1));
+                continue;
+            }
+            let records = self.spaces[&id].held_records(core, &ty, &stub)?;
             scrub.payloads.extend(records.iter().filter_map(|record| Some((record.large_payload(id)?, 0))));
         }
         if let Some(next) = stubs.next() {
             scrub.position = Some((id, ty.clone(), next?.id.prefix()));
         }
-        Ok(scrub.position.is_none() && scrub.payloads.is_empty())
+        Ok(scrub.is_between_passes())
     }
 }
 

@@ -28,6 +28,7 @@ mod space;
 mod status;
 mod stream;
 mod syncs;
+mod value;
 mod verify;
 mod view;
 

@@ -14,8 +14,9 @@ use crate::{
     core::Core,
     meta::Table,
     outbox::{RefusedList, read_record},
-    replay::{Merged, Replay},
+    replay::Replay,
     space::Space,
+    value::{Merge, Merged},
 };
 
 /// The most entries that one call of `list` looks at beyond those it returns.
@@ -24,6 +25,7 @@ const LIST_SCAN: usize = 8192;
 const PAGE_INLINE_BYTES: usize = 4 << 20;
 /// The most missing payloads that reads note before healing takes them.
 const LOST_PAYLOADS: usize = 1024;
+const NO_CONTENT: Error = Error::NotHeld("the object's content is not here");
 
 impl Space {
     /// A tree's type, and its stub unless it is only in the outbox.
@@ -62,6 +64,14 @@ impl Space {
         };
         let state = self.state_of(&ty, id, &heads, &held_heads);
         Entry { id, ty, state, heads, held_heads, pinned: self.pins.has(id) }
+    }
+
+    fn merged(&self, core: &Core, tree: TreeId) -> Result<(Entry, Merged)> {
+        let (ty, stub) = self.locate(core, tree)?;
+        let tip = &stub.as_ref().map(|stub| stub.held.clone()).unwrap_or_default();
+        let entry = self.entry(ty, tree, stub);
+        let merged = Merge { space: self, core, ty: &entry.ty, tree, tip }.at(&entry.held_heads)?;
+        Ok((entry, merged))
     }
 
     pub fn open_payload(&self, core: &Core, ty: &TypeName, change: &Change) -> Result<PayloadReader> {
@@ -155,12 +165,14 @@ impl Replica {
 
     /// An object with its value.
     pub fn object(&self, space: SpaceId, object: TreeId) -> Result<Object> {
-        let (core, space) = (&self.core, self.space(space)?);
-        let (ty, stub) = space.locate(core, object)?;
-        let mut replay = Replay::new(space, core, &ty, object, stub.as_ref())?;
-        let entry = space.entry(ty.clone(), object, stub);
-        let Merged { value, deleted, .. } = replay.merge(&entry.held_heads)?;
+        let (entry, Merged { value, deleted, .. }) = self.space(space)?.merged(&self.core, object)?;
         Ok(Object { entry, deleted, value })
+    }
+
+    /// An object's last opaque change in replay order, if it has one.
+    pub fn last_opaque(&self, space: SpaceId, object: TreeId) -> Result<Option<ChangeId>> {
+        let (entry, merged) = self.space(space)?.merged(&self.core, object)?;
+        if entry.held_heads.is_empty() { Err(NO_CONTENT) } else { Ok(merged.opaque) }
     }
 
     /// Up to `limit` steps of an object's held history in replay order, root first, from just after `after`.
@@ -173,20 +185,16 @@ impl Replica {
     ) -> Result<Page<ChangeInfo, ChangeId>> {
         let (core, space) = (&self.core, self.space(space)?);
         let (ty, stub) = space.locate(core, object)?;
-        let mut replay = Replay::new(space, core, &ty, object, stub.as_ref())?;
-        let order = replay.order(&space.entry(ty.clone(), object, stub).held_heads)?;
-        if order.is_empty() {
-            return Err(Error::NotHeld("the object's content is not here"));
-        }
-        let (root, first) = (object.as_change(), order[0]);
-        let mut ids = [root].into_iter().chain(order.iter().copied());
-        if let Some(after) = after {
-            ids.find(|id| *id == after).ok_or(Error::NotFound("change"))?;
-        }
+        let heads = space.entry(ty.clone(), object, stub.clone()).held_heads;
+        let mut replay = Replay::new(space, core, &ty, object, stub.as_ref(), &heads)?;
+        let (root, first) = (object.as_change(), *replay.order().first().ok_or(NO_CONTENT)?);
+        let passed = after.filter(|id| *id != root).map_or(Some(0), |id| Some(replay.place(id)? + 1));
+        let rest = &replay.order()[passed.ok_or(Error::NotFound("change"))?..];
+        let ids = after.is_none().then_some(root).into_iter().chain(rest.iter().copied());
         let Page { items: ids, next } = page(ids, limit, |id| *id);
         let (mut items, mut inline_bytes) = (Vec::with_capacity(ids.len()), 0);
         for id in ids {
-            let change = replay.change(if id == root { first } else { id })?.ok_or(Error::Damaged)?;
+            let change = replay.change(if id == root { first } else { id })?;
             let (author, saved) = (change.author, !space.outbox.is_unsaved(&change.id()));
             let (parents, kind, payload_hash, inline) = Default::default();
             let mut step = ChangeInfo { id, parents, author, time_ms: 0, kind, size: 0, payload_hash, saved, inline };
@@ -222,7 +230,8 @@ impl Replica {
         if change == object.as_change() && !entry.held_heads.is_empty() {
             return Ok(PayloadReader { kind: Kind::Opaque, size: 0, source: Source::Inline(io::Cursor::default()) });
         }
-        if let Some(held) = Replay::new(space, core, &ty, object, stub.as_ref())?.change(change)? {
+        let tip = stub.map(|stub| stub.held).unwrap_or_default();
+        if let Some(held) = core.store.find_change((space.id, &ty, object), &tip, change)? {
             return space.open_payload(core, &ty, &held);
         }
         Err(match entry.state {

@@ -1,16 +1,16 @@
-//! A tree's readable history in replay order, and its value.
+//! A tree's readable history in replay order, for listing it.
 //!
-//! Histories are chains that can only be walked from the end. What a walk of a long one has found is kept, so that
-//! paging through it, or reading it again after an edit, does not walk it again. Payloads are always read from the disk.
+//! The order of a long one is kept, so that paging through it does not walk it again. New changes reorder it only from
+//! the first place where one of them could go. Payloads are always read from the disk.
 
 use std::{
-    collections::VecDeque,
+    collections::{VecDeque, hash_map::Entry},
     sync::{Mutex, MutexGuard, PoisonError},
 };
 
-use foldhash::HashMap;
-use instep_model::{Change, ChangeId, Heads, Json, Kind, TreeId, TypeName, merge_patch, parse_patch, replay_order};
-use instep_store::{Offset, Stub};
+use foldhash::{HashMap, HashSet};
+use instep_model::{Change, ChangeId, Heads, TreeId, TypeName, replay_order};
+use instep_store::{Offset, StoredChange, Stub};
 
 use crate::{Error, Result, core::Core, outbox::read_record, space::Space};
 
@@ -18,29 +18,58 @@ use crate::{Error, Result, core::Core, outbox::read_record, space::Space};
 const LONG: usize = 128;
 /// The most changes, over all kept histories. The last one read is kept whatever its length.
 const KEPT_CHANGES: usize = 32_768;
-/// The value is kept as of this many changes before the end, since concurrent edits reorder the last few.
-const UNSETTLED: usize = 64;
 /// A walk keeps this many of the newest changes for the read that it serves.
 const AT_HAND: usize = LONG;
 
-/// The value after the first `changes` of a history.
-#[derive(Debug, Default, Clone)]
-pub(crate) struct Merged {
-    changes: usize,
-    pub value: Json,
-    pub deleted: bool,
+#[derive(Debug)]
+struct Step {
+    /// `None` for a queued change.
+    offset: Option<Offset>,
+    parents: Heads,
+    /// Its place in the order.
+    place: usize,
 }
 
 #[derive(Debug, Default)]
 struct Walked {
     tree: TreeId,
-    /// Where the held content ended when `stored` was brought up to date.
+    /// Where the held content ended when it was last walked.
     last: Option<Offset>,
-    stored: HashMap<ChangeId, (Offset, Heads)>,
-    /// The readable heads that `order` is for.
-    heads: Heads,
+    steps: HashMap<ChangeId, Step>,
     order: Vec<ChangeId>,
-    settled: Merged,
+    /// The steps that were queued then.
+    queued: Vec<ChangeId>,
+}
+
+impl Walked {
+    /// Replaces the queued steps, and adds stored ones. Fails if a parent is missing.
+    fn add(&mut self, new: Vec<(ChangeId, Step)>) -> Result<()> {
+        // Taking out changes that no other follows leaves the rest in their order.
+        let gone = std::mem::take(&mut self.queued).into_iter().filter_map(|id| self.steps.remove(&id));
+        let mut unmoved = gone.map(|step| step.place).min().unwrap_or(self.order.len());
+        let ids: HashSet<_> = new.iter().map(|(id, _)| *id).collect();
+        for (_, Step { parents, .. }) in &new {
+            let mut ready_at = 0;
+            for parent in parents.iter().filter(|id| **id != self.tree.as_change()) {
+                let after = self.steps.get(parent).map(|step| step.place + 1);
+                ready_at = ready_at.max(after.or(ids.contains(parent).then_some(usize::MAX)).ok_or(Error::Damaged)?);
+            }
+            unmoved = unmoved.min(ready_at);
+        }
+        let mut moved: Vec<_> = self.order.drain(unmoved..).filter(|id| self.steps.contains_key(id)).collect();
+        for (id, step) in new {
+            if let Entry::Vacant(vacant) = self.steps.entry(id) {
+                self.queued.extend(step.offset.is_none().then_some(id));
+                vacant.insert(step);
+                moved.push(id);
+            }
+        }
+        for at in replay_order(moved.iter().map(|id| (*id, &self.steps[id].parents))) {
+            self.steps.entry(moved[at]).and_modify(|step| step.place = self.order.len());
+            self.order.push(moved[at]);
+        }
+        Ok(())
+    }
 }
 
 /// The long histories read last, newest first.
@@ -59,7 +88,7 @@ impl LongHistories {
     }
 
     fn keep(&self, walked: Walked) {
-        let size = |walked: &Walked| walked.stored.len().max(walked.order.len());
+        let size = |walked: &Walked| walked.order.len();
         if size(&walked) >= LONG {
             let (mut kept, mut changes) = (self.lock(), size(&walked));
             kept.retain(|older| {
@@ -87,83 +116,63 @@ impl Drop for Replay<'_> {
 }
 
 impl<'a> Replay<'a> {
-    /// Walks whatever of the held content has not been walked before.
-    pub fn new(space: &'a Space, core: &'a Core, ty: &'a TypeName, tree: TreeId, stub: Option<&Stub>) -> Result<Self> {
+    /// Walks whatever of the held content has not been walked before, and puts all up to the readable `heads` in order.
+    pub fn new(
+        space: &'a Space,
+        core: &'a Core,
+        ty: &'a TypeName,
+        tree: TreeId,
+        stub: Option<&Stub>,
+        heads: &Heads,
+    ) -> Result<Self> {
         let (mut walked, mut at_hand) = (core.long_histories.take(tree), HashMap::default());
         let last = stub.and_then(|stub| stub.held.last);
-        let (mut newer, mut is_extension) = (Vec::new(), last.is_some() && last == walked.last);
+        let (mut new, mut is_extension) = (Vec::new(), last.is_some() && last == walked.last);
         let unwalked = stub.filter(|_| !is_extension).into_iter();
         for stored in unwalked.flat_map(|stub| core.store.history(space.id, ty, tree, &stub.held)) {
-            let stored = stored?;
-            is_extension = Some(stored.offset) == walked.last;
+            let StoredChange { offset, change, .. } = stored?;
+            is_extension = Some(offset) == walked.last;
             if is_extension {
                 break;
             }
-            newer.push((stored.change.id(), (stored.offset, stored.change.parents.clone())));
+            new.push((change.id(), Step { offset: Some(offset), parents: change.parents.clone(), place: 0 }));
             if at_hand.len() < AT_HAND {
-                at_hand.insert(stored.change.id(), stored.change);
+                at_hand.insert(change.id(), change);
             }
         }
         if !is_extension && walked.last.is_some() {
             walked = Walked { tree, ..Walked::default() };
         }
-        walked.stored.extend(newer);
+        let queued = || space.outbox.of_tree(tree).map(|(_, queued)| queued).filter(|queued| queued.overlaid);
+        if !new.is_empty() || !queued().map(|queued| &queued.id).eq(&walked.queued) {
+            new.extend(queued().map(|it| (it.id, Step { offset: None, parents: it.parents.clone(), place: 0 })));
+            walked.add(new)?;
+        }
         walked.last = last;
+        // Damage can take the content from under unsaved changes.
+        if !heads.iter().all(|head| walked.steps.contains_key(head)) {
+            return Err(Error::Damaged);
+        }
         Ok(Self { space, core, ty, walked, at_hand })
     }
 
-    /// A held or queued change of the tree.
-    pub fn change(&mut self, id: ChangeId) -> Result<Option<Change>> {
+    /// The changes, in replay order.
+    pub fn order(&self) -> &[ChangeId] {
+        &self.walked.order
+    }
+
+    /// Where a change is in that order.
+    pub fn place(&self, id: ChangeId) -> Option<usize> {
+        self.walked.steps.get(&id).map(|step| step.place)
+    }
+
+    /// One of the changes.
+    pub fn change(&mut self, id: ChangeId) -> Result<Change> {
         let (space, store, tree) = (self.space, &self.core.store, self.walked.tree);
-        Ok(match (self.at_hand.remove(&id), self.walked.stored.get(&id), space.outbox.find(&id)) {
-            (Some(change), ..) => Some(change),
-            (_, Some((offset, _)), _) => Some(store.read_change(space.id, self.ty, tree, *offset)?.change),
-            (.., Some((seq, queued))) if queued.tree == tree => Some(read_record(store, space.id, seq)?.change),
-            _ => None,
+        Ok(match (self.at_hand.remove(&id), self.walked.steps.get(&id).and_then(|step| step.offset)) {
+            (Some(change), _) => change,
+            (_, Some(offset)) => store.read_change(space.id, self.ty, tree, offset)?.change,
+            _ => read_record(store, space.id, space.outbox.find(&id).ok_or(Error::Damaged)?.0)?.change,
         })
-    }
-
-    /// The changes up to the readable `heads`, in replay order.
-    pub fn order(&mut self, heads: &Heads) -> Result<&[ChangeId]> {
-        let walked = &mut self.walked;
-        if walked.heads != *heads {
-            let queued = self.space.outbox.of_tree(walked.tree).filter(|(_, queued)| queued.overlaid);
-            let mut changes: HashMap<_, _> = queued.map(|(_, queued)| (queued.id, &queued.parents)).collect();
-            changes.extend(walked.stored.iter().map(|(id, (_, parents))| (*id, parents)));
-            // Damage can take the content from under unsaved changes.
-            let is_here = |id: &ChangeId| changes.contains_key(id) || *id == walked.tree.as_change();
-            if !changes.values().flat_map(|parents| parents.iter()).chain(heads.iter()).all(is_here) {
-                return Err(Error::Damaged);
-            }
-            let changes = Vec::from_iter(changes);
-            let order: Vec<_> = replay_order(changes.iter().copied()).into_iter().map(|at| changes[at].0).collect();
-            if !order.starts_with(&walked.order[..walked.settled.changes]) {
-                walked.settled = Merged::default();
-            }
-            (walked.order, walked.heads) = (order, heads.clone());
-        }
-        Ok(&walked.order)
-    }
-
-    /// The value at the readable `heads`.
-    pub fn merge(&mut self, heads: &Heads) -> Result<Merged> {
-        let changes = self.order(heads)?.len();
-        let mut merged = self.walked.settled.clone();
-        while merged.changes < changes && !merged.deleted {
-            if changes >= LONG && merged.changes + UNSETTLED == changes {
-                self.walked.settled = merged.clone();
-            }
-            let change = self.change(self.walked.order[merged.changes])?.ok_or(Error::Damaged)?;
-            match change.kind {
-                Kind::Tombstone => (merged.value, merged.deleted) = (Json::Null, true),
-                Kind::Opaque => {}
-                Kind::Patch => {
-                    let bytes = self.space.open_payload(self.core, self.ty, &change)?.into_bytes()?;
-                    parse_patch(&bytes).into_iter().for_each(|patch| merge_patch(&mut merged.value, patch));
-                }
-            }
-            merged.changes += 1;
-        }
-        Ok(merged)
     }
 }

@@ -1,6 +1,6 @@
 //! A device's content: adding changes to a type's files, and giving those files up.
 
-use instep_model::{Change, SpaceId, TreeId, TypeName};
+use instep_model::{Change, Kind, SpaceId, TreeId, TypeName};
 
 use crate::{Error, Result, Store, Stub, Tip, index::TypeState, log::put_record, record::Link};
 
@@ -21,7 +21,7 @@ impl Store {
         put_record(&mut content.uncommitted, salt, offset, offset, |out| Link::put(out, tip.last, change));
         tip.last = Some(offset);
         tip.heads.advance(change);
-        self.note_place(number, change.tree(), tip, change.id())
+        self.note_place(number, change.tree(), tip, (change.id(), change.kind == Kind::Tombstone))
     }
 
     /// On a device: empties the held heads of all of a type's trees but `keep`, and frees the disk. Takes time for `keep` alone.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use instep_model::{SpaceId, TreeId, TypeName};
+use instep_model::{Kind, SpaceId, TreeId, TypeName};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
@@ -79,17 +79,16 @@ impl Indexing {
         while self.done.last != tip.last.map(|last| store.stand_in(last)) {
             let Some(left) = budget.checked_sub(1) else { return Ok(true) };
             *budget = left;
-            let tree = store.tree(space, ty, self.tree);
             if self.next.is_none()
                 && let Some(offset) = self.offsets.pop()
             {
-                let link = tree.visit(offset)?.link;
+                let change = store.read_change(space, ty, self.tree, offset)?.change;
                 (self.done.last, self.done.length) = (Some(offset), self.done.length + 1);
-                self.done.heads.replace(&link.parents, link.id);
-                store.index.put_place(self.number, &self.done, link.id);
+                self.done.heads.advance(&change);
+                store.index.put_place(self.number, &self.done, change.id(), change.kind == Kind::Tombstone);
                 continue;
             }
-            let mut walk = tree.walk(self.next.or(tip.last));
+            let mut walk = store.walk(space, ty, self.tree, self.next.or(tip.last));
             self.offsets.extend(walk.next().transpose()?.map(|visited| visited.offset));
             self.next = walk.next.filter(|next| Some(store.stand_in(*next)) != self.done.last);
             let is_short = (self.offsets.len() as u64) < store.index.folder.long_history();

@@ -3,7 +3,10 @@
 //! A walk back from the tip settles most cases. For somebody far behind in a long history, it starts at the latest
 //! change that they hold instead, and ends at a milestone whose heads they hold. What is later is read forwards.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    ops::Range,
+};
 
 use instep_model::{ChangeId, Heads, Since, SpaceId, TreeId, TypeName};
 
@@ -23,7 +26,9 @@ const REACH_FROM_HELD: u64 = 8;
 pub struct Lacking {
     /// The oldest of the changes, in stored order, so parents first.
     pub changes: Vec<StoredChange>,
-    /// What to ask with for the others, if there are any. What that brings may include changes that are held.
+    /// Whether there are others.
+    pub is_cut: bool,
+    /// In a long history, what to ask with for those. What that brings may include changes that are held.
     pub rest: Option<Since>,
     /// The ids that were named and are not in this history.
     pub unknown: Vec<ChangeId>,
@@ -31,7 +36,8 @@ pub struct Lacking {
 
 /// The oldest of the lacking changes that have been met: at least one, and otherwise no more than `max_bytes`.
 struct Part {
-    oldest: VecDeque<Visited>,
+    /// Each with its ordinal.
+    oldest: VecDeque<(u64, Visited)>,
     bytes: usize,
     max_bytes: usize,
     is_cut: bool,
@@ -42,31 +48,29 @@ impl Part {
         Self { oldest: VecDeque::new(), bytes: 0, max_bytes, is_cut: false }
     }
 
-    fn add_older(&mut self, visited: Visited) {
+    fn add_older(&mut self, ordinal: u64, visited: Visited) {
         self.bytes += visited.bytes.len();
         while self.bytes > self.max_bytes
-            && let Some(newest) = self.oldest.pop_back()
+            && let Some((_, newest)) = self.oldest.pop_back()
         {
             self.bytes -= newest.bytes.len();
             self.is_cut = true;
         }
-        self.oldest.push_front(visited);
+        self.oldest.push_front((ordinal, visited));
     }
 
-    fn add_newer(&mut self, visited: Visited) {
+    fn add_newer(&mut self, ordinal: u64, visited: Visited) {
         self.bytes += visited.bytes.len();
         self.is_cut |= self.bytes > self.max_bytes && !self.oldest.is_empty();
-        self.oldest.extend((!self.is_cut).then_some(visited));
+        self.oldest.extend((!self.is_cut).then_some((ordinal, visited)));
     }
 
-    fn load(self, tree: Tree<'_>, unknown: Vec<ChangeId>) -> Result<Lacking> {
-        let walk = tree.walk(None);
-        let rest = self.oldest.back().filter(|_| self.is_cut).map(|last| Since::After(last.link.id));
-        Ok(Lacking {
-            changes: self.oldest.iter().map(|visited| walk.load(visited)).collect::<Result<_>>()?,
-            rest,
-            unknown,
-        })
+    /// `end` is the ordinal after the last that was sought, if the history has an index.
+    fn load(self, tree: Tree<'_>, end: Option<u64>, unknown: Vec<ChangeId>) -> Result<Lacking> {
+        let (walk, is_cut) = (tree.walk(None), self.is_cut);
+        let rest = self.oldest.back().zip(end).filter(|_| is_cut).map(|((last, _), end)| Since::Changes(last + 1..end));
+        let changes = self.oldest.iter().map(|(_, visited)| walk.load(visited)).collect::<Result<_>>()?;
+        Ok(Lacking { changes, is_cut, rest, unknown })
     }
 }
 
@@ -85,7 +89,7 @@ impl Store {
             Since::Heads(held) => {
                 tree.uncovered(tip, held, max_bytes, REACH_FROM_HELD * self.index.folder.long_history())
             }
-            Since::After(id) => tree.stored_after(tip, *id, max_bytes),
+            Since::Changes(ordinals) => tree.stored(tip, ordinals, max_bytes),
         }
     }
 
@@ -129,10 +133,10 @@ impl Tree<'_> {
         let mut part = Part::new(max_bytes);
         if !latest.map_or(Ok(true), |latest| self.uncovered_up_to(places, latest, &mut covered, reach, &mut part))? {
             let rest = Some(Since::Heads(covered.into_iter().collect()));
-            return Ok(Lacking { changes: Vec::new(), rest, unknown });
+            return Ok(Lacking { changes: Vec::new(), is_cut: true, rest, unknown });
         }
-        self.read_on(places, latest, &mut part)?;
-        part.load(self, unknown)
+        self.read_on(places, latest.map_or(0, |latest| latest.ordinal) + 1..tip.length + 1, &mut part)?;
+        part.load(self, Some(tip.length + 1), unknown)
     }
 
     /// `None` if it takes more than `steps` steps back from the tip.
@@ -140,6 +144,7 @@ impl Tree<'_> {
         if steps == 0 {
             return Ok(None);
         }
+        let mut ordinal = tip.length + 1;
         // Among the changes not yet visited: those that the other side has, and those that it may lack.
         let (mut covered, mut wanted) = (held.clone(), tip.heads.difference(held).collect::<BTreeSet<_>>());
         let mut unseen: Heads = held.difference(&tip.heads).filter(|id| *id != self.id.as_change()).collect();
@@ -149,7 +154,7 @@ impl Tree<'_> {
             && let Some(visited) = walk.next()
         {
             let Some(left) = steps.checked_sub(1) else { return Ok(None) };
-            steps = left;
+            (steps, ordinal) = (left, ordinal.saturating_sub(1));
             let visited = visited?;
             let Link { id, parents, .. } = &visited.link;
             parents.iter().for_each(|parent| unseen.remove(parent));
@@ -161,13 +166,13 @@ impl Tree<'_> {
             } else {
                 wanted.remove(id);
                 wanted.extend(parents.iter().filter(|parent| !covered.has(parent)));
-                part.add_older(visited);
+                part.add_older(ordinal, visited);
             }
         }
         if !wanted.is_empty() {
             return self.damaged("a history lacks a change");
         }
-        part.load(self, unseen.iter().copied().collect()).map(Some)
+        part.load(self, tip.edition.map(|_| tip.length + 1), unseen.iter().copied().collect()).map(Some)
     }
 
     /// Adds what `covered` does not cover of the changes up to `latest`, and says whether that was all found within
@@ -198,43 +203,34 @@ impl Tree<'_> {
             if covered.remove(&visited.link.id) {
                 covered.extend(visited.link.parents.iter().filter(|parent| **parent != self.id.as_change()));
             } else {
-                part.add_older(visited);
+                part.add_older(ordinal, visited);
             }
         }
         Ok(walk.next.is_none())
     }
 
-    /// Adds the changes that follow `after`, or all, while they fit.
-    fn read_on(self, places: Places<'_>, mut after: Option<Place>, part: &mut Part) -> Result<()> {
-        let ordinal = |place: Option<Place>| place.map_or(0, |place| place.ordinal);
-        let mut ends = places.milestones(ordinal(after) + 1).map(|milestone| milestone.map(|it| it.place));
-        while !part.is_cut && ordinal(after) < places.last.ordinal {
+    /// Adds the changes with these ordinals, while they fit.
+    fn read_on(self, places: Places<'_>, ordinals: Range<u64>, part: &mut Part) -> Result<()> {
+        let (mut next, mut before) = (ordinals.start, None);
+        let mut ends = places.milestones(next).map(|milestone| milestone.map(|it| it.place));
+        while !part.is_cut && next < ordinals.end {
             let end = ends.next().transpose()?.unwrap_or(places.last);
             let mut walk = self.walk(Some(end.offset));
-            let stretch = walk.by_ref().take((end.ordinal - ordinal(after)) as usize).collect::<Result<Vec<_>>>()?;
-            if walk.next.map(|next| self.store.stand_in(next)) != after.map(|place| place.offset) {
+            let stretch = walk.by_ref().take((end.ordinal + 1 - next) as usize).collect::<Result<Vec<_>>>()?;
+            if before.is_some() && walk.next.map(|next| self.store.stand_in(next)) != before {
                 return self.damaged("a history does not fit its index");
             }
-            stretch.into_iter().rev().for_each(|visited| part.add_newer(visited));
-            after = Some(end);
+            (next..ordinals.end).zip(stretch.into_iter().rev()).for_each(|(ordinal, it)| part.add_newer(ordinal, it));
+            (next, before) = (end.ordinal + 1, Some(end.offset));
         }
         Ok(())
     }
 
-    fn stored_after(self, tip: &Tip, id: ChangeId, max_bytes: usize) -> Result<Lacking> {
-        let (mut part, unknown) = (Part::new(max_bytes), Lacking { unknown: vec![id], ..Lacking::default() });
-        if let Some(places) = Places::of(self, tip) {
-            let Some(place) = places.find(id)? else { return Ok(unknown) };
-            self.read_on(places, Some(place), &mut part)?;
-            return part.load(self, Vec::new());
-        }
-        for visited in self.walk(tip.last) {
-            let visited = visited?;
-            if visited.link.id == id {
-                return part.load(self, Vec::new());
-            }
-            part.add_older(visited);
-        }
-        Ok(unknown)
+    /// A history that has lost its index meanwhile is not counted any more, so the answer is only that there is more.
+    fn stored(self, tip: &Tip, ordinals: &Range<u64>, max_bytes: usize) -> Result<Lacking> {
+        let Some(places) = Places::of(self, tip) else { return Ok(Lacking { is_cut: true, ..Lacking::default() }) };
+        let (mut part, end) = (Part::new(max_bytes), ordinals.end.min(tip.length + 1));
+        self.read_on(places, ordinals.start.clamp(1, tip.length + 1)..end, &mut part)?;
+        part.load(self, Some(end), Vec::new())
     }
 }

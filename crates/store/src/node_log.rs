@@ -291,7 +291,7 @@ impl Store {
             // If not, the record between them is damaged, and is missing from the history's index.
             held.edition = held.edition.filter(|_| held.last == next.previous);
             (held.last, held.heads) = (next.tip.last, next.tip.heads.clone());
-            self.note_place(number, id, &mut held, next.id)?;
+            self.note_place(number, id, &mut held, (next.id, false))?;
         }
         let new = Stub { id, known: held.heads.clone(), held, pinned, created, changed: logged.end };
         match (&first.root, &old) {

@@ -4,7 +4,7 @@
 //! never older than those in an earlier one, on this connection or any before, and the device simply overwrites.
 
 use bytes::Bytes;
-use instep_model::{ChangeId, ClusterMap, Digest, NodeIndex, Prefix, SpaceId, TreeId, TypeName};
+use instep_model::{ChangeId, ClusterMap, Digest, NodeIndex, Prefix, Since, SpaceId, TreeId, TypeName};
 use serde::{Deserialize, Serialize};
 
 use crate::{Channel, Cut, PayloadMessage, RequestId};
@@ -85,6 +85,8 @@ pub enum ToDevice {
         answered: u32,
         /// Trees among those whose named held heads the node does not all have: the cluster lost that content.
         diverged: Vec<TreeId>,
+        /// If the next tree's history is long: what to ask with, on this channel, instead of the heads that are then held.
+        rest: Option<Since>,
     },
     /// A fetch was dropped for lack of room.
     Later {

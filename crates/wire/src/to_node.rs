@@ -1,7 +1,7 @@
 //! What a device sends.
 
 use bytes::Bytes;
-use instep_model::{Heads, Prefix, Selection, SpaceId, TreeId, TypeName};
+use instep_model::{Prefix, Selection, Since, SpaceId, TreeId, TypeName};
 use serde::{Deserialize, Serialize};
 
 use crate::{Channel, Cut, PayloadMessage, RequestId};
@@ -88,10 +88,11 @@ pub enum Fetch {
         /// The last prefix.
         last: Prefix,
     },
-    /// The changes of these trees that the given held heads (empty for none) do not cover. Answered by `Pulled`.
+    /// The changes of these trees that the given held heads (empty for none) do not cover, or a part of the `rest` of one.
+    /// Answered by `Pulled`. Pulls that are equally urgent are answered in order.
     Pull {
         /// The trees, in the order to be answered.
-        trees: Vec<(TreeId, Heads)>,
+        trees: Vec<(TreeId, Since)>,
         /// The app is waiting: answer ahead of other fetches.
         urgent: bool,
     },

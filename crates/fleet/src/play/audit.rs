@@ -220,9 +220,9 @@ impl NodeReading<'_> {
                 }
             }
             Got::Page(_, batch) => self.take_changes(&batch)?,
-            Got::Pulled { tree, batch, whole } => {
+            Got::Pulled { tree, batch, is_cut } => {
                 self.take_changes(&batch)?;
-                if let Some((_, held)) = self.trees.get(&tree.prefix()).filter(|_| !whole) {
+                if let Some((_, held)) = self.trees.get(&tree.prefix()).filter(|_| is_cut) {
                     self.downloads.pull(self.ty, tree, held.clone());
                 }
             }

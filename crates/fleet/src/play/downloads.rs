@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use bytes::Bytes;
 use instep_compare::{AskId, Comparison, Index};
-use instep_model::{Heads, Prefix, SpaceId, TreeId, TypeName, chunk_count};
+use instep_model::{Heads, Prefix, Since, SpaceId, TreeId, TypeName, chunk_count};
 use instep_wire::{Channel, Fetch, Item, PayloadKey, PayloadMessage, PayloadPart, RequestId, ToDevice, ToNode};
 use tokio::time::Instant;
 
@@ -25,7 +25,7 @@ enum Want {
         pages: u64,
     },
     Page(TypeName, Prefix, Prefix),
-    Pull(TypeName, TreeId, Heads),
+    Pull(TypeName, TreeId, Since),
     Part(PayloadKey, PayloadPart),
     Listing(AskId),
 }
@@ -36,8 +36,8 @@ pub enum Got {
     Listed(Vec<Item>),
     /// A page's batch.
     Page(TypeName, Bytes),
-    /// A pull's batch, and whether it reaches the tree's heads.
-    Pulled { tree: TreeId, batch: Bytes, whole: bool },
+    /// A pull's batch, and whether the tree has to be pulled again for more.
+    Pulled { tree: TreeId, batch: Bytes, is_cut: bool },
     /// A chunk of a large payload.
     Chunk(PayloadKey, u32, Bytes),
 }
@@ -82,7 +82,7 @@ impl Downloads {
 
     /// Wants the changes of a tree beyond `held`.
     pub fn pull(&mut self, ty: &TypeName, tree: TreeId, held: Heads) {
-        self.wanted.push_back(Want::Pull(ty.clone(), tree, held));
+        self.wanted.push_back(Want::Pull(ty.clone(), tree, Since::Heads(held)));
     }
 
     /// Wants a large payload, ahead of further pages.
@@ -187,8 +187,10 @@ impl Downloads {
                 rest.inspect(|&rest| self.wanted.push_front(Want::Page(ty.clone(), rest, last)));
                 Some(Got::Page(ty, batch))
             }
-            (Want::Pull(_, tree, _), ToDevice::Pulled { batch, answered, .. }) => {
-                Some(Got::Pulled { tree, batch, whole: answered > 0 })
+            (Want::Pull(ty, tree, _), ToDevice::Pulled { batch, answered, rest, .. }) => {
+                let is_cut = answered == 0 && rest.is_none();
+                rest.into_iter().for_each(|rest| self.wanted.push_front(Want::Pull(ty.clone(), tree, rest)));
+                Some(Got::Pulled { tree, batch, is_cut })
             }
             (Want::Part(key, part), ToDevice::Payload(PayloadMessage::Part { bytes, .. })) => match part {
                 PayloadPart::Chunk(number) => Some(Got::Chunk(key, number, bytes)),

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
 use instep_model::limits::{DEVICES_PER_EDIT, PARENTS};
-use instep_model::{Change, DeviceId, Heads, Kind, MemberEdit, Members, Role, Root, Selection, SpaceId, TypeName};
+use instep_model::{
+    Change, DeviceId, Heads, Kind, MemberEdit, Members, Role, Root, Selection, Since, SpaceId, TypeName,
+};
 use instep_wire::{BatchReader, End, Fetch, Malformed, Record, ToDevice, ToNode};
 
 use super::{Attempts, Client, ClientError, Session};
@@ -78,6 +80,7 @@ async fn pull_membership(
     let selection = Selection::Only(BTreeSet::new());
     session.send(&ToNode::Subscribe { channel, space, selection, beat_ms: 60_000, cursors: Vec::new() });
     let mut seen = BTreeSet::from([tree.as_change()]);
+    let mut rest = None;
     for request in 0.. {
         match session.receive_within(STEP).await? {
             ToDevice::Started { types, .. } if !types.iter().any(|(listed, _)| *listed == ty) => break,
@@ -87,7 +90,8 @@ async fn pull_membership(
             ToDevice::Later { after_ms, .. } => {
                 tokio::time::sleep(STEP.min(Duration::from_millis(after_ms.into()))).await
             }
-            ToDevice::Pulled { batch, answered, .. } => {
+            ToDevice::Pulled { batch, answered, rest: named, .. } => {
+                rest = named;
                 for item in BatchReader::new(&batch, space, &ty)? {
                     let Some(change) = item?.open(tree)?.0 else { continue };
                     if change.tree() != tree || !change.is_signed() || !members.ever_allowed(&change.author, &ty) {
@@ -104,7 +108,10 @@ async fn pull_membership(
             }
             _ => continue,
         }
-        let what = Fetch::Pull { trees: vec![(tree, heads.clone())], urgent: true };
+        let what = Fetch::Pull {
+            trees: vec![(tree, rest.clone().unwrap_or_else(|| Since::Heads(heads.clone())))],
+            urgent: true,
+        };
         session.send(&ToNode::Fetch { channel, request, ty: ty.clone(), what });
     }
     Err(ClientError::NoSuchSpace)

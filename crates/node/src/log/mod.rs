@@ -398,7 +398,7 @@ impl Log {
         let mut lacking = after(self.saved_tip(*space, ty, *id)?)?;
         // The unsaved changes are not indexed, so they wait until a walk back from the last is short.
         if let Some((unsaved, newest)) = self.unsaved_of(*space, ty, *id)
-            && (lacking.rest.is_none() || held.iter().any(|head| unsaved.has(id, head)))
+            && (!lacking.is_cut || held.iter().any(|head| unsaved.has(id, head)))
         {
             lacking = after(newest.tip.clone())?;
         }
@@ -407,7 +407,7 @@ impl Log {
             let nonce = stored.change.is_first().then(|| self.nonce(tree)).transpose()?;
             Record { ty: ty.clone(), nonce, change: stored.change }.encode(&mut records);
         }
-        Ok((Batch { space: *space, origin: None, records: records.into() }, lacking.rest.is_some()))
+        Ok((Batch { space: *space, origin: None, records: records.into() }, lacking.is_cut))
     }
 
     fn nonce(&self, tree: &TreeName) -> Result<instep_model::Nonce> {

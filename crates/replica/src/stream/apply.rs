@@ -244,9 +244,9 @@ impl Space {
                     self.page_applied(core, &request.ty, request.asked, batch.len(), rest)?;
                 }
             }
-            ToDevice::Pulled { request, batch, answered, diverged } => {
+            ToDevice::Pulled { request, batch, answered, diverged, rest } => {
                 if let Some(request) = session.take_answered(request, core.clock.now) {
-                    let outcome = (answered as usize, batch.len(), diverged);
+                    let outcome = (answered as usize, batch.len(), diverged, rest);
                     self.pull_applied(core, &request.ty, request.asked, outcome)?;
                 }
             }
@@ -254,13 +254,13 @@ impl Space {
                 let Some(request) = session.requests.remove(&request) else { return Ok(()) };
                 request.flight.into_iter().for_each(|flight| session.window.lost(flight));
                 let at = core.clock.now + Duration::from_millis(after_ms.clamp(10, 30_000).into());
-                let followed = session.types.entry(request.ty).or_default();
+                let followed = session.types.entry(request.ty.clone()).or_default();
                 if let Asked::Compare(ask) = request.asked {
                     followed.comparing.retry(ask);
                     session.compare_at = at;
                 } else {
-                    followed.filler.put_back(request.asked);
                     session.fill_at = at;
+                    self.put_back(&request.ty, request.asked);
                 }
             }
             _ => {}

@@ -3,14 +3,17 @@
 //! Which trees are pending follows from the index. Memory only holds hints; whenever the hints do not account for the
 //! count in the summary, a sweep of the index finds the rest.
 
+mod parts;
+
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
-use instep_model::{Prefix, TreeId, TypeName};
+use instep_model::{Prefix, Since, TreeId, TypeName};
 use instep_wire::{Fetch, Now, TreeRef, limits::PULL_TREES};
 
+use self::parts::Parts;
 use super::{Asked, Request};
 use crate::{Result, core::Core, space::Space};
 
@@ -36,6 +39,10 @@ pub(crate) struct Filler {
     pressing: bool,
     /// Trees in pulls that are not yet applied.
     asked: BTreeSet<TreeId>,
+    /// Those of them that come in parts.
+    parts: BTreeMap<TreeId, Parts>,
+    /// The last tree of which an answer had a change that could not be stored.
+    unstored: Option<TreeId>,
     /// Ranges to be asked for as pages.
     ranges: VecDeque<(Prefix, Prefix)>,
     /// Pages that are not yet applied.
@@ -60,6 +67,8 @@ impl Default for Filler {
             hints: BTreeSet::new(),
             pressing: false,
             asked: BTreeSet::new(),
+            parts: BTreeMap::new(),
+            unstored: None,
             ranges: VecDeque::new(),
             pages: 0,
             sweep: None,
@@ -93,7 +102,7 @@ impl Filler {
     }
 
     /// Takes back a fetch that will not be answered.
-    pub(super) fn put_back(&mut self, asked: Asked) {
+    fn put_back(&mut self, asked: Asked) {
         match asked {
             Asked::Page { first, last } => {
                 self.pages -= 1;
@@ -161,6 +170,22 @@ impl Space {
         }
     }
 
+    /// Takes back a fetch of content that will not be answered.
+    pub(super) fn put_back(&mut self, ty: &TypeName, asked: Asked) {
+        if let Asked::Pull(trees) = &asked {
+            trees.iter().for_each(|tree| self.end_parts(ty, *tree));
+        }
+        if let Some(filler) = self.filler(ty) {
+            filler.put_back(asked);
+        }
+    }
+
+    /// Notes that an answer has a change which cannot be stored now, so that what follows it is not asked for yet.
+    pub(super) fn note_unstored(&mut self, ty: &TypeName, tree: TreeId) {
+        self.end_parts(ty, tree);
+        self.filler(ty).into_iter().for_each(|filler| filler.unstored = Some(tree));
+    }
+
     pub(super) fn unhint(&mut self, ty: &TypeName, tree: TreeId) {
         if let Some(filler) = self.filler(ty) {
             filler.hints.remove(&tree);
@@ -169,6 +194,8 @@ impl Space {
 
     /// Looks afresh for a type's pending trees, since what is wanted of it has changed.
     pub fn search_for_pending(&mut self, ty: &TypeName) {
+        let in_parts: Vec<_> = self.filler(ty).into_iter().flat_map(|filler| filler.parts.keys().copied()).collect();
+        in_parts.into_iter().for_each(|tree| self.end_parts(ty, tree));
         if let Some(filler) = self.filler(ty) {
             (filler.sweep, filler.paging) = (None, false);
             filler.ranges.clear();
@@ -227,7 +254,7 @@ impl Space {
     fn ask_next(&mut self, core: &mut Core, ty: &TypeName, scanned: &mut usize) -> Result<bool> {
         let Some(filler) = self.filler(ty) else { return Ok(false) };
         let size = filler.pull_size();
-        let is_last_chance = filler.sweep.is_none() && filler.pages == 0 && filler.asked.is_empty();
+        let is_last_chance = filler.sweep.is_none() && filler.pages == 0 && filler.asked.len() <= filler.parts.len();
         if filler.pressing
             || filler.hints.len() >= size
             || (is_last_chance || filler.sweep.is_none() && filler.hints.len() >= size / 4)
@@ -245,7 +272,8 @@ impl Space {
             self.ask_content(core, ty, Asked::Page { first, last }, Fetch::Page { first, last }, expected);
             return Ok(true);
         }
-        let Some(next) = filler.sweep else { return Ok(false) };
+        // A long history takes the room that the others leave.
+        let Some(next) = filler.sweep else { return Ok(self.ask_for_part(core, ty)) };
         if *scanned >= SCAN_PER_TURN {
             core.clock.again();
             return Ok(false);
@@ -296,7 +324,7 @@ impl Space {
 
     fn pull_wanted(&mut self, core: &mut Core) -> Result<()> {
         let Some(session) = &self.session else { return Ok(()) };
-        let mut by_type = std::collections::BTreeMap::<_, Vec<_>>::new();
+        let mut by_type = BTreeMap::<_, Vec<_>>::new();
         for (tree, ty) in &self.wanted {
             let filler = session.types.get(ty).map(|followed| &followed.filler);
             if filler.is_some_and(|filler| filler.hints.contains(tree) && !filler.asked.contains(tree)) {
@@ -316,7 +344,7 @@ impl Space {
                 && self.wants(ty, tree)
                 && !self.stash.is_downloading(tree)
             {
-                named.push((tree, stub.held.heads));
+                named.push((tree, Since::Heads(stub.held.heads)));
             }
         }
         let Some(filler) = self.filler(ty).filter(|_| !named.is_empty()) else { return Ok(()) };
@@ -359,19 +387,30 @@ impl Space {
         Ok(())
     }
 
-    /// After a pull, whose outcome is the trees answered, the bytes, and the trees with content that the node lacks.
+    /// After a pull, whose outcome is the trees answered, the bytes, the trees with content that the node lacks, and
+    /// the rest of the next tree.
     pub(super) fn pull_applied(
         &mut self,
         core: &mut Core,
         ty: &TypeName,
         asked: Asked,
-        (answered, bytes, diverged): (usize, usize, Vec<TreeId>),
+        (answered, bytes, diverged, rest): (usize, usize, Vec<TreeId>, Option<Since>),
     ) -> Result<()> {
         let Asked::Pull(mut trees) = asked else {
             self.fail_session(core, "an answer of the wrong kind");
             return Ok(());
         };
-        let unanswered = trees.split_off(answered.min(trees.len()));
+        if let [tree] = trees[..] {
+            if diverged.is_empty() && (answered > 0 || rest.is_some()) && self.part_applied(ty, tree, bytes, &rest) {
+                return Ok(());
+            }
+            self.end_parts(ty, tree);
+        }
+        let mut unanswered = trees.split_off(answered.min(trees.len()));
+        let is_pending = |tree: &TreeId| {
+            self.look_up(core, ty, TreeRef::Id(*tree)).is_ok_and(|it| it.is_some_and(|stub| !stub.is_present()))
+        };
+        let long = rest.and_then(|rest| Some((unanswered.first().copied().filter(is_pending)?, rest)));
         let followed = self.session.as_mut().and_then(|session| session.types.get_mut(ty));
         let Some(followed) = followed else { return Ok(()) };
         let (has_heads, filler) = (followed.has_heads(), &mut followed.filler);
@@ -382,7 +421,14 @@ impl Space {
             filler.hints.remove(tree);
         }
         // A part of a history can be set only against this node's heads.
-        if (bytes > 0 && has_heads) || !trees.is_empty() {
+        let unstored = filler.unstored.take();
+        let long = long.filter(|(tree, _)| has_heads && unstored != Some(*tree));
+        let is_long = long.is_some();
+        if let Some((tree, rest)) = long {
+            filler.parts.insert(tree, Parts::new(rest));
+            unanswered.retain(|other| *other != tree);
+        }
+        if is_long || (bytes > 0 && has_heads) || !trees.is_empty() {
             filler.put_back(Asked::Pull(unanswered));
         } else {
             // No progress: leave them to a later sweep.

@@ -28,6 +28,8 @@ struct Waiting {
     /// In order of arrival.
     changes: Vec<Change>,
     ids: HashSet<ChangeId>,
+    /// Their parents.
+    awaited: HashSet<ChangeId>,
     /// Changes that the feed has brought ahead of the tree's heads, in order of arrival.
     early: Vec<Change>,
     payloads: Vec<PayloadKey>,
@@ -51,8 +53,8 @@ fn cost(change: &Change) -> usize {
 
 impl Waiting {
     fn new(ty: &TypeName) -> Self {
-        let (changes, ids, early, payloads) = Default::default();
-        Self { ty: ty.clone(), changes, ids, early, payloads, misses: 0 }
+        let (changes, ids, awaited, early, payloads) = Default::default();
+        Self { ty: ty.clone(), changes, ids, awaited, early, payloads, misses: 0 }
     }
 }
 
@@ -102,6 +104,7 @@ impl Stash {
             waiting.payloads.push(key.clone());
         }
         if waiting.ids.insert(change.id()) {
+            waiting.awaited.extend(change.parents.iter());
             self.bytes += cost(&change);
             push(&mut waiting.changes, change);
         }
@@ -154,6 +157,7 @@ fn detached(change: Change) -> Result<Change> {
 /// What came of trying to store a change.
 enum Outcome {
     Stored,
+    Held,
     NotNeeded,
     NeedsParents,
     NeedsPayload(PayloadKey),
@@ -177,12 +181,15 @@ impl Space {
         source: Source,
     ) -> Result<()> {
         let outcome = self.try_change(core, ty, stub, &change, source)?;
+        if source == Source::Content && !matches!(outcome, Outcome::Stored | Outcome::Held) {
+            self.note_unstored(ty, stub.id);
+        }
         let waiting = self.stash.trees.get(&stub.id);
         match outcome {
-            Outcome::Stored if waiting.is_some_and(|w| w.changes.iter().any(|c| c.parents.has(&change.id()))) => {
+            Outcome::Stored if waiting.is_some_and(|waiting| waiting.awaited.contains(&change.id())) => {
                 self.drain_stash(core, ty, stub)
             }
-            Outcome::Stored | Outcome::NotNeeded => Ok(()),
+            Outcome::Stored | Outcome::Held | Outcome::NotNeeded => Ok(()),
             _ => {
                 self.stash_change(core, ty, detached(change)?, outcome);
                 Ok(())
@@ -213,7 +220,8 @@ impl Space {
         }
         match undamaged(core.store.fit(self.id, ty, &stub.held, change))? {
             Some(Fit::New) => {}
-            Some(Fit::Held) | None => return Ok(Outcome::NotNeeded),
+            Some(Fit::Held) => return Ok(Outcome::Held),
+            None => return Ok(Outcome::NotNeeded),
             Some(Fit::MissingParents(_)) => return Ok(Outcome::NeedsParents),
         }
         if let Payload::Large { len, hash } = change.payload {
@@ -244,7 +252,7 @@ impl Space {
                 }
             }
             Outcome::NeedsParents => drop(self.stash.keep(ty, change, None)),
-            Outcome::Stored | Outcome::NotNeeded => {}
+            Outcome::Stored | Outcome::Held | Outcome::NotNeeded => {}
         }
     }
 
@@ -316,6 +324,7 @@ impl Space {
 
     /// Forgets what was to be fetched for a tree that is present, or `gone`. A payload on its way still comes.
     pub fn needs_nothing(&mut self, core: &mut Core, ty: &TypeName, tree: TreeId, gone: bool) {
+        self.end_parts(ty, tree);
         self.unhint(ty, tree);
         if (gone || !self.stash.is_downloading(tree))
             && let Some(waiting) = self.stash.take(tree)

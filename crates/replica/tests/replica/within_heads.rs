@@ -138,7 +138,7 @@ impl Script {
 
     fn answer_pull(&mut self, batch: BatchWriter, answered: u32) {
         let request = self.pulls.pop().expect("the device has pulled");
-        self.send(|_| ToDevice::Pulled { request, batch: batch.finish(), answered, diverged: Vec::new() });
+        self.send(|_| ToDevice::Pulled { request, batch: batch.finish(), answered, diverged: Vec::new(), rest: None });
     }
 
     fn want(&mut self) {

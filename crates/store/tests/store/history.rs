@@ -20,13 +20,14 @@ fn ancestry(changes: &[Change], heads: &[ChangeId]) -> BTreeSet<ChangeId> {
 }
 
 /// Asks until nothing is left, and gives all that came.
-pub fn pull_all(store: &Store, root: &Root, tip: &Tip, held: Heads, max_bytes: usize) -> Vec<Change> {
-    let (mut all, mut next) = (Vec::new(), Some(Since::Heads(held)));
+pub fn pull_all(store: &Store, root: &Root, tip: &Tip, mut held: Heads, max_bytes: usize) -> Vec<Change> {
+    let (mut all, mut next) = (Vec::new(), Some(Since::Heads(held.clone())));
     while let Some(since) = next {
         let lacking = store.changes_since((SPACE, &root.ty, root.id()), tip, &since, max_bytes).unwrap();
         assert!(lacking.changes.len() <= 1 + max_bytes / 150);
+        lacking.changes.iter().for_each(|stored| held.advance(&stored.change));
         all.extend(lacking.changes.into_iter().map(|stored| stored.change));
-        next = lacking.rest;
+        next = lacking.rest.or_else(|| lacking.is_cut.then(|| Since::Heads(held.clone())));
     }
     all
 }
@@ -81,7 +82,7 @@ fn answers_match_the_definitions_at_every_tip() {
             let lacking = store.changes_after(SPACE, &order, tree, tip, &held, max_bytes).unwrap();
             assert_eq!(lacking.unknown, absent(&held));
             assert_eq!(lacking.changes.is_empty(), expected.is_empty());
-            assert_eq!(lacking.rest.is_some(), lacking.changes.len() < expected.len());
+            assert_eq!(lacking.is_cut, lacking.changes.len() < expected.len());
             assert!(
                 lacking
                     .changes
