@@ -130,10 +130,7 @@ impl Space {
         if let Some(stub) = undamaged(store.stub(id, &members, self.members.tree()))?.flatten() {
             self.held_records(core, &members, &stub)?.iter().for_each(|record| self.members.apply(&record.change));
         }
-        self.refused = RefusedList::load(store, id)?;
-        self.marks = Marks::load(store, id, &self.marks)?;
-        self.outbox = Outbox::load(store, id, &self.outbox, &mut self.marks)?;
-        self.offers = Offers::default();
+        self.load_outbox(core)?;
         store.types(id).for_each(|(ty, _)| self.reclaim.note(ty, !self.joined.selection.contains(ty)));
         self.meter.moved = true;
         self.refresh_overlays(core, false)
@@ -187,7 +184,7 @@ impl Space {
         self.rest.pause(core);
     }
 
-    fn commit(&mut self, core: &mut Core) -> Result<()> {
+    pub fn commit(&mut self, core: &mut Core) -> Result<()> {
         self.refresh_overlays(core, true)?;
         let before = core.store.committed();
         if self.uncommitted.is_received {
@@ -237,6 +234,7 @@ impl Space {
         if ty.is_members() {
             self.members.apply(change);
         }
+        self.outbox.note_stored(stub.id, &change.id());
         self.pardon(core, change.id())
     }
 
@@ -249,15 +247,14 @@ impl Space {
     /// Brings all that depends on a tree's entry up to date with it. `None` means that it is gone.
     pub fn note_entry(&mut self, core: &mut Core, ty: &TypeName, tree: TreeId, stub: Option<&Stub>) -> Result<()> {
         self.uncommitted.changed(ty, tree);
-        if self.outbox.trees.contains_key(&tree) {
-            self.outbox.stale.insert(tree);
-        }
+        self.outbox.note_entry(tree);
         self.pins.note(tree, stub);
         if stub.is_none_or(Stub::is_present) {
             self.wanted.remove(&tree);
             self.needs_nothing(core, ty, tree, stub.is_none());
         }
-        stub.into_iter().flat_map(|stub| stub.known.iter()).try_for_each(|head| self.pardon(core, *head))
+        let mut heads = stub.filter(|_| self.refused.has_tree(tree)).into_iter().flat_map(|stub| stub.known.iter());
+        heads.try_for_each(|head| self.pardon(core, *head))
     }
 
     pub fn set_index_complete(&mut self, core: &mut Core, complete: bool) -> Result<()> {

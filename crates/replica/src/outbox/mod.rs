@@ -23,7 +23,7 @@ pub(crate) use refused::{Reason, RefusedList};
 pub(crate) use sign::Signed;
 pub use write::{Edit, Target, Written};
 
-use crate::{Error, Result, meta::Table};
+use crate::{Error, Result, core::Core, meta::Table, space::Space};
 
 /// A change's place in the outbox. Parents come before their children, and changes are offered in this order.
 pub(crate) type Seq = u64;
@@ -299,6 +299,20 @@ impl Outbox {
         self.stale.extend(self.types.get(ty).into_iter().flat_map(|totals| &totals.trees));
     }
 
+    /// Notes that a tree's entry has changed.
+    pub fn note_entry(&mut self, tree: TreeId) {
+        if self.trees.contains_key(&tree) {
+            self.stale.insert(tree);
+        }
+    }
+
+    /// Notes that the held content has a change.
+    pub fn note_stored(&mut self, tree: TreeId, id: &ChangeId) {
+        if self.seqs.contains_key(id) {
+            self.note_entry(tree);
+        }
+    }
+
     /// A tree's queued changes, parents first.
     pub fn of_tree(&self, tree: TreeId) -> impl DoubleEndedIterator<Item = (Seq, &Queued)> {
         let seqs = self.trees.get(&tree).into_iter().flat_map(|edited| &edited.seqs);
@@ -314,6 +328,17 @@ impl Outbox {
     /// Whether the change is queued, and no node has reported it saved.
     pub fn is_unsaved(&self, id: &ChangeId) -> bool {
         self.seqs.get(id).is_some_and(|seq| self.unsaved.contains(seq))
+    }
+}
+
+impl Space {
+    /// Reads the outbox and the refused list, with nothing on its way.
+    pub fn load_outbox(&mut self, core: &Core) -> Result<()> {
+        self.marks = Marks::load(&core.store, self.id, &self.marks)?;
+        self.outbox = Outbox::load(&core.store, self.id, &self.outbox, &mut self.marks)?;
+        self.refused = RefusedList::load(&core.store, self.id)?;
+        self.offers = Offers::default();
+        Ok(())
     }
 }
 

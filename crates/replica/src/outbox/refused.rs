@@ -60,6 +60,8 @@ impl Rejection {
 #[derive(Debug, Default)]
 pub(crate) struct RefusedList {
     pub changes: BTreeMap<ChangeId, Rejection>,
+    /// The trees that have had any of them.
+    trees: BTreeSet<TreeId>,
     /// Writes taken back after a failed fsync. The application never had them confirmed, so a restart may forget them.
     pub withdrawn: BTreeSet<ChangeId>,
     /// The parents of the changes whose parents are lost, each with its tree.
@@ -79,12 +81,17 @@ impl RefusedList {
 
     fn add(&mut self, space: SpaceId, record: &Record, reason: Reason) -> Refused {
         let (id, tree) = (record.change.id(), record.change.tree());
+        self.trees.insert(tree);
         if reason == Reason::ParentLost {
             self.lost_parents.extend(record.change.parents.iter().map(|parent| (*parent, tree)));
         }
         let rejection =
             Rejection { tree, ty: record.ty.clone(), reason, large: record.large_payload(space).map(Box::new) };
         self.changes.entry(id).insert_entry(rejection).get().view(id)
+    }
+
+    pub fn has_tree(&self, tree: TreeId) -> bool {
+        self.trees.contains(&tree)
     }
 
     pub fn decode(value: &[u8], space: SpaceId) -> Result<(Reason, Record)> {
