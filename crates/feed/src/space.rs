@@ -184,8 +184,18 @@ mod tests {
             |at: u64| Root { space, ty: ty.clone(), author: DeviceId::default(), nonce: u128::from(at).to_le_bytes() };
         (0..LARGE_TYPE_TREES).for_each(|at| _ = store.insert(&root(at), Heads::one(id)).unwrap());
         let tip = Tip { last: Some(0), heads: Heads::one(id), ..Tip::default() };
-        let logged =
-            Logged { space, ty: ty.clone(), tree: root(0).id(), id, root: None, tip, previous: None, end: 1, tag: 0 };
+        let logged = Logged {
+            space,
+            ty: ty.clone(),
+            tree: root(0).id(),
+            id,
+            root: None,
+            tip,
+            previous: None,
+            end: 1,
+            tag: 0,
+            ties: Default::default(),
+        };
         (store, logged)
     }
 

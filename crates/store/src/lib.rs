@@ -39,7 +39,7 @@ pub use index::{FSYNC_JOB, Foreseen, LookAhead, RootRange, RootSeeker, StubRange
 pub use lacking::Lacking;
 pub use node_log::{DurableLog, WARMED_TREES};
 pub use places::Fit;
-pub use record::{Entry, Logged, Record};
+pub use record::{Entry, Logged, Record, Ties};
 pub use store::Store;
 pub use stub::{Stub, Tip};
 pub use verify::{Report, verify};

@@ -7,7 +7,7 @@ use instep_model::{Change, Prefix, Root, SpaceId, TreeId, TypeName, codec::Reade
 use smallvec::SmallVec;
 
 use crate::{
-    Entry, Error, Logged, Offset, Record, Result, Store, StoredChange, Stub, Tip,
+    Entry, Error, Logged, Offset, Record, Result, Store, StoredChange, Stub, Ties, Tip,
     folder::Folder,
     history::Walk,
     index::{Index, Section, SyncJob, TableId, last_number, sync_job},
@@ -101,6 +101,7 @@ pub fn open(folder: &Folder, index: Result<(Index, bool)>) -> Result<(Index, Nod
         {
             copies.push((tag - 1, offset));
         }
+        !Ties::split(body[0]).1.to_next
     })?;
     // The commit that gave up the index of a patched history may have been lost.
     index.doubts_places = !copies.is_empty() && !reset;
@@ -138,8 +139,9 @@ impl NodeLog {
         self.error.take()
     }
 
-    fn append(&mut self, body: impl FnOnce(&mut Vec<u8>)) -> Result<Offset> {
-        if self.log.end() - self.log.synced() >= UNSYNCED_BYTES {
+    /// A batch that has begun is never refused.
+    fn append(&mut self, ties: Ties, body: impl FnOnce(&mut Vec<u8>)) -> Result<Offset> {
+        if !ties.to_previous && self.log.end() - self.log.synced() >= UNSYNCED_BYTES {
             return Err(Error::Full);
         }
         self.log.append(body);
@@ -149,7 +151,7 @@ impl NodeLog {
     /// Appends `change` after `tip`. `place` is its space and type.
     pub fn append_change(
         &mut self,
-        (kind, tag): (u8, u64),
+        (kind, tag, ties): (u8, u64, Ties),
         place: (SpaceId, &TypeName),
         root: Option<&Root>,
         tip: &Tip,
@@ -171,9 +173,10 @@ impl NodeLog {
             previous: tip.last,
             end: 0,
             tag,
+            ties,
         };
         logged.tip.heads.advance(change);
-        logged.end = self.append(|out| {
+        logged.end = self.append(ties, |out| {
             Address::put(out, kind, &logged);
             Link::put(out, tip.last, change);
         })?;
@@ -196,7 +199,20 @@ impl Store {
         change: &Change,
         tag: u64,
     ) -> Result<Logged> {
-        self.node_log()?.append_change((CHANGE, tag), (space, ty), root, tip, change)
+        self.log_tied_change(space, ty, root, tip, change, (tag, Ties::default()))
+    }
+
+    /// [`Store::log_change`] for a change of a batch. Log all of it before anything else, and before the next fsync.
+    pub fn log_tied_change(
+        &mut self,
+        space: SpaceId,
+        ty: &TypeName,
+        root: Option<&Root>,
+        tip: &Tip,
+        change: &Change,
+        (tag, ties): (u64, Ties),
+    ) -> Result<Logged> {
+        self.node_log()?.append_change((CHANGE, tag, ties), (space, ty), root, tip, change)
     }
 
     /// On a node: logs the caller's own bytes, and returns where they end.
@@ -204,7 +220,7 @@ impl Store {
         if note.len() > NOTE_BYTES {
             return Err(Error::Invalid("a note is limited to 16 MiB"));
         }
-        self.node_log()?.append(|out| out.extend([NOTE].iter().chain(note)))
+        self.node_log()?.append(Ties::default(), |out| out.extend([NOTE].iter().chain(note)))
     }
 
     /// Where the log ends. 0 if it is empty.

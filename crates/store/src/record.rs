@@ -16,6 +16,36 @@ pub const COPY: u8 = 2;
 const HAS_NONCE: u8 = 1;
 const CROWDED: u8 = 2;
 
+/// How a change in a node's log is tied to its neighbours. A batch is a run of records that is kept, shipped and shown
+/// whole. The ties are two bits of a record's first byte.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Ties {
+    /// The record before is of the same batch.
+    pub to_previous: bool,
+    /// The record after is.
+    pub to_next: bool,
+}
+
+impl Ties {
+    const TO_PREVIOUS: u8 = 0x40;
+    const TO_NEXT: u8 = 0x80;
+
+    /// Those of the change `at` in a batch of so many `changes`.
+    pub fn within(at: usize, changes: usize) -> Self {
+        Self { to_previous: at > 0, to_next: at + 1 < changes }
+    }
+
+    /// A record's kind and ties, from its first byte.
+    pub(crate) fn split(byte: u8) -> (u8, Self) {
+        let ties = Self { to_previous: byte & Self::TO_PREVIOUS != 0, to_next: byte & Self::TO_NEXT != 0 };
+        (byte & !(Self::TO_PREVIOUS | Self::TO_NEXT), ties)
+    }
+
+    fn bits(self) -> u8 {
+        (u8::from(self.to_previous) * Self::TO_PREVIOUS) | (u8::from(self.to_next) * Self::TO_NEXT)
+    }
+}
+
 /// What the index needs to know of a change in a node's log.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Logged {
@@ -38,6 +68,8 @@ pub struct Logged {
     pub end: Offset,
     /// The caller's own number.
     pub tag: u64,
+    /// Its place in its batch.
+    pub ties: Ties,
 }
 
 impl Logged {
@@ -95,6 +127,7 @@ pub fn read_type(input: &mut Reader<'_>) -> Result<(SpaceId, TypeName), Malforme
 /// What a node's log has before a change, so that the index can be built from the log alone.
 pub struct Address<'a> {
     pub kind: u8,
+    ties: Ties,
     pub tag: u64,
     space: SpaceId,
     ty: &'a [u8],
@@ -106,7 +139,7 @@ pub struct Address<'a> {
 
 impl<'a> Address<'a> {
     pub fn put(out: &mut Vec<u8>, kind: u8, logged: &Logged) {
-        out.push(kind);
+        out.push(kind | logged.ties.bits());
         put_varint(out, logged.tag);
         put_type(out, logged.space, &logged.ty);
         out.extend_from_slice(&logged.tree.0);
@@ -121,7 +154,7 @@ impl<'a> Address<'a> {
     }
 
     pub fn read(input: &mut Reader<'a>) -> Result<Self, Malformed> {
-        let kind = input.byte()?;
+        let (kind, ties) = Ties::split(input.byte()?);
         if !matches!(kind, CHANGE | COPY) {
             return Err(Malformed("not a change"));
         }
@@ -129,7 +162,7 @@ impl<'a> Address<'a> {
         let flags = input.byte()?;
         let nonce = (flags & HAS_NONCE != 0).then(|| input.array()).transpose()?;
         let heads = (flags & CROWDED == 0).then(|| Heads::decode(input)).transpose()?;
-        Ok(Self { kind, tag, space, ty, tree, nonce, heads })
+        Ok(Self { kind, ties, tag, space, ty, tree, nonce, heads })
     }
 }
 
@@ -170,12 +203,12 @@ impl Entry {
             return Ok(Self::Note(bytes::Bytes::copy_from_slice(note)));
         }
         let input = &mut Reader::new(body);
-        let Address { kind, tag, space, ty, tree, nonce, heads } = Address::read(input)?;
+        let Address { kind, ties, tag, space, ty, tree, nonce, heads } = Address::read(input)?;
         let (ty, Link { previous, id, author, parents }) = (type_name(ty)?, Link::read(input)?);
         let root = nonce.map(|nonce| Root { space, ty: ty.clone(), author, nonce });
         let heads = heads.map(|heads| if heads.is_empty() { Heads::one(id) } else { heads }).unwrap_or_default();
         let tip = Tip { last: Some(offset), heads, ..Tip::default() };
-        let logged = Logged { space, ty, tree, id, root, tip, previous, end, tag };
+        let logged = Logged { space, ty, tree, id, root, tip, previous, end, tag, ties };
         let body = Body::decode_tail(input, author, parents)?;
         Ok(if kind == CHANGE { Self::Change(logged, body) } else { Self::Copy(logged, body) })
     }

@@ -69,7 +69,15 @@ impl Store {
             for (left, change) in copies.into_iter().enumerate().rev() {
                 // Only the last copy names the damaged record, so a repair that a crash cuts short has no effect.
                 let tag = if left == 0 { damaged + 1 } else { 0 };
-                copied = log.append_change((COPY, tag), (root.space, &root.ty), Some(root), &copied, change)?.tip;
+                copied = log
+                    .append_change(
+                        (COPY, tag, Default::default()),
+                        (root.space, &root.ty),
+                        Some(root),
+                        &copied,
+                        change,
+                    )?
+                    .tip;
             }
             log.patches.extend(copied.last.map(|copy| (damaged, copy)));
         }

@@ -96,6 +96,7 @@ impl Index {
         let mut settled = Vec::new();
         let commits = Log::open(files, folder.salt, flushed, 0, |offset, body| {
             settled.extend((body[0] == operation::SETTLED).then_some(offset));
+            true
         })?;
         let last_settled = settled.into_iter().rfind(|&offset| offset < commits.end());
         let (catalog, draft, uncommitted, unsettled, authors, scratch, crowded) = Default::default();

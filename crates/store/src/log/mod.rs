@@ -69,28 +69,37 @@ impl Log {
     /// Finds the end of a log that is known to be durable up to `from`, and cuts off a torn tail.
     ///
     /// Bad bytes are damage, and stay, if a later record says that they had been durable. `each` sees the sound
-    /// records from `from` on, including any beyond the end.
+    /// records from `from` on, including any beyond the end, and says whether the log may end after one.
     pub fn open(
         segments: Arc<Segments>,
         salt: u64,
         from: Offset,
         keep_bytes: usize,
-        mut each: impl FnMut(Offset, &[u8]),
+        mut each: impl FnMut(Offset, &[u8]) -> bool,
     ) -> io::Result<Self> {
         let stored_end = segments.stored_end()?;
         let (mut synced, mut bad) = (from, std::collections::VecDeque::new());
         let mut records = View { segments: &segments, salt, tail_start: stored_end, tail: &[] }.records(from);
+        // Where the records begin that are waiting for one after which the log may end.
+        let mut unfinished = None;
         while let Some(record) = records.next()? {
             synced = synced.max(record.synced);
+            let start = unfinished.unwrap_or(record.offset).max(synced.min(record.offset));
             match record.body {
-                Some(body) => each(record.offset, body),
-                None => bad.push_back(record.offset),
+                Some(body) => unfinished = (!each(record.offset, body)).then_some(start),
+                None => bad.push_back((record.offset, start)),
             }
-            while bad.front().is_some_and(|&offset| offset < synced) {
+            while bad.front().is_some_and(|&(offset, _)| offset < synced) {
                 bad.pop_front();
             }
         }
-        let end = bad.front().copied().unwrap_or(stored_end.max(from));
+        let end = bad
+            .front()
+            .map(|&(_, start)| start)
+            .or(unfinished)
+            .unwrap_or(stored_end)
+            .max(synced.min(stored_end))
+            .max(from);
         if end < stored_end {
             segments.truncate(end)?;
         }
