@@ -8,13 +8,16 @@ use std::{
     io::{self, ErrorKind},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    sync::{Arc, Mutex},
 };
 
 use crate::{
     Disk, File, Lock,
     lock::{self, Access},
-    real::{missing_is_fine, names_in, naming},
+    real::{
+        descriptors::{Descriptors, Handle, USUAL_OPEN_FILES, locked},
+        missing_is_fine, names_in, naming,
+    },
 };
 
 const PAGE_BYTES: u64 = 4096;
@@ -24,6 +27,7 @@ const PAGE_BYTES: u64 = 4096;
 pub struct ShadowDisk {
     root: PathBuf,
     changes: Mutex<Changes>,
+    descriptors: Arc<Descriptors>,
 }
 
 #[derive(Debug, Default)]
@@ -51,12 +55,8 @@ struct Content {
 
 #[derive(Debug)]
 struct ShadowFile {
-    real: Option<fs::File>,
+    real: Option<Arc<Handle>>,
     content: Arc<Mutex<Content>>,
-}
-
-fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 fn as_prefix(dir: &str) -> String {
@@ -66,7 +66,11 @@ fn as_prefix(dir: &str) -> String {
 impl ShadowDisk {
     /// Lays a shadow over the directory.
     pub fn over(root: impl AsRef<Path>) -> io::Result<Self> {
-        Ok(Self { root: std::path::absolute(root)?, changes: Mutex::default() })
+        Ok(Self {
+            root: std::path::absolute(root)?,
+            changes: Mutex::default(),
+            descriptors: Descriptors::new(false, USUAL_OPEN_FILES),
+        })
     }
 
     fn find(&self, changes: &mut Changes, path: &str) -> io::Result<Arc<Mutex<Content>>> {
@@ -84,7 +88,10 @@ impl Disk for ShadowDisk {
     fn open(&self, path: &str) -> io::Result<Arc<dyn File>> {
         let content = self.find(&mut locked(&self.changes), path)?;
         let real = locked(&content).real.clone();
-        let real = real.map(|real| fs::File::open(&real).map_err(|error| naming(&real, error))).transpose()?;
+        let open = |real: PathBuf| {
+            self.descriptors.open(real.clone(), fs::File::options().read(true)).map_err(|error| naming(&real, error))
+        };
+        let real = real.map(open).transpose()?;
         Ok(Arc::new(ShadowFile { real, content }))
     }
 
@@ -146,7 +153,7 @@ impl ShadowFile {
     fn read_real(&self, real_len: u64, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let (real, beyond) = buffer.split_at_mut(real_len.saturating_sub(offset).min(buffer.len() as u64) as usize);
         beyond.fill(0);
-        self.real.as_ref().map_or(Ok(()), |file| file.read_exact_at(real, offset))
+        self.real.as_ref().map_or(Ok(()), |handle| handle.file()?.read_exact_at(real, offset))
     }
 }
 

@@ -108,7 +108,9 @@ fn options(run: &Run) -> Result<Options> {
         bind(address).with_context(|| format!("cannot listen on {address} (--listen sets another address)"))?;
     let serve = |address: &String| bind(address).with_context(|| format!("cannot serve HTTP on {address}"));
     let http = run.http.as_ref().map(serve).transpose()?;
-    let disk = Arc::new(RealDisk::open(&run.data).context("cannot open the data folder")?);
+    // The other descriptors are for devices.
+    let files = rlimit::Resource::NOFILE.get_soft().map_or(0, |limit| limit / 4).clamp(64, 16_384) as usize;
+    let disk = Arc::new(RealDisk::open(&run.data).context("cannot open the data folder")?.keeping_open(files));
 
     let mut options = Options::new(key, map, disk, listener);
     options.http = http;

@@ -1,5 +1,8 @@
 //! The byte stream beneath TLS, and how to get one.
 
+mod proxy;
+mod race;
+
 use std::collections::HashMap;
 use std::io;
 use std::pin::Pin;
@@ -29,27 +32,24 @@ pub trait Dialer: Send + Sync + 'static {
     fn dial<'a>(&'a self, address: &'a str) -> Dialing<'a>;
 }
 
-/// Dials TCP.
+/// Dials TCP, to all of a name's addresses in a race, and through the proxy in `HTTPS_PROXY` unless `NO_PROXY` has the host.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct TcpDialer;
 
 impl Dialer for TcpDialer {
     fn dial<'a>(&'a self, address: &'a str) -> Dialing<'a> {
-        Box::pin(async move {
-            let stream = TcpStream::connect(address).await?;
-            tune(&stream)?;
-            Ok(Box::new(stream) as Stream)
-        })
+        Box::pin(async move { Ok(Box::new(proxy::Proxy::from_env().connect(address).await?) as Stream) })
     }
 }
 
-/// Dials TCP, but reaches some addresses of the cluster map through others: a private network, a tunnel or a proxy.
+/// Dials TCP as a node does: never through `HTTPS_PROXY`, and to some addresses of the cluster map by way of others.
 #[derive(Debug, Clone, Default)]
 pub struct Rerouted(pub HashMap<String, String>);
 
 impl Dialer for Rerouted {
     fn dial<'a>(&'a self, address: &'a str) -> Dialing<'a> {
-        TcpDialer.dial(self.0.get(address).map_or(address, String::as_str))
+        let address = self.0.get(address).map_or(address, String::as_str);
+        Box::pin(async move { Ok(Box::new(race::connect(address).await?) as Stream) })
     }
 }
 

@@ -1,14 +1,17 @@
 //! A directory of the operating system's file system.
 
+pub(crate) mod descriptors;
+
 use std::{
     collections::BTreeSet,
     fs,
     io::{self, ErrorKind},
     os::unix::fs::{FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    sync::{Arc, Mutex, MutexGuard},
 };
 
+use self::descriptors::{Descriptors, Handle, USUAL_OPEN_FILES, locked};
 use crate::{
     Disk, File, Lock, durable, folder_of,
     lock::{self, Access},
@@ -20,6 +23,7 @@ pub struct RealDisk {
     root: PathBuf,
     /// Folders whose own names are known to be durable, so that `sync_dir` walks up only once for each.
     anchored: Mutex<BTreeSet<String>>,
+    descriptors: Arc<Descriptors>,
 }
 
 impl RealDisk {
@@ -27,7 +31,12 @@ impl RealDisk {
     pub fn open(root: impl AsRef<Path>) -> io::Result<RealDisk> {
         let root = std::path::absolute(root)?;
         durable::make_folder(&root).map_err(|error| naming(&root, error))?;
-        Ok(RealDisk { root, anchored: Mutex::default() })
+        Ok(RealDisk { root, anchored: Mutex::default(), descriptors: Descriptors::new(true, USUAL_OPEN_FILES) })
+    }
+
+    /// Keeps up to this many files open, in place of 128. Others are opened again when they are used.
+    pub fn keeping_open(self, files: usize) -> RealDisk {
+        RealDisk { descriptors: Descriptors::new(true, files.max(1)), ..self }
     }
 
     /// The directory.
@@ -35,14 +44,8 @@ impl RealDisk {
         &self.root
     }
 
-    fn open_file(&self, path: &str, create: bool) -> io::Result<fs::File> {
-        fs::File::options()
-            .read(true)
-            .write(true)
-            .create(create)
-            .truncate(create)
-            .mode(0o600)
-            .open(self.root.join(path))
+    fn open_file(&self, path: &str, create: bool) -> io::Result<Arc<Handle>> {
+        self.descriptors.open(self.root.join(path), &options(create))
     }
 
     /// Runs `action`, making the folder of `path` first if the action finds it missing.
@@ -57,8 +60,12 @@ impl RealDisk {
     }
 
     fn anchored(&self) -> MutexGuard<'_, BTreeSet<String>> {
-        self.anchored.lock().unwrap_or_else(PoisonError::into_inner)
+        locked(&self.anchored)
     }
+}
+
+fn options(create: bool) -> fs::OpenOptions {
+    fs::File::options().read(true).write(true).create(create).truncate(create).mode(0o600).clone()
 }
 
 pub(crate) fn naming(path: &Path, error: io::Error) -> io::Error {
@@ -100,15 +107,17 @@ impl Disk for RealDisk {
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        self.in_folder(to, || fs::rename(self.root.join(from), self.root.join(to)))
+        self.in_folder(to, || self.descriptors.rename(&self.root.join(from), &self.root.join(to)))
     }
 
     fn remove(&self, path: &str) -> io::Result<()> {
+        self.descriptors.pin(&self.root.join(path));
         missing_is_fine(fs::remove_file(self.root.join(path)))
     }
 
     fn remove_dir(&self, dir: &str) -> io::Result<()> {
         self.anchored().retain(|folder| !folder.starts_with(dir));
+        self.descriptors.pin(&self.root.join(dir));
         missing_is_fine(fs::remove_dir_all(self.root.join(dir)))
     }
 
@@ -119,7 +128,8 @@ impl Disk for RealDisk {
     fn sync_dir(&self, dir: &str) -> io::Result<()> {
         let mut folder = dir;
         loop {
-            missing_is_fine(fs::File::open(self.root.join(folder)).and_then(|folder| folder.sync_all()))?;
+            let opened = self.descriptors.making_room(|| fs::File::open(self.root.join(folder)));
+            missing_is_fine(opened.and_then(|folder| folder.sync_all()))?;
             if folder.is_empty() || self.anchored().contains(folder) {
                 break;
             }
@@ -132,32 +142,35 @@ impl Disk for RealDisk {
     }
 
     fn lock(&self) -> io::Result<Lock> {
-        let file = self.open_file(lock::FILE, true).map_err(|error| naming(&self.root, error))?;
+        let file = options(true).open(self.root.join(lock::FILE)).map_err(|error| naming(&self.root, error))?;
         lock::take(file, &self.root, Access::Exclusive)
     }
 }
 
 #[derive(Debug)]
-struct RealFile(fs::File);
+struct RealFile(Arc<Handle>);
 
 impl File for RealFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.0.read_exact_at(buffer, offset)
+        self.0.file()?.read_exact_at(buffer, offset)
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.0.write_all_at(bytes, offset).map_err(|error| io::Error::new(full_if_over_quota(error.kind()), error))
+        self.0
+            .file()?
+            .write_all_at(bytes, offset)
+            .map_err(|error| io::Error::new(full_if_over_quota(error.kind()), error))
     }
 
     fn len(&self) -> io::Result<u64> {
-        Ok(self.0.metadata()?.len())
+        Ok(self.0.file()?.metadata()?.len())
     }
 
     fn truncate(&self, len: u64) -> io::Result<()> {
-        self.0.set_len(len)
+        self.0.file()?.set_len(len)
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.0.sync_data()
+        self.0.file()?.sync_data()
     }
 }

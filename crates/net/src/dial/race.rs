@@ -1,0 +1,89 @@
+//! Trying several ways at once, each a little after the one before (RFC 8305).
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use tokio::net::TcpStream;
+
+/// How long an address has to itself.
+const ADDRESS_LEAD: Duration = Duration::from_millis(250);
+
+/// Connects to whichever of the addresses of `HOST:PORT` answers first.
+pub(super) async fn connect(address: &str) -> io::Result<TcpStream> {
+    let addresses = alternating(tokio::net::lookup_host(address).await?.collect());
+    let stream = first_of(addresses.into_iter().map(TcpStream::connect), ADDRESS_LEAD).await?;
+    super::tune(&stream)?;
+    Ok(stream)
+}
+
+/// The resolver's order, except that IPv6 and IPv4 take turns.
+fn alternating(addresses: Vec<SocketAddr>) -> Vec<SocketAddr> {
+    let (mut counts, is_ipv6_first) = ([0; 2], addresses.first().is_some_and(SocketAddr::is_ipv6));
+    let mut ranked = Vec::from_iter(addresses.into_iter().map(|address| {
+        let family = usize::from(address.is_ipv6() != is_ipv6_first);
+        counts[family] += 1;
+        ((counts[family], family), address)
+    }));
+    ranked.sort_unstable();
+    ranked.into_iter().map(|(_, address)| address).collect()
+}
+
+/// The first success. Each attempt begins once an earlier one has failed, or the last has had its `lead`.
+pub(super) async fn first_of<T>(
+    attempts: impl IntoIterator<Item = impl Future<Output = io::Result<T>>>,
+    lead: Duration,
+) -> io::Result<T> {
+    let (mut waiting, mut running) = (Vec::from_iter(attempts).into_iter(), FuturesUnordered::new());
+    let mut failure = None::<io::Error>;
+    loop {
+        running.extend(waiting.next());
+        let outcome = tokio::select! {
+            outcome = running.next() => outcome,
+            () = tokio::time::sleep(lead), if waiting.len() > 0 => continue,
+        };
+        failure = Some(match (outcome, failure) {
+            (Some(Ok(won)), _) => return Ok(won),
+            (None, failure) => return Err(failure.unwrap_or_else(|| io::Error::other("the host has no address"))),
+            (Some(Err(error)), Some(earlier)) if earlier.to_string() != error.to_string() => {
+                io::Error::new(error.kind(), format!("{earlier}; {error}"))
+            }
+            (Some(Err(error)), _) => error,
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::{Instant, sleep};
+
+    use super::*;
+
+    /// Races attempts that each end after some milliseconds, well or not. Gives the winner and the time.
+    async fn race(attempts: &[(u64, bool)]) -> (Result<usize, String>, u128) {
+        let began = Instant::now();
+        let attempts = attempts.iter().enumerate().map(|(place, &(ms, works))| async move {
+            sleep(Duration::from_millis(ms)).await;
+            if works { Ok(place) } else { Err(io::Error::other(format!("no {place}"))) }
+        });
+        (first_of(attempts, ADDRESS_LEAD).await.map_err(|error| error.to_string()), began.elapsed().as_millis())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_silent_address_costs_its_lead_a_refusing_one_nothing_and_a_slow_one_may_still_win() {
+        assert_eq!(race(&[(120_000, false), (60, true)]).await, (Ok(1), 310));
+        assert_eq!(race(&[(10, false), (60, true)]).await, (Ok(1), 70));
+        assert_eq!(race(&[(5000, true), (120_000, false), (1, false)]).await, (Ok(0), 5000));
+        assert_eq!(race(&[(10, false), (10, false)]).await, (Err("no 0; no 1".into()), 20));
+    }
+
+    #[test]
+    fn the_families_take_turns() {
+        let parse = |list: [&str; 5]| list.map(|address| address.parse::<SocketAddr>().unwrap());
+        assert_eq!(
+            alternating(parse(["[::1]:3", "[::1]:2", "[::1]:1", "127.0.0.1:5", "127.0.0.1:4"]).into()),
+            parse(["[::1]:3", "127.0.0.1:5", "[::1]:2", "127.0.0.1:4", "[::1]:1"])
+        );
+    }
+}
