@@ -11,6 +11,9 @@ pub enum LinkError {
     /// The other end does not speak this protocol, or does not hold the expected key.
     #[error("TLS handshake failed: {0}")]
     Handshake(io::Error),
+    /// The two ends have no version of the protocol in common.
+    #[error(transparent)]
+    Version(crate::Mismatch),
     /// Connecting took too long.
     #[error("no answer while connecting")]
     TimedOut,

@@ -15,6 +15,7 @@ mod dial;
 mod error;
 mod files;
 mod frame;
+mod hello;
 mod link;
 mod meter;
 mod tls;
@@ -27,6 +28,7 @@ pub use files::{
     ClusterFolder, FileError, fresh_random, generate_key, is_secret_file, read_cluster, read_key, write_cluster,
     write_key, write_token,
 };
+pub use hello::{Mismatch, VERSIONS};
 pub use link::{Connection, Link, LinkEvent, Outgoing};
 pub use meter::Traffic;
 pub use tls::Endpoint;

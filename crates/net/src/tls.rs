@@ -7,20 +7,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use instep_model::{DeviceId, SecretKey};
-use instep_wire::PROTOCOL;
 use instep_wire::limits::{FRAME_BYTES, LONGEST_DIAL};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, ring};
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
-use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
+use rustls::server::{Acceptor, AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
 use rustls::sign::CertifiedKey;
 use rustls::{CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, ServerConfig, SignatureScheme};
-use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use tokio_rustls::{LazyConfigAcceptor, TlsConnector, TlsStream};
 
 use crate::meter::Metered;
-use crate::{Connection, Dialer, LinkError, Stream, Traffic};
+use crate::{Connection, Dialer, LinkError, Stream, Traffic, hello};
 
 /// RFC 8410's encodings of an Ed25519 key are these fixed prefixes, followed by the key's 32 bytes.
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
@@ -30,7 +29,7 @@ const SECRET_KEY_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\
 #[derive(Clone)]
 pub struct Endpoint {
     connector: TlsConnector,
-    acceptor: TlsAcceptor,
+    server: Arc<ServerConfig>,
     traffic: Arc<Traffic>,
 }
 
@@ -59,7 +58,7 @@ impl Endpoint {
             .with_custom_certificate_verifier(verifier.clone())
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(identity.clone())));
         client.resumption = Resumption::disabled();
-        client.alpn_protocols = vec![PROTOCOL.to_vec()];
+        client.alpn_protocols = hello::protocols();
 
         let mut server = ServerConfig::builder_with_details(provider, Arc::new(NoClock))
             .with_protocol_versions(&[&rustls::version::TLS13])
@@ -68,9 +67,9 @@ impl Endpoint {
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(identity)));
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
-        server.alpn_protocols = vec![PROTOCOL.to_vec()];
+        server.alpn_protocols = hello::protocols();
 
-        Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into(), traffic: Arc::default() }
+        Self { connector: Arc::new(client).into(), server: Arc::new(server), traffic: Arc::default() }
     }
 
     /// The bytes that this endpoint has moved.
@@ -84,7 +83,7 @@ impl Endpoint {
             let stream = Metered::new(dialer.dial(address).await.map_err(LinkError::Dial)?, self.traffic.clone());
             // Keys name the ends. An address in place of a host name keeps the name out of the clear-text hello.
             let name = ServerName::from(std::net::IpAddr::from(Ipv4Addr::UNSPECIFIED));
-            Ok(self.connector.connect(name, stream).await.map_err(LinkError::Handshake)?.into())
+            Ok(self.connector.connect(name, stream).await.map_err(hello::explain)?.into())
         })
         .await?;
         if connection.peer != peer {
@@ -97,13 +96,23 @@ impl Endpoint {
     /// Answers a caller. Any key may connect: what it may then do is for the protocol to decide.
     pub async fn accept(&self, stream: Stream) -> Result<Connection, LinkError> {
         let stream = Metered::new(stream, self.traffic.clone());
-        handshake(async { Ok(self.acceptor.accept(stream).await.map_err(LinkError::Handshake)?.into()) }).await
+        handshake(async {
+            let begun = LazyConfigAcceptor::new(Acceptor::default(), stream).await.map_err(LinkError::Handshake)?;
+            if let Some(mismatch) = begun.client_hello().alpn().and_then(hello::mismatch) {
+                return Err(hello::refuse(begun.io, mismatch).await);
+            }
+            Ok(begun.into_stream(self.server.clone()).await.map_err(LinkError::Handshake)?.into())
+        })
+        .await
     }
 }
 
 async fn handshake(work: impl Future<Output = Result<TlsStream<Metered>, LinkError>>) -> Result<Connection, LinkError> {
     // Boxed, so that the handshake's large state is not part of every link's task for as long as it lives.
     let stream = tokio::time::timeout(LONGEST_DIAL, Box::pin(work)).await.map_err(|_| LinkError::TimedOut)??;
+    if stream.get_ref().1.alpn_protocol().is_none() {
+        return Err(LinkError::Handshake(io::Error::other("the other end names no version of instep's protocol")));
+    }
     let presented = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
     let peer = presented.and_then(public_key).ok_or_else(|| LinkError::Handshake(io::Error::other("no key shown")))?;
     Ok(Connection { stream, peer, frame_bytes_max: FRAME_BYTES, turnstile: None })
@@ -187,5 +196,48 @@ struct NoClock;
 impl rustls::time_provider::TimeProvider for NoClock {
     fn current_time(&self) -> Option<UnixTime> {
         Some(UnixTime::since_unix_epoch(Duration::ZERO))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Mismatch, generate_key};
+
+    /// How the handshake ends for a caller and for a node, with these protocols in place of this program's.
+    async fn meet(caller: Option<&[&str]>, node: Option<&[&str]>) -> [Result<(), LinkError>; 2] {
+        let names = |names: &[&str]| names.iter().map(|name| name.as_bytes().to_vec()).collect::<Vec<_>>();
+        let endpoint = Endpoint::new(&generate_key());
+        let (mut client, mut server) = ((**endpoint.connector.config()).clone(), (*endpoint.server).clone());
+        client.alpn_protocols = caller.map_or(client.alpn_protocols, names);
+        server.alpn_protocols = node.map_or(server.alpn_protocols, names);
+        let (near, far) = tokio::io::duplex(8192);
+        let connecting =
+            TlsConnector::from(Arc::new(client)).connect(std::net::IpAddr::from(Ipv4Addr::UNSPECIFIED).into(), near);
+        let accepting = async {
+            match node {
+                None => endpoint.accept(Box::new(far)).await.map(drop),
+                // As 0.5.0 answers.
+                Some(_) => tokio_rustls::TlsAcceptor::from(Arc::new(server))
+                    .accept(far)
+                    .await
+                    .map(drop)
+                    .map_err(LinkError::Handshake),
+            }
+        };
+        let (called, answered) = tokio::join!(connecting, accepting);
+        [called.map(drop).map_err(hello::explain), answered]
+    }
+
+    #[tokio::test]
+    async fn two_ends_take_a_version_that_both_speak_or_learn_which_is_behind() {
+        use {LinkError::Version, Mismatch::*};
+        assert!(matches!(meet(Some(&["instep/3", "instep/2"]), None).await, [Ok(()), Ok(())]));
+        assert!(matches!(meet(Some(&["instep/1"]), None).await, [Err(Version(Newer)), Err(Version(Older))]));
+        assert!(matches!(meet(Some(&["instep/3"]), None).await, [Err(Version(Older)), Err(Version(Newer))]));
+        assert!(matches!(meet(None, Some(&["instep/1"])).await, [Err(Version(Older)), Err(_)]));
+        for stranger in [&[][..], &["h2"]] {
+            assert!(matches!(meet(Some(stranger), None).await, [_, Err(LinkError::Handshake(_))]));
+        }
     }
 }

@@ -1,15 +1,17 @@
 //! Each connection's task: it parses and checks frames off the core thread, and posts them to the core in order.
 
 use std::io::ErrorKind;
+use std::mem::{Discriminant, discriminant};
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, PoisonError, RwLock};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use instep_model::{DeviceId, NodeInfo};
-use instep_net::{Connection, Dialer, Endpoint, Link, LinkError, LinkEvent, Turnstile};
+use instep_net::{Connection, Dialer, Endpoint, Link, LinkError, LinkEvent, Mismatch, Turnstile};
 use instep_node::DialId;
 use instep_wire::{ConnId, limits::DEVICE_FRAME_BYTES};
 use tokio::net::TcpStream;
@@ -34,6 +36,8 @@ const FRAME_OVERHEAD_BYTES: usize = 256;
 /// TCP pushes back. The first also bounds how much one busy writer can put ahead of everybody else's saves.
 const CONNECTION_BYTES: usize = 1 << 20;
 const LANE_BYTES: usize = 32 << 20;
+/// A fleet that has not been upgraded calls thousands of times a second.
+const COMPLAINT_PAUSE: Duration = Duration::from_secs(10);
 
 /// What all connections share.
 pub(crate) struct Links {
@@ -43,7 +47,9 @@ pub(crate) struct Links {
     /// The keys of nodes, numbered. Every node dials every other, so dialling keeps this up to date with the map.
     peers: RwLock<HashMap<DeviceId, usize>>,
     /// The peers whose dials are failing in a way that has been logged.
-    complained_of: Mutex<HashSet<DeviceId>>,
+    complained_of: Mutex<HashMap<DeviceId, Discriminant<LinkError>>>,
+    /// When a caller of another version was last logged, and how many have called since.
+    other_versions: Mutex<(Option<Instant>, u64)>,
     /// One thread each: the workers of a larger runtime wake each other for every frame.
     for_peers: Vec<Handle>,
     turnstile: Turnstile,
@@ -76,6 +82,7 @@ impl Links {
             inbox,
             peers: RwLock::new(peers.into_iter().zip(0..).collect()),
             complained_of: Mutex::default(),
+            other_versions: Mutex::default(),
             for_peers,
             turnstile: Turnstile::new(threads.get()),
             next_conn: AtomicU64::new(1),
@@ -111,7 +118,11 @@ impl Links {
             Err(error) => {
                 // A refusal only means that the peer is not running. Anything else may be a mistake in the set-up.
                 let refused = matches!(&error, LinkError::Dial(cause) if cause.kind() == ErrorKind::ConnectionRefused);
-                if !refused && self.complained_of.lock().unwrap_or_else(PoisonError::into_inner).insert(node.id) {
+                let kind = discriminant(&error);
+                if !refused
+                    && self.complained_of.lock().unwrap_or_else(PoisonError::into_inner).insert(node.id, kind)
+                        != Some(kind)
+                {
                     warn!(peer = node.index, address = node.address, %error, "cannot reach a peer; trying again");
                 }
                 self.inbox.post(Lane::Peers, Input::DialFailed(dial));
@@ -126,6 +137,7 @@ impl Links {
         let (stream, mover) = Movable::new(stream);
         let mut connection = match self.endpoint.accept(Box::new(stream)).await {
             Ok(connection) => connection,
+            Err(LinkError::Version(mismatch)) => return self.note_other_version(from, mismatch),
             Err(error) => return debug!(%from, %error, "turned a caller away"),
         };
         drop(handshake);
@@ -136,6 +148,15 @@ impl Links {
             connection.limit_frames(DEVICE_FRAME_BYTES);
             connection.take_turns(self.turnstile.clone());
             self.run(connection, Lane::Devices, None).await;
+        }
+    }
+
+    fn note_other_version(&self, from: SocketAddr, error: Mismatch) {
+        let (logged, calls) = &mut *self.other_versions.lock().unwrap_or_else(PoisonError::into_inner);
+        *calls += 1;
+        if logged.is_none_or(|logged| logged.elapsed() >= COMPLAINT_PAUSE) {
+            warn!(%from, %error, calls, "refused a device or node of another version");
+            (*logged, *calls) = (Some(Instant::now()), 0);
         }
     }
 
