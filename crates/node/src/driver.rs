@@ -13,8 +13,10 @@ pub struct Config {
     pub id: DeviceId,
     /// A map that lists the node. It may be out of date: the node keeps the current one on its disk.
     pub map: ClusterMap,
-    /// The disk was restored from a backup, so serve no space before reading both of its other owners.
+    /// The disk was restored from a backup, so trust nothing that it says of the peers' logs or of its own payloads.
     pub recover: bool,
+    /// How long a third owner is missed before the other two pledge to each other.
+    pub pledge_after: Duration,
     /// The most device connections. Further ones are closed.
     pub max_devices: usize,
     /// How fast spaces are copied to each new owner when the map changes.
@@ -40,6 +42,7 @@ impl Config {
             id,
             map,
             recover: false,
+            pledge_after: Duration::from_secs(60),
             max_devices: 50_000,
             copy_bytes_per_s: 64 << 20,
             scrub_trees_per_s: 1000,

@@ -74,6 +74,11 @@ impl Layout {
         }
     }
 
+    /// The lanes on which owners follow each other.
+    pub fn voting_lanes(&self) -> impl Iterator<Item = Lane> + use<> {
+        std::iter::once(Lane::Kept).chain(self.is_sealed().then_some(Lane::Moving))
+    }
+
     /// The nodes of both maps, each once.
     pub fn nodes(&self) -> impl Iterator<Item = &NodeInfo> {
         let leaving = self.origin().nodes.iter().filter(|node| self.target().node(node.index).is_none());

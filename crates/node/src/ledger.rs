@@ -20,12 +20,14 @@ use crate::{
     agreement::Agreement,
     holes::Holes,
     layout::{Lane, Layout, Placements},
+    peers::Pledges,
 };
 
 pub(crate) const COPIES: [&str; 2] = ["ledger-0", "ledger-1"];
-/// The two formats differ only in their holes. A ledger with none is written in the first, which any version opens.
+/// The first format has holes of another kind, and the second ends before the pledges.
 const FIRST_FORMAT: u8 = 1;
-const FORMAT: u8 = 2;
+const SECOND_FORMAT: u8 = 2;
+const FORMAT: u8 = 3;
 /// Files grow in steps of this size, so that most writes need no new disk space.
 const ROOM_BYTES: usize = 16 << 10;
 /// A position from a boot older than this many is no longer understood, which costs its holder a fresh start.
@@ -52,7 +54,7 @@ pub(crate) struct Ledger {
     pub cursors: BTreeMap<(NodeIndex, Lane), Vec<Position>>,
     /// How much of its log each peer has said is durable.
     pub witnessed: BTreeMap<NodeIndex, Position>,
-    /// The peers not yet read since data was lost. A space shared with any of them is recovering.
+    /// The peers that have been awaited since data was seen to be lost. Every start awaits them all, whatever this says.
     pub owed: BTreeSet<NodeIndex>,
     /// Whether data was lost and has not all been read back. After a seal it cannot be, for spaces that the node is
     /// leaving, so it then stays set until the change of map is over.
@@ -68,6 +70,9 @@ pub(crate) struct Ledger {
     pub sealed_at: Offset,
     /// Whether this disk holds all that was saved under the sealed map.
     pub settled: bool,
+    /// Stored after the rest.
+    #[serde(skip)]
+    pub pledges: Pledges,
 }
 
 impl Ledger {
@@ -92,6 +97,7 @@ impl Ledger {
             copied: BTreeMap::new(),
             sealed_at: 0,
             settled: false,
+            pledges: Pledges::default(),
         }
     }
 
@@ -103,6 +109,12 @@ impl Ledger {
     /// Notes that a loss is made up for, if it is.
     pub fn review_loss(&mut self) {
         self.lossy &= !self.owed.is_empty() || self.layout.is_sealed();
+    }
+
+    /// Whether a change of map that leaves out this peer is under way, or proposed.
+    pub fn is_being_retired(&self, peer: NodeIndex) -> bool {
+        let mut maps = std::iter::once(self.layout.target()).chain(self.agreement.proposals.values());
+        self.peers().any(|known| known == peer) && maps.any(|map| map.node(peer).is_none())
     }
 
     pub fn is_removed(&self) -> bool {
@@ -147,6 +159,7 @@ impl Ledger {
         self.cursors.clear();
         self.copied.clear();
         self.settled = false;
+        self.pledges.notes.clear();
         self.owed = self.peers().collect();
     }
 
@@ -267,8 +280,7 @@ impl LedgerFile {
 
 /// A checksum and a length, then what they cover: the format, the generation and the ledger.
 fn frame(generation: u64, ledger: &Ledger) -> Vec<u8> {
-    let format = if ledger.holes.is_empty() { FIRST_FORMAT } else { FORMAT };
-    let body = instep_wire::encode(&(format, generation, ledger));
+    let body = instep_wire::encode(&(FORMAT, generation, ledger, &ledger.pledges));
     [&xxh3_64(&body).to_le_bytes()[..], &(body.len() as u32).to_le_bytes(), &body].concat()
 }
 
@@ -278,13 +290,16 @@ fn parse(bytes: &[u8]) -> io::Result<Option<(u64, Ledger)>> {
     let (Ok(checksum), Ok(len)) = (input.array(), input.array()) else { return Ok(None) };
     let body = input.slice(u32::from_le_bytes(len) as usize).ok();
     let Some(body) = body.filter(|body| xxh3_64(body) == u64::from_le_bytes(checksum)) else { return Ok(None) };
-    match instep_wire::decode::<(u8, u64, Ledger)>(body) {
-        Ok((FIRST_FORMAT, generation, ledger)) => {
-            Ok(Some((generation, Ledger { holes: Holes::of_offsets(&ledger.holes), ..ledger })))
-        }
-        Ok((FORMAT, generation, ledger)) => Ok(Some((generation, ledger))),
-        _ => Err(io::Error::new(io::ErrorKind::InvalidData, "it was written by another version of instep")),
-    }
+    let earlier = || instep_wire::decode::<(u8, u64, Ledger)>(body).ok();
+    let found = match body.first() {
+        Some(&FIRST_FORMAT) => earlier()
+            .map(|(_, generation, ledger)| (generation, Ledger { holes: Holes::of_offsets(&ledger.holes), ..ledger })),
+        Some(&SECOND_FORMAT) => earlier().map(|(_, generation, ledger)| (generation, ledger)),
+        Some(&FORMAT) => (instep_wire::decode::<(u8, u64, Ledger, Pledges)>(body).ok())
+            .map(|(_, generation, ledger, pledges)| (generation, Ledger { pledges, ..ledger })),
+        _ => None,
+    };
+    found.map(Some).ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "it was written by another version of instep"))
 }
 
 #[test]

@@ -38,5 +38,5 @@ pub use driver::{Config, DialId, Error, Output};
 pub use incoming::{Incoming, decode};
 pub use instep_feed::{Config as FeedConfig, Stats as FeedStats};
 pub use node::Node;
-pub use status::{AdminReply, AdminRequest, Counters, PeerStatus, SpaceStatus, Status, Transition};
+pub use status::{AdminReply, AdminRequest, Counters, PeerStatus, SpaceStatus, Status, Transition, Wait, WaitCause};
 pub use verify::{is_node_folder, stored_address, verify};

@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use crate::{
     agreement::Agreement,
     audit,
-    layout::{Lane, Layout},
+    layout::{Lane, Layout, Placement},
+    peers::{Stamp, Word},
     standing::Standing,
 };
 
@@ -29,7 +30,8 @@ pub(crate) enum Message {
     /// Shipper: with these, the follower has all that it needs of the log before `upto`.
     Ship { batches: Vec<Batch>, upto: Offset, log_end: Offset },
     /// Follower: its log is durable as far as it was when it had taken in all before `upto`.
-    Ack { upto: Offset, synced: Offset },
+    /// That does not count in the spaces whose third owner is `barred`.
+    Ack { upto: Offset, synced: Offset, barred: Vec<NodeIndex> },
     /// Follower: asks for a `Pong`. It also says how far it has `absorbed` other logs: all with a heartbeat, and
     /// otherwise those that have lately brought changes that the shipper could pass on.
     Ping { number: u64, synced: Offset, absorbed: Vec<Position> },
@@ -51,6 +53,8 @@ pub(crate) enum Message {
     Relay(Bytes),
     /// Both: a step in comparing digests.
     Audit(audit::Note),
+    /// Shipper: its pledges to the follower, and the notes that it holds for it.
+    Word(Box<Word>),
 }
 
 impl Message {
@@ -85,10 +89,24 @@ pub(crate) struct View {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Pong {
     pub number: u64,
-    /// As it was when the `Ping` arrived.
-    pub standing: Standing,
+    /// As it was when the `Ping` arrived. `None` if the stream may lack a change that the shipper has vouched for.
+    pub standing: Option<Standing>,
+    /// The shipper's last [`Word`] at that time.
+    pub after: Stamp,
     /// On [`Lane::Copy`], and in a cluster of three: how far the stream covers the other owners' logs.
     pub covers: Vec<Position>,
+}
+
+impl Pong {
+    /// Whether it is a vote of `sender` on the space.
+    pub fn counts(&self, sender: NodeIndex, place: &Placement) -> bool {
+        self.standing.as_ref().is_some_and(|standing| standing.is_clear(sender, place))
+    }
+
+    /// Whether the stream lacks nothing, and its sender has read `follower`.
+    pub fn is_whole_for(&self, follower: NodeIndex) -> bool {
+        self.standing.as_ref().is_some_and(|standing| !standing.awaited.contains(&follower))
+    }
 }
 
 /// Changes of one space, parents first.

@@ -168,6 +168,7 @@ impl Node {
                 sender.into_iter().for_each(|sender| _ = self.compare_views(sender, &view));
             }
             Message::Agreement(agreement) => self.hear(agreement),
+            Message::Word(word) if lane.1 == Lane::Kept => peers.hear_word(conn, lane.0, *word),
             Message::Hold(key) => self.payloads.hold(shared, conn, key),
             Message::Payload(answer) => self.payloads.fetcher.received(conn, answer, shared.now),
             Message::History { request: STALL_REQUEST, more, .. } => {
@@ -190,14 +191,15 @@ impl Node {
     fn hear_follower(&mut self, conn: ConnId, lane: LaneOf, message: Message) -> bool {
         let (shared, peers) = (&mut self.shared, &mut self.peers);
         match message {
-            Message::Ack { upto, synced } => {
-                peers.shippers.entry(lane).and_modify(|shipper| shipper.acknowledged(upto, shared.now));
+            Message::Ack { upto, synced, barred } => {
+                peers.shippers.entry(lane).and_modify(|shipper| shipper.acknowledged(upto, barred, shared.now));
                 peers.witness(shared, lane, synced);
             }
             Message::Ping { number, synced, absorbed } => {
                 peers.pinged(shared, lane, number, absorbed);
                 peers.witness(shared, lane, synced);
             }
+            Message::Held(key) if !peers.works_with(lane.0, &shared.place(key.space)) => {}
             Message::Held(key) => self.intake.held(shared, peers, &mut self.payloads, &key),
             Message::Payload(PayloadMessage::Want { request, key, part }) => {
                 peers.shippers.entry(lane).and_modify(|shipper| shipper.parts.want(request, key, part));
@@ -255,6 +257,18 @@ impl Node {
             Some(self.peers.next_wake(self.timers.turned_at)),
         ];
         others.into_iter().flatten().fold(self.timers.next_wake(), Now::min).max(now)
+    }
+
+    /// Gets ready for a clean stop: where a third owner is missing, the node pledges now, so that it can start again
+    /// without that one. Go on driving it for a moment, until [`Node::may_stop`].
+    pub fn prepare_to_stop(&mut self) {
+        self.peers.prepare_to_stop();
+        self.stirred = true;
+    }
+
+    /// Whether a stop now would cut no exchange of pledges short. Stopping is safe at any time.
+    pub fn may_stop(&self) -> bool {
+        self.peers.may_stop(&self.shared)
     }
 
     /// Whether saving has work that the last turn left for the next.

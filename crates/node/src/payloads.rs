@@ -3,14 +3,17 @@
 //!
 //! Nothing here is stored but one log offset, before which every payload is held. The rest is found by reading on.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cell::OnceCell,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use instep_model::Payload;
 use instep_payload::{Fetcher, Files, Setback};
 use instep_store::{Entry, Offset};
 use instep_wire::{ConnId, PayloadKey};
 
-use crate::{log::start_of, message::Message, peers::Peers, shared::Shared};
+use crate::{log::start_of, message::Message, peers::Peers, shared::Shared, standing::Pair};
 
 /// How many missing payloads are being fetched at once. Further ones are found by reading the log again.
 const MISSING: usize = 2048;
@@ -18,7 +21,7 @@ const MISSING: usize = 2048;
 const HOLDS: usize = 4096;
 /// How many records one turn reads.
 const SCAN_RECORDS: usize = 2048;
-/// After this many refusals, with every holder in reach, a payload no longer holds up a change of map.
+/// After this many refusals, with every holder in reach, a payload no longer holds up a start or a change of map.
 const HOPELESS: u32 = 16;
 
 struct Missing {
@@ -35,6 +38,32 @@ pub(crate) struct Payloads {
     holds: BTreeMap<PayloadKey, BTreeSet<ConnId>>,
     /// Where in the log there may be missing payloads that are not listed.
     unscanned: Option<Offset>,
+}
+
+/// Which payloads can still be had, by the co-owners of their spaces.
+pub(crate) struct Lacking<'a> {
+    payloads: &'a Payloads,
+    /// Where the first change that lacks one starts.
+    firsts: OnceCell<BTreeMap<Pair, Offset>>,
+}
+
+impl Lacking<'_> {
+    /// Whether the records before `end` have theirs, in the spaces shared with `pair`.
+    pub fn has_all(&self, shared: &Shared, pair: Pair, end: Offset) -> bool {
+        let firsts = || {
+            let mut firsts = BTreeMap::new();
+            for (key, missing) in self.payloads.missing.iter().filter(|(_, missing)| missing.refusals < HOPELESS) {
+                let place = shared.peek_place(key.space);
+                for pair in [place.old, place.new].into_iter().filter_map(|owners| Pair::among(owners, shared.me())) {
+                    let first = firsts.entry(pair).or_insert(missing.start);
+                    *first = missing.start.min(*first);
+                }
+            }
+            firsts
+        };
+        self.payloads.unscanned.is_none_or(|from| from >= end)
+            && self.firsts.get_or_init(firsts).get(&pair).is_none_or(|first| *first >= end)
+    }
 }
 
 /// The name of a logged change's payload, if it is large. A repair's copy may be all that still tells of it.
@@ -107,16 +136,18 @@ impl Payloads {
         }
     }
 
-    pub fn fetched(&mut self, shared: &mut Shared, key: &PayloadKey) {
+    pub fn fetched(&mut self, shared: &mut Shared, peers: &Peers, key: &PayloadKey) {
         self.missing.remove(key);
-        for conn in self.holds.remove(key).unwrap_or_default() {
+        let (me, place) = (shared.me(), shared.place(key.space));
+        let may_hear = |conn: &ConnId| peers.sources(me, &place).any(|it| it.conn() == Some(*conn) && peers.works_with(it.peer, &place));
+        for conn in self.holds.remove(key).unwrap_or_default().into_iter().filter(may_hear) {
             shared.send(conn, &Message::Held(key.clone()));
         }
     }
 
     pub fn set_back(&mut self, shared: &Shared, peers: &Peers, key: &PayloadKey, setback: &Setback) {
         if let Setback::Missing(conn) | Setback::Wrong(conn) = setback {
-            let all_asked = peers.reaches_all_holders(&shared.peek_place(key.space));
+            let all_asked = peers.reaches_all_holders(shared, &shared.peek_place(key.space));
             if let Some(missing) = self.missing.get_mut(key) {
                 missing.refusals = if all_asked { missing.refusals + 1 } else { 0 };
             }
@@ -152,6 +183,10 @@ impl Payloads {
     /// How many are known to be missing, and one more while the log has not been read through.
     pub fn missing_count(&self) -> u64 {
         self.missing.len() as u64 + u64::from(self.unscanned.is_some())
+    }
+
+    pub fn lacking(&self) -> Lacking<'_> {
+        Lacking { payloads: self, firsts: OnceCell::new() }
     }
 
     pub fn has_all_that_can_be_had(&self) -> bool {

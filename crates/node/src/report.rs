@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use instep_model::{ClusterMap, DeviceId, SpaceId};
+use instep_model::{ClusterMap, DeviceId, NodeIndex, SpaceId};
 use instep_wire::{ConnId, ToDevice};
 
 use crate::{AdminReply, AdminRequest, Counters, Node, PeerStatus, SpaceStatus, Status, layout::Lane};
@@ -25,15 +25,15 @@ impl Node {
         let places: Vec<_> = places.filter(|place| place.is_holder(ledger.index)).collect();
         let serves_all = places.iter().all(|it| !it.is_owner(ledger.index) || self.peers.has_quorum(shared, it));
         let hears_voter = kept().any(|follower| {
-            let awaits_me = |pong: &crate::message::Pong| pong.standing.awaited.contains(&ledger.index);
-            follower.is_lively(shared.now) && follower.pong.as_ref().is_some_and(|pong| !awaits_me(pong))
+            follower.is_lively(shared.now) && follower.pong.as_ref().is_some_and(|pong| pong.is_whole_for(ledger.index))
         });
-        let awaited = self.peers.standing.awaited.clone();
         Status {
             index: ledger.index,
-            ready: awaited.is_empty() && !ledger.lossy && serves_all && hears_voter && !self.intake.paused,
+            ready: self.peers.is_all_whole() && !ledger.lossy && serves_all && hears_voter && !self.intake.paused,
             recovering: !ledger.owed.is_empty() || ledger.lossy,
-            awaited,
+            awaited: self.peers.standing.awaited.clone(),
+            waits: self.peers.waits(shared),
+            can_restart_without: self.peers.noted_absentees(shared),
             storage_full: self.intake.paused,
             map: ledger.layout.map.clone(),
             transition: self.transition_status(),
@@ -88,22 +88,35 @@ impl Node {
             Err(error) => Err(error.to_string()),
             Ok(AdminRequest::Status) => Ok(AdminReply::Status(self.status().into())),
             Ok(AdminRequest::Spaces) => Ok(AdminReply::Spaces(self.spaces())),
-            Ok(AdminRequest::Propose(map)) => self.propose(map).map(|()| AdminReply::Status(self.status().into())),
+            Ok(AdminRequest::Propose(map)) => self.propose(map, false),
+            Ok(AdminRequest::ProposeAcceptingLoss(map)) => self.propose(map, true),
         };
         let reply = outcome.unwrap_or_else(AdminReply::Refused);
         self.shared.to_devices.push((conn, ToDevice::Admin(instep_wire::encode(&reply))));
     }
 
-    fn propose(&mut self, map: ClusterMap) -> Result<(), String> {
+    fn propose(&mut self, map: ClusterMap, accepts_loss: bool) -> Result<AdminReply, String> {
+        let retired: Vec<_> = self.shared.ledger.peers().filter(|peer| map.node(*peer).is_none()).collect();
+        let is_needed = |peer: &&NodeIndex| {
+            self.peers.standing.awaited.contains(peer) && !self.shared.ledger.pledges.given_up.contains(peer)
+        };
+        let needed = retired.iter().find(is_needed).filter(|_| !accepts_loss);
         let ledger = &mut self.shared.ledger;
         if !ledger.confirmed || ledger.is_removed() {
             return Err("this node is not part of the running cluster; ask another".into());
         }
-        if *ledger.layout.target() != map {
+        let is_new = *ledger.layout.target() != map;
+        if is_new {
+            if let Some(peer) = needed {
+                return Err(format!("node {peer} may be the only holder of a saved change"));
+            }
             ledger.agreement.propose(ledger.layout.target(), map)?;
+        }
+        ledger.pledges.given_up.extend(retired.iter().filter(|_| accepts_loss));
+        if is_new || accepts_loss {
             self.shared.save_ledger();
             self.gossip();
         }
-        Ok(())
+        Ok(AdminReply::Status(self.status().into()))
     }
 }

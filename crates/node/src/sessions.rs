@@ -135,9 +135,9 @@ impl Source for Served<'_> {
         if round.is_some_and(|round| round > barrier.passed) {
             return if barrier.hopeless { unavailable } else { Standing::Waiting };
         }
-        let recovering = place.owners().iter().any(|owner| self.shared.ledger.owed.contains(owner));
+        let is_whole = self.peers.is_whole(self.shared.me(), &place);
         // Members that cannot be read must not pass for no members.
-        match now < barrier.passed_at + STALE && !recovering && self.shared.log.members(space).is_ok() {
+        match now < barrier.passed_at + STALE && is_whole && self.shared.log.members(space).is_ok() {
             true => Standing::Ready,
             false => unavailable,
         }

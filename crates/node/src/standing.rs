@@ -1,41 +1,128 @@
-//! Whether a node's log is known to hold all that the node has ever vouched for in a space.
+//! Whether a node may vote: whether it is known to hold all that it has ever vouched for.
 //!
-//! A node works this out for itself, and its peers work it out from the copy in each `Pong`. It is kept by peer, not by
-//! space, so it also answers for spaces that the node has never heard of.
+//! Any start may be on an old disk, so this is found out anew at each. It is kept for each pair of co-owners, not for
+//! each space, so it also answers for spaces that the node has never heard of.
 
-use instep_model::{NodeIndex, OWNERS};
+use instep_model::{ClusterMap, NodeIndex, OWNERS};
+use instep_store::Offset;
 use serde::{Deserialize, Serialize};
 
-use crate::layout::{Lane, Placement};
+use crate::layout::{Lane, Owners, Placement};
 
 /// How many owners make a change saved.
 pub(crate) const QUORUM: usize = OWNERS / 2 + 1;
 
+/// Two other nodes. It stands for the spaces that they and this node own.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Pair(pub [NodeIndex; 2]);
+
+impl Pair {
+    pub fn new(a: NodeIndex, b: NodeIndex) -> Self {
+        Self([a.min(b), a.max(b)])
+    }
+
+    /// The co-owners of `me`, if it is one of the `owners`.
+    pub fn among(owners: Owners, me: NodeIndex) -> Option<Self> {
+        let at = owners.iter().position(|owner| *owner == me)?;
+        Some(Self::new(owners[(at + 1) % OWNERS], owners[(at + 2) % OWNERS]))
+    }
+
+    /// Every pair that `me` can share a space with under `map`.
+    pub fn all(map: &ClusterMap, me: NodeIndex) -> impl Iterator<Item = Self> {
+        let is_listed = map.node(me).is_some();
+        let peers = move || map.nodes.iter().map(|node| node.index).filter(move |node| is_listed && *node != me);
+        peers().flat_map(move |a| peers().filter(move |b| a < *b).map(move |b| Self([a, b])))
+    }
+
+    /// Whether it is one of [`Pair::all`].
+    pub fn is_under(self, map: &ClusterMap, me: NodeIndex) -> bool {
+        [me, self.0[0], self.0[1]].iter().all(|node| map.node(*node).is_some())
+    }
+
+    /// Each of the two, with the other.
+    pub fn sides(self) -> [(NodeIndex, NodeIndex); 2] {
+        [(self.0[0], self.0[1]), (self.0[1], self.0[0])]
+    }
+
+    pub fn other(self, one: NodeIndex) -> NodeIndex {
+        if self.0[0] == one { self.0[1] } else { self.0[0] }
+    }
+}
+
+/// How far a node has come towards voting beside one pair.
+///
+/// ```text
+/// start ─▶ Asking ─▶ Reading ─▶ Fetching ─▶ Confirming ─▶ Whole
+///            ▲                                              │
+///            └────── it loses data, or misses a map ────────┘
+/// ```
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Vote {
+    /// It does not know whether it is pledged, so not even its acknowledgements count.
+    Asking,
+    /// It reads the logs of both, or of its `partner` alone, which holds its note. It serves nobody, and so may index
+    /// on any acknowledgement.
+    Reading { partner: Option<NodeIndex> },
+    /// It fetches the large payloads of its log before this offset.
+    Fetching(Offset),
+    /// It waits for an acknowledgement that counts, of all that it may have indexed on others.
+    Confirming(Offset),
+    /// It votes and serves.
+    Whole,
+}
+
+impl Vote {
+    pub fn has_read(self) -> bool {
+        !matches!(self, Self::Asking | Self::Reading { .. })
+    }
+}
+
+/// What a node's log proves. A peer gets this in each `Pong`.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Standing {
-    /// The peers whose logs the node has to read before it votes on a space that it shares with them.
+    /// The third owners of the spaces in which the node does not vote with this peer.
+    pub abstains: Vec<NodeIndex>,
+    /// The peers whose logs it has yet to read.
     pub awaited: Vec<NodeIndex>,
-    /// After a seal: the lanes that it has read to the end, from peers that awaited no old owner.
-    pub sealed_reads: Vec<(NodeIndex, Lane)>,
-    /// Whether the node has lost data. After a seal it no longer follows the spaces that it is leaving, so it cannot get
-    /// those back, and its log proves nothing about them.
-    pub lossy: bool,
-    /// The old nodes among the `sealed_reads` that were lossy.
-    pub lossy_reads: Vec<NodeIndex>,
+    pub seal: Seal,
+}
+
+/// Where a node stands towards the old map, after a seal.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Seal {
+    /// Whether no old disk can take its seal back: it has seen one of each pair sealed too, its partner if it has one.
+    pub is_firm: bool,
+    pub past: Past,
+    /// The lanes that it has read to the end, from peers with a firm seal that awaited no old owner.
+    pub reads: Vec<(NodeIndex, Lane)>,
+    /// The old nodes among those whose past is in doubt.
+    pub doubted: Vec<(NodeIndex, Past)>,
+}
+
+/// What is known of a node's log in the spaces that it is leaving. It stops following those at the seal, so it cannot
+/// get back what it lacks of them.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Past {
+    /// It had read its co-owners before the seal.
+    #[default]
+    Whole,
+    /// It has started too late for that.
+    Unproven,
+    /// It is known to have lost data.
+    Lost,
 }
 
 impl Standing {
-    /// Whether `node`, whose standing this is, may vote on the space and serve it.
+    /// Whether `node`, whose standing this is, may vote on the space.
     pub fn is_clear(&self, node: NodeIndex, place: &Placement) -> bool {
-        let awaits_any = |owners: &[NodeIndex]| owners.iter().any(|owner| self.awaited.contains(owner));
-        if !place.is_owner(node) || awaits_any(&place.owners()) {
+        if !place.is_owner(node) || place.owners().iter().any(|owner| self.abstains.contains(owner)) {
             return false;
         }
         // A change saved under the old map is in the logs of two old owners, so any two sealed logs include it.
         let has_log_of = |old: &&NodeIndex| match **old == node {
-            true => !awaits_any(&place.old),
-            false if self.lossy_reads.contains(old) && !place.is_owner(**old) => false,
-            false => place.lane(node, **old).is_some_and(|lane| self.sealed_reads.contains(&(**old, lane))),
+            true => self.seal.is_firm && !place.old.iter().any(|owner| self.awaited.contains(owner)),
+            false if !place.is_owner(**old) && self.seal.doubted.iter().any(|(peer, _)| peer == *old) => false,
+            false => place.lane(node, **old).is_some_and(|lane| self.seal.reads.contains(&(**old, lane))),
         };
         !place.has_moved() || place.old.iter().filter(has_log_of).count() >= QUORUM
     }

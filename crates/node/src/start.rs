@@ -1,4 +1,4 @@
-//! Opening a node's folder: telling a sound disk from one that has lost data, and bringing the index up to the log.
+//! Opening a node's folder: noting any sign that it has lost data, and bringing the index up to the log.
 
 use std::sync::Arc;
 
@@ -37,6 +37,7 @@ pub(crate) fn open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) ->
         ledger.owed = ledger.peers().collect();
         // A backup taken file by file may lack payloads that its ledger counts on.
         ledger.payloads_held = 0;
+        ledger.pledges.notes.clear();
     }
     let offsets = [&mut ledger.synced, &mut ledger.saved, &mut ledger.payloads_held, &mut ledger.sealed_at];
     offsets.into_iter().chain(ledger.dropped.values_mut()).for_each(|offset| *offset = store.log_end().min(*offset));

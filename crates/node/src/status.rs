@@ -14,6 +14,10 @@ pub struct Status {
     pub recovering: bool,
     /// The peers whose logs it has yet to read to the end since it started or lost data.
     pub awaited: Vec<NodeIndex>,
+    /// For whom it waits before it votes in all its spaces, and why.
+    pub waits: Vec<Wait>,
+    /// The absent peers that it can restart without, since its other co-owners hold its notes.
+    pub can_restart_without: Vec<NodeIndex>,
     /// Whether it is refusing writes because its disk is full or failing.
     pub storage_full: bool,
     /// The map in force.
@@ -44,6 +48,29 @@ pub struct Status {
     pub peers: Vec<PeerStatus>,
     /// Totals since it started.
     pub counters: Counters,
+}
+
+/// A peer that a node waits for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Wait {
+    /// The peer's number.
+    pub peer: NodeIndex,
+    /// What the node needs of it.
+    pub cause: WaitCause,
+}
+
+/// What a node needs of a peer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WaitCause {
+    /// Its log, which may have the only copy of a saved change.
+    Log,
+    /// Large payloads that it may have.
+    Payloads,
+    /// Its word, or that of the third owner, that it has all of this node's log.
+    Acknowledgement,
+    /// The end of a pledge to it, before this node may work with the third owner again.
+    Pledge,
 }
 
 /// A node's view of one peer.
@@ -132,7 +159,12 @@ pub enum AdminRequest {
     /// Proposes the successor of the newest map: [`Transition::target`] if there is one, or else [`Status::map`].
     /// One node is enough, and repeats do no harm. Answered by [`AdminReply::Status`] once it is on that node's disk.
     /// The nodes do the rest by themselves; it is done when the map is in force and there is no transition.
+    ///
+    /// It is refused if the node waits for one that the map leaves out.
     Propose(ClusterMap),
+    /// [`AdminRequest::Propose`], and no node is to wait for those that the map leaves out. A change that was saved
+    /// with one of them alone is lost.
+    ProposeAcceptingLoss(ClusterMap),
 }
 
 /// The answer, in `ToDevice::Admin`.

@@ -12,13 +12,12 @@ use crate::{
     agreement::Agreement,
     layout::{Lane, Layout, Phase},
     message::{Message, View},
-    standing::QUORUM,
+    peers::LINKS_UP,
+    standing::{Pair, Past, QUORUM},
 };
 
 /// How long a step waits for one node that cannot be reached. That node later recovers as if it had lost its disk.
 const PATIENCE: Duration = Duration::from_secs(30);
-/// How long it takes for a link to come up, if it can.
-const LINKS_UP: Duration = Duration::from_secs(2);
 
 impl Node {
     /// Adopts a peer's layout if it is later. Returns false if the sender is no node of this cluster.
@@ -93,7 +92,9 @@ impl Node {
         if news {
             ledger.owed.clear();
             ledger.review_loss();
-            self.peers.update_standing(&self.shared);
+        }
+        if is_joining && ledger.owed.is_empty() {
+            self.peers.begin_whole(&self.shared);
         }
         news
     }
@@ -118,19 +119,26 @@ impl Node {
         let has_read = |node: NodeIndex| match ledger.layout.phase {
             Phase::Steady { .. } => false,
             Phase::Copying { .. } => node == ledger.index || self.peers.read.contains(&(node, Lane::Copy)),
-            Phase::Sealed { .. } if node == ledger.index => !standing.awaited.iter().any(is_old),
+            Phase::Sealed { .. } if node == ledger.index => standing.seal.is_firm && !standing.awaited.iter().any(is_old),
             Phase::Sealed { .. } => {
-                [Lane::Kept, Lane::Moving].iter().all(|lane| standing.sealed_reads.contains(&(node, *lane)))
+                [Lane::Kept, Lane::Moving].iter().all(|lane| standing.seal.reads.contains(&(node, *lane)))
             }
         };
         let old = ledger.layout.origin().nodes.iter().map(|node| node.index);
         let read_enough = match old.filter(|node| !has_read(*node)).collect::<Vec<_>>()[..] {
             [] => true,
-            // Beside a node that has lost data, the absent one may have the only copy of a change.
+            // Beside a node that has lost data, the absent one may have the only copy of a change. If it is itself
+            // what leaves a space, the other two owners stay, and have read it or hold each other's notes.
             [absent] => {
-                self.is_absent(absent, LINKS_UP)
-                    && standing.lossy_reads.is_empty()
-                    && !(standing.lossy && is_old(&ledger.index))
+                let own = is_old(&ledger.index).then_some(standing.seal.past).filter(|_| ledger.layout.is_sealed());
+                let worst = standing.seal.doubted.iter().map(|(_, past)| *past).chain(own).max().unwrap_or_default();
+                let is_leaving = ledger.layout.target().node(absent).is_none();
+                let is_spare = match worst {
+                    Past::Whole => ledger.layout.is_sealed() || !(ledger.lossy && is_old(&ledger.index)),
+                    Past::Unproven => is_leaving,
+                    Past::Lost => false,
+                };
+                self.is_absent(absent, LINKS_UP) && is_spare || self.peers.is_gone(&self.shared, absent)
             }
             _ => false,
         };
@@ -217,6 +225,10 @@ impl Node {
         ledger.owed.retain(|peer| peers.contains(peer));
         ledger.review_loss();
         ledger.cursors.retain(|(peer, _), _| peers.contains(peer));
+        let maps = [ledger.layout.origin(), ledger.layout.target()];
+        let is_kept = |pair: Pair| maps.iter().any(|map| pair.is_under(map, me));
+        ledger.pledges.given.retain(|pair, _| is_kept(*pair));
+        ledger.pledges.notes.retain(|(pledger, third)| is_kept(Pair::new(*pledger, *third)));
         ledger.witnessed.retain(|peer, _| peers.contains(peer));
         ledger.dropped.extend(dropped.iter().map(|space| (*space, log_end)));
         if !in_step || !dropped.is_empty() {
@@ -225,8 +237,14 @@ impl Node {
         shared.places = Default::default();
         shared.save_ledger();
 
-        self.peers.restart(&self.shared);
+        match in_step {
+            true => self.peers.enter_stage(&self.shared, &before),
+            false => self.peers.await_again(&self.shared),
+        }
         self.layout_changed();
+        if !in_step {
+            self.turn_devices_away();
+        }
         self.end_sessions(dropped.iter().copied());
         dropped.into_iter().for_each(|space| self.drop_space(space));
         self.shared.busy = true;

@@ -106,6 +106,7 @@ impl Node {
             self.on_beat();
         }
         self.look_after_store();
+        self.peers.review(&mut self.shared, &self.payloads, beat);
         self.advance_transition();
 
         let passed = self.barriers.advance(&mut self.shared, &self.peers, beat);
@@ -203,7 +204,7 @@ impl Node {
                 Fetch::Send { conn, message } => shared.send(conn, &Message::Payload(message)),
                 Fetch::Job(job) => shared.outputs.push_back(Output::Job(job)),
                 Fetch::Fetched(key) => {
-                    payloads.fetched(shared, &key);
+                    payloads.fetched(shared, peers, &key);
                     intake.fetched(shared, peers, &key);
                 }
                 Fetch::Setback(key, setback) => {
@@ -281,13 +282,22 @@ impl Node {
     /// Reads what the index lacks from the log again, as a start does, or builds all of it `anew`.
     fn replay_log(&mut self, anew: bool) {
         self.peers.close_all(&mut self.shared);
-        self.intake.withdraw(&mut self.shared, |_, _| true);
-        self.barriers.forget(|_| true);
-        self.end_sessions(self.shared.log.spaces());
+        self.turn_devices_away();
+        let boot = self.shared.boot();
         self.shared.ledger.saved = self.shared.ledger.saved.max(self.shared.log.all_visible_to());
         if let Err(error) = start::catch_up_index(&mut self.shared, anew) {
             self.shared.fatal = Some(error);
         }
-        self.peers.restart(&self.shared);
+        match self.shared.boot() == boot {
+            true => self.peers.restart(&self.shared),
+            false => self.peers.await_again(&self.shared),
+        }
+    }
+
+    /// Ends every session, and takes back every verdict that waits.
+    pub(crate) fn turn_devices_away(&mut self) {
+        self.intake.withdraw(&mut self.shared, |_, _| true);
+        self.barriers.forget(|_| true);
+        self.end_sessions(self.shared.log.spaces());
     }
 }

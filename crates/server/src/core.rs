@@ -18,6 +18,9 @@ use crate::outlet::Outlet;
 use crate::shares::{SLICE, Shares};
 use crate::state::StateLog;
 
+/// How long a stop waits for an exchange of pledges.
+const STOP_WITHIN: Duration = Duration::from_secs(5);
+
 pub(crate) struct Core {
     node: Node,
     started: Instant,
@@ -29,7 +32,8 @@ pub(crate) struct Core {
     timings: Timings,
     state_log: StateLog,
     job_done: bool,
-    stopping: bool,
+    /// Once it has been told to stop: when it does at the latest.
+    stop_at: Option<Now>,
 }
 
 impl Core {
@@ -53,14 +57,14 @@ impl Core {
             timings,
             state_log,
             job_done: false,
-            stopping: false,
+            stop_at: None,
         }
     }
 
     /// Runs until it is told to stop, or the node fails.
     pub(crate) fn run(&mut self) -> Result<(), Error> {
         let (mut shares, mut served) = (Shares::default(), Duration::ZERO);
-        while !self.stopping {
+        loop {
             let began = self.now();
             let peers_drained = self.take_inputs(Lane::Peers, SLICE)?;
             // Frames bring inputs, which take less time than making the frames did.
@@ -80,11 +84,13 @@ impl Core {
             shares.served(served, allowed);
             self.state_log.look(&self.node, now);
             self.timings.turn(now - began);
-            if peers_drained && devices_drained && outputs_drained && !self.stopping {
+            if self.stop_at.is_some_and(|at| now >= at || self.node.may_stop()) {
+                return Ok(());
+            }
+            if peers_drained && devices_drained && outputs_drained {
                 self.inputs.wait(self.node.next_wake().saturating_sub(now), self.node.is_gathering_offers());
             }
         }
-        Ok(())
     }
 
     fn now(&self) -> Now {
@@ -128,7 +134,10 @@ impl Core {
             Input::JobDone => self.job_done = true,
             Input::Panicked => return Err(Error::Panicked),
             Input::Inspect(look) => look(&self.node),
-            Input::Stop => self.stopping = true,
+            Input::Stop => {
+                self.node.prepare_to_stop();
+                self.stop_at.get_or_insert(now + STOP_WITHIN);
+            }
         }
         Ok(())
     }

@@ -167,7 +167,7 @@ impl Server {
         let _ = self.running.clone().changed().await;
     }
 
-    /// Stops the node. All that it acknowledged is on its disk already, so this is no different from a crash.
+    /// Stops the node. If a peer is missing it first pledges to the others, so that it can start again without that one.
     pub fn stop(mut self) -> Result<(), Error> {
         self.join()
     }

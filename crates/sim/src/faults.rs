@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use instep_disk::SimDisk;
+use instep_disk::{Disk, SimDisk};
 use instep_model::{ChangeId, NodeInfo, TreeId};
+use instep_node::Node;
 use instep_store::{Half, Harm, Store};
 use rand::{Rng, seq::IndexedRandom};
 
-use crate::{Host, Link, Tablet, World, machine::Kind, world::Event};
+use crate::{Host, Link, Tablet, World, machine::Kind, ms, process::Process, secs, world::Event};
 
 /// How a machine goes down.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -50,6 +51,17 @@ impl World {
     pub fn crash_for(&mut self, host: impl Into<Host> + Copy, how: Crash, downtime: Duration) {
         self.crash(host, how);
         self.schedule(self.now + downtime, Event::Start(host.into()));
+    }
+
+    /// Stops a node as its operator would, which gives it a moment to pledge.
+    pub fn stop_cleanly(&mut self, node: Host) {
+        if let Some(Process::Node(running)) = &mut self.machines[node.0].process {
+            running.prepare_to_stop();
+            self.wake_soon(node);
+        }
+        self.run_for(ms(1));
+        self.run_until(secs(2), |world| world.try_node(node).is_none_or(Node::may_stop));
+        self.crash(node, Crash::Kill);
     }
 
     /// [`World::crash_for`], in the middle of the disk operation that follows `writes` more.
@@ -139,6 +151,14 @@ impl World {
         self.set_cut(node, host, false);
         for other in self.nodes.clone().into_iter().filter(|other| *other != node) {
             self.drop_connections(host, Some(other));
+        }
+    }
+
+    /// Ends the cuts between a machine and the nodes.
+    pub fn reconnect(&mut self, host: impl Into<Host> + Copy) {
+        for node in self.nodes.clone() {
+            self.set_cut(host, node, false);
+            self.set_cut(node, host, false);
         }
     }
 
@@ -257,6 +277,18 @@ impl World {
         self.trace(node, format_args!("FLIP bytes {start} to {end} of {len} in {path}"));
         self.note_corruption(node);
         (start..end).for_each(|offset| self.disk(node).flip_byte(&path, offset));
+    }
+
+    /// Corrupts a byte near the end of a stopped node's log, where that looks like a torn write.
+    pub fn spoil_last_record(&mut self, node: Host) {
+        let files = self.disk(node).files().into_iter();
+        let Some((path, _)) = files.rev().find(|(path, len)| path.starts_with("store/log/") && *len > 0) else { return };
+        let bytes = self.disk(node).read(&path).ok().flatten().unwrap_or_default();
+        let Some(end) = bytes.iter().rposition(|byte| *byte != 0) else { return };
+        let offset = end.saturating_sub(self.random.random_range(0..100));
+        self.trace(node, format_args!("FLIP byte {offset} of the last record in {path}"));
+        self.note_corruption(node);
+        self.disk(node).flip_byte(&path, offset as u64);
     }
 
     /// Corrupts every stored copy of a change's payload on a disk.

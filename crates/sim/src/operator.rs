@@ -22,6 +22,8 @@ pub(crate) struct Operator {
     nodes: Vec<NodeIndex>,
     unsaved: Vec<(SpaceId, Record)>,
     proposal: Option<ClusterMap>,
+    /// The node that it removes is known to have lost its disk.
+    accepts_loss: bool,
     /// Counts attempts, and names the connection of the current one.
     attempt: u64,
     next_attempt_at: Now,
@@ -45,7 +47,8 @@ impl Operator {
                     let offer = ToNode::Offer { space: *space, records: records.into() };
                     self.actions.push_back(Action::Send(conn, encode(&offer)));
                 }
-                let request = self.proposal.clone().map(|map| ToNode::Admin(encode(&AdminRequest::Propose(map))));
+                let propose = if self.accepts_loss { AdminRequest::ProposeAcceptingLoss } else { AdminRequest::Propose };
+                let request = self.proposal.clone().map(|map| ToNode::Admin(encode(&propose(map))));
                 self.actions.extend(request.map(|request| Action::Send(conn, encode(&request))));
             }
             Input::Received(_, frame) if !frame.is_empty() => {
@@ -139,7 +142,8 @@ impl World {
         let map = self.map().successor(&self.admin, nodes).expect("a map of at least three nodes");
         self.trace(OPERATOR, format_args!("MAP {}: add {add}, remove {:?}", map.version, remove.map(|h| self.name(h))));
         self.maps.push(map.clone());
-        self.instruct_operator(|operator| operator.proposal = Some(map));
+        let accepts_loss = remove.is_some_and(|node| self.machines[node.0].retired);
+        self.instruct_operator(|operator| (operator.proposal, operator.accepts_loss) = (Some(map), accepts_loss));
         self.nodes.last().copied().filter(|_| add).inspect(|node| self.start(*node))
     }
 

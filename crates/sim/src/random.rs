@@ -15,7 +15,7 @@ use instep_replica::Target;
 use instep_wire::Now;
 use rand::{
     Rng,
-    seq::{IndexedRandom, IteratorRandom},
+    seq::{IndexedRandom, IteratorRandom, SliceRandom},
 };
 
 use crate::{
@@ -54,12 +54,14 @@ pub(crate) enum Fault {
     Pause,
     StalledDisk,
     Crash,
+    CleanStop,
     CrashAtWrite,
     ClusterPowerLoss,
     FailedFsync,
     FullDisk,
     WipedNode,
     RestoredNode,
+    LossBesideAbsence,
     RestoredDevice,
     RestoredCluster,
     ReplacedDeadNode,
@@ -71,7 +73,7 @@ pub(crate) enum Fault {
 }
 
 /// Each fault, the percentage of seeds that have it, and its weight among the faults of such a seed.
-const FAULTS: [(Fault, u32, u32); 22] = [
+const FAULTS: [(Fault, u32, u32); 24] = [
     (Fault::Reset, 50, 4),
     (Fault::OneWayCut, 50, 4),
     (Fault::Partition, 50, 4),
@@ -80,12 +82,14 @@ const FAULTS: [(Fault, u32, u32); 22] = [
     (Fault::Pause, 40, 2),
     (Fault::StalledDisk, 40, 3),
     (Fault::Crash, 60, 4),
+    (Fault::CleanStop, 30, 3),
     (Fault::CrashAtWrite, 60, 4),
     (Fault::ClusterPowerLoss, 20, 1),
     (Fault::FailedFsync, 25, 2),
     (Fault::FullDisk, 25, 2),
     (Fault::WipedNode, 30, 2),
     (Fault::RestoredNode, 25, 2),
+    (Fault::LossBesideAbsence, 25, 2),
     (Fault::RestoredDevice, 15, 1),
     (Fault::RestoredCluster, 8, 2),
     (Fault::ReplacedDeadNode, 8, 1),
@@ -136,7 +140,7 @@ pub fn run_seed(seed: u64, trace: bool) -> Outcome {
     let shipment_bytes = [None, None, Some(0), Some(2000), None, None, None][(seed / 7 % 7) as usize];
     let stash_bytes = [Some(0), Some(0), Some(1000), Some(1000)].get((seed % 11) as usize).copied().flatten();
     let options = Options { nodes, overlay_bytes, stash_bytes, shipment_bytes, feed, trace, ..Options::small(seed) };
-    let options = Options { always_streams: seed / 13 % 2 == 1, ..options };
+    let options = Options { always_streams: seed / 13 % 2 == 1, pledge_after: pledge_after(seed), ..options };
     let mut run = Run::new(World::new(options));
     let steps = run.world.random.random_range(30..160);
     let fault_percent = run.world.random.random_range(5..30);
@@ -162,6 +166,11 @@ pub fn run_seed(seed: u64, trace: bool) -> Outcome {
     run.outcome(converged_in)
 }
 
+/// Most seeds have nodes pledge after an absence that their faults last for.
+pub(crate) fn pledge_after(seed: u64) -> Option<Duration> {
+    [Some(0), Some(300), Some(2000), None][(seed / 17 % 4) as usize].map(ms)
+}
+
 impl Run {
     pub(crate) fn new(mut world: World) -> Self {
         let faults = FAULTS.into_iter().filter(|(_, percent, _)| world.random.random_ratio(*percent, 100));
@@ -171,7 +180,7 @@ impl Run {
             faults
                 .retain(|(fault, _)| !matches!(fault, Fault::MapChange | Fault::ReplacedDeadNode | Fault::RoleChange));
             // The backup has to be a sound one.
-            faults.retain(|(fault, _)| !matches!(fault, Fault::WipedNode | Fault::RestoredNode | Fault::CorruptNode));
+            faults.retain(|(fault, _)| !matches!(fault, Fault::WipedNode | Fault::RestoredNode | Fault::LossBesideAbsence | Fault::CorruptNode));
         }
         let bursts = if world.random.random_ratio(1, 12) { 3 } else { 0 };
         let large_payloads = world.random.random_ratio(1, 3);
@@ -366,6 +375,57 @@ impl Run {
         }
     }
 
+    /// Puts a node out of the others' reach in one of three ways, and returns what brings it back.
+    fn put_away(&mut self, node: Host) -> Undo {
+        match self.pick(&[0, 1, 2]) {
+            0 => self.world.crash(node, Crash::Kill),
+            1 => self.world.set_paused(node, true),
+            _ => self.world.isolate(node),
+        }
+        if self.chance(50) {
+            self.world.drop_connections(node, None);
+        }
+        Box::new(move |world| {
+            world.reconnect(node);
+            world.set_paused(node, false);
+            world.start(node);
+        })
+    }
+
+    /// Two owners save while the third is away. One of them loses that, and comes back with the third, while the other
+    /// goes away in turn. Returns false if no owner may lose data now.
+    fn lose_beside_absence(&mut self, tablet: Tablet) -> bool {
+        let mut owners = self.world.owners(tablet.space);
+        owners.shuffle(&mut self.world.random);
+        let [victim, holder, late] = owners;
+        if owners.iter().any(|node| self.world.machines[node.0].retired) || !self.world.may_lose_data(victim) {
+            return false;
+        }
+        let backup = self.world.disk(victim).snapshot();
+        let bring_back = self.put_away(late);
+        let (saved, pause) = (self.world.record.saved.len(), self.up_to(&[0, 1000, 5000]));
+        self.world.run_for(pause);
+        (0..4).for_each(|_| self.work());
+        self.world.run_until(ms(3000), |world| world.record.saved.len() > saved);
+        match self.pick(&[0, 0, 1, 1, 2]) {
+            0 => self.world.restore(victim, &backup, false),
+            1 => {
+                self.world.crash(victim, Crash::Kill);
+                self.world.spoil_last_record(victim);
+            }
+            _ => self.world.wipe(victim),
+        }
+        let (stays, returns) = if self.chance(75) { (self.put_away(holder), bring_back) } else { (bring_back, Box::new(|_: &mut World| {}) as Undo) };
+        returns(&mut self.world);
+        self.world.start(victim);
+        for _ in 0..self.pick(&[0, 10]) {
+            self.work();
+            self.world.run_for(ms(500));
+        }
+        self.later(stays);
+        true
+    }
+
     pub(crate) fn strike(&mut self) {
         let Ok(&(fault, _)) = self.faults.choose_weighted(&mut self.world.random, |(_, weight)| *weight) else {
             return;
@@ -405,6 +465,10 @@ impl Run {
                 self.later(move |world| world.set_disk_stalled(host, false));
             }
             Fault::Crash => self.world.crash_for(host, how, downtime),
+            Fault::CleanStop => {
+                self.world.stop_cleanly(node);
+                self.world.crash_for(node, Crash::Kill, downtime);
+            }
             Fault::CrashAtWrite if self.world.disk(host).has_crashed() => return,
             Fault::CrashAtWrite => {
                 let writes = self.world.random.random_range(0..16);
@@ -432,6 +496,8 @@ impl Run {
             {
                 return;
             }
+            Fault::LossBesideAbsence if !self.lose_beside_absence(tablet) => return,
+            Fault::LossBesideAbsence => {}
             Fault::RestoredCluster if self.cluster_backup.is_empty() => {
                 return self.cluster_backup = self.world.back_up_cluster();
             }
@@ -451,7 +517,8 @@ impl Run {
                     let hosts = nodes.into_iter().chain(self.tablets.iter().map(|tablet| tablet.host));
                     return self.backups.extend(hosts.map(|host| (host, self.world.disk(host).snapshot())));
                 };
-                self.world.restore(host, backup, true);
+                let has_flag = self.world.random.random_ratio(1, 4);
+                self.world.restore(host, backup, has_flag);
                 self.world.crash_for(host, how, downtime);
             }
             Fault::CorruptNode if self.world.options.shipment_bytes.is_some() && self.world.random.random_bool(0.5) => {

@@ -44,6 +44,8 @@ pub struct Options {
     pub recent_bytes: Option<usize>,
     /// Whether nodes always save with one co-owner at a time, as they otherwise do in a long stream of offers.
     pub always_streams: bool,
+    /// How long a node is missed before the others pledge to each other. With little, a short run has many pledges.
+    pub pledge_after: Option<Duration>,
     /// The pace of the nodes' scrub. A slow one leaves damage lying about, as in a large store.
     pub scrub_trees_per_s: Option<usize>,
     /// The nodes' frame sizes and memory budgets.
@@ -66,6 +68,7 @@ impl Options {
             shipment_bytes: None,
             recent_bytes: None,
             always_streams: false,
+            pledge_after: None,
             scrub_trees_per_s: None,
             feed: Default::default(),
             check_each_step: true,

@@ -148,7 +148,7 @@ impl Inquiry {
         let place = shared.peek_place(self.space);
         let round = *self.round.get_or_insert_with(|| peers.begin_round(shared.me(), &place));
         let pong = peers.followers.get(&(self.peer, Lane::Kept)).and_then(|follower| follower.pong.as_ref());
-        pong.is_some_and(|pong| pong.number >= round && pong.standing.is_clear(self.peer, &place))
+        pong.is_some_and(|pong| pong.number >= round && pong.counts(self.peer, &place))
     }
 
     fn ask_for_history(&mut self, shared: &mut Shared) -> Option<()> {

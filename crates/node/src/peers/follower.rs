@@ -72,6 +72,8 @@ pub(crate) struct Link {
     foreseen_era: u64,
     /// What takes effect once the own log is durable this far.
     due: VecDeque<(Offset, Due)>,
+    /// What the last `Ack` said.
+    acked: Option<(Offset, Vec<NodeIndex>)>,
     stall: Option<Stall>,
     /// The peer has sent all that it has of this tree. If the next change still lacks a parent, it is passed over.
     lost: Option<TreeName>,
@@ -156,6 +158,7 @@ impl Follower {
             inbox_changes: 0,
             foreseen_era: 0,
             due: VecDeque::new(),
+            acked: None,
             stall: None,
             lost: None,
             retry_at: now,
@@ -174,7 +177,7 @@ impl Follower {
 
     /// Whether a `Ping` can be expected to get a `Pong` that counts for the space.
     pub fn can_answer(&self, now: Now, place: &Placement) -> bool {
-        let is_clear = self.pong.as_ref().is_some_and(|pong| pong.standing.is_clear(self.peer, place));
+        let is_clear = self.pong.as_ref().is_some_and(|pong| pong.counts(self.peer, place));
         self.is_lively(now) && !self.is_catching_up() && is_clear
     }
 
@@ -262,7 +265,7 @@ impl Follower {
                 Arrival::Pong(pong) => {
                     link.due.pop_back_if(|(end, due)| *end == shared.log.end() && matches!(due, Due::Read(_)));
                     link.due.push_back((shared.log.end(), Due::Read(pong.clone())));
-                    link.is_whole = !pong.standing.awaited.contains(&shared.me());
+                    link.is_whole = pong.is_whole_for(shared.me());
                     self.whole = self.marks.latest().filter(|_| link.is_whole).or(self.whole);
                     self.pongs.answered(pong.number, shared.now);
                     (self.pong, link.answered) = (Some(pong), true);
@@ -318,8 +321,8 @@ impl Follower {
         }
     }
 
-    /// Acknowledges what has become durable.
-    pub fn acknowledge(&mut self, shared: &mut Shared, done: &mut Absorbed) {
+    /// Acknowledges what has become durable, and again when that comes to count in other spaces.
+    pub fn acknowledge(&mut self, shared: &mut Shared, barred: &[NodeIndex], done: &mut Absorbed) {
         let Some(link) = &mut self.link else { return };
         let (synced, mut durable) = (shared.log.synced(), None);
         while let Some((_, due)) = link.due.pop_front_if(|(end, _)| *end <= synced) {
@@ -328,9 +331,11 @@ impl Follower {
                 Due::Read(pong) => done.reads.push((self.peer, self.lane, pong)),
             }
         }
-        if let Some(position) = durable {
-            shared.ledger.advance_cursor(self.lane, position);
-            shared.send(link.conn, &Message::Ack { upto: position.offset, synced });
+        durable.into_iter().for_each(|position| shared.ledger.advance_cursor(self.lane, position));
+        let again = link.acked.as_ref().filter(|(_, told)| told != barred).map(|(upto, _)| *upto);
+        if let Some(upto) = durable.map(|position| position.offset).or(again) {
+            link.acked = Some((upto, barred.to_vec()));
+            shared.send(link.conn, &Message::Ack { upto, synced, barred: barred.to_vec() });
         }
     }
 }

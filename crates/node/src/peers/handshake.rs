@@ -6,7 +6,7 @@ use instep_model::{DeviceId, NodeIndex};
 use instep_store::Offset;
 use instep_wire::{BootId, ConnId, Position};
 
-use super::{LaneOf, Peers, shipper::Shipper};
+use super::{LINKS_UP, LaneOf, Peers, shipper::Shipper};
 use crate::{
     DialId, Output,
     layout::Lane,
@@ -51,7 +51,7 @@ impl Peers {
     /// A node that comes back dials this one, which then dials it at once. So there is no hurry, except at the start.
     pub fn dial_failed(&mut self, shared: &Shared, dial: DialId) {
         let follower = lane_of(dial).and_then(|lane| self.followers.get_mut(&lane));
-        if let Some(follower) = follower.filter(|follower| self.starting.contains(&follower.peer)) {
+        if let Some(follower) = follower.filter(|follower| self.standing.awaited.contains(&follower.peer) && shared.now < follower.away_since + LINKS_UP) {
             follower.dial_at = follower.dial_at.min(shared.now + REDIAL);
         }
     }
@@ -108,6 +108,7 @@ impl Peers {
         self.has_resumed_stream |= follow.cursor.iter().any(resumes);
         self.shippers.insert(lane, Shipper::start(shared, conn, lane.0, follow));
         self.conns.insert(conn, (lane, false));
+        self.pledging.has_news = true;
         shared.send(conn, &Message::Agreement(shared.ledger.agreement.clone()));
     }
 

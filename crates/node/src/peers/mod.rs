@@ -9,10 +9,12 @@ mod marks;
 mod need;
 mod pace;
 mod parts;
+mod pledges;
 mod read_back;
 mod refill;
 mod shipper;
 mod standby;
+mod votes;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -25,6 +27,9 @@ use instep_model::{NodeIndex, SpaceId};
 use instep_store::Offset;
 use instep_wire::{ConnId, Cut, Now, Position};
 use pace::Pace;
+pub(crate) use pledges::{LINKS_UP, Pledges, Stamp, Word};
+use pledges::Pledging;
+use votes::Votes;
 use shipper::Shipper;
 use standby::Standby;
 
@@ -34,7 +39,7 @@ use crate::{
     message::{Batch, Message, Pong},
     share::{STARTING_TURN_CHANGES, TURN_CHANGES, fair_share},
     shared::Shared,
-    standing::Standing,
+    standing::{Past, QUORUM, Standing},
 };
 
 /// How often a follower pings, if nothing else makes it.
@@ -43,8 +48,6 @@ pub(crate) const HEARTBEAT: Duration = Duration::from_millis(250);
 const LULL: Duration = Duration::from_secs(1);
 /// A link that is silent for this long is closed. Nothing waits for that: the first answer from either peer serves.
 pub(crate) const SILENCE: Duration = Duration::from_secs(3);
-/// How long a starting node with no sign of loss waits for a peer that it cannot reach.
-const START_WAIT: Duration = Duration::from_secs(2);
 
 /// Names one stream in either direction.
 pub(crate) type LaneOf = (NodeIndex, Lane);
@@ -59,20 +62,18 @@ pub(crate) struct Peers {
     conns: BTreeMap<ConnId, (LaneOf, bool)>,
     /// Connections that have ended, for the other parts to forget.
     pub ended: Vec<(ConnId, LaneOf)>,
+    /// Derived from the next two.
     pub standing: Standing,
+    votes: Votes,
+    pledging: Pledging,
     /// What the followers have done in this turn.
     pub absorbed: Absorbed,
     /// The lanes read to the end in this boot and at this stage.
     pub read: BTreeSet<LaneOf>,
-    /// The peers read on all lanes of some stage since the start, and so since any loss of the disk.
-    read_since_start: BTreeSet<NodeIndex>,
     /// Whether a loss has been suspected since the start. Recovering from it makes up for every earlier boot.
     suspects_loss: bool,
     /// Whether a stream of this boot has gone on from where a peer stood in an earlier one.
     has_resumed_stream: bool,
-    /// Peers neither read nor given up on since the start. One of them may know that this disk was rewound.
-    starting: BTreeSet<NodeIndex>,
-    started: Now,
     /// Peers that have the same guess at the layout, and nothing better.
     guessing: BTreeSet<NodeIndex>,
     /// The peers seen at a stage without this node.
@@ -94,12 +95,11 @@ impl Peers {
             standing: Standing::default(),
             absorbed: Absorbed::default(),
             read: BTreeSet::new(),
-            read_since_start: BTreeSet::new(),
+            votes: Votes::default(),
+            pledging: Pledging::default(),
             suspects_loss: false,
             has_resumed_stream: false,
             departure_known_to: BTreeSet::new(),
-            starting: shared.ledger.peers().collect(),
-            started: shared.now,
             guessing: BTreeSet::new(),
             pinged: 0,
             pace: Pace::new(shared.config.stream_after),
@@ -107,7 +107,7 @@ impl Peers {
             heartbeat_at: shared.now,
             dials: 0,
         };
-        peers.restart(shared);
+        peers.await_again(shared);
         peers
     }
 
@@ -117,28 +117,17 @@ impl Peers {
         let peers: BTreeSet<_> = shared.ledger.peers().filter(|_| !shared.ledger.is_removed()).collect();
         let all = peers.iter().flat_map(|peer| lanes().map(move |lane| (*peer, lane)));
         self.followers = all.map(|(peer, lane)| ((peer, lane), Follower::new(shared, peer, lane))).collect();
-        self.starting.retain(|peer| peers.contains(peer));
+        self.pledging.leave_stage();
         self.read.clear();
         self.departure_known_to.clear();
         self.absorbed.reads.clear();
-        self.standing.sealed_reads.clear();
-        self.standing.lossy_reads.clear();
+        self.standing.seal = Default::default();
         self.update_standing(shared);
     }
 
-    pub fn update_standing(&mut self, shared: &Shared) {
-        self.standing.awaited = self.starting.union(&shared.ledger.owed).copied().collect();
-        self.standing.lossy = shared.ledger.lossy;
-    }
-
-    fn has_read(&self, peer: NodeIndex) -> bool {
-        let mut lanes = self.followers.keys().filter(|(of, lane)| *of == peer && *lane != Lane::Copy);
-        lanes.all(|lane| self.read.contains(lane))
-    }
-
-    /// Marks the node as recovering, durably, until it has read every peer since it started.
+    /// Marks the node as recovering, durably, for as long as it awaits a peer.
     pub fn suspect_loss(&mut self, shared: &mut Shared) {
-        let unread: Vec<_> = shared.ledger.peers().filter(|peer| !self.read_since_start.contains(peer)).collect();
+        let unread = self.standing.awaited.clone();
         if unread.iter().any(|peer| !shared.ledger.owed.contains(peer)) {
             tracing::warn!(awaited = ?unread, "changes may be missing here; recovering them from the peers");
         }
@@ -148,6 +137,8 @@ impl Peers {
             self.close_all(shared);
             shared.ledger.boots.renew(shared.log.end());
         }
+        // A backup taken file by file may lack payloads that its ledger counts on.
+        shared.mended_from = Some(0);
         shared.ledger.doubt_earlier_boots();
         (shared.ledger.lossy, self.suspects_loss) = (true, true);
         shared.ledger.review_loss();
@@ -156,7 +147,7 @@ impl Peers {
     }
 
     pub fn is_clear(&self, shared: &Shared, place: &Placement) -> bool {
-        shared.ledger.confirmed && self.standing.is_clear(shared.me(), place)
+        shared.ledger.confirmed && self.is_whole(shared.me(), place) && self.standing.is_clear(shared.me(), place)
     }
 
     /// The streams on which this node gets a space from its co-owners.
@@ -164,8 +155,19 @@ impl Peers {
         place.co_owners(me).filter_map(move |peer| self.followers.get(&(peer, place.lane(me, peer)?)))
     }
 
-    /// The streams on which the co-owners get a space from this node.
+    /// Those of them whose answers this node may count.
+    fn voters(&self, me: NodeIndex, place: &Placement) -> impl Iterator<Item = &Follower> {
+        self.sources(me, place).filter(|follower| self.works_with(follower.peer, place))
+    }
+
+    /// The streams on which the co-owners get a space from this node, if their acknowledgements count.
     pub fn sinks(&self, me: NodeIndex, place: &Placement) -> impl Iterator<Item = &Shipper> {
+        self.all_sinks(me, place).filter(|shipper| {
+            self.works_with(shipper.need.follower, place) && !shipper.barred.iter().any(|third| place.is_owner(*third))
+        })
+    }
+
+    fn all_sinks(&self, me: NodeIndex, place: &Placement) -> impl Iterator<Item = &Shipper> {
         place.co_owners(me).filter_map(move |peer| self.shippers.get(&(peer, place.lane(peer, me)?)))
     }
 
@@ -174,8 +176,9 @@ impl Peers {
         place.holders().filter_map(|peer| self.followers.get(&(peer, Lane::Kept))?.conn())
     }
 
-    pub fn reaches_all_holders(&self, place: &Placement) -> bool {
-        self.holders(place).count() + 1 >= place.holders().count()
+    /// Whether those are all that there are to ask.
+    pub fn reaches_all_holders(&self, shared: &Shared, place: &Placement) -> bool {
+        place.holders().all(|node| node == shared.me() || self.is_linked(node) || self.is_gone(shared, node))
     }
 
     /// When the `Ping` that somebody is waiting for may go.
@@ -202,20 +205,20 @@ impl Peers {
     pub fn passed_round(&self, shared: &Shared, place: &Placement) -> Round {
         let answer = |follower: &Follower| {
             let pong = follower.pong.as_ref()?;
-            pong.standing.is_clear(follower.peer, place).then_some(pong.number)
+            pong.counts(follower.peer, place).then_some(pong.number)
         };
-        let best = self.sources(shared.me(), place).filter_map(answer).max();
+        let best = self.voters(shared.me(), place).filter_map(answer).max();
         best.filter(|_| self.is_clear(shared, place)).unwrap_or(0)
     }
 
     /// Whether a round begun now can be expected to pass.
     pub fn has_quorum(&self, shared: &Shared, place: &Placement) -> bool {
-        self.is_clear(shared, place) && self.sources(shared.me(), place).any(|it| it.can_answer(shared.now, place))
+        self.is_clear(shared, place) && self.voters(shared.me(), place).any(|it| it.can_answer(shared.now, place))
     }
 
     /// Whether this node has to read much of a co-owner's log first: after a start, a loss of data or a long absence.
     pub fn awaits_co_owner(&self, shared: &Shared, place: &Placement) -> bool {
-        place.owners().iter().any(|owner| self.standing.awaited.contains(owner))
+        !self.is_whole(shared.me(), place)
             || self.sources(shared.me(), place).any(Follower::is_catching_up) && !self.has_quorum(shared, place)
     }
 
@@ -232,9 +235,12 @@ impl Peers {
 
     /// How far the records of a space are saved: durable here, and acknowledged by a co-owner on its current link.
     pub fn frontier(&self, me: NodeIndex, synced: Offset, place: &Placement) -> Offset {
+        let acked = |shipper: &Shipper| shipper.acked.min(synced);
         match place.is_owner(me) {
+            // A refill could not keep all that it reads in memory. Its vote waits for an acknowledgement that counts.
+            true if self.is_reading(me, place) => self.all_sinks(me, place).map(acked).max().unwrap_or(0),
             true if place.has_moved() && !self.is_old_quorum_sealed(me, place) => 0,
-            true => self.sinks(me, place).map(|shipper| shipper.acked.min(synced)).max().unwrap_or(0),
+            true => self.sinks(me, place).map(acked).max().unwrap_or(0),
             false if place.is_gained_by(me) => synced,
             false => 0,
         }
@@ -243,12 +249,11 @@ impl Peers {
     /// Whether two old owners are known to have sealed. Until then the others could still pass a barrier under the old
     /// map, which would miss a change saved under the new one.
     fn is_old_quorum_sealed(&self, me: NodeIndex, place: &Placement) -> bool {
-        let has_sealed = |old: &&NodeIndex| {
-            **old == me
-                || self.shippers.contains_key(&(**old, Lane::Kept))
-                || self.standing.sealed_reads.iter().any(|(peer, _)| peer == *old)
+        let has_sealed = |old: &&NodeIndex| match **old == me {
+            true => self.standing.seal.is_firm,
+            false => self.pledging.has_firm_seal(**old),
         };
-        place.old.iter().filter(has_sealed).count() >= crate::standing::QUORUM
+        place.old.iter().filter(has_sealed).count() >= QUORUM
     }
 
     /// Where each owner would go on from, for a device that has the space as far as `offset` in this log.
@@ -289,7 +294,8 @@ impl Peers {
             _ if refill::all_share_all(shared) => self.covers(after).collect(),
             _ => Vec::new(),
         };
-        let pong = Pong { number, standing: self.standing.clone(), covers };
+        let standing = Standing { abstains: self.votes.pongs_barred(lane.0).to_vec(), ..self.standing.clone() };
+        let pong = Pong { number, standing: Some(standing), after: self.pledging.stamp(lane.0), covers };
         self.shippers.entry(lane).and_modify(|shipper| shipper.pinged(after, pong, absorbed));
     }
 
@@ -312,45 +318,34 @@ impl Peers {
                 follower.absorb(shared, share, &covered, &mut self.absorbed);
             }
             follower.look_ahead(shared, &covered);
-            follower.acknowledge(shared, &mut self.absorbed);
+            follower.acknowledge(shared, self.votes.acks_barred(lane.0), &mut self.absorbed);
         }
         for (third, source) in self.absorbed.news.drain(..) {
             let follower = self.followers.get_mut(&(third, Lane::Kept));
             follower.filter(|it| !it.news.contains(&source)).into_iter().for_each(|it| it.news.push(source));
         }
-        let owed = shared.ledger.owed.len();
         for (peer, lane, pong) in std::mem::take(&mut self.absorbed.reads) {
             self.note_read(shared, (peer, lane), pong);
-        }
-        // A node that has reported itself recovered should not be found recovering again after a restart.
-        if shared.ledger.owed.len() < owed
-            && let Err(error) = shared.try_save_ledger()
-        {
-            tracing::warn!(%error, "cannot yet record the progress of the recovery");
         }
     }
 
     fn note_read(&mut self, shared: &mut Shared, lane: LaneOf, pong: Pong) {
-        let (layout, peer) = (&shared.ledger.layout, lane.0);
+        self.pledging.note_read(shared, lane, &pong);
+        let Some(theirs) = pong.standing else { return };
+        let (layout, peer, seal) = (&shared.ledger.layout, lane.0, &mut self.standing.seal);
         let is_old = |node: &NodeIndex| layout.origin().node(*node).is_some();
-        if layout.is_sealed()
-            && !pong.standing.awaited.iter().any(is_old)
-            && !self.standing.sealed_reads.contains(&lane)
-        {
-            self.standing.sealed_reads.push(lane);
-            self.standing.lossy_reads.extend((pong.standing.lossy && is_old(&peer)).then_some(peer));
+        if theirs.seal.is_firm && !theirs.awaited.iter().any(is_old) && !seal.reads.contains(&lane) {
+            seal.reads.push(lane);
+            seal.doubted.extend((theirs.seal.past != Past::Whole && is_old(&peer)).then_some((peer, theirs.seal.past)));
         }
         if lane.1 == Lane::Copy {
             shared.ledger.copied.insert(peer, pong.covers);
         } else {
             self.inherit_cursor(shared, peer, &pong.covers);
         }
-        if self.read.insert(lane) && self.has_read(peer) {
-            self.read_since_start.insert(peer);
-            self.starting.remove(&peer);
-            shared.ledger.owed.remove(&peer);
-            shared.ledger.review_loss();
-            self.update_standing(shared);
+        if self.read.insert(lane) && shared.ledger.layout.voting_lanes().all(|lane| self.read.contains(&(peer, lane))) {
+            self.votes.read.insert(peer);
+            self.pledging.has_news = true;
         }
     }
 
@@ -399,7 +394,7 @@ impl Peers {
         shared.send(conn, &Message::Ping { number: self.pinged, synced: shared.log.synced(), absorbed });
     }
 
-    /// Closes silent links, dials, and stops waiting for peers that are not coming.
+    /// Closes silent links, and dials.
     pub fn keep_time(&mut self, shared: &mut Shared) {
         let following = self.followers.values().filter_map(|follower| follower.link.as_ref());
         let links = following.map(|link| (link.conn, link.heard));
@@ -407,11 +402,6 @@ impl Peers {
         let silent: Vec<_> = links.filter(|(_, heard)| shared.now >= *heard + SILENCE).collect();
         silent.into_iter().for_each(|(conn, _)| self.close(shared, conn));
         self.dial(shared);
-        if !self.starting.is_empty() && shared.now >= self.started + START_WAIT {
-            let is_linked = |follower: &Follower| follower.conn().is_some();
-            self.starting.retain(|peer| self.followers.get(&(*peer, Lane::Kept)).is_some_and(is_linked));
-            self.update_standing(shared);
-        }
     }
 
     /// When the next turn is due, if the last was at `now`.
@@ -446,6 +436,7 @@ impl Peers {
     pub fn closed(&mut self, shared: &Shared, conn: ConnId) {
         let Some((lane, following)) = self.conns.remove(&conn) else { return };
         self.ended.push((conn, lane));
+        self.pledging.has_news = true;
         if !following {
             self.shippers.remove(&lane);
         } else if let Some(follower) = self.followers.get_mut(&lane) {

@@ -48,6 +48,8 @@ pub(crate) struct Shipper {
     pub takes_digests: bool,
     /// The follower durably has all that it needs of the log before this.
     pub acked: Offset,
+    /// The third owners of the spaces in which that does not count.
+    pub barred: Vec<NodeIndex>,
     /// Times the acknowledgements of changes.
     pub acks: Stopwatch,
     spoke: Now,
@@ -97,6 +99,7 @@ impl Shipper {
             heard: shared.now,
             takes_digests: follow.absorbed.iter().any(|position| position.node == follower),
             acked: 0,
+            barred: Vec::new(),
             acks: Stopwatch::default(),
             shipped_at: shared.now,
             spoke: shared.now,
@@ -129,7 +132,8 @@ impl Shipper {
         if self.need.lane == Lane::Copy { shared.log.all_visible_to() } else { shared.log.end() }
     }
 
-    pub fn acknowledged(&mut self, upto: Offset, now: Now) {
+    pub fn acknowledged(&mut self, upto: Offset, barred: Vec<NodeIndex>, now: Now) {
+        self.barred = barred;
         self.acks.answered(upto, now);
         self.acked = self.acked.max(upto.min(self.told));
         while let Some((_, bytes)) = self.in_flight.pop_front_if(|(end, _)| *end <= upto) {
@@ -221,7 +225,7 @@ impl Shipper {
             }
             if shared.ledger.holes.any_open() {
                 // The stream may lack a change that this node has vouched for, so the answer must not count as a vote.
-                pong.standing.awaited = shared.ledger.peers().collect();
+                pong.standing = None;
                 pong.covers.clear();
             }
             shared.send(self.conn, &Message::Pong(pong));

@@ -114,14 +114,14 @@ fn inquiries_that_cannot_end_leave_room_for_those_with_the_other_owner() {
     saved_past_node_2(&mut cluster, |it| spaces.iter().for_each(|space| drop(it.write(0, *space, 1, 3000))));
     cluster.create_space("yard");
     cluster.run(seconds(1));
-    cluster.stop(2);
+    cluster.freeze(2);
     let lost = cluster.write(0, depot, 1, 3000).remove(0);
     cluster.write(0, depot, 1, 3000);
     cluster.run(seconds(2));
     cluster.cut(0, 1);
     damage(&cluster, 0, &lost);
     cluster.loses_shipments = Some(2);
-    cluster.start(2);
+    cluster.thaw(2);
     cluster.run(seconds(1));
     cluster.loses_shipments = None;
     assert!(spaces.iter().all(|space| digests_differ(&cluster, *space)));

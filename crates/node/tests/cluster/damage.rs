@@ -215,7 +215,8 @@ fn what_is_acknowledged_after_a_failed_fsync_outlives_a_power_cut() {
     cluster.stop(0);
     cluster.machines[1].disk.lose_unsynced();
     cluster.stop(1);
-    (1..3).for_each(|node| cluster.start(node));
+    cluster.wipe(0);
+    (0..3).for_each(|node| cluster.start(node));
     cluster.until_ready();
     assert_eq!(cluster.read(2, space), Ok(records.len() as u64));
 }

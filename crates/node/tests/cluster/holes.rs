@@ -15,7 +15,7 @@ fn read_past_a_hole() -> (Cluster, instep_model::SpaceId, Record, SimDisk) {
     let mut cluster = Cluster::new(3);
     let space = cluster.create_space("depot");
     cluster.run(seconds(2));
-    cluster.stop(2);
+    cluster.freeze(2);
     let lost = cluster.write(0, space, 3, 100).remove(1);
     // More than a node keeps in memory for shipping.
     cluster.write(0, space, 5000, 4000);
@@ -24,7 +24,7 @@ fn read_past_a_hole() -> (Cluster, instep_model::SpaceId, Record, SimDisk) {
     let backup = cluster.machines[0].disk.snapshot();
     damage(&cluster, 0, &lost);
     cluster.isolate(1);
-    cluster.start(2);
+    cluster.thaw(2);
     cluster.until("it has read node 0", seconds(10), |it| it.status(2).counters.visible > 10_000);
     cluster.run(seconds(2));
     (cluster, space, lost, backup)
@@ -69,13 +69,13 @@ fn what_lay_in_one_peers_hole_comes_from_the_other_peers_memory() {
         (!cluster.owners(other).contains(&sound)).then_some(other)
     });
     cluster.run(seconds(2));
-    cluster.stop(late);
+    cluster.freeze(late);
     let lost = cluster.write(holed, space, 3, 100).remove(1);
     (0..2).for_each(|_| drop(cluster.write(holed, other.unwrap(), 5000, 4000)));
     cluster.run(seconds(2));
     damage(&cluster, holed, &lost);
     cluster.isolate(sound);
-    cluster.start(late);
+    cluster.thaw(late);
     cluster.until("it has read past the hole", seconds(10), |it| it.status(late).counters.visible > 10_000);
     cluster.run(seconds(2));
     cluster.stop(holed);
@@ -118,18 +118,12 @@ pub fn damage_between(cluster: &Cluster, node: usize, first: &Record, last: &Rec
 }
 
 /// `count` changes that node 0 has on its disk alone, with its paced scrub a long way off, as in a large store.
-/// The `absent` nodes are stopped first.
+/// The `absent` nodes are frozen first.
 fn with_old_changes(count: usize, absent: &[usize]) -> (Cluster, instep_model::SpaceId, Vec<Record>) {
-    let mut cluster = Cluster::new(3);
-    let space = cluster.create_space("depot");
-    cluster.run(seconds(2));
-    absent.iter().for_each(|node| cluster.stop(*node));
+    let (mut cluster, space) = reading_from_disk();
+    absent.iter().for_each(|node| cluster.freeze(*node));
     let records = cluster.write(0, space, count, 100);
     (0..2).for_each(|_| drop(cluster.write(0, space, 5000, 4000)));
-    cluster.run(seconds(2));
-    cluster.machines[0].config.scrub_trees_per_s = 0;
-    cluster.stop(0);
-    cluster.start(0);
     cluster.run(seconds(5));
     (cluster, space, records)
 }
@@ -142,7 +136,7 @@ fn bad_sector(mended: &[usize]) {
     cluster.until("mended", seconds(5), |it| it.status(0).counters.repaired_trees == mended.len() as u64);
     cluster.run(seconds(2));
     cluster.isolate(1);
-    cluster.start(2);
+    cluster.thaw(2);
     cluster.run(seconds(10));
     let alone = cluster.read(2, space);
     assert!(alone.is_err() || alone == Ok(10_003), "node 2 serves {alone:?} of 10,003 saved objects");
@@ -165,12 +159,12 @@ fn what_the_disk_has_lost_and_memory_still_has_is_shipped() {
     cluster.stop(0);
     cluster.start(0);
     cluster.until_ready();
-    cluster.stop(2);
+    cluster.freeze(2);
     let lost = cluster.write(0, space, 4, 10_000).remove(1);
     cluster.run(seconds(1));
     damage(&cluster, 0, &lost);
     cluster.isolate(1);
-    cluster.start(2);
+    cluster.thaw(2);
     cluster.run(seconds(10));
     assert!(cluster.shows(0, space, &lost), "memory has it");
     assert_eq!(cluster.read(2, space), Ok(4));
@@ -208,7 +202,7 @@ fn a_change_that_could_not_be_read_once_reaches_the_peer_that_passed_it() {
     let lost = records.iter().max_by_key(|record| record.change.tree()).unwrap();
     let undo = damage_for_a_while(&cluster, 0, lost);
     cluster.isolate(1);
-    cluster.start(2);
+    cluster.thaw(2);
     while cluster.status(2).peers[0].behind_bytes == 0 {
         cluster.step();
     }
@@ -254,7 +248,7 @@ fn a_hole_is_not_given_up_while_the_peer_that_has_its_change_is_slow() {
     cluster.run(seconds(15));
     damage(&cluster, 0, &records[7]);
     cluster.cut(1, 2);
-    cluster.start(2);
+    cluster.thaw(2);
     assert_never_serves_without(&mut cluster, 2, space, &records[7]);
 }
 
@@ -284,21 +278,21 @@ fn a_history_of_which_each_peer_has_a_part_is_mended_from_both() {
     let first = cluster.write(0, space, 1, 100).remove(0);
     let forks = [100, 101].map(|len| cluster.client.edit(&first, len));
     cluster.run(seconds(2));
-    cluster.stop(2);
+    cluster.freeze(2);
     cluster.save(0, space, &forks[..1]);
     cluster.run(seconds(2));
     cluster.machines[1].disk_hangs = true;
     offer_and_leave_to_the_disk(&mut cluster, space, &forks[1..]);
     cluster.stop(1);
     damage(&cluster, 0, &forks[0]);
-    cluster.start(2);
+    cluster.thaw(2);
     cluster.run(seconds(4));
     assert!(cluster.shows(2, space, &forks[1]) && cluster.status(0).unsaved == 0);
     damage(&cluster, 0, &forks[1]);
     cluster.cut(1, 2);
     cluster.start(1);
-    assert_never_serves_without(&mut cluster, 1, space, &forks[1]);
     assert_never_serves_without(&mut cluster, 2, space, &forks[0]);
+    cluster.until("node 1 has it from node 0", seconds(120), |it| it.shows(1, space, &forks[1]));
 }
 
 /// All three owners have lost data, so the change is gone. Gives it and its child, which node 0 has.
@@ -362,7 +356,7 @@ fn a_damaged_tree_that_was_never_saved_and_is_dropped_no_longer_counts_as_damage
 #[test]
 fn a_hole_of_more_trees_than_are_listed_is_not_mended_until_all_are() {
     let (mut cluster, space) = reading_from_disk();
-    cluster.stop(2);
+    cluster.freeze(2);
     let records: Vec<_> = (0..22).flat_map(|_| cluster.write(0, space, 5000, 1)).collect();
     cluster.write(0, space, 1, 1);
     cluster.run(seconds(2));
@@ -370,7 +364,7 @@ fn a_hole_of_more_trees_than_are_listed_is_not_mended_until_all_are() {
     let log = cluster.machines[0].disk.open(&path).unwrap();
     log.write_at(start, &vec![0xff; (end - start) as usize]).and_then(|()| log.sync()).unwrap();
     cluster.cut(1, 2);
-    cluster.start(2);
+    cluster.thaw(2);
     cluster.until("it serves", seconds(120), |it| it.status(2).ready);
     assert_eq!(cluster.read(2, space), Ok(110_001));
 }
@@ -387,8 +381,7 @@ fn every_damaged_tree_gets_its_turn_however_many_are_tried_in_vain() {
     log.write_at(start, &vec![0xff; (end - start) as usize]).and_then(|()| log.sync()).unwrap();
     cluster.machines[0].turn_gap = seconds(1) / 10;
     (1..3).for_each(|node| cluster.start(node));
-    cluster.until_ready();
-    cluster.cut(1, 2);
     cluster.run(seconds(5));
+    assert_eq!(cluster.status(1).awaited, [0], "an answer from beside an open hole ends no recovery");
     cluster.until("the hole is given up", seconds(1200), |it| it.status(1).ready);
 }

@@ -70,7 +70,7 @@ fn a_peer_that_is_far_behind_delays_no_save() {
     for wiped in [false, true] {
         let mut cluster = Cluster::new(3);
         let spaces = spaces(&mut cluster, 3);
-        cluster.stop(2);
+        cluster.stop_for_long(2);
         cluster.write(1, spaces[0], 5000, 2000);
         // Restarts leave the missed changes on the disks alone.
         (0..2).for_each(|node| cluster.stop(node));
@@ -115,7 +115,7 @@ fn the_log_is_read_back_in_jobs_alone() {
     let mut cluster = Cluster::new(3);
     let space = cluster.create_space("depot");
     cluster.write(0, space, 1000, 1000);
-    cluster.run(seconds(2));
+    cluster.stop_for_long(2);
     (0..2).for_each(|node| cluster.stop(node));
     cluster.wipe(2);
     (0..2).for_each(|node| cluster.start(node));

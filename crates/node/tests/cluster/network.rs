@@ -36,6 +36,8 @@ pub fn info(index: usize) -> NodeInfo {
 pub struct Machine {
     pub disk: SimDisk,
     pub node: Option<Node>,
+    /// The node, while it is frozen.
+    frozen: Option<Node>,
     pub config: Config,
     /// While set, jobs pile up, as behind a disk that hangs.
     pub disk_hangs: bool,
@@ -110,6 +112,7 @@ impl Cluster {
         self.machines.push(Machine {
             disk,
             node: None,
+            frozen: None,
             config,
             disk_hangs: false,
             turn_gap,
@@ -133,6 +136,34 @@ impl Cluster {
         machine.disk.power_loss();
         (machine.node, machine.disk_hangs) = (None, false);
         machine.jobs.clear();
+        self.reset_links(node);
+    }
+
+    /// Stops a node for long enough that the others pledge to each other.
+    pub fn stop_for_long(&mut self, node: usize) {
+        self.stop(node);
+        self.wait_for_notes(node);
+    }
+
+    #[track_caller]
+    pub fn wait_for_notes(&mut self, absent: usize) {
+        let can_restart = |it: &Self, node| node == absent || it.status(node).can_restart_without == [absent as u16];
+        self.until("the notes are written", seconds(70), |it| it.live().into_iter().all(|node| can_restart(it, node)));
+    }
+
+    /// Stops a node's process where it stands, and resets its connections. Unlike a restart, that leaves it whole.
+    pub fn freeze(&mut self, node: usize) {
+        let mut frozen = self.machines[node].node.take().expect("the node is up");
+        self.ends.iter().filter(|(_, end)| end.node == Some(node)).for_each(|(conn, _)| frozen.closed(*conn, self.now));
+        self.machines[node].frozen = Some(frozen);
+        self.reset_links(node);
+    }
+
+    pub fn thaw(&mut self, node: usize) {
+        self.machines[node].node = self.machines[node].frozen.take();
+    }
+
+    fn reset_links(&mut self, node: usize) {
         self.dials.retain(|(from, ..)| *from != node);
         let own: Vec<_> = self.ends.iter().filter(|(_, end)| end.node == Some(node)).map(|(conn, _)| *conn).collect();
         own.into_iter().for_each(|conn| self.close(conn));

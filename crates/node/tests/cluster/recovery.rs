@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use instep_model::SpaceId;
-use instep_node::{Config, Error, Node};
+use instep_node::{Config, Error, Node, Wait, WaitCause};
 use instep_wire::{End, Verdict};
 
 use crate::{
@@ -13,7 +13,7 @@ use crate::{
 
 /// Asserts that nodes 1 and 2 neither save nor serve by themselves.
 #[track_caller]
-fn assert_no_quorum(cluster: &mut Cluster, space: SpaceId) {
+pub fn assert_no_quorum(cluster: &mut Cluster, space: SpaceId) {
     cluster.run(seconds(5));
     for node in [1, 2] {
         let record = cluster.client.create(&writer(), space, 10);
@@ -34,7 +34,7 @@ fn the_first_start_needs_all_three_and_names_the_missing_one() {
 }
 
 #[test]
-fn the_whole_cluster_comes_back_from_a_power_cut_even_with_one_node_gone() {
+fn after_a_power_cut_of_all_three_two_wait_for_the_third() {
     let mut cluster = Cluster::new(3);
     let space = cluster.create_space("depot");
     cluster.run(seconds(2));
@@ -43,6 +43,9 @@ fn the_whole_cluster_comes_back_from_a_power_cut_even_with_one_node_gone() {
     (0..3).for_each(|node| cluster.stop(node));
     cluster.blocked.clear();
     (1..3).for_each(|node| cluster.start(node));
+    assert_no_quorum(&mut cluster, space);
+    assert_eq!(cluster.status(1).waits, [Wait { peer: 0, cause: WaitCause::Log }]);
+    cluster.start(0);
     cluster.until_ready();
     assert_eq!(cluster.read(2, space), Ok(50));
     assert!(records.iter().all(|record| cluster.shows(2, space, record)));
@@ -91,6 +94,16 @@ fn a_rewound_disk_is_noticed_by_a_peer_that_never_had_the_lost_change() {
     assert_eq!(cluster.agree(space), 2);
 }
 
+/// Starts nodes 1 and 2, and then node 0.
+#[track_caller]
+fn assert_no_new_recovery(cluster: &mut Cluster) {
+    (1..3).for_each(|node| cluster.start(node));
+    cluster.run(seconds(5));
+    assert!(!cluster.status(1).recovering);
+    cluster.start(0);
+    cluster.until_ready();
+}
+
 #[test]
 fn a_loss_that_has_been_made_up_for_is_not_taken_for_a_new_one() {
     let mut cluster = Cluster::new(3);
@@ -102,8 +115,7 @@ fn a_loss_that_has_been_made_up_for_is_not_taken_for_a_new_one() {
     cluster.until("recovered", seconds(1), |it| it.status(1).ready);
     // Node 2 comes back remembering node 1 as it was before the wipe.
     (0..3).for_each(|node| cluster.stop(node));
-    (1..3).for_each(|node| cluster.start(node));
-    cluster.until_ready();
+    assert_no_new_recovery(&mut cluster);
     assert_eq!(cluster.read(1, space), Ok(0));
 }
 
@@ -128,8 +140,7 @@ fn nor_is_the_loss_of_an_earlier_boot_that_a_peer_falls_back_on() {
     cluster.until("recovered", seconds(1), |it| it.status(1).ready);
     cluster.run(seconds(2));
     (0..3).for_each(|node| cluster.stop(node));
-    (1..3).for_each(|node| cluster.start(node));
-    cluster.until_ready();
+    assert_no_new_recovery(&mut cluster);
     assert_eq!(cluster.read(1, space), Ok(3));
 }
 
@@ -194,12 +205,14 @@ fn a_change_whose_other_copy_is_on_a_dead_node_is_finished_and_shown() {
     let mut cluster = Cluster::new(3);
     let space = cluster.create_space("depot");
     cluster.agree(space);
-    cluster.isolate(2);
-    cluster.write(0, space, 1, 10);
+    cluster.freeze(2);
+    let record = cluster.client.create(&writer(), space, 10);
+    cluster.offer(0, space, &[record]);
+    while cluster.status(1).unsaved == 0 {
+        cluster.step();
+    }
     cluster.stop(0);
-    cluster.stop(1);
-    cluster.blocked.clear();
-    cluster.start(1);
+    cluster.thaw(2);
     cluster.until_ready();
     assert_eq!(cluster.read(1, space), Ok(1));
     assert_eq!(cluster.read(2, space), Ok(1));

@@ -144,12 +144,20 @@ fn left_out_at_a_start(saved: bool) {
     cluster.run(seconds(2));
     let parent = cluster.client.create(&writer(), space, 100);
     let records = [parent.clone(), cluster.client.edit(&parent, 100)];
+    let neither = cluster.machines[0].disk.snapshot();
     log_alone(&mut cluster, space, &[&records[..1], &records[1..]]);
-    cluster.stop(0);
-    (1..3).for_each(|node| cluster.start(node));
-    cluster.run(seconds(5));
     if saved {
+        // The peers become whole by a disk that has neither change.
+        let both = cluster.machines[0].disk.snapshot();
+        cluster.rewind(0, &neither);
+        (0..3).for_each(|node| cluster.start(node));
+        cluster.until_ready();
+        cluster.rewind(0, &both);
         cluster.save(1, space, &records[..1]);
+    } else {
+        cluster.stop(0);
+        (1..3).for_each(|node| cluster.start(node));
+        cluster.run(seconds(5));
     }
     let undo = damage_for_a_while(&cluster, 0, &parent);
     cluster.start(0);
@@ -300,7 +308,7 @@ fn killed_after_saved_hole(lost: Lost, lagging: bool, repaired: bool) {
     let first = cluster.write(0, space, 3990, 10).remove(0);
     cluster.run(seconds(2));
     if lagging {
-        cluster.stop(1);
+        cluster.stop_for_long(1);
     }
     let parent = match lost {
         Lost::First => cluster.client.create(&writer(), space, 100),

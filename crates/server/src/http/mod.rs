@@ -10,7 +10,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{Json, Router, routing::get};
 use instep_model::SpaceId;
 use instep_net::Traffic;
-use instep_node::{Node, Status};
+use instep_node::{Node, Status, WaitCause};
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
 
@@ -78,7 +78,7 @@ async fn readiness(State(view): State<View>) -> Result<(StatusCode, String), Fai
     Ok((if status.ready { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }, condition(&status) + "\n"))
 }
 
-/// A node's state in a few words, which name the peers that it is waiting for.
+/// A node's state in a few words, which say for whom it waits and why.
 pub fn condition(status: &Status) -> String {
     let named = |indexes: &[_]| {
         let name = |&index| match status.map.node(index) {
@@ -95,8 +95,18 @@ pub fn condition(status: &Status) -> String {
         Status { recovering: true, .. } => "recovering",
         _ => "catching up",
     };
-    if !status.awaited.is_empty() {
-        format!("{state}: waiting for {}", named(&status.awaited))
+    let waits = [
+        (WaitCause::Log, "which may hold the only copy of a saved change"),
+        (WaitCause::Payloads, "for large payloads"),
+        (WaitCause::Acknowledgement, "to confirm this node's log"),
+        (WaitCause::Pledge, "to release this node from its pledge"),
+    ];
+    let waits = waits.into_iter().filter_map(|(cause, why)| {
+        let peers: Vec<_> = status.waits.iter().filter(|wait| wait.cause == cause).map(|wait| wait.peer).collect();
+        (!peers.is_empty()).then(|| format!("waiting for {}, {why}", named(&peers)))
+    });
+    if !status.waits.is_empty() {
+        format!("{state}: {}", waits.collect::<Vec<_>>().join("; "))
     } else if !lost.is_empty() {
         format!("cannot reach {}", named(&lost))
     } else {

@@ -18,10 +18,6 @@ use crate::{
     secs,
 };
 
-/// By then a node's ledger knows how long its log was. Damage to anything younger can pass for a torn write, which the
-/// guarantees leave out.
-const LEDGER_LAG: Duration = ms(1500);
-
 #[derive(Debug, Clone, Copy)]
 pub(super) enum Move {
     Work,
@@ -81,7 +77,6 @@ fn make_whole(world: &mut World) {
         world.try_node(node).is_none_or(|node| node.status().counters.scrub_passes > 0)
     });
     world.settle();
-    world.run_for(LEDGER_LAG);
     world.trace(node, format_args!("IS WHOLE"));
     world.record.lossy_node = None;
     world.tally.iter_mut().for_each(|tally| tally.harmed.clear());
@@ -97,8 +92,6 @@ pub(super) struct Episode<'a> {
     late: Host,
     sound: Host,
     passing_percent: u32,
-    /// A life of the victim, and how much of its log its ledger is known to count in it.
-    aged: Option<(u64, u64)>,
 }
 
 impl<'a> Episode<'a> {
@@ -107,7 +100,7 @@ impl<'a> Episode<'a> {
         let mut owners = run.world.owners(run.tablets[0].space);
         owners.shuffle(&mut run.world.random);
         let [victim, late, sound] = owners;
-        Self { run, victim, late, sound, passing_percent, aged: None }
+        Self { run, victim, late, sound, passing_percent }
     }
 
     /// Returns how long the digests took to agree at the end.
@@ -143,7 +136,7 @@ impl<'a> Episode<'a> {
             self.run.world.reach_only(tablet, self.victim);
             self.write(tablet);
             self.wait(&[1000, 3000]);
-            self.run.later(move |world| reconnect(world, tablet.host));
+            self.run.later(move |world| world.reconnect(tablet.host));
         }
         self.make(Move::BackUp);
         self.harm(&[Aim::Lacked, Aim::Lacked, Aim::Parent]);
@@ -153,7 +146,7 @@ impl<'a> Episode<'a> {
         let next = self.run.pick(&[Move::LongDeath, Move::Restore, Move::Restart, Move::LoseIndex, Move::Work]);
         self.make(next);
         if self.run.chance(60) {
-            reconnect(&mut self.run.world, self.victim);
+            self.run.world.reconnect(self.victim);
             self.wait(&[1000, 5000]);
             self.probe(self.late);
         }
@@ -202,7 +195,8 @@ impl<'a> Episode<'a> {
             Move::BackUp => drop(self.run.backups.insert(victim, self.run.world.disk(victim).snapshot())),
             Move::Restore => {
                 let Some(backup) = self.run.backups.get(&victim) else { return };
-                self.run.world.restore(victim, backup, true);
+                let has_flag = self.run.world.random.random_ratio(1, 4);
+                self.run.world.restore(victim, backup, has_flag);
                 // The backup may have holes.
                 self.run.world.note_corruption(victim);
                 self.start_victim();
@@ -267,7 +261,7 @@ impl<'a> Episode<'a> {
         self.run.world.reach_only(tablet, node);
         drop(self.run.world.start_sync(tablet));
         self.wait(&[300, 3000]);
-        self.run.later(move |world| reconnect(world, tablet.host));
+        self.run.later(move |world| world.reconnect(tablet.host));
     }
 
     fn fall_behind(&mut self) {
@@ -275,9 +269,9 @@ impl<'a> Episode<'a> {
             (self.late, self.sound) = (self.sound, self.late);
         }
         let (world, nodes) = (&mut self.run.world, [self.victim, self.sound]);
-        nodes.into_iter().for_each(|node| reconnect(world, node));
+        nodes.into_iter().for_each(|node| world.reconnect(node));
         nodes.into_iter().for_each(|node| world.start(node));
-        if self.run.chance(50) {
+        if self.run.chance(70) {
             self.run.world.isolate(self.late);
             self.run.world.drop_connections(self.late, None);
         } else {
@@ -303,29 +297,14 @@ impl<'a> Episode<'a> {
         }
         // While the tablet is away, nobody offers them again.
         self.run.world.isolate(tablet);
-        self.run.later(move |world| reconnect(world, tablet.host));
-        self.aged = None;
+        self.run.later(move |world| world.reconnect(tablet.host));
         self.harm(&[Aim::Unsaved, Aim::Unsaved, Aim::Parent]);
     }
 
-    /// How much of the victim's log is old enough to be harmed. It waits if that is not known.
-    fn aged_length(&mut self) -> Option<u64> {
-        let (victim, afresh) = (self.victim, self.run.chance(50));
-        let world = &mut self.run.world;
-        world.start(victim);
-        let life = world.machines[victim.0].life;
-        if afresh || self.aged.is_none_or(|(of, _)| of != life) {
-            let length = world.try_node(victim)?.store().log_synced();
-            world.run_for(LEDGER_LAG);
-            let machine = &world.machines[victim.0];
-            self.aged =
-                (machine.life == life && world.is_up(victim) && !machine.disk_stalled).then_some((life, length));
-        }
-        self.aged.map(|(_, length)| length)
-    }
-
     fn harm(&mut self, aims: &[Aim]) {
-        let Some(end) = self.aged_length() else { return };
+        self.run.world.start(self.victim);
+        self.wait(&[0, 0, 3000]);
+        let Some(end) = self.run.world.try_node(self.victim).map(|node| node.store().log_synced()) else { return };
         let mut left = self.run.pick(&[1, 1, 1, 2, 3]);
         for _ in 0..8 {
             let aim = self.run.pick(aims);
@@ -415,13 +394,5 @@ impl<'a> Episode<'a> {
         if self.run.chance(60) {
             self.make(Move::Reunite);
         }
-    }
-}
-
-/// Ends the cuts between a machine and the nodes.
-fn reconnect(world: &mut World, host: Host) {
-    for node in world.nodes.clone() {
-        world.set_cut(host, node, false);
-        world.set_cut(node, host, false);
     }
 }

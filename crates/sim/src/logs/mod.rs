@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use crate::{
     Options, Outcome, World,
-    random::{Fault, Run},
+    random::{Fault, Run, pledge_after},
 };
 use episode::{Episode, MOVES};
 pub use tally::Holes;
@@ -40,6 +40,7 @@ pub fn run_log_seed(seed: u64, trace: bool) -> Outcome {
         always_streams: seed / 13 % 2 == 1,
         recent_bytes: [Some(0), Some(0), Some(1000), None][(seed % 4) as usize],
         scrub_trees_per_s: [Some(0), Some(0), Some(4), None][(seed / 4 % 4) as usize],
+        pledge_after: pledge_after(seed),
         trace,
         ..Options::small(seed)
     };

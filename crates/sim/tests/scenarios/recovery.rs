@@ -34,8 +34,10 @@ fn a_cluster_that_lost_all_power_comes_back_unattended() {
     fill(&mut world, writer, "order", 20, None);
     world.wipe(writer);
     owners.into_iter().for_each(|node| world.crash(node, Crash::WorstPowerLoss));
-    world.start(owners[1]);
-    world.start(owners[2]);
+    for node in owners {
+        world.start(node);
+        world.run_for(secs(10));
+    }
     let reader = world.join(space, &["order"]);
     world.sync(reader);
     assert_eq!(world.status(reader).counts.present, 20);

@@ -1,0 +1,246 @@
+//! The start rule: taking each pair of co-owners through the steps of a [`Vote`], and what follows for the peers.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use instep_model::NodeIndex;
+use instep_store::Offset;
+
+use super::Peers;
+use crate::{
+    Wait, WaitCause,
+    layout::{Lane, Layout, Placement},
+    payloads::{Lacking, Payloads},
+    shared::Shared,
+    standing::{Pair, Past, Vote},
+};
+
+#[derive(Default)]
+pub(super) struct Votes {
+    /// The pairs beside which the node is not whole.
+    waiting: BTreeMap<Pair, Vote>,
+    /// The peers read on all lanes of some stage since the start, and so since any loss of the disk.
+    pub read: BTreeSet<NodeIndex>,
+    /// For each peer, the third owners of the spaces in which this node's answers do not count for it.
+    abstentions: BTreeMap<NodeIndex, Abstention>,
+    /// Whether it had read its old co-owners by the seal.
+    past: Past,
+    /// Whether some pair waits for a payload or an acknowledgement, which any turn may bring.
+    is_moving: bool,
+}
+
+#[derive(Default)]
+struct Abstention {
+    pongs: Vec<NodeIndex>,
+    acks: Vec<NodeIndex>,
+}
+
+impl Votes {
+    pub fn of(&self, pair: Pair) -> Vote {
+        self.waiting.get(&pair).copied().unwrap_or(Vote::Whole)
+    }
+
+    pub fn pongs_barred(&self, peer: NodeIndex) -> &[NodeIndex] {
+        self.abstentions.get(&peer).map_or(&[], |abstention| &abstention.pongs)
+    }
+
+    pub fn acks_barred(&self, peer: NodeIndex) -> &[NodeIndex] {
+        self.abstentions.get(&peer).map_or(&[], |abstention| &abstention.acks)
+    }
+}
+
+impl Peers {
+    /// Forgets all that the node has proved about its log, as a start does. No link may be open, and no session.
+    pub fn await_again(&mut self, shared: &Shared) {
+        let (layout, me) = (&shared.ledger.layout, shared.me());
+        let pairs = Pair::all(layout.origin(), me).chain(Pair::all(layout.target(), me));
+        let waiting = pairs.map(|pair| (pair, Vote::Asking)).collect();
+        self.votes = Votes { waiting, past: Past::Unproven, ..Votes::default() };
+        self.pledging.start_over(shared);
+        self.restart(shared);
+    }
+
+    /// Goes on into the stage that follows `before`. No link may be open.
+    pub fn enter_stage(&mut self, shared: &Shared, before: &Layout) {
+        let (layout, me) = (&shared.ledger.layout, shared.me());
+        let (waiting, maps) = (&mut self.votes.waiting, [layout.origin(), layout.target()]);
+        let old = || waiting.iter().filter(|(pair, _)| pair.is_under(layout.origin(), me));
+        if !before.is_sealed() || before.map.version != layout.map.version {
+            self.votes.past = if old().all(|(_, vote)| vote.has_read()) { Past::Whole } else { Past::Unproven };
+        }
+        if old().next().is_some() {
+            let is_new = |pair: &Pair| !pair.is_under(before.origin(), me) && !pair.is_under(before.target(), me);
+            waiting.extend(Pair::all(layout.target(), me).filter(is_new).map(|pair| (pair, Vote::Asking)));
+        }
+        waiting.retain(|pair, _| maps.iter().any(|map| pair.is_under(map, me)));
+        self.restart(shared);
+    }
+
+    /// Notes that the node has never vouched for anything.
+    pub fn begin_whole(&mut self, shared: &Shared) {
+        if !std::mem::take(&mut self.votes.waiting).is_empty() {
+            self.update_standing(shared);
+        }
+    }
+
+    /// Whether the node has all that it has ever vouched for in the space.
+    pub fn is_whole(&self, me: NodeIndex, place: &Placement) -> bool {
+        let sets = [place.owners(), place.old];
+        self.is_all_whole() || sets.iter().filter_map(|it| Pair::among(*it, me)).all(|it| self.votes.of(it) == Vote::Whole)
+    }
+
+    pub fn is_all_whole(&self) -> bool {
+        self.votes.waiting.is_empty()
+    }
+
+    /// Whether the node has yet to read the space's co-owners.
+    pub(super) fn is_reading(&self, me: NodeIndex, place: &Placement) -> bool {
+        !self.is_all_whole() && Pair::among(place.owners(), me).is_some_and(|pair| !self.votes.of(pair).has_read())
+    }
+
+    /// Whether the node may count on `peer` in the space, and confirm anything to it.
+    pub fn works_with(&self, peer: NodeIndex, place: &Placement) -> bool {
+        !self.votes.acks_barred(peer).iter().any(|third| place.is_owner(*third))
+    }
+
+    /// Takes the steps that have become possible. Call it once the turn's new records have had their payloads asked for.
+    pub fn review(&mut self, shared: &mut Shared, payloads: &Payloads, beat: bool) {
+        if !(std::mem::take(&mut self.pledging.has_news) || beat || self.votes.is_moving || self.pledging.is_moving()) {
+            return;
+        }
+        let (before, owed, lacking) = (shared.ledger.pledges.clone(), shared.ledger.owed.len(), payloads.lacking());
+        self.pass_over_given_up(shared);
+        self.keep_notes(shared, &lacking);
+        let has_advanced = self.advance_votes(shared, &lacking);
+        self.make_pledges(shared);
+        self.release_pledges(shared, &lacking);
+        self.update_standing(shared);
+        shared.ledger.owed.retain(|peer| self.standing.awaited.contains(peer));
+        if shared.ledger.owed.len() < owed {
+            shared.ledger.review_loss();
+            self.update_standing(shared);
+        }
+        if shared.ledger.pledges != before {
+            tracing::info!(pledges = ?shared.ledger.pledges, "the pledges have changed");
+            shared.save_ledger();
+        // A node that has reported itself recovered should not be found recovering again after a restart.
+        } else if shared.ledger.owed.len() < owed
+            && let Err(error) = shared.try_save_ledger()
+        {
+            tracing::warn!(%error, "cannot yet record the progress of the recovery");
+        }
+        if has_advanced || shared.ledger.pledges != before {
+            (shared.busy, self.pledging.has_news) = (true, true);
+            self.followers.values_mut().for_each(|follower| follower.wants_ping = true);
+        }
+        self.send_words(shared);
+    }
+
+    /// Stops waiting for the nodes that an operator has given up, unless they are there after all.
+    fn pass_over_given_up(&mut self, shared: &mut Shared) {
+        for gone in self.update_given_up(shared) {
+            self.votes.read.insert(gone);
+            shared.ledger.pledges.given.retain(|_, partner| *partner != gone);
+            let relied_on_it = self.votes.waiting.values_mut().filter(|it| **it == Vote::Reading { partner: Some(gone) });
+            relied_on_it.for_each(|vote| *vote = Vote::Asking);
+        }
+    }
+
+    /// Returns whether any pair has taken a step.
+    fn advance_votes(&mut self, shared: &mut Shared, lacking: &Lacking) -> bool {
+        let (mut waiting, mut has_advanced) = (std::mem::take(&mut self.votes.waiting), false);
+        for (pair, vote) in &mut waiting {
+            while let Some(next) = self.next_vote(shared, lacking, *pair, *vote) {
+                (*vote, has_advanced) = (next, true);
+            }
+        }
+        waiting.retain(|_, vote| *vote != Vote::Whole);
+        // An old owner that is whole before the seal has not vouched for anything under the next map.
+        let (layout, me) = (&shared.ledger.layout, shared.me());
+        let is_old = !layout.is_sealed() && layout.origin().node(me).is_some();
+        if is_old && !waiting.keys().any(|pair| pair.is_under(layout.origin(), me)) {
+            waiting.clear();
+        }
+        self.votes.is_moving = waiting.values().any(|vote| vote.has_read());
+        self.votes.waiting = waiting;
+        has_advanced
+    }
+
+    fn next_vote(&mut self, shared: &mut Shared, lacking: &Lacking, pair: Pair, vote: Vote) -> Option<Vote> {
+        match vote {
+            Vote::Asking => self.learn_pledge(shared, pair).map(|partner| Vote::Reading { partner }),
+            Vote::Reading { partner } => {
+                let has_read = self.unread(pair, partner).next().is_none();
+                (has_read && self.settle_doubted_notes(shared, pair)).then(|| Vote::Fetching(shared.log.end()))
+            }
+            Vote::Fetching(end) => lacking.has_all(shared, pair, end).then_some(Vote::Confirming(end)),
+            Vote::Confirming(end) => self.is_confirmed(shared, pair, end).then_some(Vote::Whole),
+            Vote::Whole => None,
+        }
+    }
+
+    fn unread(&self, pair: Pair, partner: Option<NodeIndex>) -> impl Iterator<Item = NodeIndex> {
+        let is_needed = move |peer: &NodeIndex| partner.is_none_or(|partner| partner == *peer);
+        pair.0.into_iter().filter(is_needed).filter(|peer| !self.votes.read.contains(peer))
+    }
+
+    /// Whether one of the pair has acknowledged the log as far as `end`, in a way that counts.
+    fn is_confirmed(&self, shared: &Shared, pair: Pair, end: Offset) -> bool {
+        pair.sides().into_iter().any(|(peer, third)| {
+            let counts = |lane: Lane| {
+                self.shippers.get(&(peer, lane)).is_some_and(|it| it.acked >= end && !it.barred.contains(&third))
+            };
+            shared.ledger.pledges.given.get(&pair) != Some(&third) && shared.ledger.layout.voting_lanes().all(counts)
+        })
+    }
+
+    /// Works out again all that is derived from the votes and the pledges.
+    pub fn update_standing(&mut self, shared: &Shared) {
+        let (ledger, mut abstentions) = (&shared.ledger, BTreeMap::<_, Abstention>::new());
+        let mut awaited = BTreeSet::new();
+        for (pair, vote) in &self.votes.waiting {
+            match *vote {
+                Vote::Asking => awaited.extend(self.unread(*pair, None)),
+                Vote::Reading { partner } => awaited.extend(self.unread(*pair, partner)),
+                _ => {}
+            }
+            for (peer, third) in pair.sides() {
+                let abstention = abstentions.entry(peer).or_default();
+                abstention.pongs.push(third);
+                abstention.acks.extend((*vote == Vote::Asking).then_some(third));
+            }
+        }
+        for (pair, partner) in &ledger.pledges.given {
+            let abstention = abstentions.entry(pair.other(*partner)).or_default();
+            abstention.pongs.push(*partner);
+            abstention.acks.push(*partner);
+        }
+        self.votes.abstentions = abstentions;
+        self.standing.awaited = awaited.into_iter().collect();
+        self.standing.seal.past = if ledger.lossy { Past::Lost } else { self.votes.past };
+        let is_old = |pair: &Pair| pair.is_under(ledger.layout.origin(), ledger.index);
+        let has_sealed = |peer: &NodeIndex| self.pledging.is_at_stage(*peer) || self.is_gone(shared, *peer);
+        let old = ledger.peers().filter(|peer| ledger.layout.origin().node(*peer).is_some());
+        self.standing.seal.is_firm = ledger.layout.is_sealed()
+            && old.filter(|peer| !has_sealed(peer)).count() <= 1
+            && !self.votes.waiting.iter().any(|(pair, vote)| *vote == Vote::Asking && is_old(pair))
+            && ledger.pledges.given.iter().all(|(pair, partner)| !is_old(pair) || has_sealed(partner));
+    }
+
+    /// For whom the node waits before it votes in all its spaces, and why.
+    pub fn waits(&self, shared: &Shared) -> Vec<Wait> {
+        let mut waits = BTreeMap::from_iter(self.standing.awaited.iter().map(|peer| (*peer, WaitCause::Log)));
+        for (pair, partner) in &shared.ledger.pledges.given {
+            if !self.is_linked(*partner) && self.is_linked(pair.other(*partner)) {
+                waits.entry(*partner).or_insert(WaitCause::Pledge);
+            }
+        }
+        for (pair, vote) in self.votes.waiting.iter().filter(|(_, vote)| vote.has_read()) {
+            let cause = if matches!(vote, Vote::Fetching(_)) { WaitCause::Payloads } else { WaitCause::Acknowledgement };
+            let partner = shared.ledger.pledges.given.get(pair);
+            for peer in pair.0.into_iter().filter(|peer| partner.is_none_or(|partner| partner == peer)) {
+                waits.entry(peer).or_insert(cause);
+            }
+        }
+        waits.into_iter().map(|(peer, cause)| Wait { peer, cause }).collect()
+    }
+}
