@@ -55,6 +55,8 @@ pub(crate) enum Message {
     Audit(audit::Note),
     /// Shipper: its pledges to the follower, and the notes that it holds for it.
     Word(Box<Word>),
+    /// Shipper: the stream is about to pass a part of the log that cannot be read.
+    Gap,
 }
 
 impl Message {

@@ -138,7 +138,8 @@ impl Node {
                     Past::Unproven => is_leaving,
                     Past::Lost => false,
                 };
-                self.is_absent(absent, LINKS_UP) && is_spare || self.peers.is_gone(&self.shared, absent)
+                let is_away = self.is_absent(absent, LINKS_UP) || is_leaving && self.peers.is_cut_off_at_seal(&self.shared, absent);
+ is_away && is_spare || self.peers.is_gone(&self.shared, absent)
             }
             _ => false,
         };

@@ -47,6 +47,9 @@ pub(crate) struct Follower {
     pub whole: Option<Position>,
     /// All that the own log had by then from this lane and the position's boot lies before each position.
     pub bounds: Marks,
+    /// A stream has passed a hole, and no `Pong` that counts has followed. The cursor stays behind, since the peer may
+    /// come back on an old disk that has forgotten the hole.
+    pub has_gap: bool,
     /// The length of the peer's log, as last heard.
     pub peer_end: Offset,
     /// Somebody is waiting for a `Pong` to a new `Ping`.
@@ -139,6 +142,7 @@ impl Follower {
             marks,
             whole: None,
             bounds: Marks::default(),
+            has_gap: false,
             peer_end: 0,
             wants_ping: false,
             pongs: Stopwatch::default(),
@@ -217,6 +221,7 @@ impl Follower {
                 link.inbox.pop_back_if(|last| matches!(last, Arrival::Pong(_)));
                 link.inbox.push_back(Arrival::Pong(pong));
             }
+            Message::Gap => self.has_gap = true,
             _ => return false,
         }
         link.inbox.len() <= INBOX_FRAMES && link.inbox_bytes <= INBOX_BYTES
@@ -328,10 +333,13 @@ impl Follower {
         while let Some((_, due)) = link.due.pop_front_if(|(end, _)| *end <= synced) {
             match due {
                 Due::Ack(position) => durable = Some(position),
-                Due::Read(pong) => done.reads.push((self.peer, self.lane, pong)),
+                Due::Read(pong) => {
+                    self.has_gap &= pong.standing.is_none();
+                    done.reads.push((self.peer, self.lane, pong));
+                }
             }
         }
-        durable.into_iter().for_each(|position| shared.ledger.advance_cursor(self.lane, position));
+        durable.filter(|_| !self.has_gap).into_iter().for_each(|it| shared.ledger.advance_cursor(self.lane, it));
         let again = link.acked.as_ref().filter(|(_, told)| told != barred).map(|(upto, _)| *upto);
         if let Some(upto) = durable.map(|position| position.offset).or(again) {
             link.acked = Some((upto, barred.to_vec()));

@@ -78,6 +78,7 @@ pub(crate) struct Peers {
     guessing: BTreeSet<NodeIndex>,
     /// The peers seen at a stage without this node.
     pub departure_known_to: BTreeSet<NodeIndex>,
+    stage_began: Now,
     pinged: Round,
     pub pace: Pace,
     standby: Standby,
@@ -101,6 +102,7 @@ impl Peers {
             has_resumed_stream: false,
             departure_known_to: BTreeSet::new(),
             guessing: BTreeSet::new(),
+            stage_began: shared.now,
             pinged: 0,
             pace: Pace::new(shared.config.stream_after),
             standby: Standby::default(),
@@ -118,6 +120,7 @@ impl Peers {
         let all = peers.iter().flat_map(|peer| lanes().map(move |lane| (*peer, lane)));
         self.followers = all.map(|(peer, lane)| ((peer, lane), Follower::new(shared, peer, lane))).collect();
         self.pledging.leave_stage();
+        self.stage_began = shared.now;
         self.read.clear();
         self.departure_known_to.clear();
         self.absorbed.reads.clear();
@@ -266,7 +269,7 @@ impl Peers {
     /// How far the log before `offset` covers each peer's.
     fn covers(&self, offset: Offset) -> impl Iterator<Item = Position> {
         let kept = self.followers.values().filter(|follower| follower.lane == Lane::Kept);
-        kept.filter_map(move |follower| follower.marks.at(offset))
+        kept.filter(|follower| !follower.has_gap).filter_map(move |follower| follower.marks.at(offset))
     }
 
     /// How far this node has each peer's log, with nothing missing.
@@ -419,6 +422,12 @@ impl Peers {
     pub fn absence(&self, peer: NodeIndex, now: Now) -> Duration {
         let away = self.followers.get(&(peer, Lane::Kept)).filter(|follower| follower.conn().is_none());
         away.map_or(Duration::ZERO, |follower| now.saturating_sub(follower.away_since))
+    }
+
+    /// Whether the peer has had time to see the other old owners sealed, and has not.
+    pub fn is_cut_off_at_seal(&self, shared: &Shared, peer: NodeIndex) -> bool {
+        let has_had_time = shared.ledger.layout.is_sealed() && shared.now >= self.stage_began + LINKS_UP;
+        has_had_time && !self.pledging.has_firm_seal(peer)
     }
 
     pub fn close(&mut self, shared: &mut Shared, conn: ConnId) {

@@ -292,6 +292,7 @@ impl Shipper {
             if self.has_answered {
                 return Err(Error::Damaged("a record is unreadable, and only a new link may pass it"));
             }
+            shared.send(self.conn, &Message::Gap);
         }
         if !self.load.batches.is_empty() {
             self.ship(shared);

@@ -365,7 +365,7 @@ fn a_hole_of_more_trees_than_are_listed_is_not_mended_until_all_are() {
     log.write_at(start, &vec![0xff; (end - start) as usize]).and_then(|()| log.sync()).unwrap();
     cluster.cut(1, 2);
     cluster.thaw(2);
-    cluster.until("it serves", seconds(120), |it| it.status(2).ready);
+    assert_never_serves_without(&mut cluster, 2, space, &records[109_999]);
     assert_eq!(cluster.read(2, space), Ok(110_001));
 }
 
@@ -382,6 +382,6 @@ fn every_damaged_tree_gets_its_turn_however_many_are_tried_in_vain() {
     cluster.machines[0].turn_gap = seconds(1) / 10;
     (1..3).for_each(|node| cluster.start(node));
     cluster.run(seconds(5));
-    assert_eq!(cluster.status(1).awaited, [0], "an answer from beside an open hole ends no recovery");
+    assert!(cluster.status(1).awaited.contains(&0), "an answer from beside an open hole ends no recovery");
     cluster.until("the hole is given up", seconds(1200), |it| it.status(1).ready);
 }
