@@ -57,9 +57,7 @@ impl HotSpace {
         for _ in 0..seconds {
             self.world.edit(self.writer, self.objects[1]);
             for _ in 0..20 {
-                self.world.try_create(self.writer, "order", Some(5000)).unwrap();
-                self.orders += 1;
-                self.world.run_for(ms(50));
+                self.make_order();
             }
         }
     }
@@ -87,11 +85,24 @@ impl HotSpace {
         self.readers.iter().map(|reader| self.world.traffic(*reader).comparisons).sum()
     }
 
-    /// Checks that most readers are on relays, and that none lacks more than a second's orders.
-    fn assert_keeping_up(&self) {
-        let present = self.readers.iter().map(|reader| self.world.status(*reader).counts.present);
-        let lacking = self.orders - present.min().unwrap();
-        assert!(lacking <= 20 && self.relayed().len() >= 16, "{lacking} orders behind, {:?}", self.spread());
+    /// Floods for a second more, and checks that most readers are on relays, and that each one's beat in that second
+    /// leaves it less than half a second's orders behind. Between beats it lacks up to a second's more.
+    fn assert_keeping_up(&mut self) {
+        let mut least = vec![u64::MAX; self.readers.len()];
+        for _ in 0..20 {
+            self.make_order();
+            for (reader, least) in self.readers.iter().zip(&mut least) {
+                *least = (self.orders - self.world.status(*reader).counts.present).min(*least);
+            }
+        }
+        let lacking = least.into_iter().max().unwrap();
+        assert!(lacking < 10 && self.relayed().len() >= 16, "{lacking} orders behind, {:?}", self.spread());
+    }
+
+    fn make_order(&mut self) {
+        self.world.try_create(self.writer, "order", Some(5000)).unwrap();
+        self.orders += 1;
+        self.world.run_for(ms(50));
     }
 
     fn send_readers_away(&mut self) {
