@@ -299,7 +299,9 @@ fn parse(bytes: &[u8]) -> io::Result<Option<(u64, Ledger)>> {
             .map(|(_, generation, ledger, pledges)| (generation, Ledger { pledges, ..ledger })),
         _ => None,
     };
-    found.map(Some).ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "it was written by another version of instep"))
+    found
+        .map(Some)
+        .ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "it was written by another version of instep"))
 }
 
 #[test]

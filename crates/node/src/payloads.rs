@@ -139,7 +139,9 @@ impl Payloads {
     pub fn fetched(&mut self, shared: &mut Shared, peers: &Peers, key: &PayloadKey) {
         self.missing.remove(key);
         let (me, place) = (shared.me(), shared.place(key.space));
-        let may_hear = |conn: &ConnId| peers.sources(me, &place).any(|it| it.conn() == Some(*conn) && peers.works_with(it.peer, &place));
+        let may_hear = |conn: &ConnId| {
+            peers.sources(me, &place).any(|it| it.conn() == Some(*conn) && peers.works_with(it.peer, &place))
+        };
         for conn in self.holds.remove(key).unwrap_or_default().into_iter().filter(may_hear) {
             shared.send(conn, &Message::Held(key.clone()));
         }

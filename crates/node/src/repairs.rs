@@ -130,7 +130,8 @@ impl Repairs {
         };
         holders.rotate_left(first);
         self.requests += 1;
-        let (reaches_all_holders, (held, root, changes, ids)) = (peers.reaches_all_holders(shared, &place), Default::default());
+        let (reaches_all_holders, (held, root, changes, ids)) =
+            (peers.reaches_all_holders(shared, &place), Default::default());
         let attempt =
             Attempt { tree, holders, reaches_all_holders, is_answer_awaited: false, held, root, changes, ids };
         self.attempts.insert(STALL_REQUEST + self.requests, attempt);

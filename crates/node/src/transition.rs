@@ -119,7 +119,9 @@ impl Node {
         let has_read = |node: NodeIndex| match ledger.layout.phase {
             Phase::Steady { .. } => false,
             Phase::Copying { .. } => node == ledger.index || self.peers.read.contains(&(node, Lane::Copy)),
-            Phase::Sealed { .. } if node == ledger.index => standing.seal.is_firm && !standing.awaited.iter().any(is_old),
+            Phase::Sealed { .. } if node == ledger.index => {
+                standing.seal.is_firm && !standing.awaited.iter().any(is_old)
+            }
             Phase::Sealed { .. } => {
                 [Lane::Kept, Lane::Moving].iter().all(|lane| standing.seal.reads.contains(&(node, *lane)))
             }
@@ -138,8 +140,9 @@ impl Node {
                     Past::Unproven => is_leaving,
                     Past::Lost => false,
                 };
-                let is_away = self.is_absent(absent, LINKS_UP) || is_leaving && self.peers.is_cut_off_at_seal(&self.shared, absent);
- is_away && is_spare || self.peers.is_gone(&self.shared, absent)
+                let is_away = self.is_absent(absent, LINKS_UP)
+                    || is_leaving && self.peers.is_cut_off_at_seal(&self.shared, absent);
+                is_away && is_spare || self.peers.is_gone(&self.shared, absent)
             }
             _ => false,
         };

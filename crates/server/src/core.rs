@@ -46,19 +46,7 @@ impl Core {
         timings: Timings,
     ) -> Self {
         let (started, open, state_log) = (Instant::now(), HashMap::default(), StateLog::default());
-        Self {
-            node,
-            started,
-            inputs,
-            inbox,
-            links,
-            open,
-            runtime,
-            timings,
-            state_log,
-            job_done: false,
-            stop_at: None,
-        }
+        Self { node, started, inputs, inbox, links, open, runtime, timings, state_log, job_done: false, stop_at: None }
     }
 
     /// Runs until it is told to stop, or the node fails.

@@ -51,7 +51,10 @@ fn a_recovering_node_is_healthy_but_not_ready_and_names_the_peer_it_needs() {
     cluster.wipe(0);
     cluster.restart(1);
     cluster.restart(0);
-    let expected = format!("recovering: waiting for node 2 ({}), which may hold the only copy of a saved change\n", cluster.map().nodes[2].address);
+    let expected = format!(
+        "recovering: waiting for node 2 ({}), which may hold the only copy of a saved change\n",
+        cluster.map().nodes[2].address
+    );
     wait_for("node 2 to be named", || (get(&cluster, 0, "/readyz") == (503, expected.clone())).then_some(()));
     assert_eq!(get(&cluster, 0, "/healthz"), (200, "ok\n".into()));
     cluster.restart(2);

@@ -282,7 +282,9 @@ impl World {
     /// Corrupts a byte near the end of a stopped node's log, where that looks like a torn write.
     pub fn spoil_last_record(&mut self, node: Host) {
         let files = self.disk(node).files().into_iter();
-        let Some((path, _)) = files.rev().find(|(path, len)| path.starts_with("store/log/") && *len > 0) else { return };
+        let Some((path, _)) = files.rev().find(|(path, len)| path.starts_with("store/log/") && *len > 0) else {
+            return;
+        };
         let bytes = self.disk(node).read(&path).ok().flatten().unwrap_or_default();
         let Some(end) = bytes.iter().rposition(|byte| *byte != 0) else { return };
         let offset = end.saturating_sub(self.random.random_range(0..100));

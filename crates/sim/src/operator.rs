@@ -47,7 +47,8 @@ impl Operator {
                     let offer = ToNode::Offer { space: *space, records: records.into() };
                     self.actions.push_back(Action::Send(conn, encode(&offer)));
                 }
-                let propose = if self.accepts_loss { AdminRequest::ProposeAcceptingLoss } else { AdminRequest::Propose };
+                let propose =
+                    if self.accepts_loss { AdminRequest::ProposeAcceptingLoss } else { AdminRequest::Propose };
                 let request = self.proposal.clone().map(|map| ToNode::Admin(encode(&propose(map))));
                 self.actions.extend(request.map(|request| Action::Send(conn, encode(&request))));
             }

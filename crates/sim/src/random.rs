@@ -180,7 +180,9 @@ impl Run {
             faults
                 .retain(|(fault, _)| !matches!(fault, Fault::MapChange | Fault::ReplacedDeadNode | Fault::RoleChange));
             // The backup has to be a sound one.
-            faults.retain(|(fault, _)| !matches!(fault, Fault::WipedNode | Fault::RestoredNode | Fault::LossBesideAbsence | Fault::CorruptNode));
+            faults.retain(|(fault, _)| {
+                !matches!(fault, Fault::WipedNode | Fault::RestoredNode | Fault::LossBesideAbsence | Fault::CorruptNode)
+            });
         }
         let bursts = if world.random.random_ratio(1, 12) { 3 } else { 0 };
         let large_payloads = world.random.random_ratio(1, 3);
@@ -415,7 +417,11 @@ impl Run {
             }
             _ => self.world.wipe(victim),
         }
-        let (stays, returns) = if self.chance(75) { (self.put_away(holder), bring_back) } else { (bring_back, Box::new(|_: &mut World| {}) as Undo) };
+        let (stays, returns) = if self.chance(75) {
+            (self.put_away(holder), bring_back)
+        } else {
+            (bring_back, Box::new(|_: &mut World| {}) as Undo)
+        };
         returns(&mut self.world);
         self.world.start(victim);
         for _ in 0..self.pick(&[0, 10]) {

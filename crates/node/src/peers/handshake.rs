@@ -51,7 +51,9 @@ impl Peers {
     /// A node that comes back dials this one, which then dials it at once. So there is no hurry, except at the start.
     pub fn dial_failed(&mut self, shared: &Shared, dial: DialId) {
         let follower = lane_of(dial).and_then(|lane| self.followers.get_mut(&lane));
-        if let Some(follower) = follower.filter(|follower| self.standing.awaited.contains(&follower.peer) && shared.now < follower.away_since + LINKS_UP) {
+        if let Some(follower) = follower.filter(|follower| {
+            self.standing.awaited.contains(&follower.peer) && shared.now < follower.away_since + LINKS_UP
+        }) {
             follower.dial_at = follower.dial_at.min(shared.now + REDIAL);
         }
     }

@@ -27,11 +27,11 @@ use instep_model::{NodeIndex, SpaceId};
 use instep_store::Offset;
 use instep_wire::{ConnId, Cut, Now, Position};
 use pace::Pace;
-pub(crate) use pledges::{LINKS_UP, Pledges, Stamp, Word};
 use pledges::Pledging;
-use votes::Votes;
+pub(crate) use pledges::{LINKS_UP, Pledges, Stamp, Word};
 use shipper::Shipper;
 use standby::Standby;
+use votes::Votes;
 
 use crate::{
     Output,

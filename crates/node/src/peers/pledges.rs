@@ -283,9 +283,8 @@ impl Peers {
         for (pair, partner) in shared.ledger.pledges.given.clone() {
             let third = pair.other(partner);
             let read = self.pledging.read_to(shared, third, |_| true).filter(|_| self.votes.of(pair) != Vote::Asking);
-            let is_erased = |(told, answer): (&Word, &Word)| {
-                !told.pledged.contains_key(&third) && !answer.notes.contains(&third)
-            };
+            let is_erased =
+                |(told, answer): (&Word, &Word)| !told.pledged.contains_key(&third) && !answer.notes.contains(&third);
             let step = match earlier.remove(&pair).or(read.map(Release::Fetching)) {
                 Some(Release::Withdrawn) if self.exchange(partner).is_some_and(is_erased) => {
                     shared.ledger.pledges.given.remove(&pair);
@@ -351,7 +350,8 @@ impl Peers {
     pub fn may_stop(&self, shared: &Shared) -> bool {
         let pledges = &shared.ledger.pledges;
         let is_noted = |&(partner, third): &Note| {
-            pledges.notes.contains(&(partner, third)) && self.word_of(partner).is_some_and(|it| it.notes.contains(&third))
+            pledges.notes.contains(&(partner, third))
+                && self.word_of(partner).is_some_and(|it| it.notes.contains(&third))
         };
         let is_needless = |(pledger, third): &Note| self.is_linked(*pledger) && self.is_linked(*third);
         self.partners(shared).iter().all(is_noted) && !pledges.notes.iter().any(is_needless)

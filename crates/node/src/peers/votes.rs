@@ -85,7 +85,8 @@ impl Peers {
     /// Whether the node has all that it has ever vouched for in the space.
     pub fn is_whole(&self, me: NodeIndex, place: &Placement) -> bool {
         let sets = [place.owners(), place.old];
-        self.is_all_whole() || sets.iter().filter_map(|it| Pair::among(*it, me)).all(|it| self.votes.of(it) == Vote::Whole)
+        self.is_all_whole()
+            || sets.iter().filter_map(|it| Pair::among(*it, me)).all(|it| self.votes.of(it) == Vote::Whole)
     }
 
     pub fn is_all_whole(&self) -> bool {
@@ -140,7 +141,8 @@ impl Peers {
         for gone in self.update_given_up(shared) {
             self.votes.read.insert(gone);
             shared.ledger.pledges.given.retain(|_, partner| *partner != gone);
-            let relied_on_it = self.votes.waiting.values_mut().filter(|it| **it == Vote::Reading { partner: Some(gone) });
+            let relied_on_it =
+                self.votes.waiting.values_mut().filter(|it| **it == Vote::Reading { partner: Some(gone) });
             relied_on_it.for_each(|vote| *vote = Vote::Asking);
         }
     }
@@ -235,7 +237,8 @@ impl Peers {
             }
         }
         for (pair, vote) in self.votes.waiting.iter().filter(|(_, vote)| vote.has_read()) {
-            let cause = if matches!(vote, Vote::Fetching(_)) { WaitCause::Payloads } else { WaitCause::Acknowledgement };
+            let cause =
+                if matches!(vote, Vote::Fetching(_)) { WaitCause::Payloads } else { WaitCause::Acknowledgement };
             let partner = shared.ledger.pledges.given.get(pair);
             for peer in pair.0.into_iter().filter(|peer| partner.is_none_or(|partner| partner == peer)) {
                 waits.entry(peer).or_insert(cause);

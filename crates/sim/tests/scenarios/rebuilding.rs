@@ -55,7 +55,9 @@ impl Story {
         self.bring_back(reader);
         // It may be in the middle of a dial to an owner that it still cannot reach.
         let owner = self.owners[0];
-        self.world.wait_until("the reader is back", secs(10), |world| world.node(owner).feed_stats().totals.histories_rebuilt > before);
+        self.world.wait_until("the reader is back", secs(10), |world| {
+            world.node(owner).feed_stats().totals.histories_rebuilt > before
+        });
         self.world.run_for(secs(1));
         assert_eq!(self.rebuilt(), before + 2);
     }
