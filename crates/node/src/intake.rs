@@ -17,7 +17,7 @@ use crate::{
     foresight::Foresight,
     incoming::Offer,
     log::{BATCH_BYTES, Placed},
-    message::{Message, TreeName},
+    message::{Batch, Message, TreeName},
     payloads::Payloads,
     peers::{Peers, Round},
     share::fair_share,
@@ -184,11 +184,11 @@ impl Intake {
                 Outcome::Upload(_) => at_once.push((id, Verdict::Unavailable)),
             }
             if encoded.len() >= BATCH_BYTES {
-                shared.log.keep_for_shipping(start, space, std::mem::take(&mut encoded).into(), None);
+                shared.log.keep_for_shipping(start, Batch::loose(space, std::mem::take(&mut encoded).into()), None);
                 start = shared.log.end();
             }
         }
-        shared.log.keep_for_shipping(start, space, encoded.into(), None);
+        shared.log.keep_for_shipping(start, Batch::loose(space, encoded.into()), None);
         answer(shared, conn, space, at_once);
         if !later.is_empty() {
             let decided = Decided { conn, after: shared.log.end(), verdicts: later };
@@ -236,7 +236,7 @@ impl Intake {
         if members.name().is_none() && !creates() {
             return refuse(Refusal::NotPermitted);
         }
-        if record.nonce.is_some() && !shared.log.has_room_for(space, &record.ty) {
+        if record.nonce.is_some() && !shared.log.has_room_for(space, std::iter::once(&record.ty)) {
             return refuse(Refusal::TooManyTypes);
         }
         let tree = || TreeName { space, ty: record.ty.clone(), id: record.change.tree() };

@@ -57,6 +57,8 @@ pub(crate) enum Message {
     Word(Box<Word>),
     /// Shipper: the stream is about to pass a part of the log that cannot be read.
     Gap,
+    /// Shipper: the next bytes of a frame that is too long to go in one.
+    Fragment { bytes: Bytes, is_last: bool },
 }
 
 impl Message {
@@ -119,6 +121,15 @@ pub(crate) struct Batch {
     pub origin: Option<Position>,
     /// Encoded [`instep_wire::Record`]s.
     pub records: Bytes,
+    /// Whether they are one batch of a device, to be logged whole. If not, each stands alone.
+    pub is_whole: bool,
+}
+
+impl Batch {
+    /// Changes that each stand alone.
+    pub fn loose(space: SpaceId, records: Bytes) -> Self {
+        Self { space, origin: None, records, is_whole: false }
+    }
 }
 
 /// All that it takes to find a tree.

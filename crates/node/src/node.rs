@@ -206,7 +206,7 @@ impl Node {
             }
             Message::WantHistory { request, tree, held } => {
                 // A stream would wait for ever for what no holder has.
-                let nothing = || (Batch { space: tree.space, origin: None, records: Default::default() }, false);
+                let nothing = || (Batch::loose(tree.space, Default::default()), false);
                 let history = shared.log.history(&tree, &held).ok();
                 let (batch, more) = history.or_else(|| self.repairs.is_hopeless(&tree).then(nothing)).unzip();
                 shared.send(conn, &Message::History { request, batch, more: more == Some(true) });

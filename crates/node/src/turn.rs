@@ -96,6 +96,10 @@ impl Node {
         self.peers.take_in(&mut self.shared);
         self.audit.advance(&mut self.shared, &mut self.peers);
         self.intake.admit(&mut self.shared, &self.peers, &mut self.payloads);
+        if let Some(error) = self.shared.log.take_tear() {
+            self.shared.fatal = Some(error.into());
+            return;
+        }
         self.sync_log();
         self.peers.send_out(&mut self.shared, self.barriers.are_awaited());
         self.reveal();

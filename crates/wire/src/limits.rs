@@ -8,6 +8,10 @@ pub const FRAME_BYTES: usize = 16 << 20;
 pub const DEVICE_FRAME_BYTES: usize = 4 << 20;
 /// The most changes in one offer.
 pub const OFFER_CHANGES: usize = 4096;
+/// The most changes that are saved whole. A device splits a longer write into batches of this size.
+pub const BATCH_CHANGES: usize = 32_768;
+/// The same for the size of their records, which large payloads are no part of.
+pub const BATCH_BYTES: usize = 64 << 20;
 /// The most trees in one pull.
 pub const PULL_TREES: usize = 4096;
 /// The most subscriptions on a connection.

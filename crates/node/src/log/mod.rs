@@ -3,14 +3,15 @@
 //! The store's index holds saved changes only. Those still waiting for a second owner are kept here, in log order for
 //! each space, and are read back from the log after a restart.
 
+mod batch;
 mod lately;
 pub(crate) mod replay;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map};
 
-use bytes::Bytes;
+pub(crate) use batch::Plan;
 use instep_model::{Body, Change, ChangeId, DeviceId, Heads, Members, SpaceId, TreeId, TypeName, limits};
-use instep_store::{self as store, Fit, Logged, Offset, Result, Store, Tip, WARMED_TREES};
+use instep_store::{self as store, Fit, Logged, Offset, Result, Store, Ties, Tip, WARMED_TREES};
 use instep_wire::{BootId, Position, Record};
 use lately::Lately;
 
@@ -81,6 +82,7 @@ pub(crate) struct Log {
     tail: VecDeque<Shipment>,
     tail_bytes: usize,
     most_tail_bytes: usize,
+    tear: Option<store::Error>,
 }
 
 pub(crate) fn start_of(logged: &Logged) -> Offset {
@@ -111,6 +113,7 @@ impl Log {
             tail: VecDeque::new(),
             tail_bytes: 0,
             most_tail_bytes: most_tail_bytes.unwrap_or(TAIL_BYTES),
+            tear: None,
         }
     }
 
@@ -183,8 +186,19 @@ impl Log {
 
     /// Logs a change that is [`Placed::New`]. Follow a run of these with [`Log::keep_for_shipping`].
     pub fn append(&mut self, space: SpaceId, record: &Record, tip: &Tip, via: Option<BootId>) -> Result<()> {
+        self.append_tied(space, record, tip, via, Ties::default())
+    }
+
+    fn append_tied(
+        &mut self,
+        space: SpaceId,
+        record: &Record,
+        tip: &Tip,
+        via: Option<BootId>,
+        ties: Ties,
+    ) -> Result<()> {
         let (root, tag) = (record.root(space), via.map_or(0, |boot| boot.0));
-        let logged = self.store.log_change(space, &record.ty, root.as_ref(), tip, &record.change, tag)?;
+        let logged = self.store.log_tied_change(space, &record.ty, root.as_ref(), tip, &record.change, (tag, ties))?;
         if record.ty.is_members()
             && let Some(members) = self.members.get_mut(&space)
         {
@@ -205,19 +219,13 @@ impl Log {
         unsaved.push(logged, change);
     }
 
-    /// Remembers that `records` include all that was logged since `start`, to ship that without reading it back.
-    pub fn keep_for_shipping(
-        &mut self,
-        start: Offset,
-        space: SpaceId,
-        records: Bytes,
-        from: Option<(BootId, Position)>,
-    ) {
+    /// Remembers that the records of `run` include all that was logged since `start`, to ship that without reading it back.
+    pub fn keep_for_shipping(&mut self, start: Offset, run: Batch, from: Option<(BootId, Position)>) {
         if start == self.end() {
             return;
         }
         let cost = |batch: &Batch| batch.records.len() + size_of::<Shipment>();
-        let batch = Batch { space, origin: from.map(|(_, origin)| origin), records };
+        let batch = Batch { origin: from.map(|(_, origin)| origin), ..run };
         self.tail_bytes += cost(&batch);
         self.tail.push_back(Shipment { start, end: self.end(), batch, via: from.map(|(via, _)| via) });
         while self.tail_bytes > self.most_tail_bytes
@@ -248,7 +256,7 @@ impl Log {
     }
 
     /// Moves changes into the index, each space as far as its `frontier`, and counts them: about `extra` more than
-    /// have been logged since the last call.
+    /// have been logged since the last call, and never a part of a batch.
     /// All of the log before `tracked` has been through [`Log::track`]. `showing` sees each change just before the
     /// index does, and says whether it has to be indexed by itself. On an error nothing has changed, whatever it saw.
     pub fn reveal(
@@ -263,7 +271,8 @@ impl Log {
         let most = extra + std::mem::take(&mut self.fresh_changes);
         let share = fair_share(most, saved.iter().copied()).max(LEAST_SHARE);
         for ((space, unsaved), count) in self.unsaved.iter().zip(&saved) {
-            let count = share.min(*count);
+            let is_batch_end = |count: &usize| !unsaved.changes()[count - 1].ties.to_next;
+            let count = (share..*count).find(is_batch_end).unwrap_or(*count);
             indexed = unsaved.changes().get(count).map_or(indexed, |logged| indexed.min(start_of(logged)));
             counts.extend((count > 0).then_some((*space, count)));
         }
@@ -349,12 +358,13 @@ impl Log {
         self.store.types(space).any(|(_, summary)| summary.trees > 0)
     }
 
-    /// Whether a tree of `ty` would keep the space within its limit on types.
-    pub fn has_room_for(&self, space: SpaceId, ty: &TypeName) -> bool {
+    /// Whether trees of these `types` would keep the space within its limit on types.
+    pub fn has_room_for<'a>(&self, space: SpaceId, types: impl Iterator<Item = &'a TypeName>) -> bool {
         let new_types = self.unsaved.get(&space).map(|unsaved| &unsaved.new_types);
-        self.store.summary(space, ty).trees > 0
-            || new_types.is_some_and(|types| types.contains(ty))
-            || self.store.types(space).count() + new_types.map_or(0, BTreeSet::len) < limits::TYPES_PER_SPACE
+        let is_known = |ty| self.store.summary(space, ty).trees > 0 || new_types.is_some_and(|it| it.contains(ty));
+        let more = types.filter(|ty| !is_known(*ty)).collect::<BTreeSet<_>>().len();
+        more == 0
+            || self.store.types(space).count() + new_types.map_or(0, BTreeSet::len) + more <= limits::TYPES_PER_SPACE
     }
 
     /// The space's members.
@@ -407,7 +417,7 @@ impl Log {
             let nonce = stored.change.is_first().then(|| self.nonce(tree)).transpose()?;
             Record { ty: ty.clone(), nonce, change: stored.change }.encode(&mut records);
         }
-        Ok((Batch { space: *space, origin: None, records: records.into() }, lacking.is_cut))
+        Ok((Batch::loose(*space, records.into()), lacking.is_cut))
     }
 
     fn nonce(&self, tree: &TreeName) -> Result<instep_model::Nonce> {

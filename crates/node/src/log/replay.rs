@@ -1,7 +1,8 @@
 //! Reading back the records that the index lacks, at a start or after damage.
 
-use instep_model::{Body, ChangeId, SpaceId};
-use instep_store::{Entry, Error, Logged, Offset, Result, Tip};
+use foldhash::HashSet;
+use instep_model::{Change, ChangeId, SpaceId};
+use instep_store::{Entry, Error, Logged, Offset, Record, Result, Ties, Tip};
 
 use super::{INDEXED, Log, record_of};
 use crate::holes::Holes;
@@ -43,31 +44,69 @@ impl Log {
         holes: &mut Holes,
         mut live: impl FnMut(SpaceId, Offset) -> bool,
     ) -> Result<bool> {
-        let records: Vec<_> = self.store.read_log(replay.next).take(REPLAY_CHANGES).collect::<Result<_>>()?;
+        let mut records = Vec::new();
+        for record in self.store.read_log(replay.next) {
+            records.push(holes.mask(record?));
+            if records.len() >= REPLAY_CHANGES && !records.last().is_some_and(|last| ties(last).to_next) {
+                break;
+            }
+        }
         let Some(last) = records.last() else { return Ok(false) };
         replay.next = last.end;
-        for record in records {
-            let range = record.offset..record.end;
-            let doubtful = replay.has_met_hole && record.end > replay.saved;
-            match holes.mask(record).entry {
-                Entry::Damaged => {
-                    holes.open(range);
-                    replay.has_met_hole = true;
-                }
-                Entry::Change(logged, body) if live(logged.space, logged.end) => {
-                    let is_kept = self.replay_change(logged, body, doubtful)?;
-                    if !is_kept {
-                        holes.leave_out(range);
+        let are_tied = |before: &Record, after: &Record| ties(before).to_next && ties(after).to_previous;
+        let lengths: Vec<_> = records.chunk_by(are_tied).map(<[Record]>::len).collect();
+        let mut records = records.into_iter();
+        for length in lengths {
+            let is_void = self.is_void(&records.as_slice()[..length], replay)?;
+            replay.has_met_hole |= is_void;
+            for Record { offset, end, entry } in records.by_ref().take(length) {
+                let doubtful = replay.has_met_hole && end > replay.saved;
+                match entry {
+                    Entry::Damaged => {
+                        holes.open(offset..end);
+                        replay.has_met_hole = true;
                     }
+                    Entry::Change(mut logged, body) if live(logged.space, end) && !self.is_indexed(&logged)? => {
+                        let change = record_of(&logged, body)?.change;
+                        let follows = self.complete(&mut logged, &change)?;
+                        // Perhaps no peer has what its history lost in the hole. It comes again if it was saved.
+                        // The heads do not show the loss of a parent that forked from behind them.
+                        match is_void || doubtful && !(follows && self.surely_has(&logged, &change.parents)?) {
+                            true => holes.leave_out(offset..end),
+                            false => self.track(logged, &change),
+                        }
+                    }
+                    // A peer would take it that this node has the change, and never send it back.
+                    Entry::Copy(logged, _) if doubtful && !self.surely_has(&logged, &[logged.id])? => {
+                        holes.leave_out(offset..end)
+                    }
+                    _ => {}
                 }
-                // A peer would take it that this node has the change, and never send it back.
-                Entry::Copy(logged, _) if doubtful && !self.surely_has(&logged, &[logged.id])? => {
-                    holes.leave_out(range)
-                }
-                _ => {}
             }
         }
         Ok(true)
+    }
+
+    /// Whether these tied records, which may not be saved, have to be left out because some of their batch is.
+    fn is_void(&self, tied: &[Record], replay: &Replay) -> Result<bool> {
+        let (Some(first), Some(last)) = (tied.first(), tied.last().filter(|last| last.end > replay.saved)) else {
+            return Ok(false);
+        };
+        if ties(first).to_previous || ties(last).to_next {
+            return Ok(true);
+        }
+        let (mut trees, mut ids) = (HashSet::default(), HashSet::default());
+        for record in tied.iter().filter(|_| replay.has_met_hole && tied.len() > 1) {
+            let Entry::Change(logged, body) = &record.entry else { continue };
+            let change = record_of(logged, body.clone())?.change;
+            let older: Vec<_> = change.parents.iter().filter(|id| !ids.contains(*id)).copied().collect();
+            let follows = !trees.insert(logged.tree) || self.complete(&mut logged.clone(), &change)?;
+            if !follows || !self.surely_has(logged, &older)? {
+                return Ok(true);
+            }
+            ids.insert(logged.id);
+        }
+        Ok(false)
     }
 
     /// Indexes the saved changes that have been read. On a full disk they just stay in memory, as unsaved ones do.
@@ -85,27 +124,24 @@ impl Log {
         }
     }
 
-    /// Returns false if the change is left out.
-    fn replay_change(&mut self, mut logged: Logged, body: Body, doubtful: bool) -> Result<bool> {
-        let stub = self.store.stub(logged.space, &logged.ty, logged.tree)?;
-        if stub.is_some_and(|stub| stub.changed >= logged.end) {
-            return Ok(true);
-        }
-        let change = record_of(&logged, body)?.change;
+    fn is_indexed(&self, logged: &Logged) -> Result<bool> {
+        Ok(self.store.stub(logged.space, &logged.ty, logged.tree)?.is_some_and(|stub| stub.changed >= logged.end))
+    }
+
+    /// Gives a record the tip that its tree has with it, and says whether the tree is as it was when that was logged.
+    fn complete(&self, logged: &mut Logged, change: &Change) -> Result<bool> {
         let Tip { mut heads, last, length, .. } = self.tip(logged.space, &logged.ty, logged.tree)?;
         let (rooted, is_crowded) = (change.is_first() || !heads.is_empty(), logged.tip.heads.is_empty());
-        heads.advance(&change);
+        heads.advance(change);
         let follows = if is_crowded { last == logged.previous } else { heads == logged.tip.heads };
-        // Perhaps no peer has what its history lost in the hole. It is left out, and comes again if it was saved.
-        // The heads do not show the loss of a parent that forked from behind them.
-        if doubtful && !(rooted && follows && self.surely_has(&logged, &change.parents)?) {
-            return Ok(false);
-        }
         logged.tip.length = length + 1;
         if is_crowded {
             logged.tip.heads = heads;
         }
-        self.track(logged, &change);
-        Ok(true)
+        Ok(rooted && follows)
     }
+}
+
+fn ties(record: &Record) -> Ties {
+    if let Entry::Change(logged, _) = &record.entry { logged.ties } else { Ties::default() }
 }

@@ -2,9 +2,9 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use instep_model::{NodeIndex, SpaceId};
+use instep_model::{ChangeId, NodeIndex, SpaceId};
 use instep_store::{Offset, Result};
-use instep_wire::{BootId, ConnId, Now, PayloadKey, Position, Record};
+use instep_wire::{BootId, ConnId, Now, PayloadKey, Position, Record, limits};
 
 use super::{
     Backfill, LULL,
@@ -14,15 +14,16 @@ use super::{
 };
 use crate::{
     foresight::Foresight,
+    incoming::{Frame, Incoming, decode},
     layout::{Lane, Placement},
-    log::Placed,
+    log::{Placed, Plan},
     message::{Batch, Message, Pong, TreeName},
     shared::Shared,
 };
 
 /// The most frames that wait to be taken in. A shipper that keeps to its window stays well below.
 const INBOX_FRAMES: usize = 4 * WINDOW_FRAMES;
-const INBOX_BYTES: usize = 4 * WINDOW_BYTES;
+const INBOX_BYTES: usize = 4 * WINDOW_BYTES + limits::BATCH_BYTES;
 /// The number of every request for history that a stalled stream makes. Repairs use others.
 pub(crate) const STALL_REQUEST: u64 = 0;
 /// This many repeats that had to be looked up count as one change in a turn. So a stream that is far behind another
@@ -71,6 +72,8 @@ pub(crate) struct Link {
     inbox: VecDeque<Arrival>,
     inbox_bytes: usize,
     inbox_changes: usize,
+    /// The start of a frame that comes in fragments.
+    fragments: Vec<u8>,
     /// The store's era when the inbox was last looked ahead for.
     foreseen_era: u64,
     /// What takes effect once the own log is durable this far.
@@ -109,6 +112,9 @@ enum Due {
 /// The stream waits for the earlier history of a tree.
 struct Stall {
     backfill: Backfill,
+    /// The tree's first change that waits in the stream. From there on the history is left to the stream, which alone
+    /// brings batches whole.
+    until: ChangeId,
     /// Whether a request is out.
     asked: bool,
 }
@@ -160,6 +166,7 @@ impl Follower {
             inbox: VecDeque::new(),
             inbox_bytes: 0,
             inbox_changes: 0,
+            fragments: Vec::new(),
             foreseen_era: 0,
             due: VecDeque::new(),
             acked: None,
@@ -222,16 +229,37 @@ impl Follower {
                 link.inbox.push_back(Arrival::Pong(pong));
             }
             Message::Gap => self.has_gap = true,
+            Message::Fragment { bytes, is_last } => {
+                link.fragments.extend_from_slice(&bytes);
+                if !is_last {
+                    return link.fragments.len() <= INBOX_BYTES;
+                }
+                let frame = decode(std::mem::take(&mut link.fragments).into());
+                let Ok(Incoming(Frame::Peer(ship @ Message::Ship { .. }, records))) = frame else { return false };
+                return self.arrived(ship, records);
+            }
             _ => return false,
         }
         link.inbox.len() <= INBOX_FRAMES && link.inbox_bytes <= INBOX_BYTES
     }
 
     /// Logs the history that a stalled stream asked for.
-    pub fn history(&mut self, shared: &mut Shared, answer: Option<Vec<Record>>, more: bool, done: &mut Absorbed) {
+    pub fn history(
+        &mut self,
+        shared: &mut Shared,
+        mut answer: Option<Vec<Record>>,
+        mut more: bool,
+        done: &mut Absorbed,
+    ) {
         let Some(link) = &mut self.link else { return };
         let Some(stall) = &mut link.stall else { return };
         stall.asked = false;
+        if let Some(records) = &mut answer
+            && let Some(at) = records.iter().position(|record| record.change.id() == stall.until)
+        {
+            records.truncate(at);
+            more = false;
+        }
         if !stall.backfill.take(shared, answer, done) {
             link.retry_at = shared.now + RETRY;
         } else if !more {
@@ -357,16 +385,50 @@ impl Link {
             return true;
         }
         done.news.extend(place.co_owners(shared.me()).filter(|it| *it != from.node).map(|third| (third, from.node)));
-        if let Err(error) = self.log_records(shared, run, from.boot, done) {
+        let log = if run.batch.is_whole { Self::log_batch } else { Self::log_records };
+        if let Err(error) = log(self, shared, run, from.boot, done) {
             tracing::debug!(%space, %error, "a peer's changes have to wait");
             self.retry_at = shared.now + RETRY;
         }
         // Only a run that is all here can be passed on as it came. For a part, shippers read the log.
         if run.records.is_empty() {
             let origin = run.batch.origin.unwrap_or(from);
-            shared.log.keep_for_shipping(start, space, run.batch.records.clone(), Some((from.boot, origin)));
+            shared.log.keep_for_shipping(start, run.batch.clone(), Some((from.boot, origin)));
         }
         run.records.is_empty()
+    }
+
+    /// Logs all of a run's records that are new and empties it, or logs none.
+    fn log_batch(&mut self, shared: &mut Shared, run: &mut Run, via: BootId, done: &mut Absorbed) -> Result<()> {
+        let (space, log, Run { records, foresight, .. }) = (run.batch.space, &mut shared.log, &mut *run);
+        // A batch that has come from the other co-owner is known by its ids.
+        if self.lost.is_some() || !records.iter().all(|record| log.is_repeat(record)) {
+            match log.plan(space, records, |at| foresight.prepare(&log.store, space, at, records[at..].iter()))? {
+                Plan::Fits(new) => {
+                    log.append_batch(space, &new, Some(via), |record, start| {
+                        done.payloads.extend(record.large_payload(space).map(|key| (key, start)));
+                    })?;
+                    done.old_repeats += (records.len() - new.len()) as u64;
+                }
+                Plan::Orphan(orphan) => {
+                    let tree = TreeName { space, ty: orphan.ty.clone(), id: orphan.change.tree() };
+                    *foresight = Foresight::Nothing;
+                    if self.lost.take().as_ref() == Some(&tree) {
+                        // No owner can have all of it any more.
+                        run.batch.is_whole = false;
+                        return self.log_records(shared, run, via, done);
+                    }
+                    let is_waiting =
+                        |it: &&Record| it.change.tree() == tree.id && !matches!(log.place(space, it), Ok(Placed::Held));
+                    let until = records.iter().find(is_waiting).unwrap_or(orphan).change.id();
+                    self.stall = Some(Stall { backfill: Backfill::new(shared, tree)?, until, asked: false });
+                    return Ok(());
+                }
+            }
+        }
+        self.lost = None;
+        self.inbox_changes -= std::mem::take(records).len();
+        Ok(())
     }
 
     /// Logs a run's records, and takes out those that it gets past.
@@ -402,7 +464,8 @@ impl Link {
         if !log_record(shared, space, record, Some(via), done)? {
             let tree = TreeName { space, ty: record.ty.clone(), id: record.change.tree() };
             if lost.as_ref() != Some(&tree) {
-                self.stall = Some(Stall { backfill: Backfill::new(shared, tree)?, asked: false });
+                let (backfill, until) = (Backfill::new(shared, tree)?, record.change.id());
+                self.stall = Some(Stall { backfill, until, asked: false });
                 return Ok(false);
             }
             tracing::warn!(%space, tree = %tree.id, "passed over a change whose parents its sender has lost");

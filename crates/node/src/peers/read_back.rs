@@ -6,7 +6,7 @@ use std::{collections::VecDeque, ops::Range};
 use bytes::Bytes;
 use instep_disk::{Job, Ticket};
 use instep_model::SpaceId;
-use instep_store::{Entry, Error, Logged, Offset, Record, Result};
+use instep_store::{Entry, Error, Logged, Offset, Record, Result, Ties};
 
 use super::need::Need;
 use crate::{
@@ -90,7 +90,7 @@ impl ReadBack {
     }
 }
 
-/// Frames what the follower needs of the records that start in `range`.
+/// Frames what the follower needs of the records that start in `range`, and of the rest of a batch that does.
 fn frame(
     mut records: impl Iterator<Item = Result<Record>>,
     known_holes: &Holes,
@@ -101,15 +101,16 @@ fn frame(
     let (mut parts, mut next) = (VecDeque::new(), range.start);
     while next < range.end {
         let (start, mut batches, mut holes) = (next, Batches::default(), Vec::new());
-        while next < range.end && batches.bytes < BATCH_BYTES {
+        let mut is_in_batch = false;
+        while is_in_batch || next < range.end && batches.bytes < BATCH_BYTES {
             let Record { offset, end, entry } =
                 known_holes.mask(records.next().ok_or(Error::Damaged("the log has no record where a peer left off"))??);
-            next = end;
+            (next, is_in_batch) = (end, matches!(&entry, Entry::Change(logged, _) if logged.ties.to_next));
             match entry {
                 Entry::Change(logged, body) | Entry::Copy(logged, body) => {
                     if is_needed(&logged) {
                         match record_of(&logged, body) {
-                            Ok(record) => batches.push(logged.space, &record),
+                            Ok(record) => batches.push(&logged, &record),
                             Err(_) => holes.push(offset..end),
                         }
                     }
@@ -125,32 +126,39 @@ fn frame(
     Ok(parts)
 }
 
-/// Records by space. A follower takes a batch in one go, so none is longer than a turn should be.
+/// Records by space. A follower takes a batch in one go, so only a whole one is longer than a turn should be.
 #[derive(Default)]
 struct Batches {
-    /// Each with its number of records.
-    runs: Vec<(SpaceId, usize, Vec<u8>)>,
+    runs: Vec<Run>,
     bytes: usize,
 }
 
+struct Run {
+    space: SpaceId,
+    is_whole: bool,
+    changes: usize,
+    records: Vec<u8>,
+}
+
 impl Batches {
-    fn push(&mut self, space: SpaceId, record: &instep_wire::Record) {
-        let open = self.runs.iter().rposition(|(of, count, _)| *of == space && *count < TURN_CHANGES);
-        let at = open.unwrap_or_else(|| {
-            self.runs.push((space, 0, Vec::new()));
-            self.runs.len() - 1
-        });
-        let (_, count, records) = &mut self.runs[at];
+    fn push(&mut self, &Logged { space, ties, .. }: &Logged, record: &instep_wire::Record) {
+        let is_whole = ties != Ties::default();
+        let has_room = |run: &Run| if is_whole { ties.to_previous } else { run.changes < TURN_CHANGES };
+        let last = self.runs.iter().rposition(|run| run.space == space);
+        let at =
+            last.filter(|at| self.runs[*at].is_whole == is_whole && has_room(&self.runs[*at])).unwrap_or_else(|| {
+                self.runs.push(Run { space, is_whole, changes: 0, records: Vec::new() });
+                self.runs.len() - 1
+            });
+        let Run { changes, records, .. } = &mut self.runs[at];
         let before = records.len();
         record.encode(records);
-        *count += 1;
+        *changes += 1;
         self.bytes += records.len() - before;
     }
 
     fn finish(self) -> Vec<Batch> {
-        self.runs
-            .into_iter()
-            .map(|(space, _, records)| Batch { space, origin: None, records: records.into() })
-            .collect()
+        let batch = |run: Run| Batch { is_whole: run.is_whole, ..Batch::loose(run.space, run.records.into()) };
+        self.runs.into_iter().map(batch).collect()
     }
 }

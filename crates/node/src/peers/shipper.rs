@@ -28,6 +28,8 @@ use crate::{
 pub(crate) const WINDOW_BYTES: usize = 4 << 20;
 /// The most frames that are sent and not yet acknowledged.
 pub(crate) const WINDOW_FRAMES: usize = 1024;
+/// A `Ship` that a long batch has made longer than this goes in fragments, so that the link does not seem silent.
+const FRAGMENT_BYTES: usize = 1 << 20;
 /// How long a copy for a new owner stands back at a time, while saves fill the node's turns.
 const YIELD: Duration = Duration::from_millis(100);
 /// How fast a stream goes through parts of the log that have little for it. No window holds that back, and flat out it
@@ -289,7 +291,8 @@ impl Shipper {
             holes.into_iter().for_each(|hole| shared.note_hole(hole));
             // The copies that mended it may lie further on than the waiting answers.
             self.forget_pings();
-            if self.has_answered {
+            // The replay that follows leaves out the rest of an unsaved batch, so that must not get out first.
+            if self.has_answered || shared.unsaved_is_damaged {
                 return Err(Error::Damaged("a record is unreadable, and only a new link may pass it"));
             }
             shared.send(self.conn, &Message::Gap);
@@ -308,7 +311,17 @@ impl Shipper {
 
     /// Sends a `Ship` that reaches `next`, with this many bytes of records.
     fn send(&mut self, shared: &mut Shared, frame: Bytes, bytes: usize) {
-        shared.send_frame(self.conn, frame);
+        if frame.len() <= FRAGMENT_BYTES {
+            shared.send_frame(self.conn, frame);
+        } else {
+            for start in (0..frame.len()).step_by(FRAGMENT_BYTES) {
+                let end = frame.len().min(start + FRAGMENT_BYTES);
+                shared.send(
+                    self.conn,
+                    &Message::Fragment { bytes: frame.slice(start..end), is_last: end == frame.len() },
+                );
+            }
+        }
         shared.counters.shipped_bytes += bytes as u64;
         (self.told, self.spoke, self.shipped_at) = (self.next, shared.now, shared.now);
         if bytes > 0 {
