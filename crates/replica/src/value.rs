@@ -131,7 +131,7 @@ pub(crate) struct Merge<'a> {
 impl Merge<'_> {
     /// The value at the readable `heads`.
     pub fn at(&self, heads: &Heads) -> Result<Merged> {
-        if self.tip.edition.is_none() {
+        if !self.core.store.is_indexed(self.tip) {
             let stored = self.core.store.history(self.space.id, self.ty, self.tree, self.tip);
             let (mut items, mut room_bytes) = (self.queued().collect::<Vec<_>>(), AT_HAND_BYTES);
             for stored in stored {

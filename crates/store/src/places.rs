@@ -251,6 +251,11 @@ impl Store {
         Ok(self.trusts_places().then_some(has_one))
     }
 
+    /// Whether a history has an index that can be used, so that it can be read by ordinals.
+    pub fn is_indexed(&self, tip: &Tip) -> bool {
+        tip.edition.is_some() && self.trusts_places()
+    }
+
     /// Whether a history is too long to be searched by walking it.
     pub fn is_long(&self, tip: &Tip) -> bool {
         tip.length >= self.index.folder.long_history()

@@ -21,9 +21,9 @@ devices = [{ name = "crew", space = "yard", count = 1, types = "all" }]
 "#;
 
 pub struct Site {
-    cluster: Cluster,
-    space: SpaceId,
-    runtime: Runtime,
+    pub cluster: Cluster,
+    pub space: SpaceId,
+    pub runtime: Runtime,
     pub folder: TempDir,
 }
 

@@ -6,7 +6,7 @@ use instep_disk::{RealDisk, SimDisk};
 use instep_model::Heads;
 use instep_store::{Config, Error, Store, verify};
 
-use crate::{node::fill, world::*};
+use crate::{age, node::fill, world::*};
 
 /// Writes what the fixture of `layout` holds.
 fn write_sample(layout: &str, disk: &SimDisk) -> Model {
@@ -40,13 +40,45 @@ fn load(from: &Path, path: &str, disk: &SimDisk) {
 
 #[test]
 fn stores_of_every_format_open() {
-    for (format, layout) in [(1, "node"), (1, "device"), (2, "device")] {
+    for (format, layout) in [(1, "node"), (1, "device"), (2, "device"), (3, "device")] {
         let disk = SimDisk::new(0);
         load(&fixture_dir(format, layout), "store", &disk);
         let store = if layout == "node" { node(&disk, 4 << 10) } else { device(&disk, 4 << 10) };
         assert_eq!(Model::read(&store), write_sample(layout, &SimDisk::new(0)));
         drop(store);
         assert_eq!(verify(disk.shared(), &mut |_, _, _| None).unwrap().problems, [""; 0]);
+    }
+}
+
+/// These fixtures have one tree of 600 changes in a row, and one of 40 heads.
+#[test]
+fn long_histories_of_earlier_formats_are_indexed_by_an_upgrade_that_may_be_cut_short_anywhere() {
+    let [board, poll] = [0, 1].map(|number| root(&ty("board"), number));
+    let (row, forks) = (age::changes(&board, 601, true), age::changes(&poll, 42, false));
+    for (format, layout, is_node) in [(1, "aged-node", true), (2, "aged-device", false)] {
+        for writes in 0.. {
+            let disk = SimDisk::new(writes);
+            load(&fixture_dir(format, layout), "store", &disk);
+            disk.crash_after(writes);
+            let usual = if is_node { Config::node(1) } else { Config::device(1) };
+            drop(Store::open(disk.shared(), Config { overlay_bytes: 16 << 10, ..usual }));
+            let was_cut_short = disk.has_crashed();
+            disk.power_loss();
+
+            let mut store = age::open(&disk, is_node);
+            age::assert_quick_to_search(&disk, &store, &board, &row[..600]);
+            age::add_all(&mut store, is_node, &board, &row[600..], 1);
+            age::add_all(&mut store, is_node, &poll, &forks[41..], 1);
+            drop(store);
+            let trees = Model::read(&age::open(&disk, is_node)).trees;
+            let [board, poll] = [&board, &poll].map(|root| &trees[&(root.ty.clone(), root.id())]);
+            assert!(board.held == row && poll.held == forks && poll.known.len() == 41);
+            assert_eq!(verify(disk.shared(), &mut |_, _, _| None).unwrap().problems, [""; 0]);
+            if !was_cut_short {
+                assert!(writes > 10);
+                break;
+            }
+        }
     }
 }
 
@@ -85,7 +117,7 @@ fn write_fixture() {
     let disk = SimDisk::new(0);
     write_sample("device", &disk);
     for (path, _) in disk.files() {
-        let to = fixture_dir(2, "device").join(path.strip_prefix("store/").unwrap());
+        let to = fixture_dir(3, "device").join(path.strip_prefix("store/").unwrap());
         fs::create_dir_all(to.parent().unwrap()).unwrap();
         fs::write(to, disk.shared().read(&path).unwrap().unwrap()).unwrap();
     }

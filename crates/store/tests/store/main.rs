@@ -1,5 +1,6 @@
 //! The store through its public interface, on the simulated disk.
 
+mod age;
 mod bulk;
 mod crash;
 mod damage;
