@@ -41,6 +41,8 @@ pub(crate) enum Message {
     Agreement(Agreement),
     /// Shipper: asks the follower to fetch a large payload, whose change is waiting for a second copy.
     Hold(PayloadKey),
+    /// More has come of a slow upload. The follower takes what there is, so that the device can go on there.
+    Uploading(PayloadKey),
     /// Follower: that payload is durable here.
     Held(PayloadKey),
     /// The follower asks for parts of a large payload, and the shipper answers.

@@ -169,6 +169,7 @@ impl Node {
             }
             Message::Agreement(agreement) => self.hear(agreement),
             Message::Word(word) if lane.1 == Lane::Kept => peers.hear_word(conn, lane.0, *word),
+            Message::Uploading(key) => self.payloads.follow(shared, conn, &key),
             Message::Hold(key) => self.payloads.hold(shared, conn, key),
             Message::Payload(answer) => self.payloads.fetcher.received(conn, answer, shared.now),
             Message::History { request: STALL_REQUEST, more, .. } => {

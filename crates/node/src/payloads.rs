@@ -109,6 +109,22 @@ impl Payloads {
         }
     }
 
+    /// Takes a peer's `Uploading`.
+    pub fn follow(&mut self, shared: &mut Shared, conn: ConnId, key: &PayloadKey) {
+        if shared.place(key.space).is_owner(shared.me()) {
+            self.fetcher.follow(key, conn);
+        }
+    }
+
+    /// Tells the co-owners of the slow uploads from devices that have moved on.
+    fn share_uploads(&mut self, shared: &mut Shared, peers: &Peers) {
+        for key in self.fetcher.take_progress(|key| !self.missing.contains_key(key) && !self.holds.contains_key(key)) {
+            for shipper in peers.sinks(shared.me(), &shared.place(key.space)) {
+                shared.send(shipper.conn, &Message::Uploading(key.clone()));
+            }
+        }
+    }
+
     /// Asks again for what is missing, since the links have changed.
     pub fn relink(&mut self, shared: &mut Shared, peers: &Peers) {
         self.missing.retain(|key, _| {
@@ -159,8 +175,9 @@ impl Payloads {
         }
     }
 
-    /// Takes up payloads found damaged, and reads on in the log while there is room for more.
+    /// Shares uploads, takes up payloads found damaged, and reads on in the log while there is room for more.
     pub fn find_missing(&mut self, shared: &mut Shared, peers: &Peers) {
+        self.share_uploads(shared, peers);
         for key in self.files.take_damaged() {
             self.need(shared, peers, key, 0);
         }

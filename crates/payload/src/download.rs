@@ -8,6 +8,7 @@ use std::{
     io,
 };
 
+use bytes::Bytes;
 use instep_disk::File;
 use instep_model::{chunk_count, chunk_hash, limits::CHUNK_BYTES};
 use instep_wire::{PayloadKey, PayloadPart};
@@ -78,6 +79,11 @@ impl Parts {
 
     pub(crate) fn stored_bytes(&self) -> u64 {
         u64::from(self.stored) * CHUNK_BYTES as u64 + self.begun.values().map(|bytes| bytes.len() as u64).sum::<u64>()
+    }
+
+    /// The first chunk of which only the first bytes have come, and those.
+    pub(crate) fn begun_chunk(&self) -> Option<(u32, Bytes)> {
+        self.begun.iter().find_map(|(part, bytes)| Some((part.in_chunk()?.0, Bytes::copy_from_slice(bytes))))
     }
 
     /// Whether what is known here still holds for the disk.

@@ -31,7 +31,10 @@ const PUBLISH_BATCH: usize = 32;
 /// one that sends whole chunks over a thin link gets one through in the end.
 const FIRST_PATIENCE: Duration = Duration::from_secs(20);
 /// How many cancelled fetches are remembered, so that they can go on from the very byte.
-const SHELVED: usize = 256;
+const SHELVED: usize = 512;
+/// A fetch is worth following once it has run this long, and is then told of this often.
+const SLOW_FETCH: Duration = Duration::from_millis(500);
+const PROGRESS_EVERY: Duration = Duration::from_millis(100);
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(3);
 
@@ -84,6 +87,10 @@ struct Fetch {
     /// A job has, or is about to have, its file. It then stays, even if cancelled, so that no other attempt shares the file.
     in_job: bool,
     cancelled: bool,
+    /// Nobody wants it yet: it only takes what its source has so far.
+    is_following: bool,
+    /// When its progress is next told of, once it has made any.
+    tell_at: Option<Now>,
 }
 
 #[derive(Debug)]
@@ -117,6 +124,7 @@ pub struct Fetcher {
     /// When to look for links that have stopped answering.
     watch_at: Option<Now>,
     complete: Vec<Attempt>,
+    progressed: BTreeSet<Attempt>,
     shelved: VecDeque<(PayloadKey, Parts)>,
     jobs: Vec<(Vec<Attempt>, Ticket<io::Result<Done>>)>,
     outputs: VecDeque<Output>,
@@ -139,6 +147,7 @@ impl Fetcher {
             pauses: BTreeSet::new(),
             watch_at: None,
             complete: Vec::new(),
+            progressed: BTreeSet::new(),
             shelved: VecDeque::new(),
             jobs: Vec::new(),
             outputs: VecDeque::new(),
@@ -151,6 +160,10 @@ impl Fetcher {
     /// It ends in [`Output::Fetched`], also if the payload is here already. Returns false, and does nothing, if
     /// [`Fetcher::CAPACITY`] others are wanted or no payload can have that length.
     pub fn want(&mut self, key: &PayloadKey, source: ConnId, urgent: bool) -> bool {
+        // The answers that it still awaits may be from before the source had all.
+        if self.fetch_of(key).is_some_and(|fetch| fetch.is_following) {
+            self.cancel(key);
+        }
         let attempt = match self.attempts.get(key) {
             Some(attempt) => *attempt,
             None if self.fetches.len() >= Self::CAPACITY || !(1..=PAYLOAD_BYTES).contains(&key.len) => return false,
@@ -165,10 +178,12 @@ impl Fetcher {
                 paused: false,
                 in_job: false,
                 cancelled: false,
+                is_following: false,
+                tell_at: None,
             }),
         };
         let Some(fetch) = self.fetches.get_mut(&attempt) else { return false };
-        fetch.cancelled = false;
+        (fetch.cancelled, fetch.is_following) = (false, false);
         if !fetch.sources.contains(&source) {
             fetch.sources.truncate(SOURCES - 1);
             fetch.sources.insert(if fetch.setbacks > 0 { 0 } else { fetch.sources.len() }, source);
@@ -179,6 +194,41 @@ impl Fetcher {
         }
         self.advance(attempt, false);
         true
+    }
+
+    /// Takes from `source` what it has so far of a payload that it is still getting, so that a later fetch from anywhere
+    /// goes on from there. It ends without a word, unless that was all.
+    pub fn follow(&mut self, key: &PayloadKey, source: ConnId) {
+        if !self.attempts.contains_key(key) && !self.files.has(key) && self.want(key, source, false) {
+            self.attempts
+                .get(key)
+                .and_then(|it| self.fetches.get_mut(it))
+                .into_iter()
+                .for_each(|it| it.is_following = true);
+        }
+    }
+
+    /// The slow fetches, of those that are `chosen`, that have moved on. [`Files::serve_peer`] gives what they have.
+    pub fn take_progress(&mut self, chosen: impl Fn(&PayloadKey) -> bool) -> Vec<PayloadKey> {
+        let fetches = std::mem::take(&mut self.progressed).into_iter().filter_map(|attempt| self.fetches.get(&attempt));
+        let shared = fetches.filter(|fetch| !fetch.is_following && chosen(&fetch.key)).map(|fetch| {
+            self.files.note_arriving(&fetch.key, fetch.parts.as_ref().and_then(Parts::begun_chunk));
+            fetch.key.clone()
+        });
+        shared.collect()
+    }
+
+    fn note_progress(&mut self, attempt: Attempt, now: Now) {
+        let Some(fetch) = self.fetches.get_mut(&attempt) else { return };
+        fetch.setbacks = 0;
+        if now >= *fetch.tell_at.get_or_insert(now + SLOW_FETCH) {
+            fetch.tell_at = Some(now + PROGRESS_EVERY);
+            self.progressed.insert(attempt);
+        }
+    }
+
+    fn fetch_of(&self, key: &PayloadKey) -> Option<&Fetch> {
+        self.fetches.get(self.attempts.get(key)?)
     }
 
     /// Asks `source` for all that a wanted payload still lacks, without waiting for other sources to answer.
@@ -230,7 +280,7 @@ impl Fetcher {
 
     /// Whether this payload is being fetched.
     pub fn is_wanted(&self, key: &PayloadKey) -> bool {
-        self.attempts.get(key).and_then(|attempt| self.fetches.get(attempt)).is_some_and(|fetch| !fetch.cancelled)
+        self.fetch_of(key).is_some_and(|fetch| !fetch.cancelled)
     }
 
     /// How many payloads count against [`Fetcher::CAPACITY`].
@@ -272,11 +322,11 @@ impl Fetcher {
         let Some(parts) = &mut fetch.parts else { return };
         let setback = match bytes.map(|bytes| parts.store(&self.files, &fetch.key, part, &bytes)) {
             Some(Ok(())) => {
-                fetch.setbacks = 0;
                 let stored = parts.stored_chunks();
                 if stored > 0 && stored % CHECKPOINT_CHUNKS == 0 && !parts.is_complete() && !fetch.in_job {
                     self.checkpoint(attempt);
                 }
+                self.note_progress(attempt, now);
                 return self.advance(attempt, part == PayloadPart::Hashes);
             }
             Some(Err(Rejected::Again)) => {
@@ -300,10 +350,10 @@ impl Fetcher {
     /// Says whether the piece can be right.
     fn take_piece(&mut self, conn: ConnId, request: RequestId, bytes: &[u8], now: Now) -> bool {
         let Some(link) = self.links.get_mut(&conn) else { return true };
-        let Some((attempt, part, _)) = link.requests.get(&request) else { return true };
+        let Some(&(attempt, part, _)) = link.requests.get(&request) else { return true };
         link.moved_at = now;
-        let Some(Fetch { key, parts: Some(parts), setbacks, .. }) = self.fetches.get_mut(attempt) else { return true };
-        parts.add_piece(key, *part, bytes).inspect(|()| *setbacks = 0).is_ok()
+        let Some(Fetch { key, parts: Some(parts), .. }) = self.fetches.get_mut(&attempt) else { return true };
+        parts.add_piece(key, part, bytes).inspect(|()| self.note_progress(attempt, now)).is_ok()
     }
 
     /// Forgets a connection. Fetches left without a source keep their progress, and wait for [`Fetcher::want`].
@@ -320,7 +370,12 @@ impl Fetcher {
             fetch.sources.retain(|source| *source != conn);
             affected.insert(*attempt);
         }
-        affected.into_iter().for_each(|attempt| self.advance(attempt, false));
+        for attempt in affected {
+            match self.fetches.get(&attempt).filter(|fetch| fetch.is_following) {
+                Some(fetch) => self.cancel(&fetch.key.clone()),
+                None => self.advance(attempt, false),
+            }
+        }
     }
 
     /// When [`Fetcher::poll`] has to be called again, if nothing else happens.
@@ -358,6 +413,8 @@ impl Fetcher {
     fn remove(&mut self, attempt: Attempt) -> Option<Fetch> {
         let fetch = self.fetches.remove(&attempt)?;
         self.attempts.remove(&fetch.key);
+        self.progressed.remove(&attempt);
+        self.files.forget_arriving(&fetch.key);
         Some(fetch)
     }
 
@@ -457,6 +514,10 @@ impl Fetcher {
     /// Turns to the next source, after a pause if all have been tried or the disk is at fault.
     fn set_back(&mut self, attempt: Attempt, setback: Setback, now: Now) {
         let Some(fetch) = self.fetches.get_mut(&attempt) else { return };
+        if fetch.is_following {
+            let key = fetch.key.clone();
+            return self.cancel(&key);
+        }
         fetch.setbacks += 1;
         let sources = if matches!(setback, Setback::Disk(_)) { 1 } else { fetch.sources.len().max(1) as u32 };
         if sources > 1 {
@@ -529,6 +590,7 @@ impl Fetcher {
         let Some(fetch) = self.fetches.get_mut(&attempt) else { return };
         fetch.in_job = false;
         match result {
+            Ok(Done::Checkpointed) if fetch.cancelled => self.shelve(attempt),
             _ if fetch.cancelled => drop(self.remove(attempt)),
             Ok(Done::Counted(sound)) => fetch.parts = Some(Parts::new(&fetch.key, *sound)),
             Ok(Done::Checkpointed) => {}

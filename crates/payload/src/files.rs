@@ -4,7 +4,7 @@
 //! name ends in `.part`.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     io::{self, ErrorKind},
     sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
@@ -36,6 +36,8 @@ struct State {
     /// Names that a thread has given, or is about to, and has not yet made durable.
     unsynced_names: Vec<String>,
     damaged: BTreeSet<PayloadKey>,
+    /// Payloads that are slowly arriving and may be passed on, each with the first bytes of a chunk that is not whole.
+    arriving: BTreeMap<PayloadKey, Option<(u32, Bytes)>>,
 }
 
 fn type_folder(space: SpaceId, ty: &TypeName) -> String {
@@ -202,6 +204,31 @@ impl Files {
             Ok(bytes) => PayloadMessage::Part { request, bytes },
             Err(_) => PayloadMessage::Missing { request },
         }
+    }
+
+    /// [`Files::serve`], for a node that follows an upload to this one: it also gets what has come so far.
+    pub fn serve_peer(&self, request: RequestId, key: &PayloadKey, part: PayloadPart) -> Vec<PayloadMessage> {
+        let (answer, begun) = (self.serve(request, key, part), self.state().arriving.get(key).cloned());
+        let Some(begun) = begun.filter(|_| matches!(answer, PayloadMessage::Missing { .. })) else {
+            return vec![answer];
+        };
+        if let Ok(bytes) = self.disk.open(&partial_path(key)).and_then(|file| read_part(&*file, key, part)) {
+            return vec![PayloadMessage::Part { request, bytes }];
+        }
+        match (begun, part.in_chunk()) {
+            (Some((begun, bytes)), Some((chunk, from))) if begun == chunk && from < bytes.len() => {
+                vec![PayloadMessage::Piece { request, bytes: bytes.slice(from..) }, answer]
+            }
+            _ => vec![answer],
+        }
+    }
+
+    pub(crate) fn note_arriving(&self, key: &PayloadKey, begun: Option<(u32, Bytes)>) {
+        self.state().arriving.insert(key.clone(), begun);
+    }
+
+    pub(crate) fn forget_arriving(&self, key: &PayloadKey) {
+        self.state().arriving.remove(key);
     }
 
     /// A part's bytes, checked.

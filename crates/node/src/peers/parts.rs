@@ -34,8 +34,10 @@ impl Parts {
         if self.job.is_none() && !self.wanted.is_empty() {
             let (wanted, files) =
                 (Vec::from_iter(self.wanted.drain(..self.wanted.len().min(JOB_PARTS))), files.clone());
-            let answer = move |(request, key, part)| Message::Payload(files.serve(request, &key, part)).frame();
-            let (job, ticket) = Job::new("read payloads", move || wanted.into_iter().map(answer).collect());
+            let answer = move |(request, key, part)| files.serve_peer(request, &key, part);
+            let frames =
+                move || wanted.into_iter().flat_map(answer).map(|answer| Message::Payload(answer).frame()).collect();
+            let (job, ticket) = Job::new("read payloads", frames);
             self.job = Some(ticket);
             shared.outputs.push_back(Output::Job(job));
         }

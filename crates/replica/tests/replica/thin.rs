@@ -91,6 +91,34 @@ fn a_download_goes_on_from_the_byte_after_each_cut() {
 }
 
 #[test]
+fn an_upload_goes_on_from_the_byte_after_each_cut() {
+    for mut edge in [(20, 40), (64, 1500), (1000, 600)].map(Edge::new) {
+        let (crew, bytes) = (edge.depot.crew, edge.bytes_in(90.0));
+        let before = edge.start().traffic(crew).bytes_up;
+        let change = edge.depot.world.try_create(crew, "order", Some(bytes)).unwrap().change;
+        edge.cut_until(|world| world.is_saved(change));
+        let sent = edge.depot.world.traffic(crew).bytes_up - before;
+        println!("{} B/s: {sent} for {bytes}", edge.bytes_per_s);
+        assert!(sent < bytes * 3 / 2, "{} B/s: {sent} for {bytes}", edge.bytes_per_s);
+    }
+}
+
+#[test]
+fn an_upload_goes_on_at_another_owner_when_its_own_is_lost() {
+    for mut edge in [(20, 600), (1000, 60)].map(Edge::new) {
+        let (crew, bytes) = (edge.depot.crew, edge.bytes_in(40.0));
+        let before = edge.start().traffic(crew).bytes_up;
+        let change = edge.depot.world.try_create(crew, "order", Some(bytes)).unwrap().change;
+        edge.depot.world.run_for(secs(30));
+        let home = edge.depot.home();
+        edge.depot.world.crash(home, Crash::Kill);
+        edge.depot.world.wait_until("it is saved", secs(25), |world| world.is_saved(change));
+        let sent = edge.depot.world.traffic(crew).bytes_up - before;
+        assert!(sent < bytes + bytes / 8, "{} B/s: {sent} for {bytes}", edge.bytes_per_s);
+    }
+}
+
+#[test]
 fn a_write_is_saved_within_seconds_while_a_thin_link_is_full_either_way() {
     for is_uploading in [false, true] {
         let mut edge = Edge::new((64, 600));
