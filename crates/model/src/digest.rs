@@ -5,8 +5,8 @@ use std::fmt;
 use crate::{Digest, Heads, TreeId, TypeName, ids::Domain};
 
 const LANES: usize = 1024;
-/// This many heads are hashed in one piece, which is several times faster.
-const MANY_HEADS: usize = 128;
+/// Many heads are hashed this many at a time, which is several times faster than one by one.
+const PIECE_IDS: usize = 512;
 
 /// The LtHash (1,024 lanes of 16 bits) of a set of (tree, known heads). Updates take constant time, and a writer
 /// cannot craft two sets that collide.
@@ -53,13 +53,20 @@ impl SetHash {
     #[inline]
     fn combine(&mut self, tree: &TreeId, heads: &Heads, op: impl Fn(u16, u16) -> u16) {
         let mut hasher = Domain::Entry.hasher();
-        hasher.update(&tree.0);
-        if heads.len() < MANY_HEADS {
+        if heads.len() < PIECE_IDS / 4 {
+            hasher.update(&tree.0);
             heads.iter().for_each(|head| _ = hasher.update(&head.0));
         } else {
-            let mut bytes = Vec::with_capacity(32 * heads.len());
-            heads.iter().for_each(|head| bytes.extend_from_slice(&head.0));
-            hasher.update(&bytes);
+            let mut piece = Vec::with_capacity(PIECE_IDS);
+            piece.push(tree.0);
+            heads.iter().for_each(|head| {
+                piece.push(head.0);
+                if piece.len() == PIECE_IDS {
+                    hasher.update(piece.as_flattened());
+                    piece.clear();
+                }
+            });
+            hasher.update(piece.as_flattened());
         }
         let mut bytes = [0; Self::BYTES];
         hasher.finalize_xof().fill(&mut bytes);
@@ -92,4 +99,24 @@ pub fn space_digest(types: impl IntoIterator<Item = (TypeName, Digest)>) -> Dige
         hasher.update(&[ty.as_str().len() as u8]).update(ty.as_str().as_bytes()).update(&digest.0);
     }
     Digest(hasher.finalize().into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ChangeId;
+
+    #[test]
+    fn many_heads_hash_as_their_ids_in_a_row_do() {
+        for count in [127_u32, 128, 511, 512, 1300] {
+            let tree = TreeId([1; 32]);
+            let heads: Heads = (0..count).map(|number| ChangeId(blake3::hash(&number.to_le_bytes()).into())).collect();
+            let (mut hash, mut hasher, mut expected) =
+                (SetHash::default(), Domain::Entry.hasher(), [0; SetHash::BYTES]);
+            hash.insert(&tree, &heads);
+            std::iter::once(tree.0).chain(heads.iter().map(|head| head.0)).for_each(|id| _ = hasher.update(&id));
+            hasher.finalize_xof().fill(&mut expected);
+            assert_eq!(hash.to_bytes(), expected);
+        }
+    }
 }

@@ -11,8 +11,9 @@ use std::{
 use instep_model::{ChangeId, Heads, Since, SpaceId, TreeId, TypeName};
 
 use crate::{
-    Error, Result, Store, StoredChange, Tip,
-    history::{Tree, Visited},
+    Error, Offset, Result, Store, StoredChange, Tip,
+    history::{Tree, Visited, Walk},
+    log::Log,
     places::{Milestone, Place, Places},
     record::Link,
 };
@@ -20,6 +21,8 @@ use crate::{
 /// How far back a search goes, in lengths of the shortest long history: from the tip, and from a held change.
 const REACH_FROM_TIP: u64 = 2;
 const REACH_FROM_HELD: u64 = 8;
+/// A [`Stretch`] is cut short after this many milestones.
+const STRETCH_MILESTONES: usize = 128;
 
 /// What somebody lacks of a tree.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -65,16 +68,79 @@ impl Part {
         self.oldest.extend((!self.is_cut).then_some((ordinal, visited)));
     }
 
+    /// Adds the changes with these ordinals, while they fit. `walk` reads so many records back from one of the `ends`.
+    fn read_on(
+        &mut self,
+        Range { start: mut next, end: stop }: Range<u64>,
+        mut ends: impl Iterator<Item = Result<Place>>,
+        mut walk: impl FnMut(Offset, usize) -> Result<Vec<Visited>>,
+    ) -> Result<()> {
+        while !self.is_cut && next < stop {
+            let Some(end) = ends.next().transpose()? else {
+                self.is_cut = true;
+                break;
+            };
+            let stretch = walk(end.offset, (end.ordinal + 1 - next) as usize)?;
+            (next..stop).zip(stretch.into_iter().rev()).for_each(|(ordinal, it)| self.add_newer(ordinal, it));
+            next = end.ordinal + 1;
+        }
+        Ok(())
+    }
+
     /// `end` is the ordinal after the last that was sought, if the history has an index.
-    fn load(self, tree: Tree<'_>, end: Option<u64>, unknown: Vec<ChangeId>) -> Result<Lacking> {
-        let (walk, is_cut) = (tree.walk(None), self.is_cut);
+    fn load(self, walk: &Walk<'_>, end: Option<u64>, unknown: Vec<ChangeId>) -> Result<Lacking> {
+        let is_cut = self.is_cut;
         let rest = self.oldest.back().zip(end).filter(|_| is_cut).map(|((last, _), end)| Since::Changes(last + 1..end));
         let changes = self.oldest.iter().map(|(_, visited)| walk.load(visited)).collect::<Result<_>>()?;
         Ok(Lacking { changes, is_cut, rest, unknown })
     }
 }
 
+/// Some changes of a long history on a node, to be read on any thread.
+#[derive(Debug)]
+pub struct Stretch {
+    log: Log,
+    name: (SpaceId, TypeName, TreeId),
+    ordinals: Range<u64>,
+    ends: Vec<Place>,
+}
+
+impl Stretch {
+    /// [`Store::changes_since`], except that it reports no damage to the store.
+    pub fn read(self, max_bytes: usize) -> Result<Lacking> {
+        let (mut part, (space, ty, tree)) = (Part::new(max_bytes), &self.name);
+        let walk = |last| Walk::apart(Some(self.log.view()), *space, ty, *tree, last);
+        let read = |end, count| walk(Some(end)).take(count).collect();
+        part.read_on(self.ordinals.clone(), self.ends.iter().copied().map(Ok), read)?;
+        part.load(&walk(None), Some(self.ordinals.end), Vec::new())
+    }
+}
+
+/// Those of the ordinals that a history has.
+fn within(ordinals: &Range<u64>, tip: &Tip) -> Range<u64> {
+    ordinals.start.clamp(1, tip.length + 1)..ordinals.end.min(tip.length + 1)
+}
+
 impl Store {
+    /// On a node: the changes with these ordinals, unless the history has no index or a repair may have patched it.
+    pub fn stretch(
+        &self,
+        (space, ty, tree): (SpaceId, &TypeName, TreeId),
+        tip: &Tip,
+        ordinals: &Range<u64>,
+    ) -> Result<Option<Stretch>> {
+        let log = self.log.as_ref().filter(|log| log.patches.is_empty());
+        let Some((log, places)) = log.zip(Places::of(self.tree(space, ty, tree), tip)) else { return Ok(None) };
+        let (ordinals, mut ends) = (within(ordinals, tip), Vec::<Place>::new());
+        for end in places.ends(ordinals.start).take(STRETCH_MILESTONES) {
+            if ends.last().is_some_and(|last| last.ordinal >= ordinals.end) {
+                break;
+            }
+            ends.push(end?);
+        }
+        Ok(Some(Stretch { log: log.log.durable_part(), name: (space, ty.clone(), tree), ordinals, ends }))
+    }
+
     /// The oldest changes that somebody lacks. Loads at least one, and otherwise no more than `max_bytes`, unless it
     /// has only got on with finding where they start.
     pub fn changes_since(
@@ -136,7 +202,7 @@ impl Tree<'_> {
             return Ok(Lacking { changes: Vec::new(), is_cut: true, rest, unknown });
         }
         self.read_on(places, latest.map_or(0, |latest| latest.ordinal) + 1..tip.length + 1, &mut part)?;
-        part.load(self, Some(tip.length + 1), unknown)
+        part.load(&self.walk(None), Some(tip.length + 1), unknown)
     }
 
     /// `None` if it takes more than `steps` steps back from the tip.
@@ -172,7 +238,7 @@ impl Tree<'_> {
         if !wanted.is_empty() {
             return self.damaged("a history lacks a change");
         }
-        part.load(self, tip.edition.map(|_| tip.length + 1), unseen.iter().copied().collect()).map(Some)
+        part.load(&self.walk(None), tip.edition.map(|_| tip.length + 1), unseen.iter().copied().collect()).map(Some)
     }
 
     /// Adds what `covered` does not cover of the changes up to `latest`, and says whether that was all found within
@@ -211,26 +277,24 @@ impl Tree<'_> {
 
     /// Adds the changes with these ordinals, while they fit.
     fn read_on(self, places: Places<'_>, ordinals: Range<u64>, part: &mut Part) -> Result<()> {
-        let (mut next, mut before) = (ordinals.start, None);
-        let mut ends = places.milestones(next).map(|milestone| milestone.map(|it| it.place));
-        while !part.is_cut && next < ordinals.end {
-            let end = ends.next().transpose()?.unwrap_or(places.last);
-            let mut walk = self.walk(Some(end.offset));
-            let stretch = walk.by_ref().take((end.ordinal + 1 - next) as usize).collect::<Result<Vec<_>>>()?;
-            if before.is_some() && walk.next.map(|next| self.store.stand_in(next)) != before {
-                return self.damaged("a history does not fit its index");
+        let (ends, mut before) = (places.ends(ordinals.start), None);
+        part.read_on(ordinals, ends, |end, count| {
+            let mut walk = self.walk(Some(end));
+            let stretch = walk.by_ref().take(count).collect::<Result<_>>()?;
+            match before.replace(end) {
+                Some(before) if walk.next.map(|next| self.store.stand_in(next)) != Some(before) => {
+                    self.damaged("a history does not fit its index")
+                }
+                _ => Ok(stretch),
             }
-            (next..ordinals.end).zip(stretch.into_iter().rev()).for_each(|(ordinal, it)| part.add_newer(ordinal, it));
-            (next, before) = (end.ordinal + 1, Some(end.offset));
-        }
-        Ok(())
+        })
     }
 
     /// A history that has lost its index meanwhile is not counted any more, so the answer is only that there is more.
     fn stored(self, tip: &Tip, ordinals: &Range<u64>, max_bytes: usize) -> Result<Lacking> {
         let Some(places) = Places::of(self, tip) else { return Ok(Lacking { is_cut: true, ..Lacking::default() }) };
-        let (mut part, end) = (Part::new(max_bytes), ordinals.end.min(tip.length + 1));
-        self.read_on(places, ordinals.start.clamp(1, tip.length + 1)..end, &mut part)?;
-        part.load(self, Some(end), Vec::new())
+        let (mut part, ordinals) = (Part::new(max_bytes), within(ordinals, tip));
+        self.read_on(places, ordinals.clone(), &mut part)?;
+        part.load(&self.walk(None), Some(ordinals.end), Vec::new())
     }
 }

@@ -36,7 +36,7 @@ pub use folder::{Config, Layout};
 pub use harm::{Half, Harm};
 pub use history::StoredChange;
 pub use index::{FSYNC_JOB, Foreseen, LookAhead, RootRange, RootSeeker, StubRange, Summary, TreesAhead};
-pub use lacking::Lacking;
+pub use lacking::{Lacking, Stretch};
 pub use node_log::{DurableLog, WARMED_TREES};
 pub use places::Fit;
 pub use record::{Entry, Logged, Record, Ties};

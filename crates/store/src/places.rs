@@ -142,6 +142,11 @@ impl<'a> Places<'a> {
         Ok(None)
     }
 
+    /// The places from which to read back, for the changes from this ordinal on: the milestones, and then the last.
+    pub fn ends(&self, from: u64) -> impl Iterator<Item = Result<Place>> + use<'a> {
+        self.milestones(from).map(|milestone| milestone.map(|it| it.place)).chain([Ok(self.last)])
+    }
+
     /// The milestones from the change with this ordinal on.
     pub fn milestones(&self, from: u64) -> impl Iterator<Item = Result<Milestone>> + use<'a> {
         let (first, last) = (key(self.number, self.edition, None, from), self.last);

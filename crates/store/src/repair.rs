@@ -6,6 +6,8 @@ use instep_model::{Change, ChangeId, Heads, Root, SpaceId, TreeId, TypeName};
 
 use crate::{Error, Offset, Result, Store, Stub, Tip, record::COPY};
 
+const UNSYNCED_COPY_BYTES: u64 = 32 << 20;
+
 /// The newest record of a history that is unreadable or shunned.
 struct Break {
     offset: Offset,
@@ -67,6 +69,10 @@ impl Store {
             }
             let (log, mut copied) = (self.node_log()?, Tip::default());
             for (left, change) in copies.into_iter().enumerate().rev() {
+                // The log takes only so much that is not durable.
+                if log.log.end() - log.log.synced() >= UNSYNCED_COPY_BYTES {
+                    log.log.sync()?;
+                }
                 // Only the last copy names the damaged record, so a repair that a crash cuts short has no effect.
                 let tag = if left == 0 { damaged + 1 } else { 0 };
                 copied = log

@@ -140,8 +140,7 @@ impl Inquiry {
     /// A damaged history cannot tell.
     fn may_lack_last_tree(&self, shared: &Shared) -> bool {
         let Some(((ty, _), (tree, heads))) = self.types.last().zip(self.trees.last()) else { return false };
-        let tip = shared.log.tip(self.space, ty, *tree);
-        !tip.and_then(|tip| shared.log.store.missing(self.space, ty, *tree, &tip, heads)).is_ok_and(|it| it.is_empty())
+        !shared.log.has_all(self.space, ty, *tree, heads).unwrap_or(false)
     }
 
     fn has_passed_round(&mut self, shared: &Shared, peers: &mut Peers) -> bool {
