@@ -155,20 +155,21 @@ impl Links {
         self.uplink.frame_bytes()
     }
 
-    /// Whether to send an offer now. Offers may go one frame beyond the window, so that uploads never keep them out.
+    /// Whether to send an offer now. Offers may go beyond the window, so that uploads never keep them out.
     pub fn has_room(&self, conn: ConnId) -> bool {
-        self.has_room_within(conn, self.frame_bytes(), 256 << 10)
+        let is_uploading = self.open.get(&conn).is_some_and(|link| !link.uploads.is_empty());
+        self.has_room_within(conn, if is_uploading { 2 } else { 1 }, 256 << 10)
     }
 
     /// Whether to send more of a payload now.
     pub fn has_room_for_upload(&self, conn: ConnId) -> bool {
-        self.has_room_within(conn, 0, 32 << 10)
+        self.has_room_within(conn, 1, 32 << 10)
     }
 
-    fn has_room_within(&self, conn: ConnId, extra_bytes: usize, unsent_bytes: usize) -> bool {
+    fn has_room_within(&self, conn: ConnId, windows: usize, unsent_bytes: usize) -> bool {
         self.open.get(&conn).is_some_and(|link| {
-            let window_bytes = self.uplink.window_bytes(link.path.round_trip() + self.queue);
-            link.unsent < unsent_bytes && link.path.has_room(window_bytes + extra_bytes)
+            let window_bytes = self.uplink.window_bytes(link.path.round_trip() + link.path.held_up);
+            link.unsent < unsent_bytes && link.path.has_room(windows * window_bytes)
         })
     }
 
@@ -241,9 +242,9 @@ impl Core {
         let now = self.clock.now;
         let Some(link) = self.links.open.get_mut(&conn) else { return };
         let round_trip = now.saturating_sub(link.heard) / 2;
-        (link.up, link.heard, link.used, link.path) = (true, now + round_trip, now, Path::new(round_trip));
+        (link.up, link.heard, link.used, link.path) = (true, now + 2 * round_trip, now, Path::new(round_trip));
         self.links.downlink.dialled(round_trip);
-        self.links.uplink.first_bytes = self.links.downlink.first_window_bytes();
+        self.links.uplink.first_bytes = self.links.uplink.first_bytes.max(self.links.downlink.first_window_bytes());
         self.links.review(now);
         self.probe(conn, true);
         self.renew_credit(conn, isize::MAX / 2);

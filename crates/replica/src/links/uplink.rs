@@ -18,6 +18,9 @@ const SHORTEST_SPAN: Duration = Duration::from_millis(750);
 const MOST_WINDOW_BYTES: usize = 10 << 20;
 /// The rate forgets what lies further back than one window, or than this much time of sending.
 const MEMORY: Duration = Duration::from_secs(2);
+/// A link that adds less than this for the bytes of a handshake has several Mbit/s, and may be sent this much at once.
+const HANDSHAKE_TIME: Duration = Duration::from_millis(2);
+const FAST_FIRST_BYTES: usize = 512 << 10;
 /// How often an idle link's round trip is measured.
 const PROBE_EVERY: Duration = Duration::from_secs(10);
 
@@ -77,12 +80,18 @@ pub(super) struct Path {
     /// Bytes sent, and those of them that are known to have arrived.
     pub sent: u64,
     confirmed: u64,
+    sent_at: Now,
     marks: VecDeque<Mark>,
     /// The last echo's time here, and by the node's clock.
     echoed_at: Now,
     arrived_at: Duration,
+    /// The least difference between those two, in seconds, since the last probe; and by how much the last echo was later.
+    way_back: f64,
+    pub held_up: Duration,
     /// The last few round trips. One or two may have waited for the node.
     round_trips: [Duration; 3],
+    /// Whether those still come from the dial.
+    is_guess: bool,
     probe_at: Now,
     /// The best rate since the last probe.
     best_bytes_per_s: f64,
@@ -92,7 +101,7 @@ pub(super) struct Path {
 
 impl Path {
     pub fn new(round_trip: Duration) -> Self {
-        Self { round_trips: [round_trip; 3], ..Self::default() }
+        Self { round_trips: [round_trip; 3], is_guess: true, ..Self::default() }
     }
 
     pub fn round_trip(&self) -> Duration {
@@ -106,7 +115,12 @@ impl Path {
     /// Counts a frame, and says whether a mark has to follow it.
     pub fn send(&mut self, bytes: usize, uplink: &Uplink, now: Now) -> bool {
         let frame_bytes = (bytes + FRAMING_BYTES) as u64;
-        self.sent += frame_bytes;
+        // Short frames get no mark, and by now would be across any link.
+        let crossing = Duration::from_secs_f64((self.sent - self.confirmed) as f64 / LEAST_BYTES_PER_S);
+        if self.marks.is_empty() && now >= self.sent_at + crossing {
+            self.confirmed = self.sent;
+        }
+        (self.sent, self.sent_at) = (self.sent + frame_bytes, now);
         let unmarked = self.sent - self.marks.back().map_or(self.confirmed, |mark| mark.place);
         let is_due = unmarked >= self.marked_bytes(uplink);
         self.marks.extend(is_due.then_some(Mark { place: self.sent, at: now, frame_bytes }));
@@ -135,10 +149,23 @@ impl Path {
         let (took, round_trip) = (now.saturating_sub(mark.at), self.round_trip());
         let gap = arrived_at.saturating_sub(std::mem::replace(&mut self.arrived_at, arrived_at));
         let bytes = mark.place - std::mem::replace(&mut self.confirmed, mark.place);
-        self.echoed_at = now;
-        if mark.frame_bytes == 0 || took < round_trip {
+        let way_back = now.as_secs_f64() - arrived_at.as_secs_f64();
+        self.way_back = if mark.frame_bytes == 0 && queue.is_zero() || self.is_guess {
+            way_back
+        } else {
+            way_back.min(self.way_back)
+        };
+        (self.echoed_at, self.held_up) =
+            (now, Duration::try_from_secs_f64(way_back - self.way_back).map_or(took, |time| time.min(took)));
+        if std::mem::take(&mut self.is_guess) {
+            // A dial takes one round trip, not two, if something on the way answers for the node's TCP.
+            self.round_trips = [took.min(2 * round_trip); 3];
+            if took.abs_diff(round_trip) < HANDSHAKE_TIME && took < FRAME_TIME {
+                uplink.first_bytes = FAST_FIRST_BYTES;
+            }
+        } else if mark.frame_bytes == 0 || took < round_trip {
             self.round_trips.rotate_right(1);
-            self.round_trips[0] = if took < round_trip { took } else { took.saturating_sub(queue).max(round_trip) };
+            self.round_trips[0] = if took < round_trip { took } else { (took - self.held_up).max(round_trip) };
         }
         if mark.frame_bytes == 0 {
             if self.round_trips[0] > 2 * self.round_trip() + FRAME_TIME {
@@ -148,7 +175,7 @@ impl Path {
             }
             return;
         }
-        let waited = took.saturating_sub(round_trip);
+        let waited = took.saturating_sub(round_trip + self.held_up);
         if gap <= waited {
             uplink.measure(bytes, gap, round_trip);
         } else if mark.frame_bytes >= self.marked_bytes(uplink).max(LEAST_FRAME_BYTES as u64) {
