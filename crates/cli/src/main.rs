@@ -1,6 +1,7 @@
 //! The `instep` command: parses the arguments, hands them to one family of commands, and turns
 //! the outcome into an exit code. Results go to standard output, everything else to standard error.
 
+mod allocator;
 mod everyday;
 mod exit;
 mod link;
@@ -56,10 +57,6 @@ enum Command {
         shell: clap_complete::Shell,
     },
 }
-
-/// Frames are made on one thread and freed on another, which the system's allocator is slow at.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
     let Arguments { command, logging } = Arguments::parse();

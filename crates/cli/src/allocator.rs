@@ -1,0 +1,48 @@
+//! The system's allocator for a device, and mimalloc for a node.
+//!
+//! A node makes frames on one thread and frees them on another, which the system's allocator is slow at. But mimalloc
+//! keeps what was freed for a second, which doubles the memory of a device that joins a large space.
+#![expect(unsafe_code, reason = "a global allocator cannot be written without it")]
+
+use std::{
+    alloc::{GlobalAlloc, Layout, System},
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
+
+use mimalloc::MiMalloc;
+
+#[global_allocator]
+static ALLOCATOR: Allocator = Allocator;
+static IS_NODE: AtomicBool = AtomicBool::new(false);
+
+struct Allocator;
+
+/// Takes all further memory from mimalloc.
+pub fn become_node() {
+    IS_NODE.store(true, Relaxed);
+}
+
+fn owns(block: *mut u8) -> bool {
+    // SAFETY: it takes any address, and only looks it up in mimalloc's map of its pages.
+    IS_NODE.load(Relaxed) && unsafe { libmimalloc_sys::mi_is_in_heap_region(block.cast()) }
+}
+
+// SAFETY: each call is passed on as it is, and a block always goes back to the allocator that made it. mimalloc makes
+// none until the flag is set, for good, and whoever is handed one of its blocks sees that.
+unsafe impl GlobalAlloc for Allocator {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        unsafe { if IS_NODE.load(Relaxed) { MiMalloc.alloc(layout) } else { System.alloc(layout) } }
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        unsafe { if IS_NODE.load(Relaxed) { MiMalloc.alloc_zeroed(layout) } else { System.alloc_zeroed(layout) } }
+    }
+
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        unsafe { if owns(block) { MiMalloc.realloc(block, layout, size) } else { System.realloc(block, layout, size) } }
+    }
+
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        unsafe { if owns(block) { MiMalloc.dealloc(block, layout) } else { System.dealloc(block, layout) } }
+    }
+}
