@@ -231,7 +231,8 @@ impl Space {
         self.driver.read(|replica| replica.payload(self.id, object, change))
     }
 
-    /// The payload of the object's last opaque change in replay order, if it has one: the bytes of a photo or a file.
+    /// The payload of the object's last opaque change in replay order, if it has one and is not deleted: the bytes of a
+    /// photo or a file.
     pub fn bytes(&self, object: TreeId) -> Result<Option<PayloadReader>> {
         let last = self.driver.read(|replica| replica.last_opaque(self.id, object))?;
         last.map(|change| self.payload(object, change)).transpose()

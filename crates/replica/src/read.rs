@@ -169,10 +169,10 @@ impl Replica {
         Ok(Object { entry, deleted, value })
     }
 
-    /// An object's last opaque change in replay order, if it has one.
+    /// An object's last opaque change in replay order, if it has one and is not deleted.
     pub fn last_opaque(&self, space: SpaceId, object: TreeId) -> Result<Option<ChangeId>> {
         let (entry, merged) = self.space(space)?.merged(&self.core, object)?;
-        if entry.held_heads.is_empty() { Err(NO_CONTENT) } else { Ok(merged.opaque) }
+        if entry.held_heads.is_empty() { Err(NO_CONTENT) } else { Ok(merged.opaque.filter(|_| !merged.deleted)) }
     }
 
     /// Up to `limit` steps of an object's held history in replay order, root first, from just after `after`.

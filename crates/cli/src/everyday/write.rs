@@ -20,7 +20,7 @@ use crate::{
     exit::failure,
     link::Request,
     output::{Format, byte_bar, note},
-    transfer::open_input,
+    transfer::{is_secret_input, open_input},
 };
 
 pub const PUT_EXAMPLES: &str = "\
@@ -93,14 +93,14 @@ impl Action for Put {
         };
         let request = self.waiting.request(request.query_if("type", self.ty).query_if("parents", self.parents));
         let name = self.file.display();
-        if self.kind.is_none() && instep_net::is_secret_file(&self.file) {
+        if self.kind.is_none() && is_secret_input(&self.file) {
             let message =
                 format!("{name} is a secret, which every member could read; --as bytes stores it all the same");
             return Err(failure(Code::Invalid, message));
         }
         let mut file = seekable(open_input(&self.file)?, space)
             .with_context(|| format!("cannot copy {name} into the device's folder"))?;
-        let written = match self.kind.map_or_else(|| guess_kind(&self.file, &mut file), Ok)? {
+        let written = match self.kind.map_or_else(|| guess_kind(&self.file, &mut file, object.is_some()), Ok)? {
             Kind::Json => {
                 let text = json_text(&file)?;
                 let is_bad = text.len() as u64 > PATCH_BYTES || serde_json::from_slice::<IgnoredAny>(&text).is_err();
@@ -131,7 +131,7 @@ fn seekable(mut input: File, space: &Space) -> io::Result<File> {
     Ok(copy)
 }
 
-fn guess_kind(path: &Path, file: &mut File) -> io::Result<Kind> {
+fn guess_kind(path: &Path, file: &mut File, is_change: bool) -> Result<Kind> {
     if let Some(extension) = path.extension() {
         return Ok(if extension.eq_ignore_ascii_case("json") { Kind::Json } else { Kind::Bytes });
     }
@@ -141,6 +141,11 @@ fn guess_kind(path: &Path, file: &mut File) -> io::Result<Kind> {
         return Ok(Kind::Bytes);
     }
     let Err(error) = serde_json::from_slice::<IgnoredAny>(&text) else { return Ok(Kind::Json) };
+    if is_change {
+        // As bytes, a mistyped edit would leave the value as it was, and take its place in `get`.
+        let message = format!("the input only starts like a JSON object: {error}; --as bytes stores it as it is");
+        return Err(failure(Code::Invalid, message));
+    }
     note(format_args!("warning: storing opaque bytes, as the input only starts like a JSON object: {error}"));
     Ok(Kind::Bytes)
 }

@@ -7,10 +7,9 @@ use std::path::Path;
 use anyhow::{Context, Result, anyhow, ensure};
 use instep_api::as_utf8;
 use instep_model::{ClusterMap, DeviceId, Members, SECRET_MARK, SecretKey};
-use instep_net::is_secret_file;
 
 use crate::exit::bad_input;
-use crate::transfer::open_input;
+use crate::transfer::{is_secret_input, open_input};
 
 const NOT_AN_ID: &str = "is a secret, not a device's id; `instep device id DIR` prints the id";
 /// All that Unicode ends a line with. Otherwise a comment would hide the lines after it.
@@ -25,8 +24,7 @@ pub fn read(arguments: &[String], list: Option<&Path>) -> Result<Vec<DeviceId>> 
         devices.insert(parse_id(argument, "").map_err(|why| anyhow!("DEVICE {number} {why}"))?);
     }
     if let Some(path) = list {
-        let source = if path == "-" { Path::new("/dev/stdin") } else { path };
-        ensure!(!is_secret_file(source), "{} {NOT_AN_ID}", path.display());
+        ensure!(!is_secret_input(path), "{} {NOT_AN_ID}", path.display());
         ensure!(!path.is_dir(), "{} is a folder, not a list of ids", path.display());
         let mut bytes = Vec::new();
         as_utf8(open_input(path)?).take(LIST_BYTES as u64 + 1).read_to_end(&mut bytes)?;

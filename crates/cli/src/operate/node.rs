@@ -15,6 +15,7 @@ use tokio::sync::oneshot;
 
 use super::signals::StopSignals;
 use crate::exit::bad_input;
+use crate::ownership::why_read_only;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -71,6 +72,7 @@ fn parse_route(text: &str) -> Result<(String, String)> {
 }
 
 pub async fn run(Command::Run(run): Command) -> Result<()> {
+    crate::allocator::become_node();
     let mut signals = StopSignals::catch()?;
     // Each device takes a file descriptor, and the usual soft limit is 1,024.
     if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
@@ -110,6 +112,9 @@ fn options(run: &Run) -> Result<Options> {
     let http = run.http.as_ref().map(serve).transpose()?;
     // The other descriptors are for devices.
     let files = rlimit::Resource::NOFILE.get_soft().map_or(0, |limit| limit / 4).clamp(64, 16_384) as usize;
+    if let Some(why) = why_read_only(&run.data) {
+        return Err(bad_input(format!("the folder {why}")));
+    }
     let disk = Arc::new(RealDisk::open(&run.data).context("cannot open the data folder")?.keeping_open(files));
 
     let mut options = Options::new(key, map, disk, listener);

@@ -66,6 +66,11 @@ pub fn import(space: &Space, status: &Status, folder: &Path, ty: Option<&TypeNam
     }
     if !all_new {
         let known = types.iter().filter(|ty| status.by_type.contains_key(ty.as_str()));
+        if let Some(ty) = known.clone().find(|ty| status.by_type[ty.as_str()].pending > 0) {
+            let message =
+                format!("nothing was imported: objects of type {ty:?} are pending, and may be these very files");
+            return Err(failure(Code::NotHeld, message));
+        }
         match_earlier(space, folder, known, &mut files)?;
     }
     let unchanged = files.extract_if(.., |file| file.earlier == Earlier::Same).count() as u64;

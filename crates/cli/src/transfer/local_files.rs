@@ -25,6 +25,11 @@ pub fn open_input(path: &Path) -> Result<File> {
     file.map_err(|error| failure(Code::Invalid, format!("cannot read {}: {error}", path.display())))
 }
 
+/// Whether the file to read is one of instep's keys or tokens.
+pub fn is_secret_input(path: &Path) -> bool {
+    instep_net::is_secret_file(if path == "-" { Path::new("/dev/stdin") } else { path })
+}
+
 /// Lets `fill` write a file. A plain file appears, or replaces the old one, only once it is whole, and is durable on return.
 pub fn write_output(path: &Path, fill: impl FnOnce(&mut dyn Write) -> Result<()>) -> Result<()> {
     let write = |file: &File| {

@@ -18,7 +18,7 @@ use serde_json::Value;
 
 pub use self::{
     export::{EXPORT_EXAMPLES, Export},
-    local_files::{open_input, write_output},
+    local_files::{is_secret_input, open_input, write_output},
 };
 use crate::{
     everyday::{Action, Space, wait_until_synced},

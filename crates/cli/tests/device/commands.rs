@@ -105,6 +105,7 @@ fn put_blames_the_payload_only_when_it_is_bad_and_refuses_a_deleted_object() {
     device.pipe("put - --type photo", "{}").fails(5, "cannot put -: the type");
 
     let id = device.pipe("put - --type order", "{}").text();
+    device.pipe(&format!("put - --object {id}"), "{done: true}").fails(2, "only starts like a JSON object");
     device.run(&format!("rm {id}")).text();
     device.pipe(&format!("put - --object {id}"), "{}").fails(3, "is deleted");
     device.pipe(&format!("put - --object {id}"), noise_bytes("scan", 300_000)).fails(3, "is deleted");

@@ -159,5 +159,7 @@ fn a_folder_that_is_read_only_or_anothers_is_read_and_left_as_it_is() {
     if geteuid().is_root() {
         paths_in(&folder).for_each(|path| chown(path, Some(65_534), None).unwrap());
         only_reads("belongs to another user");
+        let files = "--cluster cluster/cluster.toml --key cluster/node-0.key --data tablet";
+        cluster.run(&format!("node run {files} --listen 127.0.0.1:0")).fails(2, "belongs to another user");
     }
 }

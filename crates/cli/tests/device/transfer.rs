@@ -164,3 +164,14 @@ fn records_come_back_as_they_went_in_or_not_at_all() {
     device.run(&format!("rm {edited}")).text();
     assert_eq!(device.run("export --records - --type note").text(), "");
 }
+
+#[test]
+fn an_import_makes_no_second_object_of_a_file_whose_first_has_yet_to_arrive() {
+    let mut cluster = Cluster::start();
+    write_files(&cluster.path("manuals"), &Files::from([("axle.md".into(), b"320 Nm".into())]));
+    cluster.device("office", "--all").run("import manuals --wait").text();
+    cluster.device("tablet", "--none").sync();
+    cluster.nodes.clear();
+    cluster.run("select md --device tablet").text();
+    cluster.run("import manuals --device tablet").fails(4, "may be these very files");
+}

@@ -65,3 +65,12 @@ fn a_tombstone_stops_writes_once_it_has_arrived_however_much_came_after_it() {
         refuses_all(space, &note);
     }
 }
+
+#[test]
+fn a_deleted_object_has_no_bytes_but_in_its_history() {
+    let (_folder, _device, space) = alone();
+    let photo = space.create("note", Content::bytes("pixels")).unwrap();
+    space.delete(photo.id).unwrap();
+    assert!(space.bytes(photo.id).unwrap().is_none());
+    assert_eq!(space.payload(photo.id, photo.change).unwrap().size(), 6);
+}
