@@ -109,6 +109,8 @@ pub(crate) struct Run {
     large_payloads: bool,
     /// How many more times a tablet may make enough objects at once for pages and range comparisons.
     bursts: u32,
+    /// How many times longer the pauses are, so that a long link gets something done between faults.
+    stretch: u32,
     undos: Vec<(Now, Undo)>,
     pub(crate) backups: BTreeMap<Host, SimDisk>,
     cluster_backup: Vec<SimDisk>,
@@ -142,6 +144,9 @@ pub fn run_seed(seed: u64, trace: bool) -> Outcome {
     let options = Options { nodes, overlay_bytes, stash_bytes, shipment_bytes, feed, trace, ..Options::small(seed) };
     let options = Options { always_streams: seed / 13 % 2 == 1, pledge_after: pledge_after(seed), ..options };
     let mut run = Run::new(World::new(options));
+    if seed / 3 % 7 == 6 {
+        run.go_to_the_edge();
+    }
     let steps = run.world.random.random_range(30..160);
     let fault_percent = run.world.random.random_range(5..30);
     for _ in 0..steps {
@@ -187,7 +192,8 @@ impl Run {
         let bursts = if world.random.random_ratio(1, 12) { 3 } else { 0 };
         let large_payloads = world.random.random_ratio(1, 3);
         let (tablets, undos, backups, cluster_backup, struck) = Default::default();
-        let mut run = Self { world, tablets, faults, large_payloads, bursts, undos, backups, cluster_backup, struck };
+        let mut run =
+            Self { world, tablets, faults, large_payloads, bursts, stretch: 1, undos, backups, cluster_backup, struck };
         let spaces: Vec<_> = (0..run.pick(&[1, 1, 2])).map(|_| run.world.create_space()).collect();
         let devices: Vec<_> = (0..run.pick(&[2, 3, 3, 4])).map(|_| run.world.add_device(spaces[0]).host).collect();
         for space in spaces {
@@ -248,8 +254,21 @@ impl Run {
         }
     }
 
+    /// Puts one or two devices on links of 20 kbit/s to 1 Mbit/s with round trips of up to 5 s, for the whole run.
+    fn go_to_the_edge(&mut self) {
+        for _ in 0..2 {
+            let tablet = self.pick(&self.tablets.clone());
+            let (delay, jitter) =
+                (self.up_to(&[50, 500, 2400]).max(ms(self.pick(&[0, 0, 0, 2400]))), self.up_to(&[0, 100]));
+            let bits_per_second = self.pick(&[20, 20, 64, 250, 1000]) * 1000;
+            self.world.set_link(tablet, Link { delay, jitter, bits_per_second });
+            self.count(format_args!("ThinLink"));
+        }
+        self.stretch = self.pick(&[1, 3, 6]);
+    }
+
     pub(crate) fn pass_time(&mut self) {
-        let pause = self.up_to(&[0, 1, 1, 10, 10, 50, 50, 200, 200, 1000, 2000]);
+        let pause = self.stretch * self.up_to(&[0, 1, 1, 10, 10, 50, 50, 200, 200, 1000, 2000]);
         self.world.run_for(pause);
         let now = self.world.now;
         self.undos.extract_if(.., |(at, _)| *at <= now).for_each(|(_, undo)| undo(&mut self.world));

@@ -6,34 +6,48 @@ use instep_model::{ChangeId, Digest, Heads, Selection, SetHash, SpaceId, TreeId,
 use instep_replica::{SaveState, State};
 use rand::Rng;
 
-use crate::{Crash, Host, Tablet, World, secs, world::OPERATOR};
+use crate::{Crash, Host, Link, Tablet, World, record::Written, secs, world::OPERATOR};
 
 /// The promise: identical digests this long after the faults end and the writes stop.
 const CONVERGENCE: Duration = secs(60);
 
 impl World {
     /// Ends the faults, and checks that digests agree within 60 s, that content follows, and that every replica then
-    /// has exactly the saved changes. Returns how long the digests took.
+    /// has exactly the saved changes. A thin link gets its own time on top. Returns how long the digests took.
     #[track_caller]
     pub fn settle(&mut self) -> Duration {
         self.trace(OPERATOR, format_args!("SETTLE"));
         self.end_faults();
-        let took = self.wait_until("all digests agree and all writes are decided", CONVERGENCE, |world| {
+        let limit = CONVERGENCE + self.time_for_thin_links();
+        let took = self.wait_until("all digests agree and all writes are decided", limit, |world| {
             world.is_map_in_force() && world.undecided_write().is_none() && world.digests_agree()
         });
-        self.wait_until("all replicas have their content", CONVERGENCE, |world| world.is_at_rest());
-        self.wait_for_repairs();
+        self.wait_until("all replicas have their content", limit, |world| world.is_at_rest());
+        self.wait_for_repairs(limit);
         self.note_recovery();
         self.retire_removed_nodes();
         self.spaces.clone().into_iter().for_each(|space| self.check_space(space));
         took
     }
 
+    /// What the slowest link below 2 Mbit/s takes for three times all that was written, and for 40 round trips.
+    fn time_for_thin_links(&self) -> Duration {
+        let bytes = |change: &Written| 300 + change.payload.as_ref().map_or(0, |payload| payload.len());
+        let bits = 24 * self.record.changes.values().map(bytes).sum::<usize>();
+        let thin = self.machines.iter().map(|machine| machine.link).filter(|link| link.bits_per_second < 2_000_000);
+        // A node whose answers are cut to nothing gives one change a round trip.
+        let round_trips = 40 + if self.options.feed.page_bytes < 1000 { self.record.changes.len() as u32 } else { 0 };
+        let time = |link: Link| {
+            Duration::from_secs_f64(bits as f64 / link.bits_per_second as f64) + 2 * round_trips * link.delay
+        };
+        thin.map(time).max().unwrap_or_default()
+    }
+
     /// Reads all there is on the tablets whose disks were harmed, until no read fails any more.
-    fn wait_for_repairs(&mut self) {
+    fn wait_for_repairs(&mut self, limit: Duration) {
         for tablet in self.spaces.iter().flat_map(|space| self.readers(*space)).collect::<Vec<_>>() {
             if self.machines[tablet.host.0].corrupted {
-                self.wait_until("a damaged tablet can be read in full", CONVERGENCE, |world| {
+                self.wait_until("a damaged tablet can be read in full", limit, |world| {
                     let failures = world.failed_reads.get();
                     // Twice, since the first reading may find in a cache what it then pushes out.
                     (0..2).for_each(|_| world.check_device(tablet));
