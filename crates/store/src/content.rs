@@ -2,7 +2,9 @@
 
 use instep_model::{Change, Kind, SpaceId, TreeId, TypeName};
 
-use crate::{Error, Result, Store, Stub, Tip, index::TypeState, log::put_record, record::Link};
+use crate::{
+    Error, Result, Store, StoredChange, Stub, Tip, folder::Upgrade, index::TypeState, log::put_record, record::Link,
+};
 
 const DEVICES_ONLY: Error = Error::Invalid("a node keeps changes in its log");
 
@@ -21,7 +23,19 @@ impl Store {
         put_record(&mut content.uncommitted, salt, offset, offset, |out| Link::put(out, tip.last, change));
         tip.last = Some(offset);
         tip.heads.advance(change);
-        self.note_place(number, change.tree(), tip, (change.id(), change.kind == Kind::Tombstone))
+        tip.has_tombstone |= change.kind == Kind::Tombstone;
+        self.note_place(number, change.tree(), tip, change.id())
+    }
+
+    /// On a device: whether a history has a tombstone, which need not be a head. Reads nothing once the store is upgraded.
+    pub fn is_deleted(&self, space: SpaceId, ty: &TypeName, tree: TreeId, tip: &Tip) -> Result<bool> {
+        if tip.has_tombstone || self.index.folder.upgrade == Upgrade::Done {
+            return Ok(tip.has_tombstone);
+        }
+        let mut history = self.history(space, ty, tree, tip);
+        let is_other =
+            |stored: &Result<StoredChange>| stored.as_ref().is_ok_and(|it| it.change.kind != Kind::Tombstone);
+        Ok(history.find(|stored| !is_other(stored)).transpose()?.is_some())
     }
 
     /// On a device: empties the held heads of all of a type's trees but `keep`, and frees the disk. Takes time for `keep` alone.

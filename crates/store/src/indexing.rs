@@ -82,14 +82,19 @@ impl Indexing {
             if self.next.is_none()
                 && let Some(offset) = self.offsets.pop()
             {
-                let change = store.read_change(space, ty, self.tree, offset)?.change;
+                let link = store.tree(space, ty, self.tree).visit(offset)?.link;
                 (self.done.last, self.done.length) = (Some(offset), self.done.length + 1);
-                self.done.heads.advance(&change);
-                store.index.put_place(self.number, &self.done, change.id(), change.kind == Kind::Tombstone);
+                self.done.heads.replace(&link.parents, link.id);
+                store.index.put_place(self.number, &self.done, link.id);
                 continue;
             }
             let mut walk = store.walk(space, ty, self.tree, self.next.or(tip.last));
-            self.offsets.extend(walk.next().transpose()?.map(|visited| visited.offset));
+            let Some(visited) = walk.next().transpose()? else { return Ok(false) };
+            // Earlier formats did not note tombstones.
+            if store.index.folder.upgrade != Upgrade::Done && store.log.is_none() {
+                tip.has_tombstone |= walk.load(&visited)?.change.kind == Kind::Tombstone;
+            }
+            self.offsets.push(visited.offset);
             self.next = walk.next.filter(|next| Some(store.stand_in(*next)) != self.done.last);
             let is_short = (self.offsets.len() as u64) < store.index.folder.long_history();
             if walk.next.is_none() && (is_short || self.done.last.is_some()) {
@@ -161,7 +166,8 @@ impl Store {
         Ok(())
     }
 
-    /// Indexes the histories of a store of an earlier format. If that is cut short, the next opening goes on with it.
+    /// Indexes the histories of a store of an earlier format, and notes their tombstones.
+    /// If that is cut short, the next opening goes on with it.
     pub(crate) fn finish_upgrade(&mut self) -> Result<()> {
         if self.index.folder.upgrade == Upgrade::Done {
             return Ok(());

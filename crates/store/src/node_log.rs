@@ -169,7 +169,7 @@ impl NodeLog {
             tree: change.tree(),
             id: change.id(),
             root: root.cloned(),
-            tip: Tip { last: Some(self.log.end()), heads: tip.heads.clone(), length: tip.length + 1, edition: None },
+            tip: Tip { last: Some(self.log.end()), heads: tip.heads.clone(), length: tip.length + 1, ..Tip::default() },
             previous: tip.last,
             end: 0,
             tag,
@@ -307,7 +307,7 @@ impl Store {
             // If not, the record between them is damaged, and is missing from the history's index.
             held.edition = held.edition.filter(|_| held.last == next.previous);
             (held.last, held.heads) = (next.tip.last, next.tip.heads.clone());
-            self.note_place(number, id, &mut held, (next.id, false))?;
+            self.note_place(number, id, &mut held, next.id)?;
         }
         let new = Stub { id, known: held.heads.clone(), held, pinned, created, changed: logged.end };
         match (&first.root, &old) {

@@ -20,7 +20,6 @@ const FIRST_MILESTONES: u64 = 4;
 
 const CHANGE: u8 = 0;
 const MILESTONE: u8 = 1;
-const TOMBSTONE: u8 = 2;
 
 /// How a change relates to a stored history.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -64,14 +63,6 @@ fn key(number: u64, edition: Edition, id: Option<ChangeId>, ordinal: u64) -> [u8
     key
 }
 
-fn tombstone_key(number: u64, edition: Edition, ordinal: u64) -> [u8; 33] {
-    let mut key = key(number, edition, None, ordinal);
-    // Next to the milestones, it would pass every filter.
-    key[8..16].copy_from_slice(&(!edition.get()).to_be_bytes());
-    key[16] = TOMBSTONE;
-    key
-}
-
 /// All of a [`key`] but the ordinal.
 fn stem(key: &[u8]) -> &[u8] {
     &key[..key.len().saturating_sub(8)]
@@ -85,14 +76,11 @@ fn entry<'a>(key: &[u8], value: &'a [u8]) -> Result<(Place, &'a [u8]), Malformed
 
 impl Index {
     /// Adds the entries for the last change of an indexed history.
-    pub fn put_place(&mut self, number: u64, tip: &Tip, id: ChangeId, is_tombstone: bool) {
+    pub fn put_place(&mut self, number: u64, tip: &Tip, id: ChangeId) {
         let Some((edition, offset)) = tip.edition.zip(tip.last) else { return };
         let mut value = Vec::new();
         put_varint(&mut value, offset);
         self.put(TableId::Changes, &key(number, edition, Some(id), tip.length), Some(&value));
-        if is_tombstone {
-            self.put(TableId::Changes, &tombstone_key(number, edition, tip.length), Some(&value));
-        }
         if tip.length.is_multiple_of(self.folder.long_history() / FIRST_MILESTONES) {
             // So the heads never take more than an id for each change.
             if tip.length.is_multiple_of(tip.heads.len().next_power_of_two() as u64) {
@@ -245,17 +233,6 @@ impl Store {
         visited.map(|visited| Ok(walk.load(&visited)?.change)).transpose()
     }
 
-    /// On a device: whether a history has a tombstone, if it has an index to tell.
-    pub fn has_tombstone(&self, (space, ty, tree): (SpaceId, &TypeName, TreeId), tip: &Tip) -> Result<Option<bool>> {
-        let Some(places) = Places::of(self.tree(space, ty, tree), tip).filter(|_| self.log.is_none()) else {
-            return Ok(None);
-        };
-        let (table, first) = (self.index.table(TableId::Changes), tombstone_key(places.number, places.edition, 0));
-        let is_likely = table.sole(&first[..PREFIX_KEY_BYTES], |_, _| ())?.is_some();
-        let has_one = is_likely && table.scan(stem(&first), &[]).advance()?;
-        Ok(self.trusts_places().then_some(has_one))
-    }
-
     /// Whether a history has an index that can be used, so that it can be read by ordinals.
     pub fn is_indexed(&self, tip: &Tip) -> bool {
         tip.edition.is_some() && self.trusts_places()
@@ -272,16 +249,10 @@ impl Store {
     }
 
     /// Counts the change `id`, which `tip` now ends with, and indexes the history if it is long or becomes so.
-    pub(crate) fn note_place(
-        &mut self,
-        number: u64,
-        tree: TreeId,
-        tip: &mut Tip,
-        (id, is_tombstone): (ChangeId, bool),
-    ) -> Result<()> {
+    pub(crate) fn note_place(&mut self, number: u64, tree: TreeId, tip: &mut Tip, id: ChangeId) -> Result<()> {
         tip.length += 1;
         if tip.edition.is_some() {
-            self.index.put_place(number, tip, id, is_tombstone);
+            self.index.put_place(number, tip, id);
         } else if tip.length.is_multiple_of(self.index.folder.long_history()) {
             self.index_history(number, tree, tip)?;
         }

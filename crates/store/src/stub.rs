@@ -20,6 +20,9 @@ const ONE_HEAD: u8 = 16;
 const COUNTED: u8 = 32;
 const INDEXED: u8 = 64;
 
+/// Added to the stored length of a history that has a tombstone.
+const TOMBSTONE: u64 = 1 << 50;
+
 /// Names one indexing of one long history.
 pub type Edition = NonZeroU64;
 
@@ -34,6 +37,8 @@ pub struct Tip {
     pub length: u64,
     /// Set if the history is long, and so has an index of its changes.
     pub edition: Option<Edition>,
+    /// On a device, whether the history has a tombstone. Ask [`Store::is_deleted`](crate::Store::is_deleted).
+    pub has_tombstone: bool,
 }
 
 /// The hot half of a tree's entry.
@@ -61,13 +66,14 @@ impl Stub {
 
     pub(crate) fn encode(&self, out: &mut Vec<u8>) {
         let (present, logged) = (self.is_present(), self.created | self.changed != 0);
+        let count = self.held.length | if self.held.has_tombstone { TOMBSTONE } else { 0 };
         let flags = [
             (PINNED, self.pinned),
             (HELD, self.held.last.is_some()),
             (PRESENT, present),
             (LOGGED, logged),
             (ONE_HEAD, self.known.len() == 1),
-            (COUNTED, self.held.length > 1),
+            (COUNTED, count > 1),
             (INDEXED, self.held.edition.is_some()),
         ];
         out.push(flags.iter().map(|&(flag, set)| flag * u8::from(set)).sum());
@@ -85,8 +91,8 @@ impl Stub {
             put_varint(out, self.created);
             put_varint(out, self.changed);
         }
-        if self.held.length > 1 {
-            put_varint(out, self.held.length);
+        if count > 1 {
+            put_varint(out, count);
         }
         self.held.edition.inspect(|edition| out.extend_from_slice(&edition.get().to_le_bytes()));
     }
@@ -121,7 +127,8 @@ impl Stub {
         }
         let (created, changed) = if flags & LOGGED != 0 { (input.varint()?, input.varint()?) } else { (0, 0) };
         if flags & COUNTED != 0 {
-            held.length = crate::plausible(input.varint()?).map_err(|_| Malformed("a history is too long"))?;
+            let count = input.varint()?;
+            (held.length, held.has_tombstone) = (count % TOMBSTONE, count >= TOMBSTONE);
         }
         if flags & INDEXED != 0 {
             held.edition = Edition::new(u64::from_le_bytes(input.array()?));

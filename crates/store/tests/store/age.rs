@@ -189,16 +189,26 @@ fn a_lost_commit_leaves_neither_a_gap_in_the_table_of_changes_nor_wrong_heads() 
 }
 
 #[test]
-fn a_long_history_knows_of_a_tombstone_that_is_not_a_head() {
-    for place in [5, 200] {
+fn a_tombstone_that_is_not_a_head_is_known_without_a_read() {
+    for (place, later) in [(1, 0), (5, 50), (5, 200), (200, 50)] {
         let (disk, root, changes) = long(false, place);
-        let (mut store, name) = (open(&disk, false), (SPACE, &root.ty, root.id()));
-        let (parents, empty) = (Heads::one(changes[place - 1].id()), Payload::Inline(Default::default()));
-        assert_ne!(store.has_tombstone(name, &stub(&store, &root).held).unwrap(), Some(true));
-        add(&mut store, false, &root, &Change::sign(&KEY, root.id(), parents, 0, Kind::Tombstone, empty).unwrap());
-        (0..200).for_each(|_| _ = hold(&mut store, &root, "on top").unwrap());
-        assert_eq!(store.has_tombstone(name, &stub(&store, &root).held).unwrap(), Some(true));
+        let mut store = open(&disk, false);
+        let is_deleted = |store: &Store| {
+            let tip = stub(store, &root).held;
+            reads(&disk, || store.is_deleted(SPACE, &root.ty, root.id(), &tip).unwrap())
+        };
+        assert_eq!(is_deleted(&store), (false, 0));
+        add(&mut store, false, &root, &tombstone(&changes[place - 1]));
+        (0..later).for_each(|_| _ = hold(&mut store, &root, "on top").unwrap());
+        store.commit_durably().unwrap();
+        drop(store);
+        assert_eq!(is_deleted(&open(&disk, false)), (true, 0));
     }
+}
+
+fn tombstone(parent: &Change) -> Change {
+    let (parents, empty) = (Heads::one(parent.id()), Payload::Inline(Default::default()));
+    Change::sign(&KEY, parent.tree(), parents, 0, Kind::Tombstone, empty).unwrap()
 }
 
 #[test]

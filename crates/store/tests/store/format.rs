@@ -82,6 +82,23 @@ fn long_histories_of_earlier_formats_are_indexed_by_an_upgrade_that_may_be_cut_s
     }
 }
 
+/// The fixture has three trees of three changes. The second has a tombstone in the middle, and the third ends with one.
+#[test]
+fn tombstones_of_an_earlier_format_are_known_before_and_after_the_upgrade() {
+    let disk = SimDisk::new(0);
+    load(&fixture_dir(2, "deleted"), "store", &disk);
+    for capacity in [Some(disk.used_bytes()), None, None] {
+        disk.set_capacity(capacity);
+        let store = age::open(&disk, false);
+        let deleted = [0, 1, 2].map(|number| {
+            let root = root(&ty("board"), number);
+            store.is_deleted(SPACE, &root.ty, root.id(), &age::stub(&store, &root).held).unwrap()
+        });
+        assert_eq!(deleted, [false, true, true]);
+        assert_eq!(stored_format(&disk), if capacity.is_some() { 2 } else { 3 });
+    }
+}
+
 fn stored_format(disk: &SimDisk) -> u8 {
     disk.shared().read("store/format").unwrap().unwrap()[8]
 }
