@@ -43,7 +43,7 @@ impl Shell {
 
     fn run(&self, line: &str) -> String {
         let Output { status, stdout, stderr } = self.command(line).output().unwrap();
-        assert!(status.success(), "{line}: {}", String::from_utf8_lossy(&stderr));
+        assert!(status.success(), "{line}: {}", String::from_utf8_lossy(&[&stdout[..], &stderr].concat()));
         String::from_utf8(stdout).unwrap()
     }
 
@@ -172,6 +172,66 @@ fn nodes_are_added_replaced_and_removed_and_every_space_keeps_its_members() {
         let members = shell.run(&format!("space members s{space} --cluster first.toml --admin c/admin.key"));
         assert_eq!(members, format!("{device} reader\n"));
     }
+}
+
+/// A new cluster: what starts a node, which pledges once it has missed another for a second; and their ports.
+fn three_nodes(shell: &Shell) -> (impl Fn(usize) -> Running, impl Sized) {
+    let ports = [(); 3].map(|()| reserve_port());
+    let addresses = ports.each_ref().map(|(_, address)| format!("--node {address}"));
+    shell.run(&format!("cluster init c {}", addresses.join(" ")));
+    let start = |node| {
+        let run = format!("node run --cluster c/cluster.toml --key c/node-{node}.key --data d{node} --pledge-after 1");
+        Running { child: shell.command(&run).stderr(Stdio::null()).spawn().unwrap(), nodes: Vec::new() }
+    };
+    (start, ports)
+}
+
+#[test]
+fn beside_a_dead_node_the_others_are_killed_singly_and_together_and_save_again_unattended() {
+    let shell = Shell::new();
+    let (start, _ports) = three_nodes(&shell);
+    let mut nodes = [0, 1, 2].map(&start);
+    shell.run("cluster status c --wait 30");
+    shell.run(&format!("space create north {ACCESS}"));
+    nodes[2].end_with("KILL");
+    let wait_until_both = |field: &str, value: Value| {
+        let has_it = |status: Value| (0..2).all(|node| status["nodes"][node][field] == value).then_some(());
+        let status = || serde_json::from_slice(&shell.command("cluster status c --json").output().unwrap().stdout).ok();
+        wait_for(field, || status().and_then(has_it));
+    };
+    wait_until_both("can_restart_without", json!([2]));
+    for (round, killed) in [&[0][..], &[1], &[0, 1], &[1, 0]].into_iter().enumerate() {
+        killed.iter().for_each(|node| _ = nodes[*node].end_with("KILL"));
+        killed.iter().for_each(|node| nodes[*node] = start(*node));
+        wait_until_both("ready", json!(true));
+        shell.run(&format!("space grant north {} --role reader {ACCESS}", generate_key().id()));
+        assert_eq!(shell.run(&format!("space members north {ACCESS}")).lines().count(), round + 1);
+    }
+}
+
+#[test]
+fn a_node_that_the_others_wait_for_is_named_and_is_replaced_only_if_the_loss_is_accepted() {
+    let shell = Shell::new();
+    let (start, _ports) = three_nodes(&shell);
+    let mut nodes = [0, 1, 2].map(&start);
+    shell.run("cluster status c --wait 30");
+    shell.run(&format!("space create north {ACCESS}"));
+    // All are frozen first, so that none misses another.
+    assert!(nodes.iter().all(|node| signal("STOP", node.child.id())));
+    nodes.iter_mut().for_each(|node| _ = node.end_with("KILL"));
+    let _survivors = [0, 1].map(&start);
+    wait_for("both to name it", || {
+        let status = String::from_utf8(shell.command("cluster status c").output().unwrap().stdout).unwrap();
+        let waiting = status.lines().filter(|line| line.contains("waiting for node 2") && line.contains("only copy"));
+        (waiting.count() == 2).then_some(())
+    });
+    shell.fails(1, "cluster replace-node c 2", "node 2 may be the only holder of a saved change");
+    assert!(!shell.path("c/node-3.key").exists());
+
+    shell.run("cluster replace-node c 2 --accept-loss --no-wait");
+    let _new = start(3);
+    assert_eq!(shell.json("cluster status c --wait 60")["spaces"], 1);
+    shell.run(&format!("space grant north {} --role reader {ACCESS}", generate_key().id()));
 }
 
 #[test]
@@ -332,6 +392,10 @@ fn a_cluster_restored_from_backups_gets_later_work_and_revocations_back_from_a_d
     });
     shell.run("cluster status c --wait 30");
     assert_eq!(shell.json(&format!("space list {ACCESS}"))[0]["objects"], 1);
+    assert!(shell.run("cluster status c").contains("`instep cluster open`"));
+    let sync = shell.command("sync --timeout 2 --device office").output().unwrap();
+    assert!(!sync.status.success() && sync.status.code() != Some(2), "no device gets in before it is opened");
+    assert!(shell.run("cluster open c").ends_with("spaces that were closed: 1\n"));
     shell.run("sync --device office");
     shell.run("select --all --space north --device new");
     shell.run("sync --device new");

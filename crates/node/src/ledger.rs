@@ -20,7 +20,7 @@ use crate::{
     agreement::Agreement,
     holes::Holes,
     layout::{Lane, Layout, Placements},
-    peers::Pledges,
+    peers::{Pledges, Restore},
 };
 
 pub(crate) const COPIES: [&str; 2] = ["ledger-0", "ledger-1"];
@@ -70,9 +70,11 @@ pub(crate) struct Ledger {
     pub sealed_at: Offset,
     /// Whether this disk holds all that was saved under the sealed map.
     pub settled: bool,
-    /// Stored after the rest.
+    /// This and what follows is stored after the rest.
     #[serde(skip)]
     pub pledges: Pledges,
+    #[serde(skip)]
+    pub restore: Restore,
 }
 
 impl Ledger {
@@ -98,6 +100,7 @@ impl Ledger {
             sealed_at: 0,
             settled: false,
             pledges: Pledges::default(),
+            restore: Restore::default(),
         }
     }
 
@@ -280,7 +283,7 @@ impl LedgerFile {
 
 /// A checksum and a length, then what they cover: the format, the generation and the ledger.
 fn frame(generation: u64, ledger: &Ledger) -> Vec<u8> {
-    let body = instep_wire::encode(&(FORMAT, generation, ledger, &ledger.pledges));
+    let body = instep_wire::encode(&(FORMAT, generation, ledger, &ledger.pledges, &ledger.restore));
     [&xxh3_64(&body).to_le_bytes()[..], &(body.len() as u32).to_le_bytes(), &body].concat()
 }
 
@@ -295,8 +298,8 @@ fn parse(bytes: &[u8]) -> io::Result<Option<(u64, Ledger)>> {
         Some(&FIRST_FORMAT) => earlier()
             .map(|(_, generation, ledger)| (generation, Ledger { holes: Holes::of_offsets(&ledger.holes), ..ledger })),
         Some(&SECOND_FORMAT) => earlier().map(|(_, generation, ledger)| (generation, ledger)),
-        Some(&FORMAT) => (instep_wire::decode::<(u8, u64, Ledger, Pledges)>(body).ok())
-            .map(|(_, generation, ledger, pledges)| (generation, Ledger { pledges, ..ledger })),
+        Some(&FORMAT) => (instep_wire::decode::<(u8, u64, Ledger, Pledges, Restore)>(body).ok())
+            .map(|(_, generation, ledger, pledges, restore)| (generation, Ledger { pledges, restore, ..ledger })),
         _ => None,
     };
     found

@@ -4,10 +4,10 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use instep_disk::Disk;
 use instep_feed::Feed;
-use instep_model::DeviceId;
+use instep_model::{DeviceId, SpaceId};
 use instep_payload::Files;
 use instep_store::Store;
-use instep_wire::{ConnId, End, Now, PayloadMessage, Record, ToDevice, ToNode};
+use instep_wire::{ConnId, End, Now, PayloadMessage, Record, ToDevice, ToNode, Verdict};
 
 use crate::{
     Config, DialId, Error, Incoming, Output,
@@ -129,6 +129,18 @@ impl Node {
         }
         match frame {
             Frame::Heartbeat => {}
+            Frame::Offer(offer) if self.is_closed_to(id, offer.space) => {
+                let verdicts = offer.signed.iter().map(|record| (record.change.id(), Verdict::Unavailable)).collect();
+                self.feed.send(conn, &ToDevice::Verdicts { space: offer.space, verdicts });
+            }
+            Frame::Device(ToNode::Subscribe { channel, space, .. }) if self.is_closed_to(id, space) => {
+                self.feed.send(conn, &ToDevice::Ended { channel, why: End::Unavailable });
+            }
+            Frame::Device(ToNode::Payload(PayloadMessage::Want { request, key, .. }))
+                if self.is_closed_to(id, key.space) =>
+            {
+                self.feed.send(conn, &ToDevice::Payload(PayloadMessage::Missing { request }));
+            }
             Frame::Offer(offer) => self.intake.offer(&mut self.shared, &mut self.peers, conn, id, offer),
             Frame::Device(ToNode::Admin(request)) => self.answer_operator(conn, id, &request),
             Frame::Device(ToNode::Payload(answer)) if !matches!(answer, PayloadMessage::Want { .. }) => {
@@ -143,6 +155,12 @@ impl Node {
             Frame::Peer(..) => return false,
         }
         true
+    }
+
+    /// Whether the space has been restored, and lets in nobody but the admin.
+    fn is_closed_to(&mut self, device: DeviceId, space: SpaceId) -> bool {
+        let (place, ledger) = (self.shared.place(space), &self.shared.ledger);
+        device != ledger.layout.map.admin && ledger.restore.closes(ledger.index, &place)
     }
 
     fn followed(&mut self, conn: ConnId, id: DeviceId, follow: &Follow) -> bool {

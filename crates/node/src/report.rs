@@ -5,7 +5,10 @@ use std::collections::BTreeMap;
 use instep_model::{ClusterMap, DeviceId, NodeIndex, SpaceId};
 use instep_wire::{ConnId, ToDevice};
 
-use crate::{AdminReply, AdminRequest, Counters, Node, PeerStatus, SpaceStatus, Status, layout::Lane};
+use crate::{
+    AdminReply, AdminRequest, Counters, Node, PeerStatus, SpaceStatus, Status,
+    layout::{Lane, Placement},
+};
 
 impl Node {
     /// The node's state.
@@ -39,6 +42,7 @@ impl Node {
             transition: self.transition_status(),
             removed: ledger.is_removed(),
             spaces: places.len() as u64,
+            closed_spaces: places.iter().filter(|place| self.is_closed(place)).count() as u64,
             devices: feed.connections as u64,
             subscriptions: feed.subscriptions as u64,
             catching_up: feed.catching_up as u64,
@@ -78,8 +82,21 @@ impl Node {
             devices: subscriptions.get(&space).map_or(0, |count| *count as u64),
             digest: self.store().space_digest(space),
             objects: types.map(|(_, summary)| summary.trees).sum(),
+            closed: self.is_closed(&place),
             serving: self.peers.is_clear(shared, &place),
         })
+    }
+
+    /// Until it has heard from its co-owners, a restored node cannot tell.
+    fn is_closed(&self, place: &Placement) -> bool {
+        let me = self.shared.me();
+        self.shared.ledger.restore.closes(me, place) && !self.peers.is_reading(me, place)
+    }
+
+    fn open_to_devices(&mut self) -> AdminReply {
+        self.shared.ledger.restore = Default::default();
+        self.shared.save_ledger();
+        AdminReply::Status(self.status().into())
     }
 
     pub(crate) fn answer_operator(&mut self, conn: ConnId, id: DeviceId, request: &[u8]) {
@@ -88,6 +105,7 @@ impl Node {
             Err(error) => Err(error.to_string()),
             Ok(AdminRequest::Status) => Ok(AdminReply::Status(self.status().into())),
             Ok(AdminRequest::Spaces) => Ok(AdminReply::Spaces(self.spaces())),
+            Ok(AdminRequest::Open) => Ok(self.open_to_devices()),
             Ok(AdminRequest::Propose(map)) => self.propose(map, false),
             Ok(AdminRequest::ProposeAcceptingLoss(map)) => self.propose(map, true),
         };
@@ -108,7 +126,9 @@ impl Node {
         let is_new = *ledger.layout.target() != map;
         if is_new {
             if let Some(peer) = needed {
-                return Err(format!("node {peer} may be the only holder of a saved change"));
+                return Err(format!(
+                    "node {peer} may be the only holder of a saved change; --accept-loss goes on without it"
+                ));
             }
             ledger.agreement.propose(ledger.layout.target(), map)?;
         }

@@ -11,6 +11,7 @@ use crate::{
     layout::{Layout, Placements},
     ledger::{Ledger, LedgerFile},
     log::Log,
+    peers::{Restore, Source},
     shared::Shared,
 };
 
@@ -22,12 +23,14 @@ pub(crate) fn open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) ->
     let store = Store::open(disk.clone(), settings)?;
     let (ledger_file, found) = LedgerFile::open(&**disk).map_err(Error::Ledger)?;
     let lost = config.recover || found.as_ref().is_none_or(|ledger| store.log_end() < ledger.synced);
+    let source = if config.recover { Some(Source::Backup) } else { found.is_none().then_some(Source::Empty) };
     let mut ledger = match (found, config.map.node_with_id(&config.id)) {
         (Some(ledger), _) if ledger.id == config.id && ledger.layout.map.admin == config.map.admin => ledger,
         (Some(_), _) => return Err(Error::ForeignDisk),
         (None, Some(node)) => Ledger::new(config.id, node.index, Layout::steady(config.map.clone(), false)),
         (None, None) => return Err(Error::NotInMap),
     };
+    source.into_iter().for_each(|source| ledger.restore = Restore::from(source));
     if store.log_end() < ledger.synced {
         tracing::warn!(expected = ledger.synced, found = store.log_end(), "the log has lost its end");
         ledger.start_over();

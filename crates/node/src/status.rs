@@ -28,6 +28,8 @@ pub struct Status {
     pub removed: bool,
     /// How many spaces it has.
     pub spaces: u64,
+    /// How many of those have been restored on all their owners, and admit no device until they are opened.
+    pub closed_spaces: u64,
     /// How many device connections it has.
     pub devices: u64,
     /// How many subscriptions they have.
@@ -132,6 +134,8 @@ pub struct SpaceStatus {
     pub objects: u64,
     /// Whether the node owns it and has caught up on it.
     pub serving: bool,
+    /// Whether it has been restored on all its owners, and admits no device until it is opened.
+    pub closed: bool,
 }
 
 /// A change of map, as one node sees it.
@@ -165,6 +169,8 @@ pub enum AdminRequest {
     /// [`AdminRequest::Propose`], and no node is to wait for those that the map leaves out. A change that was saved
     /// with one of them alone is lost.
     ProposeAcceptingLoss(ClusterMap),
+    /// Lets devices into the node's restored spaces. Answered by [`AdminReply::Status`] once that is on its disk.
+    Open,
 }
 
 /// The answer, in `ToDevice::Admin`.

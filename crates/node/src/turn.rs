@@ -9,7 +9,7 @@ use instep_store::Damage;
 use instep_wire::{ConnId, End, Now, PayloadKey, ToDevice};
 
 use crate::{
-    Node, Output, audit,
+    Error, Node, Output, audit,
     layout::Lane,
     ledger::Ledger,
     log::Revealed,
@@ -160,12 +160,19 @@ impl Node {
 
     /// Makes the changes that have become saved visible.
     fn reveal(&mut self) {
+        let held_back = self.payloads.holding_back(&self.shared, &self.peers);
         let Shared { log, ledger, places, now, allowance, .. } = &mut self.shared;
         if self.timers.index_trouble.is_some_and(|retry_at| *now < retry_at) {
             return;
         }
         let (synced, end, mut shown) = (log.synced(), log.end(), BTreeSet::new());
-        let frontier = |space| self.peers.frontier(ledger.index, synced, &places.of(&ledger.layout, space));
+        let frontier = |space| {
+            self.peers.frontier(
+                ledger.index,
+                held_back.get(&space).map_or(synced, |at| synced.min(*at)),
+                &places.of(&ledger.layout, space),
+            )
+        };
         self.feed.set_far_behind(self.peers.is_far_behind());
         let revealed = log.reveal(frontier, end, 2 * *allowance, |store, logged| {
             shown.insert(logged.space);
@@ -264,6 +271,13 @@ impl Node {
             (timers.written, timers.writing) = (Some(shared.ledger.clone()), Some(ticket));
             shared.outputs.push_back(Output::Job(job));
         }
+    }
+
+    /// Makes the index and the ledger durable, so that the next start and `verify` know of all that is in the log.
+    pub fn finish(&mut self) -> Result<(), Error> {
+        self.checkpoint();
+        self.shared.try_save_ledger().map_err(Error::Ledger)?;
+        Ok(self.shared.log.store.sync()?)
     }
 
     /// Scrubs, and acts on whatever damage that or any read has met.

@@ -73,7 +73,7 @@ impl Core {
             self.state_log.look(&self.node, now);
             self.timings.turn(now - began);
             if self.stop_at.is_some_and(|at| now >= at || self.node.may_stop()) {
-                return Ok(());
+                return Ok(self.node.finish()?);
             }
             if peers_drained && devices_drained && outputs_drained {
                 self.inputs.wait(self.node.next_wake().saturating_sub(now), self.node.is_gathering_offers());

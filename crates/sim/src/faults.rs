@@ -240,8 +240,14 @@ impl World {
         self.nodes.iter().map(|node| self.disk(*node).snapshot()).collect()
     }
 
-    /// Restores every node from its backup, and starts it with the flag for that.
+    /// [`World::restore_closed_cluster`], which the operator then opens.
     pub fn restore_cluster(&mut self, backups: &[SimDisk]) {
+        self.restore_closed_cluster(backups);
+        self.open_cluster();
+    }
+
+    /// Restores every node from its backup, and starts it with the flag for that.
+    pub fn restore_closed_cluster(&mut self, backups: &[SimDisk]) {
         self.record.cluster_restored = true;
         self.record.resubscribed.clear();
         self.nodes.clone().into_iter().zip(backups).for_each(|(node, backup)| self.restore(node, backup, true));

@@ -24,6 +24,8 @@ pub(crate) struct Operator {
     proposal: Option<ClusterMap>,
     /// The node that it removes is known to have lost its disk.
     accepts_loss: bool,
+    /// The nodes that have yet to say that they are open.
+    unopened: Vec<NodeIndex>,
     /// Counts attempts, and names the connection of the current one.
     attempt: u64,
     next_attempt_at: Now,
@@ -47,6 +49,8 @@ impl Operator {
                     let offer = ToNode::Offer { space: *space, records: records.into() };
                     self.actions.push_back(Action::Send(conn, encode(&offer)));
                 }
+                let open = (!self.unopened.is_empty()).then(|| ToNode::Admin(encode(&AdminRequest::Open)));
+                self.actions.extend(open.map(|request| Action::Send(conn, encode(&request))));
                 let propose =
                     if self.accepts_loss { AdminRequest::ProposeAcceptingLoss } else { AdminRequest::Propose };
                 let request = self.proposal.clone().map(|map| ToNode::Admin(encode(&propose(map))));
@@ -73,9 +77,11 @@ impl Operator {
                     }
                 }
             }
-            ToDevice::Admin(reply) if matches!(decode(&reply), Ok(AdminReply::Status(_))) => {
+            ToDevice::Admin(reply) => {
+                let Ok(AdminReply::Status(status)) = decode(&reply) else { return };
+                self.unopened.retain(|node| *node != status.index);
                 // That node may yet lose its disk, so the proposal stands until the map is in force.
-                self.next_attempt_at = now + PATIENCE;
+                self.next_attempt_at = now + if self.unopened.is_empty() { PATIENCE } else { ms(10) };
             }
             _ => {}
         }
@@ -86,7 +92,8 @@ impl Operator {
     }
 
     pub(crate) fn next_wake(&self) -> Option<Now> {
-        (!self.unsaved.is_empty() || self.proposal.is_some()).then_some(self.next_attempt_at)
+        (!self.unsaved.is_empty() || self.proposal.is_some() || !self.unopened.is_empty())
+            .then_some(self.next_attempt_at)
     }
 }
 
@@ -127,6 +134,12 @@ impl World {
         let change = self.edit_members(tablets[0].space, MemberEdit::Set { generation, role, devices });
         tablets.iter().for_each(|tablet| self.record.roles.entry(*tablet).or_default().push((change, role)));
         change
+    }
+
+    /// Starts to let devices into a restored cluster.
+    pub fn open_cluster(&mut self) {
+        self.trace(OPERATOR, format_args!("OPEN"));
+        self.instruct_operator(|operator| operator.unopened = operator.nodes.clone());
     }
 
     /// Starts a change of map that adds a new node, removes one, or both. Returns the new node.

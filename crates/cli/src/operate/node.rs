@@ -43,7 +43,7 @@ pub struct Run {
     /// Serve health checks, metrics and the status page here, without authentication
     #[arg(long, value_name = "ADDR")]
     http: Option<String>,
-    /// The data was restored from a backup: read both other owners of each space before serving it
+    /// The data was restored from a backup: if all owners of a space were, it admits no device until `instep cluster open`
     #[arg(long)]
     recover: bool,
     /// Reach the peer that the cluster file lists at ADVERTISED through ADDR; may be repeated
@@ -55,6 +55,9 @@ pub struct Run {
     /// The most device connections [default: 50000]
     #[arg(long, value_name = "N", help_heading = "Tuning")]
     max_devices: Option<usize>,
+    /// How long a peer is missed before the other owners pledge to go on without it [default: 60]
+    #[arg(long, value_name = "SECONDS", help_heading = "Tuning")]
+    pledge_after: Option<u32>,
     /// How fast spaces are copied to each new owner when nodes are added or removed [default: 64]
     #[arg(long, value_name = "MIB_PER_S", help_heading = "Tuning")]
     copy_rate: Option<NonZeroU32>,
@@ -123,6 +126,9 @@ fn options(run: &Run) -> Result<Options> {
     options.threads = run.threads.unwrap_or(options.threads);
     options.config.recover = run.recover;
     options.config.max_devices = run.max_devices.unwrap_or(options.config.max_devices);
+    if let Some(seconds) = run.pledge_after {
+        options.config.pledge_after = std::time::Duration::from_secs(seconds.into());
+    }
     if let Some(mib_per_s) = run.copy_rate {
         options.config.copy_bytes_per_s = u64::from(mib_per_s.get()) << 20;
     }

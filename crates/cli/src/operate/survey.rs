@@ -55,6 +55,9 @@ pub struct SpaceSummary {
     /// The owners that are down, lack the space, or have not caught up on it.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub missing_on: Vec<NodeIndex>,
+    /// It has been restored, and admits no device until the cluster is opened.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub closed: bool,
 }
 
 /// Whether a survey also lists each node's spaces.
@@ -116,11 +119,20 @@ impl Survey {
             for space in spaces {
                 let summary = summaries.entry(space.space).or_insert_with_key(|&id| {
                     let owners = map.owners(&id);
-                    SpaceSummary { id, name: None, objects: 0, devices: 0, owners, missing_on: owners.into() }
+                    SpaceSummary {
+                        id,
+                        name: None,
+                        objects: 0,
+                        devices: 0,
+                        owners,
+                        missing_on: owners.into(),
+                        closed: false,
+                    }
                 });
                 summary.name = summary.name.take().or_else(|| space.name.clone());
                 summary.objects = summary.objects.max(space.objects);
                 summary.devices += space.devices;
+                summary.closed |= space.closed;
                 summary.missing_on.retain(|&owner| owner != status.index || !space.serving);
             }
         }

@@ -14,7 +14,7 @@ use instep_store::Offset;
 use instep_wire::{BootId, ConnId};
 use serde::{Deserialize, Serialize};
 
-use super::{LaneOf, Peers};
+use super::{LaneOf, Peers, Source};
 use crate::{
     layout::Lane,
     message::{Message, Pong},
@@ -61,6 +61,9 @@ pub(crate) struct Word {
     misses: BTreeSet<NodeIndex>,
     given_up: BTreeSet<NodeIndex>,
     has_firm_seal: bool,
+    /// After a seal: the third owners beside which its own does not count for the receiver.
+    barred: Vec<NodeIndex>,
+    source: Source,
 }
 
 struct Heard {
@@ -87,7 +90,8 @@ enum Noting {
 enum Release {
     /// The third owner's log is read. A payload in it may have had its other copy on a disk that is lost since.
     Fetching(Offset),
-    /// The partner is no longer told of the pledge, and so erases its note.
+    /// The partner is no longer told of the pledge, and so erases its note. The pledge ends once the partner has
+    /// withdrawn its own too.
     Withdrawn,
 }
 
@@ -116,8 +120,9 @@ impl Pledging {
         self.has_news = true;
     }
 
-    pub fn is_at_stage(&self, peer: NodeIndex) -> bool {
-        self.heard.get(&peer).is_some_and(|heard| heard.is_at_stage)
+    /// Whether the peer has sealed, and could not come back from an old disk by way of `third` alone.
+    pub fn has_sealed(&self, peer: NodeIndex, third: NodeIndex) -> bool {
+        self.heard.get(&peer).is_some_and(|heard| heard.is_at_stage && !heard.word.barred.contains(&third))
     }
 
     pub fn has_firm_seal(&self, peer: NodeIndex) -> bool {
@@ -167,6 +172,10 @@ impl Peers {
     /// The peer's last word, if its link still stands.
     fn word_of(&self, peer: NodeIndex) -> Option<&Word> {
         self.pledging.heard.get(&peer).filter(|heard| self.stream_from(peer) == Some(heard.conn)).map(|it| &it.word)
+    }
+
+    pub(super) fn source_of(&self, peer: NodeIndex) -> Option<Source> {
+        self.word_of(peer).map(|word| word.source)
     }
 
     /// That word and this node's last, if the one answers the other.
@@ -283,8 +292,11 @@ impl Peers {
         for (pair, partner) in shared.ledger.pledges.given.clone() {
             let third = pair.other(partner);
             let read = self.pledging.read_to(shared, third, |_| true).filter(|_| self.votes.of(pair) != Vote::Asking);
-            let is_erased =
-                |(told, answer): (&Word, &Word)| !told.pledged.contains_key(&third) && !answer.notes.contains(&third);
+            let is_erased = |(told, answer): (&Word, &Word)| {
+                !told.pledged.contains_key(&third)
+                    && !answer.notes.contains(&third)
+                    && !answer.pledged.contains_key(&third)
+            };
             let step = match earlier.remove(&pair).or(read.map(Release::Fetching)) {
                 Some(Release::Withdrawn) if self.exchange(partner).is_some_and(is_erased) => {
                     shared.ledger.pledges.given.remove(&pair);
@@ -317,6 +329,12 @@ impl Peers {
                 misses: misses.clone(),
                 given_up: pledges.given_up.clone(),
                 has_firm_seal: self.standing.seal.is_firm,
+                barred: if shared.ledger.layout.is_sealed() {
+                    self.votes.acks_barred(peer).to_vec()
+                } else {
+                    Vec::new()
+                },
+                source: shared.ledger.restore.towards(peer),
                 ..last.cloned().unwrap_or_default()
             };
             if last != Some(&word) {

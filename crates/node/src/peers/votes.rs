@@ -94,7 +94,7 @@ impl Peers {
     }
 
     /// Whether the node has yet to read the space's co-owners.
-    pub(super) fn is_reading(&self, me: NodeIndex, place: &Placement) -> bool {
+    pub fn is_reading(&self, me: NodeIndex, place: &Placement) -> bool {
         !self.is_all_whole() && Pair::among(place.owners(), me).is_some_and(|pair| !self.votes.of(pair).has_read())
     }
 
@@ -109,9 +109,11 @@ impl Peers {
             return;
         }
         let (before, owed, lacking) = (shared.ledger.pledges.clone(), shared.ledger.owed.len(), payloads.lacking());
+        let restore = shared.ledger.restore.clone();
         self.pass_over_given_up(shared);
         self.keep_notes(shared, &lacking);
         let has_advanced = self.advance_votes(shared, &lacking);
+        self.review_restore(shared);
         self.make_pledges(shared);
         self.release_pledges(shared, &lacking);
         self.update_standing(shared);
@@ -124,7 +126,7 @@ impl Peers {
             tracing::info!(pledges = ?shared.ledger.pledges, "the pledges have changed");
             shared.save_ledger();
         // A node that has reported itself recovered should not be found recovering again after a restart.
-        } else if shared.ledger.owed.len() < owed
+        } else if (shared.ledger.owed.len() < owed || shared.ledger.restore != restore)
             && let Err(error) = shared.try_save_ledger()
         {
             tracing::warn!(%error, "cannot yet record the progress of the recovery");
@@ -219,13 +221,15 @@ impl Peers {
         self.votes.abstentions = abstentions;
         self.standing.awaited = awaited.into_iter().collect();
         self.standing.seal.past = if ledger.lossy { Past::Lost } else { self.votes.past };
-        let is_old = |pair: &Pair| pair.is_under(ledger.layout.origin(), ledger.index);
-        let has_sealed = |peer: &NodeIndex| self.pledging.is_at_stage(*peer) || self.is_gone(shared, *peer);
-        let old = ledger.peers().filter(|peer| ledger.layout.origin().node(*peer).is_some());
-        self.standing.seal.is_firm = ledger.layout.is_sealed()
-            && old.filter(|peer| !has_sealed(peer)).count() <= 1
-            && !self.votes.waiting.iter().any(|(pair, vote)| *vote == Vote::Asking && is_old(pair))
-            && ledger.pledges.given.iter().all(|(pair, partner)| !is_old(pair) || has_sealed(partner));
+        let is_firm = |pair: Pair| {
+            let has_sealed = |(peer, third)| {
+                let counts = self.pledging.has_sealed(peer, third) || self.is_gone(shared, peer);
+                counts && ledger.pledges.given.get(&pair) != Some(&third)
+            };
+            self.votes.of(pair) != Vote::Asking && pair.sides().into_iter().any(has_sealed)
+        };
+        self.standing.seal.is_firm =
+            ledger.layout.is_sealed() && Pair::all(ledger.layout.origin(), ledger.index).all(is_firm);
     }
 
     /// For whom the node waits before it votes in all its spaces, and why.

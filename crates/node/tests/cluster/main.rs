@@ -7,6 +7,7 @@ mod holes;
 mod load;
 mod maps;
 mod network;
+mod pledges;
 mod recovery;
 mod refill;
 mod replays;

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use instep_model::SpaceId;
-use instep_node::{Config, Error, Node, Wait, WaitCause};
+use instep_node::{AdminRequest, Config, Error, Node, Wait, WaitCause};
 use instep_wire::{End, Verdict};
 
 use crate::{
     client::writer,
-    network::{Cluster, info, seconds},
+    network::{Cluster, admin, info, seconds},
 };
 
 /// Asserts that nodes 1 and 2 neither save nor serve by themselves.
@@ -176,6 +176,17 @@ fn a_whole_cluster_restored_from_backups_of_different_ages_takes_their_union() {
     (0..3).for_each(|node| cluster.start(node));
     cluster.until_ready();
     assert_eq!(cluster.agree(space), 30);
+    // It stays closed across restarts, and for a node that is wiped meanwhile.
+    (0..3).for_each(|node| cluster.stop(node));
+    cluster.wipe(2);
+    (0..3).for_each(|node| cluster.start(node));
+    cluster.until_ready();
+    for node in 0..3 {
+        assert_eq!(cluster.decide(node, space, &lost[..1]), [Verdict::Unavailable]);
+        assert_eq!((cluster.read(node, space), cluster.status(node).closed_spaces), (Err(End::Unavailable), 1));
+    }
+    cluster.ask(0, &admin(), &AdminRequest::Open);
+    cluster.run(seconds(1));
     cluster.save(1, space, &lost);
     assert_eq!(cluster.agree(space), 35);
 }

@@ -91,6 +91,9 @@ pub fn condition(status: &Status) -> String {
     let state = match status {
         Status { removed: true, .. } => return "removed".into(),
         Status { storage_full: true, .. } => return "disk full".into(),
+        Status { ready: true, closed_spaces: 1.., .. } => {
+            return "restored, and closed to devices until `instep cluster open`".into();
+        }
         Status { ready: true, .. } => return "ready".into(),
         Status { recovering: true, .. } => "recovering",
         _ => "catching up",

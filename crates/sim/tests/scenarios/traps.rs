@@ -89,6 +89,84 @@ fn a_wiped_node_is_still_recovering_after_a_restart() {
 }
 
 #[test]
+fn a_started_node_does_not_go_on_with_one_peer_however_long_the_other_is_away() {
+    for has_old_disk in [false, true] {
+        let (mut world, space, [a, b, c]) = cluster(Options::small(2));
+        let [writer, reader] = [(); 2].map(|()| world.join(space, &["order"]));
+        world.reach_only(writer, a);
+        world.settle();
+        world.isolate(reader);
+        world.crash(c, Crash::Kill);
+        let backup = world.disk(a).snapshot();
+        let change = world.create(writer, "order").change;
+        world.wait_saved(change);
+        world.crash(a, Crash::Kill);
+        world.set_paused(b, true);
+        world.wipe(writer);
+        match has_old_disk {
+            true => world.restore(a, &backup, false),
+            false => world.spoil_last_record(a),
+        }
+        [a, c].into_iter().for_each(|node| world.start(node));
+        for node in [a, c] {
+            moves_to(&mut world, reader, node);
+            assert_eq!(world.try_sync(reader, secs(90)), None, "neither node has the change, so neither may serve");
+        }
+        world.settle();
+        assert_eq!(world.status(reader).counts.present, 1);
+    }
+}
+
+/// Whatever is saved with the third owner, up to the instant that the other two give it up, reaches the partner.
+#[test]
+fn a_note_covers_what_was_saved_with_the_third_owner_just_before_the_pledge() {
+    for seed in 0..8 {
+        let (mut world, space, [a, b, c]) = cluster(Options { pledge_after: Some(ms(0)), ..Options::small(seed) });
+        let [writer, reader] = [(); 2].map(|()| world.join(space, &["order"]));
+        world.isolate(reader);
+        world.reach_only(writer, a);
+        world.sync(writer);
+        world.separate(b, &[a, c]);
+        let change = world.try_create(writer, "order", Some(300_000)).unwrap().change;
+        world.wait_saved(change);
+        world.wipe(writer);
+        world.crash(c, Crash::Kill);
+        world.set_link(b, link(2.0, 20));
+        world.reconnect(b);
+        // Too early for a note, too late for anything else, or in between.
+        world.run_for(ms(seed * 800));
+        world.wipe(a);
+        world.start(a);
+        moves_to(&mut world, reader, a);
+        let has_served = world.try_sync(reader, secs(20)).is_some();
+        assert!(!has_served || world.is_durable_on(change, a));
+        assert!(has_served || seed < 7, "by then there is a note");
+        world.settle();
+    }
+}
+
+#[test]
+fn a_restored_cluster_lets_no_revoked_tablet_in_before_it_is_opened() {
+    let (mut world, space, _) = cluster(Options::small(4));
+    let [office, lost] = [(); 2].map(|()| world.join(space, &["order"]));
+    let order = fill(&mut world, office, "order", 1, None)[0];
+    world.settle();
+    let backups = world.back_up_cluster();
+    [office, lost].into_iter().for_each(|tablet| world.isolate(tablet));
+    let revocation = world.grant(&[lost], None);
+    world.wait_saved(revocation);
+    let edit = world.edit(lost, order);
+
+    world.restore_closed_cluster(&backups);
+    world.reconnect(lost);
+    assert_eq!(world.try_sync(lost, secs(30)), None);
+    assert!(!world.is_saved(edit));
+    world.open_cluster();
+    world.reconnect(office);
+    world.sync(office);
+}
+
+#[test]
 fn an_acknowledgement_from_before_a_wipe_completes_no_quorum() {
     for late_ms in [0, 30, 60, 100, 500] {
         let (mut world, space, [a, b, c]) = spread_cluster(late_ms);

@@ -1,5 +1,6 @@
 //! `instep cluster`: the commands that work from the folder with the cluster file and the keys.
 
+mod open;
 mod reshape;
 mod status;
 mod up;
@@ -36,6 +37,11 @@ pub enum Command {
     Up(up::Up),
     /// Show each node, how far behind it is, and which spaces lack a copy
     Status(status::Show),
+    /// Let devices into the spaces whose three owners were all restored from a backup
+    #[command(
+        after_help = "A backup has forgotten later revocations. Check `instep space members` and revoke again first."
+    )]
+    Open(Folder),
     /// Add a node, and wait until it has its share of the spaces; safe to interrupt and repeat
     #[command(after_help = "Example:\n  instep cluster add-node prod d.example:7400")]
     AddNode {
@@ -54,6 +60,8 @@ pub enum Command {
         /// The node's number, as `instep cluster status` shows it
         index: NodeIndex,
         #[command(flatten)]
+        loss: Loss,
+        #[command(flatten)]
         waiting: Waiting,
     },
     /// Put a new node, with a new number and key, in the place of a lost one; safe to interrupt and repeat
@@ -66,6 +74,8 @@ pub enum Command {
         /// The new node's address [default: the old one's, and its zone]
         #[arg(long, value_name = "HOST:PORT[@ZONE]")]
         address: Option<String>,
+        #[command(flatten)]
+        loss: Loss,
         #[command(flatten)]
         waiting: Waiting,
     },
@@ -84,6 +94,13 @@ pub struct Waiting {
     no_wait: bool,
 }
 
+#[derive(Args)]
+pub struct Loss {
+    /// Go on although the node may be the only holder of a saved change, which is then lost
+    #[arg(long)]
+    accept_loss: bool,
+}
+
 impl Folder {
     fn files(&self) -> ClusterFolder {
         ClusterFolder(self.dir.clone())
@@ -91,7 +108,7 @@ impl Folder {
 }
 
 pub async fn run(command: Command) -> Result<()> {
-    let (folder, change, waiting) = match command {
+    let (folder, change, accept_loss, waiting) = match command {
         Command::Init { folder, nodes } => {
             init(&folder.files(), &nodes)?;
             note("Keep admin.key secret and backed up. Give each node its own key, and everybody the cluster file.");
@@ -99,11 +116,16 @@ pub async fn run(command: Command) -> Result<()> {
         }
         Command::Up(up) => return up::run(up).await,
         Command::Status(show) => return status::run(show).await,
-        Command::AddNode { folder, address, waiting } => (folder, Reshape::Add(address), waiting),
-        Command::RemoveNode { folder, index, waiting } => (folder, Reshape::Remove(index), waiting),
-        Command::ReplaceNode { folder, index, address, waiting } => (folder, Reshape::Replace(index, address), waiting),
+        Command::Open(folder) => return open::run(&folder.files()).await,
+        Command::AddNode { folder, address, waiting } => (folder, Reshape::Add(address), false, waiting),
+        Command::RemoveNode { folder, index, loss, waiting } => {
+            (folder, Reshape::Remove(index), loss.accept_loss, waiting)
+        }
+        Command::ReplaceNode { folder, index, address, loss, waiting } => {
+            (folder, Reshape::Replace(index, address), loss.accept_loss, waiting)
+        }
     };
-    reshape::run(&folder.files(), change, !waiting.no_wait).await
+    reshape::run(&folder.files(), change, accept_loss, !waiting.no_wait).await
 }
 
 /// Writes the files of a new cluster with a node at each `HOST:PORT[@ZONE]`.

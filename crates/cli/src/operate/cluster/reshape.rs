@@ -6,14 +6,14 @@
 use std::fs;
 use std::io::{self, Write};
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use instep_api::Code;
 use instep_model::{ClusterMap, NodeIndex, NodeInfo, OWNERS, SecretKey};
 use instep_net::{Client, ClusterFolder, generate_key, read_key, write_cluster, write_key};
-use instep_node::{AdminReply, AdminRequest};
+use instep_node::{AdminReply, AdminRequest, Wait, WaitCause};
 
 use super::{admin_client, node_at};
 use crate::exit::{bad_input, failure};
@@ -22,6 +22,8 @@ use crate::operate::survey::{Depth, Survey, ask};
 use crate::output::note;
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// How long a node that has just started may wait for a peer, before that is held against retiring the peer.
+const STARTING: Duration = Duration::from_secs(3);
 
 /// What the operator asked for. Places are `HOST:PORT[@ZONE]`.
 pub enum Reshape {
@@ -30,12 +32,18 @@ pub enum Reshape {
     Replace(NodeIndex, Option<String>),
 }
 
-pub async fn run(folder: &ClusterFolder, reshape: Reshape, wait: bool) -> Result<()> {
+pub async fn run(folder: &ClusterFolder, reshape: Reshape, accept_loss: bool, wait: bool) -> Result<()> {
     let mut signals = StopSignals::catch()?;
     let work = async {
         let client = admin_client(folder)?;
-        let survey = Survey::take(&client, Depth::Nodes).await;
-        let target = start(folder, &client, &survey, &reshape).await?;
+        let survey = match reshape {
+            Reshape::Remove(index) | Reshape::Replace(index, _) if !accept_loss => {
+                survey_if_spare(&client, index).await.context("nothing was changed")?
+            }
+            _ => Survey::take(&client, Depth::Nodes).await,
+        };
+        let request = if accept_loss { AdminRequest::ProposeAcceptingLoss } else { AdminRequest::Propose };
+        let target = start(folder, &client, &survey, &reshape, request).await?;
         write_cluster(&folder.cluster_file(), &target)?;
         client.learn(&target);
         let is_new = |node: &&NodeInfo| survey.in_force().is_some_and(|map| map.node(node.index).is_none());
@@ -49,7 +57,7 @@ pub async fn run(folder: &ClusterFolder, reshape: Reshape, wait: bool) -> Result
         }
         if wait {
             let leavers = survey.nodes.values().map(|(node, _)| node).filter(|node| target.node(node.index).is_none());
-            watch(folder, &client, &target, &leavers.collect::<Vec<_>>()).await?;
+            watch(folder, &client, &target, &leavers.collect::<Vec<_>>(), accept_loss).await?;
         }
         let state = if wait { "is in force" } else { "is proposed" };
         Ok(writeln!(io::stdout(), "map version {} {state}, with {} nodes", target.version, target.nodes.len())?)
@@ -60,8 +68,52 @@ pub async fn run(folder: &ClusterFolder, reshape: Reshape, wait: bool) -> Result
     }
 }
 
+/// Takes a survey, and fails if some node cannot do without `leaver`.
+async fn survey_if_spare(client: &Client, leaver: NodeIndex) -> Result<Survey> {
+    let deadline = Instant::now() + STARTING;
+    loop {
+        let survey = Survey::take(client, Depth::Nodes).await;
+        match ensure_others_answer(&survey, leaver).and_then(|()| ensure_spare(&survey, leaver)) {
+            Ok(()) => return Ok(survey),
+            Err(error) if Instant::now() >= deadline => return Err(error),
+            Err(_) => tokio::time::sleep(LOOK_EVERY).await,
+        }
+    }
+}
+
+/// A node that is down may come back without a change that it shared with `leaver` alone.
+fn ensure_others_answer(survey: &Survey, leaver: NodeIndex) -> Result<()> {
+    let in_force = survey.in_force().into_iter().flat_map(|map| &map.nodes);
+    let (leavers, others): (Vec<_>, Vec<_>) =
+        in_force.map(|node| node.index).filter(|node| survey.answer(*node).is_none()).partition(|node| *node == leaver);
+    ensure!(
+        leavers.is_empty() || others.is_empty(),
+        "node {leaver} may be the only holder of a saved change, since nodes {others:?} do not answer either; \
+         start them first, or give --accept-loss to go on without it"
+    );
+    Ok(())
+}
+
+fn ensure_spare(survey: &Survey, leaver: NodeIndex) -> Result<()> {
+    let needs_it = |wait: &Wait| wait.peer == leaver && wait.cause != WaitCause::Acknowledgement;
+    let waiting = survey.answers().map(|answer| &answer.status).filter(|status| status.waits.iter().any(needs_it));
+    let waiting: Vec<_> = waiting.map(|status| status.index).collect();
+    ensure!(
+        waiting.is_empty(),
+        "node {leaver} may be the only holder of a saved change, and nodes {waiting:?} wait for it; \
+         bring it back until they are ready, or give --accept-loss to go on without it"
+    );
+    Ok(())
+}
+
 /// Gets the cluster moving to a map that does what was asked, unless it has one already, and returns that map.
-async fn start(folder: &ClusterFolder, client: &Client, survey: &Survey, reshape: &Reshape) -> Result<ClusterMap> {
+async fn start(
+    folder: &ClusterFolder,
+    client: &Client,
+    survey: &Survey,
+    reshape: &Reshape,
+    request: fn(ClusterMap) -> AdminRequest,
+) -> Result<ClusterMap> {
     let newest = survey.require_newest()?;
     let (leaver, place) = match reshape {
         Reshape::Add(place) => (None, Some(place.clone())),
@@ -71,6 +123,10 @@ async fn start(folder: &ClusterFolder, client: &Client, survey: &Survey, reshape
                 failure(Code::NotFound, format!("there is no node {index}; `instep cluster status` lists them"))
             );
             note(format_args!("Node {index} is already out of the map."));
+            if survey.answers().any(|it| it.status.transition.is_some()) {
+                // The change may be waiting for it, and the loss be accepted only now.
+                propose(folder, client, survey, &request(newest.clone()), Some(*index), None).await?;
+            }
             return Ok(newest.clone());
         }
         Reshape::Remove(index) => {
@@ -101,7 +157,7 @@ async fn start(folder: &ClusterFolder, client: &Client, survey: &Survey, reshape
         nodes.push(node);
     }
     let target = newest.successor(&read_key(&folder.admin_key())?, nodes).context("nothing was changed")?;
-    propose(folder, client, survey, &target, leaver, newcomer).await?;
+    propose(folder, client, survey, &request(target.clone()), leaver, newcomer).await?;
     Ok(target)
 }
 
@@ -110,7 +166,7 @@ async fn propose(
     folder: &ClusterFolder,
     client: &Client,
     survey: &Survey,
-    target: &ClusterMap,
+    request: &AdminRequest,
     leaver: Option<NodeIndex>,
     newcomer: Option<(NodeIndex, SecretKey)>,
 ) -> Result<()> {
@@ -120,7 +176,7 @@ async fn propose(
     let (mut refusal, mut all_refused) = (String::new(), true);
     let is_staying = |node: &&NodeInfo| Some(node.index) != leaver && survey.answer(node.index).is_some();
     for node in survey.nodes.values().map(|(node, _)| node).filter(is_staying) {
-        match ask(client, node, &AdminRequest::Propose(target.clone())).await {
+        match ask(client, node, request).await {
             Ok(AdminReply::Refused(why)) => refusal += &format!("\n  node {}: {why}", node.index),
             Ok(_) => return leaver.map_or(Ok(()), |index| Ok(fs::write(removal_mark(folder, index), "")?)),
             Err(error) => {
@@ -153,11 +209,24 @@ fn unused_index(folder: &ClusterFolder, map: &ClusterMap) -> Result<NodeIndex> {
 
 /// Shows progress until `target` is in force on every node that answers, and no node is still moving to it or handing
 /// its spaces over.
-async fn watch(folder: &ClusterFolder, client: &Client, target: &ClusterMap, leavers: &[&NodeInfo]) -> Result<()> {
+async fn watch(
+    folder: &ClusterFolder,
+    client: &Client,
+    target: &ClusterMap,
+    leavers: &[&NodeInfo],
+    accept_loss: bool,
+) -> Result<()> {
     let style = ProgressStyle::with_template("{bar:30} {bytes}/{total_bytes}, {eta} left  {wide_msg}")?;
     let bar = ProgressBar::new(0).with_style(style);
+    let mut went_well_at = Instant::now();
     loop {
         let survey = Survey::take(client, Depth::Nodes).await;
+        let mut absent = leavers.iter().filter(|node| !accept_loss && survey.answer(node.index).is_none());
+        match absent.try_for_each(|node| ensure_spare(&survey, node.index)) {
+            Err(error) if went_well_at.elapsed() >= STARTING => return Err(error.context("the change cannot end")),
+            Err(_) => {}
+            Ok(()) => went_well_at = Instant::now(),
+        }
         if let Some(rival) = survey.in_force().filter(|map| map.version == target.version && *map != target) {
             write_cluster(&folder.cluster_file(), rival)?;
             bail!("the cluster took another map proposed at the same time; run the command again");

@@ -38,6 +38,8 @@ struct Report {
     nodes: Vec<NodeRow>,
     spaces: usize,
     spaces_lacking_a_copy: Vec<SpaceSummary>,
+    /// Restored on all their owners, and not yet opened.
+    closed_spaces: Vec<SpaceSummary>,
 }
 
 #[derive(Serialize, Default)]
@@ -48,6 +50,8 @@ struct NodeRow {
     up: bool,
     ready: bool,
     state: String,
+    /// The absent nodes that it has no need of at its next start.
+    can_restart_without: Vec<NodeIndex>,
     spaces: Option<u64>,
     devices: Option<u64>,
     log_bytes: Option<u64>,
@@ -94,9 +98,18 @@ impl Report {
         let mut spaces_lacking_a_copy = survey.spaces();
         let spaces = spaces_lacking_a_copy.len();
         spaces_lacking_a_copy.retain(|space| !space.missing_on.is_empty());
+        let closed_spaces: Vec<_> = survey.spaces().into_iter().filter(|space| space.closed).collect();
         let healthy = !changing && spaces_lacking_a_copy.is_empty() && nodes.iter().all(|node| node.ready);
         let moving_to_version = changing.then_some(newest.version);
-        Ok(Self { healthy, map_version: map.version, moving_to_version, nodes, spaces, spaces_lacking_a_copy })
+        Ok(Self {
+            healthy,
+            map_version: map.version,
+            moving_to_version,
+            nodes,
+            spaces,
+            spaces_lacking_a_copy,
+            closed_spaces,
+        })
     }
 
     fn print(&self, out: &mut impl Write) -> io::Result<()> {
@@ -112,7 +125,12 @@ impl Report {
         }
         table.flush()?;
         let moving = self.moving_to_version.map(|version| format!(", moving to {version}")).unwrap_or_default();
-        let (short, verdict) = (&self.spaces_lacking_a_copy, if self.healthy { "healthy" } else { "not healthy" });
+        let short = &self.spaces_lacking_a_copy;
+        let verdict = match self.healthy {
+            true if self.closed_spaces.is_empty() => "healthy",
+            true => "closed to devices",
+            false => "not healthy",
+        };
         writeln!(
             out,
             "\n{verdict}: map version {}{moving}; spaces: {}, lacking a copy: {}",
@@ -120,15 +138,29 @@ impl Report {
             self.spaces,
             short.len()
         )?;
-        for SpaceSummary { id, name, missing_on, .. } in short.iter().take(LISTED_SPACES) {
-            let name = name.as_ref().map_or(id.to_string(), |name| format!("{name:?}"));
-            writeln!(out, "  {name} has no current copy on nodes {missing_on:?}")?;
-        }
-        if short.len() > LISTED_SPACES {
-            writeln!(out, "  and {} more; --json lists all", short.len() - LISTED_SPACES)?;
+        list(out, short, |space| format!("has no current copy on nodes {:?}", space.missing_on))?;
+        if !self.closed_spaces.is_empty() {
+            writeln!(out, "\nThese spaces were restored from a backup, and admit no device:")?;
+            list(out, &self.closed_spaces, |space| format!("has {} objects", space.objects))?;
+            writeln!(
+                out,
+                "A device that was revoked after the backup is a member again. Check each space with\n\
+                 `instep space members`, repeat the revocations and grants, and then run `instep cluster open`."
+            )?;
         }
         Ok(())
     }
+}
+
+fn list(out: &mut impl Write, spaces: &[SpaceSummary], state: impl Fn(&SpaceSummary) -> String) -> io::Result<()> {
+    for space in spaces.iter().take(LISTED_SPACES) {
+        let name = space.name.as_ref().map_or(space.id.to_string(), |name| format!("{name:?}"));
+        writeln!(out, "  {name} {}", state(space))?;
+    }
+    if spaces.len() > LISTED_SPACES {
+        writeln!(out, "  and {} more; --json lists all", spaces.len() - LISTED_SPACES)?;
+    }
+    Ok(())
 }
 
 impl NodeRow {
@@ -136,6 +168,9 @@ impl NodeRow {
         let mut state = instep_server::condition(status);
         if let Some(Transition { done_bytes, total_bytes, .. }) = status.transition {
             state += &format!(", copied {} of {}", HumanBytes(done_bytes), HumanBytes(total_bytes));
+        }
+        if status.ready && !status.can_restart_without.is_empty() {
+            state += &format!(", can restart without nodes {:?}", status.can_restart_without);
         }
         for (count, what) in [(status.missing_payloads, "payloads to fetch"), (status.damaged_trees, "trees to mend")] {
             if count > 0 {
@@ -146,6 +181,7 @@ impl NodeRow {
             up: true,
             ready: status.ready && !status.storage_full,
             state,
+            can_restart_without: status.can_restart_without.clone(),
             spaces: Some(status.spaces),
             devices: Some(status.devices),
             log_bytes: Some(status.log_bytes),
