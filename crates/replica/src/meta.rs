@@ -6,12 +6,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{Error, Result};
 
-/// The version of these records.
-const FORMAT: u32 = 1;
-/// The version that 0.3.0 and 0.4.0 store while a write is unfinished.
-const FORMAT_WITH_MARKS: u32 = 2;
-/// The version while there is any mark or receipt. A program that knows no tags could not read their records.
-const FORMAT_WITH_TAGS: u32 = 3;
+/// The version of these records. Those of earlier versions are among them.
+const FORMAT: u32 = 3;
 pub(crate) const FORMAT_KEY: &[u8] = b"f";
 /// The newest cluster map learnt from a node.
 pub(crate) const MAP_KEY: &[u8] = b"m";
@@ -84,15 +80,12 @@ impl Table {
     }
 }
 
-/// Stores the oldest version that fits the records.
 pub(crate) fn put_format(store: &mut Store) -> Result<()> {
-    let is_used = |table: Table| store.scan_meta(&[table as u8], &[table as u8]).next().is_some();
-    let format = if is_used(Table::Marks) || is_used(Table::Receipts) { FORMAT_WITH_TAGS } else { FORMAT };
-    Ok(store.put_meta(FORMAT_KEY, &instep_wire::encode(&format))?)
+    Ok(store.put_meta(FORMAT_KEY, &instep_wire::encode(&FORMAT))?)
 }
 
 pub(crate) fn is_known_format(stored: &[u8]) -> bool {
-    matches!(decode(stored), Ok(FORMAT | FORMAT_WITH_MARKS | FORMAT_WITH_TAGS))
+    matches!(decode(stored), Ok(1..=FORMAT))
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(value: &[u8]) -> Result<T> {

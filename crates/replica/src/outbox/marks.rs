@@ -81,8 +81,7 @@ impl Mark {
 }
 
 fn remove_mark(store: &mut Store, space: SpaceId, first: Seq) -> Result<()> {
-    Table::Marks.remove(store, space, &first.to_be_bytes())?;
-    meta::put_format(store)
+    Table::Marks.remove(store, space, &first.to_be_bytes())
 }
 
 /// The numbers that a mark sets apart.
@@ -208,7 +207,6 @@ impl Space {
             && self.outbox.changes.range(receipt.get().start..).next().is_none_or(|(seq, _)| *seq >= receipt.get().end)
         {
             Table::Receipts.remove(&mut core.store, self.id, &receipt.remove_entry().0.to_be_bytes())?;
-            meta::put_format(&mut core.store)?;
         }
         Ok(())
     }

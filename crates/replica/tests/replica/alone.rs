@@ -316,20 +316,18 @@ fn a_power_cut_at_any_point_keeps_all_of_a_long_write_or_leaves_nothing_of_it() 
 }
 
 #[test]
-fn only_a_long_write_s_records_take_the_store_past_its_first_version() {
+fn a_long_write_that_is_dropped_leaves_no_record_or_payload() {
     let mut alone = Alone::new(9);
-    let version = |alone: &mut Alone| alone.replica.store_mut().meta(b"f").unwrap().unwrap();
     let dropped = alone.begin(1).unwrap();
-    assert_eq!(version(&mut alone), [3]);
     drop(dropped);
     (0..2).for_each(|_| drop(alone.run()));
-    assert_eq!((version(&mut alone), alone.stored(b"o"), alone.payload_files()), (vec![1], 0, 0));
+    assert_eq!((alone.stored(b"u"), alone.stored(b"o"), alone.payload_files()), (0, 0, 0));
 
     let (finished, dropped) = (alone.begin(1).unwrap(), alone.begin(1).unwrap());
     alone.finish(finished).unwrap();
     drop(dropped);
     (0..2).for_each(|_| drop(alone.run()));
-    assert_eq!((version(&mut alone), alone.stored(b"o"), alone.payload_files()), (vec![3], 2, 1));
+    assert_eq!((alone.stored(b"w"), alone.stored(b"o"), alone.payload_files()), (1, 2, 1));
 }
 
 #[test]
@@ -345,7 +343,6 @@ fn a_long_write_whose_fsync_fails_is_withdrawn_without_the_writes_made_meanwhile
     let mut alone = alone.lose_power();
     assert!(alone.objects() == 1 && alone.replica.entry(SPACE, kept.object).is_ok());
     assert_eq!(alone.stored(b"w"), 0, "a receipt goes with the last of its records");
-    assert_eq!(alone.replica.store_mut().meta(b"f").unwrap().unwrap(), [1]);
 }
 
 #[test]
