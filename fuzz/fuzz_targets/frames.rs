@@ -2,8 +2,28 @@
 #![no_main]
 
 use bytes::Bytes;
-use instep_model::{MemberEdit, SpaceId, TreeId, TypeName, codec::Reader};
+use instep_model::{Heads, MemberEdit, Prefix, SpaceId, TreeId, TypeName, codec::Reader};
 use instep_wire::{BatchReader, Record, ToDevice, ToNode, TreeRef, decode, encode};
+
+fn read_batch(batch: &Bytes, space: SpaceId, ty: &TypeName) {
+    let Ok(mut items) = BatchReader::new(batch, space, ty) else { return };
+    if let Some(brief) = items.brief.take() {
+        let mut own: Vec<_> = brief.names().flat_map(|name| [name, Prefix(name.0 | 1)]).collect();
+        own.sort_unstable();
+        own.dedup();
+        assert!(brief.resolve(&own).iter().all(|(place, _)| brief.fits(own[*place], &mut 0)));
+    }
+    for mut item in items.flatten() {
+        let tree = if let TreeRef::Id(tree) = item.tree { tree } else { TreeId::default() };
+        let root = item.root.clone();
+        if !item.hints().is_empty() {
+            item.set_parents(Heads::one(tree.as_change()));
+        }
+        if let Ok((Some(change), _)) = item.open(tree) {
+            assert_eq!(change.is_first(), root.is_some_and(|root| change.check_root(&root).is_ok()));
+        }
+    }
+}
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let (bytes, space, ty) = (Bytes::copy_from_slice(data), SpaceId::default(), TypeName::members());
@@ -14,12 +34,9 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     if let Ok(message) = decode::<ToDevice>(data) {
         assert_eq!(decode(&encode(&message)), Ok(message));
     }
-    for item in BatchReader::new(&bytes, space, &ty).into_iter().flatten().flatten() {
-        let tree = if let TreeRef::Id(tree) = item.tree { tree } else { TreeId::default() };
-        let root = item.root.clone();
-        if let Ok((Some(change), _)) = item.open(tree) {
-            assert_eq!(change.is_first(), root.is_some_and(|root| change.check_root(&root).is_ok()));
-        }
+    // Few inputs are batches. Most of those that stand in for one's sections or stubs get further.
+    for start in [&[][..], &[0, 0, 0], &[0], &[0, 2, 0]] {
+        read_batch(&[start, data].concat().into(), space, &ty);
     }
     if let Ok(record) = Record::decode(&mut Reader::new(data), space) {
         MemberEdit::of(&record.change);

@@ -189,12 +189,19 @@ fn main() {
         {
             let selection = [node.types[0].0.clone()].into_iter().collect();
             let cut = node.cut(SPACE, left_at.pop().unwrap());
-            let cursors = node.types.iter().map(|(ty, _)| (ty.clone(), cut.clone())).collect();
+            let cursors = node.types.iter().map(|(ty, _)| (ty.clone(), cut.clone().into())).collect();
             feed.open(conn, DeviceId::default(), now);
             feed.handle(
                 node,
                 conn,
-                ToNode::Subscribe { channel: 1, space: SPACE, selection, beat_ms: 1000, cursors },
+                ToNode::Subscribe {
+                    channel: 1,
+                    space: SPACE,
+                    selection,
+                    beat_ms: 1000,
+                    cursors,
+                    opening: Default::default(),
+                },
                 now,
             );
         }
@@ -215,6 +222,10 @@ fn main() {
     assert!(devices.iter().all(|device| device.digests == digests && device.in_step_at < Some(STEP * 8000)));
     println!("first device: in step after {:.2?}, {bytes} bytes in 16 s", devices[0].in_step_at.unwrap());
     println!("the crowd's 16 s: {:.2?} of the core thread; longest step {longest:.2?}", busy[0]);
-    println!("its first 10 ms: {at_first:.2?} of the core thread; its jobs: {jobs:.2?}");
+    println!(
+        "its first 10 ms: {at_first:.2?} of the core thread; its {} jobs: {:.2?}",
+        jobs.len(),
+        jobs.iter().sum::<Duration>()
+    );
     println!("10 s in step: {:.2?} of the core thread", busy[1]);
 }

@@ -16,7 +16,9 @@ use crate::{
     jobs::Jobs,
     origin::Origin,
     paging::Paging,
+    placing::Placing,
     request::{Failure, Request, Want},
+    runs::Runs,
     scheduler::Class,
     session::{Session, Turn},
     space::Spaces,
@@ -38,9 +40,11 @@ pub(crate) struct Shared {
     pub config: Config,
     pub spaces: Spaces,
     pub pages: Pages,
+    pub runs: Runs,
     pub answering: Jobs<Answering>,
     pub paging: Jobs<Paging>,
     pub extending: Jobs<Extending>,
+    pub placing: Jobs<Placing>,
     pub totals: Totals,
     /// The size of all waiting requests.
     pub request_bytes: usize,
@@ -57,6 +61,7 @@ pub(crate) struct Connection {
     urgent: VecDeque<Frame>,
     /// What is left of a frame that is going out in fragments.
     unfinished: Bytes,
+    unfinished_class: Class,
     /// Frames of streams that are made already, and go out next.
     messages: VecDeque<Frame>,
     pub message_bytes: usize,
@@ -92,6 +97,7 @@ impl Connection {
             sessions: BTreeMap::new(),
             urgent: VecDeque::new(),
             unfinished: Bytes::new(),
+            unfinished_class: Class::Urgent,
             messages: VecDeque::new(),
             message_bytes: 0,
             requests: VecDeque::new(),
@@ -182,7 +188,9 @@ impl Connection {
         let has_credit = self.sent_bytes < self.credit_bytes;
         let is_made = !self.messages.is_empty() || !self.unfinished.is_empty();
         if (!self.urgent.is_empty() || is_made && has_credit) && self.link_bytes < 4 * window {
-            return Some(Class::Urgent);
+            // The rest of a long frame counts against the same budget as its start.
+            let is_rest = self.urgent.is_empty() && !self.unfinished.is_empty();
+            return Some(if is_rest { self.unfinished_class } else { Class::Urgent });
         }
         if is_made || !self.urgent.is_empty() || !self.answers.is_empty() || self.link_bytes >= window || !has_credit {
             return None;
@@ -195,15 +203,15 @@ impl Connection {
         });
         let request =
             self.next_request().map(|at| if self.requests[at].rank() < 2 { Class::CatchUp } else { Class::Bulk });
-        let trailing = self.sessions.values().any(Session::is_trailing).then_some(Class::CatchUp);
+        let trailing = self.sessions.values().any(Session::has_content_due).then_some(Class::CatchUp);
         streams.chain(request).chain(trailing).min()
     }
 
-    /// The place of the first request whose session has started, and that need not wait for a job.
+    /// The place of the first request whose session is flowing, and that need not wait for a job.
     fn next_request(&self) -> Option<usize> {
         self.requests.iter().position(|request| {
             !(self.is_in_line && request.is_comparison())
-                && self.sessions.get(&request.channel).is_some_and(Session::is_started)
+                && self.sessions.get(&request.channel).is_some_and(Session::is_flowing)
         })
     }
 
@@ -227,7 +235,7 @@ impl Connection {
                 frame.is_apart = is_apart && frame.len() > self.frame_bytes / 4;
                 return Ok(Some(frame));
             }
-            self.unfinished = frame.joined();
+            (self.unfinished, self.unfinished_class) = (frame.joined(), class);
         }
         let bytes = self.unfinished.split_to(self.unfinished.len().min(self.frame_bytes));
         let mut frame = Frame::of(&ToDevice::Fragment { bytes, is_last: self.unfinished.is_empty() });
@@ -253,7 +261,7 @@ impl Connection {
             let round = self.next_session(|session| session.has_round_due(now)).map(|channel| (channel, Step::Round));
             let request = self.next_request().map(|at| (self.requests[at].channel, Step::Request(at)));
             let is_urgent = self.next_request().is_some_and(|at| self.requests[at].rank() == 0);
-            let trailing = || self.next_session(Session::is_trailing).map(|channel| (channel, Step::Trailing));
+            let trailing = || self.next_session(Session::has_content_due).map(|channel| (channel, Step::Trailing));
             let other = request.or_else(trailing).filter(|_| class > Class::Live);
             let Some(next) = (if self.round_lead <= 0 && !is_urgent { round.or(other) } else { other.or(round) })
             else {
@@ -317,44 +325,32 @@ impl Connection {
         let session = self.sessions.get_mut(&channel).ok_or(End::Unavailable)?;
         let space = shared.spaces.get(session.space).ok_or(End::Unavailable)?;
         let config = &Config { frame_bytes: shared.config.frame_bytes.min(self.frame_bytes), ..shared.config.clone() };
-        let turn = &mut Turn { origin, space, device: self.device, config, braking: shared.braking, now };
-        if let Some(frame) = session.members_frame(turn)? {
-            return Ok(Some(frame));
+        let turn = &mut Turn { origin, space, device: self.device, config, runs: &mut shared.runs, conn, now };
+        let members = session.members_frame(turn)?;
+        if members.is_some() || !session.is_flowing() {
+            return Ok(members);
         }
         let at = match step {
-            Step::Selected => return Ok(session.selected_frame(turn)),
+            Step::Selected | Step::Trailing => return Ok(session.selected_frame(turn)?),
             Step::Round => return Ok(session.round_frame(turn)?),
-            Step::Trailing => return Ok(session.trailing_frame(turn)),
             Step::Request(at) => at,
         };
-        // A comparison is about one instant. A relay must not pass on content that is ahead of its own history.
-        let before = match &self.requests[at].want {
-            Want::Fetch(ty, what) if matches!(what, Fetch::Compare(_)) || self.device.is_none() => {
-                session.frame_before_answer(turn, ty)
-            }
-            _ => None,
-        };
-        if matches!(before, Some(ToDevice::Feed { state: None, .. })) {
-            return Ok(before);
-        }
         let space = session.space;
         if let Want::Fetch(ty, Fetch::Compare(_)) = &self.requests[at].want
-            && origin.mirrors.get(space).is_none()
+            && turn.origin.mirrors.get(space).is_none()
         {
-            self.begin_answers((conn, channel), shared, (origin.node.store(), space, &ty.clone()), now)?;
+            // A comparison is about one instant.
+            let (before, is_there) = session.frame_before_answer(turn, ty)?;
+            if is_there {
+                self.begin_answers((conn, channel), shared, (origin.node.store(), space, &ty.clone()), now)?;
+            }
             return Ok(before);
         }
         let request = self.take_request(shared, at).ok_or(End::Unavailable)?;
         if matches!(request.want, Want::Fetch(_, Fetch::Page { .. })) {
             self.paged_at = Some(now);
         }
-        let Some(before) = before else { return request.answer(conn, origin, shared, space, now) };
-        // Both go out together, since the next change would reopen the feed.
-        self.push(&before);
-        if let Some(answer) = request.answer(conn, origin, shared, space, now)? {
-            self.push(&answer);
-        }
-        Ok(None)
+        request.answer(conn, origin, shared, space, now)
     }
 }
 

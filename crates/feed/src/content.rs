@@ -9,7 +9,7 @@ use bytes::Bytes;
 use instep_compare::StoredType;
 use instep_model::{Change, Payload, Prefix, Root, Since, SpaceId, TreeId, TypeName};
 use instep_store::{DurableLog, Found, Result, RootRange, Store, Stub, StubRange};
-use instep_wire::{BatchWriter, Fetch, Now, RequestId, ToDevice};
+use instep_wire::{BatchWriter, Effort, Fetch, Now, RequestId, ToDevice};
 
 use crate::Totals;
 
@@ -127,7 +127,7 @@ impl PageSource {
                 None => work_bytes += max_bytes / 16,
             }
         }
-        Ok(Page { batch: batch.finish(), rest, trees })
+        Ok(Page { batch: batch.finish_with(Effort::Thorough), rest, trees })
     }
 
     /// A tree's changes from last to first, unless they are too many for a page, or damaged.
@@ -156,9 +156,9 @@ fn put_changes<'a>(
 ) {
     for change in changes {
         match (change.is_first(), root) {
-            (true, Some(root)) => batch.first_change(&root.nonce, change, &[]),
+            (true, Some(root)) => batch.first_change(&root.nonce, change),
             (true, None) => return,
-            (false, _) => batch.change(change, ambiguous, &[]),
+            (false, _) => batch.change(change, ambiguous),
         }
     }
 }

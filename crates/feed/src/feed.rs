@@ -8,7 +8,7 @@ use std::{
 use instep_model::{DeviceId, SpaceId, limits::TYPES_PER_SPACE};
 use instep_store::{Logged, Store};
 use instep_wire::{
-    Channel, ConnId, End, Fetch, Frame, Now, PayloadMessage, ToDevice, ToNode,
+    Channel, ConnId, End, Fetch, Frame, Now, PayloadMessage, Sample, ToDevice, ToNode,
     limits::{CHANNELS, DEVICE_SILENCE, HEARTBEAT, OPEN_REQUESTS, PULL_TREES},
 };
 
@@ -19,7 +19,7 @@ use crate::{
     relay::{self, Balance, Forwarded, Mirrors, Note},
     request::{Request, Want, later},
     scheduler::{Brake, Class, Scheduler},
-    session::Session,
+    session::{Session, Subscription},
     waiting::Waiting,
 };
 
@@ -96,6 +96,10 @@ impl Feed {
     /// Sends a short message of the node's own, such as verdicts, ahead of all streams.
     pub fn send(&mut self, conn: ConnId, message: &ToDevice) {
         if let Some(connection) = self.connections.get_mut(&conn) {
+            if let ToDevice::Verdicts { space, .. } = message {
+                let sessions = connection.sessions.values_mut().filter(|session| session.space == *space);
+                sessions.for_each(|session| session.note_verdict(self.now));
+            }
             connection.push(message);
             self.schedule(conn);
         }
@@ -132,6 +136,8 @@ impl Feed {
             self.shared.spaces.forget(space);
         }
         self.shared.pages.forget(|space| spaces.contains_key(space));
+        self.shared.runs.forget(|space| spaces.contains_key(space));
+        self.shared.placing.forget(|key| spaces.contains_key(&key.0));
         self.shared.paging.forget(|key| spaces.contains_key(&key.0));
         self.shared.extending.forget(|key| spaces.contains_key(&key.0));
         let sessions = self.connections.iter().flat_map(|(conn, connection)| {
@@ -180,7 +186,7 @@ impl Feed {
         let Some(connection) = self.connections.get_mut(&conn) else { return Ok(()) };
         let mut origin = Origin { node: source, mirrors: &mut self.mirrors };
         let request = match message {
-            ToNode::Subscribe { channel, space, selection, beat_ms, cursors } => {
+            ToNode::Subscribe { channel, space, selection, beat_ms, cursors, opening } => {
                 if connection.sessions.len() >= CHANNELS || connection.sessions.contains_key(&channel) {
                     return Err("too many subscriptions, or one channel used twice");
                 }
@@ -188,8 +194,18 @@ impl Feed {
                     return Err("too many cursors");
                 }
                 let (beat, barrier) = (Duration::from_millis(beat_ms.into()), origin.barrier(space));
-                connection.sessions.insert(channel, Session::new(channel, space, selection, beat, cursors, barrier));
+                let subscription = Subscription { channel, space, selection, beat, cursors, opening };
+                connection.sessions.insert(channel, Session::new(subscription, connection.device.is_none(), barrier));
                 self.waiting.add(space, barrier, conn);
+                return Ok(());
+            }
+            ToNode::Samples { samples, .. } if samples.len() > Sample::TYPES => return Err("too many samples"),
+            ToNode::Samples { channel, samples } => {
+                if let Some(session) = connection.sessions.get_mut(&channel)
+                    && session.takes_samples()
+                {
+                    self.shared.placing.wait((session.space, conn, channel), samples);
+                }
                 return Ok(());
             }
             ToNode::Select { channel, selection } => {
@@ -213,6 +229,11 @@ impl Feed {
             }
             ToNode::Mark => {
                 connection.push(&ToDevice::Echo { at_us: self.now.as_micros() as u64 });
+                return Ok(());
+            }
+            ToNode::Pause { channel, is_paused } => {
+                connection.sessions.entry(channel).and_modify(|session| session.pause(is_paused, self.now));
+                self.flush_by(self.now);
                 return Ok(());
             }
             ToNode::Unsubscribe { channel } => {
@@ -273,9 +294,13 @@ impl Feed {
 
     /// When [`Feed::tick`] is next needed, if no barrier passes before.
     pub fn next_wake(&self) -> Option<Now> {
-        let Shared { spaces, pages, .. } = &self.shared;
-        let needs_tidying =
-            spaces.memory_bytes + pages.memory_bytes + self.mirrors.spaces.len() + self.balances.len() > 0;
+        let Shared { spaces, pages, runs, .. } = &self.shared;
+        let needs_tidying = spaces.memory_bytes
+            + pages.memory_bytes
+            + runs.memory_bytes
+            + self.mirrors.spaces.len()
+            + self.balances.len()
+            > 0;
         let (tidy, look) = (needs_tidying.then_some(self.tidied_at + TIDY), self.waiting.has_more.then_some(self.now));
         [self.next_flush, tidy, look].into_iter().flatten().min()
     }
@@ -290,12 +315,14 @@ impl Feed {
         }
         self.tend_relays(source);
         if self.next_flush.is_some_and(|time| time <= now) {
+            self.shared.spaces.take_cuts(source, now);
             self.flush();
         }
         if now >= self.tidied_at + TIDY {
             let elapsed = now - std::mem::replace(&mut self.tidied_at, now);
             self.balance(source, elapsed);
-            let Shared { config, spaces, pages, .. } = &mut self.shared;
+            let Shared { config, spaces, pages, runs, .. } = &mut self.shared;
+            runs.tidy(config.run_cache_bytes, now);
             spaces.tidy(config.history_bytes, now);
             pages.tidy(config.page_cache_bytes, now);
         }
@@ -341,7 +368,7 @@ impl Feed {
             let mut due = now + HEARTBEAT;
             for session in connection.sessions.values_mut().filter(|session| session.is_started()) {
                 if let Some(space) = self.shared.spaces.get(session.space) {
-                    session.flush(space, now);
+                    session.flush(space, &self.shared.config, now);
                 }
                 due = due.min(session.next_flush(now));
             }
@@ -368,11 +395,19 @@ impl Feed {
     pub fn poll(&mut self, source: &mut impl Source, now: Now) -> Option<Output> {
         self.now = now;
         self.collect_answers(source);
+        self.tend_samples(source);
         self.tend_histories(source);
         loop {
             self.tend_pages(source);
-            let Shared { answering, paging, extending, .. } = &mut self.shared;
-            let unstarted = [&mut answering.unstarted, &mut paging.unstarted, &mut extending.unstarted];
+            self.tend_runs(source);
+            let Shared { answering, paging, extending, placing, runs, .. } = &mut self.shared;
+            let unstarted = [
+                &mut runs.jobs.unstarted,
+                &mut placing.unstarted,
+                &mut answering.unstarted,
+                &mut paging.unstarted,
+                &mut extending.unstarted,
+            ];
             if let Some(job) = unstarted.into_iter().find_map(VecDeque::pop_front) {
                 return Some(Output::Job(job));
             }
@@ -444,14 +479,18 @@ impl Feed {
     pub fn stats(&self) -> Stats {
         let sessions = || self.connections.values().flat_map(|connection| connection.sessions.values());
         let is_widening = |connection: &&Connection| connection.paged_at.is_some_and(|time| self.now < time + WIDENING);
-        let Shared { spaces, pages, request_bytes, totals, .. } = &self.shared;
+        let Shared { spaces, pages, runs, request_bytes, totals, .. } = &self.shared;
         Stats {
             connections: self.connections.len(),
             subscriptions: sessions().count(),
             catching_up: sessions().filter(|session| session.behind).count(),
             relayed_spaces: self.mirrors.spaces.len(),
             widening: self.connections.values().filter(is_widening).count(),
-            memory_bytes: spaces.memory_bytes + pages.memory_bytes + request_bytes + self.all_links_bytes,
+            memory_bytes: spaces.memory_bytes
+                + pages.memory_bytes
+                + runs.memory_bytes
+                + request_bytes
+                + self.all_links_bytes,
             totals: *totals,
         }
     }

@@ -1,25 +1,29 @@
 //! The node's side of its connections to devices: feeds, beats, comparisons, pages and pulls, and their pacing.
 //!
-//! Nothing is queued for a device but its cursors and its own requests. A frame is made when the link has room for it,
-//! from the index as it is then. The crate has no sockets, clock or randomness, and reaches the rest of the node
+//! Nothing is queued for a device but its cursors and its own requests. A frame is sent when the link has room for it,
+//! and its batch is shared by all who are at the same place. The crate has no sockets, clock or randomness, and reaches the rest of the node
 //! through [`Source`].
 
 mod answering;
 mod connection;
 mod content;
+mod cuts;
 mod extending;
 mod feed;
 mod history;
 mod jobs;
 mod origin;
 mod paging;
+mod placing;
 mod relay;
 mod request;
 mod round;
+mod runs;
 mod scheduler;
 mod session;
 mod source;
 mod space;
+mod track;
 mod waiting;
 
 use std::time::Duration;
@@ -44,8 +48,12 @@ pub struct Config {
     pub request_bytes: usize,
     /// The memory for cached pages.
     pub page_cache_bytes: usize,
+    /// The memory for encoded runs of the feed.
+    pub run_cache_bytes: usize,
     /// The memory for recent history. A device whose cursor is older than fits has to compare.
     pub history_bytes: usize,
+    /// A type with fewer trees than this is compared, and not sampled, if a device has no cursor for it.
+    pub sampled_trees: u64,
     /// How long a round may take before the heads of selected types run ahead of their content.
     pub content_patience: Duration,
     /// What a node sends for one space before it shares the devices, if they are many, with nodes that send far less.
@@ -65,8 +73,10 @@ impl Default for Config {
             all_links_bytes: 256 << 20,
             request_bytes: 64 << 20,
             page_cache_bytes: 256 << 20,
-            history_bytes: 768 << 20,
-            content_patience: Duration::from_secs(10),
+            run_cache_bytes: 256 << 20,
+            history_bytes: 512 << 20,
+            sampled_trees: 64,
+            content_patience: Duration::from_secs(20),
             spread_bytes_per_s: 1_250_000,
             serve_bytes_per_s: 250_000_000,
             least_link_bytes_per_s: 12_500_000,
@@ -98,7 +108,7 @@ pub struct Stats {
     pub relayed_spaces: usize,
     /// Connections that fetched a page in the last few seconds.
     pub widening: usize,
-    /// The memory in history, cached pages, waiting requests and frames on their way.
+    /// The memory in history, cached runs and pages, waiting requests and frames on their way.
     pub memory_bytes: usize,
     /// Totals since the start.
     pub totals: Totals,
@@ -117,6 +127,8 @@ pub struct Totals {
     pub pages_built: u64,
     /// Scans of a type, to build the older part of its history again.
     pub histories_rebuilt: u64,
+    /// Runs of the feed that were encoded in jobs.
+    pub runs_encoded: u64,
     /// Trees in pages and pulls.
     pub trees_served: u64,
     /// Requests told to come back later.

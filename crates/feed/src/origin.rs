@@ -1,10 +1,17 @@
 //! Where a space's truth comes from: this node's own store, or the owner that it relays.
 
-use instep_model::{DeviceId, SpaceId, TypeName};
-use instep_store::Offset;
-use instep_wire::{Cut, TypeState};
+use std::sync::Arc;
 
-use crate::{Source, Standing, relay::Mirrors};
+use instep_model::{DeviceId, SpaceId};
+use instep_store::Offset;
+use instep_wire::{Cut, End, Now, Position};
+
+use crate::{
+    Source, Standing,
+    cuts::Mark,
+    relay::Mirrors,
+    space::{MEMBERS, Space},
+};
 
 /// [`Source`], extended to relayed spaces. Offsets in those are into the owner's log.
 pub(crate) struct Origin<'a> {
@@ -28,23 +35,35 @@ impl Origin<'_> {
             .is_some()
     }
 
-    /// A type as it is now, and an offset up to which that describes it.
-    pub fn state(&self, space: SpaceId, ty: &TypeName) -> (TypeState, Offset) {
-        if let Some(mirror) = self.mirrors.get(space) {
-            return mirror.state(ty);
+    /// A cut that has all the changes shown so far. On a relay, that is the last that the owner has told of.
+    pub fn take_cut(&self, space: &mut Space, now: Now) -> Result<Arc<Mark>, End> {
+        if self.mirrors.get(space.id).is_none() {
+            space.take_cut(self.node, now);
         }
-        let store = self.node.store();
-        (
-            TypeState { digest: store.digest(space, ty), trees: store.summary(space, ty).trees },
-            self.node.frontier(space),
-        )
+        space.cuts.newest().cloned().ok_or(End::Unavailable)
     }
 
-    pub fn cut(&self, space: SpaceId, offset: Offset) -> Cut {
-        self.mirrors.get(space).map_or_else(|| self.node.cut(space, offset), |mirror| mirror.cut(offset))
+    /// A place that has all of the membership so far. A relay is sent that ahead of its cuts.
+    pub fn members_cut(&self, space: &mut Space, now: Now) -> Result<Arc<Mark>, End> {
+        let (newest, offset) = (self.take_cut(space, now)?, space.types[MEMBERS].changed);
+        let ahead = || Arc::new(Mark { offset, cut: self.cut_between(space, offset), taken_at: now });
+        Ok(if newest.offset >= offset { newest } else { ahead() })
     }
 
-    pub fn locate(&self, space: SpaceId, cursor: &Cut) -> Option<Offset> {
-        self.mirrors.get(space).map_or_else(|| self.node.locate(cursor), |mirror| mirror.locate(cursor))
+    /// The cursor for any offset. The cut before it knows best how far the other owners' logs were covered.
+    pub fn cut_between(&self, space: &Space, offset: Offset) -> Cut {
+        let mut cut = space.cuts.at_or_before(offset).map(|mark| mark.cut.clone()).unwrap_or_default();
+        cut.advance(&match self.mirrors.get(space.id) {
+            None => self.node.cut(space.id, offset),
+            Some(_) => {
+                let owner = space.cuts.newest().and_then(|newest| newest.cut.0.first());
+                Cut(owner.map(|position| Position { offset, ..*position }).into_iter().collect())
+            }
+        });
+        cut
+    }
+
+    pub fn locate(&self, space: &Space, cursor: &Cut) -> Option<Offset> {
+        self.mirrors.get(space.id).map_or_else(|| self.node.locate(cursor), |mirror| mirror.locate(cursor))
     }
 }

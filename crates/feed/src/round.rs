@@ -1,81 +1,110 @@
-//! One beat's worth of work for a session: taking every type that has changed to the end of its history, in turn.
+//! One beat's worth of work for a session: taking every type to the same cut, content first.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use instep_wire::Now;
 
-use crate::feed::FLUSH;
+use crate::{cuts::Mark, feed::FLUSH, track::Aim};
 
 /// About what one entry of a skipped type takes in a frame.
-const STUB_BYTES: usize = 42;
-/// A paced round sends at least this much at each flush.
-const LEAST_PACE_BYTES: usize = 8 << 10;
+const STUB_BYTES: u64 = 40;
+/// The size of a paced round's pieces, and the least that it sends at each flush.
+const PACED_BYTES: usize = 16 << 10;
+/// A paced round is spread over this many flushes at most. The oldest head in it waits for a beat and these.
+const PACED_FLUSHES: u32 = 6;
+
+/// Going through the types in order.
+#[derive(Debug)]
+pub(crate) struct Walk {
+    pub goal: Arc<Mark>,
+    pub aim: Aim,
+    /// The type whose turn it is.
+    pub place: usize,
+}
+
+impl Walk {
+    pub fn new(goal: Arc<Mark>, aim: Aim) -> Self {
+        Self { goal, aim, place: 0 }
+    }
+}
+
+/// For a device in step, what may be sent at each flush, so that a beat is no burst for urgent frames to wait behind.
+#[derive(Debug)]
+struct Pace {
+    bytes: isize,
+    /// What may still be sent before the next flush.
+    allowance_bytes: isize,
+    /// When pacing ends, whatever is left.
+    until: Now,
+}
 
 #[derive(Debug)]
 pub(crate) struct Round {
-    /// The token of the last barrier passed when it began.
+    /// The token of the last barrier before its goal.
     pub token: u64,
     pub began: Now,
-    /// The types to go, each with the entries it had left when its turn began.
-    types: VecDeque<(usize, Option<usize>)>,
-    /// For a device in step, what may be sent at each flush, so that a beat is no burst for urgent frames to wait behind.
-    pace_bytes: Option<usize>,
-    /// What may still be sent before the next flush.
-    allowance_bytes: usize,
-    /// When pacing ends, whatever is left.
-    paced_until: Now,
-    /// Whether every type so far has reached its end.
-    pub whole: bool,
+    /// Through the selected types for their content, and then through all for their heads.
+    pub walk: Walk,
+    /// Whether it is the rest of a round that an earlier session began.
+    pub is_resumed: bool,
+    /// Whether a `sync` waits for it. Nothing then goes beyond its goal, or competes with it.
+    pub is_awaited: bool,
+    /// Whether it is long, and has yet to move its goal to one that a crowd shares; and when that is known.
+    pub sharing_at: Option<Now>,
+    /// Whether the device has yet to be told the goal.
+    pub is_untold: bool,
+    pace: Option<Pace>,
 }
 
 impl Round {
-    pub fn new(token: u64, types: Vec<usize>, now: Now) -> Self {
-        let types = types.into_iter().map(|place| (place, None)).collect();
-        Self { token, began: now, types, pace_bytes: None, allowance_bytes: 0, paced_until: now, whole: true }
+    pub fn new(token: u64, goal: Arc<Mark>, now: Now) -> Self {
+        let (is_resumed, is_awaited, sharing_at, is_untold, pace) = Default::default();
+        let walk = Walk::new(goal, Aim::Content);
+        Self { token, began: now, walk, is_resumed, is_awaited, sharing_at, is_untold, pace }
     }
 
-    /// Spreads about `entries` over most of the `beat`.
-    pub fn pace(&mut self, entries: usize, beat: Duration) {
-        let flushes = (beat.as_millis() * 5 / 6 / FLUSH.as_millis()).clamp(1, 14) as u32;
-        self.pace_bytes = Some((entries * STUB_BYTES / flushes as usize).max(LEAST_PACE_BYTES));
-        self.paced_until = self.began + FLUSH * flushes;
-        self.flush(self.began);
+    /// Moves the goal on, and starts through the types again.
+    pub fn aim_at(&mut self, goal: Arc<Mark>, aim: Aim) {
+        self.is_untold |= goal.offset != self.walk.goal.offset;
+        self.walk = Walk::new(goal, aim);
+    }
+
+    /// Spreads the heads for about `entries` over the first part of the `beat`.
+    pub fn pace(&mut self, entries: u64, beat: Duration) {
+        let flushes = (beat.as_millis() / 2 / FLUSH.as_millis()).clamp(1, PACED_FLUSHES.into()) as u32;
+        let bytes = (entries * STUB_BYTES / u64::from(flushes)).max(PACED_BYTES as u64) as isize;
+        self.pace = Some(Pace { bytes, allowance_bytes: bytes, until: self.began + FLUSH * flushes });
+    }
+
+    pub fn is_paced(&self) -> bool {
+        self.pace.is_some()
     }
 
     /// Lets the rest go as fast as the link takes it.
     pub fn hurry(&mut self) {
-        self.pace_bytes = None;
+        self.pace = None;
     }
 
     pub fn flush(&mut self, now: Now) {
-        if now >= self.paced_until {
-            self.hurry();
+        self.pace.take_if(|pace| now >= pace.until);
+        if let Some(pace) = &mut self.pace {
+            pace.allowance_bytes = pace.allowance_bytes.min(0) + pace.bytes;
         }
-        self.allowance_bytes = self.pace_bytes.unwrap_or(0);
     }
 
     /// Whether it may send before the next flush.
-    pub fn is_due(&self) -> bool {
-        self.pace_bytes.is_none() || self.allowance_bytes > 0 || self.types.is_empty()
+    pub fn is_due(&self, now: Now) -> bool {
+        self.pace.as_ref().is_none_or(|pace| pace.allowance_bytes > 0) && self.sharing_at.is_none_or(|at| now >= at)
     }
 
-    /// The type whose turn it is, and how much of it may go in a frame.
-    pub fn next(&self, frame_bytes: usize) -> Option<(usize, usize)> {
-        let most_bytes = self.pace_bytes.map_or(frame_bytes, |_| self.allowance_bytes.clamp(1, frame_bytes));
-        self.types.front().map(|(place, _)| (*place, most_bytes))
+    pub fn piece_bytes(&self, frame_bytes: usize) -> usize {
+        if self.is_paced() && self.walk.aim == Aim::Heads { frame_bytes.min(PACED_BYTES) } else { frame_bytes }
     }
 
-    /// Notes a frame of `bytes` for the type whose turn it is, which leaves it `behind` entries.
-    pub fn account(&mut self, bytes: usize, behind: usize) {
-        self.allowance_bytes = self.allowance_bytes.saturating_sub(bytes);
-        let Some((_, at_first)) = self.types.front_mut() else { return };
-        // A type that grows faster than the link can carry it must not keep the others waiting.
-        let losing = behind > 2 * *at_first.get_or_insert(behind) + 4096;
-        if losing && self.pace_bytes.take().is_some() {
-            *at_first = None;
-        } else if behind == 0 || losing {
-            self.whole &= !losing;
-            self.types.pop_front();
+    /// Notes a frame of `bytes`.
+    pub fn account(&mut self, bytes: usize) {
+        if let Some(pace) = self.pace.as_mut().filter(|_| self.walk.aim == Aim::Heads) {
+            pace.allowance_bytes -= bytes as isize;
         }
     }
 }
@@ -86,13 +115,16 @@ mod tests {
 
     #[test]
     fn a_round_that_was_paced_too_slowly_still_ends_within_its_beat() {
-        let mut round = Round::new(0, vec![1], Now::ZERO);
+        let goal = Arc::new(Mark { offset: 0, cut: Default::default(), taken_at: Now::ZERO });
+        let mut round = Round::new(0, goal.clone(), Now::ZERO);
+        round.aim_at(goal, Aim::Heads);
         round.pace(10, Duration::from_secs(1));
+        assert_eq!(round.piece_bytes(100_000), PACED_BYTES);
+        round.account(PACED_BYTES);
+        assert!(!round.is_due(Now::ZERO));
         round.flush(FLUSH);
-        assert_eq!(round.next(100_000), Some((1, LEAST_PACE_BYTES)));
-        round.account(LEAST_PACE_BYTES, 2000);
-        assert!(!round.is_due());
+        assert!(round.is_due(FLUSH));
         round.flush(Duration::from_millis(850));
-        assert_eq!(round.next(100_000), Some((1, 100_000)));
+        assert_eq!(round.piece_bytes(100_000), 100_000);
     }
 }

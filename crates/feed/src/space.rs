@@ -1,12 +1,19 @@
 //! The histories of the spaces that devices follow, within one memory budget.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use instep_model::{SpaceId, TypeName};
+use instep_model::{SetHash, SpaceId, TypeName};
 use instep_store::{Logged, Offset, Store};
-use instep_wire::Now;
+use instep_wire::{Cut, Now, TypeState};
 
-use crate::history::{History, Older};
+use crate::{
+    Source,
+    cuts::Cuts,
+    history::{History, Older},
+};
 
 /// How long a space's history is kept up after its last device has left, for when they return.
 const LINGER: Duration = Duration::from_secs(20 * 60);
@@ -16,17 +23,22 @@ const LARGE_TYPE_TREES: u64 = 100_000;
 /// left, so they serve those whose own node has failed. A job builds the rest if someone does want it.
 const UNFOLLOWED_SHARE: usize = 6;
 
+/// A cut of a quiet space is taken anew after this time, so that cursors name the owners as they are.
+const CUT_LIFE: Duration = Duration::from_secs(1);
+
 /// The place of the membership type in [`Space::types`].
 pub(crate) const MEMBERS: usize = 0;
 
 #[derive(Debug)]
 pub(crate) struct Space {
-    id: SpaceId,
+    pub id: SpaceId,
     /// A type keeps its place, so sessions refer to types by number.
     pub types: Vec<History>,
     places: BTreeMap<TypeName, usize>,
-    /// Grows with each change shown.
-    pub version: u64,
+    pub cuts: Cuts,
+    /// The types that have changed since the last cut, and when one last did.
+    unstated: Vec<usize>,
+    pub changed_at: Now,
     followed_at: Now,
     /// How many types it had when it was last followed. This node has given nobody a cursor for the later ones.
     followed_types: usize,
@@ -36,8 +48,32 @@ pub(crate) struct Space {
 
 impl Space {
     fn new(id: SpaceId, now: Now) -> Self {
-        let (types, places, laggards) = Default::default();
-        Self { id, types, places, version: 0, followed_at: now, followed_types: 0, laggards }
+        let (types, places, cuts, unstated, laggards) = Default::default();
+        Self { id, types, places, cuts, unstated, changed_at: now, followed_at: now, followed_types: 0, laggards }
+    }
+
+    /// On an owner, sees to it that the newest cut has all the changes shown so far.
+    pub fn take_cut(&mut self, source: &dyn Source, now: Now) {
+        let (store, offset) = (source.store(), source.frontier(self.id));
+        if self.unstated.is_empty()
+            && self.cuts.newest().is_some_and(|last| last.taken_at + CUT_LIFE > now || last.offset >= offset)
+        {
+            return;
+        }
+        for place in self.unstated.drain(..) {
+            let history = &mut self.types[place];
+            let (digest, trees) = (store.digest(self.id, &history.ty), store.summary(self.id, &history.ty).trees);
+            history.note_state(TypeState { digest, trees });
+        }
+        self.cuts.push(offset, source.cut(self.id, offset), now);
+    }
+
+    /// On a relay, takes over a cut of the owner's. All types have their states there.
+    pub fn add_cut(&mut self, offset: Offset, cut: Cut, now: Now) {
+        if self.types.iter().any(|history| self.cuts.newest().is_none_or(|last| history.changed > last.offset)) {
+            self.changed_at = now;
+        }
+        self.cuts.push(offset, cut, now);
     }
 
     pub fn note_followed(&mut self, now: Now) {
@@ -48,32 +84,42 @@ impl Space {
         self.places.get(ty).copied()
     }
 
+    /// A type's history, whose state is to be noted at the next cut.
     fn history(&mut self, store: &Store, ty: &TypeName) -> &mut History {
-        let id = self.id;
-        self.history_or(ty, || History::new(id, ty.clone(), store.summary(id, ty).changed, false))
+        let (id, types) = (self.id, self.types.len());
+        let place = self.place_or(ty, || History::new(id, ty.clone(), store.summary(id, ty).changed, false));
+        if place == types || self.types[place].is_stated() {
+            self.unstated.push(place);
+        }
+        &mut self.types[place]
     }
 
     /// On a relay, a type's history, which is about to get entries. A new one starts at `from`.
     pub fn copy_of(&mut self, ty: &TypeName, from: Offset) -> &mut History {
         let id = self.id;
-        self.version += 1;
         self.followed_types = self.types.len() + usize::from(self.place(ty).is_none());
-        self.history_or(ty, || History::new(id, ty.clone(), from, true))
+        let place = self.place_or(ty, || History::new(id, ty.clone(), from, true));
+        &mut self.types[place]
     }
 
-    fn history_or(&mut self, ty: &TypeName, new: impl FnOnce() -> History) -> &mut History {
-        let place = self.place(ty).unwrap_or_else(|| {
+    fn place_or(&mut self, ty: &TypeName, new: impl FnOnce() -> History) -> usize {
+        self.place(ty).unwrap_or_else(|| {
+            let mut history = new();
+            if history.changed == 0 {
+                history.note_state(TypeState { digest: SetHash::default().digest(), trees: 0 });
+            }
             self.places.insert(ty.clone(), self.types.len());
-            self.types.push(new());
+            self.types.push(history);
             self.types.len() - 1
-        });
-        &mut self.types[place]
+        })
     }
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct Spaces {
     spaces: BTreeMap<SpaceId, Space>,
+    /// The followed spaces that have changed since the last flush.
+    changed: BTreeSet<SpaceId>,
     /// As of the last [`Spaces::tidy`], plus what rebuilding has added since.
     pub memory_bytes: usize,
     /// See [`crate::Feed::set_far_behind`].
@@ -138,19 +184,29 @@ impl Spaces {
             self.begin(store, logged.space, now);
         }
         let Some(space) = self.spaces.get_mut(&logged.space) else { return false };
-        space.version += 1;
-        let history = space.history(store, &logged.ty);
-        if let Err(error) = history.record(store, logged) {
-            tracing::warn!(%error, "cannot read the index; the type's recent history starts again");
-            *history = History::new(logged.space, logged.ty.clone(), logged.end, false);
+        space.changed_at = now;
+        space.history(store, &logged.ty).record(store, logged);
+        if space.followed_types > 0 {
+            self.changed.insert(logged.space);
         }
         true
+    }
+
+    /// Takes a cut in each space that devices follow, if it has changed.
+    pub fn take_cuts(&mut self, source: &dyn Source, now: Now) {
+        for id in std::mem::take(&mut self.changed) {
+            self.get(id).into_iter().for_each(|space| space.take_cut(source, now));
+        }
     }
 
     /// Drops the spaces that nobody has followed for a while, and shrinks the largest histories until all fit.
     pub fn tidy(&mut self, budget_bytes: usize, now: Now) {
         self.spaces.retain(|_, space| now < space.followed_at + LINGER);
-        self.spaces.values_mut().flat_map(|space| &mut space.types).for_each(History::sweep);
+        for space in self.spaces.values_mut() {
+            space.cuts.sweep(now);
+            let oldest_cut = space.cuts.oldest().map_or(0, |mark| mark.offset);
+            space.types.iter_mut().for_each(|history| history.sweep(oldest_cut));
+        }
         let unfollowed = self.spaces.values_mut().flat_map(|space| &mut space.types[space.followed_types..]);
         fit(unfollowed.collect(), budget_bytes / UNFOLLOWED_SHARE);
         self.memory_bytes = fit(self.spaces.values_mut().flat_map(|space| &mut space.types).collect(), budget_bytes);
@@ -207,7 +263,7 @@ mod tests {
         for (followed, expected) in [(None, &part), (Some(&before_the_type), &part), (Some(&store), &all)] {
             let mut spaces = Spaces::default();
             followed.into_iter().for_each(|store| _ = spaces.follow(store, logged.space, Now::ZERO));
-            (1..5000).for_each(|end| _ = spaces.record(&store, &Logged { end, ..logged.clone() }, Now::ZERO));
+            (1..10_000).for_each(|end| _ = spaces.record(&store, &Logged { end, ..logged.clone() }, Now::ZERO));
             spaces.tidy(budget_bytes, LINGER / 2);
             assert!(expected.contains(&spaces.memory_bytes), "{}", spaces.memory_bytes);
         }
@@ -223,7 +279,7 @@ mod tests {
                 spaces.follow(&store, space, Now::ZERO);
             }
             spaces.record(&store, &logged, Now::ZERO);
-            assert_eq!(spaces.get(space).map(|space| space.history(&store, &ty).added), is_kept.then_some(1));
+            assert_eq!(spaces.get(space).map(|space| space.history(&store, &ty).count(0, 1)), is_kept.then_some(1));
         }
     }
 }

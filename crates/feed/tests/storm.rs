@@ -77,7 +77,8 @@ fn a_waiting_crowd_is_not_looked_at_in_every_turn_and_still_gets_its_answer() {
         (Node { store, map, standing: Standing::Waiting, asked: 0 }, Feed::new(Config::default()));
     for conn in (0..DEVICES as u64).map(ConnId) {
         let (space, selection, cursors) = (SpaceId([1; 32]), Selection::All, Vec::new());
-        let subscribe = ToNode::Subscribe { channel: 1, space, selection, beat_ms: 1000, cursors };
+        let subscribe =
+            ToNode::Subscribe { channel: 1, space, selection, beat_ms: 1000, cursors, opening: Default::default() };
         feed.open(conn, key(8).id(), Duration::ZERO);
         feed.handle(&mut node, conn, subscribe, Duration::ZERO);
     }

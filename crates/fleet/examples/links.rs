@@ -9,7 +9,7 @@ use instep_fleet::link::{Link, Shape, Ungated};
 use instep_fleet::report::Distribution;
 use instep_model::TypeName;
 use instep_net::{Endpoint, generate_key, tune};
-use instep_wire::{Cut, ToDevice};
+use instep_wire::{Cursor, ToDevice};
 use tokio::net::TcpListener;
 
 const LINKS: usize = 1_100;
@@ -18,8 +18,15 @@ const SHAPE: Shape = Shape { one_way: Duration::from_millis(30), bytes_per_s: So
 
 async fn flood(listener: TcpListener, endpoint: Endpoint) -> Result<()> {
     let (ty, batch) = (TypeName::new("photo")?, vec![7; 64 << 10].into());
-    let frame =
-        instep_wire::encode(&ToDevice::Feed { channel: 1, ty, batch, cursor: Cut::default(), behind: 0, state: None });
+    let frame = instep_wire::encode(&ToDevice::Feed {
+        channel: 1,
+        ty,
+        batch,
+        cursor: Cursor::default(),
+        behind: 0,
+        state: None,
+        is_for_goal: false,
+    });
     loop {
         let (socket, _) = listener.accept().await?;
         tune(&socket)?;

@@ -81,7 +81,7 @@ impl Body {
     /// Appends all but the author and parents, for formats that have a shorter way to give those.
     pub fn encode_tail(&self, out: &mut Vec<u8>) {
         put_varint(out, self.time_ms);
-        put_varint(out, self.payload.len() << 2 | self.kind as u64);
+        put_varint(out, self.len_and_kind());
         out.extend_from_slice(&self.signature.0);
         match &self.payload {
             Payload::Inline(bytes) => out.extend_from_slice(bytes),
@@ -92,19 +92,24 @@ impl Body {
     /// Reads what [`Body::encode_tail`] wrote.
     pub fn decode_tail(input: &mut Reader<'_>, author: DeviceId, parents: Heads) -> Result<Self, Malformed> {
         let time_ms = input.varint()?;
-        let len_and_kind = input.varint()?;
-        let kind = match len_and_kind & 3 {
-            0 => Kind::Patch,
-            1 => Kind::Opaque,
-            2 => Kind::Tombstone,
-            _ => return Err(Malformed("unknown kind of change")),
-        };
+        let (len, kind) = Self::split_len_and_kind(input.varint()?)?;
         let signature = Signature(input.array()?);
-        let payload = match len_and_kind >> 2 {
+        let payload = match len {
             len if len <= limits::INLINE_PAYLOAD_BYTES as u64 => Payload::Inline(input.bytes(len as usize)?),
             len => Payload::Large { len, hash: PayloadHash(input.array()?) },
         };
         Ok(Self { parents, author, time_ms, kind, payload, signature })
+    }
+
+    /// The payload's length and the kind, as one number.
+    pub fn len_and_kind(&self) -> u64 {
+        self.payload.len() << 2 | self.kind as u64
+    }
+
+    /// The parts of a [`Body::len_and_kind`].
+    pub fn split_len_and_kind(number: u64) -> Result<(u64, Kind), Malformed> {
+        let kind = [Kind::Patch, Kind::Opaque, Kind::Tombstone].get(number as usize & 3);
+        Ok((number >> 2, *kind.ok_or(Malformed("unknown kind of change"))?))
     }
 
     fn check_form(&self, tree: TreeId) -> Result<(), InvalidChange> {

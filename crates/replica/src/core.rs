@@ -150,6 +150,11 @@ impl Core {
         self.durability.events.push_back((commit, event));
     }
 
+    /// Whether such an event still waits for its commit to be durable.
+    pub fn is_telling(&self, is_such: impl Fn(&Event) -> bool) -> bool {
+        self.durability.events.iter().any(|(_, event)| is_such(event))
+    }
+
     /// Fails while fsyncs do, so that writes which cannot be confirmed do not pile up.
     pub fn check_disk(&self) -> Result<()> {
         match &self.durability.failure {

@@ -165,6 +165,8 @@ impl Replica {
     fn queue(&mut self, conn: ConnId, message: ToDevice, bytes: usize) {
         let channel = match &message {
             ToDevice::Started { channel, .. }
+            | ToDevice::WantSamples { channel, .. }
+            | ToDevice::Goal { channel, .. }
             | ToDevice::Feed { channel, .. }
             | ToDevice::Beat { channel, .. }
             | ToDevice::Ended { channel, .. } => *channel,

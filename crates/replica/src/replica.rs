@@ -189,6 +189,8 @@ impl Replica {
     pub fn cancel_sync(&mut self, space: SpaceId, token: SyncToken) {
         if let Some(space) = self.spaces.get_mut(&space) {
             space.syncs.cancel(token);
+            // The feed may have been paused for it.
+            self.core.clock.again();
         }
     }
 

@@ -146,7 +146,6 @@ impl Space {
         let unwanted =
             |other: &TypeName, tree: TreeId| other == ty && !selected && pinned.binary_search(&tree).is_err();
         self.drop_stashed(core, unwanted);
-        self.leads.note_moved(ty);
         self.wanted.retain(|tree, other| !unwanted(other, *tree));
         self.reclaim.interrupt();
         self.reclaim.note(ty, !selected);

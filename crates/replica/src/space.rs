@@ -11,7 +11,7 @@ use std::{
 
 use instep_model::{Change, Heads, Members, SpaceId, TreeId, TypeName};
 use instep_store::{Damage, Stub};
-use instep_wire::Cut;
+use instep_wire::{Cursor, Cut, Goal};
 
 use crate::{
     Commit, Error, Event, Result, State,
@@ -22,7 +22,7 @@ use crate::{
     route::{Backoff, Route},
     selection::Pins,
     status::Meter,
-    stream::{Denial, Leads, Session, Stash},
+    stream::{Denial, Session, Stash},
     syncs::Syncs,
 };
 
@@ -53,7 +53,9 @@ impl Uncommitted {
 pub(crate) struct Space {
     pub id: SpaceId,
     pub joined: Joined,
-    pub cursors: BTreeMap<TypeName, Cut>,
+    pub cursors: BTreeMap<TypeName, Cursor>,
+    /// Where the round that was last begun ends, while it is unfinished and nothing later has been shown.
+    pub goal: Option<Goal>,
     pub pins: Pins,
     pub members: Members,
     pub outbox: Outbox,
@@ -69,7 +71,6 @@ pub(crate) struct Space {
     /// The latest writes, which may not be durable yet, each with the numbers of its changes.
     pub unconfirmed: Vec<(Commit, Range<Seq>)>,
     pub stash: Stash,
-    pub leads: Leads,
     /// Pending trees that the application is waiting for.
     pub wanted: BTreeMap<TreeId, TypeName>,
     pub syncs: Syncs,
@@ -89,6 +90,7 @@ impl Space {
             id,
             joined,
             cursors: BTreeMap::new(),
+            goal: None,
             pins: Pins::default(),
             members: Members::new(id, core.config.map.admin),
             outbox: Outbox::default(),
@@ -101,7 +103,6 @@ impl Space {
             offers: Offers::default(),
             unconfirmed: Vec::new(),
             stash: Stash::new(core.config.stash_bytes),
-            leads: Leads::default(),
             wanted: BTreeMap::new(),
             syncs: Syncs::default(),
             reclaim: Reclaim::default(),
@@ -123,7 +124,9 @@ impl Space {
         for entry in Table::Cursors.scan(store, id) {
             let (name, value) = entry?;
             let ty = str::from_utf8(&name).ok().and_then(|name| TypeName::stored(name).ok());
-            self.cursors.extend(ty.zip(meta::decode(&value).ok()));
+            // Up to 0.5.0, a cursor was a cut alone.
+            let cursor = meta::decode(&value).or_else(|_| meta::decode::<Cut>(&value).map(Cursor::from));
+            self.cursors.extend(ty.zip(cursor.ok()));
         }
         self.pins = Pins::load(store, id)?;
         let members = TypeName::members();
@@ -179,7 +182,6 @@ impl Space {
         self.uncommitted = Uncommitted::default();
         self.end_session(core);
         self.drop_stashed(core, |_, _| true);
-        self.leads = Leads::default();
         self.must_reload = self.load(core).is_err();
         self.rest.pause(core);
     }

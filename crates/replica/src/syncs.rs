@@ -6,7 +6,7 @@ use std::{
 };
 
 use instep_model::{Heads, TreeId, TypeName};
-use instep_wire::{Now, ToNode, TreeRef};
+use instep_wire::{Goal, Now, Opening, ToNode, TreeRef};
 
 use crate::{
     Error, Event, Result, SyncToken,
@@ -23,6 +23,9 @@ const ECHO_PATIENCE: Duration = Duration::from_millis(300);
 /// In one turn, a barrier retires at most this many changes, and looks at this many that the feed may have retired.
 const COVER_CHANGES: usize = 32;
 const COVER_LOOKS: usize = 1024;
+/// After a sync has ended, nothing is applied for this long unless another is called. A program that syncs and then exits
+/// thus leaves no part of a later batch.
+const AFTERMATH: Duration = Duration::from_millis(20);
 /// Under load some tree may always be pending. Once this few are, a sync notes which, and waits for those alone.
 const OWED_TREES: usize = 4096;
 const OWED_PAUSE: Duration = Duration::from_millis(100);
@@ -39,13 +42,17 @@ enum Owed {
 
 #[derive(Debug)]
 struct Waiter {
-    /// The barrier that it needs in this session, once that is asked for.
+    /// The token of the barrier that it needs, once that is asked for.
     barrier: Option<u64>,
     /// Its own earlier writes are numbered below this.
     writes: Seq,
     owed: BTreeMap<TypeName, Owed>,
     looked_at: Now,
     content_told: bool,
+    /// Whether its own writes have been seen to be saved.
+    has_saved: bool,
+    /// Whether it has all that it waits for, and lacks only the rest of what has come since.
+    is_closing: bool,
     denied: bool,
 }
 
@@ -53,6 +60,12 @@ struct Waiter {
 pub(crate) struct Syncs {
     waiters: BTreeMap<SyncToken, Waiter>,
     last: u64,
+    /// The last token used. A barrier stands for all earlier ones, on any node.
+    token: u64,
+    /// Whether the first round should be moved on, to writes that have been saved since its barrier.
+    is_hurried: bool,
+    /// When the last sync's end was told, while the inbox is held for that.
+    ended_at: Option<Now>,
     /// Saved changes that are still queued, and when the first of them was saved.
     saved: Vec<Seq>,
     saved_at: Now,
@@ -61,11 +74,19 @@ pub(crate) struct Syncs {
 }
 
 impl Syncs {
-    /// A new subscription's own barrier serves all that waits. Saved changes are offered again, and so come back here.
-    pub fn subscribed(&mut self) {
-        self.waiters.values_mut().for_each(|waiter| (waiter.barrier, waiter.denied) = (Some(0), false));
+    /// How to open a subscription. Its own barrier serves all that waits. Saved changes are offered again, and so come
+    /// back here.
+    pub fn open(&mut self, goal: Option<Goal>) -> Opening {
+        self.token += 1;
+        let token = self.token;
+        self.waiters.values_mut().for_each(|it| (it.barrier, it.denied) = (it.barrier.or(Some(token)), false));
         self.saved.clear();
-        self.covering = None;
+        (self.covering, self.is_hurried) = (None, false);
+        Opening { token, is_awaited: self.are_waiting(), goal }
+    }
+
+    pub fn are_waiting(&self) -> bool {
+        !self.waiters.is_empty()
     }
 
     pub fn deny(&mut self) {
@@ -89,6 +110,8 @@ impl Space {
             owed: BTreeMap::new(),
             looked_at: core.clock.now,
             content_told: false,
+            is_closing: false,
+            has_saved: self.outbox.changes.is_empty(),
             denied: false,
         };
         self.syncs.waiters.insert(SyncToken(self.syncs.last), waiter);
@@ -106,7 +129,21 @@ impl Space {
         }
     }
 
+    /// Lets the inbox go on, once the application has been told of a sync's end and has had a moment to act on it.
+    fn release_inbox(&mut self, core: &mut Core) {
+        let Some(session) = self.session.as_mut().filter(|session| session.inbox.is_held) else { return };
+        if core.is_telling(|event| matches!(event, Event::Synced { space, .. } if *space == self.id)) {
+            return;
+        }
+        let ended_at = *self.syncs.ended_at.get_or_insert(core.clock.now);
+        if self.syncs.are_waiting() || core.clock.due(ended_at + AFTERMATH) {
+            (session.inbox.is_held, self.syncs.ended_at) = (false, None);
+            core.clock.again();
+        }
+    }
+
     pub fn advance_syncs(&mut self, core: &mut Core) -> Result<()> {
+        self.release_inbox(core);
         if let Some(session) = &self.session
             && let Some((barrier, mut seqs)) = self.syncs.covering.take_if(|(barrier, _)| session.covers(*barrier))
         {
@@ -142,6 +179,10 @@ impl Space {
             }
             return;
         };
+        let is_paused = syncs.waiters.values().any(|waiter| waiter.is_closing);
+        if std::mem::replace(&mut session.is_paused, is_paused) != is_paused {
+            self.meter.sent += core.send(session.conn, &ToNode::Pause { channel: session.channel, is_paused });
+        }
         let mut is_covering = false;
         if syncs.covering.is_none()
             && session.beat.is_some()
@@ -154,10 +195,11 @@ impl Space {
             (syncs.saved_at, is_covering) = (core.clock.now, overdue);
             core.clock.wake(syncs.saved_at + ECHO_PATIENCE);
         }
-        if !is_called && !is_covering {
+        if !std::mem::take(&mut syncs.is_hurried) && !is_called && !is_covering {
             return;
         }
-        session.token += 1;
+        syncs.token += 1;
+        session.token = syncs.token;
         self.meter.sent += core.send(session.conn, &ToNode::Sync { channel: session.channel, token: session.token });
         syncs.waiters.values_mut().for_each(|waiter| waiter.barrier = waiter.barrier.or(Some(session.token)));
         if is_covering {
@@ -173,11 +215,16 @@ impl Space {
             self.uncommitted.events.push(Event::SyncDenied { space, token, reason: DENIED.into() });
             return Ok(true);
         }
+        if writes_saved && !std::mem::replace(&mut waiter.has_saved, true) {
+            self.syncs.is_hurried |= self.session.as_ref().is_some_and(|session| session.beat.is_none());
+            core.clock.again();
+        }
         let (Some(session), Some(barrier)) = (self.session.as_ref().filter(|s| s.started), waiter.barrier) else {
             return Ok(false);
         };
-        // The subscription's own barrier comes before all its frames. A later one is known to have passed at its beat.
-        if core.store.needs_scrub() || barrier > 0 && session.beat.is_none_or(|(covered, _)| covered < barrier) {
+        // A stream begins by naming all types that its own barrier could cover. A later one is known in full at its beat.
+        let has_beat = session.beat.is_some_and(|(covered, _)| covered >= barrier);
+        if core.store.needs_scrub() || !has_beat && barrier > session.first_token {
             return Ok(false);
         }
         let may_look = core.clock.now >= waiter.looked_at + OWED_PAUSE;
@@ -187,9 +234,10 @@ impl Space {
         let (mut content, mut all) = (writes_saved, session.covers(barrier));
         for (ty, followed) in &session.types {
             let owed = waiter.owed.entry(ty.clone()).or_default();
-            if followed.matched && self.pending(core, ty) == 0 {
+            let is_current = followed.matched && (has_beat || followed.token >= barrier || ty.is_members());
+            if is_current && self.pending(core, ty) == 0 {
                 *owed = Owed::Nothing;
-            } else if followed.matched && !matches!(owed, Owed::Nothing) {
+            } else if is_current && !matches!(owed, Owed::Nothing) {
                 core.clock.wake(waiter.looked_at + OWED_PAUSE);
                 if may_look {
                     self.strike_off(core, ty, followed.filler.trees(), owed)?;
@@ -201,11 +249,23 @@ impl Space {
         if content && !std::mem::replace(&mut waiter.content_told, true) {
             self.uncommitted.events.push(Event::ContentSynced { space, token });
         }
-        let done = content && all && self.outbox.changes.range(..waiter.writes).next().is_none();
-        if done {
-            self.uncommitted.events.push(Event::Synced { space, token });
+        if !content || !all || self.outbox.changes.range(..waiter.writes).next().is_some() {
+            return Ok(false);
         }
-        Ok(done)
+        // It ends only with all types at one cut, and all the content for that, and so never on a part of a batch.
+        let is_whole = session.is_level && session.types.keys().all(|ty| self.pending(core, ty) == 0);
+        let Some(session) = self.session.as_mut().filter(|_| is_whole) else {
+            // While the feed is paused, only a comparison or a change of node can have moved a type on.
+            if !std::mem::replace(&mut waiter.is_closing, true) || self.session.iter().any(|it| !it.is_level) {
+                waiter.barrier = None;
+                core.clock.again();
+            }
+            return Ok(false);
+        };
+        core.clock.again();
+        (session.inbox.is_held, self.syncs.ended_at) = (true, None);
+        self.uncommitted.events.push(Event::Synced { space, token });
+        Ok(true)
     }
 
     /// Lists what a sync is owed of a type, if the trees `on_their_way` are all of it, or strikes off what has come.
@@ -250,6 +310,9 @@ impl Space {
 
     /// Has waiting syncs wait for a type's content again, because more of it is wanted or some was lost.
     pub fn owe_again(&mut self, ty: &TypeName) {
-        self.syncs.waiters.values_mut().for_each(|waiter| drop(waiter.owed.remove(ty)));
+        for waiter in self.syncs.waiters.values_mut() {
+            waiter.owed.remove(ty);
+            waiter.is_closing = false;
+        }
     }
 }

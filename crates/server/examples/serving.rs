@@ -97,7 +97,14 @@ async fn subscribe(client: &Client, node: &NodeInfo, space: SpaceId) -> Session 
     loop {
         let mut session = client.session(node);
         let selection = Selection::Only([].into());
-        session.send(&ToNode::Subscribe { channel: 1, space, selection, beat_ms: 1000, cursors: Vec::new() });
+        session.send(&ToNode::Subscribe {
+            channel: 1,
+            space,
+            selection,
+            beat_ms: 1000,
+            cursors: Vec::new(),
+            opening: Default::default(),
+        });
         if let Ok(ToDevice::Started { .. }) = session.receive().await {
             return session;
         }

@@ -144,6 +144,13 @@ impl World {
         self.write(tablet, target, body).expect("the write is taken").change
     }
 
+    /// Makes a change whose one parent is `earlier`, whatever the object's heads are.
+    #[track_caller]
+    pub fn fork(&mut self, tablet: Tablet, earlier: &Written) -> ChangeId {
+        let (body, parents) = (self.invent(None), Some(Heads::one(earlier.change)));
+        self.write(tablet, Target::Append { object: earlier.object, parents }, body).expect("the write is taken").change
+    }
+
     /// Content that no other change has.
     pub(crate) fn invent(&mut self, opaque_bytes: Option<usize>) -> Body {
         let Some(len) = opaque_bytes else {
@@ -218,7 +225,7 @@ impl World {
     }
 
     /// Calls `sync`. What it promises is checked when it ends.
-    pub(crate) fn start_sync(&mut self, tablet: Tablet) -> Result<SyncToken> {
+    pub fn start_sync(&mut self, tablet: Tablet) -> Result<SyncToken> {
         let token = self.call(tablet, |replica, now| replica.sync(tablet.space, now))?;
         self.trace(tablet.host, format_args!("SYNC in {:?}: {token:?}", tablet.space));
         let unsaved = self.record.owed().filter(|(_, change)| change.author == tablet).map(|(id, _)| *id).collect();
@@ -227,10 +234,15 @@ impl World {
         Ok(token)
     }
 
+    /// Whether a `sync` has ended.
+    pub fn has_synced(&self, tablet: Tablet, token: SyncToken) -> bool {
+        !self.apps[&tablet].syncs.contains_key(&token)
+    }
+
     /// Calls `sync`, and returns how long it took to end, if that was within `limit`.
     pub fn try_sync(&mut self, tablet: Tablet, limit: std::time::Duration) -> Option<std::time::Duration> {
         let token = self.start_sync(tablet).expect("the tablet has joined");
-        self.run_until(limit, |world| !world.apps[&tablet].syncs.contains_key(&token))
+        self.run_until(limit, |world| world.has_synced(tablet, token))
     }
 
     /// Calls `sync`, and returns how long it took to end.

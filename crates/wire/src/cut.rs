@@ -1,6 +1,6 @@
 //! Places in the nodes' logs, which devices keep as cursors.
 
-use instep_model::NodeIndex;
+use instep_model::{NodeIndex, Prefix};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::CUT_POSITIONS;
@@ -47,4 +47,31 @@ impl Cut {
         }
         self.0.truncate(CUT_POSITIONS);
     }
+}
+
+/// How far a device has followed a type. The node works it out, and the device stores it with each frame.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor {
+    /// Every tree has its heads up to here.
+    pub heads: Cut,
+    /// Heads come in order of id. The trees before this prefix have theirs up to this later cut.
+    pub partial: Option<(Prefix, Cut)>,
+    /// How far the content has got, if the heads have run ahead of it.
+    pub content: Option<Cut>,
+}
+
+impl From<Cut> for Cursor {
+    fn from(heads: Cut) -> Self {
+        Self { heads, ..Self::default() }
+    }
+}
+
+/// Where a round ends. It holds all that the device has been shown, so any owner may end the round at a cut that
+/// [reaches](Cut::reaches) it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Goal {
+    /// The highest token whose barrier it follows.
+    pub token: u64,
+    /// The cut.
+    pub cut: Cut,
 }

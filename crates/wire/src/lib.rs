@@ -12,22 +12,26 @@ mod frame;
 pub mod limits;
 mod payload;
 mod record;
+mod sample;
 mod to_device;
 mod to_node;
 
 use std::time::Duration;
 
-pub use batch::{BatchReader, BatchWriter, Item, TreeRef};
+pub use batch::{
+    BatchReader, BatchWriter, BriefStubs, Difference, Effort, HeadSum, Hint, Item, OwnChange, Parents, Told, TreeRef,
+};
 use bytes::Bytes;
-pub use cut::{BootId, Cut, Position};
+pub use cut::{BootId, Cursor, Cut, Goal, Position};
 pub use flow::{Credit, Downlink, Fragments};
 pub use frame::Frame;
 pub use instep_model::codec::Malformed;
 pub use payload::{PayloadKey, PayloadMessage, PayloadPart};
 pub use record::Record;
+pub use sample::Sample;
 use serde::{Serialize, de::DeserializeOwned};
 pub use to_device::{End, Refusal, ToDevice, TypeState, Verdict};
-pub use to_node::{Fetch, ToNode};
+pub use to_node::{Fetch, Opening, ToNode};
 
 /// The version of the wire format, agreed as the TLS application protocol.
 pub const PROTOCOL: &[u8] = b"instep/1";

@@ -1,13 +1,13 @@
 //! What a node sends, and what a device must make of it.
 //!
-//! A frame is made at the moment it is sent, from saved changes only, after a barrier. So heads in a later frame are
-//! never older than those in an earlier one, on this connection or any before, and the device simply overwrites.
+//! Heads are given as at a cut that follows a barrier, and a type's cuts only move on. So heads in a later frame are never
+//! older than those in an earlier one, on this connection or any before, and the device simply overwrites.
 
 use bytes::Bytes;
 use instep_model::{ChangeId, ClusterMap, Digest, NodeIndex, Prefix, Since, SpaceId, TreeId, TypeName};
 use serde::{Deserialize, Serialize};
 
-use crate::{Channel, Cut, PayloadMessage, RequestId};
+use crate::{Channel, Cursor, Goal, PayloadMessage, RequestId};
 
 /// A message from a node.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,13 +20,27 @@ pub enum ToDevice {
         /// Each type, and its number of trees.
         types: Vec<(TypeName, u64)>,
     },
+    /// The stream has not begun, since the node cannot place these types' cursors. Answer with `Samples`.
+    WantSamples {
+        /// The subscription.
+        channel: Channel,
+        /// The types.
+        types: Vec<TypeName>,
+    },
+    /// A round that may take long begins, or its goal moves on.
+    Goal {
+        /// The subscription.
+        channel: Channel,
+        /// For [`crate::Opening::goal`].
+        goal: Goal,
+    },
     /// The next part of one type's feed. Commit `batch` and `cursor` together.
     ///
     /// The membership type is brought up to date ahead of any frame that could depend on it. For each item:
-    /// - a root adds the tree if it is new (such an item always gives heads);
-    /// - a change that is not held joins the held content if its parents are held, and is otherwise left for a pull.
-    ///   If the tree was present before it, the known heads move with the held ones. If not, they may not cover it yet;
-    /// - heads, where given, overwrite the known heads;
+    /// - a root adds the tree if it is new;
+    /// - heads, or their difference, overwrite the known heads;
+    /// - a change [advances](crate::Told::advance) the known heads. It joins the held content if it is new, its parents
+    ///   are held, and either the tree was present or the known heads cover it. Otherwise it is left for a pull;
     /// - an unknown or ambiguous reference is passed over, since the digest will show what is missing.
     Feed {
         /// The subscription.
@@ -35,22 +49,27 @@ pub enum ToDevice {
         ty: TypeName,
         /// See [`crate::BatchReader`].
         batch: Bytes,
-        /// For [`Cut::advance`].
-        cursor: Cut,
+        /// How far the type has got with this frame.
+        cursor: Cursor,
         /// About how many changes of the type are still to come. Until this is 0 there is no need to fetch content,
         /// which may trail the heads, and so follow a frame with a state.
         behind: u64,
-        /// Given when the heads are at their end. If the device's digest now differs, it must compare.
+        /// Given when the heads have reached a cut. If the device's digest now differs, it must compare.
         state: Option<TypeState>,
+        /// Whether that cut is the round's goal.
+        is_for_goal: bool,
     },
-    /// A round is complete: every type that had changed when the round began has since reached the end of its feed.
-    /// If the last state of each type matched, the device has the heads of all that was saved before the barrier for
-    /// `token`, and of every change whose `Saved` verdict came before the previous `Beat`.
+    /// A round is complete: every type has reached its goal. If the last state of each type matched, the device has the
+    /// heads of all that was saved before the barrier for `token`.
     Beat {
         /// The subscription.
         channel: Channel,
-        /// The highest `Sync` token covered; 0 stands for the subscription's own barrier.
+        /// The highest token covered.
         token: u64,
+        /// For how long the goal has been out of date.
+        age_ms: u32,
+        /// Whether no type is beyond the goal, so that the device has no part of a later batch.
+        is_level: bool,
     },
     /// The stream is over, and its fetches will not be answered.
     Ended {

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use instep_model::{Prefix, Selection, Since, SpaceId, TreeId, TypeName};
 use serde::{Deserialize, Serialize};
 
-use crate::{Channel, Cut, PayloadMessage, RequestId};
+use crate::{Channel, Cursor, Goal, PayloadMessage, RequestId};
 
 /// A message from a device. It may send any of them right after the handshake, without waiting for an answer.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,8 +19,18 @@ pub enum ToNode {
         selection: Selection,
         /// The time between beats.
         beat_ms: u32,
-        /// Where each type was left. A type without a usable cursor flows from now.
-        cursors: Vec<(TypeName, Cut)>,
+        /// Where each type was left. The node asks for a sample of a type whose cursor is empty or of no use to it. A
+        /// type that is left out flows from now.
+        cursors: Vec<(TypeName, Cursor)>,
+        /// What the first round is for.
+        opening: Opening,
+    },
+    /// Answers `WantSamples`.
+    Samples {
+        /// The subscription.
+        channel: Channel,
+        /// One for each of those types that the device has.
+        samples: Vec<crate::Sample>,
     },
     /// Replaces the selection from here on. Earlier content has to be fetched.
     Select {
@@ -33,8 +43,16 @@ pub enum ToNode {
     Sync {
         /// The subscription.
         channel: Channel,
-        /// Higher than any before on this channel, and not 0.
+        /// Higher than any before on this channel.
         token: u64,
+    },
+    /// Stops or resumes the rounds and flushes that no `Sync` has asked for, so that the device can fetch all the content
+    /// of one cut. A space that has been quiet for a while still gets its round.
+    Pause {
+        /// The subscription.
+        channel: Channel,
+        /// Which of the two.
+        is_paused: bool,
     },
     /// Closes a stream, and drops its unanswered fetches.
     Unsubscribe {
@@ -73,6 +91,18 @@ pub enum ToNode {
     },
     /// Asks for an `Echo`, which shows that all before it has arrived.
     Mark,
+}
+
+/// How a subscription's first round begins.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Opening {
+    /// The token for the subscription's own barrier.
+    pub token: u64,
+    /// Whether a `sync` is waiting for it.
+    pub is_awaited: bool,
+    /// The last goal that the device was told, if it has had no `Beat` since, and no frame that was not for that goal. The
+    /// node finishes that round first, if it can.
+    pub goal: Option<Goal>,
 }
 
 /// The things a device can ask for. The node keeps nothing about them once it has answered.

@@ -4,7 +4,10 @@ use bytes::Bytes;
 use instep_model::{
     Change, ChangeId, Heads, Kind, Payload, PayloadHash, Prefix, Root, SecretKey, SpaceId, TypeName, codec::Reader,
 };
-use instep_wire::{BatchReader, BatchWriter, BootId, Cut, Fetch, Position, Record, ToNode, TreeRef, decode, encode};
+use instep_wire::{
+    BatchReader, BatchWriter, BootId, Cut, Difference, Effort, Fetch, HeadSum, Hint, Parents, Position, Record, ToNode,
+    Told, TreeRef, decode, encode,
+};
 use proptest::prelude::*;
 
 const SPACE: SpaceId = SpaceId([1; 32]);
@@ -29,45 +32,54 @@ fn tree(nonce: u8) -> (Root, Vec<Change>) {
     (root, vec![first, child, large, merge])
 }
 
-type Opened = (Option<Root>, Option<Change>, Option<Heads>);
+type Opened = (Option<Root>, Option<Change>, Told);
 
 fn sample() -> (Bytes, Vec<Opened>) {
     let ((root, changes), (other, others)) = (tree(1), tree(2));
     let (two, last): (Heads, _) =
         ([changes[1].id(), changes[2].id()].into_iter().collect(), Heads::one(changes[3].id()));
+    let among = Told::Among(HeadSum::of(&two));
+    let difference = Difference { removed: two.clone(), added: last.clone(), sum: HeadSum::of(&last) };
+    let difference = Told::Difference(Box::new(difference));
     let mut batch = BatchWriter::default();
     batch.heads(TreeRef::Prefix(root.id().prefix()), &last);
-    batch.first_change(&root.nonce, &changes[0], &[]);
-    batch.change(&changes[1], false, &[]);
-    batch.change(&changes[2], false, &two);
-    batch.change(&changes[3], false, &last);
-    batch.change(&others[1], false, &last);
-    batch.change(&others[3], true, &[]);
+    batch.first_change(&root.nonce, &changes[0]);
+    batch.change(&changes[1], false);
+    batch.fed(&changes[2], Parents::Listed, false, &among);
+    batch.fed(&changes[3], Parents::Hinted, false, &Told::Alone);
+    batch.fed(&others[1], Parents::Hinted, false, &Told::Alone);
+    batch.change(&others[3], true);
     batch.root(&other.author, &other.nonce, &two);
     batch.heads(TreeRef::Id(root.id()), &last);
+    batch.told(TreeRef::Id(root.id()), &difference);
     let expected = vec![
-        (Some(root), Some(changes[0].clone()), None),
-        (None, Some(changes[1].clone()), None),
-        (None, Some(changes[2].clone()), Some(two.clone())),
-        (None, Some(changes[3].clone()), Some(last.clone())),
-        (None, Some(others[1].clone()), Some(last.clone())),
-        (None, Some(others[3].clone()), None),
-        (Some(other), None, Some(two)),
-        (None, None, Some(last.clone())),
-        (None, None, Some(last)),
+        (Some(root), Some(changes[0].clone()), Told::Nothing),
+        (None, Some(changes[1].clone()), Told::Nothing),
+        (None, Some(changes[2].clone()), among),
+        (None, Some(changes[3].clone()), Told::Alone),
+        (None, Some(others[1].clone()), Told::Alone),
+        (None, Some(others[3].clone()), Told::Nothing),
+        (Some(other), None, Told::Heads(two)),
+        (None, None, Told::Heads(last.clone())),
+        (None, None, difference),
+        (None, None, Told::Heads(last)),
     ];
     (batch.finish(), expected)
 }
 
 fn read(batch: &Bytes, ty: &TypeName) -> Option<Vec<Opened>> {
     let known = [tree(1).0.id(), tree(2).0.id()];
-    let open = |item: instep_wire::Item| {
+    let ids: Vec<_> = [tree(1).1, tree(2).1].concat().iter().map(Change::id).collect();
+    let open = |mut item: instep_wire::Item| {
+        if !item.hints().is_empty() {
+            item.set_parents(ids.iter().copied().filter(|id| item.hints().contains(&Hint::of(id))).collect());
+        }
         let tree = match item.tree {
             TreeRef::Id(tree) => tree,
             TreeRef::Prefix(prefix) => known.into_iter().find(|tree| tree.prefix() == prefix)?,
         };
-        let root = item.root.clone();
-        item.open(tree).ok().map(|(change, heads)| (root, change, heads))
+        let (root, told) = (item.root.clone(), item.told.clone());
+        item.open(tree).ok().map(|(change, _)| (root, change, told))
     };
     BatchReader::new(batch, SPACE, ty).ok()?.map(|item| open(item.ok()?)).collect()
 }
@@ -79,15 +91,77 @@ fn a_batch_gives_back_every_kind_of_item() {
     assert_eq!(read(&BatchWriter::default().finish(), &ty()), Some(Vec::new()));
 }
 
+/// The prefixes of so many trees, in order, and a batch with a head for every tenth.
+fn tenth_of(trees: u64, mut batch: BatchWriter) -> (Vec<Prefix>, Bytes) {
+    let mut prefixes: Vec<_> = (0..trees).map(|at| Prefix(xxhash_rust::xxh3::xxh3_64(&at.to_le_bytes()))).collect();
+    prefixes.iter().step_by(10).for_each(|prefix| batch.heads(TreeRef::Prefix(*prefix), &Heads::one(head_of(*prefix))));
+    prefixes.sort_unstable();
+    (prefixes, batch.finish())
+}
+
+fn head_of(prefix: Prefix) -> ChangeId {
+    ChangeId(std::array::from_fn(|at| prefix.0.to_le_bytes()[at % 8]))
+}
+
 #[test]
-fn a_stub_takes_40_bytes_and_a_root_with_its_head_50() {
-    let root = tree(1).0;
-    let (mut stubs, mut roots) = (BatchWriter::default(), BatchWriter::default());
-    for _ in 0..1000 {
-        stubs.heads(TreeRef::Prefix(Prefix(7)), &[ChangeId::default()]);
-        roots.root(&root.author, &root.nonce, &[ChangeId::default()]);
+fn a_stub_takes_under_40_bytes_and_with_a_brief_name_under_34_and_a_root_with_its_head_under_49() {
+    let (root, mut roots) = (tree(1).0, BatchWriter::default());
+    (0..1000).for_each(|_| roots.root(&root.author, &root.nonce, &Heads::one(ChangeId::default())));
+    let stubs = [BatchWriter::default(), BatchWriter::with_brief_names(10_000)].map(|batch| tenth_of(10_000, batch).1);
+    assert_eq!([stubs[0].len(), stubs[1].len(), roots.finish().len()].map(|bytes| bytes / 1000), [39, 33, 48]);
+}
+
+#[test]
+fn a_brief_name_finds_its_own_tree_or_none() {
+    let (all, batch) = tenth_of(50_000, BatchWriter::with_brief_names(50_000));
+    let brief = BatchReader::new(&batch, SPACE, &ty()).unwrap().brief.unwrap();
+    let resolve = |own: &[Prefix]| {
+        let mut from = 0;
+        let own: Vec<_> = own.iter().copied().filter(|prefix| brief.fits(*prefix, &mut from)).collect();
+        let resolved = brief.resolve(&own);
+        assert!(resolved.iter().all(|(place, head)| *head == head_of(own[*place])));
+        (own.len(), resolved.len())
+    };
+    let (fitting, resolved) = resolve(&all);
+    assert!(fitting > 5020 && resolved == 5000, "{fitting} trees fit, and {resolved} were found");
+    // After a restore, the reader has a tree that the node lacks, and lacks one whose name that fits.
+    let mut restored = all.clone();
+    let name = brief.names().nth(1000).unwrap();
+    let place = all.partition_point(|prefix| *prefix < name);
+    restored[place] = Prefix(all[place].0 ^ 1);
+    assert_eq!(resolve(&restored).1, 5000 - 128);
+}
+
+#[test]
+fn payloads_that_are_alike_are_compressed_together() {
+    let (root, key) = (tree(1).0, SecretKey::from_seed([1; 32]));
+    let patch = |at: u64| format!(r#"{{"status":"open","assignee":"crew {at}","note":"check the brake blocks"}}"#);
+    let (mut batch, mut head) = (BatchWriter::default(), root.id().as_change());
+    for at in 0..200 {
+        let payload = Payload::Inline(patch(at).into());
+        let change = Change::sign(&key, root.id(), Heads::one(head), 1 << 40 | at, Kind::Patch, payload).unwrap();
+        head = change.id();
+        batch.fed(&change, if at == 0 { Parents::Root(&root.nonce) } else { Parents::Hinted }, false, &Told::Alone);
     }
-    assert_eq!((stubs.finish().len() / 1000, roots.finish().len() / 1000), (40, 50));
+    let batch = batch.finish_with(Effort::Thorough);
+    assert!(batch.len() < 200 * (64 + 6), "{}", batch.len());
+    assert!(read(&batch, &ty()).unwrap().iter().all(|(_, change, _)| change.as_ref().unwrap().is_signed()));
+}
+
+#[test]
+fn a_change_that_comes_again_or_out_of_order_does_not_move_the_heads() {
+    let [first, child, sibling, merge] = &tree(1).1[..] else { unreachable!() };
+    let advance = |told: Told, known: &[&Change], change: &Change| {
+        told.advance(&known.iter().map(|head| head.id()).collect(), &change.parents, change.id())
+    };
+    let both = Heads::from_iter([child.id(), sibling.id()]);
+    let among = Told::Among(HeadSum::of(&both));
+    assert_eq!(advance(Told::Alone, &[first], child), Some(Heads::one(child.id())));
+    assert_eq!(advance(among.clone(), &[child], sibling), Some(both));
+    assert_eq!(advance(among.clone(), &[first], sibling), None);
+    for told in [Told::Nothing, Told::Alone, among] {
+        assert_eq!(advance(told, &[merge], child), None);
+    }
 }
 
 #[test]

@@ -1,145 +1,175 @@
-//! A double-ended queue that grows and shrinks a chunk at a time.
+//! A type's entries in log order, in chunks that never change once they are full. Any thread can read an excerpt.
 //!
-//! One ring would have to be copied whole in order to grow, which stops the node's thread and briefly takes its memory
-//! twice.
+//! Each entry has a serial number, which it keeps when older ones are dropped or put before it.
 
-use std::{
-    collections::VecDeque,
-    ops::{Index, IndexMut},
-};
+use std::{collections::VecDeque, ops::Range, sync::Arc};
 
-const CHUNK_ITEMS: usize = 1024;
+use instep_model::Prefix;
+use instep_store::Offset;
 
+use super::Entry;
+
+/// A chunk is full at two to this power entries, or with this much content. It is the unit in which content is compressed.
+const PLACE_BITS: u32 = 10;
+const CHUNK_CONTENT_BYTES: usize = 1 << 20;
+/// An excerpt can be sliced by this many leading bits of the trees' ids.
+pub(crate) const SLICE_BITS: u32 = u32::BITS - PLACE_BITS;
+
+pub(crate) type Serial = i64;
+
+#[derive(Debug, Clone, Default)]
+struct Chunk {
+    /// Never empty.
+    entries: Vec<Entry>,
+    /// Once it is full: each entry's [`sort_key`], sorted.
+    order: Vec<u32>,
+    content_bytes: usize,
+    memory_bytes: usize,
+}
+
+/// The leading bits of an entry's tree, then its place in its chunk.
+fn sort_key((place, entry): (usize, &Entry)) -> u32 {
+    ((entry.tree.prefix().0 >> (u64::BITS - SLICE_BITS)) as u32) << PLACE_BITS | place as u32
+}
+
+impl Chunk {
+    fn seal(&mut self) {
+        self.entries.shrink_to_fit();
+        self.order = self.entries.iter().enumerate().map(sort_key).collect();
+        self.order.sort_unstable();
+    }
+
+    fn end(&self) -> Offset {
+        self.entries.last().map_or(0, |entry| entry.end)
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Chunks {
+    /// Each with the serial of its first entry, and the end of its last.
+    chunks: VecDeque<(Serial, Offset, Arc<Chunk>)>,
+    /// The serial of the next entry.
+    next: Serial,
+    pub memory_bytes: usize,
+}
+
+impl Chunks {
+    pub fn serials(&self) -> Range<Serial> {
+        self.chunks.front().map_or(self.next, |(first, ..)| *first)..self.next
+    }
+
+    pub fn push(&mut self, entry: Entry) {
+        if self.chunks.back().is_none_or(|(.., last)| !last.order.is_empty()) {
+            self.chunks.push_back((self.next, entry.end, Arc::default()));
+        }
+        let Some((_, end, last)) = self.chunks.back_mut() else { return };
+        let (last, bytes) = (Arc::make_mut(last), entry.memory_bytes());
+        (*end, self.next) = (entry.end, self.next + 1);
+        last.content_bytes += entry.content_bytes();
+        (last.memory_bytes, self.memory_bytes) = (last.memory_bytes + bytes, self.memory_bytes + bytes);
+        last.entries.push(entry);
+        if last.entries.len() == 1 << PLACE_BITS || last.content_bytes >= CHUNK_CONTENT_BYTES {
+            last.seal();
+        }
+    }
+
+    /// Puts `older` entries in front.
+    pub fn prepend(&mut self, older: Self) {
+        let shift = self.serials().start - older.next;
+        older.chunks.into_iter().rev().for_each(|(first, end, it)| self.chunks.push_front((first + shift, end, it)));
+        self.memory_bytes += older.memory_bytes;
+    }
+
+    /// Drops the entries that end at or before `offset`.
+    pub fn drop_through(&mut self, offset: Offset) {
+        while let Some((.., chunk)) = self.chunks.pop_front_if(|(_, end, _)| *end <= offset) {
+            self.memory_bytes -= chunk.memory_bytes;
+        }
+        let Some((first, _, chunk)) = self.chunks.front_mut().filter(|it| it.2.entries[0].end <= offset) else {
+            return;
+        };
+        let chunk = Arc::make_mut(chunk);
+        let count = chunk.entries.partition_point(|entry| entry.end <= offset);
+        let bytes: usize = chunk.entries.drain(..count).map(|entry| entry.memory_bytes()).sum();
+        (chunk.memory_bytes, self.memory_bytes) = (chunk.memory_bytes - bytes, self.memory_bytes - bytes);
+        *first += count as Serial;
+        chunk.seal();
+    }
+
+    /// The serial of the first entry that ends after `offset`.
+    pub fn after(&self, offset: Offset) -> Serial {
+        if self.chunks.back().is_none_or(|(_, end, _)| *end <= offset) {
+            return self.next;
+        }
+        let (first, _, chunk) = &self.chunks[self.chunks.partition_point(|(_, end, _)| *end <= offset)];
+        first + chunk.entries.partition_point(|entry| entry.end <= offset) as Serial
+    }
+
+    fn place_of(&self, serial: Serial) -> usize {
+        self.chunks.partition_point(|(first, ..)| *first <= serial).saturating_sub(1)
+    }
+
+    /// Where the entry before this one ends, if it is here.
+    pub fn end_before(&self, serial: Serial) -> Option<Offset> {
+        let (first, _, chunk) = self.chunks.get(self.place_of(serial - 1))?;
+        chunk.entries.get(usize::try_from(serial - 1 - first).ok()?).map(|entry| entry.end)
+    }
+
+    /// Where the chunk that has the first entry after `offset` ends.
+    pub fn chunk_end(&self, offset: Offset) -> Option<Offset> {
+        self.chunks.get(self.chunks.partition_point(|(_, end, _)| *end <= offset)).map(|(.., chunk)| chunk.end())
+    }
+
+    /// The entries that end after `from`, and no later than `to`.
+    pub fn excerpt(&self, from: Offset, to: Offset) -> Excerpt {
+        let serials = self.after(from)..self.after(to);
+        let chunks = self.chunks.range(self.place_of(serials.start)..).take_while(|(first, ..)| *first < serials.end);
+        let part = |(first, _, chunk): &(Serial, Offset, Arc<Chunk>)| {
+            let place = |serial: Serial| (serial - first).clamp(0, chunk.entries.len() as Serial) as usize;
+            (chunk.clone(), place(serials.start)..place(serials.end))
+        };
+        Excerpt(chunks.map(part).collect())
+    }
+}
+
+/// Some consecutive entries.
 #[derive(Debug)]
-pub(super) struct Chunks<T> {
-    /// None is empty, and all but the first and the last are full.
-    chunks: VecDeque<VecDeque<T>>,
-    /// For how many items there is room before the first in its chunk. No item ever moves to another chunk.
-    vacant: usize,
-    len: usize,
-}
+pub(crate) struct Excerpt(Vec<(Arc<Chunk>, Range<usize>)>);
 
-impl<T> Chunks<T> {
-    pub fn new() -> Self {
-        Self { chunks: VecDeque::new(), vacant: 0, len: 0 }
+impl Excerpt {
+    pub fn iter(&self) -> impl Iterator<Item = &Entry> {
+        self.0.iter().flat_map(|(chunk, places)| &chunk.entries[places.clone()])
     }
 
-    /// An empty queue, to be filled from the front and [put before](Chunks::prepend) the item at this place.
-    pub fn to_go_before(&self, at: usize) -> Self {
-        Self { vacant: (self.vacant + at) % CHUNK_ITEMS, ..Self::new() }
+    /// Whether it is exactly one full chunk.
+    pub fn is_a_chunk(&self) -> bool {
+        matches!(&self.0[..], [(chunk, places)] if places.len() == chunk.order.len())
     }
 
-    pub fn len(&self) -> usize {
-        self.len
-    }
-
-    pub fn vacant(&self) -> usize {
-        self.vacant
-    }
-
-    pub fn push_back(&mut self, item: T) {
-        match self.chunks.back_mut().filter(|_| !(self.vacant + self.len).is_multiple_of(CHUNK_ITEMS)) {
-            Some(last) => last.push_back(item),
-            None => self.chunks.push_back(self.chunk_of(item)),
-        }
-        self.len += 1;
-    }
-
-    pub fn push_front(&mut self, item: T) {
-        match self.chunks.front_mut().filter(|_| self.vacant > 0) {
-            Some(first) => first.push_front(item),
-            None => self.chunks.push_front(self.chunk_of(item)),
-        }
-        (self.vacant, self.len) = ((self.vacant + CHUNK_ITEMS - 1) % CHUNK_ITEMS, self.len + 1);
-    }
-
-    /// Puts a queue that was [made for it](Chunks::to_go_before) in front. Moves the items of one chunk at most.
-    pub fn prepend(&mut self, mut older: Self) {
-        assert_eq!((older.vacant + older.len) % CHUNK_ITEMS, self.vacant, "the chunks do not line up");
-        if let Some(last) = older.chunks.back_mut().filter(|_| self.vacant > 0) {
-            last.extend(self.chunks.pop_front().unwrap_or_default());
-        }
-        older.chunks.append(&mut self.chunks);
-        *self = Self { len: older.len + self.len, ..older };
-    }
-
-    /// Most histories stay short, so only a further chunk gets all its room at once.
-    fn chunk_of(&self, item: T) -> VecDeque<T> {
-        let mut chunk = VecDeque::with_capacity(if self.chunks.is_empty() { 1 } else { CHUNK_ITEMS });
-        chunk.push_back(item);
-        chunk
-    }
-
-    pub fn pop_front(&mut self) -> Option<T> {
-        let item = self.chunks.front_mut()?.pop_front()?;
-        self.chunks.pop_front_if(|first| first.is_empty());
-        (self.vacant, self.len) = ((self.vacant + 1) % CHUNK_ITEMS, self.len - 1);
-        Some(item)
-    }
-
-    /// Frees the room that a short queue has left in its chunks.
-    pub fn shrink_to_fit(&mut self) {
-        if self.len < CHUNK_ITEMS {
-            self.chunks.iter_mut().for_each(VecDeque::shrink_to_fit);
-        }
-    }
-
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut T> {
-        self.chunks.iter_mut().flatten()
-    }
-
-    /// The chunk that has the item at `at`, and its place there.
-    #[inline]
-    fn locate(&self, at: usize) -> (usize, usize) {
-        match at.checked_sub(self.chunks[0].len()) {
-            None => (0, at),
-            Some(beyond) => (1 + beyond / CHUNK_ITEMS, beyond % CHUNK_ITEMS),
-        }
-    }
-}
-
-impl<T> Index<usize> for Chunks<T> {
-    type Output = T;
-
-    #[inline]
-    fn index(&self, at: usize) -> &T {
-        let (chunk, within) = self.locate(at);
-        &self.chunks[chunk][within]
-    }
-}
-
-impl<T> IndexMut<usize> for Chunks<T> {
-    #[inline]
-    fn index_mut(&mut self, at: usize) -> &mut T {
-        let (chunk, within) = self.locate(at);
-        &mut self.chunks[chunk][within]
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn it_acts_as_one_queue_whatever_happens_at_its_ends() {
-        let (mut chunks, mut model, mut items) = (Chunks::new(), VecDeque::new(), 0..);
-        for step in 0..300_usize {
-            let count = [1, 700, CHUNK_ITEMS, 3, 2500, CHUNK_ITEMS - 1, 40][step % 7];
-            for item in items.by_ref().take(count) {
-                match step % 5 {
-                    0 | 3 => (chunks.push_back(item), model.push_back(item)).0,
-                    1 => (chunks.push_front(item), model.push_front(item)).0,
-                    _ => (0..2).for_each(|_| assert_eq!(chunks.pop_front(), model.pop_front())),
+    /// The entries of the trees from `first` to `last`, by tree and then in log order. Both are bounds of a slice.
+    pub fn by_tree(&self, first: Prefix, last: Prefix) -> Vec<&Entry> {
+        let bits = |prefix: Prefix| (prefix.0 >> (u64::BITS - SLICE_BITS)) as u32;
+        let (slice, place) = (bits(first)..=bits(last), |key: u32| key as usize & ((1 << PLACE_BITS) - 1));
+        let mut keys = Vec::new();
+        for (number, (chunk, places)) in (0u64..).zip(&self.0) {
+            let mut add = |key: u32| {
+                if places.contains(&place(key)) && slice.contains(&(key >> PLACE_BITS)) {
+                    keys.push(u64::from(key >> PLACE_BITS) << 42 | number << PLACE_BITS | place(key) as u64);
                 }
+            };
+            if chunk.order.is_empty() || places.len() < chunk.order.len() / 8 {
+                places.clone().zip(&chunk.entries[places.clone()]).map(sort_key).for_each(add);
+                continue;
             }
-            if step % 4 == 0 {
-                let mut older = chunks.to_go_before(0);
-                items.by_ref().take(count - 1).for_each(|item| (older.push_front(item), model.push_front(item)).0);
-                chunks.prepend(older);
-            }
-            chunks.shrink_to_fit();
-            assert!((0..chunks.len()).map(|at| chunks[at]).eq(model.iter().copied()));
-            assert!(chunks.iter_mut().eq(model.iter_mut()));
+            let from = chunk.order.partition_point(|key| key >> PLACE_BITS < *slice.start());
+            chunk.order[from..].iter().take_while(|key| *key >> PLACE_BITS <= *slice.end()).for_each(|key| add(*key));
         }
+        keys.sort_unstable();
+        let entry = |key: &u64| &self.0[(key >> PLACE_BITS) as u32 as usize].0.entries[place(*key as u32)];
+        let mut entries: Vec<_> = keys.iter().map(entry).collect();
+        // Only trees that share their leading bits are still out of order.
+        let alike = entries.chunk_by_mut(|a, b| bits(a.tree.prefix()) == bits(b.tree.prefix()));
+        alike.for_each(|alike| alike.sort_by_key(|entry| &entry.tree));
+        entries
     }
 }

@@ -1,14 +1,14 @@
 //! Building the older part of a history again from the index, for devices whose cursors it does not reach.
 //!
 //! A [`Plan`] holds the index as it was at one moment, and any thread can build from it. The history goes on growing
-//! meanwhile. Its new entries name the ones that they outdate, so they are applied to the older part as that is joined on.
+//! meanwhile. The index has only each tree's latest heads, so the older part fits no cut before that moment.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, sync::Arc};
 
-use instep_model::{Change, Heads, Prefix, SpaceId, TypeName};
+use instep_model::{Prefix, SpaceId, TypeName};
 use instep_store::{DurableLog, Offset, Result, RootRange, Store, StoredChange, Stub, StubRange};
 
-use super::{Detail, ENTRY_BYTES, Entry, History, Shape, Slot, chunks::Chunks, loaded_bytes, marks};
+use super::{Chunks, Detail, Entry, History, Tips, entry::ENTRY_BYTES};
 
 /// The most trees whose changes are read from the log in one rebuild, which devices wait for.
 const MOST_REREAD: usize = 100_000;
@@ -39,15 +39,6 @@ impl Refusal {
     }
 }
 
-/// Where the older part will join a history. It holds as long as the front of that stays as it is.
-#[derive(Debug, Clone, Copy)]
-pub(super) struct Joint {
-    /// How many entries at the front it replaces.
-    replaced: usize,
-    /// How many entries there were when the index was read.
-    known: usize,
-}
-
 #[derive(Debug)]
 pub(crate) struct Plan {
     space: SpaceId,
@@ -60,9 +51,9 @@ pub(crate) struct Plan {
     goals: (Offset, Option<Offset>),
     /// The history's entries after this stay.
     until: Offset,
+    /// Where the type's last change ended when the index was read.
+    changed: Offset,
     room_bytes: usize,
-    /// Empty, and ready to be put before the entries that stay.
-    chunks: (Chunks<Slot>, Chunks<Entry>),
 }
 
 /// What has come of a [`Plan`].
@@ -78,10 +69,8 @@ struct Part {
     from: Offset,
     content_from: Option<Offset>,
     until: Offset,
-    slots: Chunks<Slot>,
-    entries: Chunks<Entry>,
-    marks: Vec<Offset>,
-    loaded_bytes: usize,
+    changed: Offset,
+    entries: Chunks,
 }
 
 impl History {
@@ -104,8 +93,7 @@ impl History {
         let goal = wanted.iter().map(generous).min()?.min(self.from);
         let content_goal = wanted.iter().filter(|reach| reach.content).map(generous).min();
         let until = if content_goal.is_some() { self.content_from } else { self.from };
-        let replaced = self.after(until);
-        self.joint = Some(Joint { replaced, known: self.entries.len() });
+        self.is_extending = true;
         let (space, all) = (self.space, (Prefix::MIN, Prefix::MAX));
         Some(Plan {
             space,
@@ -116,32 +104,26 @@ impl History {
             wanted,
             goals: (goal, content_goal),
             until,
-            room_bytes: room_bytes + replaced * ENTRY_BYTES,
-            chunks: (self.slots.to_go_before(replaced), self.entries.to_go_before(replaced)),
+            changed: self.changed,
+            room_bytes: room_bytes + self.count(0, until) as usize * ENTRY_BYTES,
         })
     }
 
     /// Joins on what has come of the last plan, unless the history has been trimmed or begun anew since.
     pub fn extend(&mut self, Older { part, refusal }: Older) {
-        let Some(Joint { replaced, known }) = self.joint.take() else { return };
+        if !std::mem::take(&mut self.is_extending) {
+            return;
+        }
         self.refusal = Refusal {
             heads_before: refusal.heads_before.max(self.refusal.heads_before),
             content_before: refusal.content_before.max(self.refusal.content_before),
             sweeps: 0,
         };
         let Some(part) = part else { return };
-        let overtaking = self.entries.len() - known;
-        self.drop_oldest(replaced);
-        self.slots.prepend(part.slots);
+        self.entries.drop_through(part.until);
         self.entries.prepend(part.entries);
-        self.marks.splice(..0, part.marks);
-        self.loaded_bytes += part.loaded_bytes;
         (self.from, self.content_from) = (part.from, part.content_from.unwrap_or(self.content_from));
-        self.rebuilt_until = self.rebuilt_until.max(part.until);
-        for at in self.entries.len() - overtaking..self.entries.len() {
-            let Entry { supersedes, created, .. } = self.entries[at];
-            self.outdate((supersedes, created), &self.heads(at));
-        }
+        self.rebuilt = (self.rebuilt.0.max(part.until), part.changed);
     }
 }
 
@@ -168,7 +150,7 @@ impl<T> Latest<T> {
     }
 }
 
-type Entries = Vec<(Offset, (Slot, Entry))>;
+type Entries = Vec<(Offset, Entry)>;
 
 impl Plan {
     /// Scans the type once, and goes as far back as there is room for.
@@ -184,8 +166,9 @@ impl Plan {
             for end in std::iter::once(stub.created).chain((stub.changed != stub.created).then_some(stub.changed)) {
                 if older.from < end && end <= self.until {
                     let root = if end == stub.created { roots.find(stub.id)? } else { None };
-                    let shape = Shape { root: root.map(|root| (root.author, root.nonce)), heads: stub.known.clone() };
-                    older.push(end, shape.fit(Entry::new(stub.id, (None, end), ambiguous)));
+                    let root = root.map(|root| Arc::new((root.author, root.nonce)));
+                    let tips = if end == stub.changed { Tips::all(&stub.known) } else { Tips::Unknown };
+                    older.push(end, Entry { root, ..Entry::new(stub.id, (None, end), tips, ambiguous) });
                 }
             }
             if stub.changed > reread.from && stub.created <= self.until {
@@ -207,42 +190,26 @@ impl Plan {
             return Ok(Older { part: None, refusal });
         }
 
-        let (mut slots, mut entries) = self.chunks;
-        let mut bytes = 0;
-        while let Some((_, (slot, entry))) = older.pop() {
-            bytes += entry.change.as_deref().map_or(0, loaded_bytes);
-            slots.push_front(slot);
-            entries.push_front(entry);
-        }
-        let (marks, until) = (marks(&entries), self.until);
-        Ok(Older {
-            part: Some(Part { from, content_from, until, slots, entries, marks, loaded_bytes: bytes }),
-            refusal,
-        })
+        let mut entries = Chunks::default();
+        older.into_iter().for_each(|(_, entry)| entries.push(entry));
+        let (until, changed) = (self.until, self.changed);
+        Ok(Older { part: Some(Part { from, content_from, until, changed, entries }), refusal })
     }
 
     /// Gives each change of these trees an entry among the sorted `older` ones, unless there is no room for that.
     fn add_content(&self, older: &mut Entries, trees: &Latest<(Stub, bool)>) -> bool {
         let (mut superseded, mut spare_entries) =
             (Vec::new(), (self.room_bytes / ENTRY_BYTES).saturating_sub(older.len()));
-        // The changes that fit in half the spare room are kept, so that the node's thread need not read them again.
-        let mut spare_bytes = spare_entries * ENTRY_BYTES / 2;
-        let mut keep = |change: Change| {
-            spare_bytes = spare_bytes.checked_sub(loaded_bytes(&change))?;
-            Some(Box::new(change))
-        };
         for (_, (stub, ambiguous)) in trees.items.iter().filter(|(changed, _)| *changed > trees.from) {
             // A damaged change, and all before it, are left for a pull.
             let changes = self.log.history(self.space, &self.ty, stub.id, &stub.held).map_while(Result::ok);
             let changes = changes.take_while(|stored| stored.end > trees.from);
-            for StoredChange { offset, end, change } in changes.filter(|stored| stored.end <= self.until) {
-                let entry = Entry { change: keep(change), ..Entry::new(stub.id, (Some(offset), end), *ambiguous) };
+            for StoredChange { offset, end, .. } in changes.filter(|stored| stored.end <= self.until) {
                 if let Ok(at) = older.binary_search_by_key(&end, |(end, _)| *end) {
-                    let (_, (_, known)) = &mut older[at];
-                    (known.start, known.change) = (entry.start, entry.change);
+                    older[at].1.start = Some(offset);
                 } else if let Some(left) = spare_entries.checked_sub(1) {
                     spare_entries = left;
-                    superseded.push((end, Shape { root: None, heads: Heads::default() }.fit(entry)));
+                    superseded.push((end, Entry::new(stub.id, (Some(offset), end), Tips::Unknown, *ambiguous)));
                 } else {
                     return false;
                 }

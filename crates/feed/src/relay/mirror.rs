@@ -5,26 +5,30 @@ use std::{
     time::Duration,
 };
 
-use instep_model::{Members, NodeIndex, Selection, SetHash, SpaceId, TypeName};
+use instep_model::{Members, NodeIndex, Selection, SpaceId, TypeName, codec::Reader};
 use instep_store::Offset;
-use instep_wire::{Channel, ConnId, Cut, End, Fetch, Malformed, Now, Position, RequestId, ToDevice, ToNode, TypeState};
+use instep_wire::{
+    Channel, ConnId, Cut, End, Fetch, Malformed, Now, Opening, Position, RequestId, ToDevice, ToNode, TypeState,
+};
 
 use super::Note;
-use crate::{Standing, history::Copied, space::Space};
+use crate::{
+    Standing,
+    history::{Entry, History, copy_in},
+    space::Space,
+};
 
-/// A relay that has had no beat for this long gives none, and one that has had no frame gives its devices up.
+/// A relay whose copy may be this old gives no beats, and one that has had no frame gives its devices up.
 const STALE: Duration = Duration::from_secs(3);
 /// How long it keeps them without a beat while frames come. Its owner is then overloaded, and the others may be too: they
 /// would not catch up sooner for having thousands of devices back.
 const PATIENCE: Duration = Duration::from_secs(20);
 /// It also gives them up if its link to the owner is not back within this time.
 const GRACE: Duration = Duration::from_secs(1);
+/// How often it asks for a barrier, to learn how old its copy is. A beat may have been long on its way.
+const PROBE: Duration = Duration::from_secs(1);
 /// How often a relay's own stream beats.
 const BEAT_MS: u32 = 500;
-/// How many of the owner's cuts are remembered, one for every few frames.
-const CUTS: usize = 4096;
-/// The least distance between remembered cuts.
-const CUT_BYTES: Offset = 256 << 10;
 
 /// A request passed on to the owner, or to a job.
 #[derive(Debug)]
@@ -54,19 +58,19 @@ pub(crate) struct Mirror {
     pub channel: Channel,
     pub stream: Stream,
     pub members: Members,
-    /// Each type as of its last complete frame, and the offset of that.
-    states: BTreeMap<TypeName, (TypeState, Offset)>,
-    /// Entries that wait for their type's complete frame, and the offset that they follow.
-    partial: BTreeMap<TypeName, (Offset, Vec<Copied>)>,
-    /// The owner's cuts by its own offset, the latest last.
-    cuts: VecDeque<(Offset, Cut)>,
+    /// Where the owner's round ends.
+    pub goal: Option<Cut>,
+    /// Membership changes that wait for their type's state.
+    unstated_members: Vec<Entry>,
     /// The highest barrier wanted, asked for, and passed. The subscription's own is 0.
     wanted: u64,
     asked: u64,
     passed: Option<u64>,
     heard_at: Now,
     beat_at: Now,
-    /// Set when a beat is overdue, and until one comes in time. One that comes late may have been long on its way.
+    /// When it asked for the last barrier that has passed, and for the one under way.
+    fresh_at: Now,
+    asked_at: Now,
     is_lagging: bool,
     pub forwarded: BTreeMap<RequestId, Forwarded>,
     /// Set when this node has come to hold the space itself.
@@ -75,22 +79,22 @@ pub(crate) struct Mirror {
 
 impl Mirror {
     pub fn new(owner: NodeIndex, channel: Channel, members: Members, now: Now) -> Self {
-        let (states, partial, cuts, forwarded) = Default::default();
         Self {
             owner,
             channel,
             stream: Stream::Asked,
             members,
-            states,
-            partial,
-            cuts,
+            goal: None,
+            unstated_members: Vec::new(),
             wanted: 0,
             asked: 0,
             passed: None,
             heard_at: now,
             beat_at: now,
+            fresh_at: now,
+            asked_at: now,
             is_lagging: false,
-            forwarded,
+            forwarded: BTreeMap::new(),
             obsolete: false,
         }
     }
@@ -99,8 +103,13 @@ impl Mirror {
         self.passed.is_some()
     }
 
-    pub fn keep_time(&mut self, now: Now) {
-        self.is_lagging |= now >= self.beat_at + STALE;
+    /// Gives the request for a barrier, if it is time for one.
+    pub fn keep_time(&mut self, now: Now) -> Option<ToNode> {
+        self.is_lagging = now >= self.fresh_at + STALE;
+        if self.passed >= Some(self.asked) && self.stream == Stream::Flowing && now >= self.fresh_at + PROBE {
+            self.wanted = self.wanted.max(self.asked + 1);
+        }
+        self.next_sync()
     }
 
     pub fn is_stale(&self, now: Now) -> bool {
@@ -113,13 +122,13 @@ impl Mirror {
         (is_lost || now >= self.heard_at + STALE || now >= self.beat_at + PATIENCE).then_some(self.owner)
     }
 
-    /// The link is lost. What has arrived of unfinished types will come again, on a new `channel`.
+    /// The link is lost. The stream will go on from the last entry, on a new `channel`.
     pub fn interrupt(&mut self, channel: Channel, now: Now) {
         if !matches!(self.stream, Stream::Lost(_)) {
             self.stream = Stream::Lost(now);
         }
-        self.channel = channel;
-        self.partial.clear();
+        (self.channel, self.goal) = (channel, None);
+        self.unstated_members.clear();
     }
 
     /// The request for the owner's stream, from where the `copy` ends, unless it is flowing.
@@ -128,13 +137,10 @@ impl Mirror {
             return None;
         }
         self.stream = Stream::Asked;
-        let latest = self.cuts.back().and_then(|(_, cut)| cut.position(self.owner));
-        let cursors = copy
-            .types
-            .iter()
-            .filter_map(|it| Some((it.ty.clone(), Cut(vec![Position { offset: it.changed, ..latest? }]))));
-        let (channel, selection) = (self.channel, Selection::All);
-        Some(ToNode::Subscribe { channel, space, selection, beat_ms: BEAT_MS, cursors: cursors.collect() })
+        let latest = copy.cuts.newest().and_then(|mark| mark.cut.position(self.owner));
+        let end = |it: &History| Some((it.ty.clone(), Cut(vec![Position { offset: it.changed, ..latest? }]).into()));
+        let (channel, selection, cursors) = (self.channel, Selection::All, copy.types.iter().filter_map(end).collect());
+        Some(ToNode::Subscribe { channel, space, selection, beat_ms: BEAT_MS, cursors, opening: Opening::default() })
     }
 
     /// The stream has begun. Returns the request for a barrier that may have been lost with the one before.
@@ -153,55 +159,39 @@ impl Mirror {
         if has_passed { Standing::Ready } else { Standing::Waiting }
     }
 
-    pub fn state(&self, ty: &TypeName) -> (TypeState, Offset) {
-        self.states.get(ty).copied().unwrap_or_else(|| (TypeState { digest: SetHash::default().digest(), trees: 0 }, 0))
-    }
-
-    pub fn cut(&self, offset: Offset) -> Cut {
-        let before = self.cuts.partition_point(|(at, _)| *at <= offset).checked_sub(1);
-        let mut cut = before.or(self.cuts.front().map(|_| 0)).map(|at| self.cuts[at].1.clone()).unwrap_or_default();
-        cut.0.retain(|position| position.node == self.owner || before.is_some());
-        cut.0.iter_mut().filter(|position| position.node == self.owner).for_each(|position| position.offset = offset);
-        cut
-    }
-
     /// A relay does not know the owner's earlier boots, and each change of map adds one, so it takes the offset on trust.
     /// If that is wrong the digest differs, and the device goes to the owner to compare.
     pub fn locate(&self, cursor: &Cut) -> Option<Offset> {
         cursor.position(self.owner).map(|position| position.offset)
     }
 
-    /// Takes in one of the owner's feed frames. Devices see its entries only once the type is at its end.
+    /// Takes in one of the owner's feed frames. Devices see its entries once a beat has made the round's goal a cut here.
     pub fn feed(
         &mut self,
         space: &mut Space,
-        ty: TypeName,
+        ty: &TypeName,
         batch: &[u8],
-        cut: Cut,
         state: Option<TypeState>,
     ) -> Result<(), Malformed> {
-        let (from, entries) = Copied::decode(batch)?;
-        self.partial.entry(ty.clone()).or_insert((from, Vec::new())).1.extend(entries);
-        let Some(state) = state else { return Ok(()) };
-        let (from, entries) = self.partial.remove(&ty).unwrap_or_default();
-        let offset = cut.position(self.owner).ok_or(Malformed("a cut without its own node"))?.offset;
-        let history = space.copy_of(&ty, from);
-        if from > history.changed {
+        let input = &mut Reader::new(batch);
+        let from = input.varint()?;
+        let unstated = self.unstated_members.last().filter(|_| ty.is_members()).map_or(0, |entry| entry.end);
+        if from > space.copy_of(ty, from).changed.max(unstated) {
             return Err(Malformed("a gap in the owner's history"));
         }
-        for entry in entries {
-            if ty.is_members() {
-                self.members.apply(entry.change().ok_or(Malformed("a membership change is missing"))?);
-            }
-            history.copy_in(entry);
+        let mut entries = std::iter::from_fn(|| (!input.is_empty()).then(|| copy_in(input)));
+        if !ty.is_members() {
+            entries.try_for_each(|entry| entry.map(|entry| space.copy_of(ty, from).push(entry)))?;
         }
-        self.states.insert(ty, (state, offset));
-        if self.cuts.len() >= 2 && self.cuts[self.cuts.len() - 2].0 + CUT_BYTES > self.cuts[self.cuts.len() - 1].0 {
-            self.cuts.pop_back();
-        } else if self.cuts.len() == CUTS {
-            self.cuts.pop_front();
+        // The membership is sent on at once, so it has to be whole.
+        self.unstated_members.extend(entries.collect::<Result<Vec<_>, _>>()?);
+        let Some(state) = state else { return Ok(()) };
+        let history = space.copy_of(ty, from);
+        for entry in self.unstated_members.extract_if(.., |_| ty.is_members()) {
+            self.members.apply(entry.change.as_deref().ok_or(Malformed("a membership change is missing"))?);
+            history.push(entry);
         }
-        self.cuts.push_back((offset, cut));
+        history.note_state(state);
         Ok(())
     }
 
@@ -213,15 +203,22 @@ impl Mirror {
         }
     }
 
-    pub fn beat(&mut self, token: u64, now: Now) {
-        self.is_lagging = now >= self.beat_at + STALE;
+    pub fn beat(&mut self, space: &mut Space, token: u64, now: Now) {
+        let goal = self.goal.take().and_then(|cut| Some((cut.position(self.owner)?.offset, cut)));
+        if let Some((offset, cut)) = goal.filter(|goal| space.cuts.newest().is_none_or(|last| last.offset < goal.0)) {
+            space.add_cut(offset, cut, now);
+        }
+        if self.passed < Some(token) && token >= self.asked {
+            // A new relay has no devices until its backlog is in.
+            self.fresh_at = if self.is_ready() { self.asked_at } else { now };
+        }
         (self.passed, self.heard_at, self.beat_at) = (self.passed.max(Some(token)), now, now);
     }
 
     /// The request for the next barrier, if one is wanted and none is under way. Waiting devices share it.
     fn next_sync(&mut self) -> Option<ToNode> {
         (self.wanted > self.asked && self.passed >= Some(self.asked)).then(|| {
-            self.asked = self.wanted;
+            (self.asked, self.asked_at) = (self.wanted, self.heard_at);
             ToNode::Sync { channel: self.channel, token: self.asked }
         })
     }
@@ -246,11 +243,14 @@ impl Mirrors {
     }
 
     /// Tells `owner` that a `message` of so many `bytes` has arrived. Each such note wakes it, so once its streams have
-    /// caught up, those for feed frames wait for a beat or until they come to `most_bytes`.
+    /// caught up, those for their frames wait until they come to `most_bytes`.
     pub fn read(&mut self, owner: NodeIndex, message: &ToDevice, bytes: usize, most_bytes: usize) {
         let bytes = bytes + self.untold_bytes.remove(&owner).unwrap_or(0);
         let is_starting = self.spaces.values().any(|mirror| mirror.owner == owner && !mirror.is_ready());
-        if matches!(message, ToDevice::Feed { .. }) && bytes < most_bytes && !is_starting {
+        if matches!(message, ToDevice::Feed { .. } | ToDevice::Goal { .. } | ToDevice::Beat { .. })
+            && bytes < most_bytes
+            && !is_starting
+        {
             self.untold_bytes.insert(owner, bytes);
         } else {
             self.outbox.push_back((owner, Note::Read(bytes)));

@@ -120,7 +120,9 @@ impl Feed {
     /// Does what cannot wait for the next measurement: handing devices on, and mending or giving up lost streams.
     pub(crate) fn tend_relays(&mut self, source: &mut impl Source) {
         let now = self.now;
-        self.mirrors.spaces.values_mut().for_each(|mirror| mirror.keep_time(now));
+        for mirror in self.mirrors.spaces.values_mut() {
+            self.mirrors.outbox.extend(mirror.keep_time(now).map(|sync| (mirror.owner, Note::Up(sync))));
+        }
         self.drop_mirrors(source, |mirror| mirror.is_stale(now));
         for space in self.balances.keys().copied().collect::<Vec<_>>() {
             self.tend_balance(source, space);

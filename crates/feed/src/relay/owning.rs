@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use instep_model::{DeviceId, NodeIndex, SpaceId, TypeName};
-use instep_wire::{Channel, ConnId, Cut, End, Now, ToDevice, ToNode};
+use instep_wire::{Channel, ConnId, Cursor, End, Now, ToDevice, ToNode};
 
 use super::{
     Note,
@@ -11,7 +11,7 @@ use super::{
     conn_of,
     load::Load,
 };
-use crate::{Feed, Source, connection::Connection, session::Session};
+use crate::{Feed, Source, connection::Connection, history::Detail, session::Session};
 
 /// A device that has asked for a comparison this recently is in the middle of one, which a relay would break off.
 const COMPARING: Duration = Duration::from_secs(5);
@@ -80,12 +80,12 @@ impl Feed {
         true
     }
 
-    /// Whether all that follows `cursors` is in memory, as it was recorded.
-    fn has_all_after(&mut self, source: &impl Source, space: SpaceId, cursors: &[(TypeName, Cut)]) -> bool {
+    /// Whether all that follows `cursors` is in memory.
+    fn has_all_after(&mut self, source: &impl Source, space: SpaceId, cursors: &[(TypeName, Cursor)]) -> bool {
         let Some(space) = self.shared.spaces.get(space) else { return false };
         cursors.iter().all(|(ty, cursor)| {
-            let found = space.place(ty).zip(source.locate(cursor));
-            found.is_some_and(|(place, offset)| space.types[place].continues_copy(offset))
+            let found = space.place(ty).zip(source.locate(&cursor.heads));
+            found.is_some_and(|(place, offset)| space.types[place].reaches(offset, Detail::Copy))
         })
     }
 

@@ -68,6 +68,7 @@ impl Feed {
             return Ok(());
         }
         let (ToDevice::Started { channel, .. }
+        | ToDevice::Goal { channel, .. }
         | ToDevice::Feed { channel, .. }
         | ToDevice::Beat { channel, .. }
         | ToDevice::Ended { channel, .. }) = message
@@ -82,13 +83,14 @@ impl Feed {
                 lost.values().for_each(|forwarded| self.put_off(forwarded));
             }
             // Without `Started`, the stream began while there was no link, and any part of it may be missing.
-            ToDevice::Feed { ty, batch, cursor, state, .. } if mirror.stream == Stream::Flowing => {
+            ToDevice::Feed { ty, batch, state, .. } if mirror.stream == Stream::Flowing => {
                 mirror.heard(self.now);
-                mirror.feed(self.shared.spaces.follow_copy(space, self.now), ty, &batch, cursor, state)?;
-                self.flush_by(Now::ZERO);
+                mirror.feed(self.shared.spaces.follow_copy(space, self.now), &ty, &batch, state)?;
             }
+            ToDevice::Goal { goal, .. } if mirror.stream == Stream::Flowing => mirror.goal = Some(goal.cut),
             ToDevice::Beat { token, .. } if mirror.stream == Stream::Flowing => {
-                mirror.beat(token, self.now);
+                mirror.beat(self.shared.spaces.follow_copy(space, self.now), token, self.now);
+                self.flush_by(Now::ZERO);
                 self.mirrors.ask_for_barrier(space);
                 self.tick(source, self.now);
             }

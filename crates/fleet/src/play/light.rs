@@ -14,7 +14,7 @@ use instep_model::limits::INLINE_PAYLOAD_BYTES;
 use instep_model::{NodeIndex, OWNERS, Prefix, SpaceId, TypeName};
 use instep_net::{Client, Session};
 use instep_wire::limits::DEFAULT_BEAT;
-use instep_wire::{BatchReader, Channel, Cut, End, ToDevice, ToNode};
+use instep_wire::{BatchReader, Channel, Cursor, End, Goal, Opening, ToDevice, ToNode};
 use rand::seq::IndexedRandom;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
@@ -61,6 +61,9 @@ impl Light {
             turn: 0,
             stride: rand::random_range(1..OWNERS),
             cursors: BTreeMap::new(),
+            goal: None,
+            token: 0,
+            awaited: None,
             trees: BTreeMap::new(),
             unlisted: empty,
             filled: if empty { TypeSet::NONE } else { device.types },
@@ -91,8 +94,7 @@ fn end_of_visit() -> Instant {
 struct Connection {
     session: Session,
     started: bool,
-    /// The token of the last barrier asked for, and whether a beat has covered it.
-    token: u64,
+    /// Whether a beat has covered the barrier that is awaited.
     covered: bool,
 }
 
@@ -115,7 +117,12 @@ struct Actor {
     home: usize,
     turn: usize,
     stride: usize,
-    cursors: BTreeMap<TypeName, Cut>,
+    cursors: BTreeMap<TypeName, Cursor>,
+    /// The goal of a round that is unfinished.
+    goal: Option<Goal>,
+    /// The last token used, and the one whose barrier it has to pass to be in step.
+    token: u64,
+    awaited: Option<u64>,
     /// How many trees of each type the node has.
     trees: BTreeMap<TypeName, u64>,
     /// Whether it has yet to ask for the index.
@@ -191,12 +198,13 @@ impl Actor {
         }
         self.station.relink();
         self.catching_up = duties.sync.is_some() || (self.catching_up && self.station.condition.is_online());
+        self.awaited.take_if(|_| duties.sync.is_some());
         if duties.start || (duties.wake && !self.connection.as_ref().is_some_and(|open| open.started)) {
             (self.failing, self.turn) = (None, 0);
             self.dial();
         } else if let Some(connection) = self.connection.as_mut().filter(|_| duties.sync.is_some()) {
-            (connection.token, connection.covered) = (connection.token + 1, false);
-            connection.session.send(&ToNode::Sync { channel: CHANNEL, token: connection.token });
+            (self.token, self.awaited, connection.covered) = (self.token + 1, Some(self.token + 1), false);
+            connection.session.send(&ToNode::Sync { channel: CHANNEL, token: self.token });
         }
     }
 
@@ -244,14 +252,17 @@ impl Actor {
             detour.or_else(|| map.node(owners[(self.home + self.turn) % OWNERS])).expect("owners are in the map");
         self.host = Some(node.index).filter(|node| owners.contains(node)).or(self.host);
         let mut session = self.client.session(node);
+        self.token += 1;
+        self.awaited.get_or_insert(self.token);
         session.send(&ToNode::Subscribe {
             channel: CHANNEL,
             space: self.space,
             selection: self.station.stage.plan.selection(self.station.types()),
             beat_ms: DEFAULT_BEAT.as_millis() as u32,
             cursors: self.cursors.clone().into_iter().collect(),
+            opening: Opening { token: self.token, is_awaited: self.catching_up, goal: self.goal.clone() },
         });
-        self.connection = Some(Connection { session, started: false, token: 0, covered: false });
+        self.connection = Some(Connection { session, started: false, covered: false });
         self.dial_at = (self.host != Some(owners[self.home])).then(end_of_visit);
     }
 
@@ -259,24 +270,29 @@ impl Actor {
         let Some(connection) = &mut self.connection else { return Ok(()) };
         match message {
             ToDevice::Started { types, .. } => (connection.started, self.trees) = (true, types.into_iter().collect()),
-            ToDevice::Feed { ty, batch, cursor, state, behind, .. } => {
+            ToDevice::WantSamples { channel, .. } => {
+                connection.session.send(&ToNode::Samples { channel, samples: Vec::new() });
+            }
+            ToDevice::Goal { goal, .. } => self.goal = Some(goal),
+            ToDevice::Feed { ty, batch, cursor, state, behind, is_for_goal, .. } => {
+                self.goal.take_if(|_| !is_for_goal && !ty.is_members());
                 if behind > 0 {
                     self.lagging.insert(ty.clone());
                 } else {
                     self.lagging.remove(&ty);
                 }
-                self.look_into(&ty, &batch)?;
+                self.look_into(&ty, &batch, cursor.content.is_some())?;
                 self.trees.extend(state.map(|state| (ty.clone(), state.trees)));
-                self.cursors.entry(ty).or_default().advance(&cursor);
+                self.cursors.insert(ty, cursor);
             }
             ToDevice::Beat { token, .. } => {
-                self.failing = None;
+                (self.failing, self.goal) = (None, None);
                 let (plan, types) = (&self.station.stage.plan, self.station.types());
                 // Content may still be flowing behind its heads.
                 if self.lagging.iter().filter_map(|ty| plan.kind_of(ty)).any(|kind| types.has(kind)) {
                     return Ok(());
                 }
-                let newly_covered = token >= connection.token && !std::mem::replace(&mut connection.covered, true);
+                let newly_covered = Some(token) >= self.awaited && !std::mem::replace(&mut connection.covered, true);
                 // A tree that changes again while it waits is fetched once, as on a real device.
                 if newly_covered || self.downloads.is_done() {
                     for (ty, owed) in std::mem::take(&mut self.owed_trees) {
@@ -293,21 +309,25 @@ impl Actor {
             ToDevice::Ended { .. } => self.give_up_node(),
             answer => {
                 if let Some(Got::Page(ty, batch)) = self.downloads.answered(answer)? {
-                    self.look_into(&ty, &batch)?;
+                    self.look_into(&ty, &batch, false)?;
                 }
             }
         }
         Ok(())
     }
 
-    /// Notes the large payloads, and the heads without content, in a batch of a selected type.
-    fn look_into(&mut self, ty: &TypeName, batch: &Bytes) -> Result<()> {
+    /// Notes the large payloads in a batch of a selected type, and the heads whose content does not trail them.
+    fn look_into(&mut self, ty: &TypeName, batch: &Bytes, is_trailed: bool) -> Result<()> {
         let plan = &self.station.stage.plan;
         let Some(kind) = plan.kind_of(ty).filter(|&kind| self.station.types().has(kind)) else { return Ok(()) };
         let may_be_large = plan.workload.types[kind].bytes[1] > INLINE_PAYLOAD_BYTES as u64;
+        let items = BatchReader::new(batch, self.space, ty)?;
+        if items.has_payloads() && !may_be_large && !self.owed_trees.contains_key(ty) {
+            return Ok(());
+        }
         let mut owed = self.owed_trees.remove(ty).unwrap_or_default();
-        let (mut bare, mut has_content) = (Vec::new(), false);
-        for item in BatchReader::new(batch, self.space, ty)? {
+        let (mut bare, mut has_content) = (Vec::from_iter(items.brief.iter().flat_map(|it| it.names())), false);
+        for item in items {
             let item = item?;
             if item.body().is_none() {
                 bare.push(item.tree.prefix());
@@ -320,7 +340,7 @@ impl Actor {
                 break;
             }
         }
-        if !has_content {
+        if !has_content && !is_trailed {
             owed.extend(bare);
         }
         if !owed.is_empty() {

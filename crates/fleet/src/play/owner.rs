@@ -39,6 +39,7 @@ impl<'a> Owner<'a> {
                 selection,
                 beat_ms: 60_000,
                 cursors: Vec::new(),
+                opening: Default::default(),
             });
             match session.receive_by(deadline).await? {
                 ToDevice::Started { types, .. } => return Ok(Self { client, node, space, session, types }),

@@ -78,7 +78,14 @@ async fn pull_membership(
     let (mut members, mut heads) = (Members::new(space, admin), Heads::default());
     let (channel, ty, tree) = (1, TypeName::members(), members.tree());
     let selection = Selection::Only(BTreeSet::new());
-    session.send(&ToNode::Subscribe { channel, space, selection, beat_ms: 60_000, cursors: Vec::new() });
+    session.send(&ToNode::Subscribe {
+        channel,
+        space,
+        selection,
+        beat_ms: 60_000,
+        cursors: Vec::new(),
+        opening: Default::default(),
+    });
     let mut seen = BTreeSet::from([tree.as_change()]);
     let mut rest = None;
     for request in 0.. {

@@ -162,7 +162,17 @@ impl Cluster {
     pub fn subscribe(&mut self, node: usize, space: SpaceId) -> ConnId {
         let conn = self.connect(node, writer().id());
         let (selection, cursors) = (Selection::from_iter(None::<TypeName>), Vec::new());
-        self.send(conn, encode(&ToNode::Subscribe { channel: 1, space, selection, beat_ms: 1000, cursors }));
+        self.send(
+            conn,
+            encode(&ToNode::Subscribe {
+                channel: 1,
+                space,
+                selection,
+                beat_ms: 1000,
+                cursors,
+                opening: Default::default(),
+            }),
+        );
         conn
     }
 

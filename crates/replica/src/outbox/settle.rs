@@ -128,7 +128,6 @@ impl Space {
         self.outbox.remove(&mut core.store, self.id, tree, &seqs)?;
         if stub.held.last != held_before {
             self.drain_stash(core, ty, &mut stub)?;
-            self.leads.note_stored(ty, &stub, false);
             self.update(core, ty, &stub)?;
         }
         self.meter.moved = true;

@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use instep_model::{Change, Heads, Root, TypeName};
 use instep_store::{Found, Stub};
-use instep_wire::{ToDevice, TreeRef};
+use instep_wire::{Item, ToDevice, Told, TreeRef};
 
 use super::{
     Asked,
     cover::Cover,
     inbox::{Arrival, SIGNATURE_COST},
+    resolve,
     slice::Slice,
     steps::{Ready, Step, Steps},
 };
@@ -62,7 +63,12 @@ impl Space {
             if self.apply_arrival(core, &mut arrival, &mut slice)? {
                 slice.spent += MESSAGE_COST;
                 core.clock.again();
+                let is_beat = matches!(arrival.message, ToDevice::Beat { .. });
                 self.finish(core, arrival)?;
+                // A sync can end only here.
+                if is_beat && self.syncs.are_waiting() {
+                    break;
+                }
             } else if let Some(session) = &mut self.session {
                 session.inbox.put_back(arrival);
             }
@@ -91,13 +97,19 @@ impl Space {
                 self.fail_session(core, why);
                 return Ok(false);
             }
-            Steps::Unread(..) | Steps::Answer(..) | Steps::InJob(_) | Steps::Read(_) => return Ok(false),
+            Steps::Unread(..) | Steps::Answer(..) | Steps::Reading(_) | Steps::Read(_) | Steps::Checking(_) => {
+                return Ok(false);
+            }
         };
         let source = match arrival.message {
             ToDevice::Feed { .. } => Source::Feed,
             ToDevice::Compared { .. } => Source::Comparison,
             _ => Source::Content,
         };
+        if source != Source::Content && !ty.is_members() {
+            self.goal.take_if(|_| !matches!(arrival.message, ToDevice::Feed { is_for_goal: true, .. }));
+            self.session.iter_mut().for_each(|session| session.is_level = false);
+        }
         let cover = cover.get_or_insert_with(|| self.cover_of(&ty, &arrival.message));
         while slice.lasts()
             && let Some(step) = steps.next()
@@ -116,19 +128,15 @@ impl Space {
     fn apply_step(&mut self, core: &mut Core, ty: &TypeName, step: Step, batch: Batch<'_>) -> Result<usize> {
         self.uncommitted.is_received = true;
         match step {
-            Step::Ready { tree, root, change, heads } => {
+            Step::Ready { tree, root, change, told, .. } => {
                 let cost = if change.is_some() { CHANGE_COST } else { 1 };
-                self.apply_item(core, ty, tree, (root.as_deref(), change.map(|change| *change), heads), batch)?;
+                self.apply_item(core, ty, tree, (root.as_deref(), change.map(|change| *change), told), batch)?;
                 Ok(cost)
             }
             Step::Unresolved(item) => {
-                let Some(stub) = self.look_up(core, ty, item.tree)? else { return Ok(1) };
-                if let Ok(step) = Step::open(*item, Some(stub.id))
-                    && step.change().is_none_or(Change::is_signed)
-                {
-                    self.apply_step(core, ty, step, batch)?;
-                }
-                Ok(SIGNATURE_COST)
+                let cost = if item.own_change().is_some() { CHANGE_COST } else { SIGNATURE_COST };
+                let Some(step) = self.resolve_late(core, ty, *item)? else { return Ok(CHANGE_COST) };
+                Ok(cost + self.apply_step(core, ty, step, batch)?)
             }
             Step::Remove(tree) => {
                 if let Some(mut stub) = self.look_up(core, ty, TreeRef::Id(tree))? {
@@ -143,6 +151,20 @@ impl Space {
                 Ok(1)
             }
         }
+    }
+
+    /// The step for a change that could not be hashed ahead of its turn, checked.
+    fn resolve_late(&self, core: &Core, ty: &TypeName, item: Item) -> Result<Option<Step>> {
+        if let Some(name) = item.own_change() {
+            let record = self.own_record(core, ty, item.tree.prefix(), name)?;
+            return Ok(record.map(|record| {
+                let (tree, root) = (TreeRef::Id(record.change.tree()), record.root(self.id).map(Box::new));
+                Step::Ready { tree, root, change: Some(Box::new(record.change)), told: item.told, is_guess: false }
+            }));
+        }
+        let stub = self.look_up(core, ty, item.tree)?;
+        let step = stub.and_then(|stub| resolve::from_store(&core.store, (self.id, ty), &stub, &item));
+        Ok(step.filter(|step| step.change().is_none_or(Change::is_signed)))
     }
 
     pub fn look_up(&self, core: &Core, ty: &TypeName, tree: TreeRef) -> Result<Option<Stub>> {
@@ -160,35 +182,38 @@ impl Space {
         core: &mut Core,
         ty: &TypeName,
         tree: TreeRef,
-        (root, change, heads): (Option<&Root>, Option<Change>, Option<Heads>),
+        (root, change, told): (Option<&Root>, Option<Change>, Told),
         Batch { source, cover, rest }: Batch<'_>,
     ) -> Result<()> {
-        let heads = heads.filter(|_| source != Source::Content);
-        let (mut stub, is_new) = match (self.look_up(core, ty, tree)?, tree, root, &heads) {
-            (Some(stub), ..) => (stub, false),
-            // A space has one membership tree, whose root is fixed.
-            (None, TreeRef::Id(id), Some(root), Some(heads)) if !ty.is_members() || id == self.members.tree() => {
-                core.store.insert_hashed(id, root, heads.clone())?;
-                (Stub { id, known: heads.clone(), ..Stub::default() }, true)
-            }
-            _ => return Ok(()),
+        let told = Some(told).filter(|_| source != Source::Content);
+        let first_heads = || match told.as_ref()? {
+            Told::Heads(heads) => Some(heads.clone()),
+            _ => change.as_ref().map(|first| Heads::one(first.id())),
         };
+        let (mut stub, is_new) =
+            match (self.look_up(core, ty, tree)?, tree, root.and_then(|root| Some((root, first_heads()?)))) {
+                (Some(stub), ..) => (stub, false),
+                // A space has one membership tree, whose root is fixed.
+                (None, TreeRef::Id(id), Some((root, heads))) if !ty.is_members() || id == self.members.tree() => {
+                    core.store.insert_hashed(id, root, heads.clone())?;
+                    (Stub { id, known: heads, ..Stub::default() }, true)
+                }
+                _ => return Ok(()),
+            };
         let before = (stub.known.clone(), stub.held.last);
         let wanted = self.wants(ty, stub.id);
-        let has_heads = heads.is_some();
-        if let Some(heads) = heads {
-            stub.known = heads;
-            self.take_early(core, ty, &mut stub)?;
-        }
-        if let Some(change) = change.filter(|_| wanted) {
-            if has_heads || stub.is_present() || cover.has(&self.leads, ty, &stub, &change, rest) {
-                self.take_change(core, ty, &mut stub, change, source)?;
-            } else if source == Source::Feed {
-                self.stash.keep_early(ty, change)?;
-            }
-        }
-        if stub.held.last != before.1 {
-            self.leads.note_stored(ty, &stub, has_heads || matches!(cover, Cover::Led));
+        let heads = match (told, &change) {
+            (Some(Told::Heads(heads)), _) => Some(heads),
+            (Some(Told::Difference(difference)), _) => difference.apply(&stub.known),
+            (Some(told), Some(change)) => told.advance(&stub.known, &change.parents, change.id()),
+            _ => None,
+        };
+        let is_covered = is_new || heads.is_some();
+        heads.into_iter().for_each(|heads| stub.known = heads);
+        if let Some(change) = change.filter(|_| wanted)
+            && (is_covered || stub.is_present() || cover.has(&stub, &change, rest))
+        {
+            self.take_change(core, ty, &mut stub, change, source)?;
         }
         if stub.known != before.0 || stub.held.last != before.1 {
             self.update(core, ty, &stub)?;
@@ -206,21 +231,19 @@ impl Space {
         let Some(session) = &mut self.session else { return Ok(()) };
         match arrival.message {
             ToDevice::Started { types, .. } => self.start(core, types),
-            ToDevice::Feed { ty, cursor, behind, state, .. } => {
+            ToDevice::WantSamples { types, .. } if !session.started => self.send_samples(core, types),
+            ToDevice::Goal { goal, .. } if session.started => self.goal = Some(goal),
+            ToDevice::Feed { ty, cursor, behind, state, is_for_goal, .. } => {
                 let followed = session.types.entry(ty.clone()).or_default();
                 followed.content_flowing = behind > 0;
                 if state.is_some() {
-                    followed.stated_at.clone_from(&cursor);
-                    // A relay's copies of the types move one by one.
-                    if cursor.0.first().is_some_and(|position| position.node == session.node) {
-                        session.frontier.clone_from(&cursor);
-                    }
+                    followed.stated_at.clone_from(&cursor.heads);
+                    let token = self.goal.as_ref().filter(|_| is_for_goal).map_or(0, |goal| goal.token);
+                    followed.token = followed.token.max(token.min(session.token));
                 }
-                let stored = self.cursors.entry(ty.clone()).or_default();
-                let before = stored.clone();
-                stored.advance(&cursor);
-                if *stored != before {
-                    Table::Cursors.put(&mut core.store, self.id, ty.as_str().as_bytes(), stored)?;
+                if self.cursors.get(&ty) != Some(&cursor) {
+                    Table::Cursors.put(&mut core.store, self.id, ty.as_str().as_bytes(), &cursor)?;
+                    self.cursors.insert(ty.clone(), cursor);
                 }
                 if let Some(state) = state {
                     self.check_state(core, &ty, state);
@@ -229,9 +252,10 @@ impl Space {
             ToDevice::Beat { .. } if session.types.values().any(|ty| ty.is_listed && ty.state.is_none()) => {
                 self.fail_session(core, "the first round left out a type");
             }
-            ToDevice::Beat { token, .. } if session.started => {
+            ToDevice::Beat { token, age_ms, is_level, .. } if session.started => {
                 let covered = session.beat.map_or(0, |(covered, _)| covered).max(token.min(session.token));
-                session.beat = Some((covered, core.clock.now));
+                let at = core.clock.now.saturating_sub(Duration::from_millis(age_ms.into()));
+                (session.beat, session.is_level, self.goal) = (Some((covered, at)), is_level, None);
             }
             ToDevice::Ended { why, .. } => self.ended(core, why)?,
             ToDevice::Compared { request, .. } => {

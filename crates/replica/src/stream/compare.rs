@@ -48,7 +48,6 @@ impl Space {
         followed.matched = core.store.digest(self.id, ty) == state.digest;
         if followed.matched {
             followed.matched_at.clone_from(&followed.stated_at);
-            self.leads.end(ty);
             if followed.comparing.comparison.is_some() {
                 session.requests.retain(|_, request| request.ty != *ty || !matches!(request.asked, Asked::Compare(_)));
                 followed.filler.search();

@@ -1,17 +1,18 @@
 //! Frames that have arrived and wait their turn. Their batches are prepared a little ahead, while earlier ones are applied.
 //!
-//! Reading, hashing, checking signatures and fetching stubs from the disk happen in a job. A change that names a very new
-//! tree by prefix needs the store itself, so a batch with such changes takes two jobs, with the look-ups between them.
+//! Reading, hashing, checking signatures and fetching stubs from the disk happen in jobs. What the feed names briefly may be
+//! in the frames just before it, or too new for the disk, so such a batch takes two jobs, with look-ups in order between them.
 
 use std::collections::VecDeque;
 
-use instep_compare::{Awaited, StoredType};
-use instep_model::{SpaceId, TypeName};
-use instep_store::{Found, Store};
+use instep_compare::StoredType;
+use instep_model::SpaceId;
+use instep_store::Found;
 use instep_wire::{Now, ToDevice};
 
 use super::{
     Asked, Request, Session,
+    resolve::RecentIds,
     slice::Slice,
     steps::{Step, Steps},
 };
@@ -40,6 +41,9 @@ pub(super) struct Arrival {
 pub(crate) struct Inbox {
     pub(super) arrivals: VecDeque<Arrival>,
     pub bytes: usize,
+    /// Nothing is applied while this is set.
+    pub is_held: bool,
+    recent: RecentIds,
 }
 
 impl Inbox {
@@ -49,21 +53,35 @@ impl Inbox {
 
     /// Takes in finished jobs, and says whether a slice would find something to do.
     pub fn has_work(&mut self) -> bool {
-        let mut has_work = false;
-        for (place, arrival) in self.arrivals.iter_mut().take(READ_AHEAD).enumerate() {
-            if let Steps::InJob(ticket) = &arrival.steps
-                && let Some(steps) = ticket.take()
+        for Arrival { steps, .. } in self.arrivals.iter_mut().take(READ_AHEAD) {
+            if let Steps::Reading(ticket) | Steps::Checking(ticket) = steps
+                && let Some(done) = ticket.take()
             {
-                arrival.steps = steps;
+                *steps = done;
             }
-            has_work |= match arrival.steps {
-                Steps::InJob(_) => false,
-                Steps::Unread(..) | Steps::Read(_) => true,
-                Steps::Answer(_, _, ref awaited) => is_readable(awaited, place),
-                Steps::Ready(_) | Steps::Bad(_) => place == 0,
-            };
         }
-        has_work
+        !self.is_held && (0..self.arrivals.len().min(READ_AHEAD)).any(|place| self.may_move(place))
+    }
+
+    /// Whether the arrival at this place can take its next step.
+    fn may_move(&self, place: usize) -> bool {
+        let (arrival, mut before) = (&self.arrivals[place], self.arrivals.range(..place));
+        match (&arrival.steps, &arrival.message) {
+            (Steps::Reading(_) | Steps::Checking(_), _) => false,
+            (Steps::Ready(_) | Steps::Bad(_), _) => place == 0,
+            // One that is set against the index waits for all before it.
+            (Steps::Answer(.., awaited), _) => place == 0 || awaited.range().is_none(),
+            // Brief names are looked for in the index, so it must have all the trees in their range.
+            (Steps::Read(read), _) if read.brief.is_some() => before.all(|earlier| match &earlier.message {
+                ToDevice::Feed { ty, cursor, .. } => *ty != read.ty || cursor.partial.is_some(),
+                message => !matches!(message, ToDevice::Compared { .. }),
+            }),
+            (Steps::Read(read), ToDevice::Feed { .. }) => before.all(|earlier| {
+                let is_alike = matches!(&earlier.message, ToDevice::Feed { ty, .. } if *ty == read.ty);
+                !is_alike || matches!(earlier.steps, Steps::Checking(_) | Steps::Ready(_) | Steps::Bad(_))
+            }),
+            (Steps::Unread(..) | Steps::Read(_), _) => true,
+        }
     }
 
     pub(super) fn pop(&mut self) -> Option<Arrival> {
@@ -77,55 +95,66 @@ impl Inbox {
 
     /// Moves the next few batches on while the slice lasts.
     pub(super) fn prepare(&mut self, core: &mut Core, space: SpaceId, slice: &mut Slice) -> Result<()> {
-        for (place, Arrival { steps, .. }) in self.arrivals.iter_mut().take(READ_AHEAD).enumerate() {
-            *steps = match std::mem::take(steps) {
-                Steps::Unread(ty, batch) if batch.len() <= SMALL_BATCH_BYTES => Steps::read(space, ty, &batch),
-                Steps::Unread(ty, batch) => {
-                    let index = core.store.look_ahead(space, &ty);
-                    Steps::InJob(core.spawn(PREPARE_JOB, move || Steps::read(space, ty, &batch).prepared(index)))
-                }
-                Steps::Answer(ty, answer, awaited) if is_readable(&awaited, place) => {
-                    let range = awaited.range().unwrap_or_default();
-                    let own = StoredType { store: &core.store, space, ty: &ty }.range(range);
-                    let index = core.store.look_ahead(space, &ty);
-                    let read = move || Steps::answered(ty, *awaited, &own, &answer).prepared(index);
-                    Steps::InJob(core.spawn(PREPARE_JOB, read))
-                }
-                other => other,
-            };
-            let Steps::Read(read) = steps else { continue };
-            while slice.lasts() && read.next < read.steps.len() {
-                slice.spent += resolve(&core.store, space, &read.ty, &mut read.steps[read.next])?;
-                read.next += 1;
+        for place in 0..self.arrivals.len().min(READ_AHEAD) {
+            if self.may_move(place) {
+                begin(core, space, &mut self.arrivals[place]);
             }
-            if read.next < read.steps.len() {
+            if self.may_move(place) && !self.resolve(core, space, place, slice)? {
                 break;
             }
-            let Steps::Read(read) = std::mem::take(steps) else { continue };
-            *steps = match read.steps.iter().filter_map(Step::change).count() {
-                few @ ..=FEW_SIGNATURES => {
-                    slice.spent += few * SIGNATURE_COST;
-                    read.checked()
-                }
-                _ => Steps::InJob(core.spawn(PREPARE_JOB, move || read.checked())),
-            };
         }
         Ok(())
     }
-}
 
-/// Whether an answer at this place in the inbox can be read. One that is set against the index waits for all before it.
-fn is_readable(awaited: &Awaited, place: usize) -> bool {
-    place == 0 || awaited.range().is_none()
-}
-
-/// Hashes a change that names its tree by prefix, if the index has that tree, and gives the cost.
-fn resolve(store: &Store, space: SpaceId, ty: &TypeName, step: &mut Step) -> Result<usize> {
-    let Step::Unresolved(item) = step else { return Ok(0) };
-    if let Some(Found::One(stub)) = undamaged(store.find_prefix(space, ty, item.tree.prefix()))? {
-        step.resolve(stub.id);
+    /// Looks up what is left of a batch that has been read, and has it checked. Says whether the slice sufficed.
+    fn resolve(&mut self, core: &mut Core, space: SpaceId, place: usize, slice: &mut Slice) -> Result<bool> {
+        let Arrival { steps, message, .. } = &mut self.arrivals[place];
+        let Steps::Read(read) = steps else { return Ok(true) };
+        while let Some(step) = read.steps.get_mut(read.next) {
+            if let Step::Unresolved(item) = step
+                && item.own_change().is_none()
+            {
+                if !slice.lasts() {
+                    return Ok(false);
+                }
+                let found = undamaged(core.store.find_prefix(space, &read.ty, item.tree.prefix()))?;
+                self.recent.resolve(step, if let Some(Found::One(stub)) = &found { Some(stub) } else { None });
+                slice.spent += LOOK_UP_COST;
+            }
+            let is_feed = matches!(message, ToDevice::Feed { .. });
+            step.change().into_iter().filter(|_| is_feed).for_each(|change| self.recent.note(change));
+            read.next += 1;
+        }
+        let Steps::Read(read) = std::mem::take(steps) else { return Ok(true) };
+        let own = read.brief.as_ref().map(|brief| core.store.stub_range(space, &read.ty, brief.range()));
+        *steps = match read.steps.iter().filter_map(Step::change).count() {
+            few @ ..=FEW_SIGNATURES if own.is_none() => {
+                slice.spent += few * SIGNATURE_COST;
+                read.checked(None)
+            }
+            _ => Steps::Checking(core.spawn(PREPARE_JOB, move || read.checked(own))),
+        };
+        Ok(true)
     }
-    Ok(LOOK_UP_COST)
+}
+
+/// Reads a batch or an answer that has not been: on the spot if it is small, and otherwise in a job.
+fn begin(core: &mut Core, space: SpaceId, Arrival { steps, message, .. }: &mut Arrival) {
+    let is_feed = matches!(message, ToDevice::Feed { .. });
+    *steps = match std::mem::take(steps) {
+        Steps::Unread(ty, batch) if batch.len() <= SMALL_BATCH_BYTES => Steps::read(space, ty, &batch),
+        Steps::Unread(ty, batch) => {
+            let index = core.store.look_ahead(space, &ty);
+            Steps::Reading(core.spawn(PREPARE_JOB, move || Steps::read(space, ty, &batch).prepared(index, is_feed)))
+        }
+        Steps::Answer(ty, answer, awaited) => {
+            let own = StoredType { store: &core.store, space, ty: &ty }.range(awaited.range().unwrap_or_default());
+            let index = core.store.look_ahead(space, &ty);
+            let read = move || Steps::answered(ty, *awaited, &own, &answer).prepared(index, false);
+            Steps::Reading(core.spawn(PREPARE_JOB, read))
+        }
+        other => other,
+    };
 }
 
 impl Session {
@@ -153,6 +182,9 @@ impl Session {
                 });
             }
             _ => {}
+        }
+        if self.inbox.is_empty() {
+            self.inbox.recent = RecentIds::default();
         }
         let bytes = bytes + size_of::<Arrival>();
         self.inbox.bytes += bytes;

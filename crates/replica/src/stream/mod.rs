@@ -1,6 +1,6 @@
 //! A space's subscription: one ordered stream from one node, and all that the device asks for on it.
 //!
-//! `inbox` queues frames, `steps` reads and checks them, `apply` writes them to the store, `compare` mends heads that
+//! `inbox` queues frames, `steps` reads and checks them, `resolve` works out what they name briefly, `apply` writes them to the store, `compare` mends heads that
 //! differ, `fill` fetches pending content, `cover` keeps content within the known heads, and `stash` keeps changes that
 //! cannot be stored yet.
 
@@ -9,6 +9,7 @@ mod compare;
 mod cover;
 mod fill;
 mod inbox;
+mod resolve;
 mod slice;
 mod stash;
 mod steps;
@@ -16,12 +17,11 @@ mod steps;
 use std::{collections::BTreeMap, time::Duration};
 
 pub(crate) use apply::Source;
-pub(crate) use cover::Leads;
 pub use inbox::PREPARE_JOB;
 use instep_compare::AskId;
 use instep_model::{ChangeId, NodeIndex, Prefix, Selection, TreeId, TypeName};
 use instep_payload::{Flight, Window};
-use instep_wire::{Channel, ConnId, Cut, End, Fetch, Now, RequestId, ToNode, TypeState, Verdict};
+use instep_wire::{Channel, ConnId, Cut, End, Fetch, Now, RequestId, Sample, ToNode, TypeState, Verdict};
 pub(crate) use stash::Stash;
 
 use self::{compare::Comparing, fill::Filler, inbox::Inbox};
@@ -55,6 +55,8 @@ pub(crate) struct Followed {
     /// The node's last state, and its place in the feed.
     state: Option<TypeState>,
     stated_at: Cut,
+    /// The highest token that a state has been given for, ahead of the round's beat.
+    pub token: u64,
     /// The place of the last state whose digest the index had.
     matched_at: Cut,
     /// Whether the index had the node's digest at that state.
@@ -101,13 +103,16 @@ pub(crate) struct Session {
     /// The selection that the node has been told.
     selection: Selection,
     pub types: BTreeMap<TypeName, Followed>,
-    /// The highest token that a beat has covered, and the time of the last beat.
+    /// The highest token that a beat has covered, and when the last beat's cut stopped being the node's newest.
     pub beat: Option<(u64, Now)>,
-    /// The highest token asked for.
+    /// Whether all types are at that cut.
+    pub is_level: bool,
+    /// Whether the node has been told to stay there.
+    pub is_paused: bool,
+    /// The token of the subscription's own barrier, and the highest asked for.
+    pub first_token: u64,
     pub token: u64,
     pub inbox: Inbox,
-    /// A place that the node had reached in every type before it made any frame that is still to be applied.
-    frontier: Cut,
     requests: BTreeMap<RequestId, Request>,
     last_request: u32,
     window: Window,
@@ -206,9 +211,11 @@ impl Space {
             selection: Selection::from_iter([]),
             types: BTreeMap::new(),
             beat: None,
+            is_level: false,
+            is_paused: false,
+            first_token: 0,
             token: 0,
             inbox: Inbox::default(),
-            frontier: Cut::default(),
             requests: BTreeMap::new(),
             last_request: 0,
             window: Window::new(WINDOW_BYTES),
@@ -226,17 +233,36 @@ impl Space {
         }
         (session.subscribed, session.since) = (true, core.clock.now);
         core.clock.wake(session.start_by(core));
+        let mut cursors = self.cursors.clone();
+        // The node finds the place of a type that has been listed, so that it need not be compared.
+        for (ty, _) in core.store.types(self.id).filter(|_| self.joined.index_complete) {
+            cursors.entry(ty.clone()).or_default();
+        }
+        let opening = self.syncs.open(self.goal.clone());
+        (session.first_token, session.token) = (opening.token, opening.token);
         let subscribe = ToNode::Subscribe {
             channel: session.channel,
             space: self.id,
             selection: session.selection.clone(),
             beat_ms: core.config.beat.as_millis().try_into().unwrap_or(u32::MAX),
-            cursors: self.cursors.iter().map(|(ty, cursor)| (ty.clone(), cursor.clone())).collect(),
+            cursors: cursors.into_iter().collect(),
+            opening,
         };
         self.meter.sent += core.send(session.conn, &subscribe);
         session.subscribed_place = core.links.open.get(&session.conn).map_or(0, |link| link.place());
-        self.syncs.subscribed();
         self.offers.restart();
+    }
+
+    fn send_samples(&mut self, core: &mut Core, types: Vec<TypeName>) {
+        let Some(session) = &self.session else { return };
+        let sample = |ty: TypeName| {
+            let from = Sample::first_prefix(core.store.summary(self.id, &ty).trees);
+            let stubs = core.store.scan(self.id, &ty, from).take(2 * Sample::TREES).map_while(Result::ok);
+            let marks = stubs.flat_map(|stub| Sample::mark(stub.known.iter())).collect();
+            Sample { digest: core.store.digest(self.id, &ty), ty, from, marks }
+        };
+        let samples = types.into_iter().take(Sample::TYPES).map(sample).collect();
+        self.meter.sent += core.send(session.conn, &ToNode::Samples { channel: session.channel, samples });
     }
 
     fn tell_selection(&mut self, core: &mut Core) {

@@ -1,4 +1,4 @@
-//! Checked changes that cannot be stored yet: they lack a parent, a large payload, or heads that cover them.
+//! Checked changes that cannot be stored yet: they lack a parent or a large payload.
 //!
 //! The stash only saves downloads. Whatever it has no room for is pulled later, since its tree stays pending.
 
@@ -30,8 +30,6 @@ struct Waiting {
     ids: HashSet<ChangeId>,
     /// Their parents.
     awaited: HashSet<ChangeId>,
-    /// Changes that the feed has brought ahead of the tree's heads, in order of arrival.
-    early: Vec<Change>,
     payloads: Vec<PayloadKey>,
     /// How often a node has lacked one of them.
     misses: u32,
@@ -53,8 +51,8 @@ fn cost(change: &Change) -> usize {
 
 impl Waiting {
     fn new(ty: &TypeName) -> Self {
-        let (changes, ids, awaited, early, payloads) = Default::default();
-        Self { ty: ty.clone(), changes, ids, awaited, early, payloads, misses: 0 }
+        let (changes, ids, awaited, payloads) = Default::default();
+        Self { ty: ty.clone(), changes, ids, awaited, payloads, misses: 0 }
     }
 }
 
@@ -111,29 +109,9 @@ impl Stash {
         true
     }
 
-    /// Keeps a change until its tree's next heads, if there is room.
-    pub(super) fn keep_early(&mut self, ty: &TypeName, change: Change) -> Result<()> {
-        if self.bytes < self.room_bytes {
-            let change = detached(change)?;
-            self.bytes += cost(&change);
-            push(&mut self.trees.entry(change.tree()).or_insert_with(|| Waiting::new(ty)).early, change);
-        }
-        Ok(())
-    }
-
-    fn take_early(&mut self, tree: TreeId) -> Vec<Change> {
-        let Some(waiting) = self.trees.get_mut(&tree) else { return Vec::new() };
-        let early = std::mem::take(&mut waiting.early);
-        if waiting.changes.is_empty() {
-            self.trees.remove(&tree);
-        }
-        self.bytes -= early.iter().map(cost).sum::<usize>();
-        early
-    }
-
     fn take(&mut self, tree: TreeId) -> Option<Waiting> {
         let waiting = self.trees.remove(&tree)?;
-        self.bytes -= waiting.changes.iter().chain(&waiting.early).map(cost).sum::<usize>();
+        self.bytes -= waiting.changes.iter().map(cost).sum::<usize>();
         if let Some(count) = self.downloading.get_mut(&waiting.ty).filter(|_| !waiting.payloads.is_empty()) {
             *count -= 1;
         }
@@ -164,12 +142,6 @@ enum Outcome {
 }
 
 impl Space {
-    /// Takes the changes that waited for the heads which `stub` has just been given. Store the stub afterwards.
-    pub(super) fn take_early(&mut self, core: &mut Core, ty: &TypeName, stub: &mut Stub) -> Result<()> {
-        let early = self.stash.take_early(stub.id);
-        early.into_iter().try_for_each(|change| self.take_change(core, ty, stub, change, Source::Content))
-    }
-
     /// Stores a change whose signature is checked, or else stashes it. If the tree is pending, its heads must cover the
     /// change. Store the stub afterwards.
     pub(super) fn take_change(
@@ -277,7 +249,6 @@ impl Space {
             let outcome = self.try_change(core, ty, stub, &change, Source::Content)?;
             self.stash_change(core, ty, change, outcome);
         }
-        waiting.early.into_iter().try_for_each(|change| self.stash.keep_early(ty, change))?;
         let kept = self.stash.trees.get(&stub.id).map_or(&[][..], |waiting| &waiting.payloads);
         waiting.payloads.iter().filter(|key| !kept.contains(key)).for_each(|key| core.fetcher.cancel(key));
         Ok(())
@@ -292,7 +263,6 @@ impl Space {
             return Ok(());
         };
         self.drain_stash(core, &key.ty, &mut stub)?;
-        self.leads.note_stored(&key.ty, &stub, false);
         self.update(core, &key.ty, &stub)?;
         if !stub.is_present() {
             self.note_pending(&key.ty, key.tree);

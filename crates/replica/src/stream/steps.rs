@@ -5,16 +5,14 @@ use std::vec;
 use bytes::Bytes;
 use instep_compare::{Awaited, Error as CompareError, Repairs, Sequel, StoredRange};
 use instep_disk::Ticket;
-use instep_model::{Change, Heads, Prefix, Root, SpaceId, TreeId, TypeName, verify_changes};
-use instep_store::{Foreseen, LookAhead};
-use instep_wire::{BatchReader, Item, Malformed, TreeRef};
+use instep_model::{Change, Prefix, Root, SpaceId, TreeId, TypeName, verify_changes};
+use instep_store::{Foreseen, LookAhead, StubRange};
+use instep_wire::{BatchReader, BriefStubs, Item, Malformed, Told, TreeRef};
 
-use super::cover::Cover;
-
-/// The size of a bare stub, which is the usual item and about the smallest.
-const STUB_BYTES: usize = 40;
-/// Room is made in advance for no more steps than this.
-const USUAL_STEPS: usize = 4096;
+use super::{
+    cover::Cover,
+    resolve::{RecentIds, name_trees},
+};
 
 /// One item of a batch, ready to be applied.
 #[derive(Debug)]
@@ -24,9 +22,11 @@ pub(super) enum Step {
         root: Option<Box<Root>>,
         /// Its signature is checked before the step is applied.
         change: Option<Box<Change>>,
-        heads: Option<Heads>,
+        told: Told,
+        /// Whether the change's parents were picked by hints, so that a wrong signature may be no fault of the node's.
+        is_guess: bool,
     },
-    /// A change that names its tree by a prefix which has not been found in the index yet.
+    /// A change whose tree or parents have not been found yet, or one of the device's own.
     Unresolved(Box<Item>),
     /// A tree that the node does not have.
     Remove(TreeId),
@@ -36,27 +36,18 @@ pub(super) enum Step {
 
 impl Step {
     /// The step for `item`, whose change, if it has one, is to the tree `id`.
-    pub fn open(mut item: Item, id: Option<TreeId>) -> Result<Self, Malformed> {
+    pub fn open(mut item: Item, id: Option<TreeId>, is_guess: bool) -> Result<Self, Malformed> {
         let (tree, root) = (id.map_or(item.tree, TreeRef::Id), item.root.take().map(Box::new));
-        let (change, heads) = item.open(id.unwrap_or_default())?;
-        Ok(Self::Ready { tree, root, change: change.map(Box::new), heads })
+        let (told, (change, _)) = (std::mem::take(&mut item.told), item.open(id.unwrap_or_default())?);
+        Ok(Self::Ready { tree, root, change: change.map(Box::new), told, is_guess })
     }
 
-    fn prefix(&self) -> Option<Prefix> {
+    pub fn prefix(&self) -> Option<Prefix> {
         match self {
             Self::Ready { tree, .. } => Some(tree.prefix()),
             Self::Unresolved(item) => Some(item.tree.prefix()),
             Self::Remove(tree) => Some(tree.prefix()),
             Self::GoOn(_) => None,
-        }
-    }
-
-    /// Hashes a change that named its tree by prefix.
-    pub fn resolve(&mut self, id: TreeId) {
-        if let Self::Unresolved(item) = self
-            && let Ok(opened) = Self::open((**item).clone(), Some(id))
-        {
-            *self = opened;
         }
     }
 
@@ -70,8 +61,10 @@ pub(super) enum Steps {
     Unread(TypeName, Bytes),
     /// An unread answer in a comparison.
     Answer(TypeName, Bytes, Box<Awaited>),
-    InJob(Ticket<Steps>),
+    Reading(Ticket<Steps>),
     Read(Read),
+    /// A job is checking its signatures, or finding its trees.
+    Checking(Ticket<Steps>),
     Ready(Ready),
     /// The node sent what no honest node would.
     Bad(&'static str),
@@ -83,6 +76,8 @@ pub(super) struct Read {
     pub ty: TypeName,
     pub steps: Vec<Step>,
     pub next: usize,
+    /// Stubs whose trees are still to be found.
+    pub brief: Option<BriefStubs>,
     /// What the disk has for each step. It is larger than a step, so it stays where the look-up left it.
     foreseen: Vec<Option<Foreseen>>,
 }
@@ -97,16 +92,26 @@ pub(super) struct Ready {
 
 impl Read {
     fn new(ty: TypeName, steps: Vec<Step>) -> Self {
-        Self { ty, steps, next: 0, foreseen: Vec::new() }
+        Self { ty, steps, next: 0, brief: None, foreseen: Vec::new() }
     }
 
-    pub fn checked(self) -> Steps {
-        match verify_changes(self.steps.iter().filter_map(Step::change)) {
-            true => {
-                Steps::Ready(Ready { steps: self.steps.into_iter(), foreseen: self.foreseen.into_iter(), cover: None })
+    /// Checks the signatures, and finds the trees of any stubs with brief names in `own`.
+    pub fn checked(mut self, own: Option<StubRange>) -> Steps {
+        if !verify_changes(self.steps.iter().filter_map(Step::change)) {
+            let is_signed = |step: &Step| step.change().is_none_or(Change::is_signed);
+            self.foreseen.clear();
+            self.steps.retain(|step| !matches!(step, Step::Ready { is_guess: true, .. }) || is_signed(step));
+            if !self.steps.iter().all(is_signed) {
+                return Steps::Bad("a change has a wrong signature");
             }
-            false => Steps::Bad("a change has a wrong signature"),
         }
+        if let Some((brief, own)) = self.brief.zip(own) {
+            self.foreseen.resize_with(self.steps.len(), || None);
+            let mut both = (self.steps, self.foreseen);
+            both.extend(name_trees(&brief, &own));
+            (self.steps, self.foreseen) = both;
+        }
+        Steps::Ready(Ready { steps: self.steps.into_iter(), foreseen: self.foreseen.into_iter(), cover: None })
     }
 }
 
@@ -118,18 +123,19 @@ impl Default for Steps {
 
 impl Steps {
     pub fn read(space: SpaceId, ty: TypeName, batch: &Bytes) -> Self {
-        let open = |item: Result<Item, Malformed>| {
-            let item = item?;
-            match (item.tree, item.body()) {
-                (TreeRef::Id(id), _) => Step::open(item, Some(id)),
-                (TreeRef::Prefix(_), None) => Step::open(item, None),
-                (TreeRef::Prefix(_), Some(_)) => Ok(Step::Unresolved(Box::new(item))),
-            }
+        let open = |item: Item| match (item.tree, item.body()) {
+            _ if item.own_change().is_some() || !item.hints().is_empty() => Ok(Step::Unresolved(Box::new(item))),
+            (TreeRef::Id(id), _) => Step::open(item, Some(id), false),
+            (TreeRef::Prefix(_), None) => Step::open(item, None, false),
+            (TreeRef::Prefix(_), Some(_)) => Ok(Step::Unresolved(Box::new(item))),
         };
-        let mut steps = Vec::with_capacity(USUAL_STEPS.min(batch.len() / STUB_BYTES));
-        let items = BatchReader::new(batch, space, &ty);
-        match items.and_then(|mut items| items.try_for_each(|item| open(item).map(|step| steps.push(step)))) {
-            Ok(()) => Self::Read(Read::new(ty, steps)),
+        let read = BatchReader::new(batch, space, &ty).and_then(|mut items| {
+            let mut steps = Vec::with_capacity(items.size_hint().0);
+            items.try_for_each(|item| open(item?).map(|step| steps.push(step)))?;
+            Ok((steps, items.brief))
+        });
+        match read {
+            Ok((steps, brief)) => Self::Read(Read { brief, ..Read::new(ty, steps) }),
             Err(Malformed(why)) => Self::Bad(why),
         }
     }
@@ -145,7 +151,7 @@ impl Steps {
         steps.reserve_exact(items.len() + 1);
         for item in items {
             let id = if let TreeRef::Id(id) = item.tree { Some(id) } else { None };
-            match Step::open(item, id) {
+            match Step::open(item, id, false) {
                 Ok(step) if step.change().is_none() => steps.push(step),
                 _ => return Self::Bad("a comparison carried a change"),
             }
@@ -154,19 +160,19 @@ impl Steps {
         Self::Read(Read::new(ty, steps))
     }
 
-    /// Fetches the steps' stubs from the disk, and checks their signatures unless a prefix is left to look up.
-    pub fn prepared(self, index: Option<LookAhead>) -> Self {
+    /// Fetches the steps' stubs from the disk, and hashes the changes that those suffice for. It goes on to check their
+    /// signatures, unless something is left to look up, or they are in the `feed`, whose later frames need their ids.
+    pub fn prepared(self, index: Option<LookAhead>, is_feed: bool) -> Self {
         let Self::Read(mut read) = self else { return self };
         if let Some(index) = index {
             read.foreseen = index.find(read.steps.iter().map_while(Step::prefix));
+            let mut recent = RecentIds::default();
             for (step, found) in read.steps.iter_mut().zip(&read.foreseen) {
-                found.iter().filter_map(Foreseen::id).for_each(|id| step.resolve(id));
+                recent.resolve(step, found.as_ref().and_then(Foreseen::stub));
+                step.change().into_iter().filter(|_| is_feed).for_each(|change| recent.note(change));
             }
         }
-        if read.steps.iter().any(|step| matches!(step, Step::Unresolved(_))) {
-            Self::Read(read)
-        } else {
-            read.checked()
-        }
+        let is_open = |step: &Step| matches!(step, Step::Unresolved(_)) || is_feed && step.change().is_some();
+        if read.brief.is_some() || read.steps.iter().any(is_open) { Self::Read(read) } else { read.checked(None) }
     }
 }

@@ -8,7 +8,10 @@ use instep_model::{
     limits::INLINE_PAYLOAD_BYTES,
 };
 use instep_replica::{Now, Output, Replica};
-use instep_wire::{BatchWriter, BootId, Channel, ConnId, Cut, Fetch, Position, RequestId, ToDevice, ToNode, TypeState};
+use instep_wire::{
+    BatchWriter, BootId, Channel, ConnId, Cut, Fetch, HeadSum, Parents, Position, RequestId, ToDevice, ToNode, Told,
+    TreeRef, TypeState,
+};
 
 use crate::{
     alone::{key, open},
@@ -37,7 +40,8 @@ fn other_object() -> ([Change; 3], BatchWriter) {
     let first = change(ADMIN, tree, None, vec![0]);
     let [lacked, beyond] = [UNKNOWN, ADMIN].map(|author| change(author, tree, Some(&first), vec![1]));
     let mut announcement = BatchWriter::default();
-    announcement.first_change(&[2; 16], &first, &[lacked.id()]);
+    announcement.first_change(&[2; 16], &first);
+    announcement.heads(TreeRef::Id(tree), &Heads::one(lacked.id()));
     ([first, lacked, beyond], announcement)
 }
 
@@ -50,7 +54,7 @@ fn state(trees: &[&Change]) -> Option<TypeState> {
 /// Changes with no heads.
 fn bare<'a>(changes: impl IntoIterator<Item = &'a Change>) -> BatchWriter {
     let mut batch = BatchWriter::default();
-    changes.into_iter().for_each(|change| batch.change(change, false, &[]));
+    changes.into_iter().for_each(|change| batch.change(change, false));
     batch
 }
 
@@ -82,7 +86,8 @@ impl Script {
             Self { replica, now, dialled, stream, pulls, is_relay, is_held_up: false, first, lacked, beyond };
         script.start(FRONTIER);
         let mut batch = BatchWriter::default();
-        batch.first_change(&[1; 16], &script.first, &[script.lacked.id()]);
+        batch.first_change(&[1; 16], &script.first);
+        batch.heads(TreeRef::Id(tree), &Heads::one(script.lacked.id()));
         script.feed(ty("order"), batch, 10, None);
         script
     }
@@ -125,7 +130,7 @@ impl Script {
         let root = Root::members(space(), key(ADMIN).id());
         let Payload::Inline(edit) = MemberEdit::Create { name: "depot".into() }.payload() else { unreachable!() };
         let (created, mut batch) = (change(ADMIN, root.id(), None, edit.into()), BatchWriter::default());
-        batch.first_change(&root.nonce, &created, &[created.id()]);
+        batch.first_change(&root.nonce, &created);
         self.feed(TypeName::members(), batch, frontier, state(&[&created]));
     }
 
@@ -133,7 +138,15 @@ impl Script {
         let server = self.dialled.iter().find(|(conn, _)| *conn == self.stream.unwrap().0).unwrap().1;
         let cursor = Cut(vec![Position { node: server + NodeIndex::from(self.is_relay), boot: BootId(1), offset }]);
         let (batch, behind) = (batch.finish(), u64::from(state.is_none()));
-        self.send(|channel| ToDevice::Feed { channel, ty, batch, cursor, behind, state });
+        self.send(|channel| ToDevice::Feed {
+            channel,
+            ty,
+            batch,
+            cursor: cursor.into(),
+            behind,
+            state,
+            is_for_goal: true,
+        });
     }
 
     fn answer_pull(&mut self, batch: BatchWriter, answered: u32) {
@@ -162,7 +175,7 @@ fn however_much_the_feed_brings_ahead_of_its_heads_none_of_it_shows() {
         let mut batch = BatchWriter::default();
         for _ in 0..50 {
             last = change(ADMIN, last.tree(), Some(&last), vec![0; INLINE_PAYLOAD_BYTES]);
-            batch.change(&last, false, &[]);
+            batch.change(&last, false);
         }
         script.feed(ty("order"), batch, FRONTIER + offset, None);
         script.assert_holds(&[&script.first]);
@@ -170,15 +183,17 @@ fn however_much_the_feed_brings_ahead_of_its_heads_none_of_it_shows() {
 }
 
 #[test]
-fn a_change_that_waited_for_its_heads_shows_with_them_even_from_another_node() {
+fn a_change_shows_only_with_heads_that_the_node_had_even_another_node() {
     let mut script = Script::new(ADMIN, false);
-    script.feed(ty("order"), bare([&script.beyond]), FRONTIER + 1, None);
-    script.start(LATER);
-    script.assert_holds(&[&script.first]);
-    let (last, mut batch) = (change(ADMIN, script.first.tree(), Some(&script.beyond), vec![3]), BatchWriter::default());
-    batch.change(&last, false, &Heads::from_iter([last.id(), script.lacked.id()]));
-    script.feed(ty("order"), batch, FRONTIER + 2, None);
-    script.assert_holds(&[&last]);
+    let (beyond, both) = (script.beyond.clone(), Heads::from_iter([script.beyond.id(), script.lacked.id()]));
+    for (told, held) in [(Told::Alone, script.first.clone()), (Told::Among(HeadSum::of(&both)), beyond.clone())] {
+        let mut batch = BatchWriter::default();
+        batch.fed(&beyond, Parents::Hinted, false, &told);
+        script.start(LATER);
+        script.feed(ty("order"), batch, FRONTIER + 1, None);
+        script.assert_holds(&[&held]);
+    }
+    assert_eq!(script.replica.entry(space(), beyond.tree()).unwrap().heads, both);
 }
 
 /// A relay's copy of one type can be behind its copy of another.

@@ -4,7 +4,7 @@ use instep_sim::{Options, Tablet, World, secs};
 
 /// A writer of 3,000 photos, and `readers` that skip photos, missed an edit to every third one and lost their cursors.
 fn readers_without_cursors(readers: usize) -> (World, Vec<Tablet>) {
-    let mut world = World::new(Options::large(1));
+    let mut world = World::new(crate::never_sampling(Options::large(1)));
     let space = world.create_space();
     let writer = world.join(space, &["photo"]);
     let readers: Vec<_> = (0..readers).map(|_| world.join(space, &["order"])).collect();

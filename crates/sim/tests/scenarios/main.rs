@@ -3,6 +3,7 @@
 //! To watch one: `INSTEP_SIM_TRACE=1 cargo test -p instep-sim --test scenarios NAME -- --nocapture`.
 
 mod access;
+mod catching_up;
 mod comparing;
 mod field_cases;
 mod maps;
@@ -22,6 +23,11 @@ fn cluster(options: Options) -> (World, SpaceId, [Host; 3]) {
     let space = world.create_space();
     let owners = world.owners(space);
     (world, space, owners)
+}
+
+/// Nodes that have a device without cursors compare, however large its types are.
+fn never_sampling(options: Options) -> Options {
+    Options { feed: instep_node::FeedConfig { sampled_trees: u64::MAX, ..options.feed }, ..options }
 }
 
 /// A small cluster whose nodes are 20 ms apart, so that a story can step in between two of their messages.

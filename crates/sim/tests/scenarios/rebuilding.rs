@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use instep_model::TreeId;
 use instep_sim::{Crash, Host, Options, Tablet, World, ms, secs};
-use instep_wire::{BatchReader, ToDevice};
+use instep_wire::{BatchReader, ToDevice, Told};
 
 use crate::{cluster, fill};
 
@@ -89,8 +89,8 @@ fn changes_that_overtake_a_rebuild_outdate_what_it_has_read() {
     world.intercept(readers[0], move |message| {
         let ToDevice::Feed { ty, batch, .. } = message else { return };
         for item in BatchReader::new(batch, space, ty).unwrap().map(Result::unwrap) {
-            let Some((tree, latest)) = latest.get(&item.tree.prefix()) else { continue };
-            assert!(item.open(*tree).unwrap().1.is_none_or(|heads| heads == *latest), "outdated heads");
+            let Some((_, latest)) = latest.get(&item.tree.prefix()) else { continue };
+            assert!(!matches!(&item.told, Told::Heads(heads) if heads != latest), "outdated heads");
         }
     });
     world.run_for(ms(500));

@@ -5,11 +5,11 @@ use instep_replica::{Error, State};
 use instep_sim::{Crash, Options, Tablet, World, ms, secs};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 
-use crate::{cluster, fill, link};
+use crate::{cluster, fill, link, never_sampling};
 
 #[test]
 fn a_comparison_without_a_cursor_ends_in_a_few_rounds_at_any_write_rate_and_nothing_more_is_asked() {
-    let (mut world, space, _) = cluster(Options::large(1));
+    let (mut world, space, _) = cluster(never_sampling(Options::large(1)));
     let (writer, reader) = (world.join(space, &["photo"]), world.join(space, &[]));
     let mut photos = fill(&mut world, writer, "photo", 5000, None).into_iter().cycle();
     world.set_link(reader, link(20.0, 100));
@@ -206,7 +206,7 @@ fn a_catch_up_on_new_objects_whose_content_trails_fetches_each_change_once() {
 #[test]
 fn a_catch_up_on_new_objects_that_moves_to_another_node_pulls_nothing() {
     assert_catch_up_pulls_nothing(true, 10.0, |world, reader| {
-        world.wait_until("the new objects are listed", secs(30), |world| world.status(reader).counts.pending == 2000);
+        world.wait_until("the new objects are here", secs(30), |world| world.status(reader).counts.present > 2000);
         let instep_replica::Link::Connected(node) = world.status(reader).link else { panic!("not connected") };
         let place = world.map().owners(&reader.space).iter().position(|owner| *owner == node).unwrap();
         world.crash(world.owners(reader.space)[place], Crash::Kill);

@@ -31,8 +31,8 @@ pub struct Foreseen {
 
 impl Foreseen {
     /// The tree that had the prefix.
-    pub fn id(&self) -> Option<TreeId> {
-        self.stub.as_ref().map(|stub| stub.id)
+    pub fn stub(&self) -> Option<&Stub> {
+        self.stub.as_ref()
     }
 }
 
@@ -104,9 +104,19 @@ impl StubRange {
 
     /// [`Store::scan`], from a prefix in the range to its end.
     pub fn scan(&self, from: Prefix) -> impl Iterator<Item = Result<Stub>> {
+        self.scan_where(from, |_| true)
+    }
+
+    /// [`StubRange::scan`], of the trees whose prefixes are wanted. It passes the others without decoding them.
+    pub fn scan_where(
+        &self,
+        from: Prefix,
+        mut is_wanted: impl FnMut(Prefix) -> bool,
+    ) -> impl Iterator<Item = Result<Stub>> {
         let stubs = self.entries.as_ref().map(|(excerpt, number, content_start)| {
-            excerpt.scan(&number.to_be_bytes(), &prefix_key(*number, from)).map(|key, value| {
-                let stub = self.crowded.decode(*number, tree_of(key), value, *content_start);
+            excerpt.scan(&number.to_be_bytes(), &prefix_key(*number, from)).map(move |key, value| {
+                let tree = Some(tree_of(key)).filter(|tree| tree.prefix() > self.last || is_wanted(tree.prefix()))?;
+                let stub = self.crowded.decode(*number, tree, value, *content_start);
                 if stub.is_none() {
                     excerpt.raise_alarm();
                 }

@@ -204,7 +204,7 @@ fn looking_ahead_changes_no_answer_whatever_happens_before_it_is_used() {
             }
             if workload.random.random_ratio(1, 3) {
                 for (ty, id, foreseen) in foreseen.drain(..) {
-                    found += u32::from(foreseen.id().is_some());
+                    found += u32::from(foreseen.stub().is_some());
                     let stub = store.stub(SPACE, &ty, id).unwrap();
                     store.prime(foreseen);
                     assert_eq!(store.stub(SPACE, &ty, id).unwrap(), stub, "seed {seed}");

@@ -1,0 +1,80 @@
+//! The recent cuts of one space: the places in its log at which a round can end.
+//!
+//! A cut is taken at each flush after a change, and whenever a barrier or a comparison needs one. It never lies inside a
+//! batch, and each type's history has the type's state there.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use instep_store::Offset;
+use instep_wire::{Cut, Now};
+
+/// Long rounds end only at the last cut in each span of time this long, so that a crowd shares their frames.
+const SLOT: Duration = Duration::from_millis(250);
+/// How long a cut is kept after its last use, for a device that comes back to finish its round.
+const LINGER: Duration = Duration::from_secs(120);
+/// A round that outlasts this many cuts is given up.
+const MOST_CUTS: usize = 1 << 16;
+
+#[derive(Debug)]
+pub(crate) struct Mark {
+    pub offset: Offset,
+    pub cut: Cut,
+    pub taken_at: Now,
+}
+
+/// Oldest first, each with the time of its last use.
+#[derive(Debug, Default)]
+pub(crate) struct Cuts(VecDeque<(Arc<Mark>, Now)>);
+
+impl Cuts {
+    pub fn push(&mut self, offset: Offset, cut: Cut, now: Now) {
+        self.0.push_back((Arc::new(Mark { offset, cut, taken_at: now }), now));
+    }
+
+    pub fn oldest(&self) -> Option<&Arc<Mark>> {
+        self.0.front().map(|(mark, _)| mark)
+    }
+
+    pub fn newest(&self) -> Option<&Arc<Mark>> {
+        self.0.back().map(|(mark, _)| mark)
+    }
+
+    /// How many are at or before `offset`.
+    fn count_to(&self, offset: Offset) -> usize {
+        self.0.partition_point(|(mark, _)| mark.offset <= offset)
+    }
+
+    pub fn at_or_before(&self, offset: Offset) -> Option<&Arc<Mark>> {
+        Some(&self.0[self.count_to(offset).checked_sub(1)?].0)
+    }
+
+    /// The first that holds all that `goal` does, which may be another node's.
+    pub fn first_reaching(&self, goal: &Cut) -> Option<&Arc<Mark>> {
+        self.0.iter().rev().map(|(mark, _)| mark).take_while(|mark| mark.cut.reaches(goal)).last()
+    }
+
+    /// The cut that a crowd shares in place of `mark`, or else the time at which that is known.
+    pub fn shared(&self, mark: &Arc<Mark>, now: Now) -> Result<Arc<Mark>, Now> {
+        let end = SLOT * (mark.taken_at.as_nanos() / SLOT.as_nanos() + 1) as u32;
+        if now < end {
+            return Err(end);
+        }
+        let later = self.0.range(self.count_to(mark.offset)..).map(|(later, _)| later);
+        Ok(later.take_while(|later| later.taken_at < end).last().unwrap_or(mark).clone())
+    }
+
+    /// For how long `mark` has been out of date.
+    pub fn age(&self, mark: &Mark, now: Now) -> Duration {
+        self.0.get(self.count_to(mark.offset)).map_or(Duration::ZERO, |(next, _)| now.saturating_sub(next.taken_at))
+    }
+
+    /// Drops the old ones that no round has ended at lately.
+    pub fn sweep(&mut self, now: Now) {
+        if let Some((_, used_at)) = self.0.iter_mut().find(|(mark, _)| Arc::strong_count(mark) > 1) {
+            *used_at = now;
+        }
+        while self.0.len() > MOST_CUTS || self.0.len() > 1 && now >= self.0[0].1 + LINGER {
+            self.0.pop_front();
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! What a history keeps of one change.
+
+use std::sync::Arc;
+
+use instep_model::{Change, ChangeId, DeviceId, Heads, Nonce, Payload, TreeId};
+use instep_store::Offset;
+use instep_wire::{HeadSum, Told};
+
+/// More heads than this are kept, and sent, as differences.
+pub(crate) const FEW_HEADS: usize = 8;
+/// The memory for one entry, with an allowance for its chunk's order and spare capacity.
+pub(super) const ENTRY_BYTES: usize = size_of::<Entry>() + 8;
+/// The memory for one change, besides its payload.
+const CHANGE_BYTES: usize = 320;
+
+#[derive(Debug, Clone)]
+pub(crate) struct Entry {
+    pub tree: TreeId,
+    /// Where the change's record starts in this node's store, if that is known, and where it ends.
+    pub start: Option<Offset>,
+    pub end: Offset,
+    pub tips: Tips,
+    /// How many of the change's parents were heads, if the tree had few.
+    pub replaced: u8,
+    /// Whether another tree has the same prefix.
+    pub ambiguous: bool,
+    /// Of a first change.
+    pub root: Option<Arc<(DeviceId, Nonce)>>,
+    /// On a relay, which has no store to read it from.
+    pub change: Option<Arc<Change>>,
+}
+
+/// A tree's heads just after a change.
+#[derive(Debug, Clone)]
+pub(crate) enum Tips {
+    /// The entry was rebuilt from the index, and the tree has a later one.
+    Unknown,
+    One(ChangeId),
+    Several(Arc<Heads>),
+    /// There are more than a few.
+    Many(Arc<Step>),
+}
+
+/// What one change did to many heads.
+#[derive(Debug)]
+pub(crate) struct Step {
+    pub id: ChangeId,
+    pub parents: Heads,
+    pub sum: HeadSum,
+}
+
+impl Tips {
+    /// All of `heads`, however many.
+    pub fn all(heads: &Heads) -> Self {
+        heads.sole().map_or_else(|| Self::Several(Arc::new(heads.clone())), Self::One)
+    }
+
+    /// The heads, if they are kept whole.
+    pub fn whole(&self) -> Option<Heads> {
+        match self {
+            Self::One(head) => Some(Heads::one(*head)),
+            Self::Several(heads) => Some((**heads).clone()),
+            Self::Unknown | Self::Many(_) => None,
+        }
+    }
+
+    /// What goes with the change itself.
+    pub fn told(&self) -> Told {
+        match self {
+            Self::Unknown => Told::Nothing,
+            Self::One(_) => Told::Alone,
+            Self::Several(heads) => Told::Among(HeadSum::of(heads)),
+            Self::Many(step) => Told::Among(step.sum),
+        }
+    }
+}
+
+impl Entry {
+    pub fn new(tree: TreeId, (start, end): (Option<Offset>, Offset), tips: Tips, ambiguous: bool) -> Self {
+        Self { tree, start, end, tips, replaced: 0, ambiguous, root: None, change: None }
+    }
+
+    /// About the size of its change.
+    pub fn content_bytes(&self) -> usize {
+        match (&self.change, self.start) {
+            (Some(change), _) => {
+                CHANGE_BYTES + if let Payload::Inline(bytes) = &change.payload { bytes.len() } else { 0 }
+            }
+            (None, start) => start.map_or(0, |start| self.end.saturating_sub(start) as usize),
+        }
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let tips = match &self.tips {
+            Tips::Unknown | Tips::One(_) => 0,
+            Tips::Several(heads) => 64 + 32 * heads.len(),
+            Tips::Many(step) => 96 + 32 * step.parents.len(),
+        };
+        let (root, change) = (self.root.as_ref().map_or(0, |_| 64), self.change.as_ref().map(|_| self.content_bytes()));
+        ENTRY_BYTES + tips + root + change.unwrap_or(0)
+    }
+}

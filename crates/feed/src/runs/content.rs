@@ -1,0 +1,87 @@
+//! The changes between two places in the log, in order: for a device that selects their type, or for a relay.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use instep_model::{Change, DeviceId, codec::put_varint};
+use instep_store::{Offset, StoredChange};
+use instep_wire::{BatchWriter, Effort, Parents};
+
+use super::{Form, Key, Piece, Run};
+use crate::history::{Entry, Excerpt, copy_out};
+
+/// A piece takes in up to this many times its size, if that compresses.
+const MOST_SHRINKING: usize = 4;
+/// The author of one part in this many of a run's content is not sent its own.
+const WRITER_SHARE: usize = 6;
+/// Less than this is not worth a second run.
+const LEAST_WRITTEN_BYTES: usize = 4 << 10;
+
+/// An entry, and its change unless that cannot be read.
+type Loaded<'a> = (&'a Entry, Option<Arc<Change>>);
+
+pub(super) fn encode(
+    entries: &Excerpt,
+    key: &Key,
+    effort: Effort,
+    read: impl Fn(&Entry, Offset) -> Option<StoredChange>,
+) -> Run {
+    let load = |entry: &Entry| entry.change.clone().or_else(|| Some(Arc::new(read(entry, entry.start?)?.change)));
+    let loaded: Vec<Loaded<'_>> = entries.iter().map(|entry| (entry, load(entry))).collect();
+    let batch = |from, part: &[Loaded<'_>], effort| match key.form {
+        Form::Content(reader) => for_device(part, reader, effort),
+        _ => for_relay(from, part),
+    };
+    // One quick attempt tells how many pieces the whole takes.
+    let whole = batch(key.from, &loaded, Effort::Quick);
+    let content_bytes: usize = entries.iter().map(Entry::content_bytes).sum();
+    let count = whole.len().max(content_bytes / MOST_SHRINKING).div_ceil(key.piece_bytes);
+    let mut run = Run { pieces: Vec::new(), writers: writers(&loaded, content_bytes) };
+    if loaded.is_empty() || count <= 1 && effort == Effort::Quick {
+        run.pieces.push(Piece { batch: whole, through: key.to });
+        return run;
+    }
+    let (mut first, mut from, mut bytes) = (0, key.from, 0);
+    for (at, (entry, _)) in loaded.iter().enumerate() {
+        bytes += entry.content_bytes();
+        if at + 1 == loaded.len() || bytes * count > content_bytes * (run.pieces.len() + 1) {
+            run.pieces.push(Piece { batch: batch(from, &loaded[first..=at], effort), through: entry.end });
+            (first, from) = (at + 1, entry.end);
+        }
+    }
+    run
+}
+
+fn writers(loaded: &[Loaded<'_>], content_bytes: usize) -> Vec<DeviceId> {
+    let mut written = BTreeMap::<_, usize>::new();
+    for (entry, change) in loaded {
+        change.iter().for_each(|change| *written.entry(change.author).or_default() += entry.content_bytes());
+    }
+    let least_bytes = (content_bytes / WRITER_SHARE).max(LEAST_WRITTEN_BYTES);
+    written.into_iter().filter(|(_, bytes)| *bytes >= least_bytes).map(|(author, _)| author).collect()
+}
+
+/// What cannot be read is left out. The device's digest then differs, and it compares and pulls.
+fn for_device(part: &[Loaded<'_>], reader: Option<DeviceId>, effort: Effort) -> Bytes {
+    let mut batch = BatchWriter::default();
+    for (entry, change) in part {
+        let Some(change) = change else { continue };
+        let parents = match entry.root.as_deref() {
+            _ if reader == Some(change.author) => Parents::Own,
+            Some((_, nonce)) if change.is_first() => Parents::Root(nonce),
+            _ if change.is_first() => continue,
+            _ if usize::from(entry.replaced) == change.parents.len() => Parents::Hinted,
+            _ => Parents::Listed,
+        };
+        batch.fed(change, parents, entry.ambiguous, &entry.tips.told());
+    }
+    batch.finish_with(effort)
+}
+
+/// A batch for a relay starts with an offset up to which the reader already has the type. The entries follow.
+fn for_relay(from: Offset, part: &[Loaded<'_>]) -> Bytes {
+    let mut out = Vec::new();
+    put_varint(&mut out, from);
+    part.iter().for_each(|(entry, change)| copy_out(entry, change.as_deref(), &mut out));
+    out.into()
+}

@@ -1,0 +1,79 @@
+//! The heads of the trees that changed between two cuts, as at the later one: each tree once, in order of id.
+
+use instep_model::{Heads, Prefix};
+use instep_wire::{BatchWriter, Difference, Told, TreeRef, TypeState};
+
+use super::{Piece, Run};
+use crate::history::{Entry, Excerpt, SLICE_BITS, Tips};
+
+/// A slice has at most about this many entries. That bounds a job, and what a device of its own keeps in the cache.
+const SLICE_ENTRIES: u64 = 8192;
+/// Names are brief if at least one tree in this many has changed. A device's scan then costs less than its look-ups would.
+const BRIEF_SPARSENESS: u64 = 48;
+/// About what a stub takes, before its name is shortened.
+const STUB_BYTES: usize = 40;
+
+/// The trees whose ids start with the same `depth` bits.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Slice {
+    first: Prefix,
+    depth: u32,
+}
+
+impl Slice {
+    /// The slice that has `prefix`, in a span of so many `entries`.
+    pub fn of(prefix: Prefix, entries: u64) -> Self {
+        let depth = entries.div_ceil(SLICE_ENTRIES).next_power_of_two().ilog2().min(SLICE_BITS);
+        Self { first: Prefix(prefix.0 & !(u64::MAX >> depth)), depth }
+    }
+
+    fn last(self) -> Prefix {
+        Prefix(self.first.0 | u64::MAX >> self.depth)
+    }
+}
+
+pub(super) fn encode(entries: &Excerpt, slice: Slice, state: Option<TypeState>, piece_bytes: usize) -> Run {
+    let entries = entries.by_tree(slice.first, slice.last());
+    let trees: Vec<_> = entries.chunk_by(|a, b| a.tree == b.tree).collect();
+    let (changed, piece_trees) = ((trees.len() as u64) << slice.depth, piece_bytes.div_ceil(STUB_BYTES));
+    let is_dense = |all: &u64| changed >= piece_trees as u64 && changed * BRIEF_SPARSENESS >= *all;
+    let writer =
+        || state.map(|state| state.trees).filter(is_dense).map(BatchWriter::with_brief_names).unwrap_or_default();
+    // Pieces of one size, with no stump at the end.
+    let most_bytes = (trees.len().div_ceil(trees.len().div_ceil(piece_trees).max(1)) * STUB_BYTES).max(piece_bytes / 2);
+    let (mut run, mut batch) = (Run::default(), writer());
+    for (at, changes) in trees.iter().enumerate() {
+        put(&mut batch, changes);
+        // A cursor cannot lie between two trees that share a prefix.
+        let (prefix, next) = (changes[0].tree.prefix(), trees.get(at + 1).map(|next| next[0].tree.prefix()));
+        if batch.len() >= most_bytes + most_bytes / 8 && next.is_some_and(|next| next > prefix) {
+            run.pieces.push(Piece { batch: std::mem::replace(&mut batch, writer()).finish(), through: prefix.0 });
+        }
+    }
+    run.pieces.push(Piece { batch: batch.finish(), through: slice.last().0 });
+    run
+}
+
+/// Adds what one tree's `changes` come to.
+#[inline]
+fn put(batch: &mut BatchWriter, changes: &[&Entry]) {
+    let (first, last) = (changes[0], changes[changes.len() - 1]);
+    let tree = if last.ambiguous { TreeRef::Id(last.tree) } else { TreeRef::Prefix(last.tree.prefix()) };
+    // The steps of many heads start from the last entry that has them whole, if there is one.
+    let steps = changes.iter().rev().take_while(|entry| matches!(entry.tips, Tips::Many(_))).count();
+    let (earlier, steps) = changes.split_at(changes.len() - steps);
+    let whole = earlier.last().and_then(|entry| entry.tips.whole());
+    let (is_whole, mut heads) = (whole.is_some(), whole.unwrap_or_default());
+    let steps = steps.iter().filter_map(|entry| if let Tips::Many(step) = &entry.tips { Some(step) } else { None });
+    steps.clone().for_each(|step| heads.replace(&step.parents, step.id));
+    match (&last.tips, first.root.as_deref()) {
+        (_, Some((author, nonce))) if is_whole => batch.root(author, nonce, &heads),
+        _ if is_whole => batch.heads(tree, &heads),
+        (Tips::Many(step), _) => {
+            let removed: Heads = steps.flat_map(|step| step.parents.iter().copied()).collect();
+            batch.told(tree, &Told::Difference(Box::new(Difference { removed, added: heads, sum: step.sum })));
+        }
+        // It is left to a comparison.
+        _ => {}
+    }
+}

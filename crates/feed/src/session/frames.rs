@@ -1,0 +1,224 @@
+//! Which frame a session sends next: in a round, in a flush, or ahead of an answer.
+//!
+//! Each function gives no frame if a job has to make it first. The session then stands still until that has ended.
+
+use std::sync::Arc;
+
+use instep_model::TypeName;
+use instep_wire::{End, Goal, Now, ToDevice};
+
+use super::{ECHO, QUIET, Session, Turn};
+use crate::{
+    Standing,
+    cuts::Mark,
+    feed::FLUSH,
+    round::{Round, Walk},
+    space::{MEMBERS, Space},
+    track::{Aim, Fed, Halt},
+};
+
+/// A round with this many changes moves its goal to one that a crowd shares.
+const LONG_ROUND_CHANGES: u64 = 16_384;
+
+type Framed = Result<Option<ToDevice>, End>;
+
+impl Session {
+    /// What must come before any other frame: the end, for a device that is no longer a member, or else new members.
+    pub fn members_frame(&mut self, turn: &mut Turn<'_, '_>) -> Framed {
+        self.add_tracks(turn.space, |_| 0);
+        let history = &turn.space.types[MEMBERS];
+        let changed = history.changed;
+        if std::mem::replace(&mut self.admitted_at, changed) != changed {
+            self.admit(turn.origin, turn.device)?;
+        }
+        if !self.tracks[MEMBERS].has_news(history, changed, Aim::Content) {
+            return Ok(None);
+        }
+        let goal = turn.origin.members_cut(turn.space, turn.now)?;
+        self.frame(turn, (MEMBERS, &goal, Aim::Content), turn.config.frame_bytes)
+    }
+
+    /// The next frame that takes a type to this very instant, so that an answer about the same instant can follow. Also
+    /// says whether the type is there with that frame.
+    pub fn frame_before_answer(
+        &mut self,
+        turn: &mut Turn<'_, '_>,
+        ty: &TypeName,
+    ) -> Result<(Option<ToDevice>, bool), End> {
+        let Some(place) = turn.space.place(ty) else { return Ok((None, true)) };
+        let has_news = |this: &Self, space: &Space| {
+            this.tracks[place].has_news(&space.types[place], instep_store::Offset::MAX, Aim::Heads)
+        };
+        if !has_news(self, turn.space) {
+            return Ok((None, true));
+        }
+        let goal = turn.origin.take_cut(turn.space, turn.now)?;
+        let frame = self.frame(turn, (place, &goal, Aim::Heads), turn.config.frame_bytes)?;
+        Ok((frame, !has_news(self, turn.space)))
+    }
+
+    /// The next frame of the selected types outside a round, if any is due.
+    pub fn selected_frame(&mut self, turn: &mut Turn<'_, '_>) -> Framed {
+        let Some(mut walk) = self.flushing.take() else { return Ok(None) };
+        if !self.find_news(turn.space, &mut walk) {
+            self.content_owed_since = None;
+            return Ok(None);
+        }
+        let frame = self.frame(turn, (walk.place, &walk.goal, walk.aim), turn.config.frame_bytes);
+        self.flushing = Some(walk);
+        frame
+    }
+
+    /// Moves `walk` on to the next type that has a frame, and says whether there is one.
+    fn find_news(&self, space: &Space, walk: &mut Walk) -> bool {
+        let has_news = |place: &usize| {
+            let track = &self.tracks[*place];
+            (track.selected || walk.aim == Aim::Heads)
+                && track.has_news(&space.types[*place], walk.goal.offset, walk.aim)
+        };
+        walk.place = (walk.place..self.tracks.len()).find(has_news).unwrap_or(usize::MAX);
+        walk.place != usize::MAX
+    }
+
+    /// The next frame of the round, which begins if it is time.
+    pub fn round_frame(&mut self, turn: &mut Turn<'_, '_>) -> Framed {
+        let mut round = match self.round.take() {
+            Some(round) => round,
+            None => self.begin_round(turn)?,
+        };
+        let frame = self.advance(turn, &mut round)?;
+        if frame.is_none() && round.walk.aim == Aim::Heads && round.walk.place == usize::MAX {
+            return self.end_round(turn, &round);
+        }
+        self.round = Some(round);
+        Ok(frame)
+    }
+
+    fn begin_round(&mut self, turn: &mut Turn<'_, '_>) -> Result<Round, End> {
+        let is_regular = self.next_round.1 && !self.is_awaited;
+        let goal = match turn.space.cuts.newest() {
+            Some(newest) if is_regular => newest.clone(),
+            _ => turn.origin.take_cut(turn.space, turn.now)?,
+        };
+        (self.flushing, self.flushed) = (None, goal.offset);
+        let mut round = self.new_round(turn.space, self.token, goal, turn.now);
+        if is_regular && !self.is_relay {
+            round.pace(self.changes_to(turn.space, &round.walk.goal), self.beat);
+            round.sharing_at = None;
+        }
+        Ok(round)
+    }
+
+    pub(super) fn new_round(&self, space: &Space, token: u64, goal: Arc<Mark>, now: Now) -> Round {
+        let is_long = !self.is_relay && self.changes_to(space, &goal) >= LONG_ROUND_CHANGES;
+        let mut round = Round::new(token, goal, now);
+        (round.is_awaited, round.is_untold) = (self.is_awaited, self.behind || self.is_relay);
+        round.sharing_at = is_long.then_some(now);
+        round
+    }
+
+    fn changes_to(&self, space: &Space, goal: &Mark) -> u64 {
+        self.tracks.iter().zip(&space.types).map(|(track, history)| history.count(track.heads, goal.offset)).sum()
+    }
+
+    /// The round's next frame, unless it has to wait or has been through all types.
+    fn advance(&mut self, turn: &mut Turn<'_, '_>, round: &mut Round) -> Framed {
+        loop {
+            // A goal has to hold all that the device has been shown.
+            if std::mem::take(&mut round.is_untold) && self.furthest <= round.walk.goal.offset {
+                let goal = Goal { token: round.token, cut: round.walk.goal.cut.clone() };
+                return Ok(Some(ToDevice::Goal { channel: self.channel, goal }));
+            }
+            if self.find_news(turn.space, &mut round.walk) {
+                if round.walk.aim == Aim::Content && self.is_content_overdue(turn, round) {
+                    round.aim_at(turn.origin.take_cut(turn.space, turn.now)?, Aim::Heads);
+                    round.sharing_at = None;
+                    continue;
+                }
+                let Walk { goal, aim, place } = &round.walk;
+                let piece_bytes = round.piece_bytes(turn.config.frame_bytes);
+                let mut frame = self.frame(turn, (*place, goal, *aim), piece_bytes)?;
+                if let Some(ToDevice::Feed { batch, is_for_goal, state, .. }) = &mut frame {
+                    // An earlier span may have had to end first.
+                    *is_for_goal = state.is_none() || self.tracks[*place].heads >= goal.offset;
+                    round.account(batch.len());
+                }
+                return Ok(frame);
+            }
+            if round.walk.aim == Aim::Heads {
+                return Ok(None);
+            }
+            self.content_owed_since = None;
+            let goal = round.walk.goal.clone();
+            match round.sharing_at.take().map(|_| turn.space.cuts.shared(&goal, turn.now)) {
+                Some(Ok(shared)) => round.aim_at(shared, Aim::Content),
+                Some(Err(known_at)) => {
+                    round.sharing_at = Some(known_at);
+                    return Ok(None);
+                }
+                None => round.aim_at(goal, Aim::Heads),
+            }
+        }
+    }
+
+    /// Whether the heads are to run ahead of the content that is still owed. While the space goes on changing, they do so
+    /// only if no `sync` waits: on a thin link that would never have the content for the heads that it has.
+    fn is_content_overdue(&mut self, turn: &Turn<'_, '_>, round: &Round) -> bool {
+        let since = self.content_owed_since.unwrap_or(round.began);
+        let is_quiet = turn.now >= turn.space.changed_at + QUIET;
+        let is_overdue = turn.now >= since + turn.config.content_patience && (is_quiet || !round.is_awaited);
+        if is_overdue && !self.is_relay {
+            self.content_owed_since = Some(since);
+        }
+        is_overdue && !self.is_relay
+    }
+
+    fn end_round(&mut self, turn: &mut Turn<'_, '_>, round: &Round) -> Framed {
+        let (goal, now) = (&round.walk.goal, turn.now);
+        let is_ready = match turn.origin.standing(self.space, None) {
+            Standing::Ended(why) => return Err(why),
+            standing => standing == Standing::Ready,
+        };
+        let (due, age) = (round.began + self.beat, turn.space.cuts.age(goal, now));
+        self.behind = !is_ready || age > self.beat + self.beat.max(FLUSH * 4);
+        self.content_owed_since.take_if(|_| self.tracks.iter().all(|track| track.trailing.is_none()));
+        // Otherwise a later barrier has passed, or a save is to be shown, and the next round is due.
+        if round.token == self.token && !round.is_resumed && (round.is_awaited || !self.is_awaited) {
+            self.next_round = if self.paused_at.is_some() { (now + QUIET, false) } else { (due, now < due) };
+            self.is_awaited &= self.content_owed_since.is_some() || !is_ready;
+        }
+        if round.is_awaited && std::mem::replace(&mut self.echoed, round.token) != round.token {
+            self.echo_until = Some(now + ECHO);
+        }
+        let is_level = self.furthest <= goal.offset;
+        let age_ms = age.as_millis().try_into().unwrap_or(u32::MAX);
+        Ok(is_ready.then_some(ToDevice::Beat { channel: self.channel, token: round.token, age_ms, is_level }))
+    }
+
+    /// The next frame of a type that has news.
+    fn frame(&mut self, turn: &mut Turn<'_, '_>, step: (usize, &Arc<Mark>, Aim), piece_bytes: usize) -> Framed {
+        // Few sizes, since each has runs of its own.
+        let piece_bytes = if piece_bytes < 64 << 10 { 1 << piece_bytes.max(1).ilog2() } else { piece_bytes };
+        let (place, track) = (step.0, &mut self.tracks[step.0]);
+        if place != MEMBERS {
+            self.furthest = self.furthest.max(step.1.offset);
+        }
+        match track.frame(turn, step, piece_bytes) {
+            Ok(Fed { batch, cursor, behind, state }) => {
+                if track.trailing.is_some() {
+                    self.content_owed_since.get_or_insert(turn.now);
+                }
+                *(if self.behind { &mut self.late_bytes } else { &mut self.live_bytes }) += batch.len();
+                let ty = turn.space.types[place].ty.clone();
+                Ok(Some(ToDevice::Feed { channel: self.channel, ty, batch, cursor, behind, state, is_for_goal: false }))
+            }
+            Err(Halt::Waits(key)) if !turn.runs.jobs.is_crowded() => {
+                turn.runs.jobs.wait(key, (turn.conn, self.channel));
+                self.waiting = Some(place);
+                Ok(None)
+            }
+            Err(Halt::Waits(_)) => Err(End::Unavailable),
+            Err(Halt::Ended(why)) => Err(why),
+        }
+    }
+}

@@ -1,0 +1,257 @@
+//! One device following one space: its place in each type, its barriers, and what is due.
+//!
+//! Once a beat, a *round* takes every type to one cut, and closes with a `Beat`. The cut is fixed, so a round ends however
+//! fast the space changes, and one that takes long simply delays the next. A catch-up is the first round. Between rounds, and
+//! during those that are short or that nobody waits for, the selected types go on to the newest cut at each flush.
+
+mod frames;
+mod starting;
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use instep_model::{DeviceId, Selection, SpaceId, TypeName};
+use instep_store::Offset;
+use instep_wire::{Channel, Cursor, Cut, Now, Opening, limits::SHORTEST_BEAT};
+
+use self::starting::Sampling;
+use crate::{
+    Config,
+    history::History,
+    origin::Origin,
+    round::{Round, Walk},
+    runs::{Key, Run, Runs},
+    space::Space,
+    track::{Aim, Track},
+};
+
+/// After a round that a `sync` waited for, a save on the same connection within this time gets a round at once. The
+/// `sync` is probably waiting to see it.
+const ECHO: Duration = Duration::from_secs(1);
+
+/// Once a space has not changed for this long, its writes count as stopped.
+const QUIET: Duration = Duration::from_secs(2);
+
+#[derive(Debug)]
+pub(crate) struct Session {
+    channel: Channel,
+    pub space: SpaceId,
+    selection: Selection,
+    beat: Duration,
+    is_relay: bool,
+    /// What the device came with, until the stream starts.
+    opening: Option<(Vec<(TypeName, Cursor)>, Opening)>,
+    /// For how many jobs it is waiting before it can start, and how often it has waited.
+    preparing: (usize, u8),
+    sampling: Sampling,
+    /// Barriers that have not passed, oldest first, with their tokens. At most two.
+    barriers: VecDeque<(u64, u64)>,
+    /// The token of the last barrier passed.
+    token: u64,
+    /// Whether a `sync` waits for a round with that token, and for its content.
+    is_awaited: bool,
+    /// Until when a save gets a round of its own, and the last token after which one could.
+    echo_until: Option<Now>,
+    echoed: u64,
+    /// Since when the device has wanted no rounds but those that it asks for.
+    paused_at: Option<Now>,
+    tracks: Vec<Track>,
+    /// Since when the selected content has failed to reach a round's goal.
+    content_owed_since: Option<Now>,
+    /// The membership's `changed` when the device's role was last checked.
+    admitted_at: Offset,
+    /// The selected types on their way to a cut, outside a round; and the last cut that they set out for.
+    flushing: Option<Walk>,
+    flushed: Offset,
+    /// The latest cut that a frame has been made for, in any type but the membership.
+    furthest: Offset,
+    round: Option<Round>,
+    /// When the next round is due, and whether it is a regular beat after a round that ended in time.
+    next_round: (Now, bool),
+    /// The type whose next frame waits for a job.
+    waiting: Option<usize>,
+    /// Whether the device is catching up, rather than being kept in step.
+    pub behind: bool,
+    /// What keeping it in step has taken since this was last read, and what catching up has.
+    pub live_bytes: usize,
+    pub late_bytes: usize,
+}
+
+/// A device's request for a stream.
+pub(crate) struct Subscription {
+    pub channel: Channel,
+    pub space: SpaceId,
+    pub selection: Selection,
+    pub beat: Duration,
+    pub cursors: Vec<(TypeName, Cursor)>,
+    pub opening: Opening,
+}
+
+impl Session {
+    pub fn new(subscription: Subscription, is_relay: bool, barrier: u64) -> Self {
+        let Subscription { channel, space, selection, beat, cursors, opening } = subscription;
+        Self {
+            channel,
+            space,
+            selection,
+            beat: beat.max(SHORTEST_BEAT),
+            is_relay,
+            preparing: (0, 0),
+            sampling: Sampling::NotAsked,
+            barriers: VecDeque::from([(opening.token, barrier)]),
+            token: 0,
+            is_awaited: opening.is_awaited,
+            opening: Some((cursors, opening)),
+            echo_until: None,
+            echoed: 0,
+            paused_at: None,
+            tracks: Vec::new(),
+            content_owed_since: None,
+            admitted_at: Offset::MAX,
+            flushing: None,
+            flushed: 0,
+            furthest: 0,
+            round: None,
+            next_round: (Now::ZERO, false),
+            waiting: None,
+            behind: true,
+            live_bytes: 0,
+            late_bytes: 0,
+        }
+    }
+
+    pub fn is_started(&self) -> bool {
+        self.opening.is_none()
+    }
+
+    /// Whether it has started, and is not waiting for a job.
+    pub fn is_flowing(&self) -> bool {
+        self.is_started() && self.waiting.is_none()
+    }
+
+    /// The job that it waited for has made this `run`, or has been given up.
+    pub fn run_ended(&mut self, run: Option<(&Key, &Arc<Run>)>) {
+        if let Some(place) = self.waiting.take() {
+            self.tracks[place].run = run.map(|(key, run)| (key.clone(), Arc::downgrade(run)));
+        }
+    }
+
+    pub fn select(&mut self, space: Option<&mut Space>, selection: Selection) {
+        for (track, history) in self.tracks.iter_mut().zip(space.iter().flat_map(|space| &space.types)) {
+            track.select(selection.contains(&history.ty));
+        }
+        self.selection = selection;
+    }
+
+    pub fn sync(&mut self, token: u64, barrier: u64) {
+        // The oldest stays, so that a device that asks without pause still gets answers.
+        self.barriers.truncate(1);
+        self.barriers.push_back((token, barrier));
+    }
+
+    pub fn pause(&mut self, is_paused: bool, now: Now) {
+        self.paused_at = is_paused.then_some(now);
+        if !is_paused {
+            self.next_round.0 = self.next_round.0.min(now);
+        }
+    }
+
+    /// The device is being told what has become of changes of its own.
+    pub fn note_verdict(&mut self, now: Now) {
+        if self.echo_until.take().is_some_and(|until| now < until) && self.paused_at.is_none() {
+            (self.is_awaited, self.next_round) = (true, (now, false));
+        }
+    }
+
+    /// Starts following the types that are new to the session, each from its `cursor`.
+    fn add_tracks(&mut self, space: &Space, cursor: impl Fn(&History) -> Offset) {
+        let new = space.types.iter().skip(self.tracks.len());
+        self.tracks.extend(new.map(|history| Track::new(cursor(history), self.selection.contains(&history.ty))));
+    }
+
+    /// How far it has got in the type at `place`.
+    pub fn cursor(&self, place: usize) -> Option<Offset> {
+        self.tracks.get(place).map(|track| track.heads)
+    }
+
+    /// For a relay, where its copy of each type's history begins.
+    pub fn beginnings(&self) -> Vec<Offset> {
+        self.tracks.iter().map(|track| track.began).collect()
+    }
+
+    /// Whether a relay with these `beginnings` could take over. The device need not be in step, since on an overloaded
+    /// node none is.
+    pub fn is_past(&self, beginnings: &[Offset]) -> bool {
+        let is_past =
+            |(track, began): (&Track, &Offset)| track.shared && track.trailing.unwrap_or(track.heads) >= *began;
+        self.is_started() && self.tracks.len() >= beginnings.len() && self.tracks.iter().zip(beginnings).all(is_past)
+    }
+
+    /// Lets out what has gathered in the selected types, and the next part of a paced round.
+    pub fn flush(&mut self, space: &mut Space, config: &Config, now: Now) {
+        space.note_followed(now);
+        let Some(newest) = space.cuts.newest().cloned() else { return };
+        let has_news = newest.offset > self.flushed;
+        if let Some(round) = &mut self.round {
+            round.flush(now);
+        } else if self.is_relay && has_news {
+            self.next_round.0 = now;
+        }
+        if let Some(paused_at) = self.paused_at.filter(|_| self.round.is_none() && !self.is_awaited) {
+            // Digests are promised to agree once writes have stopped, whatever content is owed.
+            let is_due = now >= (paused_at + config.content_patience).max(space.changed_at + QUIET);
+            self.next_round = (if is_due && has_news { now } else { now + self.beat.max(QUIET) }, false);
+        }
+        let may_flush = match &self.round {
+            _ if self.paused_at.is_some() && self.content_owed_since.is_none() => false,
+            Some(round) if round.is_awaited || round.walk.aim == Aim::Content => false,
+            Some(round) => round.is_paced() || now >= round.began + config.content_patience,
+            None => now < self.next_round.0,
+        };
+        if may_flush && self.flushing.is_none() && !self.is_relay && (has_news || self.content_owed_since.is_some()) {
+            self.flushed = newest.offset;
+            self.flushing = Some(Walk::new(newest, Aim::Content));
+        }
+    }
+
+    /// When a flush is next needed if nothing changes.
+    pub fn next_flush(&self, now: Now) -> Now {
+        if self.round.is_some() || self.content_owed_since.or(self.paused_at).is_some() {
+            now
+        } else {
+            self.next_round.0
+        }
+    }
+
+    /// Whether the selected types have changes that go ahead of all else.
+    pub fn has_selected_due(&self) -> bool {
+        self.flushing.is_some() && self.is_flowing() && !self.behind && self.content_owed_since.is_none()
+    }
+
+    /// Whether they have changes that share the link with the round.
+    pub fn has_content_due(&self) -> bool {
+        self.flushing.is_some() && self.is_flowing()
+    }
+
+    pub fn has_round_due(&self, now: Now) -> bool {
+        self.is_flowing() && self.round.as_ref().map_or(now >= self.next_round.0, |round| round.is_due(now))
+    }
+}
+
+/// What a session needs to make a frame.
+pub(crate) struct Turn<'a, 'o> {
+    pub origin: &'a mut Origin<'o>,
+    pub space: &'a mut Space,
+    pub runs: &'a mut Runs,
+    pub conn: instep_wire::ConnId,
+    /// `None` for a relay.
+    pub device: Option<DeviceId>,
+    pub config: &'a Config,
+    pub now: Now,
+}
+
+impl Turn<'_, '_> {
+    /// The cursor for an offset that may lie between cuts.
+    pub fn cut_at(&self, offset: Offset) -> Cut {
+        self.origin.cut_between(self.space, offset)
+    }
+}

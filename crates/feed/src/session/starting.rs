@@ -1,0 +1,200 @@
+//! A session's barriers, and its start: finding the device's cursors, and the cut for its first round.
+
+use std::time::Duration;
+
+use instep_model::{DeviceId, TypeName};
+use instep_store::Offset;
+use instep_wire::{ConnId, Cut, End, Goal, Now, Sample, ToDevice};
+
+use super::Session;
+use crate::{
+    Standing,
+    connection::Shared,
+    history::{Detail, History, Reach},
+    origin::Origin,
+    round::Round,
+    space::{MEMBERS, Space},
+    track::Aim,
+};
+
+/// A relay's copy starts at least this far back in the log, so that it can take devices that have fallen behind.
+const RELAY_BACKLOG_BYTES: Offset = 12 << 20;
+/// How often a session waits for histories to be rebuilt. Once is not enough if a job had begun without its cursor.
+const MOST_REBUILD_WAITS: u8 = 4;
+/// A barrier that passes this soon after a round began moves its goal, if no heads have been sent. So a device that
+/// comes back with writes of its own needs no second round to see them.
+const YOUNG: Duration = Duration::from_secs(2);
+
+/// A device is asked for samples once.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Sampling {
+    NotAsked,
+    Asked,
+    Answered,
+}
+
+impl Session {
+    /// Whether it was waiting for samples, which it now has.
+    pub fn takes_samples(&mut self) -> bool {
+        let was_asked = self.sampling == Sampling::Asked;
+        if was_asked {
+            self.sampling = Sampling::Answered;
+        }
+        was_asked
+    }
+
+    /// Takes the cursor that a sample has led to.
+    pub fn place(&mut self, ty: &TypeName, cut: Cut) {
+        let mut cursors = self.opening.iter_mut().flat_map(|(cursors, _)| cursors);
+        cursors.find(|(other, _)| other == ty).into_iter().for_each(|(_, cursor)| *cursor = cut.clone().into());
+    }
+
+    pub fn awaits_barrier(&self) -> bool {
+        !self.barriers.is_empty() && self.preparing.0 == 0
+    }
+
+    /// One of the jobs that its start waits for has ended. After the last, gives the barrier that is to be looked at again.
+    pub fn preparation_ended(&mut self) -> Option<u64> {
+        self.preparing.0 = self.preparing.0.checked_sub(1)?;
+        self.barriers.front().filter(|_| self.preparing.0 == 0).map(|(_, barrier)| *barrier)
+    }
+
+    /// Looks at the barriers, and gives what the device is to be told when the first has passed.
+    pub fn pass_barriers(
+        &mut self,
+        origin: &mut Origin<'_>,
+        shared: &mut Shared,
+        (conn, device): (ConnId, Option<DeviceId>),
+        now: Now,
+    ) -> Result<Option<ToDevice>, End> {
+        let mut started = None;
+        while let Some(&(token, barrier)) = self.barriers.front() {
+            match origin.standing(self.space, Some(barrier)) {
+                Standing::Waiting => break,
+                Standing::Ended(why) => return Err(why),
+                Standing::Ready => {}
+            }
+            if self.is_started() {
+                self.is_awaited = true;
+                self.hurry_round(origin, shared.spaces.get(self.space).ok_or(End::Unavailable)?, token, now)?;
+            } else {
+                self.admit(origin, device)?;
+                started = self.start(origin, shared, conn, now)?;
+                if !self.is_started() {
+                    break;
+                }
+            }
+            self.barriers.pop_front();
+            (self.token, self.next_round) = (token, (now, false));
+        }
+        Ok(started)
+    }
+
+    fn hurry_round(&mut self, origin: &Origin<'_>, space: &mut Space, token: u64, now: Now) -> Result<(), End> {
+        let Some(round) = &mut self.round else { return Ok(()) };
+        round.hurry();
+        if round.walk.aim == Aim::Content && !round.is_resumed && now < round.began + YOUNG {
+            round.aim_at(origin.take_cut(space, now)?, Aim::Content);
+            (round.token, round.is_awaited, round.is_untold) = (token, true, true);
+            round.sharing_at = round.sharing_at.map(|_| now);
+        }
+        Ok(())
+    }
+
+    /// Checks that the device is a member. A relay, which is a node of the cluster, needs no role.
+    pub(super) fn admit(&self, origin: &mut Origin<'_>, device: Option<DeviceId>) -> Result<(), End> {
+        if device.is_none_or(|device| origin.is_member(self.space, &device)) { Ok(()) } else { Err(End::NotAMember) }
+    }
+
+    /// Gives `Started`, unless it has to wait for samples, or for histories to be rebuilt.
+    fn start(
+        &mut self,
+        origin: &Origin<'_>,
+        Shared { config, spaces, extending, .. }: &mut Shared,
+        conn: ConnId,
+        now: Now,
+    ) -> Result<Option<ToDevice>, End> {
+        let space = spaces.follow(origin.node.store(), self.space, now);
+        let cursors = self.opening.iter().flat_map(|(cursors, _)| cursors);
+        let mut reaches = Vec::new();
+        for (place, cursor) in cursors.filter_map(|(ty, cursor)| Some((space.place(ty)?, cursor))) {
+            let content = self.selection.contains(&space.types[place].ty);
+            let oldest = cursor.content.as_ref().filter(|_| content).unwrap_or(&cursor.heads);
+            reaches.push((place, origin.locate(space, oldest).map(|cursor| Reach { cursor, content })));
+        }
+        let falls_short = |detail| {
+            let reaches = reaches.iter().map(|(place, reach)| (&space.types[*place], reach));
+            reaches.into_iter().any(|(history, reach)| reach.is_none_or(|it| !history.reaches(it.cursor, detail)))
+        };
+        match origin.mirrors.get(self.space) {
+            Some(mirror) if falls_short(Detail::Heads) => return Err(mirror.to_owner()),
+            None if self.is_relay && falls_short(Detail::Copy) => return Err(End::Unavailable),
+            _ => {}
+        }
+        let unplaced = reaches.iter().filter(|(_, reach)| reach.is_none()).map(|(place, _)| &space.types[*place].ty);
+        let is_large = |ty: &&TypeName| origin.node.store().summary(self.space, ty).trees >= config.sampled_trees;
+        let types: Vec<_> = unplaced.filter(is_large).take(Sample::TYPES).cloned().collect();
+        if self.sampling == Sampling::NotAsked && !types.is_empty() {
+            (self.sampling, self.preparing.0) = (Sampling::Asked, 1);
+            return Ok(Some(ToDevice::WantSamples { channel: self.channel, types }));
+        }
+        // A relay checks devices' roles itself, so it needs the whole membership tree.
+        reaches.extend(self.is_relay.then_some((MEMBERS, Some(Reach { cursor: 0, content: true }))));
+        for (history, reach) in reaches.iter().filter_map(|(place, reach)| Some((&space.types[*place], (*reach)?))) {
+            if let Some(reach) = history.lacks(reach).filter(|_| self.preparing.1 < MOST_REBUILD_WAITS) {
+                if extending.is_crowded() {
+                    return Err(End::Unavailable);
+                }
+                extending.wait((self.space, history.ty.clone()), (conn, self.channel, reach));
+                self.preparing.0 += 1;
+            }
+        }
+        if self.preparing.0 > 0 {
+            self.preparing.1 += 1;
+            return Ok(None);
+        }
+        let newest = origin.take_cut(space, now)?;
+        let goal = self.place_tracks(origin, space);
+        self.round = goal.and_then(|goal| self.resumed_round(space, &goal, now));
+        let trees = |history: &History| Some((history.ty.clone(), history.state_at(newest.offset)?.trees));
+        Ok(Some(ToDevice::Started { channel: self.channel, types: space.types.iter().filter_map(trees).collect() }))
+    }
+
+    /// Starts each type at the device's cursor, or without one at its end. Gives the goal that the device came with.
+    fn place_tracks(&mut self, origin: &Origin<'_>, space: &Space) -> Option<Goal> {
+        let backlog = self.is_relay.then(|| origin.node.frontier(self.space).saturating_sub(RELAY_BACKLOG_BYTES));
+        let laggard = |history: &History| space.laggards.get(space.place(&history.ty)?).copied();
+        let newest = space.cuts.newest()?.offset;
+        self.add_tracks(space, |history| match backlog {
+            Some(_) if history.ty.is_members() => 0,
+            Some(offset) => history.nearest_whole(offset.min(laggard(history).unwrap_or(offset))),
+            None => history.changed.min(newest),
+        });
+        let (cursors, opening) = self.opening.take()?;
+        for (ty, cursor) in cursors.into_iter().filter(|(ty, _)| !(self.is_relay && ty.is_members())) {
+            let Some(place) = space.place(&ty) else { continue };
+            let end = space.types[place].changed.min(newest);
+            self.tracks[place].resume(cursor, |cut| Some(origin.locate(space, cut)?.min(end)));
+        }
+        if self.tracks.iter().any(|track| track.trailing.is_some()) {
+            self.content_owed_since = Some(space.cuts.newest()?.taken_at);
+        }
+        opening.goal
+    }
+
+    /// The rest of the round that the device was in, if a cut here holds all that its `goal` did, and fits its cursors.
+    fn resumed_round(&self, space: &Space, goal: &Goal, now: Now) -> Option<Round> {
+        let mark = space.cuts.first_reaching(&goal.cut)?;
+        let fits = |(track, history): (&crate::track::Track, &History)| {
+            !history.has_changed(mark.offset, track.furthest())
+                && history.fits(track.trailing.unwrap_or(track.heads), mark.offset)
+                && history.state_at(mark.offset).is_some()
+        };
+        // The membership is always sent up to its end.
+        self.tracks.iter().zip(&space.types).skip(MEMBERS + 1).all(fits).then(|| {
+            let mut round = self.new_round(space, goal.token, mark.clone(), now);
+            round.is_resumed = true;
+            round
+        })
+    }
+}

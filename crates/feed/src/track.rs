@@ -1,0 +1,251 @@
+//! Where one session is in one type, and the next frame on the way to a cut.
+//!
+//! Content comes in log order, and moves the heads with it. Heads alone come in order of id, as at the cut, so a device
+//! that is cut off has some trees at that cut and the others at its cursor. It then gets the others first, and after them
+//! what has changed since in those that it had.
+
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use instep_model::Prefix;
+use instep_store::Offset;
+use instep_wire::{Cursor, End, TypeState};
+
+use crate::{
+    cuts::Mark,
+    history::{Detail, History},
+    runs::{Form, Key, Piece, Run, Slice},
+    session::Turn,
+};
+
+/// A selected type that is at most this many changes behind keeps its content with its heads.
+const FEW_CHANGES: u64 = 128;
+/// The size of a piece of heads. A device applies a piece only when it has all of it, so the last one is time lost.
+const HEADS_BYTES: usize = 64 << 10;
+
+/// What is to reach the cut.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Aim {
+    /// The heads. Content may trail.
+    Heads,
+    /// The heads, and the content if the type is selected.
+    Content,
+}
+
+/// Why a type has no frame.
+#[derive(Debug)]
+pub(crate) enum Halt {
+    /// It waits for a job to make this run.
+    Waits(Key),
+    Ended(End),
+}
+
+/// The parts of a [`instep_wire::ToDevice::Feed`].
+#[derive(Debug)]
+pub(crate) struct Fed {
+    pub batch: Bytes,
+    pub cursor: Cursor,
+    pub behind: u64,
+    pub state: Option<TypeState>,
+}
+
+/// Heads on their way.
+#[derive(Debug)]
+struct Span {
+    goal: Arc<Mark>,
+    /// If the device had the trees before some prefix at a later cut than the others: that prefix, and whether the
+    /// others have been sent.
+    resumed: Option<(Prefix, bool)>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Track {
+    /// The parts of `cursor`, as offsets here.
+    pub heads: Offset,
+    partial: Option<(Prefix, Offset)>,
+    pub trailing: Option<Offset>,
+    cursor: Cursor,
+    /// Where `heads` was at first.
+    pub began: Offset,
+    pub selected: bool,
+    /// Whether the device has been told the type's state at `heads`.
+    stated: bool,
+    /// Whether the device holds the cursor: it brought it, or has been sent a frame.
+    pub shared: bool,
+    span: Option<Span>,
+    /// The run that the last piece came from, or that a job has just made.
+    pub run: Option<(Key, Weak<Run>)>,
+}
+
+impl Track {
+    pub fn new(heads: Offset, selected: bool) -> Self {
+        Self { heads, began: heads, selected, ..Self::default() }
+    }
+
+    /// Goes on from a device's `cursor`, if `locate` finds it.
+    pub fn resume(&mut self, mut cursor: Cursor, locate: impl Fn(&instep_wire::Cut) -> Option<Offset>) {
+        let Some(heads) = locate(&cursor.heads) else { return };
+        self.partial = cursor.partial.as_ref().and_then(|(prefix, cut)| Some((*prefix, locate(cut)?.max(heads))));
+        self.trailing = cursor.content.as_ref().and_then(locate).filter(|_| self.selected).map(|at| at.min(heads));
+        cursor.partial.take_if(|_| self.partial.is_none());
+        cursor.content.take_if(|_| self.trailing.is_none());
+        (self.heads, self.began, self.cursor, self.shared) = (heads, heads, cursor, true);
+    }
+
+    pub fn select(&mut self, selected: bool) {
+        self.selected = selected;
+        if !selected {
+            (self.trailing, self.cursor.content) = (None, None);
+        }
+    }
+
+    /// The furthest that any of its trees has got.
+    pub fn furthest(&self) -> Offset {
+        self.partial.map_or(self.heads, |(_, offset)| offset)
+    }
+
+    fn lacks_heads(&self, history: &History, goal: Offset) -> bool {
+        self.span.is_some() || !self.stated && self.heads <= goal || history.has_changed(self.heads, goal)
+    }
+
+    /// Whether it has a frame on the way to `goal`.
+    pub fn has_news(&self, history: &History, goal: Offset, aim: Aim) -> bool {
+        self.lacks_heads(history, goal) || aim == Aim::Content && self.trailing.is_some()
+    }
+
+    /// The next frame, of about `piece_bytes`, for a type that [has news](Track::has_news).
+    pub fn frame(
+        &mut self,
+        turn: &mut Turn<'_, '_>,
+        (place, goal, aim): (usize, &Arc<Mark>, Aim),
+        piece_bytes: usize,
+    ) -> Result<Fed, Halt> {
+        let history = &turn.space.types[place];
+        let has_content = |from| history.reaches(from, Detail::Content) && history.fits(from, goal.offset);
+        let is_content = match self.trailing {
+            _ if turn.device.is_none() && !has_content(self.heads) => return Err(Halt::Ended(End::Unavailable)),
+            _ if turn.device.is_none() => true,
+            _ if !self.selected || self.span.is_some() || self.partial.is_some() => false,
+            // A device takes content that trails only within heads whose digest it has checked.
+            Some(_) => self.stated && aim == Aim::Content,
+            None if aim == Aim::Heads && history.count(self.heads, goal.offset) > FEW_CHANGES => {
+                (self.trailing, self.cursor.content) = (Some(self.heads), Some(self.cursor.heads.clone()));
+                false
+            }
+            None => has_content(self.heads),
+        };
+        let (batch, stated) = match is_content {
+            true => self.content(turn, place, goal, piece_bytes)?,
+            false => self.heads(turn, place, goal, piece_bytes.min(HEADS_BYTES))?,
+        };
+        let history = &turn.space.types[place];
+        let state = stated.map(|at| history.state_at(at).ok_or(End::Unavailable));
+        let behind = history.count(self.trailing.unwrap_or(self.heads), goal.offset.max(self.heads));
+        self.shared = true;
+        Ok(Fed { batch, cursor: self.cursor.clone(), behind, state: state.transpose().map_err(Halt::Ended)? })
+    }
+
+    /// The next piece of content, and the offset of the state that goes with it.
+    fn content(
+        &mut self,
+        turn: &mut Turn<'_, '_>,
+        place: usize,
+        goal: &Mark,
+        piece_bytes: usize,
+    ) -> Result<(Bytes, Option<Offset>), Halt> {
+        let history = &turn.space.types[place];
+        let (from, to) = self.trailing.map_or((self.heads, goal.offset), |trailing| (trailing, self.heads));
+        let from = if history.reaches(from, Detail::Content) { from.min(to) } else { to };
+        let form = if turn.device.is_some() { Form::Content(None) } else { Form::Copy };
+        let (space, end) = (history.space, history.content_end(from, to));
+        // A run that has been begun goes on, so that a crowd shares all its pieces.
+        let begun = self
+            .run
+            .as_ref()
+            .map(|(key, _)| key)
+            .filter(|key| key.form.detail() == form.detail() && (key.from..key.to).contains(&from) && key.to <= to);
+        let begun = begun.filter(|key| key.piece_bytes <= piece_bytes && history.reaches(key.from, Detail::Content));
+        let mut key =
+            begun.cloned().unwrap_or(Key { space, place, form, from: history.least(from), to: end, piece_bytes });
+        let mut run = self.run(turn, &key)?;
+        if key.form == Form::Content(None) && turn.device.is_some_and(|device| run.writers.contains(&device)) {
+            key.form = Form::Content(turn.device);
+            run = self.run(turn, &key)?;
+        }
+        let Piece { batch, through } = piece_after(&run, from).clone();
+        let is_last = !turn.space.types[place].has_changed(through.max(from), to);
+        if self.trailing.is_some() {
+            self.trailing = (!is_last).then_some(through);
+            self.cursor.content = self.trailing.map(|offset| turn.cut_at(offset));
+            return Ok((batch, None));
+        }
+        if is_last {
+            self.reach(goal);
+        } else {
+            (self.heads, self.stated) = (through, false);
+            self.cursor.heads.advance(&turn.cut_at(through));
+        }
+        Ok((batch, is_last.then_some(self.heads)))
+    }
+
+    /// The next piece of heads, and the offset of the state that goes with it.
+    fn heads(
+        &mut self,
+        turn: &mut Turn<'_, '_>,
+        place: usize,
+        goal: &Arc<Mark>,
+        piece_bytes: usize,
+    ) -> Result<(Bytes, Option<Offset>), Halt> {
+        let resumed = self.partial.map(|(prefix, _)| (prefix, false));
+        let span = self.span.get_or_insert_with(|| Span { goal: goal.clone(), resumed });
+        let (goal, resumed, history) = (span.goal.clone(), span.resumed, &turn.space.types[place]);
+        self.stated = false;
+        // If the history falls short, the digest will differ, and the device will compare.
+        let has_history = history.reaches(self.heads, Detail::Heads) && history.fits(self.heads, goal.offset);
+        if !has_history || !history.has_changed(self.heads, goal.offset) {
+            self.reach(&goal);
+            return Ok((Bytes::new(), Some(self.heads)));
+        }
+        let (from, to) = (history.shared_start(self.heads, goal.offset), history.least(goal.offset));
+        let next = self.partial.map_or(Prefix::MIN, |(prefix, _)| prefix);
+        let form = Form::Heads(Slice::of(next, history.count(from, to)));
+        let run = self.run(turn, &Key { space: turn.space.id, place, form, from, to, piece_bytes })?;
+        let Piece { batch, through } =
+            next.0.checked_sub(1).map_or(&run.pieces[0], |had| piece_after(&run, had)).clone();
+        let next = through.checked_add(1).map(Prefix);
+        match (next.filter(|next| resumed.is_none_or(|(end, is_second)| !is_second || *next < end)), resumed) {
+            (Some(next), _) => {
+                self.partial.get_or_insert((next, goal.offset)).0 = next;
+                self.cursor.partial.get_or_insert_with(|| (next, goal.cut.clone())).0 = next;
+            }
+            (None, Some((end, false))) => {
+                self.heads = self.partial.take().map_or(self.heads, |(_, offset)| offset);
+                self.cursor.partial.take().iter().for_each(|(_, cut)| self.cursor.heads.advance(cut));
+                self.span = Some(Span { goal, resumed: Some((end, true)) });
+            }
+            (None, _) => self.reach(&goal),
+        }
+        Ok((batch, self.stated.then_some(self.heads)))
+    }
+
+    fn reach(&mut self, goal: &Mark) {
+        (self.heads, self.stated) = (self.heads.max(goal.offset), true);
+        (self.partial, self.cursor.partial, self.span, self.run) = Default::default();
+        self.cursor.heads.advance(&goal.cut);
+    }
+
+    fn run(&mut self, turn: &mut Turn<'_, '_>, key: &Key) -> Result<Arc<Run>, Halt> {
+        if let Some(run) = self.run.as_ref().filter(|(last, _)| last == key).and_then(|(_, run)| run.upgrade()) {
+            return Ok(run);
+        }
+        let run = turn.runs.get(key, &turn.space.types[key.place], turn.origin.node.store(), turn.now);
+        let run = run.ok_or_else(|| Halt::Waits(key.clone()))?;
+        self.run = Some((key.clone(), Arc::downgrade(&run)));
+        Ok(run)
+    }
+}
+
+/// The first piece that goes beyond `had`, or else the last.
+fn piece_after(run: &Run, had: u64) -> &Piece {
+    &run.pieces[run.pieces.partition_point(|piece| piece.through <= had).min(run.pieces.len() - 1)]
+}

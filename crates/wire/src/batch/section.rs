@@ -1,0 +1,98 @@
+//! A run of bytes that is compressed if that pays. It states its full length first, so none can inflate past the limit.
+
+use bytes::Bytes;
+use instep_model::codec::{Malformed, Reader, put_varint};
+
+use crate::limits::FRAME_BYTES;
+
+/// Fewer bytes than this are not worth an attempt.
+const LEAST_BYTES: usize = 128;
+
+/// How hard a batch is compressed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Effort {
+    /// For one reader, or on a thread that has other work.
+    Quick,
+    /// In a job, for many readers.
+    Thorough,
+}
+
+pub(super) fn put_plain(out: &mut Vec<u8>, bytes: &[u8]) {
+    put_varint(out, (bytes.len() as u64) << 1);
+    out.extend_from_slice(bytes);
+}
+
+pub(super) fn put(out: &mut Vec<u8>, bytes: &[u8], effort: Effort) {
+    let pack = |level| zstd::bulk::compress(bytes, level).ok().filter(|packed| packed.len() + 8 < bytes.len());
+    // The quick attempt also shows whether a thorough one could gain anything.
+    let Some(mut packed) = (bytes.len() >= LEAST_BYTES).then(|| pack(1)).flatten() else {
+        return put_plain(out, bytes);
+    };
+    if effort == Effort::Thorough {
+        packed = pack(12).filter(|better| better.len() < packed.len()).unwrap_or(packed);
+    }
+    put_varint(out, (bytes.len() as u64) << 1 | 1);
+    put_varint(out, packed.len() as u64);
+    out.extend_from_slice(&packed);
+}
+
+/// A section as it has come.
+#[derive(Debug, Default)]
+pub(super) struct Section {
+    bytes: Bytes,
+    /// The length that it claims, until it is inflated.
+    full_len: Option<usize>,
+}
+
+impl Section {
+    pub fn read(input: &mut Reader<'_>) -> Result<Self, Malformed> {
+        let flagged = input.varint()?;
+        let len = usize::try_from(flagged >> 1).ok().filter(|len| *len <= FRAME_BYTES);
+        let len = len.ok_or(Malformed("a section is longer than a frame may be"))?;
+        let (stored_len, full_len) = if flagged & 1 == 1 { (input.count(1)?, Some(len)) } else { (len, None) };
+        Ok(Self { bytes: input.bytes(stored_len)?, full_len })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.full_len.unwrap_or(self.bytes.len()) == 0
+    }
+
+    /// Reads off the front. The first call inflates the section.
+    #[inline]
+    pub fn take<T>(&mut self, read: impl FnOnce(&mut Reader<'_>) -> Result<T, Malformed>) -> Result<T, Malformed> {
+        if let Some(len) = self.full_len {
+            let full = zstd::bulk::decompress(&self.bytes, len).ok().filter(|full| full.len() == len);
+            (self.bytes, self.full_len) = (full.ok_or(Malformed("a section does not inflate as stated"))?.into(), None);
+        }
+        let input = &mut Reader::sharing(&self.bytes);
+        let (value, left) = (read(input)?, input.rest().len());
+        let used = self.bytes.len() - left;
+        bytes::Buf::advance(&mut self.bytes, used);
+        Ok(value)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_section_inflates_to_its_stated_length_or_not_at_all() {
+        let packed = zstd::bulk::compress(&vec![0; FRAME_BYTES + 1], 1).unwrap();
+        for stated in [10, FRAME_BYTES, FRAME_BYTES + 1] {
+            let mut bytes = Vec::new();
+            [(stated as u64) << 1 | 1, packed.len() as u64].into_iter().for_each(|len| put_varint(&mut bytes, len));
+            bytes.extend_from_slice(&packed);
+            let section = Section::read(&mut Reader::new(&bytes));
+            assert!(section.and_then(|mut section| section.take(|input| input.byte())).is_err(), "{stated}");
+        }
+    }
+
+    #[test]
+    fn bytes_that_do_not_compress_cost_their_length_alone() {
+        let noise: Vec<u8> = (0..10_000u64).map(|at| xxhash_rust::xxh3::xxh3_64(&at.to_le_bytes()) as u8).collect();
+        let mut out = Vec::new();
+        put(&mut out, &noise, Effort::Thorough);
+        assert_eq!(out.len(), noise.len() + 3);
+    }
+}
