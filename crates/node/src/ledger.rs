@@ -335,6 +335,14 @@ fn the_holes_of_the_first_format_are_sought_again() {
     assert_eq!(parse(&frame(1, &ledger)).unwrap(), Some((1, ledger)));
 }
 
+#[test]
+fn the_second_format_keeps_its_holes_as_they_are_and_has_no_pledges() {
+    let ledger = parse(include_bytes!("../tests/fixtures/ledger-format-2")).unwrap().unwrap().1;
+    assert!(!ledger.holes.any_open() && ledger.holes.ranges().count() == 1 && ledger.cursors.len() == 2);
+    assert_eq!((&ledger.pledges, &ledger.restore), (&Pledges::default(), &Restore::default()));
+    assert_eq!(parse(&frame(1, &ledger)).unwrap(), Some((1, ledger)));
+}
+
 /// The newest copy is written again in place at a start, which is harmless only if its bytes stay the same.
 #[test]
 fn a_power_cut_in_the_first_start_on_the_first_format_keeps_the_only_sound_copy() {

@@ -64,6 +64,22 @@ fn in_a_large_cluster_every_pair_pledges_and_a_space_waits_for_its_own_owners_al
 }
 
 #[test]
+fn a_change_that_one_partner_alone_had_logged_is_finished_after_its_restart() {
+    let (mut cluster, space) = with_space();
+    cluster.stop_for_long(2);
+    cluster.loses_shipments = Some(1);
+    cluster.machines[1].disk_hangs = true;
+    let record = cluster.client.create(&writer(), space, 300);
+    cluster.offer(0, space, std::slice::from_ref(&record));
+    cluster.run(seconds(1) / 10);
+    assert_eq!([0, 1].map(|node| cluster.status(node).unsaved), [1, 0]);
+    restart(&mut cluster, &[0, 1]);
+    cluster.loses_shipments = None;
+    cluster.until_ready();
+    assert_eq!([0, 1].map(|node| cluster.read(node, space)), [Ok(1), Ok(1)]);
+}
+
+#[test]
 fn a_clean_stop_pledges_at_once() {
     let (mut cluster, space) = with_space();
     cluster.stop(2);
