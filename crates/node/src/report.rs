@@ -48,6 +48,7 @@ impl Node {
             catching_up: feed.catching_up as u64,
             fetching: feed.widening as u64,
             log_bytes: shared.log.end(),
+            disk_bytes: shared.disk_bytes,
             unsaved: shared.log.unsaved_count(),
             missing_payloads: self.payloads.missing_count(),
             damaged_trees: self.repairs.count(),
@@ -60,6 +61,11 @@ impl Node {
                 ..shared.counters
             },
         }
+    }
+
+    /// Takes the size of the node's folder, which the driver measures.
+    pub fn set_disk_bytes(&mut self, bytes: u64) {
+        self.shared.disk_bytes = bytes;
     }
 
     /// One space, if the node has it.

@@ -32,6 +32,7 @@ pub(crate) struct Shared {
     pub places: Placements,
     pub scouts: Scouts,
     pub counters: Counters,
+    pub disk_bytes: u64,
     pub outputs: VecDeque<Output>,
     /// Messages for devices, which go out by way of their sessions.
     pub to_devices: Vec<(ConnId, ToDevice)>,

@@ -58,6 +58,7 @@ pub(crate) fn open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) ->
         places: Placements::default(),
         scouts: Default::default(),
         counters: Counters::default(),
+        disk_bytes: 0,
         outputs: Default::default(),
         to_devices: Vec::new(),
         busy: true,

@@ -40,6 +40,8 @@ pub struct Status {
     pub fetching: u64,
     /// The length of its log.
     pub log_bytes: u64,
+    /// The size of its whole folder, payloads included, as last measured.
+    pub disk_bytes: u64,
     /// Changes that are logged and not yet known to be on a second owner.
     pub unsaved: u64,
     /// Large payloads of logged changes that it has yet to fetch from a peer.

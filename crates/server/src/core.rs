@@ -121,6 +121,7 @@ impl Core {
             }
             Input::JobDone => self.job_done = true,
             Input::Panicked => return Err(Error::Panicked),
+            Input::DiskUsed(bytes) => self.node.set_disk_bytes(bytes),
             Input::Inspect(look) => look(&self.node),
             Input::Stop => {
                 self.node.prepare_to_stop();

@@ -42,6 +42,8 @@ pub(crate) enum Input {
     /// A job panicked, and the node would wait for it for ever.
     Panicked,
     Inspect(Box<dyn FnOnce(&Node) + Send>),
+    /// The size of the node's folder, in bytes.
+    DiskUsed(u64),
     Stop,
 }
 

@@ -6,6 +6,7 @@
 
 mod accept;
 mod core;
+mod disk_use;
 mod http;
 mod inbox;
 mod links;
@@ -106,7 +107,7 @@ impl Server {
         let http_address = http.as_ref().map(TcpListener::local_addr).transpose()?;
         let peers = config.map.nodes.iter().map(|node| node.id).collect();
         let window_bytes = config.feed.link_bytes;
-        let node = Node::open(disk, config, rand::random(), Duration::ZERO)?;
+        let node = Node::open(disk.clone(), config, rand::random(), Duration::ZERO)?;
         let span = tracing::info_span!("node", index = node.status().index);
 
         let for_devices = runtime("instep-devices", threads.get())?;
@@ -133,13 +134,15 @@ impl Server {
                 for_devices.spawn(http::serve(accept::in_runtime(listener)?, view));
             }
         }
+        let told = inbox.clone();
+        let measuring = disk_use::watch(disk, move |bytes| told.post(Lane::Devices, Input::DiskUsed(bytes)))?;
         let (alive, running) = watch::channel(());
         let core = Core::new(node, inputs, inbox.clone(), links, for_peers[0].handle().clone(), timings);
         let core = thread::Builder::new().name("instep-core".into()).spawn(move || {
             let _in_span = span.enter();
             tracing::info!(%address, http = http_address.map(tracing::field::display), "listening");
             // The runtimes go before the node does: that waits for running jobs, which still use the node's folder.
-            let (mut core, _runtimes, _alive) = (core, (for_devices, for_peers), alive);
+            let (mut core, _runtimes, _alive) = (core, (for_devices, for_peers), (alive, measuring));
             core.run()
         })?;
         Ok(Self { inbox, address, http_address, running, core: Some(core) })

@@ -163,3 +163,14 @@ fn a_folder_that_is_read_only_or_anothers_is_read_and_left_as_it_is() {
         cluster.run(&format!("node run {files} --listen 127.0.0.1:0")).fails(2, "belongs to another user");
     }
 }
+
+#[test]
+fn the_clusters_status_counts_payloads() {
+    let cluster = Cluster::start();
+    cluster.device("tablet", "--all").pipe("put - --type photo --wait", noise_bytes("photo", 3_000_000)).text();
+    instep_server::testing::wait_for("every node to show the photo", || {
+        (cluster.run("cluster status cluster").text().matches(" MiB ").count() >= 3).then_some(())
+    });
+    let status = cluster.run("cluster status cluster --json").json();
+    assert!(status["nodes"].as_array().unwrap().iter().any(|node| node["disk_bytes"].as_u64() > Some(3_000_000)));
+}

@@ -68,7 +68,7 @@ function showSummary({ node, condition }) {
     "Spaces": count(node.spaces),
     "Behind its peers": bytes(lag(node)),
     "Unsaved changes": count(node.unsaved),
-    "Log": bytes(node.log_bytes),
+    "Disk": bytes(node.disk_bytes),
   };
   show("#figures", Object.entries(figures).map(([name, value]) => parent("div", [element("dt", name), element("dd", value)])));
 }

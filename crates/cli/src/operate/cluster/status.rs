@@ -54,6 +54,7 @@ struct NodeRow {
     can_restart_without: Vec<NodeIndex>,
     spaces: Option<u64>,
     devices: Option<u64>,
+    disk_bytes: Option<u64>,
     log_bytes: Option<u64>,
     /// Of its peers' logs, as last heard.
     behind_bytes: Option<u64>,
@@ -116,12 +117,12 @@ impl Report {
         let count = |value: Option<u64>| value.map_or("-".into(), |value| value.to_string());
         let bytes = |value: Option<u64>| value.map_or("-".into(), |value| HumanBytes(value).to_string());
         let mut table = tabwriter::TabWriter::new(&mut *out);
-        writeln!(table, "NODE\tADDRESS\tZONE\tSPACES\tDEVICES\tLOG\tBEHIND\tSTATE")?;
+        writeln!(table, "NODE\tADDRESS\tZONE\tSPACES\tDEVICES\tDISK\tBEHIND\tSTATE")?;
         for node @ NodeRow { index, address, state, .. } in &self.nodes {
             let zone = if node.zone.is_empty() { "-" } else { &node.zone };
             let (spaces, devices) = (count(node.spaces), count(node.devices));
-            let (log, behind) = (bytes(node.log_bytes), bytes(node.behind_bytes));
-            writeln!(table, "{index}\t{address}\t{zone}\t{spaces}\t{devices}\t{log}\t{behind}\t{state}")?;
+            let (disk, behind) = (bytes(node.disk_bytes), bytes(node.behind_bytes));
+            writeln!(table, "{index}\t{address}\t{zone}\t{spaces}\t{devices}\t{disk}\t{behind}\t{state}")?;
         }
         table.flush()?;
         let moving = self.moving_to_version.map(|version| format!(", moving to {version}")).unwrap_or_default();
@@ -184,6 +185,7 @@ impl NodeRow {
             can_restart_without: status.can_restart_without.clone(),
             spaces: Some(status.spaces),
             devices: Some(status.devices),
+            disk_bytes: Some(status.disk_bytes),
             log_bytes: Some(status.log_bytes),
             behind_bytes: Some(status.peers.iter().map(|peer| peer.behind_bytes).sum()),
             missing_payloads: Some(status.missing_payloads),
