@@ -16,6 +16,7 @@ use crate::{
     jobs::Jobs,
     origin::Origin,
     paging::Paging,
+    parts::Parts,
     placing::Placing,
     request::{Failure, Request, Want},
     runs::Runs,
@@ -43,6 +44,7 @@ pub(crate) struct Shared {
     pub runs: Runs,
     pub answering: Jobs<Answering>,
     pub paging: Jobs<Paging>,
+    pub parts: Jobs<Parts>,
     pub extending: Jobs<Extending>,
     pub placing: Jobs<Placing>,
     pub totals: Totals,
@@ -71,6 +73,8 @@ pub(crate) struct Connection {
     pub answers: Vec<(Channel, u64)>,
     /// Whether its comparisons wait for a job to be free.
     pub is_in_line: bool,
+    /// Whether a job is reading a part of a history for it.
+    pub awaits_part: bool,
     /// Bytes of rounds less bytes of answers, while both wait.
     round_lead: isize,
     /// The session that made the last frame, so that they take turns.
@@ -103,6 +107,7 @@ impl Connection {
             requests: VecDeque::new(),
             answers: Vec::new(),
             is_in_line: false,
+            awaits_part: false,
             round_lead: 0,
             last_channel: 0,
             link_bytes: 0,
@@ -147,6 +152,12 @@ impl Connection {
         shared.request_bytes += request.bytes();
         let at = self.requests.partition_point(|other| other.rank() <= request.rank());
         self.requests.insert(at, request);
+    }
+
+    /// Puts a request ahead of the others of its rank.
+    pub fn add_first(&mut self, shared: &mut Shared, request: Request) {
+        shared.request_bytes += request.bytes();
+        self.requests.insert(self.requests.partition_point(|other| other.rank() < request.rank()), request);
     }
 
     pub fn take_request(&mut self, shared: &mut Shared, at: usize) -> Option<Request> {
@@ -210,7 +221,7 @@ impl Connection {
     /// The place of the first request whose session is flowing, and that need not wait for a job.
     fn next_request(&self) -> Option<usize> {
         self.requests.iter().position(|request| {
-            !(self.is_in_line && request.is_comparison())
+            !(self.is_in_line && request.is_comparison() || self.awaits_part && request.is_ordinary_pull())
                 && self.sessions.get(&request.channel).is_some_and(Session::is_flowing)
         })
     }
@@ -295,9 +306,7 @@ impl Connection {
         let piece = PayloadMessage::next_of(id, &mut bytes, self.frame_bytes);
         if !bytes.is_empty() {
             let rest = ToDevice::Payload(PayloadMessage::Part { request: id, bytes });
-            let request = Request { channel, id, want: Want::Answered(Box::new(rest)) };
-            shared.request_bytes += request.bytes();
-            self.requests.insert(self.requests.partition_point(|other| other.rank() < request.rank()), request);
+            self.add_first(shared, Request { channel, id, want: Want::Answered(Box::new(rest)) });
         }
         ToDevice::Payload(piece)
     }
@@ -347,6 +356,11 @@ impl Connection {
             return Ok(before);
         }
         let request = self.take_request(shared, at).ok_or(End::Unavailable)?;
+        if let Some(part) = request.part(origin, space) {
+            self.awaits_part = true;
+            shared.parts.wait((conn, request.id), (request, Some(part)));
+            return Ok(None);
+        }
         if matches!(request.want, Want::Fetch(_, Fetch::Page { .. })) {
             self.paged_at = Some(now);
         }

@@ -8,7 +8,7 @@ use std::{
 use bytes::Bytes;
 use instep_compare::StoredType;
 use instep_model::{Change, Payload, Prefix, Root, Since, SpaceId, TreeId, TypeName};
-use instep_store::{DurableLog, Found, Result, RootRange, Store, Stub, StubRange};
+use instep_store::{DurableLog, Found, Result, RootRange, Store, Stretch, Stub, StubRange};
 use instep_wire::{BatchWriter, Effort, Fetch, Now, RequestId, ToDevice};
 
 use crate::Totals;
@@ -145,6 +145,31 @@ impl PageSource {
             }
         }
         Some(changes)
+    }
+}
+
+/// All that it takes to answer a pull of a part of one long history on another thread.
+#[derive(Debug)]
+pub(crate) struct PartSource {
+    stretch: Stretch,
+    root: Option<Root>,
+    ambiguous: bool,
+}
+
+impl PartSource {
+    /// `None` if the pull is for something else, or has to be answered from the store itself.
+    pub fn new(index: StoredType<'_>, trees: &[(TreeId, Since)]) -> Option<Self> {
+        let (StoredType { store, space, ty }, [(tree, Since::Changes(ordinals))]) = (index, trees) else { return None };
+        let (stub, ambiguous) = find(index, *tree).ok()?;
+        let stretch = store.stretch((space, ty, *tree), &stub?.held, ordinals).ok()??;
+        Some(Self { stretch, root: store.root(space, ty, *tree).ok()?, ambiguous })
+    }
+
+    pub fn read(self, request: RequestId, max_bytes: usize) -> Result<ToDevice> {
+        let (mut batch, part) = (BatchWriter::default(), self.stretch.read(max_bytes)?);
+        put_changes(&mut batch, self.root.as_ref(), self.ambiguous, part.changes.iter().map(|stored| &stored.change));
+        let (batch, answered) = (batch.finish(), u32::from(!part.is_cut));
+        Ok(ToDevice::Pulled { request, batch, answered, diverged: Vec::new(), rest: part.rest })
     }
 }
 

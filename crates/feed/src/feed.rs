@@ -399,13 +399,15 @@ impl Feed {
         self.tend_histories(source);
         loop {
             self.tend_pages(source);
+            self.tend_parts(source);
             self.tend_runs(source);
-            let Shared { answering, paging, extending, placing, runs, .. } = &mut self.shared;
+            let Shared { answering, paging, parts, extending, placing, runs, .. } = &mut self.shared;
             let unstarted = [
                 &mut runs.jobs.unstarted,
                 &mut placing.unstarted,
                 &mut answering.unstarted,
                 &mut paging.unstarted,
+                &mut parts.unstarted,
                 &mut extending.unstarted,
             ];
             if let Some(job) = unstarted.into_iter().find_map(VecDeque::pop_front) {

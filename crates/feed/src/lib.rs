@@ -14,6 +14,7 @@ mod history;
 mod jobs;
 mod origin;
 mod paging;
+mod parts;
 mod placing;
 mod relay;
 mod request;

@@ -9,7 +9,7 @@ use instep_wire::{
 use crate::{
     Totals,
     connection::Shared,
-    content,
+    content::{self, PartSource},
     origin::Origin,
     relay::{Forwarded, Mirror},
 };
@@ -59,6 +59,18 @@ impl Request {
 
     pub fn is_comparison(&self) -> bool {
         matches!(self.want, Want::Fetch(_, Fetch::Compare(_)))
+    }
+
+    pub fn is_ordinary_pull(&self) -> bool {
+        matches!(self.want, Want::Fetch(_, Fetch::Pull { urgent: false, .. }))
+    }
+
+    /// What a job needs, if this is a pull that an owner answers in one.
+    pub fn part(&self, origin: &Origin<'_>, space: SpaceId) -> Option<PartSource> {
+        let Want::Fetch(ty, Fetch::Pull { trees, urgent: false }) = &self.want else { return None };
+        let index =
+            origin.mirrors.get(space).is_none().then(|| StoredType { store: origin.node.store(), space, ty })?;
+        PartSource::new(index, trees)
     }
 
     /// The answer, or `None` if the request has been passed on: to a job, or by a relay to the owner.

@@ -291,12 +291,16 @@ impl Space {
                 }
             }
             Owed::Trees(trees) => {
-                while let Some((tree, heads)) = trees.last() {
+                while let Some((tree, heads)) = trees.last_mut() {
                     let stub = self.look_up(core, ty, TreeRef::Id(*tree))?;
                     if let Some(stub) = stub.filter(|stub| !stub.is_present() && self.wants(ty, *tree)) {
-                        let missing = undamaged(core.store.missing(self.id, ty, *tree, &stub.held, heads))?;
-                        if missing.is_none_or(|missing| !missing.is_empty()) {
-                            return Ok(());
+                        // One at a time, so that each turn does not ask about all of many heads.
+                        while let Some(&head) = heads.first() {
+                            let missing = undamaged(core.store.missing(self.id, ty, *tree, &stub.held, &[head]))?;
+                            if missing.is_none_or(|missing| !missing.is_empty()) {
+                                return Ok(());
+                            }
+                            heads.remove(&head);
                         }
                     }
                     trees.pop();

@@ -1,5 +1,7 @@
 //! Kinds of fault that users of other sync products have reported.
 
+mod aging;
+
 use std::io::Read;
 
 use instep_model::{Heads, Role};

@@ -27,11 +27,14 @@ pub(super) struct Parts {
     width: usize,
     /// How many changes the next part takes.
     changes: u64,
+    /// The most that it may take. A node cuts a part by its size on the disk, which the answer does not show.
+    most_changes: u64,
 }
 
 impl Parts {
     pub fn new(rest: Since) -> Self {
-        let mut parts = Self { unasked: None, end: 0, asked: Default::default(), width: 1, changes: 256 };
+        let mut parts =
+            Self { unasked: None, end: 0, asked: Default::default(), width: 1, changes: 256, most_changes: u64::MAX };
         parts.go_back(rest);
         parts
     }
@@ -67,7 +70,9 @@ impl Parts {
         let brought = end.saturating_sub(part.start);
         if !part.is_empty() {
             let fitting = brought.saturating_mul(PULL_BYTES as u64) / bytes.max(1) as u64;
-            self.changes = fitting.min(if rest.is_some() { brought } else { 2 * self.changes }).max(1);
+            self.most_changes =
+                if rest.is_some() { brought - brought / 4 } else { self.most_changes.saturating_add(1) };
+            self.changes = fitting.min(self.changes.saturating_mul(2)).min(self.most_changes).max(1);
         }
         self.width = if rest.is_some() { 1 } else { MOST_PARTS.min(self.width + 1) };
         rest.into_iter().for_each(|rest| self.go_back(rest));

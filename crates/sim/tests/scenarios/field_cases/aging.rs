@@ -1,0 +1,179 @@
+//! Objects with long histories or many heads. The work is counted in reads of the disk, and in bytes.
+
+use instep_model::{ChangeId, Json, Kind, TreeId, merge_patch, parse_patch, replay_order};
+use instep_replica::Written;
+use instep_sim::{Crash, Host, Options, Tablet, World, ms, secs};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+
+use crate::{cluster, link};
+
+const CHANGES: u64 = 6000;
+
+/// Nodes that read all from the disk, and only when they are asked to.
+fn on_disk(seed: u64) -> Options {
+    let overlay_bytes = Some(256 << 10);
+    Options { overlay_bytes, recent_bytes: Some(0), scrub_trees_per_s: Some(0), ..Options::large(seed) }
+}
+
+fn age(world: &mut World, writer: Tablet, objects: &[TreeId], changes: u64) {
+    for (number, object) in (1..=changes).zip(objects.iter().cycle()) {
+        world.edit(writer, *object);
+        if number % 500 == 0 {
+            world.sync(writer);
+        }
+    }
+    world.sync(writer);
+}
+
+/// How often these machines read their disks during `work`.
+fn reads(world: &mut World, hosts: &[Host], work: impl FnOnce(&mut World)) -> u64 {
+    let count = |world: &World| hosts.iter().map(|host| world.disk(*host).reads()).sum::<u64>();
+    let before = count(world);
+    work(world);
+    count(world) - before
+}
+
+#[test]
+fn an_owner_that_is_behind_or_wiped_costs_each_node_a_few_reads_for_a_change_of_a_long_history() {
+    let (mut world, space, owners) = cluster(Options { nodes: 4, ..on_disk(1) });
+    let writer = world.join(space, &["board"]);
+    let objects = [(); 3].map(|()| world.create(writer, "board").object);
+    age(&mut world, writer, &objects, CHANGES / 2);
+    world.crash(owners[2], Crash::Kill);
+    age(&mut world, writer, &objects, CHANGES / 2);
+    for is_wiped in [false, true] {
+        // The others forget which changes came lately.
+        for node in owners {
+            world.crash(node, Crash::Kill);
+        }
+        if is_wiped {
+            world.wipe(owners[2]);
+        }
+        let reads = reads(&mut world, &owners, |world| {
+            owners.into_iter().for_each(|node| world.start(node));
+            age(world, writer, &objects, 30);
+            world.run_for(secs(5));
+        });
+        assert!(reads < 12 * CHANGES, "{reads} reads");
+        world.settle();
+    }
+}
+
+#[test]
+fn a_long_history_is_joined_at_the_links_pace_and_then_costs_only_what_is_new() {
+    let (mut world, space, owners) = cluster(on_disk(2));
+    let writer = world.join(space, &["board"]);
+    let object = world.create(writer, "board").object;
+    age(&mut world, writer, &[object], 5 * CHANGES);
+
+    let tablet = world.join(space, &["board"]);
+    world.set_link(tablet, link(10.0, 100));
+    let mut took = secs(0);
+    let served = reads(&mut world, &owners, |world| took = world.sync(tablet));
+    assert!(served < 2 * 5 * CHANGES, "{served} reads");
+    let needed_s = world.traffic(tablet).bytes_down as f64 * 8.0 / 10e6;
+    assert!(took.as_secs_f64() < 1.3 * needed_s + 1.2, "{took:?}, of which the link needs {needed_s} s");
+
+    // With the jobs that read parts held up, the thread that saves serves no more than the first.
+    let late = world.join(space, &["board"]);
+    owners.into_iter().for_each(|node| world.hold_jobs(node, Some("read a part of a history")));
+    let served = reads(&mut world, &owners, |world| world.run_for(secs(3)));
+    assert!(served < CHANGES / 2, "{served} reads");
+    owners.into_iter().for_each(|node| world.hold_jobs(node, None));
+    world.sync(late);
+
+    let value = |world: &World, tablet| world.replica(tablet).object(space, object).unwrap().value;
+    value(&world, tablet);
+    for _ in 0..3 {
+        age(&mut world, writer, &[object], 100);
+        let expected = value(&world, writer);
+        let own = reads(&mut world, &[tablet.host], |world| {
+            world.sync(tablet);
+            assert_eq!(value(world, tablet), expected);
+            world.edit(tablet, object);
+            world.sync(tablet);
+        });
+        assert!(own < 3000, "{own} reads");
+        world.sync(writer);
+    }
+    world.settle();
+}
+
+#[test]
+fn many_heads_take_disk_and_traffic_in_proportion_to_their_number() {
+    const HEADS: usize = 2000;
+    let (mut world, space, owners) = cluster(Options::large(3));
+    let [writer, follower] = [(); 2].map(|()| world.join(space, &["poll"]));
+    let bystander = world.join(space, &["order"]);
+    let first = world.create(writer, "poll");
+    for number in 0..HEADS {
+        world.fork(writer, &first);
+        if number % 10 == 0 {
+            world.run_for(ms(100));
+        }
+    }
+    world.sync(writer);
+    let joiner = world.join(space, &["poll"]);
+    for tablet in [follower, bystander, joiner] {
+        world.sync(tablet);
+        assert_eq!(world.heads(tablet, first.object).len(), HEADS);
+        let traffic = world.traffic(tablet);
+        assert!(traffic.bytes_down + traffic.bytes_up < 600 * HEADS, "{traffic:?}");
+    }
+    for host in owners.into_iter().chain([follower.host, bystander.host, joiner.host]) {
+        let used_bytes = world.disk(host).used_bytes();
+        assert!(used_bytes < 1500 * HEADS as u64, "{used_bytes} bytes");
+    }
+    world.settle();
+}
+
+/// Checks the listed order against its definition, and the value against a plain replay of that.
+fn assert_reads_by_the_definitions(world: &World, tablet: Tablet, object: TreeId) {
+    let replica = world.replica(tablet);
+    let Ok(history) = replica.history(tablet.space, object, Some(object.as_change()), usize::MAX) else { return };
+    let order = replay_order(history.items.iter().map(|change| (change.id, &change.parents)));
+    assert!(order.into_iter().eq(0..history.items.len()));
+    let mut expected = Json::Null;
+    for change in history.items.iter().filter(|change| change.kind == Some(Kind::Patch)) {
+        merge_patch(&mut expected, parse_patch(change.inline.as_ref().unwrap()).unwrap());
+    }
+    assert_eq!(replica.object(tablet.space, object).unwrap().value, expected);
+}
+
+#[test]
+fn a_long_history_with_forks_of_every_age_reads_rightly_through_absences_and_crashes() {
+    for seed in 0..6 {
+        let feed = instep_node::FeedConfig { page_bytes: 2000, ..Default::default() };
+        let stash_bytes = (seed % 2 == 0).then_some(2000);
+        let (mut world, space, owners) =
+            cluster(Options { feed, stash_bytes, check_each_step: false, ..Options::small(seed) });
+        let (random, tablets) = (&mut SmallRng::seed_from_u64(seed), [(); 3].map(|()| world.join(space, &["board"])));
+        let first = world.create(tablets[0], "board");
+        tablets.into_iter().for_each(|tablet| _ = world.sync(tablet));
+        let mut written: [Vec<ChangeId>; 3] = [(); 3].map(|()| vec![first.change]);
+        for _ in 0..500 {
+            let (at, node) = (random.random_range(0..3), owners[random.random_range(0..3)]);
+            let (tablet, own) = (tablets[at], &mut written[at]);
+            match random.random_range(0..100) {
+                0..2 => world.isolate(tablet),
+                2..6 => world.heal(),
+                6 => world.crash_for(node, Crash::Kill, ms(200)),
+                7..14 => {
+                    let earlier = Written { change: own[random.random_range(0..own.len())], ..first.clone() };
+                    own.push(world.fork(tablet, &earlier));
+                }
+                _ => own.push(world.edit(tablet, first.object)),
+            }
+            world.run_for(ms(random.random_range(0..40)));
+            assert_reads_by_the_definitions(&world, tablets[random.random_range(0..3)], first.object);
+        }
+        let late = world.join(space, &["board"]);
+        while !world.status(late).in_step {
+            world.heal();
+            world.edit(tablets[0], first.object);
+            world.run_for(ms(5));
+            assert_reads_by_the_definitions(&world, late, first.object);
+        }
+        world.settle();
+    }
+}
