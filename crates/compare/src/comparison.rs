@@ -24,6 +24,8 @@ const WINDOW_BYTES: usize = 768 << 10;
 const ENTRY_BYTES: usize = 50;
 /// Listing is asked for in pieces of at most about this many entries, which fit one answer.
 const LISTING_ENTRIES: u64 = 2048;
+/// On the thinnest link, the pieces still have up to this many.
+const LEAST_PIECE_ENTRIES: usize = 64;
 
 /// Names an ask within its comparison.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,6 +45,8 @@ pub struct Comparison {
     queued: VecDeque<Ask>,
     in_flight: BTreeMap<AskId, Ask>,
     asked: u64,
+    /// On a thin link, about the longest answer to ask for where there is a choice: a cut loses all of it.
+    pub most_answer_bytes: Option<usize>,
 }
 
 impl Comparison {
@@ -55,6 +59,7 @@ impl Comparison {
             queued: VecDeque::new(),
             in_flight: BTreeMap::new(),
             asked: 0,
+            most_answer_bytes: None,
         }
     }
 
@@ -74,6 +79,7 @@ impl Comparison {
             self.begin_slice(index)?;
         }
         Ok(self.queued.pop_front().map(|ask| {
+            let ask = self.shortened(ask);
             let (id, bytes) = (AskId(self.asked), ask.encode());
             self.asked += 1;
             self.in_flight.insert(id, ask);
@@ -108,6 +114,23 @@ impl Comparison {
         Ok(repairs)
     }
 
+    /// The first part of `ask` whose answer is short enough. The rest goes next.
+    fn shortened(&mut self, mut ask: Ask) -> Ask {
+        while self.most_answer_bytes.is_some_and(|most| self.answer_bytes(&ask) > most) {
+            let ranges = ask.ranges();
+            self.queued.push_front(match &mut ask {
+                _ if ranges > 1 => ask.split_off(ranges / 2),
+                Ask::List(spans) if spans[0].first < spans[0].last => {
+                    let (middle, last) = (spans[0].first.midpoint(spans[0].last), spans[0].last);
+                    spans[0].last = middle;
+                    Ask::List(vec![Span { first: middle + 1, last }])
+                }
+                _ => break,
+            });
+        }
+        ask
+    }
+
     /// A guess at the size of the answer to `ask`.
     fn answer_bytes(&self, ask: &Ask) -> usize {
         match ask {
@@ -121,8 +144,19 @@ impl Comparison {
     }
 
     fn begin_slice(&mut self, index: &impl Index) -> Result<(), Error> {
-        let (depth, number) = (self.pass.slice_depth, self.next_slice);
+        self.next_slice += 1;
+        self.begin_bucket(index, self.pass.slice_depth, self.next_slice - 1)
+    }
+
+    fn begin_bucket(&mut self, index: &impl Index, depth: u32, number: u64) -> Result<(), Error> {
         let entries = self.pass.entries_at(depth);
+        // A thin link may be cut several times within a slice. What is left to list is then its end.
+        if let Some(most) = self.most_answer_bytes
+            && let split @ 1.. = depth_for(entries as u64, (most / ENTRY_BYTES).max(LEAST_PIECE_ENTRIES) as u64)
+            && self.has_little(index, depth + split, ((number + 1) << split) - 1)?
+        {
+            return (0..2).try_for_each(|half| self.begin_bucket(index, depth + 1, number << 1 | half));
+        }
         if self.pass.lists_all() || entries <= LEAF_ENTRIES || self.has_little(index, depth, number)? {
             let split = depth_for(entries as u64, LISTING_ENTRIES);
             let pieces = (0..1 << split).map(|piece| Span::bucket(depth + split, number << split | piece));
@@ -135,13 +169,13 @@ impl Comparison {
                 split,
             });
         }
-        self.next_slice += 1;
         Ok(())
     }
 
     /// Whether the device has under a quarter of what the node should have in a bucket.
     fn has_little(&self, index: &impl Index, depth: u32, number: u64) -> Result<bool, Error> {
-        if index.trees() >= self.pass.node_trees - self.pass.node_trees / 8 {
+        let lacking = if self.most_answer_bytes.is_some() { 0 } else { self.pass.node_trees / 8 };
+        if index.trees() >= self.pass.node_trees - lacking {
             return Ok(false);
         }
         let mut wanted = (self.pass.entries_at(depth) / 4.0).ceil() as u64;

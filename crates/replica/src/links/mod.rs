@@ -155,6 +155,11 @@ impl Links {
         self.uplink.frame_bytes()
     }
 
+    /// The longest answer to ask for, if the link is so thin that a usual one takes seconds. A cut loses all of it.
+    pub fn most_answer_bytes(&self) -> Option<usize> {
+        self.downlink.bytes_per_s().filter(|rate| *rate < 64e3).map(|rate| rate as usize)
+    }
+
     /// Whether to send an offer now. Offers may go beyond the window, so that uploads never keep them out.
     pub fn has_room(&self, conn: ConnId) -> bool {
         let is_uploading = self.open.get(&conn).is_some_and(|link| !link.uploads.is_empty());

@@ -118,8 +118,8 @@ impl Filler {
         }
     }
 
-    fn pull_size(&self) -> usize {
-        (PULL_BYTES / self.tree_bytes).clamp(1, PULL_TREES)
+    fn pull_size(&self, core: &Core) -> usize {
+        (core.links.most_answer_bytes().unwrap_or(PULL_BYTES) / self.tree_bytes).clamp(1, PULL_TREES)
     }
 
     /// Starts a sweep if `pending` trees are more than are accounted for, and have been for long enough.
@@ -253,7 +253,7 @@ impl Space {
     /// Takes the next step for one type, and says whether there may be another.
     fn ask_next(&mut self, core: &mut Core, ty: &TypeName, scanned: &mut usize) -> Result<bool> {
         let Some(filler) = self.filler(ty) else { return Ok(false) };
-        let size = filler.pull_size();
+        let size = filler.pull_size(core);
         let is_last_chance = filler.sweep.is_none() && filler.pages == 0 && filler.asked.len() <= filler.parts.len();
         if filler.pressing
             || filler.hints.len() >= size
@@ -294,7 +294,8 @@ impl Space {
         filler.sweep = last.0.checked_add(1).map(Prefix);
         let unasked = survey.empty.saturating_sub(survey.pending.iter().filter(|t| filler.asked.contains(t)).count());
         // Later sweeps find what pages have failed to bring.
-        filler.paging = filler.sweeps == 0 && unasked >= PAGE_TREES && 5 * unasked >= 4 * survey.trees;
+        let may_page = filler.sweeps == 0 && core.links.most_answer_bytes().is_none();
+        filler.paging = may_page && unasked >= PAGE_TREES && 5 * unasked >= 4 * survey.trees;
         if filler.paging {
             for tree in &survey.pending {
                 filler.hints.remove(tree);

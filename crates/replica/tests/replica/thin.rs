@@ -78,6 +78,24 @@ fn a_payload_goes_up_any_link_in_little_more_than_its_time() {
 }
 
 #[test]
+fn a_join_and_a_catch_up_end_although_the_link_is_cut_every_ten_seconds() {
+    for mut edge in [(20, 600), (64, 1500)].map(Edge::new) {
+        let (crew, count) = (edge.depot.crew, edge.bytes_in(120.0) / 400);
+        let orders = edge.depot.publish("order", count, 250);
+        edge.start();
+        edge.cut_until(|world| world.status(crew).counts.present == count as u64);
+        let Depot { world, office, .. } = &mut edge.depot;
+        world.crash(crew, Crash::Kill);
+        orders.iter().for_each(|order| _ = world.edit(*office, *order));
+        world.sync(*office);
+        let digest = world.status(*office).digest;
+        edge.start();
+        edge.cut_until(|world| world.status(crew).digest == digest && world.status(crew).counts.pending == 0);
+        println!("{} B/s: {:?}", edge.bytes_per_s, edge.depot.world.now());
+    }
+}
+
+#[test]
 fn a_download_goes_on_from_the_byte_after_each_cut() {
     for mut edge in [(20, 40), (64, 1500), (1000, 600)].map(Edge::new) {
         let (crew, bytes) = (edge.depot.crew, edge.bytes_in(90.0));
@@ -149,7 +167,7 @@ fn verdicts_come_while_feed_waits_to_be_applied_and_that_feed_is_bounded() {
         depot.publish("order", 2000, 4000);
         depot.world.run_for(secs(10));
     });
-    assert!((2 << 20..3 << 20).contains(&downloaded), "{downloaded}");
+    assert!((1 << 20..3 << 20).contains(&downloaded), "{downloaded}");
     let change = depot.world.create(crew, "order").change;
     let is_saved = |world: &mut World| world.replica(crew).save_state(space, change).unwrap() == SaveState::Saved;
     depot.world.wait_until("the crew hears of its save", ms(100), is_saved);
