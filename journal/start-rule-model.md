@@ -16,26 +16,30 @@ steps whose order matters, and random runs seldom rewind a node twice at just th
 ## Keeping it small
 
 The first version let every owner pledge in every scope, made offering, shipping and becoming whole steps of their own, and had not
-finished after 100 s. Three cuts made it fit. A start ends as soon as it may. Without a large payload, a save is one step. And a pledge
-bears only on the start of its maker, so all three pledge only in the scope that has nothing else.
+finished after 100 s. Four cuts made it fit. A start ends as soon as it may. Without a large payload, a save is one step. And a pledge
+bears only on the start of its maker, so notes on all three are kept only in the scope that has nothing else. The
+other scopes also limit how many nodes start at once.
 
 | scope | states |
 |---|---|
 | `Pledges` | 277,000 |
-| `LateMessages` | 251,000 |
-| `Payload` | 224,000 |
-| `NewOwner` | 1,949,000 |
-| `DeadOwner`, `DeadOwnerReplaced` | 1,200 and 220,000 |
+| `LateMessages` | 1,159,000 |
+| `Payload` | 185,000 |
+| `NewOwner` | 782,000 |
+| `DeadOwner`, `DeadOwnerReplaced` | 1,200 and 345,000 |
 
 A rewind is not limited to disks that the node really had: it may bring any pledge and any notes. That needs no history in the state, and
 covers more.
 
 ## What it showed
 
-Every step of the pledge is needed: each has a counterexample when it is left out. Three things had to be added.
+Every step of the pledge is needed: each has a counterexample when it is left out. The model was written before the code, and then
+made to match it. Between them the two versions found these.
 
 - **A payload without its record.** H tells N that it holds a payload, N logs the change and is cut off. H pledges to P, but has no record
-  and so sends nothing. H is wiped and is whole by P's note. N returns, and the change is saved with its payload on N alone.
+  and so passes nothing on. H is wiped and is whole by P's note. N returns, and the change is saved with its payload on N alone.
+  Copying such payloads too closes this in one step, but nothing lists them. So a note needs a pledge in return, a pledged owner calls
+  no change saved without its payload, and neither is released until both have read the third.
 - **A seal is a confirmation too.** A is pledged to C, seals with B, and saves with B under the new map. Rewound to before the seal, it
   reads C by its note, and the two serve the old map. So two old owners confirm a seal, and pledges bind them as they do for a change.
 - **One seal can be forgotten,** even without pledges. A new owner reads A's sealed log, A is rewound and saves once more under the old
@@ -48,3 +52,9 @@ together fails along a chain of two pledges.
 
 A second change, and so anything about order within a log. Time. Two late messages at once. Pledges among the new owners while the old
 ones' still stand. Two changes of owners in a row.
+
+Two gaps are known, and the `Payload` scope steps around both. In each, a change is saved while its payload has one copy and the other owners
+are fetching it, so it takes the loss of a further disk within that transfer to do harm. Copying payloads that have no record would close both.
+
+- H is wiped as above, and before it has written its own note again, P is rewound to before its pledge. Then N returns.
+- A pledged owner's new record reaches the returning third but not its partner, and the owner is wiped at that moment.

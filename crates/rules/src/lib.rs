@@ -55,17 +55,25 @@ pub enum Flaw {
     OldMessagesCount,
     /// A starter is whole before it has the payloads of its records.
     WholeWithoutPayloads,
-    /// A payload is passed on only together with its record.
-    OnlyLoggedPayloads,
-    /// A pledged owner logs a change on the third's word that it holds the payload.
-    ThirdsWordCounts,
-    /// A pledged owner confirms the seal with the third.
+    /// An owner keeps a note without being pledged in return.
+    NoteWithoutPledge,
+    /// A pledge is released before the third's payloads are fetched.
+    ReleaseWithoutPayloads,
+    /// A pledged owner calls a change saved before it has the payload.
+    RecordBeforePayload,
+    /// A pledge is released before the partner has withdrawn its own.
+    HolderReleasedFirst,
+    /// A starter acknowledges before it knows whether it is pledged.
+    AcknowledgesWhileAsking,
+    /// Pledges play no part in making a seal firm.
     SealsAlone,
     /// A note from the old owners also serves among the new ones.
     NoteOutlivesOwners,
     /// A new owner votes before it has read two sealed old owners.
     NewOwnerVotesAtOnce,
-    /// The log of a sealed owner counts although no other has sealed yet.
+    /// A seal is firm by the word of an owner that is pledged to the third.
+    PledgedOwnerFirmsSeal,
+    /// A seal is firm although no other owner has sealed yet.
     FirstSealCounts,
 }
 
@@ -88,13 +96,32 @@ impl Rule {
         self.flaw == Some(flaw)
     }
 
-    /// Who may pledge. Each further one multiplies the states, and a pledge concerns the start of its maker alone.
-    fn pledgers(&self) -> Set {
+    /// On whom notes are kept. Each further one multiplies the states, and a note serves the start of that node alone.
+    fn noted(&self) -> Set {
         match self.scope {
             Scope::Pledges => OLD,
             Scope::LateMessages | Scope::Payload | Scope::NewOwner => Set::of(&[Id::A]),
             Scope::DeadOwner | Scope::DeadOwnerReplaced => Set::of(&[Id::A, Id::B]),
         }
+    }
+
+    /// Whether a note needs a pledge in return. Leaving that out only allows more, and only payloads depend on it.
+    fn is_mutual(&self) -> bool {
+        self.scope == Scope::Payload && !self.has(Flaw::NoteWithoutPledge)
+    }
+
+    /// To whom a node may pledge.
+    fn partners(&self, id: Id) -> Set {
+        match self.noted().has(id) {
+            true => OLD.without(id),
+            false if OLD.has(id) && self.is_mutual() => self.noted(),
+            false => Set::default(),
+        }
+    }
+
+    /// Whether a starter may learn of its pledge, and so acknowledge, before it has read anybody.
+    fn has_early_acknowledgements(&self) -> bool {
+        matches!(self.scope, Scope::LateMessages | Scope::Payload)
     }
 
     fn changes_owners(&self) -> bool {
@@ -103,7 +130,11 @@ impl Rule {
 
     /// How many other nodes may be starting when one is killed.
     fn other_starters(&self) -> usize {
-        if self.changes_owners() { 1 } else { 2 }
+        match self.scope {
+            Scope::Payload | Scope::NewOwner => 0,
+            Scope::LateMessages | Scope::DeadOwnerReplaced => 1,
+            Scope::Pledges | Scope::DeadOwner => 2,
+        }
     }
 }
 

@@ -33,7 +33,9 @@ pub enum Act {
     Holds,
     /// Acknowledges the record. Without a large payload, this step also takes the change in and ships it.
     Acknowledges,
-    /// Is read to a `Pong`.
+    /// Says whether it holds a note on the other, which is starting.
+    Tells,
+    /// The same, and is then read to a `Pong`.
     Answers,
     PledgesTo,
     /// Erases its note, since the other has met the third.
@@ -42,8 +44,16 @@ pub enum Act {
     Overtakes,
 }
 
-const ACTS: [Act; 7] =
-    [Act::Ships, Act::Holds, Act::Acknowledges, Act::Answers, Act::PledgesTo, Act::Releases, Act::Overtakes];
+const ACTS: [Act; 8] = [
+    Act::Ships,
+    Act::Holds,
+    Act::Acknowledges,
+    Act::Tells,
+    Act::Answers,
+    Act::PledgesTo,
+    Act::Releases,
+    Act::Overtakes,
+];
 
 fn only_if(condition: bool) -> Option<()> {
     condition.then_some(())
@@ -62,7 +72,8 @@ impl Rule {
                 steps.extend(self.older_disks(id, world[id].disk).map(|disk| Step::Rewind(id, disk)));
             }
             for other in nodes.without(id).iter() {
-                steps.extend(ACTS.map(|act| Step::Now(id, act, other)));
+                let acts = ACTS.into_iter().filter(|act| *act != Act::Tells || self.has_early_acknowledgements());
+                steps.extend(acts.map(|act| Step::Now(id, act, other)));
                 let may_be_late = |act: &Act| match self.scope {
                     Scope::LateMessages => !matches!(act, Act::Ships | Act::Overtakes),
                     Scope::Payload => *act == Act::Holds,
@@ -84,16 +95,18 @@ impl Rule {
             Content { record: false, payload: apart && disk.content.payload },
             Content { record: apart && disk.content.record, payload: false },
         ];
-        let partners = if OLD.has(id) && disk.stage < Stage::Steady { OLD.without(id) } else { Set::default() };
+        let others = if OLD.has(id) && disk.stage < Stage::Steady { OLD.without(id) } else { Set::default() };
         let earlier = if disk.stage == Stage::Steady { Stage::Sealed } else { Stage::Old };
-        let pledgers = self.pledgers();
-        let pledges =
-            partners.iter().filter(move |_| pledgers.has(id)).map(move |to| Disk { pledge: Some(to), ..disk });
-        let notes = partners.and(pledgers).iter().flat_map(move |of| [disk.notes.with(of), disk.notes.without(of)]);
+        let pledges = others.and(self.partners(id)).iter().map(move |to| Disk { pledge: Some(to), ..disk });
+        let notes = others.and(self.noted()).iter().flat_map(move |of| [disk.notes.with(of), disk.notes.without(of)]);
         let marks = pledges.chain(notes.map(move |notes| Disk { notes, ..disk }));
         let lost = contents.map(|content| Disk { content, ..disk });
-        let forgotten = [Disk { pledge: None, ..disk }, Disk { stage: earlier, ..disk }];
-        lost.into_iter().chain(forgotten).chain(marks).filter(move |older| *older != disk)
+        // The note on A's partner is not in the model. It would make the partner take its pledge up again.
+        let pledge = disk.pledge.filter(|_| !self.noted().has(id));
+        let forgotten = [Disk { pledge, ..disk }, Disk { stage: earlier, ..disk }];
+        let is_mutual = self.is_mutual();
+        let is_possible = move |older: &Disk| !is_mutual || older.notes.iter().all(|of| older.pledge == Some(of));
+        lost.into_iter().chain(forgotten).chain(marks).filter(move |older| *older != disk && is_possible(older))
     }
 
     pub(crate) fn take(&self, world: &mut World, step: Step) -> Option<()> {
@@ -127,23 +140,27 @@ impl Rule {
         Some(())
     }
 
-    /// Whether the node may take writes, acknowledge and answer rounds.
+    /// Whether the node may take writes, answer rounds and count acknowledgements.
     pub(crate) fn votes(&self, world: &World, id: Id) -> bool {
         let node = &world[id];
-        let has_old_logs = node.disk.stage != Stage::Sealed
-            || node.sealed_reads == OLD
-            || (id == Id::D && self.has(Flaw::NewOwnerVotesAtOnce));
-        node.is_whole() && node.disk.stage.owners().has(id) && has_old_logs
+        let logs = if node.has_firm_seal { node.sealed_reads.with(id) } else { node.sealed_reads };
+        let has_old_logs = logs.count() >= 2 || id == Id::D && self.has(Flaw::NewOwnerVotesAtOnce);
+        node.is_whole() && node.disk.stage.owners().has(id) && (node.disk.stage != Stage::Sealed || has_old_logs)
     }
 
-    /// Whether the node may count the other's word, and give it its own.
-    pub(crate) fn deals_with(&self, world: &World, id: Id, other: Id) -> bool {
+    /// Whether the node may acknowledge to the other. A starter may, as soon as it knows whether it is pledged.
+    fn works_with(&self, world: &World, id: Id, other: Id) -> bool {
         let disk = &world[id].disk;
         let is_free = disk.stage != Stage::Old || self.has(Flaw::PledgeDoesNotBind);
-        self.votes(world, id)
+        (knows_its_pledge(world, id) || self.has(Flaw::AcknowledgesWhileAsking))
             && disk.stage == world[other].disk.stage
-            && disk.stage.owners().has(other)
+            && disk.stage.owners().covers(Set::of(&[id, other]))
             && (is_free || disk.pledge.is_none_or(|partner| partner == other))
+    }
+
+    /// Whether the node may count the other's word.
+    pub(crate) fn deals_with(&self, world: &World, id: Id, other: Id) -> bool {
+        self.votes(world, id) && self.works_with(world, id, other)
     }
 
     /// Does the sender's part, and returns what it says.
@@ -159,20 +176,19 @@ impl Rule {
         });
         Some(match act {
             Act::Ships => {
-                only_if(self.scope == Scope::Payload)?;
-                let content = &mut world[to].disk.content;
-                content.payload |= content.record && sender.content.payload;
-                content.record |= sender.content.record;
+                only_if(self.scope == Scope::Payload && self.may_read(world, from, to))?;
+                self.take_record(&mut world[to].disk, sender.content.record);
+                world[to].disk.content.payload |= receiver.content.record && sender.content.payload;
                 None
             }
             Act::Holds => {
                 only_if(!world.saved && receiver.content.payload && !receiver.content.record)?;
-                only_if(self.deals_with(world, from, to))?;
+                only_if(self.works_with(world, from, to))?;
                 world[from].disk.content.payload = true;
                 Some(Word::Held)
             }
             Act::Acknowledges => {
-                only_if(!world.saved && self.deals_with(world, from, to) && self.deals_with(world, to, from))?;
+                only_if(!world.saved && self.works_with(world, from, to) && self.deals_with(world, to, from))?;
                 if self.scope != Scope::Payload {
                     for id in [from, to] {
                         world[id].disk.content = Content { record: true, payload: true };
@@ -181,18 +197,29 @@ impl Rule {
                 only_if(world[from].disk.content.record && world[to].disk.content.record)?;
                 Some(Word::Ack)
             }
-            Act::Answers => self.answer(world, from, to)?,
+            Act::Tells => Some(self.tell(world, from, to)?),
+            Act::Answers => Some(self.answer(world, from, to)?),
             Act::PledgesTo => {
-                only_if(sender.stage == Stage::Old && self.pledgers().has(from) && OLD.has(to))?;
+                only_if(sender.stage == Stage::Old && self.partners(from).has(to))?;
                 only_if(world[from].is_whole() || self.has(Flaw::PledgeBeforeWhole))?;
                 only_if(sender.pledge.is_none_or(|partner| partner == to))?;
                 if !self.has(Flaw::PledgeAfterExchange) {
                     world[from].disk.pledge = Some(to);
                 }
-                Some(Word::Pledged(self.passed_on(sender.content)))
+                let logged = Content { payload: sender.content.record && sender.content.payload, ..sender.content };
+                self.noted().has(from).then_some(Word::Pledged(logged))
             }
             Act::Releases => {
-                only_if(sender.stage == Stage::Old && receiver.pledge == Some(from) && world[to].is_whole())?;
+                only_if(sender.stage == Stage::Old && receiver.pledge == Some(from) && knows_its_pledge(world, to))?;
+                if self.scope == Scope::Payload && !self.has(Flaw::ReleaseWithoutPayloads) {
+                    let third = OLD.without(from).without(to).iter().next()?;
+                    world.late.take_if(|late| late.outlived_sender && (late.from, late.to) == (to, third));
+                    only_if(receiver.content.record || !world[third].disk.content.record)?;
+                    only_if([sender, receiver].iter().all(|disk| disk.content.payload || !disk.content.record))?;
+                }
+                let is_relied_on = self.is_mutual()
+                    && (receiver.notes.has(from) || self.noted().has(from) && sender.pledge == Some(to));
+                only_if(!is_relied_on || self.has(Flaw::HolderReleasedFirst))?;
                 if !self.has(Flaw::PledgeErasedFirst) {
                     world[from].disk.notes = sender.notes.without(to);
                 }
@@ -206,66 +233,88 @@ impl Rule {
         })
     }
 
-    fn answer(&self, world: &mut World, from: Id, to: Id) -> Option<Option<Word>> {
-        let (sender, receiver) = (world[from], world[to]);
-        if sender.disk.stage == Stage::Sealed && sender.is_whole() && OLD.has(from) {
-            // A seal is confirmed as a change is, by two old owners that may deal with each other.
-            let accepts =
-                |node: &Node, other| node.disk.pledge.is_none_or(|to| to == other) || self.has(Flaw::SealsAlone);
-            if OLD.has(to) && receiver.is_whole() && accepts(&sender, to) && accepts(&receiver, from) {
-                world[to].sealed_reads = OLD;
-            } else if to == Id::D && (sender.sealed_reads == OLD || self.has(Flaw::FirstSealCounts)) {
-                world[to].sealed_reads = receiver.sealed_reads.with(from);
-                if world[to].sealed_reads.count() >= 2 {
-                    world[to].sealed_reads = OLD;
-                }
-            }
+    fn tell(&self, world: &mut World, from: Id, to: Id) -> Option<Word> {
+        only_if(!world[to].is_whole())?;
+        if world[to].disk.pledge.is_some_and(|partner| partner != from) && !self.has(Flaw::RivalNoteKept) {
+            world[from].disk.notes = world[from].disk.notes.without(to);
         }
-        if !receiver.is_whole() && receiver.disk.pledge.is_some_and(|to| to != from) && !self.has(Flaw::RivalNoteKept) {
-            world[from].disk.notes = sender.disk.notes.without(to);
-        }
-        only_if(!receiver.is_whole() || sender.disk.stage == Stage::Sealed)?;
-        let (note, pledged) = (world[from].disk.notes.has(to), sender.disk.pledge == Some(to));
-        let mut content = self.passed_on(sender.disk.content);
-        // The payload of a record is fetched afterwards.
-        content.payload &= self.scope != Scope::Payload || !content.record;
-        Some(Some(Word::Pong { content, note, pledged }))
+        Some(Word::Note(world[from].disk.notes.has(to)))
     }
 
-    /// What a reader gets of an owner's content.
-    fn passed_on(&self, content: Content) -> Content {
-        let payload = content.payload && (content.record || !self.has(Flaw::OnlyLoggedPayloads));
-        Content { payload, ..content }
+    fn answer(&self, world: &mut World, from: Id, to: Id) -> Option<Word> {
+        if let Some(word) = self.tell(world, from, to) {
+            self.hear(world, Message { from, to, word, outlived_sender: false });
+        }
+        let (sender, is_sealed) = (world[from], world[from].disk.stage == Stage::Sealed);
+        only_if((is_sealed || !world[to].is_whole()) && self.may_read(world, from, to))?;
+        if is_sealed && OLD.has(from) {
+            // A seal is confirmed as a change is, by two old owners of which neither is pledged to the third.
+            let is_free = |id, other| knows_its_pledge(world, id) && world[id].disk.pledge.is_none_or(|to| to == other);
+            let is_firm = is_free(to, from) && (is_free(from, to) || self.has(Flaw::PledgedOwnerFirmsSeal))
+                || self.has(Flaw::SealsAlone);
+            world[to].has_firm_seal |= OLD.has(to) && is_firm;
+            if NEW.has(to) && sender.is_whole() && (sender.has_firm_seal || self.has(Flaw::FirstSealCounts)) {
+                // Further reads make no difference.
+                let reads = world[to].sealed_reads.with(from);
+                world[to].sealed_reads = if reads.count() >= 2 { OLD } else { reads };
+            }
+        }
+        Some(Word::Pong { record: sender.disk.content.record, pledged: sender.disk.pledge == Some(to) })
+    }
+
+    /// Steps around a known gap: A's record reaching the third before the holder of A's note. If A were then wiped, the
+    /// change could be saved while its payload is still being fetched from that holder.
+    fn may_read(&self, world: &World, from: Id, to: Id) -> bool {
+        let is_behind = |holder: Id| world[holder].disk.notes.has(from) && !world[holder].disk.content.record;
+        self.scope != Scope::Payload || !world[from].disk.content.record || !OLD.without(to).iter().any(is_behind)
+    }
+
+    /// Logs the record, if the sender had it. A large payload is fetched later.
+    fn take_record(&self, disk: &mut Disk, record: bool) {
+        disk.content.record |= record;
+        disk.content.payload |= record && self.scope != Scope::Payload;
+    }
+
+    /// Whether the node may confirm its record. While it is pledged, the payload's second copy may have been on a disk
+    /// that was lost and made up for by a note.
+    fn may_confirm(&self, disk: &Disk) -> bool {
+        disk.content.payload || disk.pledge.is_none() || self.has(Flaw::RecordBeforePayload)
     }
 
     fn hear(&self, world: &mut World, Message { from, to, word, .. }: Message) {
         let counts = self.deals_with(world, to, from);
         match word {
-            Word::Held => {
-                let counts = counts || self.has(Flaw::ThirdsWordCounts) && world[to].is_whole();
-                world[to].disk.content.record |= counts;
-            }
-            Word::Ack => world.saved |= counts,
-            Word::Pong { content, note, pledged } => {
-                let node = &mut world[to];
-                take_in(node, content);
-                let Some(start) = &mut node.start else { return };
-                start.read = start.read.with(from);
-                start.by_note |= note;
-                if note && !self.has(Flaw::PledgeNotAdopted) {
-                    node.disk.pledge = Some(from);
+            Word::Held => world[to].disk.content.record |= counts,
+            Word::Ack => world.saved |= counts && self.may_confirm(&world[to].disk),
+            Word::Note(holds) => {
+                let Node { start: Some(start), disk, .. } = &mut world[to] else { return };
+                if !holds {
+                    start.no_note = start.no_note.with(from);
+                } else if disk.pledge.is_none_or(|partner| partner == from) || self.has(Flaw::RivalNoteKept) {
+                    start.holder = Some(from);
+                    disk.pledge = if self.has(Flaw::PledgeNotAdopted) { disk.pledge } else { Some(from) };
                 }
+            }
+            Word::Pong { record, pledged } => {
+                self.take_record(&mut world[to].disk, record);
+                let Node { start: Some(start), disk, .. } = &mut world[to] else { return };
+                start.read = start.read.with(from);
                 if !pledged && !self.has(Flaw::OwnNotesKept) {
-                    node.disk.notes = node.disk.notes.without(from);
+                    disk.notes = disk.notes.without(from);
                 }
             }
             Word::Pledged(content) => {
-                if world[to].is_whole() {
-                    take_in(&mut world[to], content);
-                    world[to].disk.notes = world[to].disk.notes.with(from);
-                    if self.has(Flaw::PledgeAfterExchange) {
-                        world[from].disk.pledge.get_or_insert(to);
-                    }
+                let Node { start: None, disk, .. } = &mut world[to] else { return };
+                if self.is_mutual() && disk.pledge != Some(from) {
+                    return;
+                }
+                disk.content.record |= content.record;
+                disk.content.payload |= content.payload;
+                if disk.content.payload || !disk.content.record {
+                    disk.notes = disk.notes.with(from);
+                }
+                if self.has(Flaw::PledgeAfterExchange) {
+                    world[from].disk.pledge.get_or_insert(to);
                 }
             }
             Word::Released => _ = world[to].disk.pledge.take_if(|partner| *partner == from),
@@ -278,17 +327,19 @@ impl Rule {
 
     /// The start rule. Around a seal a starter has to pass it among the old owners and among the new.
     fn become_whole(&self, world: &mut World, id: Id) -> Option<()> {
+        only_if(knows_its_pledge(world, id) || self.has(Flaw::OnePeerIsEnough))?;
         let node = &mut world[id];
         let (start, Disk { content, stage, .. }) = (node.start?, node.disk);
         let has_read = |owners: Set| match self.has(Flaw::OnePeerIsEnough) {
             true => start.read.and(owners).count() > 0,
             false => start.read.with(id).covers(owners),
         };
-        let old = stage == Stage::Steady || !OLD.has(id) || has_read(OLD) || start.by_note;
+        let by_note = start.holder.is_some_and(|holder| start.read.has(holder));
+        let old = stage == Stage::Steady || !OLD.has(id) || has_read(OLD) || by_note;
         let new = match stage {
             // A joining node that finds two old owners unsealed cannot have confirmed anything.
             Stage::Old => OLD.has(id) || start.read.count() >= 2,
-            _ => !NEW.has(id) || has_read(NEW) || start.by_note && self.has(Flaw::NoteOutlivesOwners),
+            _ => !NEW.has(id) || has_read(NEW) || by_note && self.has(Flaw::NoteOutlivesOwners),
         };
         only_if(old && new && (content.payload || !content.record || self.has(Flaw::WholeWithoutPayloads)))?;
         if !self.has(Flaw::OwnNotesKept) {
@@ -326,13 +377,13 @@ impl Rule {
     }
 }
 
-fn take_in(node: &mut Node, content: Content) {
-    node.disk.content.record |= content.record;
-    node.disk.content.payload |= content.payload;
+fn knows_its_pledge(world: &World, id: Id) -> bool {
+    let Node { start: Some(start), disk, .. } = &world[id] else { return true };
+    !OLD.has(id) || disk.stage == Stage::Steady || start.holder.is_some() || start.no_note.with(id).covers(OLD)
 }
 
 fn restart(world: &mut World, id: Id) {
-    world[id] = Node { disk: world[id].disk, start: Some(Start::default()), sealed_reads: Set::default() };
+    world[id] = Node { disk: world[id].disk, start: Some(Start::default()), ..Node::default() };
     world.late.take_if(|late| late.to == id);
     world.late.iter_mut().for_each(|late| late.outlived_sender |= late.from == id);
     let both_starting = !world[Id::A].is_whole() && !world[Id::B].is_whole();

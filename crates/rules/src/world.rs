@@ -87,9 +87,11 @@ pub struct Disk {
 /// What a starter has learnt so far, at its present stage.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub struct Start {
+    /// Who has said that it holds no note on the starter.
+    pub no_note: Set,
+    /// Who holds one.
+    pub holder: Option<Id>,
     pub read: Set,
-    /// Whether one of those holds its note.
-    pub by_note: bool,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -97,7 +99,9 @@ pub struct Node {
     pub disk: Disk,
     /// Nothing once the node is whole.
     pub start: Option<Start>,
-    /// The old owners whose sealed logs it has read while they were whole.
+    /// Whether it has seen another old owner sealed, its partner if it has one.
+    pub has_firm_seal: bool,
+    /// The old owners that it has read while they were whole and had a firm seal.
     pub sealed_reads: Set,
 }
 
@@ -109,8 +113,10 @@ impl Node {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Word {
-    /// The end of a starter's read, with the sender's note on it and the sender's pledge to it.
-    Pong { content: Content, note: bool, pledged: bool },
+    /// Whether the sender holds a note on the receiver.
+    Note(bool),
+    /// The end of a read, with whether the sender has the record and is pledged to the receiver.
+    Pong { record: bool, pledged: bool },
     /// The sender has fsynced the payload.
     Held,
     /// The sender has fsynced the record.
