@@ -81,6 +81,7 @@ fn gauges(status: &Status) -> Vec<Figure<u64>> {
         ("subscriptions", "Open streams, one for each device and space.", status.subscriptions),
         ("subscriptions_catching_up", "Streams that are catching up.", status.catching_up),
         ("widening_devices", "Devices that fetched content in bulk in the last few seconds.", status.fetching),
+        ("disk_bytes", "The size of the node's folder, payloads included.", status.disk_bytes),
         ("log_bytes", "The length of the node's log.", status.log_bytes),
         ("unsaved_changes", "Changes logged here and not yet known to be on a second owner.", status.unsaved),
         ("missing_payloads", "Large payloads still to be fetched from a peer.", status.missing_payloads),

@@ -75,8 +75,8 @@ fn parse_id(text: &str, advice: &str) -> Result<DeviceId, String> {
 #[test]
 fn a_note_ends_with_its_line_however_lines_end() {
     let devices = [1, 2, 3].map(|byte| DeviceId([byte; 32]));
-    for end in LINE_ENDS.map(String::from).into_iter().chain(["\r\n".into(), "\r\r\n".into()]) {
-        let text = format!("# lost{end}{}", devices.map(|id| format!("{id} # van")).join(&end));
+    for end in ["\n", "\r", "\r\n", "\r\r\n", "\x0b", "\x0c", "\u{85}", "\u{2028}", "\u{2029}"] {
+        let text = format!("# lost{end}{}", devices.map(|id| format!("{id} # van")).join(end));
         assert_eq!(parse_list(text.as_bytes()).unwrap(), devices, "{end:?}");
     }
     let cause = parse_list(format!("{} # van\rben\r", devices[0]).as_bytes()).unwrap_err().to_string();
