@@ -21,8 +21,8 @@ that covers nothing the others do not.
 
 The first rule was 400 ms without a verdict, plus twice the usual wait. On a link of 500 kbit/s one 64 KB offer takes a
 second, so the device took its own link for a slow node: 2,000 changes (about 1.06 MB) went up as 1.84 MB. Waiting for the
-node's heartbeats to stop was no cure, since they come once a second. The wait now grows with the size of the oldest
-unanswered offer, by up to a second, and the same outbox goes up in under 1.25 times its size. A single sign-off is still
+node's heartbeats to stop was no cure, since they come once a second. No time now counts while an offer
+is crossing the link, as measured by its echoes, and the same outbox goes up in under 1.25 times its size. A single sign-off is still
 saved within a second of its node's freezing. Both are tests in `crates/replica/tests`.
 
 ## Wrong guesses
@@ -56,8 +56,13 @@ In 0.4.0 a long write's records counted unless a mark was over them. Damaging ea
 Each record now has its write's tag, and counts only with a receipt. What has none after damage is listed as refused, since nothing tells a lost mark from a lost
 receipt. The tag first went after the record, where 0.4.0 would read past it. But 0.4.0 offers the stored bytes as they are, so the records need a new version either way.
 
-A finished batch that loses some records still offers the others. The cluster saves a batch's changes one by one, so some may be saved already, and holding back the
-rest would add confirmed writes to the loss without making the batch whole.
+A finished batch that loses some records goes to the refused list, since the cluster must not save a part of one. The app can still retry it.
+
+## Draining a long queue
+
+Each commit placed all the queued changes of every tree that it touched. With edits spread by Zipf's law the busiest tree is in nearly every commit, and
+300,000 edits took 128 s. While a tree's entry only moves forward, the new overlay follows from the old one and an index of children, and what retires is
+the ancestors of what was shown. Anything else, such as narrowing, damage or a refusal, still places the tree anew.
 
 ## Not solved
 

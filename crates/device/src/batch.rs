@@ -1,11 +1,12 @@
 //! Taking staged writes to the replica, with as much as possible done before its lock is taken.
 
 use std::{
+    collections::{BTreeSet, HashMap},
     mem, panic, thread,
     time::{Duration, SystemTime},
 };
 
-use instep_model::SpaceId;
+use instep_model::{Heads, SpaceId, TreeId};
 use instep_replica::{Commit, Edit, LongWrite, Now, Replica, Stager, Stored, Target};
 
 use crate::{Result, Written, driver::Driver, write::Staged};
@@ -17,6 +18,9 @@ const PART_EDITS: usize = 2048;
 /// Signing takes tens of microseconds an edit, so fewer than this are not worth a thread.
 const EDITS_PER_THREAD: usize = 256;
 const SIGNING_THREADS: usize = 8;
+/// The most objects that are looked up under one hold of the lock.
+const LOOKUPS: usize = 128;
+const FEW_EDITS: usize = 8;
 /// How long a write waits before it looks again at a disk that is behind.
 const DISK_PAUSE: Duration = Duration::from_millis(1);
 
@@ -69,7 +73,9 @@ impl<'a> Batch<'a> {
             self.store_new()?;
         }
         let Self { driver, space, time_ms, waiting, long, written, .. } = self;
-        let rest = Edits::sign(&driver.stager, space, waiting, time_ms)?;
+        let mut rest = Edits::sign(&driver.stager, space, waiting, time_ms)?;
+        let held = held_heads(driver, space, &rest.edits)?;
+        driver.stager.sign_edits(&mut rest.edits, held, time_ms);
         Ok(Closed { space, time_ms, long, rest, written })
     }
 
@@ -102,6 +108,22 @@ impl Closed {
         // Unlike `flatten`, this reuses the memory. No place is empty by now.
         Ok((commit, self.written.into_iter().map_while(|written| written).collect()))
     }
+}
+
+/// The held heads of the objects that `edits` build on, as far as they can be had. The write reports any that cannot.
+fn held_heads(driver: &Driver, space: SpaceId, edits: &[Edit]) -> Result<HashMap<TreeId, Heads>> {
+    let object =
+        |edit: &Edit| if let Target::Append { object, parents: None } = edit.target { Some(object) } else { None };
+    let (objects, mut held) = (Vec::from_iter(BTreeSet::from_iter(edits.iter().filter_map(object))), HashMap::new());
+    for some in objects.chunks(LOOKUPS) {
+        let look_up = |replica: &Replica| {
+            held.extend(some.iter().filter_map(|id| Some((*id, replica.entry(space, *id).ok()?.held_heads))));
+            Ok(())
+        };
+        // Waiting for the lock once more can take longer than signing a few edits under it.
+        if edits.len() < FEW_EDITS { driver.read_if_free(look_up) } else { driver.read(look_up) }?;
+    }
+    Ok(held)
 }
 
 fn is_new(write: &Staged) -> bool {

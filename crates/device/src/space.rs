@@ -109,7 +109,9 @@ impl Space {
         Ok(self.batch([write])?.remove(0))
     }
 
-    /// Makes all of the writes or none, and waits for one fsync. The cluster saves them one by one.
+    /// Makes all of the writes or none, and waits for one fsync. The cluster, too, saves or refuses them together, up to
+    /// 32,768 changes and 64 MiB besides large payloads. A longer write is saved as several such batches.
+    ///
     /// Any number of new objects is stored a slice at a time, unseen. Other calls wait while changes to existing objects
     /// are stored, so keep those to some dozens where reads must stay quick.
     pub fn batch<'a>(&self, writes: impl IntoIterator<Item = Write<'a>>) -> Result<Vec<Written>> {
@@ -166,9 +168,15 @@ impl Space {
         wait.map_or(Ok(()), |wait| self.driver.finish(wait, timeout))
     }
 
-    /// Local changes that the cluster refused for good. [`Space::payload`] still reads them.
+    /// Local changes that the cluster refused, in the order of writing. [`Space::payload`] still reads them.
     pub fn refused(&self, after: Option<ChangeId>, limit: usize) -> Result<Page<RefusedChange, ChangeId>> {
         self.fill(after, limit, |replica, after, limit| replica.refused(self.id, after, limit))
+    }
+
+    /// Offers all refused changes again, with their ids and batches as they were written. Durable on return; works
+    /// offline. Those that follow a discarded change, or whose payload is lost, stay refused.
+    pub fn retry_refused(&self) -> Result<()> {
+        self.driver.commit(|replica, now| Ok((replica.retry_refused(self.id, now)?, ())))
     }
 
     /// Takes a change off the refused list, and frees its payload.

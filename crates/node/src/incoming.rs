@@ -3,13 +3,10 @@
 use std::fmt;
 
 use bytes::Bytes;
-use instep_model::{SpaceId, TypeName, codec::Reader, verify_changes};
-use instep_wire::{Malformed, Record, ToNode, limits};
+use instep_model::{SpaceId, verify_changes};
+use instep_wire::{BatchName, Malformed, Offered, Record, ToNode, limits};
 
 use crate::message::{Batch, MARK, Message};
-
-/// How many type names the records of one batch may share.
-const SHARED_TYPES: usize = 32;
 
 /// A frame that has been parsed, hashed and checked.
 pub struct Incoming(pub(crate) Frame);
@@ -17,7 +14,7 @@ pub struct Incoming(pub(crate) Frame);
 impl Incoming {
     /// Whether it is a device's offer of changes.
     pub fn is_offer(&self) -> bool {
-        matches!(self.0, Frame::Offer(_))
+        matches!(self.0, Frame::Offer(_) | Frame::Part(_))
     }
 }
 
@@ -26,7 +23,8 @@ impl fmt::Debug for Incoming {
         let ids = |records: &[Record]| records.iter().map(|record| record.change.id()).collect::<Vec<_>>();
         match &self.0 {
             Frame::Heartbeat => f.write_str("Heartbeat"),
-            Frame::Offer(offer) => write!(f, "Offer({:?}, {:?})", offer.space, ids(&offer.signed)),
+            Frame::Offer(offer) => write!(f, "Offer({:?}, {:?})", offer.space, ids(&offer.signed.records)),
+            Frame::Part(part) => write!(f, "Part({:?}, {:?}, {})", part.space, part.batch, part.after),
             Frame::Peer(Message::Ship { upto, .. }, records) => write!(f, "Ship({upto}, {:?})", ids(&records.concat())),
             Frame::Peer(Message::Follow(follow), _) => {
                 write!(f, "Follow({:?}, {:?}, {:?})", follow.view.layout.stage(), follow.lane, follow.cursor)
@@ -40,6 +38,7 @@ impl fmt::Debug for Incoming {
 pub(crate) enum Frame {
     Heartbeat,
     Offer(Offer),
+    Part(Part),
     Device(ToNode),
     /// With the records of each batch in the message. The first owner has checked their signatures.
     Peer(Message, Vec<Vec<Record>>),
@@ -47,9 +46,19 @@ pub(crate) enum Frame {
 
 pub(crate) struct Offer {
     pub space: SpaceId,
-    pub signed: Vec<Record>,
-    pub forged: Vec<Record>,
+    pub signed: Offered,
+    /// The batches in which some signature is wrong.
+    pub forged: Offered,
     pub bytes: usize,
+}
+
+/// A part of a long batch.
+pub(crate) struct Part {
+    pub space: SpaceId,
+    pub batch: BatchName,
+    pub after: u32,
+    pub records: Vec<Record>,
+    pub is_signed: bool,
 }
 
 /// Parses a frame from a device or a node, empty ones included. On an error, close the connection.
@@ -63,41 +72,38 @@ pub fn decode(frame: Bytes) -> Result<Incoming, Malformed> {
                 Message::History { batch, .. } => batch.as_slice(),
                 _ => &[],
             };
-            let records = batches.iter().map(|batch| records(batch.space, &batch.records, usize::MAX));
-            let records = records.collect::<Result<_, _>>()?;
+            let records = batches.iter().map(|batch| Offered::decode(&batch.records, batch.space, usize::MAX));
+            let records = records.map(|run| run.map(|run| run.records)).collect::<Result<_, _>>()?;
             Frame::Peer(message, records)
         }
         Some(_) => match instep_wire::decode(&frame)? {
             ToNode::Offer { space, records } => Frame::Offer(verify_offer(space, &records)?),
+            ToNode::OfferPart { space, batch, after, records } => {
+                let records = Offered::decode(&records, space, limits::OFFER_CHANGES)?.records;
+                Frame::Part(Part { space, batch, after, is_signed: are_signed(&records), records })
+            }
+            ToNode::Recall { changes, .. }
+                if changes.iter().map(|(_, names)| names.len().max(1)).sum::<usize>() > limits::OFFER_CHANGES =>
+            {
+                return Err(Malformed("too many changes in one recall"));
+            }
             message => Frame::Device(message),
         },
     };
     Ok(Incoming(parsed))
 }
 
-fn verify_offer(space: SpaceId, bytes: &Bytes) -> Result<Offer, Malformed> {
-    let all = records(space, bytes, limits::OFFER_CHANGES)?;
-    let (signed, forged) = match verify_changes(all.iter().map(|record| &record.change)) {
-        true => (all, Vec::new()),
-        false => all.into_iter().partition(|record| record.change.is_signed()),
-    };
-    Ok(Offer { space, signed, forged, bytes: bytes.len() })
+fn are_signed(records: &[Record]) -> bool {
+    verify_changes(records.iter().map(|record| &record.change))
 }
 
-fn records(space: SpaceId, bytes: &Bytes, limit: usize) -> Result<Vec<Record>, Malformed> {
-    let (mut input, mut records, mut types) = (Reader::sharing(bytes), Vec::new(), Vec::<TypeName>::new());
-    while !input.is_empty() {
-        if records.len() == limit {
-            return Err(Malformed("too many changes in one offer"));
+fn verify_offer(space: SpaceId, bytes: &Bytes) -> Result<Offer, Malformed> {
+    let (mut signed, mut forged) = (Offered::decode(bytes, space, limits::OFFER_CHANGES)?, Offered::default());
+    if !are_signed(&signed.records) {
+        for batch in std::mem::take(&mut signed).batches() {
+            let is_signed = batch.iter().all(|record| record.change.is_signed());
+            if is_signed { &mut signed } else { &mut forged }.push(batch.iter().cloned());
         }
-        let mut record = Record::decode(&mut input, space)?;
-        // Records that share their type's name spare the node's thread a cold read and a free for each.
-        match types.iter().find(|ty| **ty == record.ty) {
-            Some(ty) => record.ty.clone_from(ty),
-            None if types.len() < SHARED_TYPES => types.push(record.ty.clone()),
-            None => {}
-        }
-        records.push(record);
     }
-    Ok(records)
+    Ok(Offer { space, signed, forged, bytes: bytes.len() })
 }

@@ -3,20 +3,28 @@
 //! An offer waits for a `Pong` to a `Ping` sent after it arrived. The own log then holds all that two owners had
 //! logged, so any saved revocation; only then is membership checked and the change logged. Whatever is logged is
 //! finished unconditionally. Verdicts wait until the log as it was then is saved, so a refusal follows a full barrier.
+//!
+//! A batch is decided and logged as one, and has one verdict. A change that stands alone is a batch of one.
+
+mod gathering;
+mod uploads;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
     time::Duration,
 };
 
-use instep_model::{ChangeId, DeviceId, Payload, SpaceId};
-use instep_store::{Offset, Result};
-use instep_wire::{ConnId, Now, PayloadKey, Record, Refusal, ToDevice, Verdict};
+use gathering::{Gathered, Gathering};
+use instep_model::{ChangeId, DeviceId, Payload, SpaceId, TypeName};
+use instep_store::{Found, Offset, Result, Tip};
+use instep_wire::{ConnId, Now, Offered, PayloadKey, Record, Refusal, RequestId, ShortName, ToDevice, Verdict};
+use uploads::{Parked, Uploads};
 
 use crate::{
     foresight::Foresight,
-    incoming::Offer,
-    log::{BATCH_BYTES, Placed},
+    incoming::{Offer, Part},
+    log::{BATCH_BYTES, Plan},
     message::{Batch, Message, TreeName},
     payloads::Payloads,
     peers::{Peers, Round},
@@ -29,9 +37,6 @@ const WAITING_BYTES: usize = 128 << 20;
 const CONN_WAITING_BYTES: usize = 32 << 20;
 /// What a waiting change takes in memory, apart from its record.
 const WAITING_OVERHEAD_BYTES: usize = 400;
-/// How many changes may wait for their large payloads, in all and from one connection.
-const UPLOADS: usize = 8192;
-const CONN_UPLOADS: usize = 1024;
 /// How long an offer waits with no second owner in sight.
 const QUORUM_WAIT: Duration = Duration::from_secs(1);
 /// How long it waits behind a backlog.
@@ -41,26 +46,32 @@ const HOLD_AGAIN: Duration = Duration::from_secs(1);
 
 struct Waiting {
     conn: ConnId,
-    records: Vec<Record>,
+    offered: Arc<Offered>,
     foresight: Foresight,
     cost: usize,
     round: Round,
     since: Now,
 }
 
+/// The verdict on one batch.
+#[derive(Clone, Copy)]
+struct Ruling {
+    last: ChangeId,
+    changes: u32,
+    verdict: Verdict,
+}
+
+impl Ruling {
+    fn on(batch: &[Record], verdict: Verdict) -> Self {
+        Self { last: last_id(batch), changes: batch.len() as u32, verdict }
+    }
+}
+
 /// Verdicts that hold once the space is saved as far as `after`.
 struct Decided {
     conn: ConnId,
     after: Offset,
-    verdicts: Vec<(ChangeId, Verdict)>,
-}
-
-/// Changes that wait until two owners hold their payload.
-#[derive(Default)]
-struct Upload {
-    offers: Vec<(ConnId, Record)>,
-    /// Once the payload is here: when the co-owners were last asked to hold it.
-    asked: Option<Now>,
+    rulings: Vec<Ruling>,
 }
 
 #[derive(Default)]
@@ -68,24 +79,23 @@ struct Load {
     /// The key at the other end of the connection.
     sender: DeviceId,
     waiting_bytes: usize,
-    uploads: usize,
 }
 
-enum Outcome {
-    /// Logged just now.
-    Logged,
+enum Outcome<'a> {
+    /// These of its changes are new, and may be logged once two owners hold their payloads.
+    Log(Vec<(&'a Record, Tip)>),
     /// To be said once the log as it is now is saved.
     Then(Verdict),
     /// To be said at once.
     Now(Verdict),
-    Upload(PayloadKey),
 }
 
 #[derive(Default)]
 pub(crate) struct Intake {
+    gathering: Gathering,
     waiting: BTreeMap<SpaceId, VecDeque<Waiting>>,
     decided: BTreeMap<SpaceId, VecDeque<Decided>>,
-    uploads: BTreeMap<PayloadKey, Upload>,
+    uploads: Uploads,
     loads: BTreeMap<ConnId, Load>,
     total: Load,
     offered: BTreeSet<SpaceId>,
@@ -96,26 +106,64 @@ pub(crate) struct Intake {
 impl Intake {
     pub fn offer(&mut self, shared: &mut Shared, peers: &mut Peers, conn: ConnId, sender: DeviceId, offer: Offer) {
         let Offer { space, signed, forged, bytes } = offer;
-        shared.counters.offered += (signed.len() + forged.len()) as u64;
+        shared.counters.offered += (signed.records.len() + forged.records.len()) as u64;
         answer_all(shared, conn, space, &forged, Verdict::Refused(Refusal::Invalid));
-        let (place, load) =
-            (shared.place(space), self.loads.entry(conn).or_insert_with(|| Load { sender, ..Load::default() }));
-        let cost = bytes + (signed.len() + 1) * WAITING_OVERHEAD_BYTES;
-        if !place.is_owner(shared.me()) {
-            shared.to_devices.push((conn, ToDevice::Map(shared.ledger.layout.map.clone())));
-        } else if load.waiting_bytes + cost <= CONN_WAITING_BYTES && self.total.waiting_bytes + cost <= WAITING_BYTES {
-            load.waiting_bytes += cost;
-            self.total.waiting_bytes += cost;
-            self.offered.insert(space);
-            if !self.waiting.is_empty() || !self.decided.is_empty() || shared.log.has_unsaved(space) {
-                peers.pace.offers_overlap(shared.now, signed.len(), self.waiting.is_empty());
+        let cost = weight(bytes, signed.records.len() + 1);
+        self.enqueue(shared, peers, (conn, sender), space, Arc::new(signed), cost);
+    }
+
+    /// Takes a part of a long batch, which is offered once all are here.
+    pub fn offer_part(&mut self, shared: &mut Shared, peers: &mut Peers, conn: ConnId, sender: DeviceId, part: Part) {
+        let Part { space, batch, .. } = part;
+        shared.counters.offered += part.records.len() as u64;
+        let gathered = if is_owner_or_tells(shared, conn, space) {
+            let is_member = shared.log.members(space).is_ok_and(|members| members.logged.role(&sender).is_some());
+            self.gathering.add(sender, is_member, part, shared.now)
+        } else {
+            Gathered::NoRoom
+        };
+        let verdict = match gathered {
+            Gathered::Some(changes) => {
+                return shared.to_devices.push((conn, ToDevice::Gathered { space, batch, changes }));
             }
-            let round = peers.begin_saving_round(space);
-            let foresight = shared.scouts.send(&shared.log.store, space, signed.iter());
-            let waiting = Waiting { conn, records: signed, cost, round, foresight, since: shared.now };
-            return self.waiting.entry(space).or_default().push_back(waiting);
+            Gathered::All(all) => {
+                shared.to_devices.push((conn, ToDevice::Gathered { space, batch, changes: batch.changes }));
+                // Its records have their room already.
+                return self.enqueue(shared, peers, (conn, sender), space, all, weight(0, batch.changes as usize));
+            }
+            Gathered::Saved => Verdict::Saved,
+            Gathered::Invalid => Verdict::Refused(Refusal::Invalid),
+            Gathered::NoRoom => Verdict::Unavailable,
+        };
+        answer(shared, conn, space, [Ruling { last: batch.last, changes: batch.changes, verdict }]);
+    }
+
+    /// Has an offer wait for its round, if there is room for its `cost`.
+    fn enqueue(
+        &mut self,
+        shared: &mut Shared,
+        peers: &mut Peers,
+        (conn, sender): (ConnId, DeviceId),
+        space: SpaceId,
+        offered: Arc<Offered>,
+        cost: usize,
+    ) {
+        let load = self.loads.entry(conn).or_insert(Load { sender, waiting_bytes: 0 });
+        let has_room =
+            load.waiting_bytes + cost <= CONN_WAITING_BYTES && self.total.waiting_bytes + cost <= WAITING_BYTES;
+        if !is_owner_or_tells(shared, conn, space) || !has_room {
+            return answer_all(shared, conn, space, &offered, Verdict::Unavailable);
         }
-        answer_all(shared, conn, space, &signed, Verdict::Unavailable);
+        load.waiting_bytes += cost;
+        self.total.waiting_bytes += cost;
+        self.offered.insert(space);
+        if !self.waiting.is_empty() || !self.decided.is_empty() || shared.log.has_unsaved(space) {
+            peers.pace.offers_overlap(shared.now, offered.records.len(), self.waiting.is_empty());
+        }
+        let round = peers.begin_saving_round(space);
+        let foresight = shared.scouts.send(&shared.log.store, space, offered.records.iter());
+        let waiting = Waiting { conn, offered, foresight, cost, round, since: shared.now };
+        self.waiting.entry(space).or_default().push_back(waiting);
     }
 
     /// Logs the offers whose round has passed, and turns away those that have waited in vain.
@@ -127,7 +175,7 @@ impl Intake {
         };
         let rounds: Vec<_> = self.waiting.keys().map(passed_round).collect();
         let ready_changes = |(queue, passed): (&VecDeque<Waiting>, &Round)| {
-            queue.iter().take(allowance).take_while(|it| it.round <= *passed).map(|it| it.records.len()).sum()
+            queue.iter().take(allowance).take_while(|it| it.round <= *passed).map(|it| it.offered.records.len()).sum()
         };
         let share = fair_share(allowance, self.waiting.values().zip(&rounds).map(ready_changes));
         for ((space, mut queue), passed) in std::mem::take(&mut self.waiting).into_iter().zip(rounds) {
@@ -141,14 +189,14 @@ impl Intake {
             let (now, mut budget) = (shared.now, share);
             let is_due = |it: &mut Waiting| it.round <= passed || now >= it.since + patience;
             while budget > 0
-                && let Some(Waiting { conn, records, foresight, cost, round, .. }) = queue.pop_front_if(is_due)
+                && let Some(Waiting { conn, offered, foresight, cost, round, .. }) = queue.pop_front_if(is_due)
             {
-                budget = budget.saturating_sub(records.len());
+                budget = budget.saturating_sub(offered.records.len());
                 self.total.waiting_bytes -= cost;
                 self.loads.entry(conn).and_modify(|load| load.waiting_bytes -= cost);
                 match round <= passed {
-                    true => self.log(shared, payloads, conn, space, (records, foresight), None),
-                    false => answer_all(shared, conn, space, &records, Verdict::Unavailable),
+                    true => self.log(shared, payloads, conn, space, (&offered, foresight), false),
+                    false => answer_all(shared, conn, space, &offered, Verdict::Unavailable),
                 }
             }
             if !queue.is_empty() {
@@ -156,171 +204,149 @@ impl Intake {
                 self.waiting.insert(space, queue);
             }
         }
+        turn_away(shared, std::mem::take(&mut self.uploads.failed));
+        let dropped = std::mem::take(&mut self.uploads.dropped);
+        dropped.iter().filter(|key| !self.uploads.has(key)).for_each(|key| payloads.release(key));
     }
 
-    /// Decides on changes that have had their round. Two owners hold the payload `held`.
+    /// Decides on batches that have had their round, and perhaps their large payloads.
     fn log(
         &mut self,
         shared: &mut Shared,
         payloads: &mut Payloads,
         conn: ConnId,
         space: SpaceId,
-        (records, mut foresight): (Vec<Record>, Foresight),
-        held: Option<&PayloadKey>,
+        (offered, mut foresight): (&Offered, Foresight),
+        are_payloads_held: bool,
     ) {
-        let (mut later, mut at_once) = (Vec::new(), Vec::new());
-        let (mut start, mut encoded) = (shared.log.end(), Vec::new());
-        for (at, record) in records.iter().enumerate() {
-            foresight.prepare(&shared.log.store, space, at, records[at..].iter());
-            let id = record.change.id();
-            match self.decide(shared, conn, space, record, held).unwrap_or(Outcome::Now(Verdict::Unavailable)) {
-                Outcome::Logged => {
-                    record.encode(&mut encoded);
-                    later.push((id, Verdict::Saved));
+        let (mut later, mut at_once, mut done) = (Vec::new(), Vec::new(), 0);
+        let mut run = Run { space, start: shared.log.end(), records: Vec::new() };
+        for batch in offered.batches() {
+            let (store, coming) = (&shared.log.store, |at: usize| offered.records[done + at..].iter());
+            let plan = shared.log.plan(space, batch, |at| foresight.prepare(store, space, done + at, coming(at)));
+            done += batch.len();
+            let outcome = plan.and_then(|plan| self.decide(shared, conn, space, plan));
+            match outcome.unwrap_or(Outcome::Now(Verdict::Unavailable)) {
+                Outcome::Then(verdict) => later.push(Ruling::on(batch, verdict)),
+                Outcome::Now(verdict) => at_once.push(Ruling::on(batch, verdict)),
+                Outcome::Log(new) => {
+                    let large: Vec<_> = new.iter().filter_map(|(record, _)| record.large_payload(space)).collect();
+                    let is_taken = if large.is_empty() || are_payloads_held {
+                        run.log(shared, &new).map(|()| later.push(Ruling::on(batch, Verdict::Saved))).is_ok()
+                    } else {
+                        self.loads.contains_key(&conn)
+                            && self.uploads.park(&mut payloads.fetcher, (conn, space), batch, large)
+                    };
+                    at_once.extend((!is_taken).then(|| Ruling::on(batch, Verdict::Unavailable)));
                 }
-                Outcome::Then(verdict) => later.push((id, verdict)),
-                Outcome::Now(verdict) => at_once.push((id, verdict)),
-                Outcome::Upload(key) if self.upload(payloads, conn, &key, record.clone()) => {}
-                Outcome::Upload(_) => at_once.push((id, Verdict::Unavailable)),
-            }
-            if encoded.len() >= BATCH_BYTES {
-                shared.log.keep_for_shipping(start, Batch::loose(space, std::mem::take(&mut encoded).into()), None);
-                start = shared.log.end();
             }
         }
-        shared.log.keep_for_shipping(start, Batch::loose(space, encoded.into()), None);
+        run.end(shared, false);
         answer(shared, conn, space, at_once);
         if !later.is_empty() {
-            let decided = Decided { conn, after: shared.log.end(), verdicts: later };
+            let decided = Decided { conn, after: shared.log.end(), rulings: later };
             self.decided.entry(space).or_default().push_back(decided);
         }
     }
 
-    fn decide(
-        &self,
-        shared: &mut Shared,
-        conn: ConnId,
-        space: SpaceId,
-        record: &Record,
-        held: Option<&PayloadKey>,
-    ) -> Result<Outcome> {
+    fn decide<'a>(&self, shared: &mut Shared, conn: ConnId, space: SpaceId, plan: Plan<'a>) -> Result<Outcome<'a>> {
         let refuse = |why| Ok(Outcome::Then(Verdict::Refused(why)));
-        // A repeat is answered as the first offer was, even if its author has been revoked since.
-        let placed = shared.log.place(space, record)?;
-        if matches!(placed, Placed::Held) {
-            return Ok(Outcome::Then(Verdict::Saved));
-        }
+        let (new, orphan) = match plan {
+            // A repeat is answered as the first offer was, even if its author has been revoked since.
+            Plan::Fits(new) if new.is_empty() => return Ok(Outcome::Then(Verdict::Saved)),
+            Plan::Fits(new) => (new, None),
+            Plan::Orphan(record) => (Vec::new(), Some(record)),
+        };
+        let records = || new.iter().map(|(record, _)| *record).chain(orphan);
         let admin = shared.ledger.layout.map.admin;
         let members = &shared.log.members(space)?.logged;
-        let creates = || {
+        // Devices hold others' changes only once they are saved. So a writer that offers a former writer's change is
+        // bringing back what a restored cluster has lost, and with it all the later work that descends from it.
+        let sender = self.loads.get(&conn).map(|load| load.sender).filter(|sender| *sender != admin);
+        let is_permitted = |Record { ty, change, .. }: &Record| {
+            members.may_write(&change.author, ty)
+                || sender.is_some_and(|sender| members.may_write(&sender, ty))
+                    && members.ever_allowed(&change.author, ty)
+        };
+        if !records().all(is_permitted) {
+            return refuse(Refusal::NotPermitted);
+        }
+        // A change of the members stands alone, so that all of a batch is judged by the same members.
+        let is_misplaced = |Record { change, .. }: &Record| {
+            change.tree() != members.tree() || matches!(change.payload, Payload::Large { .. }) || new.len() > 1
+        };
+        if records().any(|record| record.ty.is_members() && is_misplaced(record)) {
+            return refuse(Refusal::Invalid);
+        }
+        if orphan.is_some() {
+            return Ok(Outcome::Now(Verdict::ParentMissing));
+        }
+        let creates = |record: &Record| {
             let mut with_it = members.clone();
             with_it.apply(&record.change);
             record.ty.is_members() && with_it.name().is_some()
         };
-        // Devices hold others' changes only once they are saved. So a writer that offers a former writer's change is
-        // bringing back what a restored cluster has lost, and with it all the later work that descends from it.
-        let sender = self.loads.get(&conn).map(|load| load.sender).filter(|sender| *sender != admin);
-        let is_vouched_for = || {
-            sender.is_some_and(|sender| members.may_write(&sender, &record.ty))
-                && members.ever_allowed(&record.change.author, &record.ty)
-        };
-        if !members.may_write(&record.change.author, &record.ty) && !is_vouched_for() {
+        if members.name().is_none() && !records().all(creates) {
             return refuse(Refusal::NotPermitted);
         }
-        if record.ty.is_members()
-            && (record.change.tree() != members.tree() || matches!(record.change.payload, Payload::Large { .. }))
-        {
-            return refuse(Refusal::Invalid);
-        }
-        let Placed::New(tip) = placed else { return Ok(Outcome::Now(Verdict::ParentMissing)) };
-        if members.name().is_none() && !creates() {
-            return refuse(Refusal::NotPermitted);
-        }
-        if record.nonce.is_some() && !shared.log.has_room_for(space, std::iter::once(&record.ty)) {
+        if !shared.log.has_room_for(space, records().filter(|it| it.nonce.is_some()).map(|record| &record.ty)) {
             return refuse(Refusal::TooManyTypes);
         }
-        let tree = || TreeName { space, ty: record.ty.clone(), id: record.change.tree() };
-        let is_unmended = !shared.unmended.is_empty() && shared.unmended.contains(&tree());
+        let tree = |record: &Record| TreeName { space, ty: record.ty.clone(), id: record.change.tree() };
+        let is_unmended = !shared.unmended.is_empty() && records().any(|it| shared.unmended.contains(&tree(it)));
         if self.paused || shared.has_too_much_unsaved() || is_unmended {
             return Ok(Outcome::Now(Verdict::Unavailable));
         }
-        if let Some(key) = record.large_payload(space).filter(|key| Some(key) != held) {
-            return Ok(Outcome::Upload(key));
-        }
-        shared.log.append(space, record, &tip, None)?;
-        Ok(Outcome::Logged)
-    }
-
-    /// Starts fetching a change's payload from the device, unless too many are on their way.
-    fn upload(&mut self, payloads: &mut Payloads, conn: ConnId, key: &PayloadKey, record: Record) -> bool {
-        let Some(load) = self.loads.get_mut(&conn) else { return false };
-        let same = |(from, it): &(ConnId, Record)| *from == conn && it.change.id() == record.change.id();
-        if self.uploads.get(key).is_some_and(|upload| upload.offers.iter().any(same)) {
-            return true;
-        }
-        let taken =
-            load.uploads < CONN_UPLOADS && self.total.uploads < UPLOADS && payloads.fetcher.want(key, conn, false);
-        if taken {
-            // Any earlier source may have fallen silent, which is why the change is offered again.
-            payloads.fetcher.turn_to(key, conn);
-            load.uploads += 1;
-            self.total.uploads += 1;
-            self.uploads.entry(key.clone()).or_default().offers.push((conn, record));
-        }
-        taken
+        Ok(Outcome::Log(new))
     }
 
     pub fn is_uploading(&self, key: &PayloadKey) -> bool {
-        self.uploads.contains_key(key)
+        self.uploads.has(key)
     }
 
     /// A payload is durable here. If changes wait for it, the co-owners are asked for the second copy.
     pub fn fetched(&mut self, shared: &mut Shared, peers: &Peers, key: &PayloadKey) {
-        let Some(upload) = self.uploads.get_mut(key) else { return };
-        upload.asked = Some(shared.now);
-        for shipper in peers.sinks(shared.me(), &shared.place(key.space)) {
-            shared.send(shipper.conn, &Message::Hold(key.clone()));
+        if self.uploads.note_asked(key, shared.now) {
+            for shipper in peers.sinks(shared.me(), &shared.place(key.space)) {
+                shared.send(shipper.conn, &Message::Hold(key.clone()));
+            }
         }
     }
 
-    /// A co-owner has the second copy. It has said so on its current link, so if it has lost its disk since, it will
-    /// find the change in this log when it recovers.
-    pub fn held(&mut self, shared: &mut Shared, peers: &Peers, payloads: &mut Payloads, key: &PayloadKey) {
+    /// A co-owner has the second copy. A batch is logged only while each such word has come on a current `link`, so a
+    /// co-owner that has lost its disk since will find the batch in this log when it recovers.
+    pub fn held(
+        &mut self,
+        shared: &mut Shared,
+        peers: &Peers,
+        payloads: &mut Payloads,
+        link: ConnId,
+        key: &PayloadKey,
+    ) {
         let place = shared.place(key.space);
         if !peers.is_clear(shared, &place) || !payloads.files.has(key) {
             return self.abandon(shared, key, |_| true);
         }
-        for (conn, record) in self.take_offers(key, |_| true) {
-            self.log(shared, payloads, conn, key.space, (vec![record], Foresight::Nothing), Some(key));
+        let is_current = |link| peers.sinks(shared.me(), &place).any(|shipper| shipper.conn == link);
+        for Parked { conn, space, records, .. } in self.uploads.held(&mut payloads.fetcher, key, link, is_current) {
+            let mut batch = Offered::default();
+            batch.push(records);
+            self.log(shared, payloads, conn, space, (&batch, Foresight::Nothing), true);
         }
     }
 
-    /// Turns away the changes that wait for a payload and came on the chosen connections.
+    /// Turns away the batches that wait for a payload and came on the chosen connections.
     pub fn abandon(&mut self, shared: &mut Shared, key: &PayloadKey, chosen: impl Fn(ConnId) -> bool) {
-        for (conn, record) in self.take_offers(key, chosen) {
-            answer_all(shared, conn, key.space, &[record], Verdict::Unavailable);
-        }
-    }
-
-    fn take_offers(&mut self, key: &PayloadKey, chosen: impl Fn(ConnId) -> bool) -> Vec<(ConnId, Record)> {
-        let Some(upload) = self.uploads.get_mut(key) else { return Vec::new() };
-        let taken: Vec<_> = upload.offers.extract_if(.., |(conn, _)| chosen(*conn)).collect();
-        if upload.offers.is_empty() {
-            self.uploads.remove(key);
-        }
-        self.total.uploads -= taken.len();
-        for (conn, _) in &taken {
-            self.loads.entry(*conn).and_modify(|load| load.uploads -= 1);
-        }
-        taken
+        turn_away(shared, self.uploads.abandon(key, chosen));
     }
 
     /// Asks again for second copies that have not come, or gives up if there is nobody to ask.
     pub fn keep_time(&mut self, shared: &mut Shared, peers: &Peers, payloads: &Payloads) {
+        self.gathering.keep_time(shared.now);
         let is_overdue = |key: &PayloadKey, asked: Now| {
             shared.now >= asked + HOLD_AGAIN || peers.is_cut_off(shared, &shared.peek_place(key.space))
         };
-        let overdue = self.uploads.iter().filter(|(key, it)| it.asked.is_some_and(|asked| is_overdue(key, asked)));
+        let overdue = self.uploads.asked().filter(|(key, asked)| is_overdue(key, *asked));
         for key in overdue.map(|(key, _)| key.clone()).collect::<Vec<_>>() {
             let place = shared.place(key.space);
             match peers.has_quorum(shared, &place) && payloads.files.has(&key) {
@@ -340,7 +366,10 @@ impl Intake {
         self.decided.retain(|space, queue| {
             let visible = shared.log.visible_to(*space);
             while let Some(decided) = queue.pop_front_if(|decided| decided.after <= visible) {
-                answer(shared, decided.conn, *space, decided.verdicts);
+                for &Ruling { last, changes, verdict } in &decided.rulings {
+                    self.gathering.conclude(*space, last, changes, verdict);
+                }
+                answer(shared, decided.conn, *space, decided.rulings);
             }
             !queue.is_empty()
         });
@@ -352,35 +381,111 @@ impl Intake {
         for (space, decided) in
             withdrawn.into_iter().flat_map(|(space, all)| all.into_iter().map(move |it| (space, it)))
         {
-            let verdicts = decided.verdicts.into_iter().map(|(id, _)| (id, Verdict::Unavailable));
-            answer(shared, decided.conn, space, verdicts.collect());
+            let rulings = decided.rulings.into_iter().map(|ruling| Ruling { verdict: Verdict::Unavailable, ..ruling });
+            answer(shared, decided.conn, space, rulings);
         }
     }
 
     /// Forgets a device. Returns the payloads that were wanted for its sake.
     pub fn closed(&mut self, conn: ConnId) -> Vec<PayloadKey> {
-        let mut keys = Vec::new();
-        if self.loads.remove(&conn).is_some_and(|load| load.uploads > 0) {
-            let own = self.uploads.iter().filter(|(_, upload)| upload.offers.iter().any(|(from, _)| *from == conn));
-            keys.extend(own.map(|(key, _)| key.clone()));
-            keys.iter().for_each(|key| drop(self.take_offers(key, |from| from == conn)));
-        }
-        keys
+        self.loads.remove(&conn);
+        self.uploads.closed(conn);
+        std::mem::take(&mut self.uploads.dropped)
     }
 }
 
-fn answer_all(shared: &mut Shared, conn: ConnId, space: SpaceId, records: &[Record], verdict: Verdict) {
-    answer(shared, conn, space, records.iter().map(|record| (record.change.id(), verdict)).collect());
+/// Tells a device which of some changes are heads in the index, and so saved. It needs no round: the device offers the
+/// others, and then gets the full answer.
+pub(crate) fn recall(
+    shared: &mut Shared,
+    conn: ConnId,
+    space: SpaceId,
+    request: RequestId,
+    changes: &[(TypeName, Vec<ShortName>)],
+) {
+    let saved = |ty, name: &ShortName| {
+        let Ok(Found::One(stub)) = shared.log.store.find_prefix(space, ty, name.tree()) else { return None };
+        let first = stub.known.partition_point(|head| head.0[..8] < name.change()[..]);
+        stub.known.get(first).filter(|head| head.0.starts_with(&name.change())).map(|head| (*head, Verdict::Saved))
+    };
+    let verdicts: Vec<_> = changes.iter().flat_map(|(ty, names)| names.iter().filter_map(|it| saved(ty, it))).collect();
+    if !verdicts.is_empty() {
+        shared.to_devices.push((conn, ToDevice::Verdicts { space, verdicts }));
+    }
+    shared.to_devices.push((conn, ToDevice::Recalled { space, request }));
 }
 
-fn answer(shared: &mut Shared, conn: ConnId, space: SpaceId, verdicts: Vec<(ChangeId, Verdict)>) {
-    for (_, verdict) in &verdicts {
+/// What has been logged of an offer, and not yet kept for shipping.
+struct Run {
+    space: SpaceId,
+    start: Offset,
+    records: Vec<u8>,
+}
+
+impl Run {
+    /// Logs the new changes of a batch. Several are shipped as a run of their own.
+    fn log(&mut self, shared: &mut Shared, new: &[(&Record, Tip)]) -> Result<()> {
+        let is_whole = new.len() > 1;
+        if is_whole {
+            self.end(shared, false);
+        }
+        shared.log.append_batch(self.space, new, None, |record, _| record.encode(&mut self.records))?;
+        if is_whole || self.records.len() >= BATCH_BYTES {
+            self.end(shared, is_whole);
+        }
+        Ok(())
+    }
+
+    fn end(&mut self, shared: &mut Shared, is_whole: bool) {
+        let run = Batch { is_whole, ..Batch::loose(self.space, std::mem::take(&mut self.records).into()) };
+        shared.log.keep_for_shipping(std::mem::replace(&mut self.start, shared.log.end()), run, None);
+    }
+}
+
+/// The memory that so many waiting `changes` take, if their records have this many `bytes`.
+fn weight(bytes: usize, changes: usize) -> usize {
+    bytes + changes * WAITING_OVERHEAD_BYTES
+}
+
+/// The part of a record's encoded size that can be large.
+fn bulk_of(record: &Record) -> usize {
+    let inline = if let Payload::Inline(bytes) = &record.change.payload { bytes.len() } else { 0 };
+    inline + size_of_val(&record.change.parents[1..])
+}
+
+fn last_id(batch: &[Record]) -> ChangeId {
+    batch.last().expect("no batch is empty").change.id()
+}
+
+/// Whether this node owns the space. If not, it sends the device its map.
+fn is_owner_or_tells(shared: &mut Shared, conn: ConnId, space: SpaceId) -> bool {
+    let is_owner = shared.place(space).is_owner(shared.me());
+    if !is_owner {
+        shared.to_devices.push((conn, ToDevice::Map(shared.ledger.layout.map.clone())));
+    }
+    is_owner
+}
+
+fn turn_away(shared: &mut Shared, batches: Vec<Parked>) {
+    for Parked { conn, space, records, .. } in batches {
+        answer(shared, conn, space, [Ruling::on(&records, Verdict::Unavailable)]);
+    }
+}
+
+pub(crate) fn answer_all(shared: &mut Shared, conn: ConnId, space: SpaceId, offered: &Offered, verdict: Verdict) {
+    answer(shared, conn, space, offered.batches().map(|batch| Ruling::on(batch, verdict)));
+}
+
+fn answer(shared: &mut Shared, conn: ConnId, space: SpaceId, rulings: impl IntoIterator<Item = Ruling>) {
+    let count = |Ruling { last, changes, verdict }| {
         *match verdict {
             Verdict::Saved => &mut shared.counters.saved,
             Verdict::Refused(_) => &mut shared.counters.refused,
             Verdict::ParentMissing | Verdict::Unavailable => &mut shared.counters.deferred,
-        } += 1;
-    }
+        } += u64::from(changes);
+        (last, verdict)
+    };
+    let verdicts: Vec<_> = rulings.into_iter().map(count).collect();
     if !verdicts.is_empty() {
         shared.to_devices.push((conn, ToDevice::Verdicts { space, verdicts }));
     }

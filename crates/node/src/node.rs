@@ -13,7 +13,7 @@ use crate::{
     Config, DialId, Error, Incoming, Output,
     audit::{self, Audit},
     incoming::Frame,
-    intake::Intake,
+    intake::{self, Intake},
     layout::Lane,
     message::{Batch, Follow, Message},
     payloads::Payloads,
@@ -106,7 +106,7 @@ impl Node {
                 Frame::Heartbeat => true,
                 Frame::Peer(message, records) if following => self.hear_shipper(conn, lane, message, records),
                 Frame::Peer(message, _) => self.hear_follower(conn, lane, message),
-                Frame::Offer(_) | Frame::Device(_) => false,
+                Frame::Offer(_) | Frame::Part(_) | Frame::Device(_) => false,
             }
         } else {
             true
@@ -124,14 +124,20 @@ impl Node {
             frame,
             Frame::Heartbeat | Frame::Device(ToNode::Fetch { .. } | ToNode::Credit { .. } | ToNode::Mark)
         );
-        if matches!(frame, Frame::Offer(_) | Frame::Device(ToNode::Subscribe { .. } | ToNode::Sync { .. })) {
+        if matches!(
+            frame,
+            Frame::Offer(_) | Frame::Part(_) | Frame::Device(ToNode::Subscribe { .. } | ToNode::Sync { .. })
+        ) {
             self.tell_map(conn);
         }
         match frame {
             Frame::Heartbeat => {}
             Frame::Offer(offer) if self.is_closed_to(id, offer.space) => {
-                let verdicts = offer.signed.iter().map(|record| (record.change.id(), Verdict::Unavailable)).collect();
-                self.feed.send(conn, &ToDevice::Verdicts { space: offer.space, verdicts });
+                intake::answer_all(&mut self.shared, conn, offer.space, &offer.signed, Verdict::Unavailable);
+            }
+            Frame::Part(part) if self.is_closed_to(id, part.space) => {
+                let verdicts = vec![(part.batch.last, Verdict::Unavailable)];
+                self.feed.send(conn, &ToDevice::Verdicts { space: part.space, verdicts });
             }
             Frame::Device(ToNode::Subscribe { channel, space, .. }) if self.is_closed_to(id, space) => {
                 self.feed.send(conn, &ToDevice::Ended { channel, why: End::Unavailable });
@@ -142,6 +148,11 @@ impl Node {
                 self.feed.send(conn, &ToDevice::Payload(PayloadMessage::Missing { request }));
             }
             Frame::Offer(offer) => self.intake.offer(&mut self.shared, &mut self.peers, conn, id, offer),
+            Frame::Part(part) => self.intake.offer_part(&mut self.shared, &mut self.peers, conn, id, part),
+            Frame::Device(ToNode::Recall { space, request, changes }) => {
+                let changes = if self.is_closed_to(id, space) { &[][..] } else { &changes };
+                intake::recall(&mut self.shared, conn, space, request, changes);
+            }
             Frame::Device(ToNode::Admin(request)) => self.answer_operator(conn, id, &request),
             Frame::Device(ToNode::Payload(answer)) if !matches!(answer, PayloadMessage::Want { .. }) => {
                 self.payloads.fetcher.received(conn, answer, now);
@@ -219,7 +230,7 @@ impl Node {
                 peers.witness(shared, lane, synced);
             }
             Message::Held(key) if !peers.works_with(lane.0, &shared.place(key.space)) => {}
-            Message::Held(key) => self.intake.held(shared, peers, &mut self.payloads, &key),
+            Message::Held(key) => self.intake.held(shared, peers, &mut self.payloads, conn, &key),
             Message::Payload(PayloadMessage::Want { request, key, part }) => {
                 peers.shippers.entry(lane).and_modify(|shipper| shipper.parts.want(request, key, part));
             }

@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use instep_model::{
-    InvalidChange, Kind, Payload, SecretKey,
+    Change, InvalidChange, Kind, Payload, SecretKey,
     limits::{INLINE_PAYLOAD_BYTES, PATCH_BYTES},
     parse_patch,
 };
@@ -26,6 +26,8 @@ pub struct Content {
     pub(crate) draft: Option<Draft>,
     /// The change that [`Stager::sign`] has made of it.
     pub(crate) signed: Option<Signed>,
+    /// The change that [`Stager::sign_edits`] has made of it, which is used if its parents turn out right.
+    pub(crate) guess: Option<Box<Change>>,
 }
 
 impl Content {
@@ -34,8 +36,13 @@ impl Content {
         Self::inline(Kind::Tombstone, Bytes::new())
     }
 
+    /// An empty patch is not JSON, so it leaves any value as it is.
+    pub(crate) fn join() -> Self {
+        Self::inline(Kind::Patch, Bytes::new())
+    }
+
     fn inline(kind: Kind, bytes: Bytes) -> Self {
-        Self { kind, payload: Payload::Inline(bytes), draft: None, signed: None }
+        Self { kind, payload: Payload::Inline(bytes), draft: None, signed: None, guess: None }
     }
 }
 
@@ -77,7 +84,7 @@ impl Stager {
         let mut writer = self.files.writer()?;
         io::copy(&mut input, &mut writer)?;
         let draft = writer.finish()?;
-        Ok(Content { kind: Kind::Opaque, payload: draft.payload(), draft: Some(draft), signed: None })
+        Ok(Content { kind: Kind::Opaque, payload: draft.payload(), draft: Some(draft), signed: None, guess: None })
     }
 }
 

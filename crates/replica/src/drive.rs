@@ -49,6 +49,16 @@ impl Replica {
                 space.guarded(&mut self.core, |space, core| space.take_verdicts(core, conn, &verdicts));
             }
             ToDevice::Echo { at_us } => self.core.links.echoed(conn, Duration::from_micros(at_us), now),
+            ToDevice::Gathered { space, batch, changes } => {
+                let Some(space) = self.spaces.get_mut(&space) else { return };
+                space.meter.received += bytes as u64;
+                space.take_gathered(&self.core, conn, batch, changes as usize);
+            }
+            ToDevice::Recalled { space, request } => {
+                let Some(space) = self.spaces.get_mut(&space) else { return };
+                space.meter.received += bytes as u64;
+                space.offers.take_recalled(request, self.core.clock.now);
+            }
             ToDevice::Map(map) => self.learn_map(map),
             ToDevice::Payload(message) => self.payload_message(conn, message, bytes),
             message => self.queue(conn, message, bytes),

@@ -217,12 +217,11 @@ impl Space {
         if core.files.has(key) {
             return Ok(());
         }
-        let queued = self.outbox.of_tree(key.tree).filter(|(_, queued)| queued.large.as_deref() == Some(key));
-        let seqs: Vec<_> = queued.map(|(seq, _)| seq).collect();
+        let seqs: Vec<_> = self.outbox.with_payload(key).collect();
         // Several changes can share a payload, and the node may be asking for the sake of an unsaved one alone.
         let unsaved = seqs.iter().find(|seq| self.outbox.unsaved.contains(seq));
         if let Some(&seq) = unsaved.or(seqs.first().filter(|_| asked)) {
-            self.refuse(core, seq, Reason::PayloadLost)?;
+            self.refuse(core, [seq], Reason::PayloadLost)?;
         }
         if let Some(mut stub) = self.holder_of(core, key)? {
             tracing::warn!(tree = ?key.tree, "a payload is damaged or missing, and will be fetched again");

@@ -28,9 +28,11 @@ pub(crate) enum Table {
     Marks = b'u',
     /// The big-endian tag of a finished long write; the range of its sequence numbers.
     Receipts = b'w',
-    /// A change id; one byte for the reason, then an encoded `Record`.
+    /// The big-endian number of the last change of a batch; its numbers and its size.
+    Batches = b'b',
+    /// A change id; the reason, the change's number and its batch's, then an encoded `Record`.
     Refused = b'r',
-    /// The id of a refused change that the application has discarded; nothing.
+    /// The id of a refused change that the application has discarded; its number.
     Discarded = b'd',
 }
 

@@ -274,18 +274,17 @@ impl Replica {
         checked(Page { items, next: None })
     }
 
-    /// Up to `limit` refused changes in order of id, from just after `after`.
+    /// Up to `limit` refused changes in the order of writing, from just after `after`.
     pub fn refused(&self, space: SpaceId, after: Option<ChangeId>, limit: usize) -> Result<Page<Refused, ChangeId>> {
-        let range = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
-        let refused = self.space(space)?.refused.changes.range(range).map(|(id, rejection)| rejection.view(*id));
-        Ok(page(refused, limit, |refused| refused.id))
+        let refused = self.space(space)?.refused_after(&self.core, after)?.take(limit.max(1).saturating_add(1));
+        Ok(page(refused.collect::<Result<Vec<_>>>()?.into_iter(), limit, |refused| refused.id))
     }
 
     /// What became of a change that this device wrote.
     pub fn save_state(&self, space: SpaceId, change: ChangeId) -> Result<SaveState> {
         let space = self.space(space)?;
         Ok(match space.refused.changes.get(&change) {
-            Some(rejection) => SaveState::Refused(rejection.view(change).reason),
+            Some(rejection) => SaveState::Refused(rejection.reason.text()),
             None if space.outbox.is_unsaved(&change) => SaveState::Unsaved,
             None if space.refused.withdrawn.contains(&change) => {
                 SaveState::Refused("the disk failed to store it".into())

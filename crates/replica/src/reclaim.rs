@@ -90,9 +90,8 @@ impl Space {
 
     /// Whether any change here has this payload. Two changes to a tree may have the same one.
     fn needs_payload(&self, core: &Core, key: &PayloadKey) -> Result<bool> {
-        let same = |large: &Option<Box<PayloadKey>>| large.as_deref() == Some(key);
-        Ok(self.outbox.of_tree(key.tree).any(|(_, queued)| same(&queued.large))
-            || self.refused.changes.values().any(|rejection| same(&rejection.large))
+        Ok(self.outbox.with_payload(key).next().is_some()
+            || self.refused.payloads.contains_key(key)
             || self.stash.is_downloading(key.tree)
             || self.holder_of(core, key)?.is_some())
     }
@@ -106,9 +105,7 @@ impl Space {
 
     fn remove_skipped_payloads(&mut self, core: &mut Core) {
         let reclaim = &mut self.reclaim;
-        let queued = self.outbox.changes.values().filter(|queued| queued.large.is_some()).map(|queued| queued.tree);
-        let refused =
-            self.refused.changes.values().filter(|refused| refused.large.is_some()).map(|refused| refused.tree);
+        let (queued, refused) = (self.outbox.trees_with_payloads(), self.refused.payloads.keys().map(|key| key.tree));
         let keep: BTreeSet<_> = self.pins.trees().chain(queued).chain(refused).collect();
         let (types, interrupted) = (std::mem::take(&mut reclaim.due), Arc::new(AtomicBool::new(false)));
         let (space, files, job_types, stop) = (self.id, core.files.clone(), types.clone(), interrupted.clone());

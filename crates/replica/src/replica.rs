@@ -120,7 +120,7 @@ impl Replica {
         Ok(commit)
     }
 
-    /// Makes all of these changes, or none. They are readable at once, and offered once the commit is durable.
+    /// Makes all of these changes, or none, and has the cluster save them as one batch. They are readable at once, and offered once the commit is durable.
     /// `time_ms` is the wall clock, which is recorded and decides nothing.
     pub fn write(
         &mut self,
@@ -130,7 +130,7 @@ impl Replica {
         now: Now,
     ) -> Result<(Commit, Vec<Written>)> {
         let (space, core) = self.enter(space, now)?;
-        space.write_with(core, edits, time_ms, |_| Ok(()))
+        space.write(core, edits, time_ms)
     }
 
     /// Begins a write that is too long for one call of [`Replica::write`]. Add to it, call [`Replica::store_slice`]
@@ -207,6 +207,12 @@ impl Replica {
         space.discard_refused(core, change)
     }
 
+    /// Offers all refused changes again, as they were written.
+    pub fn retry_refused(&mut self, space: SpaceId, now: Now) -> Result<Commit> {
+        let (space, core) = self.enter(space, now)?;
+        space.retry_refused(core)
+    }
+
     /// What prepares content for `write`.
     pub fn stager(&self) -> Stager {
         self.core.stager.clone()
@@ -227,6 +233,12 @@ impl Replica {
     pub fn store_mut(&mut self) -> &mut Store {
         self.stirred = true;
         &mut self.core.store
+    }
+
+    /// What a space's outbox has done, for tests that count work.
+    #[doc(hidden)]
+    pub fn outbox_work(&self, space: SpaceId) -> Result<crate::outbox::Work> {
+        Ok(self.space(space)?.outbox.work)
     }
 
     pub(crate) fn stir(&mut self, now: Now) {

@@ -104,7 +104,7 @@ pub struct ChangeInfo {
     pub inline: Option<Bytes>,
 }
 
-/// A local change that the cluster refused for good. Its payload stays readable.
+/// A local change that the cluster refused. Its payload stays readable.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 pub struct Refused {
     /// The change.
@@ -114,6 +114,10 @@ pub struct Refused {
     /// The object's type.
     #[serde(rename = "type")]
     pub ty: TypeName,
+    /// The changes that it follows.
+    pub parents: Heads,
+    /// When it was written, in milliseconds since 1970 on this device's clock.
+    pub time_ms: u64,
     /// Why, for a person to read.
     pub reason: String,
 }

@@ -76,7 +76,7 @@ pub(crate) enum Body {
 
 impl Body {
     /// The content, and its payload.
-    fn stage(self, replica: &Replica) -> Result<(Content, Bytes)> {
+    pub(crate) fn stage(self, replica: &Replica) -> Result<(Content, Bytes)> {
         Ok(match self {
             Self::Patch(json) => (replica.stager().patch(json.clone())?, json),
             Self::Opaque(bytes) => (replica.stager().bytes(bytes.clone())?, bytes),
@@ -198,11 +198,16 @@ impl World {
         }
     }
 
-    fn time_ms(&self, tablet: Tablet) -> u64 {
+    pub(crate) fn time_ms(&self, tablet: Tablet) -> u64 {
         self.machines[tablet.host.0].wall_clock_ms + self.now.as_millis() as u64
     }
 
-    fn note_write(&mut self, tablet: Tablet, ty: &TypeName, made: Result<(Commit, Written, Bytes)>) -> Result<Written> {
+    pub(crate) fn note_write(
+        &mut self,
+        tablet: Tablet,
+        ty: &TypeName,
+        made: Result<(Commit, Written, Bytes)>,
+    ) -> Result<Written> {
         let outcome = made.as_ref().map(|(commit, written, payload)| (commit, written, payload.len()));
         self.trace(tablet.host, format_args!("WRITE {ty:?} in {:?}: {outcome:?}", tablet.space));
         let (commit, written, payload) = made?;
@@ -341,6 +346,7 @@ impl World {
                 let SyncCall { saved, .. } = sync.expect("a sync ends once");
                 if matches!(event, Event::Synced { .. }) {
                     self.check_has_saved(tablet, saved, false);
+                    self.check_batches_on(tablet);
                     self.apps.entry(tablet).and_modify(|app| app.synced = app.synced.max(saved));
                 }
             }

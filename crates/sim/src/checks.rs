@@ -86,6 +86,7 @@ impl World {
         for (_, stub) in index.iter().flatten() {
             stub.known.iter().for_each(|head| self.note_saved(*head, node));
         }
+        self.check_batches_at(node, space);
         index
     }
 

@@ -6,6 +6,7 @@
 //! seed gives the same run, frame for frame.
 
 mod app;
+mod batches;
 mod checks;
 mod faults;
 mod logs;

@@ -302,6 +302,7 @@ impl Run {
             }
             (28..30, _) => self.world.call(tablet, |replica, now| replica.wake(now)),
             (30..36, object) if self.bursts > 0 => self.burst(tablet, object),
+            (36..46, _) => self.batch(tablet),
             (30..70, Some(object)) => self.edit(tablet, object),
             _ => {
                 let (ty, body) = (type_name(self.pick(&TYPES)), self.some_body());
@@ -322,6 +323,25 @@ impl Run {
                 Some(object) => self.edit(tablet, object),
                 None => drop(self.world.try_create(tablet, TYPES[0], None)),
             }
+        }
+    }
+
+    /// Mostly short. One in ten is long enough to go in parts, and to outlast a node's turn.
+    fn batch(&mut self, tablet: Tablet) {
+        let (mut writes, most) = (Vec::new(), if self.chance(10) { 200 } else { 5 });
+        let selection = self.world.apps[&tablet].selection().cloned();
+        for at in 0..self.world.random.random_range(2..=most) {
+            let (ty, object) = (type_name(self.pick(&TYPES)), (at < 3).then(|| self.some_object(tablet)).flatten());
+            let target = match object.filter(|_| self.chance(50)) {
+                Some(object) => Target::Append { object, parents: None },
+                None if !writes.is_empty() && self.chance(70) => Target::After(writes.len() - 1),
+                None if selection.as_ref().is_some_and(|types| types.contains(&ty)) => Target::Create(ty),
+                None => continue,
+            };
+            writes.push((target, (at < 5 && self.chance(20)).then(|| self.pick(&[10, 15_000, 20_000, 200_000]))));
+        }
+        if !writes.is_empty() {
+            drop(self.world.write_batch(tablet, writes));
         }
     }
 

@@ -25,6 +25,8 @@ pub(crate) struct Written {
     pub(crate) forbidden_at: Option<usize>,
     /// Its place in [`Record::saved`].
     pub(crate) saved: Option<usize>,
+    /// Its key in [`Record::batches`].
+    pub(crate) batch: Option<ChangeId>,
 }
 
 #[derive(Debug)]
@@ -38,6 +40,8 @@ pub(crate) struct Tree {
 pub(crate) struct Record {
     pub(crate) changes: BTreeMap<ChangeId, Written>,
     pub(crate) trees: BTreeMap<TreeId, Tree>,
+    /// The changes that were written together, by the first of them.
+    pub(crate) batches: BTreeMap<ChangeId, Vec<ChangeId>>,
     /// The changes that a node has called saved or shown, in that order.
     pub(crate) saved: Vec<ChangeId>,
     /// Each tablet's roles, oldest first, with the membership changes that gave them.
@@ -64,8 +68,8 @@ impl Record {
             let new_tree = || Tree { space: author.space, ty: ty.clone(), changes: Vec::new() };
             self.trees.entry(tree).or_insert_with(new_tree).changes.push(id);
             let saved_before = self.saved.len();
-            let (required, signature, forbidden_at, saved) = Default::default();
-            Written { author, tree, parents, payload, saved_before, required, signature, forbidden_at, saved }
+            let (required, signature, forbidden_at, saved, batch) = Default::default();
+            Written { author, tree, parents, payload, saved_before, required, signature, forbidden_at, saved, batch }
         })
     }
 
@@ -88,14 +92,16 @@ impl Record {
         saved.filter(|id| !parents.contains(id)).copied().collect()
     }
 
-    /// Notes that a change is saved, and so are its ancestors. Returns those for which that is news.
+    /// Notes that a change is saved, and so are its batch and their ancestors. Returns those for which that is news.
     pub(crate) fn save(&mut self, id: ChangeId) -> Vec<ChangeId> {
-        let (known, mut next) = (self.saved.len(), vec![id]);
+        let (known, mut next, mut batches) = (self.saved.len(), vec![id], BTreeSet::new());
         while let Some(id) = next.pop() {
             if let Some(change) = self.changes.get_mut(&id).filter(|change| change.saved.is_none()) {
                 change.saved = Some(self.saved.len());
                 self.saved.push(id);
                 next.extend(change.parents.iter());
+                let batch = change.batch.filter(|first| batches.insert(*first)).and_then(|it| self.batches.get(&it));
+                next.extend(batch.into_iter().flat_map(|batch| batch.iter()));
             }
         }
         self.saved[known..].to_vec()

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use instep_model::{Role, SpaceId, codec::Reader};
-use instep_wire::{Fetch, Record, ToDevice, ToNode, Verdict, decode, encode, limits};
+use instep_model::{Role, SpaceId};
+use instep_wire::{Fetch, Offered, Record, ToDevice, ToNode, Verdict, decode, encode, limits};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{Host, Tablet, World, world::OPERATOR};
@@ -89,7 +89,9 @@ impl World {
         let traffic = self.wiretap.traffic.entry(device).or_default();
         traffic.bytes_up += frame.len();
         match &message {
-            ToNode::Offer { space, records } => return self.overhear_offer(device, node, *space, records),
+            ToNode::Offer { space, records } | ToNode::OfferPart { space, records, .. } => {
+                return self.overhear_offer(device, node, *space, records);
+            }
             ToNode::Subscribe { space, .. } => {
                 self.record.resubscribed.insert(Tablet { host: device, space: *space });
             }
@@ -101,9 +103,9 @@ impl World {
     }
 
     fn overhear_offer(&mut self, device: Host, node: Host, space: SpaceId, records: &Bytes) {
-        let mut reader = Reader::sharing(records);
-        while !reader.is_empty() {
-            let change = Record::decode(&mut reader, space).expect("an offer holds records").change;
+        for Record { change, .. } in
+            Offered::decode(records, space, limits::OFFER_CHANGES).expect("an offer holds records").records
+        {
             let id = change.id();
             self.trace(device, format_args!("-> {} offers {id:?} of {:?}", self.name(node), change.tree()));
             let Some(written) = self.record.changes.get(&id) else {

@@ -10,6 +10,7 @@ mod cut;
 mod flow;
 mod frame;
 pub mod limits;
+mod offer;
 mod payload;
 mod record;
 mod sample;
@@ -26,15 +27,13 @@ pub use cut::{BootId, Cursor, Cut, Goal, Position};
 pub use flow::{Credit, Downlink, Fragments};
 pub use frame::Frame;
 pub use instep_model::codec::Malformed;
+pub use offer::{BatchName, Offered, ShortName};
 pub use payload::{PayloadKey, PayloadMessage, PayloadPart};
 pub use record::Record;
 pub use sample::Sample;
 use serde::{Serialize, de::DeserializeOwned};
 pub use to_device::{End, Refusal, ToDevice, TypeState, Verdict};
 pub use to_node::{Fetch, Opening, ToNode};
-
-/// The version of the wire format, agreed as the TLS application protocol.
-pub const PROTOCOL: &[u8] = b"instep/1";
 
 /// A driver's name for one connection. It is never used again.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -51,7 +50,8 @@ pub type RequestId = u64;
 
 /// The frame for a message.
 pub fn encode(message: &impl Serialize) -> Bytes {
-    let len = postcard::experimental::serialized_size(message).expect("messages have no part that fails to encode");
+    let len = postcard::serialize_with_flavor::<_, _, usize>(message, postcard::ser_flavors::Size::default())
+        .expect("messages have no part that fails to encode");
     postcard::to_extend(message, Vec::with_capacity(len)).expect("a vector grows").into()
 }
 

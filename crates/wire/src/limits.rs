@@ -12,6 +12,10 @@ pub const OFFER_CHANGES: usize = 4096;
 pub const BATCH_CHANGES: usize = 32_768;
 /// The same for the size of their records, which large payloads are no part of.
 pub const BATCH_BYTES: usize = 64 << 20;
+/// How many large payloads a node asks for at a time: of one batch.
+pub const BATCH_PAYLOADS: usize = 64;
+/// The same for all the batches of a connection. Further ones are turned away.
+pub const OFFERED_PAYLOADS: usize = 1024;
 /// The most trees in one pull.
 pub const PULL_TREES: usize = 4096;
 /// The most subscriptions on a connection.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use instep_model::{ChangeId, ClusterMap, Digest, NodeIndex, Prefix, Since, SpaceId, TreeId, TypeName};
 use serde::{Deserialize, Serialize};
 
-use crate::{Channel, Cursor, Goal, PayloadMessage, RequestId};
+use crate::{BatchName, Channel, Cursor, Goal, PayloadMessage, RequestId};
 
 /// A message from a node.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -118,7 +118,7 @@ pub enum ToDevice {
     Verdicts {
         /// The space.
         space: SpaceId,
-        /// One for each change decided.
+        /// One for each change decided, or for the last of a batch.
         verdicts: Vec<(ChangeId, Verdict)>,
     },
     /// The node's map, sent before it turns a device away from a space that it does not own. Check the signature, and
@@ -140,6 +140,22 @@ pub enum ToDevice {
         bytes: Bytes,
         /// Whether they complete it.
         is_last: bool,
+    },
+    /// Answers `OfferPart`.
+    Gathered {
+        /// The space.
+        space: SpaceId,
+        /// The batch.
+        batch: BatchName,
+        /// How many of its first changes the node has now.
+        changes: u32,
+    },
+    /// Ends the answer to `Recall`.
+    Recalled {
+        /// The space.
+        space: SpaceId,
+        /// What it answers.
+        request: RequestId,
     },
 }
 

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use instep_model::{Prefix, Selection, Since, SpaceId, TreeId, TypeName};
 use serde::{Deserialize, Serialize};
 
-use crate::{Channel, Cursor, Goal, PayloadMessage, RequestId};
+use crate::{BatchName, Channel, Cursor, Goal, PayloadMessage, RequestId, ShortName};
 
 /// A message from a device. It may send any of them right after the handshake, without waiting for an answer.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,11 +70,12 @@ pub enum ToNode {
         /// What is wanted.
         what: Fetch,
     },
-    /// Offers changes for saving, parents first. It needs no subscription. Each change gets a verdict, repeats too.
+    /// Offers changes for saving, parents first. It needs no subscription. Each change gets a verdict, repeats too;
+    /// a batch gets one for all its changes, under the id of the last.
     Offer {
         /// The space.
         space: SpaceId,
-        /// Encoded [`crate::Record`]s, one after another.
+        /// See [`crate::Offered`].
         records: Bytes,
     },
     /// Part of moving a large payload, either way.
@@ -91,6 +92,28 @@ pub enum ToNode {
     },
     /// Asks for an `Echo`, which shows that all before it has arrived.
     Mark,
+    /// Offers a part of a batch that is too long for one frame. It is answered by `Gathered`, and once the node has all
+    /// parts, by a verdict. The node keeps the parts for a while, so a later connection can go on from there.
+    OfferPart {
+        /// The space.
+        space: SpaceId,
+        /// The batch.
+        batch: BatchName,
+        /// How many of its changes come before these.
+        after: u32,
+        /// Encoded [`crate::Record`]s. With none, it asks how far the batch has come.
+        records: Bytes,
+    },
+    /// Asks which of some offered changes have been saved, since their verdicts may be lost. Those that are heads get
+    /// the verdict `Saved`, and then comes `Recalled`.
+    Recall {
+        /// The space.
+        space: SpaceId,
+        /// Repeated in the answer.
+        request: RequestId,
+        /// The changes, by type. They count as an offer's do.
+        changes: Vec<(TypeName, Vec<ShortName>)>,
+    },
 }
 
 /// How a subscription's first round begins.

@@ -178,6 +178,13 @@ impl Driver {
         self.inspect(|core, _| Ok(read(&core.replica)?))
     }
 
+    /// [`Driver::read`], unless that would have to wait.
+    pub(crate) fn read_if_free(&self, read: impl FnOnce(&Replica) -> instep_replica::Result<()>) -> Result<()> {
+        self.ensure_unforked()?;
+        let core = self.shared.core.try_lock();
+        Ok(core.as_deref().and_then(Option::as_ref).map_or(Ok(()), |core| read(&core.replica))?)
+    }
+
     /// Changes the core from an app's thread.
     pub(crate) fn update<T>(&self, change: impl FnOnce(&mut Core, Now) -> Result<T>) -> Result<T> {
         self.ensure_writable()?;

@@ -1,6 +1,7 @@
 //! Whole clusters in memory, on simulated disks and in virtual time.
 
 mod audit;
+mod batches;
 mod client;
 mod damage;
 mod holes;

@@ -21,6 +21,8 @@ const MEMORY: Duration = Duration::from_secs(2);
 /// A link that adds less than this for the bytes of a handshake has several Mbit/s, and may be sent this much at once.
 const HANDSHAKE_TIME: Duration = Duration::from_millis(2);
 const FAST_FIRST_BYTES: usize = 512 << 10;
+/// For how long a cut that lost frames on a slow link is remembered.
+const WARY: Duration = Duration::from_secs(30);
 /// How often an idle link's round trip is measured.
 const PROBE_EVERY: Duration = Duration::from_secs(10);
 
@@ -29,6 +31,8 @@ const PROBE_EVERY: Duration = Duration::from_secs(10);
 pub(super) struct Uplink {
     /// Recent bytes, and the seconds for which the link was busy with them.
     recent: (f64, f64),
+    /// How much more sending has to go well before the last cut is forgotten.
+    wary: Duration,
     bytes_per_s: Option<f64>,
     /// The window until that is known.
     pub first_bytes: usize,
@@ -47,11 +51,14 @@ impl Uplink {
     /// How much may be unconfirmed, if an echo takes `lag` when nothing is ahead of its mark.
     pub fn window_bytes(&self, lag: Duration) -> usize {
         let span = (lag * 9 / 8 + 2 * FRAME_TIME).max(SHORTEST_SPAN);
-        let measured = self.bytes_per_s.map(|rate| (rate * span.as_secs_f64()) as usize + LEAST_FRAME_BYTES);
+        // A cut loses what is queued, so after one the window just fills the link.
+        let (span, spare) = if self.wary.is_zero() { (span, LEAST_FRAME_BYTES) } else { (lag + FRAME_TIME, 0) };
+        let measured = self.bytes_per_s.map(|rate| (rate * span.as_secs_f64()) as usize + spare);
         measured.unwrap_or(self.first_bytes).min(MOST_WINDOW_BYTES)
     }
 
     fn measure(&mut self, bytes: u64, busy: Duration, round_trip: Duration) {
+        self.wary = self.wary.saturating_sub(busy);
         let (bytes, busy) = (self.recent.0 + bytes as f64, self.recent.1 + busy.as_secs_f64());
         // Frames that arrive together may only have been held up together.
         let rate = bytes / busy.max((round_trip / 16).as_secs_f64()).max(0.002);
@@ -193,6 +200,9 @@ impl Path {
         let (bytes, busy) = ((mark.place - self.confirmed) as f64, heard.saturating_sub(began).as_secs_f64());
         if busy > 1.0 && uplink.bytes_per_s.is_none_or(|rate| bytes / busy < rate) {
             (uplink.recent, uplink.bytes_per_s) = ((bytes, busy), Some((bytes / busy).max(LEAST_BYTES_PER_S)));
+        }
+        if uplink.frame_bytes() < MOST_FRAME_BYTES {
+            uplink.wary = WARY;
         }
     }
 

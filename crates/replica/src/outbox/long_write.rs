@@ -12,7 +12,8 @@ use instep_model::{SpaceId, TreeId, TypeName};
 
 use super::{
     Lane, Outbox, Queued, Seq, Signed,
-    marks::{Deselected, Marks, SLICE_RECORDS, Tag, encode_tagged},
+    batches::Binder,
+    marks::{Deselected, Marks, SLICE_RECORDS, Tag, encode_tagged, split_tag},
     put_record,
     sign::Placed,
 };
@@ -31,6 +32,7 @@ pub struct LongWrite {
     deselected: Arc<Deselected>,
     /// An outbox of its changes alone.
     apart: Outbox,
+    binder: Binder,
     created: BTreeMap<TypeName, Vec<TreeId>>,
     placed: Vec<Placed>,
     unstored: VecDeque<(Seq, Vec<u8>)>,
@@ -64,16 +66,18 @@ impl LongWrite {
     }
 
     fn queue(&mut self, Signed { record, placed, .. }: Signed) {
-        let queued = Queued { overlaid: true, ..Queued::new(self.space, &record, 0) };
+        let encoded = encode_tagged(&record, self.tag);
+        let queued = Queued { overlaid: true, ..Queued::new(self.space, &record, split_tag(&encoded).1.len(), 0) };
         if self.apart.seqs.contains_key(&queued.id) {
             return;
         }
         let (seq, tree) = (self.first + self.apart.changes.len() as u64, queued.tree);
         let mut overlay = self.apart.trees.get(&tree).map(|edited| edited.overlay.clone()).unwrap_or_default();
         overlay.add(&queued);
+        self.binder.add(seq, &queued);
         self.apart.insert(seq, &record.ty, queued);
         self.apart.set_overlay(tree, overlay);
-        self.unstored.push_back((seq, encode_tagged(&record, self.tag)));
+        self.unstored.push_back((seq, encoded));
         self.placed.extend(placed);
         if record.change.is_first() {
             self.created.entry(record.ty).or_default().push(tree);
@@ -87,7 +91,7 @@ impl Space {
         let (first, deselected) = (self.outbox.next_seq(Lane::Local), Arc::default());
         let tag = self.marks.begin(core, self.id, first, &deselected)?;
         self.outbox.keep_clear_of(&self.marks);
-        let (apart, created, placed, unstored) = Default::default();
+        let (apart, binder, created, placed, unstored) = Default::default();
         Ok(LongWrite {
             space: self.id,
             stager: core.stager.clone(),
@@ -95,6 +99,7 @@ impl Space {
             tag,
             deselected,
             apart,
+            binder,
             created,
             placed,
             unstored,
@@ -135,10 +140,10 @@ impl Space {
         if !write.unstored.is_empty() {
             return Err(Error::Invalid("a write is finished only once all of it is stored".into()));
         }
-        let (space, LongWrite { first, tag, mut apart, created, placed, .. }) = (self.id, write);
+        let (space, LongWrite { first, tag, mut apart, binder, created, placed, .. }) = (self.id, write);
         let seqs = first..first + apart.changes.len() as u64;
         let (commit, written) =
-            self.write_with(core, edits, time_ms, |store| Marks::finish(store, space, tag, &seqs))?;
+            self.write_with(core, edits, time_ms, binder, |store| Marks::finish(store, space, tag, &seqs))?;
         self.marks.note_finished(tag, seqs.clone());
         self.unconfirmed.push((commit, seqs));
         placed.into_iter().for_each(Placed::keep);

@@ -226,11 +226,12 @@ impl Space {
         let records = records.take_while(|entry| entry.as_ref().map_or(true, |(name, _)| name[..] < end[..]));
         let records: Vec<_> = records.take(SLICE_RECORDS + 1).collect::<Result<_>>()?;
         for (name, value) in records.iter().take(SLICE_RECORDS) {
-            if name[..].try_into().is_ok_and(|seq| self.marks.counts(Seq::from_be_bytes(seq), value)) {
+            let seq = name[..].try_into().map_or(first, Seq::from_be_bytes);
+            if self.marks.counts(seq, value) {
                 continue;
             }
             match decode_record(value, self.id) {
-                Ok(record) if is_in_doubt => self.keep_doubted(core, &record)?,
+                Ok(record) if is_in_doubt => self.keep_doubted(core, seq, &record)?,
                 Ok(record) => self.reclaim.note_payload(record.large_payload(self.id).as_ref()),
                 Err(_) => {}
             }
@@ -246,12 +247,15 @@ impl Space {
         Ok(())
     }
 
-    fn keep_doubted(&mut self, core: &mut Core, record: &Record) -> Result<()> {
+    fn keep_doubted(&mut self, core: &mut Core, seq: Seq, record: &Record) -> Result<()> {
         // The write made the tree, so if the cluster has that, the write was finished.
         match self.look_up(core, &record.ty, TreeRef::Id(record.change.tree()))? {
             Some(_) if self.outbox.find(&record.change.id()).is_some() => Ok(()),
-            Some(_) => self.requeue(core, Lane::Lost, record),
-            None => self.set_aside(core, record),
+            Some(_) => {
+                let seq = self.outbox.take_seq(Lane::Lost);
+                self.requeue(core, seq, record)
+            }
+            None => self.set_aside(core, seq, record),
         }
     }
 }

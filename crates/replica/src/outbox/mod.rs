@@ -2,6 +2,7 @@
 //!
 //! The records are in the store's metadata. Memory holds what orders them, and what they do to each tree's heads.
 
+mod batches;
 mod long_write;
 mod marks;
 mod offers;
@@ -10,11 +11,16 @@ mod settle;
 mod sign;
 mod write;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    mem::take,
+    ops::RangeInclusive,
+};
 
+use batches::{Batches, Size};
 use foldhash::HashMap;
 use instep_model::{ChangeId, Heads, Kind, SetHash, SpaceId, TreeId, TypeName, codec::Reader};
-use instep_store::{Store, Stub};
+use instep_store::{Offset, Store, Stub};
 use instep_wire::{PayloadKey, Record};
 pub use long_write::{LongWrite, Stored};
 pub(crate) use marks::Marks;
@@ -39,6 +45,10 @@ pub(crate) enum Lane {
 const LANE_BITS: u32 = 60;
 
 impl Lane {
+    fn of(seq: Seq) -> Self {
+        [Self::LostMembers, Self::Lost].get((seq >> LANE_BITS) as usize).copied().unwrap_or(Self::Local)
+    }
+
     fn start(self) -> Seq {
         (self as Seq) << LANE_BITS
     }
@@ -51,16 +61,16 @@ pub(crate) struct Queued {
     pub parents: Heads,
     pub large: Option<Box<PayloadKey>>,
     is_tombstone: bool,
+    /// The size of its record.
+    bytes: u32,
     /// It is not offered until this commit is durable.
     commit: u64,
     /// Whether it extends the held content: its parents are readable here, and it is not stored itself.
     pub overlaid: bool,
-    /// Whether a beat has shown that the index covers it.
-    covered: bool,
 }
 
 impl Queued {
-    fn new(space: SpaceId, record: &Record, commit: u64) -> Self {
+    fn new(space: SpaceId, record: &Record, bytes: usize, commit: u64) -> Self {
         let Record { change, .. } = record;
         let large = record.large_payload(space).map(Box::new);
         Self {
@@ -69,10 +79,21 @@ impl Queued {
             parents: change.parents.clone(),
             large,
             is_tombstone: change.kind == Kind::Tombstone,
+            bytes: bytes as u32,
             commit,
             overlaid: false,
-            covered: false,
         }
+    }
+
+    fn payload_entry(&self, seq: Seq) -> Option<(u64, Seq)> {
+        self.large.as_ref().map(|key| (short(&key.hash.0), seq))
+    }
+
+    fn child_entries(&self, seq: Seq) -> impl Iterator<Item = (u64, Seq)> {
+        self.parents
+            .iter()
+            .filter(|parent| **parent != self.tree.as_change())
+            .map(move |parent| (short(&parent.0), seq))
     }
 }
 
@@ -82,6 +103,8 @@ pub(crate) struct Overlay {
     /// Empty if the index lacks the tree.
     indexed: Heads,
     indexed_present: bool,
+    /// Where the stored content ends.
+    stored_to: Option<Offset>,
     pub heads: Heads,
     pub held: Heads,
     /// Whether the outbox has a tombstone of it.
@@ -93,6 +116,7 @@ impl Overlay {
         stub.map_or_else(Self::default, |stub| Self {
             indexed: stub.known.clone(),
             indexed_present: stub.is_present(),
+            stored_to: stub.held.last,
             heads: stub.known.clone(),
             held: stub.held.heads.clone(),
             deleted: false,
@@ -112,8 +136,23 @@ impl Overlay {
 pub(crate) struct Edited {
     pub ty: TypeName,
     /// In order.
-    pub seqs: Vec<Seq>,
+    seqs: VecDeque<Seq>,
     pub overlay: Overlay,
+    /// How many of its changes are not overlaid.
+    detached: usize,
+}
+
+/// What has happened to a tree since its overlay was made.
+#[derive(Debug, Default)]
+pub(crate) struct News {
+    /// Anything but the index's moving forward, so that all its changes have to be placed anew.
+    is_upset: bool,
+    /// Whether the held content has gained a parent of one of its changes.
+    has_parent: bool,
+    /// Its changes that the held content has gained.
+    shown: Vec<Seq>,
+    /// Those that were saved before a barrier which the index has since passed.
+    due: Vec<Seq>,
 }
 
 /// What the outbox adds to one type's summary.
@@ -142,6 +181,16 @@ impl TypeOverlay {
     }
 }
 
+/// What the outbox has done, for tests that count work.
+#[doc(hidden)]
+#[derive(Debug, Default, Clone, Copy)]
+pub struct Work {
+    /// Changes placed against the held content.
+    pub placings: u64,
+    /// Edits of existing objects that were signed within the write.
+    pub signings: u64,
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Outbox {
     pub changes: BTreeMap<Seq, Queued>,
@@ -151,12 +200,18 @@ pub(crate) struct Outbox {
     pub types: BTreeMap<TypeName, TypeOverlay>,
     /// The changes that no node has reported saved.
     pub unsaved: BTreeSet<Seq>,
-    /// Those of them with large payloads.
-    uploads: BTreeSet<(TreeId, Seq)>,
+    batches: Batches,
+    /// Batches that damage has taken changes from. The rest are about to be refused.
+    broken: Vec<Seq>,
+    /// The changes with large payloads, by the start of the payload's hash.
+    payloads: BTreeSet<(u64, Seq)>,
+    /// The changes by the start of each parent's id, unless that is the root.
+    children: BTreeSet<(u64, Seq)>,
     /// Trees whose entry or queued changes have moved since their overlay was made.
-    pub stale: BTreeSet<TreeId>,
+    pub stale: BTreeMap<TreeId, News>,
     /// How many numbers each lane has given out.
     taken: [u64; 3],
+    pub work: Work,
 }
 
 impl Outbox {
@@ -164,7 +219,7 @@ impl Outbox {
     const CAPACITY: usize = 4_000_000;
 
     /// Reads a space's outbox, whose overlays are then all stale. Numbers that `earlier` gave out are not used again.
-    pub fn load(store: &Store, space: SpaceId, earlier: &Self, marks: &mut Marks) -> Result<Self> {
+    fn load(store: &Store, space: SpaceId, earlier: &Self, marks: &mut Marks) -> Result<Self> {
         let mut outbox = Self { taken: earlier.taken, ..Self::default() };
         for entry in Table::Outbox.scan(store, space) {
             let (name, value) = entry?;
@@ -176,9 +231,12 @@ impl Outbox {
                 continue;
             }
             outbox.note_taken(seq);
-            outbox.stale.insert(record.change.tree());
-            outbox.insert(seq, &record.ty, Queued::new(space, &record, store.committed()));
+            outbox.upset(record.change.tree());
+            let bytes = marks::split_tag(&value).1.len();
+            outbox.insert(seq, &record.ty, Queued::new(space, &record, bytes, store.committed()));
         }
+        (outbox.batches, outbox.broken) = Batches::load(store, space, &earlier.batches, &outbox.changes)?;
+        outbox.batches.lasts().collect::<Vec<_>>().into_iter().for_each(|last| outbox.note_taken(last));
         outbox.keep_clear_of(marks);
         Ok(outbox)
     }
@@ -201,18 +259,32 @@ impl Outbox {
         Ok(())
     }
 
-    /// Takes in an outbox of other trees, in time for the smaller of the two.
+    /// Takes in an outbox of other trees that has no batches, in time for the smaller of the two.
     fn absorb(&mut self, mut other: Self) {
         if other.changes.len() > self.changes.len() {
-            other.taken = self.taken;
+            (other.taken, other.batches, other.broken) = (self.taken, take(&mut self.batches), take(&mut self.broken));
             std::mem::swap(self, &mut other);
         }
-        let Self { changes, seqs, trees, types, unsaved, uploads, stale, taken: _ } = other;
+        let Self {
+            changes,
+            seqs,
+            trees,
+            types,
+            unsaved,
+            payloads,
+            children,
+            stale,
+            batches: _,
+            broken: _,
+            taken: _,
+            work: _,
+        } = other;
         self.changes.extend(changes);
         self.seqs.extend(seqs);
         self.trees.extend(trees);
         self.unsaved.extend(unsaved);
-        self.uploads.extend(uploads);
+        self.payloads.extend(payloads);
+        self.children.extend(children);
         self.stale.extend(stale);
         for (ty, TypeOverlay { trees, hash, created, present }) in types {
             let totals = self.types.entry(ty).or_default();
@@ -237,39 +309,37 @@ impl Outbox {
     fn insert(&mut self, seq: Seq, ty: &TypeName, queued: Queued) {
         let edited = self.trees.entry(queued.tree).or_insert_with(|| {
             self.types.entry(ty.clone()).or_default().trees.insert(queued.tree);
-            Edited { ty: ty.clone(), seqs: Vec::with_capacity(1), overlay: Overlay::default() }
+            Edited { ty: ty.clone(), seqs: VecDeque::with_capacity(1), overlay: Overlay::default(), detached: 0 }
         });
         edited.seqs.insert(edited.seqs.partition_point(|earlier| *earlier < seq), seq);
-        if queued.large.is_some() {
-            self.uploads.insert((queued.tree, seq));
-        }
+        edited.detached += usize::from(!queued.overlaid);
+        self.payloads.extend(queued.payload_entry(seq));
+        self.children.extend(queued.child_entries(seq));
         self.unsaved.insert(seq);
         self.seqs.insert(queued.id, seq);
         self.changes.insert(seq, queued);
     }
 
-    /// Notes that a change is saved, and says whether that is news.
-    fn mark_saved(&mut self, seq: Seq) -> bool {
-        if let Some(queued) = self.changes.get(&seq) {
-            self.uploads.remove(&(queued.tree, seq));
+    /// Takes out a change and its record. Its tree's overlay is left to the caller.
+    fn remove(&mut self, store: &mut Store, space: SpaceId, seq: Seq) -> Result<()> {
+        self.batches.dissolve(store, space, self.batches.last_of(seq))?;
+        let Some(queued) = self.changes.remove(&seq) else { return Ok(()) };
+        Table::Outbox.remove(store, space, &seq.to_be_bytes())?;
+        self.unsaved.remove(&seq);
+        self.seqs.remove(&queued.id);
+        queued.payload_entry(seq).into_iter().for_each(|entry| _ = self.payloads.remove(&entry));
+        queued.child_entries(seq).for_each(|entry| _ = self.children.remove(&entry));
+        if let Some(edited) = self.trees.get_mut(&queued.tree) {
+            edited.detached -= usize::from(!queued.overlaid);
+            edited.seqs.binary_search(&seq).into_iter().for_each(|at| _ = edited.seqs.remove(at));
         }
-        self.unsaved.remove(&seq)
+        Ok(())
     }
 
-    /// Takes out some of one tree's changes, given in order, and their records.
-    fn remove(&mut self, store: &mut Store, space: SpaceId, tree: TreeId, seqs: &[Seq]) -> Result<()> {
-        for seq in seqs {
-            Table::Outbox.remove(store, space, &seq.to_be_bytes())?;
-            self.mark_saved(*seq);
-            if let Some(queued) = self.changes.remove(seq) {
-                self.seqs.remove(&queued.id);
-            }
-        }
-        if let Some(edited) = self.trees.get_mut(&tree) {
-            edited.seqs.retain(|seq| seqs.binary_search(seq).is_err());
-        }
-        self.stale.insert(tree);
-        Ok(())
+    /// [`Outbox::remove`], for a change that the index does not cover.
+    fn take_back(&mut self, store: &mut Store, space: SpaceId, seq: Seq) -> Result<()> {
+        self.changes.get(&seq).map(|queued| queued.tree).into_iter().for_each(|tree| self.upset(tree));
+        self.remove(store, space, seq)
     }
 
     /// Replaces a tree's overlay, or forgets the tree if none of its changes is left.
@@ -294,23 +364,66 @@ impl Outbox {
         }
     }
 
-    /// Marks the overlays of a type as stale.
+    /// Has all the changes of a tree placed anew.
+    fn upset(&mut self, tree: TreeId) {
+        self.stale.entry(tree).or_default().is_upset = true;
+    }
+
+    /// The same for a type, whose content has been dropped or moved.
     pub fn disturb_type(&mut self, ty: &TypeName) {
-        self.stale.extend(self.types.get(ty).into_iter().flat_map(|totals| &totals.trees));
+        let trees = self.types.get(ty).into_iter().flat_map(|totals| &totals.trees);
+        trees.for_each(|tree| self.stale.entry(*tree).or_default().is_upset = true);
     }
 
     /// Notes that a tree's entry has changed.
     pub fn note_entry(&mut self, tree: TreeId) {
         if self.trees.contains_key(&tree) {
-            self.stale.insert(tree);
+            self.stale.entry(tree).or_default();
         }
     }
 
-    /// Notes that the held content has a change.
+    /// Notes that the held content has a change, and so all that it follows.
     pub fn note_stored(&mut self, tree: TreeId, id: &ChangeId) {
-        if self.seqs.contains_key(id) {
-            self.note_entry(tree);
-        }
+        let Some(edited) = self.trees.get(&tree) else { return };
+        let has_parent = edited.detached > 0 && self.children_of(id).next().is_some();
+        let shown = self.find(id).filter(|(_, queued)| queued.tree == tree).map(|(seq, _)| seq);
+        let news = self.stale.entry(tree).or_default();
+        news.has_parent |= has_parent;
+        news.shown.extend(shown);
+    }
+
+    /// The queued changes that directly follow a change.
+    fn children_of(&self, id: &ChangeId) -> impl Iterator<Item = (Seq, &Queued)> {
+        let seqs = self.children.range(entries_of(&id.0)).map(|(_, seq)| (*seq, &self.changes[seq]));
+        seqs.filter(|(_, queued)| queued.parents.has(id))
+    }
+
+    /// The queued changes that a queued change directly follows.
+    fn parents_of(&self, seq: Seq) -> impl Iterator<Item = Seq> {
+        let parents = self.changes.get(&seq).into_iter().flat_map(|queued| queued.parents.iter());
+        parents.filter_map(|parent| self.seqs.get(parent).copied())
+    }
+
+    /// The queued changes that have this large payload, in order.
+    pub fn with_payload(&self, key: &PayloadKey) -> impl Iterator<Item = Seq> {
+        let seqs = self.payloads.range(entries_of(&key.hash.0)).map(|(_, seq)| *seq);
+        seqs.filter(move |seq| self.changes[seq].large.as_deref() == Some(key))
+    }
+
+    /// The trees that have queued changes with large payloads.
+    pub fn trees_with_payloads(&self) -> impl Iterator<Item = TreeId> {
+        self.payloads.iter().map(|(_, seq)| self.changes[seq].tree)
+    }
+
+    /// The changes of the batch that ends with `last`, in order.
+    fn members(&self, last: Seq) -> impl Iterator<Item = Seq> {
+        let runs = self.batches.get(last).map(|batch| &batch.runs);
+        let alone = runs.is_none().then_some(last);
+        runs.into_iter().flatten().cloned().flatten().chain(alone)
+    }
+
+    fn size(&self, last: Seq) -> Size {
+        self.batches.get(last).map_or_else(|| Size::of(&self.changes[&last]), |batch| batch.size)
     }
 
     /// A tree's queued changes, parents first.
@@ -336,10 +449,19 @@ impl Space {
     pub fn load_outbox(&mut self, core: &Core) -> Result<()> {
         self.marks = Marks::load(&core.store, self.id, &self.marks)?;
         self.outbox = Outbox::load(&core.store, self.id, &self.outbox, &mut self.marks)?;
-        self.refused = RefusedList::load(&core.store, self.id)?;
+        self.refused = RefusedList::load(&core.store, self.id, &mut self.outbox)?;
         self.offers = Offers::default();
         Ok(())
     }
+}
+
+/// The start of a hash, under which an index has its entries.
+fn short(hash: &[u8; 32]) -> u64 {
+    u64::from_be_bytes(hash.as_chunks().0[0])
+}
+
+fn entries_of(hash: &[u8; 32]) -> RangeInclusive<(u64, Seq)> {
+    (short(hash), 0)..=(short(hash), Seq::MAX)
 }
 
 pub(crate) fn decode_record(bytes: &[u8], space: SpaceId) -> Result<Record> {

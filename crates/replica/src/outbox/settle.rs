@@ -1,12 +1,14 @@
 //! Where the outbox meets the index. A change leaves only once it is saved and the index covers it, and content that the
 //! cluster has lost comes back in.
 
+use std::collections::BTreeSet;
+
 use foldhash::{HashMap, HashSet};
-use instep_model::{ChangeId, TreeId, TypeName};
+use instep_model::{ChangeId, Heads, TreeId, TypeName};
 use instep_store::{Fit, Stub, Tip};
 use instep_wire::Record;
 
-use super::{Lane, Overlay, Queued, Seq, encode_record, put_record, read_record};
+use super::{Lane, News, Outbox, Overlay, Queued, Seq, encode_record, put_record, read_record};
 use crate::{Event, Result, core::Core, meta::undamaged, space::Space};
 
 /// How a queued change relates to its tree's held content.
@@ -20,37 +22,96 @@ enum Place {
     Detached,
 }
 
+impl Outbox {
+    /// A tree's queued changes that are among `heads`, in time for the fewer of the two.
+    fn among_heads(&self, tree: TreeId, heads: &Heads) -> Vec<Seq> {
+        match self.trees[&tree].seqs.len() < heads.len() {
+            true => self.of_tree(tree).filter(|(_, it)| heads.has(&it.id)).map(|(seq, _)| seq).collect(),
+            false => heads
+                .iter()
+                .filter_map(|id| self.find(id))
+                .filter(|(_, it)| it.tree == tree)
+                .map(|(seq, _)| seq)
+                .collect(),
+        }
+    }
+
+    /// These queued changes, and those that they follow.
+    fn with_ancestors(&self, mut seqs: Vec<Seq>) -> BTreeSet<Seq> {
+        let mut all = BTreeSet::new();
+        while let Some(seq) = seqs.pop() {
+            if self.changes.contains_key(&seq) && all.insert(seq) {
+                seqs.extend(self.parents_of(seq));
+            }
+        }
+        all
+    }
+
+    /// A tree's overlay on an entry that has moved forward, from which changes have at most retired.
+    fn moved_overlay(&self, old: &Overlay, stub: Option<&Stub>) -> Overlay {
+        let new = Overlay::of(stub);
+        let lay_over = |indexed: &Heads, old: &Heads, counts: fn(&Queued) -> bool| -> Heads {
+            let left = indexed.iter().filter(|head| !self.children_of(head).any(|(_, child)| counts(child)));
+            left.chain(old.iter().filter(|head| self.find(head).is_some_and(|(_, it)| counts(it)))).copied().collect()
+        };
+        let heads = lay_over(&new.heads, &old.heads, |_| true);
+        Overlay { heads, held: lay_over(&new.held, &old.held, |queued| queued.overlaid), deleted: old.deleted, ..new }
+    }
+}
+
 impl Space {
     /// Brings every stale overlay up to date, and if `retiring` retires the changes that the index covers.
+    ///
+    /// While a tree's entry only moves forward, that costs nothing for the changes that stay queued.
     pub fn refresh_overlays(&mut self, core: &mut Core, retiring: bool) -> Result<()> {
         let mut not_retired = Vec::new();
-        while let Some(tree) = self.outbox.stale.pop_first() {
-            let Some(ty) = self.outbox.trees.get(&tree).map(|edited| edited.ty.clone()) else { continue };
+        while let Some((tree, News { mut is_upset, has_parent, mut shown, due })) = self.outbox.stale.pop_first() {
+            let Some(edited) = self.outbox.trees.get(&tree) else { continue };
+            let (ty, old_end) = (edited.ty.clone(), edited.overlay.stored_to);
             let stub = undamaged(core.store.stub(self.id, &ty, tree))?.flatten();
-            let mut places = self.places(core, &ty, tree, stub.as_ref())?;
-            let covered = self.covered(stub.as_ref(), &places);
+            let end = stub.as_ref().and_then(|stub| stub.held.last);
+            is_upset |= end < old_end || has_parent && end > old_end;
+            if is_upset {
+                shown = self.place_anew(core, &ty, tree, stub.as_ref())?;
+            }
+            shown.extend(stub.iter().flat_map(|stub| self.outbox.among_heads(tree, &stub.known)));
+            // A tree that is present shows exactly what its heads cover, whatever a beat implied.
+            shown.extend(due.iter().filter(|_| stub.as_ref().is_some_and(|stub| !stub.is_present())));
+            let covered = self.outbox.with_ancestors(if stub.is_some() { shown } else { Vec::new() });
+            due.into_iter().filter(|seq| !covered.contains(seq)).for_each(|seq| self.offers.offer_again(seq));
             if let Some(stub) = stub.clone().filter(|_| !covered.is_empty()) {
                 if retiring {
-                    // This makes the tree stale again.
-                    self.retire(core, &ty, stub, &covered)?;
+                    is_upset |= self.retire(core, &ty, stub, &covered)?;
+                    self.outbox.stale.entry(tree).or_default().is_upset |= is_upset;
                     continue;
                 }
                 not_retired.push(tree);
-                places.retain(|place| covered.binary_search_by_key(&place.0, |(seq, _)| *seq).is_err());
             }
-            let mut overlay = Overlay::of(stub.as_ref());
-            for (seq, place) in places {
-                let Some(queued) = self.outbox.changes.get_mut(&seq) else { continue };
-                queued.overlaid = place == Place::Overlaid;
-                if std::mem::take(&mut queued.covered) {
-                    self.offers.offer_again(seq);
-                }
-                overlay.add(queued);
-            }
+            let overlay = if is_upset {
+                let mut overlay = Overlay::of(stub.as_ref());
+                self.outbox.of_tree(tree).filter(|(seq, _)| !covered.contains(seq)).for_each(|(_, it)| overlay.add(it));
+                overlay
+            } else {
+                self.outbox.moved_overlay(&self.outbox.trees[&tree].overlay, stub.as_ref())
+            };
             self.outbox.set_overlay(tree, overlay);
         }
-        self.outbox.stale.extend(not_retired);
+        not_retired.into_iter().for_each(|tree| self.outbox.upset(tree));
         Ok(())
+    }
+
+    /// Works out which of a tree's changes are overlaid, and returns those that are stored.
+    fn place_anew(&mut self, core: &Core, ty: &TypeName, tree: TreeId, stub: Option<&Stub>) -> Result<Vec<Seq>> {
+        let (mut shown, mut detached) = (Vec::new(), 0);
+        for (seq, place) in self.places(core, ty, tree, stub)? {
+            let Some(queued) = self.outbox.changes.get_mut(&seq) else { continue };
+            queued.overlaid = place == Place::Overlaid;
+            self.outbox.work.placings += 1;
+            detached += usize::from(!queued.overlaid);
+            shown.extend((place == Place::Stored).then_some(seq));
+        }
+        self.outbox.trees.entry(tree).and_modify(|edited| edited.detached = detached);
+        Ok(shown)
     }
 
     fn places(&self, core: &Core, ty: &TypeName, tree: TreeId, stub: Option<&Stub>) -> Result<Vec<(Seq, Place)>> {
@@ -87,59 +148,59 @@ impl Space {
         Ok(places)
     }
 
-    /// The queued changes that are known heads or their ancestors, in order.
-    fn covered(&self, stub: Option<&Stub>, places: &[(Seq, Place)]) -> Vec<(Seq, Place)> {
-        let Some(stub) = stub else { return Vec::new() };
-        let mut ancestors = HashSet::<ChangeId>::default();
-        let mut covered = Vec::new();
-        for &(seq, place) in places.iter().rev() {
-            let queued = &self.outbox.changes[&seq];
-            // A tree that is present shows exactly what its heads cover, whatever a beat implied.
-            let is_covered = match stub.is_present() {
-                true => place == Place::Stored,
-                false => queued.covered || stub.known.has(&queued.id) || ancestors.contains(&queued.id),
-            };
-            if is_covered {
-                ancestors.extend(queued.parents.iter());
-                covered.push((seq, place));
-            }
-        }
-        covered.reverse();
-        covered
-    }
-
-    /// Moves changes from the outbox to the held content, so that they need not be downloaded.
-    fn retire(&mut self, core: &mut Core, ty: &TypeName, mut stub: Stub, covered: &[(Seq, Place)]) -> Result<()> {
-        let (tree, held_before) = (stub.id, stub.held.last);
-        for &(seq, place) in covered {
+    /// Moves changes from the outbox to the held content, so that they need not be downloaded. Returns whether that
+    /// has left any queued change without a parent.
+    fn retire(&mut self, core: &mut Core, ty: &TypeName, mut stub: Stub, covered: &BTreeSet<Seq>) -> Result<bool> {
+        let (tree, held_before, mut dropped) = (stub.id, stub.held.last, Vec::new());
+        for &seq in covered {
+            // The cluster shows no part of a batch before it has saved all.
             self.note_saved(core, seq);
-            self.offers.forget(seq);
-            let large = self.outbox.changes[&seq].large.as_deref();
+            self.offers.forget(self.outbox.batches.last_of(seq));
+            self.offers.note_gone(seq);
+            let Queued { id, overlaid, large, .. } = &self.outbox.changes[&seq];
+            let (id, mut is_dropped) = (*id, *overlaid);
             if !self.wants(ty, tree) {
                 self.reclaim.note(ty, large.is_some());
-            } else if place == Place::Overlaid && large.is_none_or(|key| core.files.has(key)) {
+            } else if stub.held.heads.has(&id) || stub.is_present() {
+                is_dropped = false;
+            } else if *overlaid && large.as_ref().is_none_or(|key| core.files.has(key)) {
                 let Record { change, .. } = read_record(&core.store, self.id, seq)?;
-                if undamaged(core.store.fit(self.id, ty, &stub.held, &change))? == Some(Fit::New) {
+                let fit = undamaged(core.store.fit(self.id, ty, &stub.held, &change))?;
+                is_dropped = !matches!(fit, Some(Fit::New | Fit::Held));
+                if fit == Some(Fit::New) {
                     self.store_change(core, ty, &mut stub, &change)?;
                 }
             }
+            dropped.extend(is_dropped.then_some(id));
+            self.outbox.remove(&mut core.store, self.id, seq)?;
         }
-        let seqs: Vec<_> = covered.iter().map(|(seq, _)| *seq).collect();
-        self.outbox.remove(&mut core.store, self.id, tree, &seqs)?;
         if stub.held.last != held_before {
             self.drain_stash(core, ty, &mut stub)?;
             self.update(core, ty, &stub)?;
         }
         self.meter.moved = true;
-        Ok(())
+        Ok(dropped.iter().any(|id| self.outbox.children_of(id).next().is_some()))
     }
 
-    /// Tells the application that a queued change is saved, unless it knows.
+    /// Notes that a queued change is saved, and with it its batch and all that they follow. The application is told of
+    /// those for which that is news.
     pub(super) fn note_saved(&mut self, core: &mut Core, seq: Seq) {
-        if self.outbox.mark_saved(seq) {
+        let (mut next, mut saved) = (vec![seq], Vec::new());
+        while let Some(seq) = next.pop() {
+            if self.outbox.unsaved.contains(&seq) {
+                let (last, first) = (self.outbox.batches.last_of(seq), saved.len());
+                saved.extend(self.outbox.members(last).filter(|seq| self.outbox.unsaved.contains(seq)));
+                saved[first..].iter().for_each(|seq| _ = self.outbox.unsaved.remove(seq));
+                next.extend(saved[first..].iter().flat_map(|seq| self.outbox.parents_of(*seq)));
+                self.offers.forget(last);
+            }
+        }
+        saved.sort_unstable();
+        for seq in saved {
             let Queued { id, tree, .. } = self.outbox.changes[&seq];
             core.tell(Event::Saved { space: self.id, object: tree, change: id });
-            self.offers.unblock(tree);
+            self.offers.note_saved(seq);
+            self.await_cover(seq, core.clock.now);
             self.meter.moved = true;
         }
     }
@@ -147,9 +208,8 @@ impl Space {
     /// Notes that the index covers these changes, which were saved before a barrier that it has since passed.
     pub fn cover(&mut self, seqs: impl IntoIterator<Item = Seq>) {
         for seq in seqs {
-            if let Some(queued) = self.outbox.changes.get_mut(&seq) {
-                queued.covered = true;
-                self.outbox.stale.insert(queued.tree);
+            if let Some(queued) = self.outbox.changes.get(&seq) {
+                self.outbox.stale.entry(queued.tree).or_default().due.push(seq);
             }
         }
     }
@@ -174,6 +234,7 @@ impl Space {
     pub fn rescue(&mut self, core: &mut Core, ty: &TypeName, stub: &mut Stub) -> Result<()> {
         let mut records = self.held_records(core, ty, stub)?;
         stub.held = Tip::default();
+        self.outbox.upset(stub.id);
         if records.is_empty() {
             return Ok(());
         }
@@ -189,22 +250,29 @@ impl Space {
                 renumbered.push(seq);
             }
         }
-        renumbered.iter().for_each(|seq| self.offers.forget(*seq));
-        self.outbox.remove(&mut core.store, self.id, stub.id, &renumbered)?;
-        for record in &records {
-            self.requeue(core, if ty.is_members() { Lane::LostMembers } else { Lane::Lost }, record)?;
+        for seq in renumbered {
+            // The cluster has lost a part of its batch, so the rest is offered by itself.
+            let last = self.outbox.batches.last_of(seq);
+            self.outbox.members(last).for_each(|member| self.offers.offer_again(member));
+            self.offers.forget(last);
+            self.offers.note_gone(seq);
+            self.outbox.take_back(&mut core.store, self.id, seq)?;
         }
-        self.offers.unblock(stub.id);
+        let lane = if ty.is_members() { Lane::LostMembers } else { Lane::Lost };
+        for record in &records {
+            let seq = self.outbox.take_seq(lane);
+            self.requeue(core, seq, record)?;
+        }
         Ok(())
     }
 
     /// Queues a change that has been durable here before, and so can be offered at once.
-    pub(super) fn requeue(&mut self, core: &mut Core, lane: Lane, record: &Record) -> Result<()> {
-        let seq = self.outbox.take_seq(lane);
-        put_record(&mut core.store, self.id, seq, &encode_record(record))?;
-        self.outbox.insert(seq, &record.ty, Queued::new(self.id, record, 0));
-        self.outbox.stale.insert(record.change.tree());
-        self.offers.offer_again(seq);
+    pub(super) fn requeue(&mut self, core: &mut Core, seq: Seq, record: &Record) -> Result<()> {
+        let encoded = encode_record(record);
+        put_record(&mut core.store, self.id, seq, &encoded)?;
+        self.outbox.insert(seq, &record.ty, Queued::new(self.id, record, encoded.len(), 0));
+        self.outbox.upset(record.change.tree());
+        self.offers.go_back_to(seq);
         Ok(())
     }
 }

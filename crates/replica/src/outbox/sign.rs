@@ -1,8 +1,9 @@
 //! Making signed changes of edits. For new objects that needs nothing of the replica, so it can be done ahead.
+//! For others it needs their heads, which can be looked up first, and which seldom move before the write.
 
-use std::sync::PoisonError;
+use std::{collections::HashMap, sync::PoisonError};
 
-use instep_model::{Change, Heads, Root, SpaceId, TreeId, TypeName};
+use instep_model::{Change, Heads, Root, SpaceId, TreeId, TypeName, limits::PARENTS};
 use instep_payload::Files;
 use instep_wire::{PayloadKey, Record};
 use rand::Rng;
@@ -89,6 +90,30 @@ impl Stager {
             content.signed = Some(signed);
         }
         Ok(())
+    }
+
+    /// Signs the edits that go to existing objects, as if those still had the `held` heads at the write. Calling it is
+    /// optional, and the write signs anew whatever has other parents by then.
+    pub fn sign_edits(&self, edits: &mut [Edit], mut held: HashMap<TreeId, Heads>, time_ms: u64) {
+        let mut made = Vec::<Option<(TreeId, _)>>::with_capacity(edits.len());
+        for Edit { target, content } in edits {
+            let place = match target {
+                Target::Create(_) => None,
+                Target::Append { object, parents } => {
+                    parents.as_ref().or(held.get(object)).map(|it| (*object, it.clone()))
+                }
+                Target::After(index) => made.get(*index).copied().flatten().map(|(tree, id)| (tree, Heads::one(id))),
+            };
+            let sign = |(tree, parents)| {
+                Change::sign(&self.key, tree, parents, time_ms, content.kind, content.payload.clone())
+            };
+            let change = place.filter(|(_, parents)| parents.len() <= PARENTS).and_then(|place| sign(place).ok());
+            if let Some(change) = &change {
+                held.entry(change.tree()).and_modify(|heads| heads.advance(change));
+            }
+            made.push(change.as_ref().map(|change| (change.tree(), change.id())));
+            content.guess = change.map(Box::new);
+        }
     }
 
     /// Makes a new object's first change.

@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, btree_map};
 use instep_model::{Change, ChangeId, Heads, TreeId, TypeName, limits::PARENTS};
 use instep_payload::Draft;
 use instep_store::Store;
-use rand::seq::IndexedRandom;
+use instep_wire::Record;
 
-use super::{Lane, Overlay, Queued, Seq, Signed, encode_record, put_record, sign::Placed};
+use super::{Lane, Overlay, Queued, Seq, Signed, batches::Binder, encode_record, put_record, sign::Placed};
 use crate::{Commit, Content, Error, Event, Result, State, core::Core, space::Space};
 
 /// A write of this many edits goes to the system at once. Each job that has to fsync it would otherwise take a copy.
@@ -70,25 +70,32 @@ struct Batch {
     /// The tree of each change so far.
     ids: foldhash::HashMap<ChangeId, TreeId>,
     placed: Vec<Placed>,
+    binder: Binder,
     drafts: Vec<(Draft, TypeName, TreeId)>,
 }
 
 impl Space {
-    /// Makes `edits`, in one commit with whatever `also` writes.
-    pub fn write_with(
+    pub fn write(&mut self, core: &mut Core, edits: Vec<Edit>, time_ms: u64) -> Result<(Commit, Vec<Written>)> {
+        self.write_with(core, edits, time_ms, Binder::default(), |_| Ok(()))
+    }
+
+    /// Makes `edits`, in one batch with what the `binder` has, and in one commit with whatever `also` writes.
+    pub(super) fn write_with(
         &mut self,
         core: &mut Core,
         edits: Vec<Edit>,
         time_ms: u64,
+        binder: Binder,
         also: impl FnOnce(&mut Store) -> Result<()>,
     ) -> Result<(Commit, Vec<Written>)> {
         self.check_outbox(core, edits.len())?;
         let (count, first) = (edits.len(), self.outbox.next_seq(Lane::Local));
         let mut batch =
-            Batch { written: Vec::with_capacity(count), queued: Vec::with_capacity(count), ..Batch::default() };
+            Batch { written: Vec::with_capacity(count), queued: Vec::with_capacity(count), binder, ..Batch::default() };
         let (commit, ()) = core.transact(|core| {
             edits.into_iter().try_for_each(|edit| self.add_edit(core, &mut batch, edit, time_ms))?;
             batch.drafts.drain(..).try_for_each(|(draft, ty, tree)| draft.keep(self.id, &ty, tree).map(drop))?;
+            batch.binder.store(&mut core.store, self.id)?;
             also(&mut core.store)?;
             Ok(if count >= MANY_EDITS { core.store.commit_written() } else { Ok(()) }?)
         })?;
@@ -96,6 +103,7 @@ impl Space {
         self.unconfirmed.retain(|(earlier, _)| earlier.0 > core.store.synced());
         self.unconfirmed.push((commit, first..self.outbox.next_seq(Lane::Local)));
         batch.placed.into_iter().for_each(Placed::keep);
+        self.outbox.batches.bind(&batch.binder);
         self.outbox.trees.reserve(batch.trees.len());
         for (seq, mut queued) in batch.queued {
             queued.commit = commit.0;
@@ -130,16 +138,13 @@ impl Space {
     pub fn withdraw(&mut self, core: &mut Core) -> Result<()> {
         let mut failed = std::mem::take(&mut self.unconfirmed);
         failed.retain(|(commit, _)| commit.0 > core.store.synced());
-        failed.sort_unstable_by_key(|(_, seqs)| seqs.start);
-        let mut trees = BTreeMap::<_, Vec<_>>::new();
-        for (seq, queued) in failed.into_iter().flat_map(|(_, seqs)| self.outbox.changes.range(seqs)) {
-            trees.entry(queued.tree).or_default().push(*seq);
-            self.refused.withdrawn.insert(queued.id);
-            self.reclaim.note_payload(queued.large.as_deref());
-        }
-        for (tree, seqs) in trees {
-            self.uncommitted.changed(&self.outbox.trees[&tree].ty, tree);
-            self.outbox.remove(&mut core.store, self.id, tree, &seqs)?;
+        let seqs = failed.into_iter().flat_map(|(_, seqs)| self.outbox.changes.range(seqs)).map(|(seq, _)| *seq);
+        for seq in Vec::from_iter(seqs) {
+            let Queued { id, tree, large, .. } = &self.outbox.changes[&seq];
+            self.refused.withdrawn.insert(*id);
+            self.reclaim.note_payload(large.as_deref());
+            self.uncommitted.changed(&self.outbox.trees[tree].ty, *tree);
+            self.outbox.take_back(&mut core.store, self.id, seq)?;
         }
         Ok(())
     }
@@ -159,32 +164,86 @@ impl Space {
             }
             (None, Target::Append { object, parents }) => {
                 let parents = self.parents_for(core, batch, object, parents)?;
-                core.stager.sign_next(self.id, (&batch.trees[&object].0, object), parents, &content, time_ms)?
+                let parents = self.join(core, batch, object, parents, time_ms)?;
+                self.sign_on(core, (&batch.trees[&object].0, object), parents, &mut content, time_ms)?
             }
             (None, Target::After(index)) => {
                 let &Written { object, change, .. } = Written::earlier(&batch.written, index)?;
                 let tree = (&batch.trees[&object].0, object);
-                core.stager.sign_next(self.id, tree, Heads::one(change), &content, time_ms)?
+                self.sign_on(core, tree, Heads::one(change), &mut content, time_ms)?
             }
         };
-        let (id, tree) = (record.change.id(), record.change.tree());
         batch.written.push(Written::of(&record.change));
+        if self.add_record(core, batch, &record, chosen_parents)? {
+            batch.placed.extend(placed);
+            batch.drafts.extend(content.draft.map(|draft| (draft, record.ty, record.change.tree())));
+        }
+        Ok(())
+    }
+
+    /// The change that has been signed ahead if it has these `parents`, or else a new one.
+    fn sign_on(
+        &mut self,
+        core: &Core,
+        (ty, tree): (&TypeName, TreeId),
+        parents: Heads,
+        content: &mut Content,
+        time_ms: u64,
+    ) -> Result<Signed> {
+        let is_right = |it: &Change| (it.tree(), &it.parents, it.author) == (tree, &parents, core.config.key.id());
+        if let Some(change) = content.guess.take().filter(|guess| is_right(guess)) {
+            return Ok(Signed {
+                space: self.id,
+                record: Record { ty: ty.clone(), nonce: None, change: *change },
+                placed: None,
+            });
+        }
+        self.outbox.work.signings += 1;
+        core.stager.sign_next(self.id, (ty, tree), parents, content, time_ms)
+    }
+
+    /// Stores a change, unless it is here already, which it `may_be` only if its parents are not the heads.
+    fn add_record(&mut self, core: &mut Core, batch: &mut Batch, record: &Record, may_be: bool) -> Result<bool> {
+        let (id, tree) = (record.change.id(), record.change.tree());
         let (ty, overlay) = batch.trees.entry(tree).or_insert_with(|| (record.ty.clone(), Overlay::default()));
         if overlay.deleted {
             return Err(Error::Deleted(tree));
         }
         // The same edit on the same parents within a millisecond is the same change.
-        if batch.ids.insert(id, tree).is_some() || (chosen_parents && self.lacking(core, ty, tree, &[id])?.is_empty()) {
-            return Ok(());
+        if batch.ids.insert(id, tree).is_some() || (may_be && self.lacking(core, ty, tree, &[id])?.is_empty()) {
+            return Ok(false);
         }
-        let seq = self.outbox.take_seq(Lane::Local);
-        put_record(&mut core.store, self.id, seq, &encode_record(&record))?;
-        let queued = Queued { overlaid: true, ..Queued::new(self.id, &record, 0) };
+        let (seq, encoded) = (self.outbox.take_seq(Lane::Local), encode_record(record));
+        put_record(&mut core.store, self.id, seq, &encoded)?;
+        let queued = Queued { overlaid: true, ..Queued::new(self.id, record, encoded.len(), 0) };
         overlay.add(&queued);
+        batch.binder.add(seq, &queued);
         batch.queued.push((seq, queued));
-        batch.placed.extend(placed);
-        batch.drafts.extend(content.draft.map(|draft| (draft, record.ty, tree)));
-        Ok(())
+        Ok(true)
+    }
+
+    /// Gives parents that one change can name, and that follow all of `heads`. Where those are too many, it adds joins:
+    /// changes that name some of them each, and leave the value as it is.
+    fn join(
+        &mut self,
+        core: &mut Core,
+        batch: &mut Batch,
+        tree: TreeId,
+        mut heads: Heads,
+        time_ms: u64,
+    ) -> Result<Heads> {
+        while heads.len() > PARENTS {
+            let mut joins = Vec::new();
+            for parents in heads.chunks(PARENTS).map(|some| some.iter().copied().collect()) {
+                let ty = &batch.trees[&tree].0;
+                let Signed { record, .. } =
+                    core.stager.sign_next(self.id, (ty, tree), parents, &Content::join(), time_ms)?;
+                self.add_record(core, batch, &record, true)?;
+                joins.push(record.change.id());
+            }
+            heads = joins.into_iter().collect();
+        }
+        Ok(heads)
     }
 
     /// Adds an existing tree to the batch, and gives the parents of a change to it.
@@ -207,7 +266,7 @@ impl Space {
             return Err(Error::NotHeld("the object's content has not arrived yet"));
         }
         let Some(parents) = chosen else {
-            return Ok(overlay.held.choose_multiple(&mut core.rng, PARENTS).copied().collect());
+            return Ok(overlay.held.clone());
         };
         if parents.has(&tree.as_change()) {
             return Err(Error::Invalid("only an object's first change has the root as its parent".into()));

@@ -405,3 +405,23 @@ fn a_long_history_reads_the_same_while_it_grows_and_branches_as_it_does_afresh()
         }
     }
 }
+
+#[test]
+fn edits_that_are_signed_ahead_are_signed_again_only_if_their_heads_have_moved() {
+    let mut alone = Alone::new(0);
+    let [still, moved] = [(); 2].map(|()| alone.write_patch(note(), json!({})).unwrap());
+    let targets = [still.object, moved.object].map(|object| Target::Append { object, parents: None });
+    let targets = targets.iter().chain([&Target::After(0), &Target::After(1)]).chain(&targets);
+    let mut edits: Vec<_> = targets.map(|target| alone.patch(target.clone(), json!({"a": 1}))).collect();
+    let held = [&still, &moved].map(|written| (written.object, Heads::one(written.change)));
+    alone.replica.stager().sign_edits(&mut edits, held.into(), 1);
+    let between = alone.write_patch(after(moved.object, &[]), json!({"b": 2})).unwrap();
+
+    let written = alone.write(edits).unwrap();
+    let parents = [still.change, between.change].into_iter().chain(written.iter().map(|it| it.change));
+    assert!(written.iter().zip(parents).all(|(written, parent)| written.parents == Heads::one(parent)));
+    assert_eq!(alone.replica.outbox_work(SPACE).unwrap().signings, 1 + 3);
+    alone.run();
+    drop(alone.replica);
+    assert_eq!(verify(alone.disk.shared()).unwrap().problem_count, 0);
+}

@@ -88,20 +88,22 @@ fn no_damaged_commit_lets_a_part_of_an_unfinished_write_count() {
 }
 
 #[test]
-fn a_damaged_commit_costs_a_finished_write_only_what_was_in_it() {
+fn a_damaged_commit_costs_a_finished_write_only_what_was_in_it_and_sets_the_rest_aside() {
     let mut alone = Alone::new(1);
     let write = alone.begin(BATCH - 1).unwrap();
     alone.finish(write).unwrap();
     alone.write_note();
-    let mut set_aside = 0;
+    let (mut in_doubt, mut broken) = (0, 0);
     for damaged in alone.with_each_commit_damaged() {
         let damaged = damaged.settled();
         let (queued, refused) = (damaged.unsaved(), damaged.refused().len());
         assert!(queued + refused > BATCH - SLICE, "{queued} are queued and {refused} set aside");
-        assert!(refused == 0 || (refused, queued) == (BATCH, 1), "{queued} are queued and {refused} set aside");
-        set_aside += usize::from(refused > 0);
+        assert!(queued <= 1 || queued >= BATCH && refused == 0, "{queued} are queued and {refused} set aside");
+        in_doubt += usize::from(refused == BATCH);
+        broken += usize::from((1..BATCH).contains(&refused));
     }
-    assert_eq!(set_aside, 1, "only the loss of the last commit puts the write in doubt");
+    assert_eq!(in_doubt, 1, "only the loss of the last commit puts the write in doubt");
+    assert_eq!(broken, BATCH.div_ceil(SLICE));
 }
 
 #[test]

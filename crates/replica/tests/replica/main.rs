@@ -1,9 +1,12 @@
 //! The replica alone on a simulated disk, and in the simulator against real nodes.
 
 mod alone;
+mod backlogs;
 mod damaged_batches;
 mod fetching;
 mod links;
+mod many_heads;
+mod retrying;
 mod saving;
 mod thin;
 mod within_heads;

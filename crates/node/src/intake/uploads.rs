@@ -1,0 +1,171 @@
+//! Batches that wait until two owners hold each of their large payloads. Nothing else waits for them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use instep_model::{ChangeId, SpaceId};
+use instep_payload::Fetcher;
+use instep_wire::{
+    ConnId, Now, PayloadKey, Record,
+    limits::{BATCH_PAYLOADS, OFFERED_PAYLOADS},
+};
+
+/// How many payloads may be on their way from all devices.
+const PAYLOADS: usize = 8192;
+/// How much memory the waiting batches may take, in all and from one connection.
+const BYTES: usize = 512 << 20;
+const CONN_BYTES: usize = 128 << 20;
+
+/// A batch's connection, and its last change.
+type Name = (ConnId, ChangeId);
+
+pub(super) struct Parked {
+    pub conn: ConnId,
+    pub space: SpaceId,
+    pub records: Vec<Record>,
+    /// The last is asked for next.
+    unasked: Vec<PayloadKey>,
+    awaited: BTreeSet<PayloadKey>,
+    /// The payloads that have their second copy, by the link on which a co-owner said so.
+    held: BTreeMap<ConnId, Vec<PayloadKey>>,
+    load: Load,
+}
+
+#[derive(Default)]
+struct Upload {
+    batches: Vec<Name>,
+    /// Once the payload is here: when the co-owners were last asked to hold it.
+    asked: Option<Now>,
+}
+
+#[derive(Default, Clone, Copy)]
+struct Load {
+    payloads: usize,
+    bytes: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Uploads {
+    parked: BTreeMap<Name, Parked>,
+    payloads: BTreeMap<PayloadKey, Upload>,
+    loads: BTreeMap<ConnId, Load>,
+    total: Load,
+    /// Payloads that no batch waits for any more.
+    pub dropped: Vec<PayloadKey>,
+    /// Batches whose payloads cannot be asked for.
+    pub failed: Vec<Parked>,
+}
+
+impl Uploads {
+    /// Starts fetching a batch's `payloads` from the device, unless too much is on its way.
+    pub fn park(
+        &mut self,
+        fetcher: &mut Fetcher,
+        (conn, space): (ConnId, SpaceId),
+        batch: &[Record],
+        mut payloads: Vec<PayloadKey>,
+    ) -> bool {
+        let name = (conn, super::last_id(batch));
+        if self.parked.contains_key(&name) {
+            return true;
+        }
+        let bytes = super::weight(batch.iter().map(super::bulk_of).sum(), batch.len());
+        let (load, own) =
+            (Load { payloads: payloads.len().min(BATCH_PAYLOADS), bytes }, self.loads.entry(conn).or_default());
+        let fits = |taken: &Load, payloads, bytes| {
+            taken.payloads + load.payloads <= payloads && taken.bytes + load.bytes <= bytes
+        };
+        if !fits(own, OFFERED_PAYLOADS, CONN_BYTES) || !fits(&self.total, PAYLOADS, BYTES) {
+            return false;
+        }
+        for taken in [own, &mut self.total] {
+            (taken.payloads, taken.bytes) = (taken.payloads + load.payloads, taken.bytes + load.bytes);
+        }
+        payloads.reverse();
+        let (awaited, held) = Default::default();
+        self.parked
+            .insert(name, Parked { conn, space, records: batch.to_vec(), unasked: payloads, awaited, held, load });
+        self.ask_for_more(fetcher, name);
+        true
+    }
+
+    fn ask_for_more(&mut self, fetcher: &mut Fetcher, name: Name) {
+        while let Some(batch) = self.parked.get_mut(&name).filter(|batch| batch.awaited.len() < BATCH_PAYLOADS)
+            && let Some(key) = batch.unasked.pop()
+        {
+            if !fetcher.want(&key, batch.conn, false) {
+                let failed = self.remove(name);
+                return self.failed.extend(failed);
+            }
+            // Any earlier source may have fallen silent, which is why the batch is offered again.
+            fetcher.turn_to(&key, batch.conn);
+            if batch.awaited.insert(key.clone()) {
+                self.payloads.entry(key).or_default().batches.push(name);
+            }
+        }
+    }
+
+    pub fn has(&self, key: &PayloadKey) -> bool {
+        self.payloads.contains_key(key)
+    }
+
+    /// Notes that the co-owners are being asked to hold a payload. Returns false if nothing waits for it.
+    pub fn note_asked(&mut self, key: &PayloadKey, now: Now) -> bool {
+        self.payloads.get_mut(key).map(|upload| upload.asked = Some(now)).is_some()
+    }
+
+    /// The payloads that are here and lack their second copy, each with when that was last asked for.
+    pub fn asked(&self) -> impl Iterator<Item = (&PayloadKey, Now)> {
+        self.payloads.iter().filter_map(|(key, upload)| Some((key, upload.asked?)))
+    }
+
+    /// Notes a second copy, and returns the batches that now have all theirs. A co-owner's word counts only as long as
+    /// the link on which it came `is_current`, since the co-owner may have lost its disk since.
+    pub fn held(
+        &mut self,
+        fetcher: &mut Fetcher,
+        key: &PayloadKey,
+        link: ConnId,
+        is_current: impl Fn(ConnId) -> bool,
+    ) -> Vec<Parked> {
+        let mut ready = Vec::new();
+        for name in self.payloads.remove(key).unwrap_or_default().batches {
+            let Some(batch) = self.parked.get_mut(&name) else { continue };
+            batch.awaited.remove(key);
+            batch.held.entry(link).or_default().push(key.clone());
+            batch.unasked.extend(batch.held.extract_if(.., |link, _| !is_current(*link)).flat_map(|(_, keys)| keys));
+            match batch.unasked.is_empty() && batch.awaited.is_empty() {
+                true => ready.extend(self.remove(name)),
+                false => self.ask_for_more(fetcher, name),
+            }
+        }
+        ready
+    }
+
+    /// Takes out the batches that wait for a payload and came on the chosen connections.
+    pub fn abandon(&mut self, key: &PayloadKey, chosen: impl Fn(ConnId) -> bool) -> Vec<Parked> {
+        let names = self.payloads.get(key).map(|upload| upload.batches.clone()).unwrap_or_default();
+        names.into_iter().filter(|(conn, _)| chosen(*conn)).filter_map(|name| self.remove(name)).collect()
+    }
+
+    pub fn closed(&mut self, conn: ConnId) {
+        let own = self.parked.range((conn, ChangeId([0; 32]))..=(conn, ChangeId([u8::MAX; 32])));
+        own.map(|(name, _)| *name).collect::<Vec<_>>().into_iter().for_each(|name| drop(self.remove(name)));
+        self.loads.remove(&conn);
+    }
+
+    fn remove(&mut self, name: Name) -> Option<Parked> {
+        let batch = self.parked.remove(&name)?;
+        for taken in self.loads.get_mut(&batch.conn).into_iter().chain([&mut self.total]) {
+            (taken.payloads, taken.bytes) = (taken.payloads - batch.load.payloads, taken.bytes - batch.load.bytes);
+        }
+        for key in &batch.awaited {
+            let Some(upload) = self.payloads.get_mut(key) else { continue };
+            upload.batches.retain(|other| *other != name);
+            if upload.batches.is_empty() {
+                self.payloads.remove(key);
+                self.dropped.push(key.clone());
+            }
+        }
+        Some(batch)
+    }
+}

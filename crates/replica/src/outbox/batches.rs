@@ -1,0 +1,143 @@
+//! Which queued changes the cluster is to save together.
+//!
+//! A batch is named by its last number, and takes its turn there. It is stored beside its records for as long as all of
+//! them are queued, so one that lacks a record has been damaged. A change that stands alone needs no entry.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use instep_model::SpaceId;
+use instep_store::Store;
+use instep_wire::limits::{BATCH_BYTES, BATCH_CHANGES};
+use serde::{Deserialize, Serialize};
+
+use super::{Queued, Seq};
+use crate::{
+    Result,
+    meta::{self, Table},
+};
+
+/// What it takes to offer a batch, or a change that stands alone.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Size {
+    pub changes: usize,
+    /// Of the records.
+    pub bytes: usize,
+    /// The length of the longest large payload.
+    pub payload: Option<u64>,
+}
+
+impl Size {
+    pub fn of(queued: &Queued) -> Self {
+        Self { changes: 1, bytes: queued.bytes as usize, payload: queued.large.as_ref().map(|key| key.len) }
+    }
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(super) struct Batch {
+    /// Its numbers, in order.
+    pub runs: Vec<Range<Seq>>,
+    pub size: Size,
+}
+
+impl Batch {
+    fn last(&self) -> Seq {
+        self.runs.last().map_or(0, |run| run.end - 1)
+    }
+}
+
+/// The batches of a write in the making: one, unless the write is too long for that.
+#[derive(Debug, Default)]
+pub(super) struct Binder(Vec<Batch>);
+
+impl Binder {
+    pub fn add(&mut self, seq: Seq, queued: &Queued) {
+        let Size { bytes, payload, .. } = Size::of(queued);
+        if self.0.last().is_none_or(|last| last.size.changes == BATCH_CHANGES || last.size.bytes + bytes > BATCH_BYTES)
+        {
+            self.0.push(Batch::default());
+        }
+        let Some(Batch { runs, size }) = self.0.last_mut() else { return };
+        *size = Size { changes: size.changes + 1, bytes: size.bytes + bytes, payload: size.payload.max(payload) };
+        match runs.last_mut() {
+            Some(run) if run.end == seq => run.end += 1,
+            _ => runs.push(seq..seq + 1),
+        }
+    }
+
+    fn batches(&self) -> impl Iterator<Item = &Batch> {
+        self.0.iter().filter(|batch| batch.size.changes > 1)
+    }
+
+    /// Call [`Batches::bind`] once this is committed.
+    pub fn store(&self, store: &mut Store, space: SpaceId) -> Result<()> {
+        self.batches().try_for_each(|batch| Table::Batches.put(store, space, &batch.last().to_be_bytes(), batch))
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Batches {
+    by_last: BTreeMap<Seq, Batch>,
+    /// For each run's start: its end, and its batch.
+    runs: BTreeMap<Seq, (Seq, Seq)>,
+}
+
+impl Batches {
+    /// Reads a space's batches. Those of `earlier` that are still whole stay, since damage may have taken their entries.
+    /// Also returns those that lack some of the `queued` changes.
+    pub fn load(
+        store: &Store,
+        space: SpaceId,
+        earlier: &Self,
+        queued: &BTreeMap<Seq, Queued>,
+    ) -> Result<(Self, Vec<Seq>)> {
+        let is_whole = |batch: &Batch| {
+            batch
+                .runs
+                .iter()
+                .all(|run| run.start < run.end && queued.range(run.clone()).count() as u64 == run.end - run.start)
+        };
+        let (mut batches, mut broken) = (Self::default(), Vec::new());
+        earlier.by_last.values().filter(|batch| is_whole(batch)).for_each(|batch| batches.insert(batch.clone()));
+        for entry in Table::Batches.scan(store, space) {
+            let Ok(batch) = meta::decode::<Batch>(&entry?.1) else { continue };
+            broken.extend((!is_whole(&batch)).then(|| batch.last()));
+            batches.insert(batch);
+        }
+        Ok((batches, broken))
+    }
+
+    pub fn bind(&mut self, binder: &Binder) {
+        binder.batches().for_each(|batch| self.insert(batch.clone()));
+    }
+
+    fn insert(&mut self, batch: Batch) {
+        self.runs.extend(batch.runs.iter().map(|run| (run.start, (run.end, batch.last()))));
+        self.by_last.insert(batch.last(), batch);
+    }
+
+    /// The numbers that name the batches, in order.
+    pub fn lasts(&self) -> impl Iterator<Item = Seq> {
+        self.by_last.keys().copied()
+    }
+
+    pub fn get(&self, last: Seq) -> Option<&Batch> {
+        self.by_last.get(&last)
+    }
+
+    /// The end of the run that a change is in, and the last number of its batch.
+    pub fn place(&self, seq: Seq) -> (Seq, Seq) {
+        let run = self.runs.range(..=seq).next_back().map(|(_, place)| *place);
+        run.filter(|(end, _)| seq < *end).unwrap_or((seq + 1, seq))
+    }
+
+    pub fn last_of(&self, seq: Seq) -> Seq {
+        self.place(seq).1
+    }
+
+    /// Lets each change of a batch stand alone, because they are beginning to leave.
+    pub fn dissolve(&mut self, store: &mut Store, space: SpaceId, last: Seq) -> Result<()> {
+        let Some(batch) = self.by_last.remove(&last) else { return Ok(()) };
+        batch.runs.iter().for_each(|run| _ = self.runs.remove(&run.start));
+        Table::Batches.remove(store, space, &last.to_be_bytes())
+    }
+}

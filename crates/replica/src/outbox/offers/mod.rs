@@ -1,0 +1,382 @@
+//! Offering the outbox to an owner: which batch goes next, and in what form.
+//!
+//! A batch is known here by its last number, and a change that stands alone is a batch of one. Unsaved batches go in
+//! order, except that each waits only for what it follows. `hedging` chooses the owner, and `verdicts` takes the answers.
+
+mod hedging;
+mod parts;
+mod verdicts;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hedging::Hedging;
+use instep_model::{NodeIndex, TreeId, TypeName};
+use instep_wire::{
+    ConnId, Now, Offered, PayloadKey, RequestId, ShortName, ToNode,
+    limits::{BATCH_PAYLOADS, OFFER_CHANGES, OFFERED_PAYLOADS},
+};
+use parts::Parts;
+
+use super::{Outbox, Seq, Size, read_encoded};
+use crate::{Result, core::Core, route::Backoff, space::Space};
+
+const WINDOW_BATCHES: usize = 4096;
+const WINDOW_BYTES: usize = 4 << 20;
+const WINDOW_UPLOADS: usize = 64;
+/// A batch goes in parts if it is longer than this, and than two frames.
+const UNPARTED_BYTES: usize = 2 << 10;
+/// How many changes one turn looks at for a frame.
+const LOOKS: usize = 4096;
+
+#[derive(Debug)]
+enum Stage {
+    Offered,
+    InParts(Box<Parts>),
+    /// The node has been asked whether it is saved already.
+    Recalled(RequestId),
+}
+
+#[derive(Debug)]
+struct Sent {
+    conn: ConnId,
+    /// When its last frame left, and where that ends on the link.
+    at: Now,
+    place: u64,
+    size: Size,
+    stage: Stage,
+    /// Whether the cluster was known to have all the membership held here. If not, a refusal may come of a lost grant.
+    membership_agreed: bool,
+}
+
+impl Sent {
+    fn is_upload(&self) -> bool {
+        self.size.payload.is_some()
+    }
+
+    /// The most of its payloads that the node asks for at a time.
+    fn payloads(&self) -> usize {
+        if self.is_upload() { self.size.changes.min(BATCH_PAYLOADS) } else { 0 }
+    }
+
+    /// Whether the node will log it ahead of what is sent on `conn` now.
+    fn is_ahead_on(&self, conn: ConnId) -> bool {
+        let is_all_sent = match &self.stage {
+            Stage::Offered => true,
+            Stage::InParts(parts) => parts.is_all_sent(),
+            Stage::Recalled(_) => false,
+        };
+        self.conn == conn && is_all_sent && !self.is_upload()
+    }
+}
+
+/// Where each queued batch stands. A number whose change has left the outbox is dropped when it is next met.
+#[derive(Debug, Default)]
+pub(crate) struct Offers {
+    /// The first unsaved change not yet considered.
+    fresh: Seq,
+    again: BTreeSet<Seq>,
+    /// Batches that wait for `rest`.
+    resting: Vec<Seq>,
+    rest: Backoff,
+    /// When the node first and last lacked a parent in each tree that this device cannot give it.
+    orphaned: BTreeMap<TreeId, (Now, Now)>,
+    /// Batches that wait for room among the uploads.
+    large: BTreeSet<Seq>,
+    /// For a batch, those that follow it and wait until it is saved or ahead of them on the link.
+    blocked: BTreeMap<Seq, Vec<Seq>>,
+
+    sent: BTreeMap<Seq, Sent>,
+    /// The size of those that are no uploads, and the number of those that are.
+    sent_bytes: usize,
+    uploads: usize,
+    /// How many payloads the node may be asking for at a time.
+    payloads: usize,
+    /// Those that have parts left to send.
+    unfinished: BTreeSet<Seq>,
+    /// Batches that were sent and have had no verdict, so that they may be saved.
+    unanswered: BTreeSet<Seq>,
+    last_request: RequestId,
+    /// For batches that go in parts, the node that was last sent some.
+    begun: BTreeMap<Seq, NodeIndex>,
+
+    /// Changes that were saved since the last subscription.
+    saved: BTreeSet<Seq>,
+    /// Those saved before it, which a restored cluster may have lost. They are offered again if the feed does not show
+    /// them, from `next_doubted` on.
+    doubted: BTreeSet<Seq>,
+    next_doubted: Seq,
+    /// Whether a node has lacked one of them, so that they go first.
+    has_seen_loss: bool,
+
+    hedging: Hedging,
+}
+
+impl Offers {
+    /// Starts over with the first change, for a new connection. What is on its way over a live one stays there.
+    pub fn restart(&mut self) {
+        (self.fresh, self.next_doubted, self.has_seen_loss, self.rest) = Default::default();
+        self.hedging.restart();
+        self.doubted.append(&mut self.saved);
+        self.again.clear();
+        self.resting.clear();
+        self.orphaned.clear();
+        self.large.clear();
+        self.blocked.clear();
+    }
+
+    /// Considers the changes from `seq` on again, since some have been put among them.
+    pub(super) fn go_back_to(&mut self, seq: Seq) {
+        self.fresh = self.fresh.min(seq);
+    }
+
+    pub fn offer_again(&mut self, seq: Seq) {
+        self.again.insert(seq);
+    }
+
+    fn note_sent(&mut self, last: Seq, sent: Sent) {
+        self.hedging.note_sent(&sent, self.sent.len() == self.uploads);
+        if sent.is_upload() {
+            self.uploads += 1
+        } else {
+            self.sent_bytes += sent.size.bytes
+        }
+        self.payloads += sent.payloads();
+        if sent.is_ahead_on(sent.conn) {
+            self.unblock(last);
+        }
+        self.sent.insert(last, sent);
+    }
+
+    /// Stops waiting for a batch's verdict.
+    pub(super) fn forget(&mut self, last: Seq) {
+        if let Some(sent) = self.sent.remove(&last) {
+            if sent.is_upload() {
+                self.uploads -= 1
+            } else {
+                self.sent_bytes -= sent.size.bytes
+            }
+            self.payloads -= sent.payloads();
+            self.unfinished.remove(&last);
+        }
+    }
+
+    /// Takes back the chosen batches that are on their way.
+    fn take_back(&mut self, mut chosen: impl FnMut(&Sent) -> bool) {
+        let lasts: Vec<_> = self.sent.iter().filter(|(_, sent)| chosen(sent)).map(|(last, _)| *last).collect();
+        for last in lasts {
+            self.forget(last);
+            self.again.insert(last);
+            self.unanswered.insert(last);
+        }
+    }
+
+    pub(super) fn note_saved(&mut self, seq: Seq) {
+        self.doubted.remove(&seq);
+        self.saved.insert(seq);
+        self.note_decided(seq);
+    }
+
+    /// Notes that a change is leaving the outbox.
+    pub(super) fn note_gone(&mut self, seq: Seq) {
+        self.saved.remove(&seq);
+        // The rest of its batch now stands alone.
+        if self.doubted.remove(&seq) {
+            self.next_doubted = 0;
+        }
+        self.note_decided(seq);
+    }
+
+    fn note_decided(&mut self, seq: Seq) {
+        self.again.remove(&seq);
+        self.unanswered.remove(&seq);
+        if self.begun.remove(&seq).is_some() && self.begun.is_empty() {
+            self.hedging.release();
+        }
+        self.unblock(seq);
+    }
+
+    fn unblock(&mut self, last: Seq) {
+        self.again.extend(self.blocked.remove(&last).into_iter().flatten());
+    }
+
+    fn has_any_to_send(&self, outbox: &Outbox, may_doubt: bool) -> bool {
+        [&self.again, &self.large, &self.unfinished].iter().any(|lasts| !lasts.is_empty())
+            || outbox.unsaved.range(self.fresh..).next().is_some()
+            || (may_doubt || self.has_seen_loss) && self.doubted.range(self.next_doubted..).next().is_some()
+    }
+
+    fn may_upload(&self, round: &Round) -> bool {
+        round.takes_uploads && self.uploads < WINDOW_UPLOADS && self.payloads + BATCH_PAYLOADS <= OFFERED_PAYLOADS
+    }
+
+    /// A change of the batch whose turn it is.
+    fn next_in_turn(&mut self, outbox: &Outbox, round: &Round) -> Option<Seq> {
+        let pass = |seqs: &BTreeSet<Seq>, next: &mut Seq| {
+            let seq = *seqs.range(*next..).next().filter(|seq| outbox.changes[*seq].commit <= round.durable)?;
+            let (end, _) = outbox.batches.place(seq);
+            *next = end;
+            Some(end - 1)
+        };
+        let has_room = self.may_upload(round);
+        (self.has_seen_loss.then(|| pass(&self.doubted, &mut self.next_doubted)).flatten())
+            .or_else(|| has_room.then(|| self.large.pop_first()).flatten())
+            .or_else(|| self.again.pop_first())
+            .or_else(|| pass(&outbox.unsaved, &mut self.fresh))
+            .or_else(|| round.may_doubt.then(|| pass(&self.doubted, &mut self.next_doubted)).flatten())
+    }
+
+    /// The next batch that can go now.
+    fn next_batch(&mut self, outbox: &Outbox, round: &mut Round) -> Option<Seq> {
+        while round.looks < LOOKS && self.sent.len() < WINDOW_BATCHES && self.sent_bytes < WINDOW_BYTES {
+            round.looks += 1;
+            let last = outbox.batches.last_of(self.next_in_turn(outbox, round)?);
+            let Some(queued) = outbox.changes.get(&last).filter(|_| !self.sent.contains_key(&last)) else { continue };
+            let size = outbox.size(last);
+            round.looks += size.changes - 1;
+            let parents = outbox.batches_before(last).filter(|parent| outbox.unsaved.contains(parent));
+            let is_ahead = |parent: &Seq| self.sent.get(parent).is_some_and(|sent| sent.is_ahead_on(round.conn));
+            if queued.commit > round.durable {
+                self.go_back_to(last);
+            } else if let Some(parent) = parents.filter(|parent| !is_ahead(parent)).max() {
+                self.blocked.entry(parent).or_default().push(last);
+            } else if size.payload.is_some() && !self.may_upload(round) {
+                self.large.insert(last);
+            } else {
+                return Some(last);
+            }
+        }
+        None
+    }
+}
+
+/// What holds while one frame is made.
+struct Round {
+    conn: ConnId,
+    node: NodeIndex,
+    now: Now,
+    /// The last commit that is durable.
+    durable: u64,
+    takes_uploads: bool,
+    /// Whether the feed has had its chance to show what was saved over earlier connections.
+    may_doubt: bool,
+    membership_agreed: bool,
+    looks: usize,
+}
+
+impl Round {
+    fn sent(&self, size: Size, stage: Stage) -> Sent {
+        Sent { conn: self.conn, at: self.now, place: 0, size, stage, membership_agreed: self.membership_agreed }
+    }
+}
+
+impl Outbox {
+    /// The other queued batches that a batch directly follows, with repeats.
+    fn batches_before(&self, last: Seq) -> impl Iterator<Item = Seq> {
+        let parents = self.members(last).flat_map(|seq| self.parents_of(seq));
+        parents.map(|parent| self.batches.last_of(parent)).filter(move |parent| *parent != last)
+    }
+}
+
+impl Space {
+    /// Offers a frame of what is durable and not yet on its way.
+    pub fn offer(&mut self, core: &mut Core) -> Result<()> {
+        self.refuse_broken(core)?;
+        self.offers.take_back_overdue(core, &self.route);
+        if !self.offers.resting.is_empty() && core.clock.due(self.offers.rest.until) {
+            self.offers.again.extend(self.offers.resting.drain(..));
+        }
+        let may_doubt = self.is_denied() || self.session.as_ref().is_some_and(|session| session.covers(0));
+        if !self.offers.has_any_to_send(&self.outbox, may_doubt) {
+            self.offers.hedging.rest();
+            return Ok(());
+        }
+        let Some(conn) = self.saver(core).filter(|conn| core.links.has_room(*conn)) else { return Ok(()) };
+        let (now, node) = (core.clock.now, core.links.open[&conn].node);
+        // The owner of choice may have most of an upload already, so another does not get it for answering a dial sooner.
+        let takes_uploads = !self.is_seeking_node() || node == self.route.owner(0) || self.offers.hedging.has_keeper();
+        let (durable, membership_agreed) = (core.store.synced(), self.membership_agreed(core));
+        let mut round = Round { conn, node, now, durable, takes_uploads, may_doubt, membership_agreed, looks: 0 };
+        self.ask_after_unanswered(core, &round);
+        if self.send_part(core, conn)? || self.send_batches(core, &mut round)? || round.looks >= LOOKS {
+            core.clock.again();
+        }
+        Ok(())
+    }
+
+    /// Whether the subscription has yet to reach a node.
+    pub fn is_seeking_node(&self) -> bool {
+        self.denied.is_none() && !self.session.as_ref().is_some_and(|session| session.subscribed)
+    }
+
+    /// Whether a change with this payload waits for its verdict on `conn`.
+    pub fn is_uploading(&self, key: &PayloadKey, conn: ConnId) -> bool {
+        let mut sent =
+            self.outbox.with_payload(key).filter_map(|it| self.offers.sent.get(&self.outbox.batches.last_of(it)));
+        sent.any(|sent| sent.conn == conn)
+    }
+
+    /// Sends a frame that stands for these batches.
+    fn send_for(&mut self, core: &mut Core, conn: ConnId, message: &ToNode, lasts: impl IntoIterator<Item = Seq>) {
+        self.meter.sent += core.send(conn, message);
+        let place = core.links.open.get(&conn).map_or(0, |link| link.place());
+        for last in lasts {
+            self.offers.sent.entry(last).and_modify(|sent| (sent.at, sent.place) = (core.clock.now, place));
+        }
+    }
+
+    /// Asks the node what it has of the batches whose verdicts never came, unless it is as quick to send them again.
+    fn ask_after_unanswered(&mut self, core: &mut Core, round: &Round) {
+        let mut lasts = Vec::from_iter(std::iter::from_fn(|| self.offers.unanswered.pop_first()).take(OFFER_CHANGES));
+        lasts.retain(|last| self.outbox.changes.contains_key(last) && !self.offers.sent.contains_key(last));
+        let is_begun = |last: &mut Seq| self.offers.begun.get(last) == Some(&round.node);
+        for last in Vec::from_iter(lasts.extract_if(.., is_begun)) {
+            self.begin_parts(core, round, last);
+        }
+        if lasts.iter().map(|last| self.outbox.size(*last).bytes).sum::<usize>() <= 2 * core.links.frame_bytes() {
+            return;
+        }
+        self.offers.last_request += 1;
+        let (request, mut changes) = (self.offers.last_request, BTreeMap::<TypeName, Vec<_>>::new());
+        for &last in &lasts {
+            let (queued, size) = (&self.outbox.changes[&last], Size { payload: None, ..self.outbox.size(last) });
+            let ty = self.outbox.trees[&queued.tree].ty.clone();
+            changes.entry(ty).or_default().push(ShortName::of(queued.tree, queued.id));
+            self.offers.note_sent(last, round.sent(size, Stage::Recalled(request)));
+        }
+        let recall = ToNode::Recall { space: self.id, request, changes: changes.into_iter().collect() };
+        self.send_for(core, round.conn, &recall, lasts);
+    }
+
+    /// Fills a frame with whole batches, or begins a long one. Says whether there was any.
+    fn send_batches(&mut self, core: &mut Core, round: &mut Round) -> Result<bool> {
+        let (frame_bytes, mut records, mut lasts, mut long) = (core.links.frame_bytes(), Vec::new(), Vec::new(), None);
+        while records.len() < frame_bytes
+            && let Some(last) = self.offers.next_batch(&self.outbox, round)
+        {
+            let size = self.outbox.size(last);
+            if size.changes > 1 && size.bytes > UNPARTED_BYTES.max(2 * frame_bytes)
+                || self.offers.begun.contains_key(&last)
+            {
+                long = Some(last);
+                break;
+            }
+            Offered::begin_batch(&mut records, size.changes);
+            for seq in self.outbox.members(last) {
+                records.extend_from_slice(&read_encoded(&core.store, self.id, seq)?);
+            }
+            self.offers.note_sent(last, round.sent(size, Stage::Offered));
+            lasts.push(last);
+        }
+        let is_any = !lasts.is_empty() || long.is_some();
+        if !lasts.is_empty() {
+            self.send_for(core, round.conn, &ToNode::Offer { space: self.id, records: records.into() }, lasts);
+        }
+        long.into_iter().for_each(|last| self.begin_parts(core, round, last));
+        Ok(is_any)
+    }
+
+    /// Offers the resting changes at once, because what they waited for may have come.
+    pub fn end_rest(&mut self) {
+        self.offers.rest = Backoff::default();
+    }
+}

@@ -1,0 +1,110 @@
+//! Acting on what a node says of offered batches.
+
+use std::time::Duration;
+
+use instep_model::ChangeId;
+use instep_wire::{ConnId, Now, Refusal, RequestId, Verdict};
+
+use super::{Offers, Seq, Stage};
+use crate::{Result, core::Core, outbox::Reason, route::Backoff, space::Space};
+
+/// How long other devices get to bring back a parent that the cluster lost, before its child is set aside.
+const ORPHANED_AFTER: Duration = Duration::from_secs(20);
+
+impl Offers {
+    /// Takes in that the node has named all that it has saved of a recall, and offers the rest.
+    pub fn take_recalled(&mut self, request: RequestId, now: Now) {
+        let asked = self.sent.iter().filter(|(_, sent)| matches!(sent.stage, Stage::Recalled(of) if of == request));
+        for last in Vec::from_iter(asked.map(|(last, _)| *last)) {
+            self.forget(last);
+            self.again.insert(last);
+            self.hedging.note_answer(now);
+        }
+    }
+}
+
+impl Space {
+    pub fn take_verdicts(&mut self, core: &mut Core, conn: ConnId, verdicts: &[(ChangeId, Verdict)]) -> Result<()> {
+        let now = core.clock.now;
+        let (mut unavailable, mut is_answer) = (false, false);
+        for &(id, verdict) in verdicts {
+            let Some((seq, _)) = self.outbox.find(&id) else {
+                if verdict == Verdict::Saved {
+                    self.pardon(core, id)?;
+                }
+                continue;
+            };
+            let last = self.outbox.batches.last_of(seq);
+            if verdict == Verdict::ParentMissing && self.is_orphaned(core, last) {
+                self.refuse(core, [last], Reason::ParentLost)?;
+                continue;
+            }
+            let offers = &mut self.offers;
+            let sent = offers.sent.get(&last).filter(|sent| sent.conn == conn);
+            sent.inspect(|sent| offers.hedging.note_verdict(sent, verdict == Verdict::Saved, now));
+            // A late refusal from a node that was left must not cut short the patience with the next.
+            is_answer |= sent.is_some() || verdict == Verdict::Saved;
+            match (verdict, sent.map(|sent| sent.membership_agreed)) {
+                (Verdict::Saved, _) => self.take_saved(core, last),
+                // It has gone to another owner since, whose answer will do.
+                (_, None) => {}
+                (Verdict::Unavailable, _) => {
+                    offers.forget(last);
+                    offers.again.insert(last);
+                    unavailable = true;
+                }
+                (Verdict::ParentMissing, _) | (Verdict::Refused(Refusal::NotPermitted), Some(false)) => {
+                    offers.forget(last);
+                    if offers.resting.is_empty() {
+                        offers.rest.pause(core);
+                    }
+                    offers.resting.push(last);
+                }
+                (Verdict::Refused(refusal), _) => {
+                    self.refuse(core, Vec::from_iter(self.outbox.members(last)), refusal.into())?
+                }
+            }
+        }
+        if is_answer {
+            self.offers.hedging.note_answer(now);
+        }
+        if unavailable {
+            self.offers.hedging.note_unavailable(core, conn);
+        }
+        Ok(())
+    }
+
+    fn take_saved(&mut self, core: &mut Core, last: Seq) {
+        self.offers.hedging.note_saved();
+        if self.offers.resting.is_empty() {
+            self.offers.rest = Backoff::default();
+        }
+        if self.outbox.unsaved.contains(&last) {
+            return self.note_saved(core, last);
+        }
+        self.offers.forget(last);
+        for seq in Vec::from_iter(self.outbox.members(last)) {
+            self.offers.note_saved(seq);
+            self.await_cover(seq, core.clock.now);
+        }
+    }
+
+    /// Whether the cluster has long lacked a parent of this batch, although all that was held here has been offered.
+    fn is_orphaned(&mut self, core: &Core, last: Seq) -> bool {
+        let (offers, outbox) = (&mut self.offers, &self.outbox);
+        let follows_doubted = outbox.batches_before(last).any(|parent| offers.doubted.contains(&parent));
+        offers.has_seen_loss |= follows_doubted;
+        if follows_doubted
+            || outbox.batches_before(last).any(|parent| outbox.unsaved.contains(&parent))
+            || !self.session.as_ref().is_some_and(|session| session.covers(0))
+        {
+            return false;
+        }
+        let now = core.clock.now;
+        let (first, latest) = offers.orphaned.entry(outbox.changes[&last].tree).or_insert((now, now));
+        if now > std::mem::replace(latest, now) + ORPHANED_AFTER {
+            *first = now;
+        }
+        now > *first + ORPHANED_AFTER
+    }
+}

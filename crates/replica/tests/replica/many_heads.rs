@@ -1,0 +1,66 @@
+//! Edits of an object that has more heads than one change can name.
+
+use instep_model::{Heads, TreeId};
+use instep_replica::Target;
+use serde_json::{Value, json};
+
+use crate::{
+    Depot,
+    alone::{Alone, SPACE, after, note},
+};
+
+impl Alone {
+    /// An object with so many concurrent patches, and the value that they give it.
+    fn contested(&mut self, heads: usize, patch: fn(usize) -> Value) -> (TreeId, Heads) {
+        let first = self.write_patch(note(), json!({})).unwrap();
+        let fork = |number| self.write_patch(after(first.object, &[first.change]), patch(number)).unwrap().change;
+        (first.object, (0..heads).map(fork).collect())
+    }
+
+    fn value(&self, object: TreeId) -> Value {
+        self.replica.object(SPACE, object).unwrap().value.to().unwrap()
+    }
+}
+
+#[test]
+fn an_edit_wins_over_all_held_heads_and_over_all_shown_ones() {
+    for (heads, is_shown) in [256, 257, 300, 513, 10_000].into_iter().flat_map(|heads| [(heads, false), (heads, true)])
+    {
+        let mut alone = Alone::new(heads as u64);
+        let (object, shown) =
+            alone.contested(heads, |number| json!({"field": number, format!("own{}", number % 7): number}));
+        let mut expected = alone.value(object);
+        expected["field"] = json!("mine");
+        let target = Target::Append { object, parents: is_shown.then_some(shown) };
+        let edit = alone.write_patch(target, json!({"field": "mine"})).unwrap();
+        alone.run();
+        let alone = alone.lose_power();
+        assert_eq!(alone.replica.entry(SPACE, object).unwrap().heads, Heads::one(edit.change));
+        assert_eq!(alone.value(object), expected);
+    }
+}
+
+#[test]
+fn joining_heads_leaves_a_value_that_is_no_object_as_it_is() {
+    let mut alone = Alone::new(0);
+    let (object, _) = alone.contested(300, |number| json!([number]));
+    let before = alone.value(object);
+    let content = alone.replica.stager().bytes("a photo".into()).unwrap();
+    let edit = instep_replica::Edit { target: Target::Append { object, parents: None }, content };
+    alone.replica.write(SPACE, vec![edit], 2, alone.now).unwrap();
+    assert_eq!(alone.value(object), before);
+}
+
+#[test]
+fn the_cluster_saves_an_edit_of_300_heads() {
+    let mut depot = Depot::new(0);
+    let Depot { world, crew, office, .. } = &mut depot;
+    let first = world.create(*office, "order");
+    let fork = || (Target::Append { object: first.object, parents: Some(Heads::one(first.change)) }, None);
+    world.write_batch(*office, std::iter::repeat_with(fork).take(300).collect()).unwrap();
+    world.sync(*office);
+    world.sync(*crew);
+    let edit = world.write_batch(*crew, vec![(Target::Append { object: first.object, parents: None }, None)]).unwrap();
+    world.settle();
+    assert_eq!(world.heads(*office, first.object), Heads::one(edit[0].change));
+}
