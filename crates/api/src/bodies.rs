@@ -386,7 +386,7 @@ pub struct Changes {
     pub next: Option<ChangeId>,
 }
 
-/// A local write that the cluster refused for good. Its payload stays readable.
+/// A local write that the cluster refused. Its payload stays readable.
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct Refusal {
     /// The change.
@@ -395,6 +395,15 @@ pub struct Refusal {
     /// Its object.
     #[schema(value_type = Id)]
     pub object: TreeId,
+    /// The object's type.
+    #[serde(rename = "type")]
+    #[schema(value_type = Type)]
+    pub ty: String,
+    /// The changes that it follows.
+    #[schema(value_type = Vec<Id>)]
+    pub parents: Heads,
+    /// When it was written, in milliseconds since 1970 on this device's clock.
+    pub time_ms: u64,
     /// Why it was refused.
     pub reason: String,
 }
@@ -434,6 +443,10 @@ pub struct BatchWrite {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Id>)]
     pub object: Option<TreeId>,
+    /// The heads of `object` that an editor showed, to follow in place of the held ones. There may be any number.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<Id>>)]
+    pub parents: Option<Heads>,
     /// A JSON merge patch.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Value>)]
@@ -443,7 +456,7 @@ pub struct BatchWrite {
     pub bytes: Option<Base64>,
 }
 
-/// Writes that the device makes together or not at all.
+/// Writes that the device makes, and the cluster saves, together or not at all.
 #[derive(Debug, Clone, Default, Serialize, Deserialize, ToSchema)]
 pub struct Batch {
     /// The writes.

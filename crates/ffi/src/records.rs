@@ -220,7 +220,7 @@ impl From<device::ChangeInfo> for ChangeInfo {
     }
 }
 
-/// A local write that the cluster refused for good.
+/// A local write that the cluster refused.
 #[derive(uniffi::Record)]
 pub struct RefusedChange {
     /// Its object.
@@ -229,11 +229,18 @@ pub struct RefusedChange {
     pub change: String,
     /// Why it was refused.
     pub reason: String,
+    /// Its object's type.
+    pub type_name: String,
+    /// The changes that it follows.
+    pub parents: Vec<String>,
+    /// When it was written, in milliseconds since 1970 on this device's clock.
+    pub time_ms: u64,
 }
 
 impl From<device::RefusedChange> for RefusedChange {
-    fn from(refused: device::RefusedChange) -> Self {
-        Self { id: refused.object.to_string(), change: refused.id.to_string(), reason: refused.reason }
+    fn from(device::RefusedChange { id, object, ty, parents, time_ms, reason }: device::RefusedChange) -> Self {
+        let (change, type_name, parents) = (id.to_string(), ty.to_string(), texts(&parents));
+        Self { id: object.to_string(), change, reason, type_name, parents, time_ms }
     }
 }
 

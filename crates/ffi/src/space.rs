@@ -119,10 +119,15 @@ impl Space {
         Ok(self.0.fetch(id.parse()?, timeout)?.into())
     }
 
-    /// Local changes that the cluster refused for good.
+    /// Local changes that the cluster refused, in the order of writing.
     #[uniffi::method(default(after = None, limit = 1000))]
     pub fn refused(&self, after: Option<String>, limit: u32) -> Result<RefusedPage> {
         Ok(self.0.refused(parse(after)?, limit as usize)?.into())
+    }
+
+    /// Offers all refused changes again, as they were written. Durable on return; works offline.
+    pub fn retry_refused(&self) -> Result<()> {
+        Ok(self.0.retry_refused()?)
     }
 
     /// Takes a change off the refused list, and frees its payload.

@@ -59,7 +59,8 @@ fn content(space: &Space, entry: device::Entry) -> Result<Content> {
     if deleted {
         return Ok(content);
     }
-    let mut patches = of_kind(Kind::Patch);
+    // An empty one only joins heads.
+    let mut patches = of_kind(Kind::Patch).filter(|patch| patch.size > 0);
     content.json = match (patches.next(), patches.next()) {
         (None, _) => None,
         // Merging would drop a record's nulls and reorder its fields.

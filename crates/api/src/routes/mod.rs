@@ -60,6 +60,7 @@ fn described() -> OpenApiRouter<Api> {
         .routes(routes!(reads::fetch_object))
         .routes(routes!(reads::resolve_object))
         .routes(routes!(reads::list_refused))
+        .routes(routes!(spaces::retry_refused))
         .routes(routes!(reads::discard_refused))
         .routes(routes!(contents::get_content))
         .routes(routes!(contents::list_contents))

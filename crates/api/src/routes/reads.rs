@@ -150,14 +150,21 @@ pub async fn list_changes(
     Ok(Json(Changes { changes: page.items.into_iter().map(Into::into).collect(), next: page.next }))
 }
 
-/// The local writes that the cluster refused for good. Their payloads stay readable.
+/// The local writes that the cluster refused, in the order of writing. Their payloads stay readable.
 #[utoipa::path(
     get, path = "/v1/spaces/{space}/refused", tag = "changes", params(SpacePath, Paging),
     responses((status = 200, description = "A page", body = Refusals)),
 )]
 pub async fn list_refused(space: Joined, Query(paging): Query<Paging>) -> Result<Json<Refusals>> {
     let page = space.call(move |space| Ok(space.refused(paging.after, paging.limit())?)).await?;
-    let refusal = |device::RefusedChange { id, object, reason, .. }| Refusal { id, object, reason };
+    let refusal = |device::RefusedChange { id, object, ty, parents, time_ms, reason }| Refusal {
+        id,
+        object,
+        ty: ty.to_string(),
+        parents,
+        time_ms,
+        reason,
+    };
     Ok(Json(Refusals { changes: page.items.into_iter().map(refusal).collect(), next: page.next }))
 }
 

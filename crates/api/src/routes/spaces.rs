@@ -79,6 +79,15 @@ pub async fn get_status(space: Joined) -> Result<Json<Status>> {
     space.call(|space| Ok(Json(Status::of(&space)?))).await
 }
 
+/// Offers all refused changes again, with their ids unchanged.
+#[utoipa::path(
+    post, path = "/v1/spaces/{space}/refused/retry", tag = "changes", params(SpacePath),
+    responses((status = 200, description = "They are queued; the status now", body = Status)),
+)]
+pub async fn retry_refused(space: Joined) -> Result<Json<Status>> {
+    space.call(|space| Ok(Json(space.retry_refused().and_then(|()| Status::of(&space))?))).await
+}
+
 /// Waits until the device has all that was saved before the request, and its own earlier writes are saved or refused.
 #[utoipa::path(
     post, path = "/v1/spaces/{space}/sync", tag = "spaces", params(SpacePath, Patience),

@@ -144,7 +144,8 @@ pub async fn create_object(
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Parents {
-    /// Change ids, joined by commas: the heads that an editor showed. The default is the held heads.
+    /// Change ids, joined by commas: the heads that an editor showed. The default is the held heads. A URL has room for
+    /// 1,000; a batch takes any number.
     #[param(pattern = "^[0-9a-f]{64}(,[0-9a-f]{64})*$")]
     parents: Option<String>,
 }
@@ -192,7 +193,7 @@ pub async fn delete_object(space: Joined, Path(path): Path<ObjectPath>, until: U
     until.answer(&space, written).await
 }
 
-/// Makes up to 10,000 writes, or none of them, with one fsync. The cluster saves them one by one.
+/// Makes up to 10,000 writes, or none of them, with one fsync. The cluster saves or refuses them together.
 #[utoipa::path(
     post, path = "/v1/spaces/{space}/batch", tag = "objects", params(SpacePath), request_body = Batch,
     responses((status = 200, description = "Fsynced", body = BatchWritten)),
@@ -219,9 +220,11 @@ fn batch_write(write: BatchWrite) -> Result<Write<'static>> {
     let patch = write.patch.map(|patch| Content::new(Kind::Patch, patch.0));
     let mut contents = patch.into_iter().chain(write.bytes.map(|bytes| Content::bytes(bytes.0)));
     let first = contents.next().ok_or_else(|| Code::Invalid.because("give `patch`, `bytes` or both"))?;
-    let write = match (write.ty, write.object) {
-        (Some(ty), None) => Write::create(type_name(&ty)?, first),
-        (None, Some(object)) => Write::change(object, first),
+    let write = match (write.ty, write.object, write.parents.filter(|parents| !parents.is_empty())) {
+        (Some(ty), None, None) => Write::create(type_name(&ty)?, first),
+        (None, Some(object), None) => Write::change(object, first),
+        (None, Some(object), Some(parents)) => Write::change_from(object, parents, first),
+        (Some(_), None, Some(_)) => return Err(Code::Invalid.because("a new object has no `parents`")),
         _ => return Err(Code::Invalid.because("give either `type` or `object`")),
     };
     Ok(contents.fold(write, Write::then))

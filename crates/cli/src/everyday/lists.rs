@@ -8,7 +8,7 @@ use std::{
 use anyhow::Result;
 use clap::Args;
 use instep_api::{
-    bodies::{Changes, Entries, Listed, Refusals},
+    bodies::{Changes, Entries, Listed, Refusals, Status},
     limits::PAGE_ITEMS,
 };
 use instep_device::ChangeId;
@@ -16,7 +16,7 @@ use serde::Serialize;
 use ureq::http::Method;
 
 use super::{Action, Space};
-use crate::output::{Format, note, plain};
+use crate::output::{Format, count, note, plain};
 
 /// The last millisecond of the year 9999. An author's clock can say anything.
 const LATEST_TIME_MS: u64 = 253_402_300_799_999;
@@ -117,6 +117,9 @@ pub struct Refused {
     /// Take this change off the list, and free its payload
     #[arg(long, value_name = "CHANGE")]
     discard: Option<ChangeId>,
+    /// Offer them all again, as they were written
+    #[arg(long, conflicts_with = "discard")]
+    retry: bool,
 }
 
 impl Action for Refused {
@@ -125,6 +128,14 @@ impl Action for Refused {
     fn run(self, space: &Space, format: Format) -> Result<()> {
         if let Some(change) = self.discard {
             return space.client.open(space.request(Method::DELETE, &format!("/refused/{change}"))).map(drop);
+        }
+        if self.retry {
+            let before = space.status()?;
+            let status: Status = space.client.call(space.request(Method::POST, "/refused/retry"))?;
+            let queued = count(before.refused.saturating_sub(status.refused), "change");
+            let printed = format.print(&status, format_args!("{queued} queued again"));
+            space.note_if_queued();
+            return printed;
         }
         let mut listing = Listing::new(format, "changes");
         space.each_page(space.get("/refused"), |page: Refusals| {

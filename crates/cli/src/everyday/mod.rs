@@ -92,8 +92,10 @@ pub enum Command {
     /// Keep one object of a skipped type, read-only, and wait for it
     #[command(after_help = "Examples:\n  instep pin 3fa9\n  instep pin 3fa9 --remove")]
     Pin(OnSpace<read::Pin>),
-    /// List the local writes that the cluster refused for good
-    #[command(after_help = "Example:\n  instep refused\n  instep get OBJECT --change CHANGE    read one's payload")]
+    /// List the local writes that the cluster refused, or offer them again
+    #[command(
+        after_help = "Example:\n  instep refused\n  instep get OBJECT --change CHANGE    read one's payload\n  instep refused --retry               once the device is granted again"
+    )]
     Refused(OnSpace<lists::Refused>),
     /// Make an object of each file in a folder, or of each line of a JSON Lines file
     #[command(after_help = transfer::IMPORT_EXAMPLES)]

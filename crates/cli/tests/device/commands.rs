@@ -134,14 +134,22 @@ fn a_revoked_devices_writes_are_refused_listed_and_readable() {
 }
 
 #[test]
-fn sync_fails_when_queued_writes_are_refused() {
+fn sync_fails_when_queued_writes_are_refused_and_a_retry_saves_them_after_a_grant() {
     let cluster = Cluster::start();
     let device = cluster.device("tablet", "--all");
     device.sync();
     cluster.admin(&format!("grant {} {} --role reader", cluster.space, device.id));
-    drop(write_offline(&cluster, &device));
+    let draft = write_offline(&cluster, &device).1;
     device.run("sync").fails(5, "refused 1 change");
     assert_eq!(device.sync()["refused"], 1);
+    let listed = &device.run("refused --json").json()["changes"][0];
+    assert_eq!([&listed["type"], &listed["parents"]], [&json!("note"), &json!([draft.id])]);
+    assert!(listed["time_ms"].as_u64() > Some(0));
+
+    cluster.admin(&format!("grant {} {} --role writer", cluster.space, device.id));
+    assert_eq!(device.run("refused --retry").text().trim(), "1 change queued again");
+    let status = device.sync();
+    assert_eq!([&status["refused"], &status["unsaved"], &status["present"]], [0, 0, 1]);
 }
 
 /// Queues a write through the library, which keeps the folder until the space is dropped.
