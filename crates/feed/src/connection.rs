@@ -140,12 +140,17 @@ impl Connection {
         self.messages.push_back(frame);
     }
 
+    /// The session that has had the last turn.
+    pub fn last_session(&self) -> Option<&Session> {
+        self.sessions.get(&self.last_channel)
+    }
+
     pub fn open_requests(&self) -> usize {
         self.requests.len() + self.answers.len()
     }
 
-    pub fn has_request_of(&self, rank: u8) -> bool {
-        self.requests.iter().any(|request| request.rank() == rank)
+    pub fn has_request_like(&self, like: &Request) -> bool {
+        self.requests.iter().any(|request| (request.rank(), request.is_payload()) == (like.rank(), like.is_payload()))
     }
 
     pub fn add_request(&mut self, shared: &mut Shared, request: Request) {
@@ -174,11 +179,7 @@ impl Connection {
                 continue;
             }
             shared.request_bytes -= request.bytes();
-            let is_payload = match &request.want {
-                Want::Answered(answer) => matches!(**answer, ToDevice::Payload(_)),
-                want => matches!(want, Want::Payload(..)),
-            };
-            if is_payload {
+            if request.is_payload() {
                 self.push(&ToDevice::Payload(PayloadMessage::Missing { request: request.id }));
             }
         }
@@ -364,7 +365,7 @@ impl Connection {
         if matches!(request.want, Want::Fetch(_, Fetch::Page { .. })) {
             self.paged_at = Some(now);
         }
-        request.answer(conn, origin, shared, space, now)
+        request.answer(conn, origin, shared, (space, 2 * WHOLE_FRAMES * self.frame_bytes), now)
     }
 }
 

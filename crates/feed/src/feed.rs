@@ -256,9 +256,9 @@ impl Feed {
             }
             _ => return Ok(()),
         };
-        // One small request of each rank always gets in, so every device makes progress and heads never wait for content.
+        // One small request of each kind always gets in, so every device makes progress and heads never wait for content.
         let fits = self.shared.request_bytes + request.bytes() <= self.shared.config.request_bytes
-            || (!connection.has_request_of(request.rank()) && request.bytes() <= 64 << 10);
+            || (!connection.has_request_like(&request) && request.bytes() <= 64 << 10);
         if fits && connection.open_requests() < OPEN_REQUESTS {
             connection.add_request(&mut self.shared, request);
             return Ok(());
@@ -459,10 +459,8 @@ impl Feed {
     }
 
     fn after_turn(&mut self, conn: ConnId) {
-        let sessions = self.connections.get(&conn).into_iter().flat_map(|connection| connection.sessions.values());
-        if let Some(time) =
-            sessions.filter(|session| session.is_started()).map(|session| session.next_flush(self.now)).min()
-        {
+        let session = self.connections.get(&conn).and_then(Connection::last_session);
+        if let Some(time) = session.filter(|session| session.is_started()).map(|session| session.next_flush(self.now)) {
             self.flush_by(time);
         }
         self.schedule(conn);

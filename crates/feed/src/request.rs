@@ -57,6 +57,13 @@ impl Request {
         }
     }
 
+    pub fn is_payload(&self) -> bool {
+        match &self.want {
+            Want::Answered(answer) => matches!(**answer, ToDevice::Payload(_)),
+            want => matches!(want, Want::Payload(..)),
+        }
+    }
+
     pub fn is_comparison(&self) -> bool {
         matches!(self.want, Want::Fetch(_, Fetch::Compare(_)))
     }
@@ -79,7 +86,7 @@ impl Request {
         conn: ConnId,
         origin: &mut Origin<'_>,
         shared: &mut Shared,
-        space: SpaceId,
+        (space, most_bytes): (SpaceId, usize),
         now: Now,
     ) -> Result<Option<ToDevice>, Failure> {
         let Shared { config, pages, paging, totals, .. } = shared;
@@ -107,7 +114,7 @@ impl Request {
             }
             (Want::Fetch(ty, Fetch::Pull { trees, .. }), None) => {
                 let index = StoredType { store: origin.node.store(), space, ty: &ty };
-                return Ok(Some(content::pull(index, request, &trees, config.page_bytes, totals)?));
+                return Ok(Some(content::pull(index, request, &trees, config.page_bytes.min(most_bytes), totals)?));
             }
             // An owner answers those in jobs.
             (Want::Fetch(_, Fetch::Compare(_)), mirror) => {

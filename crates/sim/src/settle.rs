@@ -35,8 +35,9 @@ impl World {
         let bytes = |change: &Written| 300 + change.payload.as_ref().map_or(0, |payload| payload.len());
         let bits = 24 * self.record.changes.values().map(bytes).sum::<usize>();
         let thin = self.machines.iter().map(|machine| machine.link).filter(|link| link.bits_per_second < 2_000_000);
-        // A node whose answers are cut to nothing gives one change a round trip.
-        let round_trips = 40 + if self.options.feed.page_bytes < 1000 { self.record.changes.len() as u32 } else { 0 };
+        // A node whose answers are cut to nothing gives one change a round trip, and is asked for the rest each time.
+        let extra = if self.options.feed.page_bytes < 1000 { self.record.changes.len() } else { 0 };
+        let (round_trips, bits) = (40 + extra as u32, bits + extra * extra * 33 * 4);
         let time = |link: Link| {
             Duration::from_secs_f64(bits as f64 / link.bits_per_second as f64) + 2 * round_trips * link.delay
         };
