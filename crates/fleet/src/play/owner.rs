@@ -100,8 +100,8 @@ mod tests {
                     Ok(ToNode::Fetch { request, .. }) if attempt == 2 => {
                         ToDevice::Page { request, batch: Default::default(), rest: None }
                     }
-                    Ok(_) => redirect.clone(),
-                    Err(_) => continue,
+                    Ok(ToNode::Subscribe { .. } | ToNode::Fetch { .. }) => redirect.clone(),
+                    _ => continue,
                 };
                 is_over = !matches!(reply, ToDevice::Started { .. });
                 connection.send(&[encode(&reply)]).await?;
