@@ -441,6 +441,16 @@ fn received_bytes_are_counted_apart() {
 }
 
 #[test]
+fn what_is_saved_after_the_return_is_not_in_the_floor_of_the_absence() {
+    let mut story = Story::honest();
+    story.entries.retain(|entry| !matches!(entry, Entry::Turn(_)));
+    let turns = [(2_000, Happening::Left), (3_500, Happening::Back), (5_300, Happening::InStep)];
+    story.entries.extend(turns.map(|(ms, what)| turn(CREW, ms, what)));
+    let traffic = story.report().measures.traffic;
+    assert_eq!((traffic.away_floor_bytes, traffic.step_floor_bytes), (36, 36 + 36 + 64));
+}
+
+#[test]
 fn a_save_is_charged_to_the_last_fault_before_its_end() {
     let mut story = Story::honest();
     story.entries.extend([1_001, 9_000].map(|ms| Entry::Fault { at: at(ms), what: "node 0 killed".into() }));

@@ -52,6 +52,9 @@ fn total(run: &Merged, life: &Life, saves: &[Save]) -> Traffic {
                 traffic.step_bytes += stretch.bytes;
                 traffic.step_received_bytes += stretch.received_bytes;
                 traffic.step_floor_bytes += floor(stretch, saves);
+                let backs = life.returns(run).map(|wait| wait.start).filter(|back| *back <= stretch.time.end);
+                let time = stretch.time.start..backs.fold(stretch.time.start, Ord::max);
+                traffic.away_floor_bytes += floor(&Stretch { time, ..*stretch }, saves);
             }
             Doing::InStep if stretch.time.start < run.plan.duration() => {
                 traffic.live_bytes += stretch.bytes;

@@ -151,6 +151,8 @@ pub struct Traffic {
     #[serde(default)]
     pub step_received_bytes: u64,
     pub step_floor_bytes: u64,
+    #[serde(default)]
+    pub away_floor_bytes: u64,
     pub live_bytes: u64,
     #[serde(default)]
     pub live_received_bytes: u64,
@@ -242,6 +244,7 @@ impl std::ops::AddAssign for Traffic {
         self.step_received_bytes += more.step_received_bytes;
         self.live_received_bytes += more.live_received_bytes;
         self.step_floor_bytes += more.step_floor_bytes;
+        self.away_floor_bytes += more.away_floor_bytes;
         self.live_bytes += more.live_bytes;
         self.live_floor_bytes += more.live_floor_bytes;
     }

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use super::{Distribution, Report, Second, pool};
+use super::{Distribution, Report, Second, Traffic, pool};
 
 /// The longest waits that are shown. They give the 99th percentile of up to 599 samples pooled from several runs.
 const LONGEST: usize = 6;
@@ -23,14 +23,16 @@ impl fmt::Display for Summary<'_> {
             if group.light_step_ms.n > 0 {
                 writeln!(f, "{name} light_step_ms: {}", brief(group.light_step_ms))?;
             }
-            let (bytes, floor) = (group.traffic.step_bytes as f64, group.traffic.step_floor_bytes as f64);
-            if group.step_ms.n > 0 && floor > 0.0 {
-                let mb = bytes / 1e6 / group.step_ms.n as f64;
-                let [both_ways, received] = [bytes, group.traffic.step_received_bytes as f64].map(|it| it / floor);
-                writeln!(
-                    f,
-                    "{name} step_bytes: {mb:.2} MB a return, {both_ways:.3} times the floor, {received:.3} received"
-                )?;
+            let Traffic { step_bytes, step_received_bytes, step_floor_bytes, away_floor_bytes, .. } = group.traffic;
+            if group.step_ms.n > 0 && step_floor_bytes > 0 {
+                let times = |bytes: u64, floor: u64| bytes as f64 / floor as f64;
+                write!(f, "{name} step_bytes: {:.2} MB a return", step_bytes as f64 / 1e6 / group.step_ms.n as f64)?;
+                let [both_ways, received] = [step_bytes, step_received_bytes].map(|it| times(it, step_floor_bytes));
+                write!(f, ", {both_ways:.3} times the floor, {received:.3} received")?;
+                if away_floor_bytes > 0 {
+                    write!(f, ", {:.3} times that of its absence", times(step_bytes, away_floor_bytes))?;
+                }
+                writeln!(f)?;
             }
         }
         let all = &report.measures;
