@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use instep_api::Code;
+use instep_disk::durable;
 use instep_model::{ClusterMap, NodeIndex, NodeInfo, OWNERS, SecretKey};
 use instep_net::{Client, ClusterFolder, generate_key, read_key, write_cluster, write_key};
 use instep_node::{AdminReply, AdminRequest, Wait, WaitCause};
@@ -178,7 +179,10 @@ async fn propose(
     for node in survey.nodes.values().map(|(node, _)| node).filter(is_staying) {
         match ask(client, node, request).await {
             Ok(AdminReply::Refused(why)) => refusal += &format!("\n  node {}: {why}", node.index),
-            Ok(_) => return leaver.map_or(Ok(()), |index| Ok(fs::write(removal_mark(folder, index), "")?)),
+            Ok(_) => {
+                let mark = |path: std::path::PathBuf| durable::keep(durable::draft_of(&path)?, &path);
+                return Ok(leaver.map_or(Ok(()), |index| mark(removal_mark(folder, index)))?);
+            }
             Err(error) => {
                 refusal += &format!("\n  node {}: {error}", node.index);
                 all_refused = false;
