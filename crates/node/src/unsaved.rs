@@ -74,12 +74,16 @@ impl Unsaved {
         self.changes.get(number.checked_sub(self.left)?)
     }
 
-    /// How many of the changes end by `frontier`.
+    /// How many of the changes end by `frontier`, with all of their batch.
     pub fn count_to(&self, frontier: Offset) -> usize {
-        match self.changes.front() {
-            Some(first) if first.end <= frontier => self.changes.partition_point(|logged| logged.end <= frontier),
-            _ => 0,
+        if self.changes.front().is_none_or(|first| first.end > frontier) {
+            return 0;
         }
+        let count = self.changes.partition_point(|logged| logged.end <= frontier);
+        let is_inside = |count: usize| {
+            self.changes[count - 1].ties.to_next && self.changes.get(count).is_some_and(|next| next.ties.to_previous)
+        };
+        (1..=count).rfind(|count| !is_inside(*count)).unwrap_or(0)
     }
 
     /// Frees the memory that a burst has left unused.
@@ -88,4 +92,18 @@ impl Unsaved {
         self.newest.shrink_to(2 * self.newest.len());
         self.earlier.shrink_to(2 * self.earlier.len());
     }
+}
+
+/// A node that lacks a payload holds its frontier back at that payload's change, wherever that is in its batch.
+#[test]
+fn a_frontier_inside_a_batch_counts_none_of_it() {
+    let mut unsaved = Unsaved::default();
+    let ties =
+        [1, 3, 2].into_iter().flat_map(|changes| (0..changes).map(move |at| instep_store::Ties::within(at, changes)));
+    for (end, ties) in (1..).zip(ties) {
+        let (space, tree, id, root, tip, previous, tag) = Default::default();
+        let ty = TypeName::members();
+        unsaved.changes.push_back(Logged { space, ty, tree, id, root, tip, previous, end, tag, ties });
+    }
+    assert_eq!([0, 1, 2, 3, 4, 5, 6].map(|frontier| unsaved.count_to(frontier)), [0, 1, 1, 1, 4, 4, 6]);
 }
