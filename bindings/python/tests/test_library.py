@@ -62,6 +62,27 @@ def test_writes_made_offline_are_saved_after_a_restart(site: Site) -> None:
     assert [change.id for change in space.history(second.id).items] == [second.id, second.change, gone.change]
 
 
+def test_refused_writes_are_listed_in_order_and_a_retry_saves_them(site: Site) -> None:
+    folder = site.enrol("tablet")
+    space = site.join(folder, ["note"], offline=True)
+    first = space.create("note", instep.patch({"n": 0}))
+    edits = [space.change(first.id, instep.patch({"n": n})) for n in range(1, 9)]
+    device = site.devices[0].id()
+    site.devices[0].shutdown()
+    site.admin("revoke", site.name, device)
+
+    space = site.join(folder, ["note"])
+    with pytest.raises(instep.Refused):
+        space.wait_saved(edits[-1], WAIT)
+    listed = [(refused.change, refused.type_name, refused.parents) for refused in space.refused().items]
+    assert listed == [(written.change, "note", written.parents) for written in [first, *edits]]
+
+    site.admin("grant", site.name, device, "--role=writer")
+    space.retry_refused()
+    space.wait_saved(edits[-1], WAIT)
+    assert space.refused().items == []
+
+
 def test_a_thread_that_waits_for_events_sees_another_devices_change(site: Site) -> None:
     writer, watcher = (site.join(site.enrol(name), ["note"]) for name in ("writer", "watcher"))
 
