@@ -17,8 +17,7 @@ from verdict import judge
 def play(rig: Rig, options: argparse.Namespace) -> None:
     try:
         scenario = Scenario(rig, options.seed, options.relays)
-        rig.binary = options.instep.resolve()
-        scenario.run(options.seconds)
+        scenario.run(options.seconds, options.faults, options.upgrade_from and options.instep.resolve())
     except Stalled as error:
         rig.note("operator", "failure", why=str(error))
     finally:
@@ -33,7 +32,8 @@ def main() -> bool:
     parser.add_argument("--instep", type=Path, default=Path("target/release/instep"), help="the binary to check")
     parser.add_argument("--seed", type=int, default=1, help="chooses the faults and the load, but not their timing")
     parser.add_argument("--seconds", type=float, default=120, help="how long to go on starting faults")
-    parser.add_argument("--upgrade-from", type=Path, help="begin with this binary, and upgrade one process at a time")
+    parser.add_argument("--upgrade-from", type=Path, help="begin with this binary, and upgrade everything later")
+    parser.add_argument("--faults", nargs="+", default=[], help="play each of these, and no others after the opening")
     parser.add_argument("--relays", action="store_true", help="run five nodes, which serve so little that they relay")
     parser.add_argument("--record", type=Path, help="judge this record.jsonl instead of making one")
     options = parser.parse_args()

@@ -7,11 +7,13 @@ import shutil
 from contextlib import closing
 
 from network import HOST, Network, Port, Proxy
-from rig import Process, Rig, wait_for
+from record import NO_ANSWER, OK
+from rig import Process, Rig, Stalled, wait_for
 
 MOST_NODES = 9
-# Labels of copies of a node's folder: one of any age, and one made under the map in force.
+# Labels of copies of a node's folder: one of any age, one made just now, and one made under the map in force.
 OLD_COPY = ".old"
+NEW_COPY = ".new"
 BACKUP = ".backup"
 
 
@@ -35,11 +37,10 @@ class Node(Process):
         )
 
     def back_up(self, label: str) -> None:
-        self.stop()
+        """As an atomic snapshot of the file system would."""
         shutil.rmtree(self.data.with_suffix(label), ignore_errors=True)
-        shutil.copytree(self.data, self.data.with_suffix(label))
-        self.start()
-        wait_for(f"{self.name} to be ready", self.is_whole)
+        with self.frozen():
+            shutil.copytree(self.data, self.data.with_suffix(label))
 
     def wipe(self) -> None:
         self.stop()
@@ -49,19 +50,29 @@ class Node(Process):
         self.wipe()
         shutil.copytree(self.data.with_suffix(label), self.data)
 
-    def get(self, path: str) -> str | None:
-        """The body of a 200, or None."""
+    def ask(self, path: str) -> tuple[int, str]:
         try:
             with closing(http.client.HTTPConnection(HOST, self.http.number, timeout=5)) as connection:
                 connection.request("GET", path)
                 response = connection.getresponse()
-                return response.read().decode() if response.status == 200 else None
+                return response.status, response.read().decode()
         except (OSError, http.client.HTTPException):
-            return None
+            return NO_ANSWER, ""
+
+    def get(self, path: str) -> str | None:
+        """The body of a 200, or None."""
+        status, body = self.ask(path)
+        return body if status == OK else None
 
     def is_whole(self) -> bool:
         """The manual's test of whether a node still counts as having lost data."""
-        return self.get("/readyz") is not None and "\ninstep_missing_payloads 0\n" in (self.get("/metrics") or "")
+        return self.get("/readyz") is not None
+
+    def wait_until_whole(self) -> None:
+        try:
+            wait_for(f"{self.name} to be ready", self.is_whole)
+        except Stalled as error:
+            raise Stalled(f"{error}, which says {self.ask('/readyz')}") from None
 
     def relayed(self, space_ids: list[str]) -> int:
         """How many devices' streams it serves beyond those of the spaces that it owns."""
@@ -96,7 +107,10 @@ class Cluster:
 
     def wait_until_whole(self) -> None:
         for node in self.nodes:
-            wait_for(f"{node.name} to be ready", node.is_whole)
+            node.wait_until_whole()
+
+    def owners(self, space_id: str) -> list[Node]:
+        return [node for node in self.nodes if node.digest(space_id)]
 
     def back_up(self) -> None:
         for node in self.nodes:
@@ -104,6 +118,32 @@ class Cluster:
 
     def operate(self, verb: str, *words: object) -> None:
         self.rig.must("cluster", verb, self.folder, *words)
+
+    def replace(self, lost: Node, *flags: str, **asked: object) -> bool:
+        """Asks for a spare to take the node's place, and starts it if that is granted."""
+        words = ("cluster", "replace-node", self.folder, lost.number, "--address", self.spare[0].front.port)
+        if granted := self.rig.attempt("replace", *words, "--no-wait", *flags, **asked):
+            lost.stop()
+            self.nodes.remove(lost)
+            self.admit()
+        return granted
+
+    def has_spare(self) -> bool:
+        """The last one is kept for the end of the run."""
+        return len(self.spare) > 1
+
+    def admit(self) -> None:
+        node = self.spare.pop(0)
+        node.binary = self.rig.binary
+        node.start()
+        self.nodes.append(node)
+
+    def finish_moving(self) -> None:
+        self.operate("status", "--wait", 100)
+        self.back_up()
+        for node in self.nodes:
+            if not node.data.with_suffix(OLD_COPY).exists():
+                node.back_up(OLD_COPY)
 
     def space(self, *words: object) -> str:
         return self.rig.must("space", *words, "--cluster", self.file, "--admin", self.folder / "admin.key")

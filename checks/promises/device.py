@@ -1,16 +1,16 @@
 """Real devices, and recorded calls to them over HTTP and the command line."""
 
+import base64
 import hashlib
 import http.client
-import json
 import threading
 from contextlib import suppress
 from typing import Any
 
 from cluster import Cluster
 from network import HOST, Port
-from record import NO_ANSWER, OK, Entry
-from rig import PATIENCE, Process, wait_for
+from record import NO_ANSWER, OK, Entry, from_json, to_json
+from rig import PATIENCE, Process, Stalled, wait_for
 
 JSON = "application/json"
 BYTES = "application/octet-stream"
@@ -26,10 +26,18 @@ class Device(Process):
         super().__init__(cluster.rig, name)
         self.http = Port()
         self.spaces = spaces
+        self.cluster = cluster
         self.id = self.rig.must("device", "init", self.data, "--cluster", cluster.file)
-        for space, space_id in spaces.items():
-            cluster.space("grant", space_id, self.id, "--role", role)
-            self.rig.note(name, "grant", space, id=self.id, role=role)
+        for space in spaces:
+            self.grant(space, role)
+
+    def grant(self, space: str, role: str) -> None:
+        with self.rig.during(self.name, "grant", space, id=self.id, role=role):
+            self.cluster.space("grant", self.spaces[space], self.id, "--role", role)
+
+    def revoke(self, space: str) -> None:
+        with self.rig.during(self.name, "revoke", space):
+            self.cluster.space("revoke", self.spaces[space], self.id)
 
     def start(self) -> None:
         self.spawn("device", "run", self.data, "--http", self.http)
@@ -69,7 +77,7 @@ class Client:
     def call(self, op: str, method: str, path: str, body: bytes = b"", media: str = JSON, **asked: Any) -> Entry:
         start = self.rig.now()
         status, data = self._exchange(method, path, body, media)
-        answer = fingerprint(data) if op == "payload" and status == OK else json.loads(data or "null")
+        answer = fingerprint(data) if op == "payload" and status == OK else from_json(data)
         return self._record(op, start, status, asked, answer)
 
     def insist(self, op: str, method: str, path: str, body: bytes = b"", **asked: Any) -> Entry:
@@ -87,18 +95,27 @@ class Client:
         start = self.rig.now()
         where = ("--device", self.device.data, "--space", self.space_id)
         done = self.rig.command(*words, "--json", *where, given=given, binary=self.device.binary)
-        answer = json.loads(done.stdout) if done.returncode == 0 else done.stderr.decode()
+        answer: Any = from_json(done.stdout) if done.returncode == 0 else done.stderr.decode()
+        answer = answer["objects"] if op == "list" and done.returncode == 0 else answer
         return self._record(op, start, STATUS_OF_EXIT.get(done.returncode, NO_ANSWER), asked | {"cli": True}, answer)
 
-    def batch(self, writes: list[dict[str, Any]]) -> None:
-        """Records each write of the batch by itself."""
-        start = self.rig.now()
-        body = {"writes": [{"object": write["object"], "patch": write["patch"]} for write in writes]}
-        status, data = self._exchange("POST", "/batch", json.dumps(body).encode(), JSON)
-        answer = json.loads(data or "null")
+    def batch(self, writes: list[dict[str, Any]]) -> list[Entry]:
+        """Records each write of the batch by itself. One with `data` has those bytes, and the others a `patch`."""
+
+        def sent(write: dict[str, Any]) -> dict[str, Any]:
+            where = {"object": write["object"]} if "object" in write else {"type": write["type"]}
+            what = {"bytes": base64.b64encode(write["data"]).decode()} if "data" in write else {"patch": write["patch"]}
+            return where | what
+
+        start, entries = self.rig.now(), []
+        status, data = self._exchange("POST", "/batch", to_json({"writes": list(map(sent, writes))}), JSON)
+        answer = from_json(data)
+        shared = {"batch": writes[0]["payload"], "types": sorted({write["type"] for write in writes})}
         for place, write in enumerate(writes):
-            asked = write | {"batch": [other["type"] for other in writes]}
-            self._record("write", start, status, asked, answer["writes"][place] if status == OK else answer)
+            asked = {key: value for key, value in write.items() if key != "data"} | shared
+            own = answer["writes"][place] if status == OK else answer
+            entries.append(self._record("write", start, status, asked, own))
+        return entries
 
     def pages(self, op: str, path: str, key: str, **asked: Any) -> Entry:
         """Reads a whole list, and records it as one entry."""
@@ -106,7 +123,7 @@ class Client:
         items: list[Any] = []
         while True:
             status, data = self._exchange("GET", f"{path}limit=200{after}", b"", JSON)
-            page = json.loads(data or "null")
+            page = from_json(data)
             if status != OK:
                 return self._record(op, start, status, asked, page)
             items += page[key]
@@ -117,18 +134,19 @@ class Client:
     def listen(self) -> None:
         """Gives this client over to recording events until the device stops."""
         stream = self._request("GET", "/events", b"", JSON)
+        self.rig.note(self.device.name, "listen", self.space)
 
         def record_events() -> None:
             with suppress(OSError, http.client.HTTPException):
                 for line in stream:
                     if line.startswith(b"data:"):
-                        self._record("event", self.rig.now(), OK, {}, json.loads(line[5:]))
+                        self._record("event", self.rig.now(), OK, {}, from_json(line[5:]))
 
         threading.Thread(target=record_events, daemon=True).start()
 
     def read_everything(self) -> None:
         self.select("all")
-        self.sync(PATIENCE)
+        self.catch_up()
         for listed in self.objects().answer:
             self.read(listed["id"])
             history = self.history(listed["id"])
@@ -139,10 +157,14 @@ class Client:
         wait_for(f"{self.device.name} to mend {change}", lambda: self.payload(target, change).ok)
 
     def select(self, types: list[str] | str) -> Entry:
-        return self.insist("select", "PUT", "", json.dumps({"types": types}).encode(), types=types)
+        return self.insist("select", "PUT", "", to_json({"types": types}), types=types)
 
     def sync(self, seconds: float) -> Entry:
         return self.call("sync", "POST", f"/sync?timeout_ms={int(seconds * 1000)}")
+
+    def catch_up(self) -> None:
+        if not self.insist("sync", "POST", f"/sync?timeout_ms={int(PATIENCE * 1000)}").ok:
+            raise Stalled(f"{self.device.name} does not catch up: {self.call('status', 'GET', '').answer}")
 
     def objects(self, kind: str | None = None) -> Entry:
         return self.pages("list", f"/objects?type={kind}&" if kind else "/objects?", "objects", type=kind)

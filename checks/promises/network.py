@@ -1,4 +1,4 @@
-"""Loopback ports, and proxies in front of them that can be cut."""
+"""Loopback ports, and proxies in front of them that can be slowed or cut."""
 
 import asyncio
 import contextlib
@@ -7,6 +7,7 @@ import threading
 from enum import Enum
 
 HOST = "127.0.0.1"
+THIN_BYTES_PER_S = 64_000
 
 
 class Port:
@@ -24,6 +25,7 @@ class Port:
 
 class Link(Enum):
     OPEN = "open"
+    THIN = "thin"
     SILENT = "silent"
     RESETTING = "resetting"
 
@@ -43,7 +45,9 @@ class Proxy:
 
     async def _pump(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         with contextlib.suppress(OSError), contextlib.closing(writer):
-            while data := await reader.read(1 << 16):
+            while data := await reader.read(2000 if self.link is Link.THIN else 1 << 16):
+                if self.link is Link.THIN:
+                    await asyncio.sleep(len(data) / THIN_BYTES_PER_S)
                 while self.link is Link.SILENT:
                     await asyncio.sleep(0.05)
                 if self.link is Link.RESETTING:

@@ -1,9 +1,11 @@
 """Promises about what became of each write, and about the state at the end."""
 
+import math
 from collections.abc import Iterator
 
 from history import AFTER_RESTORE, AUDITOR, History, shown
 from record import NO_ANSWER, Entry
+from views import saved_by
 
 CONVERGENCE_SECONDS = 60
 
@@ -16,12 +18,13 @@ def _is_kept(history: History, write: Entry) -> bool:
         and kept.object == write.answer["id"]
         and history.is_by(change, write.who)
         and write.asked["payload"] in (None, history.payloads.get(change))
-        and sorted(write.asked.get("parents") or kept.parents) == sorted(kept.parents)
+        and sorted(write.asked.get("parents") or []) in ([], history.follows(change))
     )
 
 
 def _refused(history: History, who: str) -> set[str]:
-    return {change["id"] for entry in history.of("refused", who) if entry.ok for change in entry.answer}
+    lists = [entry for entry in history.of("refused", who) if entry.ok]
+    return {change["id"] for entry in (lists[-1:] if who in history.regranted else lists) for change in entry.answer}
 
 
 def _within(history: History, outer: Entry) -> list[Entry]:
@@ -53,7 +56,10 @@ def nothing_is_invented(history: History) -> Iterator[str]:
     """Each change is one write that succeeded, or whose answer was lost. Each payload is the one written."""
     unanswered = [entry for entry in history.of("write") if entry.status == NO_ANSWER]
     refused = set().union(*(_refused(history, who) for who in history.revoked))
+    joined = {(parent, change.author) for change in history.changes.values() for parent in change.parents}
     for name, change in history.changes.items():
+        if name in history.joins and (name, change.author) in joined:
+            continue
         if name in history.writes or (name == change.object and len(history.trees[name]) > 1):
             continue
         for entry in unanswered:
@@ -82,7 +88,8 @@ def nothing_is_invented(history: History) -> Iterator[str]:
 
 def values_are_the_merged_patches(history: History) -> Iterator[str]:
     for entry in history.of("read"):
-        if entry.ok and entry.who not in history.revoked and entry.answer["state"] != "skipped":
+        is_promised = entry.who not in history.revoked and entry.start > history.upgraded
+        if entry.ok and is_promised and entry.answer["state"] != "skipped":
             deleted, value = history.value(entry.answer["id"], entry.answer["held_heads"])
             if (entry.answer["deleted"], entry.answer["value"]) != (deleted, None if deleted else value):
                 yield f"expected deleted={deleted} and {value}: {entry}"
@@ -95,7 +102,7 @@ def replicas_converge(history: History) -> Iterator[str]:
     if converge.end - converge.start > CONVERGENCE_SECONDS or len({*last["nodes"], *last["devices"]}) != 1:
         yield f"after {converge.end - converge.start:.0f} s the digests were {last}"
     expected = {target: history.heads(target) for target in history.trees}
-    for who in history.members():
+    for who in set(history.members()) - {entry.who for entry in history.of("dismiss")}:
         lists = [entry for entry in history.of("list", who) if entry.start > converge.end]
         for entry in lists:
             found = {item["id"]: item["heads"] for item in shown(entry)}
@@ -127,15 +134,18 @@ def saving_goes_on_without_one_node(history: History) -> Iterator[str]:
 
 
 def revocation_holds(history: History) -> Iterator[str]:
+    saved_at = {change: time for time, change in saved_by(history)}
     for who, revoked in history.revoked.items():
+        regranted = history.regranted.get(who)
         for change, payload in history.payloads.items():
             attempt = history.attempts.get(payload)
-            if attempt and attempt.who == who and attempt.start > revoked:
+            is_excused = regranted and saved_at.get(change, regranted) >= regranted
+            if attempt and attempt.who == who and attempt.start > revoked and not is_excused:
                 yield f"{change} was saved although written after {revoked:.3f}: {attempt}"
         later = {change for change, write in history.writes.items() if write.start > revoked and write.who != who}
         for entry in history.of("read", who) + history.of("list", who):
             for item in shown(entry):
-                if later.intersection(item["heads"]):
+                if later.intersection(item["heads"]) and entry.end < (regranted or math.inf):
                     yield f"{item} was written after the revocation at {revoked:.3f}: {entry}"
 
 
@@ -147,26 +157,64 @@ def errors_are_the_documented_ones(history: History) -> Iterator[str]:
             continue
         if entry.status >= 500:
             yield f"the device failed: {entry}"
+        elif entry.op == "write" and entry.status in (400, 413) and entry.start > history.upgraded:
+            yield f"a sound write was turned down: {entry}"
         elif entry.op == "bad" and entry.status != NO_ANSWER:
             if entry.status not in (400, 403) or not (entry.answer["error"] and entry.answer["message"]):
                 yield f"not refused as bad: {entry}"
 
 
 def events_tell_of_everything(history: History) -> Iterator[str]:
-    for who in {entry.who for entry in history.of("event")}:
+    for listen in history.of("listen"):
+        who, writes = listen.who, {change: e for change, e in history.writes.items() if e.start > listen.end}
+        written = {history.changes[change].object for change in writes.keys() & history.changes.keys()}
         events = [entry.answer for entry in history.of("event", who)]
         changed = {target for event in events if event["event"] == "changed" for target in event["objects"]}
         saved = {event["change"] for event in events if event["event"] == "saved"}
-        yield from (f"{who} had no event for object {target}" for target in history.trees.keys() - changed)
-        for change, write in history.writes.items():
+        yield from (f"{who} had no event for object {target}" for target in written - changed)
+        for change, write in writes.items():
             if write.who == who and change not in saved:
                 yield f"no event said that this was saved: {write}"
+
+
+def batches_are_whole(history: History) -> Iterator[str]:
+    """In the cluster, and where a `sync` ended. `sync_is_a_barrier` asks for all of a batch once a part is shown."""
+    for name, batch in history.batches.items():
+        if None in batch and any(batch):
+            yield f"{batch.count(None)} of {len(batch)} writes were not kept: {history.attempts[name]}"
+    for look in history.of("after_sync"):
+        items = {item["id"]: item for e in _within(history, look) if e.who == look.who for item in shown(e)}
+        for key in ("heads", "held_heads"):
+            known = {
+                change
+                for target, item in items.items()
+                for change in history.names(target, history.past(item.get(key, item["heads"])))
+            }
+            for batch in history.batches.values():
+                if 0 < (count := len(known.intersection(batch))) < len(batch):
+                    yield f"a sync ended with {count} of a batch's {len(batch)} writes within its {key}: {look}"
+
+
+def refused_work_can_be_retried(history: History) -> Iterator[str]:
+    """The list is in the order of writing and describes each change. After a new grant, a retry saves them so."""
+    order = {change: place for place, change in enumerate(history.writes)}
+    for entry in history.of("refused"):
+        listed = [c for c in entry.answer if c["id"] in order] if entry.ok and entry.start > history.upgraded else []
+        if listed != sorted(listed, key=lambda change: order[change["id"]]):
+            yield f"not in the order of writing: {entry}"
+        for change in listed:
+            kept, write = history.changes.get(change["id"]), history.writes[change["id"]]
+            if change.get("type") != write.asked["type"] or not change.get("parents") or not change.get("time_ms"):
+                yield f"{change} does not describe {write}"
+            elif entry.who in history.regranted and (not kept or sorted(kept.parents) != sorted(change["parents"])):
+                yield f"after the retry, {change} is {kept} in the cluster"
+    yield from (f"the retry failed: {entry}" for entry in history.of("retry") if not entry.ok)
 
 
 def held_content_outlives_a_restore(history: History) -> Iterator[str]:
     """The office never changes its selection, and held all of it when the cluster was restored."""
     selected = history.of("select", "office")[-1].asked["types"]
-    found = {e.asked["change"]: e.answer for e in history.after_restore if (e.who, e.op) == (AFTER_RESTORE, "payload")}
+    found = history.payloads_found_by(AFTER_RESTORE)
     for change, payload in history.payloads.items():
         target = history.changes[change].object
         if (selected == "all" or history.types[target] in selected) and found.get(change) != payload:

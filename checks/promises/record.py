@@ -1,13 +1,25 @@
 """The record of a run: every request, answer and fault, with when it began and ended."""
 
 import json
+import re
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+from decimal import Decimal
 from pathlib import Path
 from typing import Any
 
 NO_ANSWER = 0
 OK = 200
+
+
+def to_json(value: Any) -> bytes:
+    """Writes a `Decimal` as a number with all its digits."""
+    return re.sub(r'"<number (.*?)>"', r"\1", json.dumps(value, default=lambda number: f"<number {number}>")).encode()
+
+
+def from_json(text: bytes) -> Any:
+    """Rounds nothing."""
+    return json.loads(text or "null", parse_float=Decimal)
 
 
 @dataclass(frozen=True)
@@ -33,10 +45,10 @@ class Entry:
 
 
 def save(entries: Iterable[Entry], path: Path) -> None:
-    with path.open("w") as file:
-        file.writelines(json.dumps(vars(entry)) + "\n" for entry in entries)
+    with path.open("wb") as file:
+        file.writelines(to_json(vars(entry)) + b"\n" for entry in entries)
 
 
 def load(path: Path) -> list[Entry]:
-    with path.open() as file:
-        return [Entry(**json.loads(line)) for line in file]
+    with path.open("rb") as file:
+        return [Entry(**e | {"start": float(e["start"]), "end": float(e["end"])}) for e in map(from_json, file)]

@@ -10,7 +10,7 @@ from pathlib import Path
 from random import Random
 from typing import Any
 
-from record import Entry
+from record import OK, Entry
 
 # For waits on which the manual sets no limit: long enough that only a hang exceeds it.
 PATIENCE = 120.0
@@ -63,6 +63,13 @@ class Rig:
         except subprocess.TimeoutExpired as error:
             raise Stalled(f"{error} It said: {error.stderr!r}") from error
 
+    def attempt(self, op: str, *words: object, **asked: Any) -> bool:
+        """Runs a command that may fail, and records what it said."""
+        start, done = self.now(), self.command(*words)
+        said = (done.stdout + done.stderr).decode()
+        self.entries.append(Entry("operator", "", op, start, self.now(), 409 if done.returncode else OK, asked, said))
+        return done.returncode == 0
+
     def must(self, *words: object) -> str:
         """Runs a command that has no reason to fail, and returns its output."""
         with self.during("operator", "command", words=[str(word) for word in words]):
@@ -83,6 +90,9 @@ class Process:
         self._child: subprocess.Popen[bytes] | None = None
         rig.processes.append(self)
 
+    def start(self) -> None:
+        raise NotImplementedError
+
     def spawn(self, *words: object) -> None:
         with (self.rig.folder / f"{self.name}.log").open("a") as log:
             print(f"== started at {self.rig.now():.3f}", file=log, flush=True)
@@ -91,17 +101,29 @@ class Process:
                 line, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=self.rig.environment
             )
 
+    @contextmanager
+    def frozen(self) -> Iterator[None]:
+        if self._child:
+            self.send(signal.SIGSTOP)
+            os.waitid(os.P_PID, self._child.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        yield
+        self.send(signal.SIGCONT)
+
     def send(self, number: signal.Signals) -> None:
         if self._child:
             self._child.send_signal(number)
 
-    def stop(self, number: signal.Signals = signal.SIGKILL) -> None:
+    def is_running(self) -> bool:
+        return self._child is not None
+
+    def stop(self, number: signal.Signals = signal.SIGKILL, signalled: bool = False) -> None:
         if not self._child:
             return
-        if self._child.poll() is not None:
+        if not signalled and self._child.poll() is not None:
             self.rig.note(self.name, "failure", why=f"exited by itself with {self._child.returncode}")
         child = self._child
-        child.send_signal(number)
+        if not signalled:
+            child.send_signal(number)
         wait_for(f"{self.name} to stop", lambda: child.poll() is not None)
         self._child = None
 
@@ -120,6 +142,16 @@ class Process:
             data[offset] ^= 0xFF
             path.write_bytes(data)
             self.rig.note(self.name, "damage", path=str(path), offset=offset)
+
+    def damage_bytes(self, marker: bytes) -> bool:
+        """Flips one bit in each copy of the marker, in whichever files of the stopped process have one."""
+        found = False
+        for path in filter(Path.is_file, self.data.rglob("*")):
+            if marker in (data := path.read_bytes()):
+                path.write_bytes(data.replace(marker, bytes([marker[0] ^ 1]) + marker[1:]))
+                self.rig.note(self.name, "damage", path=str(path), offset=data.index(marker))
+                found = True
+        return found
 
     def verify(self) -> None:
         self.stop(signal.SIGTERM)

@@ -4,17 +4,20 @@ import itertools
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from random import Random
 
 from cluster import BACKUP, Cluster, Node
+from deck import Deck
 from device import Client, Device
-from faults import Faults
-from history import AFTER_RESTORE, AUDITOR, History
+from history import AFTER_LOSS, AFTER_RESTORE, AUDITOR, RETIRED, History
 from load import RECEIPT, TYPES, User
+from moves import Cast
 from network import Link
-from rig import PATIENCE, Rig, Stalled, wait_for
+from rig import Rig, Stalled, wait_for
 
 SPACES = ["north", "south"]
+NODE_FILES = ("store/log/*", "payloads/**/*")
 
 
 class Scenario:
@@ -37,7 +40,8 @@ class Scenario:
         ]
         self.users[0].actions[self.users[0].flood] = 50 * relays
         self.prober = self._single_user("prober", SPACES[0], [RECEIPT])
-        Client(self.prober.client.device, SPACES[0]).listen()
+        self.courier = self._single_user("courier", SPACES[1], [])
+        self.retired = self._single_user(RETIRED, SPACES[0], ["order"])
 
     def _enrol(self, name: str, role: str, selections: list[list[str] | str], roams: bool = False) -> Device:
         device = Device(self.cluster, name, role, self.spaces)
@@ -51,33 +55,38 @@ class Scenario:
         device.start()
         return User(Client(device, space), self.seed, self.known[space], types)
 
-    def _welcome(self) -> User:
-        number = next(self.guests)
-        return self._single_user(f"guest-{number}", SPACES[number % 2], ["order", "photo"])
+    def _welcome(self, space: str) -> User:
+        return self._single_user(f"guest-{next(self.guests)}", space, ["order", "photo"])
 
-    def run(self, seconds: float) -> None:
+    def run(self, seconds: float, faults: list[str], upgrade_to: Path | None) -> None:
         watcher = self._single_user("watcher", SPACES[0], ["order"]).client
-        for user in self.users:
-            user.client.sync(PATIENCE)
+        cast = Cast(self.devices, self.users, self.prober, watcher, self.courier, self._welcome)
+        deck = Deck(self.cluster, cast, self.seed)
+        chosen = deck.named(faults)
+        for user in [*self.users, self.retired]:
+            user.client.catch_up()
+        self.retired.client.device.stop()
         for user, kind in itertools.product(self.users[: len(SPACES)], TYPES):
             user.create(kind)
         stop = threading.Event()
         with ThreadPoolExecutor(len(self.users)) as pool:
             working = [pool.submit(user.work, stop) for user in self.users]
             try:
-                Faults(self.cluster, self.devices, self.prober, watcher, self._welcome, self.seed).play(seconds)
+                deck.play(seconds, chosen, upgrade_to)
             finally:
                 stop.set()
         for work in working:
             work.result()
         if self.cluster.relays and not any(e.op == "fault" and e.asked["relayed"] for e in self.rig.entries):
             raise Stalled("no fault began while a device was on a relay")
-        clients = [*(user.client for user in self.users), self.prober.client, watcher]
+        self.retired.client.device.revoke(SPACES[0])
+        clients = [*(user.client for user in self.users), self.prober.client, self.courier.client, watcher]
         self._settle(clients)
-        self._audit([*self.devices, self.prober.client.device, watcher.device])
+        self._audit([*self.devices, self.prober.client.device, self.courier.client.device, watcher.device])
         self._lose_two_owners()
         self._damage()
         self._restore_cluster()
+        self._accept_loss(deck)
 
     def _settle(self, clients: list[Client]) -> None:
         """Only watches: no call here prompts a device to catch up."""
@@ -116,7 +125,7 @@ class Scenario:
             node.verify()
 
     def _owners(self) -> list[Node]:
-        return [node for node in self.cluster.nodes if node.digest(self.spaces[SPACES[0]])]
+        return self.cluster.owners(self.spaces[SPACES[0]])
 
     def _lose_two_owners(self) -> None:
         """The third has everything by now, and no device is running to help."""
@@ -138,7 +147,7 @@ class Scenario:
         chance = Random(self.seed)
         harmed = chance.choice(self._owners())
         harmed.stop()
-        for pattern in ("store/log/*", "payloads/**/*"):
+        for pattern in NODE_FILES:
             harmed.damage(pattern, chance)
         harmed.start()
         self.cluster.wait_until_whole()
@@ -155,7 +164,7 @@ class Scenario:
             client, history = Client(office, space), History(self.rig.entries, space)
             for name in history.payloads:
                 target = history.changes[name].object
-                if space == SPACES[0] or history.types[target] != RECEIPT:
+                if space == SPACES[0] or history.types[target] in TYPES:
                     client.wait_for_payload(target, name)
         office.stop(signal.SIGTERM)
 
@@ -166,6 +175,7 @@ class Scenario:
             node.put_back(BACKUP)
         for node in self.cluster.nodes:
             node.start("--recover")
+        self._open()
         for device in self.devices:
             device.start()
         clients = [user.client for user in self.users]
@@ -173,3 +183,34 @@ class Scenario:
         for client in clients:
             self._wait_until_in_step(client)
         self._witness(AFTER_RESTORE, SPACES)
+
+    def _open(self) -> None:
+        """A device that was revoked after the backup comes first. A restart without the flag opens nothing."""
+        client = self.retired.client
+        with self.rig.during("operator", "closed"):
+            client.device.start()
+            for node in self.cluster.nodes[:2]:
+                self.retired.create("order", 1500)
+                client.sync(1)
+                node.stop()
+                node.start()
+            self.retired.create("order", 1500)
+        client.device.revoke(client.space)
+        self.rig.attempt("open", "cluster", "open", self.cluster.folder)
+        client.wait_until_nothing_is_unsaved()
+        client.device.stop()
+
+    def _accept_loss(self, deck: Deck) -> None:
+        """The only holder of a change never comes back. The operator gives that change up, and nothing else."""
+        print(f"{self.rig.now():6.1f} s  accept_loss", flush=True)
+        for device in self.devices:
+            device.stop()
+        self.courier.client.device.start()
+        self.cluster.wait_until_whole()
+        with deck.starts.only_holder_away("dead", "copy", "dead", 200) as holder:
+            replaced = self.cluster.replace(holder, "--accept-loss")
+        if replaced:
+            self.cluster.operate("status", "--wait", 100)
+            self.courier.client.select([RECEIPT])
+            self.courier.save(RECEIPT, 200)
+            self._witness(AFTER_LOSS, SPACES)

@@ -2,11 +2,13 @@
 
 from collections.abc import Callable, Iterator
 from dataclasses import replace
+from itertools import pairwise
 from typing import Any
 
+import operating
 import outcomes
 import views
-from history import AUDITOR, History
+from history import AFTER_LOSS, AUDITOR, RETIRED, History
 from record import OK, Entry
 from verdict import PROMISES, Promise, spaces
 
@@ -15,6 +17,10 @@ Lie = tuple[Promise, str, Entry, Entry]
 
 def _answering(entry: Entry, **fields: Any) -> Entry:
     return replace(entry, answer=entry.answer | fields)
+
+
+def _asking(entry: Entry, **fields: Any) -> Entry:
+    return replace(entry, asked=entry.asked | fields)
 
 
 def _lies(history: History) -> Iterator[Lie]:
@@ -32,7 +38,7 @@ def _lies(history: History) -> Iterator[Lie]:
     yield outcomes.nothing_is_invented, "a failed write is kept", saved, replace(saved, status=400)
     yield views.forbidden_writes_are_refused, "a reader writes", saved, replace(saved, who="display")
     yield views.forbidden_writes_are_refused, "a valid write is refused", saved, replace(saved, status=403)
-    revoke = last("revoke")
+    revoke = last("revoke", RETIRED)
     yield outcomes.revocation_holds, "a revoked device writes", revoke, replace(revoke, who="office", end=0)
     yield outcomes.revocation_holds, "a revoked device reads", revoke, replace(revoke, who="display", end=0)
     outage = history.of("no_quorum")[0]
@@ -69,6 +75,32 @@ def _lies(history: History) -> Iterator[Lie]:
     yield outcomes.events_tell_of_everything, "an event is lost", event, _answering(event, event="progress")
     back = next(entry for entry in history.after_restore if entry.op == "payload" and entry.asked == payload.asked)
     yield outcomes.held_content_outlives_a_restore, "it stays lost", back, replace(back, op="status")
+    batched = last("write", "office", lambda e: e.ok and "batch" in e.asked)
+    part = last("payload", AUDITOR, lambda e: e.asked["change"] == batched.answer["change"])
+    yield outcomes.batches_are_whole, "a part of a batch is lost", part, replace(part, status=404)
+    refused = last("refused", fits=lambda e: e.ok and e.who in history.regranted and e.answer)
+    yield (
+        outcomes.refused_work_can_be_retried,
+        "the order is wrong",
+        refused,
+        replace(refused, answer=refused.answer[::-1]),
+    )
+    seen = next(
+        before
+        for before, entry in pairwise(entry for entry, _ in views.calls(history, "office"))
+        if (before.op, entry.op) == ("read", "write") and before.start > history.upgraded and before.ok and entry.ok
+        if entry.asked["payload"] and entry.answer["id"] == before.answer["id"]
+    )
+    yield views.an_edit_follows_what_was_held, "a deleted object is edited", seen, _answering(seen, deleted=True)
+    waiting, status = last("waiting"), last("cluster_status")
+    yield operating.a_starter_waits_and_says_for_whom, "it is ready", waiting, _asking(waiting, status=OK)
+    yield operating.a_starter_waits_and_says_for_whom, "it blames another", status, _asking(status, holder=99)
+    retire = last("replace", fits=lambda e: e.asked.get("only_holder"))
+    yield operating.no_loss_is_accepted_unasked, "the only holder is retired", retire, replace(retire, status=OK)
+    left = next(entry for entry in history.after_restore if (entry.who, entry.op) == (AFTER_LOSS, "payload"))
+    yield operating.no_loss_is_accepted_unasked, "more is lost", left, replace(left, op="status")
+    knock = next(entry for entry in history.after_restore if (entry.who, entry.op) == (RETIRED, "sync"))
+    yield operating.a_restored_cluster_stays_closed, "a device is let in", knock, replace(knock, status=OK)
     verify = last("verify")
     yield outcomes.stores_verify, "a store is damaged", verify, replace(verify, asked={"code": 1})
 

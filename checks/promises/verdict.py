@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterator
 
+import operating
 import outcomes
 import views
 from history import History
@@ -18,6 +19,8 @@ PROMISES: list[Promise] = [
     outcomes.values_are_the_merged_patches,
     outcomes.replicas_converge,
     outcomes.revocation_holds,
+    outcomes.batches_are_whole,
+    outcomes.refused_work_can_be_retried,
     outcomes.errors_are_the_documented_ones,
     outcomes.events_tell_of_everything,
     outcomes.held_content_outlives_a_restore,
@@ -28,6 +31,10 @@ PROMISES: list[Promise] = [
     views.heads_never_go_backwards,
     views.own_writes_are_always_shown,
     views.sync_is_a_barrier,
+    views.an_edit_follows_what_was_held,
+    operating.a_starter_waits_and_says_for_whom,
+    operating.no_loss_is_accepted_unasked,
+    operating.a_restored_cluster_stays_closed,
 ]
 
 

@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from itertools import pairwise
 
 from history import History, shown
 from record import Entry
@@ -75,7 +76,7 @@ def own_writes_are_always_shown(history: History) -> Iterator[str]:
 
 
 def saved_by(history: History) -> list[tuple[float, str]]:
-    """For each change, when the product first said or implied that it was saved; latest first."""
+    """For each change, when the product first said or implied that it or its batch was saved; latest first."""
     times: dict[str, float] = {}
     unsynced: dict[str, list[str]] = defaultdict(list)
     for entry in sorted(history.entries, key=lambda entry: entry.end):
@@ -86,6 +87,9 @@ def saved_by(history: History) -> list[tuple[float, str]]:
             saved = unsynced.pop(entry.who, [])
         for change in saved:
             times.setdefault(change, entry.end)
+    for batch in history.batches.values():
+        if known := [times[change] for change in batch if change in times]:
+            times.update(dict.fromkeys(filter(None, batch), min(known)))
     return sorted(((time, change) for change, time in times.items() if change in history.changes), reverse=True)
 
 
@@ -107,6 +111,21 @@ def sync_is_a_barrier(history: History) -> Iterator[str]:
                 yield from floor.breaches(entry, "held_heads")
 
 
+def an_edit_follows_what_was_held(history: History) -> Iterator[str]:
+    """So it wins over all of that. An edit of what the device knows to be deleted is an error."""
+    for who in history.grants:
+        for (before, _), (entry, _) in pairwise(calls(history, who)):
+            is_edit = entry.op == "write" and entry.asked["payload"] and entry.start > history.upgraded
+            if not (is_edit and before.op == "read" and before.ok and before.answer["id"] == entry.asked.get("object")):
+                continue
+            if entry.ok and before.answer["deleted"]:
+                yield f"{entry} was accepted after {before}"
+            followed = history.past(entry.asked.get("parents") or before.answer["held_heads"])
+            if entry.ok and entry.answer["change"] in history.changes:
+                if missed := followed & ~history.past([entry.answer["change"]]):
+                    yield f"{entry} does not follow {history.names(entry.answer['id'], missed)[:3]}"
+
+
 def states_follow_the_selection(history: History) -> Iterator[str]:
     for who in history.members():
         for entry, selection in calls(history, who):
@@ -121,7 +140,7 @@ def forbidden_writes_are_refused(history: History) -> Iterator[str]:
         for entry, selection in calls(history, who):
             if entry.op != "write":
                 continue
-            kinds = entry.asked.get("batch", [entry.asked["type"]])
+            kinds = entry.asked.get("types", [entry.asked["type"]])
             allowed = all(map(selection.has, kinds)) and grant["role"] != "reader"
             if entry.ok and not allowed:
                 yield f"a {grant['role']} with {selection} wrote {entry}"

@@ -1,0 +1,45 @@
+"""Promises to the operator: what a node says while it waits, and what no command does unasked."""
+
+import re
+from collections.abc import Iterator
+
+from history import AFTER_LOSS, AFTER_RESTORE, RETIRED, History
+
+
+def _names(text: str, node: int) -> bool:
+    return re.search(rf"\bnodes? (\d+(, | and ))*{node}\b", text) is not None
+
+
+def a_starter_waits_and_says_for_whom(history: History) -> Iterator[str]:
+    for entry in history.of("waiting"):
+        if entry.asked["status"] != 503 or not _names(entry.asked["said"], entry.asked["holder"]):
+            yield f"/readyz does not wait for the only holder: {entry}"
+    for entry in history.of("cluster_status"):
+        rows = [row for row in entry.answer.splitlines() if entry.asked["starter"] in row]
+        if not any(_names(row, entry.asked["holder"]) for row in rows):
+            yield f"`cluster status` does not say for whom: {entry}"
+
+
+def no_loss_is_accepted_unasked(history: History) -> Iterator[str]:
+    """With `--accept-loss` the cluster goes on, with all that the other two had."""
+    for entry in history.of("replace"):
+        if entry.asked.get("only_holder") and (entry.ok or "--accept-loss" not in entry.answer):
+            yield f"the only holder of a saved change was not protected: {entry}"
+    yield from (f"--accept-loss failed: {e}" for e in history.after_restore if e.op == "replace" and not e.ok)
+    before, after = (history.payloads_found_by(witness) for witness in (AFTER_RESTORE, AFTER_LOSS))
+    if lost := [change for change, payload in before.items() if after.get(change) != payload]:
+        yield f"{len(lost)} other changes went with --accept-loss: {lost[:3]}"
+
+
+def a_restored_cluster_stays_closed(history: History) -> Iterator[str]:
+    """Until `cluster open`, so that a revocation can be repeated first."""
+    (closed,) = (entry for entry in history.after_restore if entry.op == "closed")
+    found = history.payloads_found_by(AFTER_RESTORE)
+    for entry in history.after_restore:
+        if entry.op == "open" and not entry.ok:
+            yield f"the cluster could not be opened: {entry}"
+        elif entry.who == RETIRED and entry.ok and entry.end < closed.end:
+            if entry.op == "sync" or (
+                entry.op == "write" and (entry.answer["saved"] or entry.answer["change"] in found)
+            ):
+                yield f"a revoked device was let in: {entry}"

@@ -1,0 +1,172 @@
+"""Starts on old and damaged disks with no flag, and starts beside a dead node."""
+
+import signal
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+
+from cluster import NEW_COPY, OLD_COPY, Node
+from load import RECEIPT, SIZES, User
+from moves import Moves
+from record import Entry
+from rig import wait_for
+
+# Well past the 2 s after which 0.5.0 went on with one peer.
+SECONDS_TO_GO_WRONG = 4
+SECONDS_DEAD = 90
+WAYS_TO_BE_AWAY = ["dead", "frozen", "cut off"]
+
+
+class Starts(Moves):
+    def _owners(self, user: User) -> list[Node]:
+        owners = self.random.sample(self.cluster.owners(user.client.space_id), 3)
+        self.rig.note("operator", "chosen", owners=[owner.name for owner in owners])
+        return owners
+
+    @contextmanager
+    def _away(self, node: Node, how: str) -> Iterator[None]:
+        self.rig.note(node.name, "away", how=how)
+        if how == "dead":
+            node.stop()
+            yield
+            if node in self.cluster.nodes:
+                node.start()
+        else:
+            with node.frozen() if how == "frozen" else self._isolated([node], from_devices=True):
+                yield
+
+    def _leave_receipt(self, size: int) -> tuple[Entry, bytes]:
+        courier = self.cast.courier
+        courier.client.select([RECEIPT])
+        receipt, payload = courier.save(RECEIPT, size)
+        courier.client.select([])
+        courier.client.catch_up()
+        wait_for("the courier to let go", lambda: not courier.client.read(receipt.answer["id"]).answer["held_heads"])
+        return receipt, payload
+
+    def _harm(self, node: Node, how: str, payload: bytes) -> None:
+        self.rig.note(node.name, "harm", how=how)
+        if how == "wipe":
+            node.wipe()
+        elif how != "flip" or not node.damage_bytes(payload[-16:]):
+            node.put_back(OLD_COPY if how == "older copy" else NEW_COPY)
+
+    def _expect_to_wait(self, starter: Node, holder: Node, receipt: Entry) -> None:
+        """Whether anything is served meanwhile is judged by the same promises as ever."""
+        client, end = self.cast.courier.client, self.rig.now() + SECONDS_TO_GO_WRONG
+        while self.rig.now() < end:
+            client.sync(1)
+            client.read(receipt.answer["id"])
+            time.sleep(0.1)
+        status, said = starter.ask("/readyz")
+        self.rig.note(starter.name, "waiting", holder=holder.number, status=status, said=said)
+        words = ("cluster", "status", self.cluster.folder)
+        self.rig.attempt("cluster_status", *words, starter=str(starter.front.port), holder=holder.number)
+
+    @contextmanager
+    def only_holder_away(self, third_is: str, harm: str, holder_is: str, size: int) -> Iterator[Node]:
+        """A change is saved on two owners. One comes back without it, beside the third, while the other is away."""
+        starter, holder, third = self._owners(self.cast.courier)
+        starter.back_up(NEW_COPY)
+        with ExitStack() as until_the_end:
+            with self._away(third, third_is):
+                receipt, payload = self._leave_receipt(size)
+                starter.stop()
+                until_the_end.enter_context(self._away(holder, holder_is))
+                self._harm(starter, harm, payload)
+            starter.start()
+            self._expect_to_wait(starter, holder, receipt)
+            yield holder
+
+    def _retire(self, holder: Node) -> None:
+        if self.cluster.has_spare() and self.cluster.replace(holder, only_holder=True):
+            self.cluster.finish_moving()
+
+    def hide_saved_change(self) -> None:
+        third_is, holder_is = self.random.choices(WAYS_TO_BE_AWAY, k=2)
+        harm = self.random.choice(["flip", "copy", "copy", "older copy", "wipe"])
+        with self.only_holder_away(third_is, harm, holder_is, self.random.choice(SIZES)) as holder:
+            if self.random.random() < 0.5:
+                self._retire(holder)
+
+    def flip_last_record(self) -> None:
+        """With no other write after it, the damage looks like a torn write."""
+        with self._without_load(), self.only_holder_away("dead", "flip", "frozen", 200) as holder:
+            self._retire(holder)
+
+    def hide_revocation(self) -> None:
+        """The same with a revocation, whose device then comes back with a write."""
+        guest = self._welcome()
+        client, device = guest.client, guest.client.device
+        client.catch_up()
+        device.stop()
+        starter, holder, third = self._owners(guest)
+        starter.back_up(NEW_COPY)
+        with self._away(third, "dead"):
+            device.revoke(client.space)
+            starter.put_back(NEW_COPY)
+            holder.send(signal.SIGSTOP)
+        starter.start()
+        device.start()
+        guest.create("order", SECONDS_TO_GO_WRONG * 1000 + 2000)
+        holder.send(signal.SIGCONT)
+        client.wait_until_nothing_is_unsaved()
+        client.refused()
+        device.verify()
+
+    def wipe_in_turn(self) -> None:
+        """Each owner loses its disk the moment that the last is ready, beginning with the two that have a payload."""
+        first, second, third = self._owners(self.cast.courier)
+        with self._away(third, "dead"):
+            self._leave_receipt(8 << 20)
+            first.wipe()
+        first.start()
+        for ready, node in ((first, second), (second, third)):
+            ready.wait_until_whole()
+            node.wipe()
+            node.start()
+
+    def _restart(self, nodes: list[Node], stop: signal.Signals, harm: str | None = None) -> None:
+        self.rig.note("operator", "restart_beside_dead", nodes=[node.name for node in nodes], by=stop.name, harm=harm)
+        for node in nodes:
+            node.send(stop)
+        for node in nodes:
+            node.stop(stop, signalled=True)
+        if harm:
+            self._harm(nodes[0], harm, b"")
+        for node in nodes:
+            node.start()
+        for node in nodes:
+            node.wait_until_whole()
+        self._probe()
+        self._leave_receipt(self.random.choice(SIZES))
+        self._linger(4)
+
+    def stop_beside_dead_node(self) -> None:
+        """A clean stop needs no minute's notice."""
+        dead, *others = self._owners(self.cast.prober)
+        with self._away(dead, "dead"):
+            self._probe()
+            time.sleep(SECONDS_TO_GO_WRONG)
+            for node in others:
+                self._restart([node], signal.SIGTERM)
+            # Later faults go back to this disk, with its pledge and its note.
+            others[0].back_up(OLD_COPY)
+
+    def outlive_dead_node(self) -> None:
+        """The others are then killed singly and together, and come back on old and empty disks too."""
+        dead, one, other = self._owners(self.cast.prober)
+        one.back_up(NEW_COPY)
+        with self._away(dead, "dead"):
+            with self._without_load():
+                time.sleep(SECONDS_DEAD - 10)
+            time.sleep(10)
+            for nodes in ([one], [other], [one, other], [other, one]):
+                self._restart(nodes, signal.SIGKILL)
+            self._restart([one, other], signal.SIGTERM)
+            self._restart([one], signal.SIGKILL, "copy")
+            self._restart([other], signal.SIGKILL, "wipe")
+            one.back_up(NEW_COPY)
+            self._leave_receipt(200)
+            self._restart([one, other], signal.SIGKILL, "copy")
+            other.back_up(OLD_COPY)
