@@ -12,6 +12,7 @@
 //! A full disk is [`io::ErrorKind::StorageFull`].
 
 pub mod durable;
+mod forgiving;
 mod job;
 mod lock;
 mod real;
@@ -20,6 +21,7 @@ mod simulated;
 
 use std::{fmt::Debug, io, sync::Arc};
 
+pub use forgiving::ForgivingDisk;
 pub use job::{Job, Ticket};
 pub use real::RealDisk;
 pub use shadow::ShadowDisk;

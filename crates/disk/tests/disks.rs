@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, io::ErrorKind};
 
-use instep_disk::{Disk, Job, Misread, RealDisk, ShadowDisk, SimDisk};
+use instep_disk::{Disk, ForgivingDisk, Job, Misread, RealDisk, ShadowDisk, SimDisk};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 fn keeps_the_contract(disk: &dyn Disk) {
@@ -159,4 +159,19 @@ fn a_weak_spot_reads_wrong_for_a_while_and_then_right() {
     disk.misread("log", 1..3, Misread { after: 0, times: u32::MAX, percent: 100 });
     disk.create("log").unwrap().write_at(0, b"abcd").unwrap();
     assert!(is_right());
+}
+
+#[test]
+fn a_bad_sector_fails_reads_until_it_is_written_and_can_be_taken_for_zeros() {
+    let disk = SimDisk::new(0);
+    keeps_the_contract(&*ForgivingDisk::shared(disk.shared()));
+    let file = disk.create("a").unwrap();
+    file.write_at(0, &[7; 10_000]).unwrap();
+    disk.fail_reads("a", 5000..5010);
+    file.write_at(5000, &[7; 5]).unwrap();
+    assert_eq!(disk.read("a").unwrap_err().raw_os_error(), Some(5));
+    let read = ForgivingDisk::shared(disk.shared()).read("a").unwrap().unwrap();
+    assert!(read == [&[7; 4096][..], &[0; 4096], &[7; 1808]].concat());
+    file.write_at(4096, &[7; 4096]).unwrap();
+    assert!(disk.read("a").unwrap().unwrap() == [7; 10_000]);
 }

@@ -19,10 +19,14 @@ pub struct Config {
     pub pledge_after: Duration,
     /// The most device connections. Further ones are closed.
     pub max_devices: usize,
-    /// How fast spaces are copied to each new owner when the map changes.
+    /// How fast each copy goes to a new owner when the map changes. One that refills an owner is not held back.
     pub copy_bytes_per_s: u64,
     /// How many trees the background scrub checks. 0 turns it off.
     pub scrub_trees_per_s: usize,
+    /// How long the scrub may take to read all of the log.
+    pub scrub_cycle: Duration,
+    /// How long the end of the log may go without parity. Tests of what parity cannot mend have none.
+    pub parity_after: Option<Duration>,
     /// Replaces the size of the store's overlay. Make it tiny in tests.
     pub overlay_bytes: Option<usize>,
     /// How many bytes of the newest records are kept ready to ship, if not the usual 32 MiB.
@@ -44,8 +48,10 @@ impl Config {
             recover: false,
             pledge_after: Duration::from_secs(60),
             max_devices: 50_000,
-            copy_bytes_per_s: 64 << 20,
+            copy_bytes_per_s: 1 << 30,
             scrub_trees_per_s: 1000,
+            scrub_cycle: Duration::from_secs(24 * 3600),
+            parity_after: Some(Duration::from_secs(2)),
             overlay_bytes: None,
             shipment_bytes: None,
             recent_bytes: None,

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use instep_model::{SpaceId, verify_changes};
 use instep_wire::{BatchName, Malformed, Offered, Record, ToNode, limits};
 
-use crate::message::{Batch, MARK, Message};
+use crate::message::{Batch, MARK, Message, PIECE_MARK};
 
 /// A frame that has been parsed, hashed and checked.
 pub struct Incoming(pub(crate) Frame);
@@ -23,6 +23,7 @@ impl fmt::Debug for Incoming {
         let ids = |records: &[Record]| records.iter().map(|record| record.change.id()).collect::<Vec<_>>();
         match &self.0 {
             Frame::Heartbeat => f.write_str("Heartbeat"),
+            Frame::Piece(piece) => write!(f, "Piece({})", piece.len()),
             Frame::Offer(offer) => write!(f, "Offer({:?}, {:?})", offer.space, ids(&offer.signed.records)),
             Frame::Part(part) => write!(f, "Part({:?}, {:?}, {})", part.space, part.batch, part.after),
             Frame::Peer(Message::Ship { upto, .. }, records) => write!(f, "Ship({upto}, {:?})", ids(&records.concat())),
@@ -40,6 +41,8 @@ pub(crate) enum Frame {
     Offer(Offer),
     Part(Part),
     Device(ToNode),
+    /// With its mark.
+    Piece(Bytes),
     /// With the records of each batch in the message. The first owner has checked their signatures.
     Peer(Message, Vec<Vec<Record>>),
 }
@@ -65,6 +68,7 @@ pub(crate) struct Part {
 pub fn decode(frame: Bytes) -> Result<Incoming, Malformed> {
     let parsed = match frame.split_first() {
         None => Frame::Heartbeat,
+        Some((&PIECE_MARK, _)) => Frame::Piece(frame),
         Some((&MARK, message)) => {
             let message = instep_wire::decode(message)?;
             let batches: &[Batch] = match &message {

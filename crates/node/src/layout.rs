@@ -98,13 +98,14 @@ impl Layout {
     pub fn place(&self, space: &SpaceId) -> Placement {
         let old = self.origin().owners(space);
         let new = if self.extra_lane().is_some() { self.target().owners(space) } else { old };
-        Placement { old, new, sealed: self.is_sealed() }
+        Placement { space: *space, old, new, sealed: self.is_sealed() }
     }
 }
 
 /// Where one space lives under a layout. While the map is steady, `old` and `new` are the same.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Placement {
+    pub space: SpaceId,
     pub old: Owners,
     pub new: Owners,
     sealed: bool,

@@ -20,7 +20,7 @@ use crate::{
     agreement::Agreement,
     holes::Holes,
     layout::{Lane, Layout, Placements},
-    peers::{Pledges, Restore},
+    peers::{Floors, Pledges, Restore},
 };
 
 pub(crate) const COPIES: [&str; 2] = ["ledger-0", "ledger-1"];
@@ -75,6 +75,9 @@ pub(crate) struct Ledger {
     pub pledges: Pledges,
     #[serde(skip)]
     pub restore: Restore,
+    /// Where each space begins on the lanes that are not yet read to the end.
+    #[serde(skip)]
+    pub floors: BTreeMap<(NodeIndex, Lane), Floors>,
 }
 
 impl Ledger {
@@ -101,6 +104,7 @@ impl Ledger {
             settled: false,
             pledges: Pledges::default(),
             restore: Restore::default(),
+            floors: BTreeMap::new(),
         }
     }
 
@@ -161,6 +165,7 @@ impl Ledger {
     pub fn start_over(&mut self) {
         self.cursors.clear();
         self.copied.clear();
+        self.floors.clear();
         self.settled = false;
         self.pledges.notes.clear();
         self.owed = self.peers().collect();
@@ -283,7 +288,7 @@ impl LedgerFile {
 
 /// A checksum and a length, then what they cover: the format, the generation and the ledger.
 fn frame(generation: u64, ledger: &Ledger) -> Vec<u8> {
-    let body = instep_wire::encode(&(FORMAT, generation, ledger, &ledger.pledges, &ledger.restore));
+    let body = instep_wire::encode(&(FORMAT, generation, ledger, &ledger.pledges, &ledger.restore, &ledger.floors));
     [&xxh3_64(&body).to_le_bytes()[..], &(body.len() as u32).to_le_bytes(), &body].concat()
 }
 
@@ -298,8 +303,11 @@ fn parse(bytes: &[u8]) -> io::Result<Option<(u64, Ledger)>> {
         Some(&FIRST_FORMAT) => earlier()
             .map(|(_, generation, ledger)| (generation, Ledger { holes: Holes::of_offsets(&ledger.holes), ..ledger })),
         Some(&SECOND_FORMAT) => earlier().map(|(_, generation, ledger)| (generation, ledger)),
-        Some(&FORMAT) => (instep_wire::decode::<(u8, u64, Ledger, Pledges, Restore)>(body).ok())
-            .map(|(_, generation, ledger, pledges, restore)| (generation, Ledger { pledges, restore, ..ledger })),
+        Some(&FORMAT) => (instep_wire::decode::<(u8, u64, Ledger, _, _, _)>(body).ok()).map(
+            |(_, generation, ledger, pledges, restore, floors)| {
+                (generation, Ledger { pledges, restore, floors, ..ledger })
+            },
+        ),
         _ => None,
     };
     found

@@ -8,6 +8,7 @@
 
 mod agreement;
 mod audit;
+mod copying;
 mod driver;
 mod foresight;
 mod holes;
@@ -28,6 +29,7 @@ mod shared;
 mod standing;
 mod start;
 mod status;
+mod sweep;
 mod transition;
 mod turn;
 mod unsaved;

@@ -2,6 +2,8 @@
 //!
 //! The node that dials is the follower, and the one that answers ships its log. A frame is [`MARK`] and one message.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use instep_model::{Heads, NodeIndex, SpaceId, TreeId, TypeName};
 use instep_store::Offset;
@@ -10,14 +12,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     agreement::Agreement,
-    audit,
+    audit, copying,
     layout::{Lane, Layout, Placement},
-    peers::{Stamp, Word},
+    peers::{Floors, Stamp, Word},
     standing::Standing,
 };
 
 /// The first byte of a node's frame. No message from a device starts with it.
 pub(crate) const MARK: u8 = 0xff;
+/// The same for a piece of a copy, whose bytes are the store's.
+pub(crate) const PIECE_MARK: u8 = 0xfe;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -57,6 +61,10 @@ pub(crate) enum Message {
     Audit(audit::Note),
     /// Shipper: its pledges to the follower, and the notes that it holds for it.
     Word(Box<Word>),
+    /// Shipper, before `Welcome`: the answer to a `Follow` that asks for it. Another `Follow` then starts the stream.
+    Inventory(Inventory),
+    /// Both, on the connection of a copy.
+    Copy(copying::Note),
     /// Shipper: the stream is about to pass a part of the log that cannot be read.
     Gap,
     /// Shipper: the next bytes of a frame that is too long to go in one.
@@ -76,6 +84,11 @@ pub(crate) struct Follow {
     pub boot: BootId,
     /// How far the follower has the shipper's log, in the shipper's last few boots.
     pub cursor: Vec<Position>,
+    /// Whether it asks for an [`Inventory`] first, to see what it could copy.
+    pub wants_inventory: bool,
+    pub floors: Floors,
+    /// The spaces that it is copying. It gets nothing of them, and its answers say nothing about them.
+    pub withheld: BTreeSet<SpaceId>,
     /// How far it has the other nodes' logs. It names its own too if it knows [`Message::Audit`], which would make an
     /// older node close the link.
     pub absorbed: Vec<Position>,
@@ -83,6 +96,14 @@ pub(crate) struct Follow {
     pub copied: Vec<(NodeIndex, Position)>,
     /// How much of its log the shipper has said was durable. If it now has less, its disk was rewound.
     pub witnessed: Option<Position>,
+}
+
+/// The spaces of a lane that a shipper has anything of, each with its number of saved trees.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Inventory {
+    pub spaces: Vec<(SpaceId, u64)>,
+    /// Up to here the log has no others.
+    pub end: Position,
 }
 
 /// A node's layout, and whether it is more than a guess.
@@ -99,7 +120,7 @@ pub(crate) struct Pong {
     pub standing: Option<Standing>,
     /// The shipper's last [`Word`] at that time.
     pub after: Stamp,
-    /// On [`Lane::Copy`], and in a cluster of three: how far the stream covers the other owners' logs.
+    /// On [`Lane::Copy`]: how far the stream covers the other owners' logs.
     pub covers: Vec<Position>,
 }
 

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use instep_disk::Disk;
+use instep_disk::{Disk, ForgivingDisk};
 use instep_feed::Feed;
 use instep_model::{DeviceId, SpaceId};
 use instep_payload::Files;
@@ -12,12 +12,13 @@ use instep_wire::{ConnId, End, Now, PayloadMessage, Record, ToDevice, ToNode, Ve
 use crate::{
     Config, DialId, Error, Incoming, Output,
     audit::{self, Audit},
+    copying::{self, Giving, Taking},
     incoming::Frame,
     intake::{self, Intake},
     layout::Lane,
-    message::{Batch, Follow, Message},
+    message::{Batch, Follow, Inventory, Message},
     payloads::Payloads,
-    peers::{LaneOf, Peers, STALL_REQUEST},
+    peers::{Dial, LaneOf, Peers, STALL_REQUEST},
     repairs::Repairs,
     sessions::{Barriers, Served},
     shared::Shared,
@@ -35,6 +36,8 @@ pub struct Node {
     pub(crate) feed: Feed,
     pub(crate) payloads: Payloads,
     pub(crate) repairs: Repairs,
+    pub(crate) giving: Giving,
+    pub(crate) taking: Taking,
     pub(crate) scrub: Scrub,
     pub(crate) audit: Audit,
     pub(crate) timers: Timers,
@@ -54,6 +57,7 @@ pub(crate) struct Caller {
 impl Node {
     /// Opens or makes the node's data. `seed` must be fresh randomness at each start.
     pub fn open(disk: Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result<Self, Error> {
+        let disk = ForgivingDisk::shared(disk);
         let shared = start::open(&disk, config, seed, now)?;
         let files = Files::open(disk).map_err(instep_store::Error::from)?;
         Ok(Self {
@@ -63,7 +67,9 @@ impl Node {
             feed: Feed::new(shared.config.feed.clone()),
             payloads: Payloads::new(files, shared.ledger.payloads_held),
             repairs: Repairs::default(),
-            scrub: Scrub::new(now),
+            giving: Giving::default(),
+            taking: Taking::default(),
+            scrub: Scrub::new(&shared),
             audit: Audit::default(),
             timers: Timers::new(&shared),
             devices: BTreeMap::new(),
@@ -79,7 +85,11 @@ impl Node {
         let layout = &self.shared.ledger.layout;
         let always_welcome = || peer == layout.map.admin || layout.index_of(&peer).is_some();
         if let Some(dial) = dial {
-            self.peers.dialled(&mut self.shared, conn, peer, dial);
+            match Dial::of(dial) {
+                Some(Dial::Stream(lane)) => self.peers.dialled(&mut self.shared, conn, peer, lane),
+                Some(Dial::Copy(number)) => self.taking.dialled(&mut self.shared, number, conn, peer),
+                None => self.shared.outputs.push_back(Output::Close { conn }),
+            }
         } else if self.devices.len() < self.shared.config.max_devices || always_welcome() {
             self.devices.insert(conn, Caller { id: peer, map_version: 1 });
             self.feed.open(conn, peer, now);
@@ -91,7 +101,11 @@ impl Node {
     /// An attempt to connect has failed.
     pub fn dial_failed(&mut self, dial: DialId, now: Now) {
         self.shared.now = now;
-        self.peers.dial_failed(&self.shared, dial);
+        match Dial::of(dial) {
+            Some(Dial::Stream(lane)) => self.peers.dial_failed(&self.shared, lane),
+            Some(Dial::Copy(number)) => self.taking.lost(&mut self.shared, number),
+            None => {}
+        }
     }
 
     /// A frame has arrived. Those of one connection must come in order.
@@ -106,10 +120,10 @@ impl Node {
                 Frame::Heartbeat => true,
                 Frame::Peer(message, records) if following => self.hear_shipper(conn, lane, message, records),
                 Frame::Peer(message, _) => self.hear_follower(conn, lane, message),
-                Frame::Offer(_) | Frame::Part(_) | Frame::Device(_) => false,
+                Frame::Offer(_) | Frame::Part(_) | Frame::Device(_) | Frame::Piece(_) => false,
             }
         } else {
-            true
+            self.hear_of_copy(conn, incoming.0)
         };
         if !understood {
             tracing::debug!(?conn, "closing a connection that has broken the protocol");
@@ -163,7 +177,12 @@ impl Node {
                 feed.handle(&mut source, conn, message, now);
             }
             Frame::Peer(Message::Follow(follow), _) => return self.followed(conn, id, &follow),
-            Frame::Peer(..) => return false,
+            Frame::Peer(Message::Copy(copying::Note::Want { stage, spaces }), _) => {
+                let Some(peer) = self.shared.ledger.layout.index_of(&id) else { return false };
+                self.forget_device(conn);
+                self.giving.begin(&mut self.shared, conn, peer, stage, &spaces);
+            }
+            Frame::Peer(..) | Frame::Piece(_) => return false,
         }
         true
     }
@@ -176,11 +195,32 @@ impl Node {
 
     fn followed(&mut self, conn: ConnId, id: DeviceId, follow: &Follow) -> bool {
         let is_node = self.compare_views(id, &follow.view);
-        if is_node {
+        if is_node && !self.peers.answer_with_inventory(&mut self.shared, conn, id, follow) {
             self.forget_device(conn);
             self.peers.followed(&mut self.shared, conn, id, follow);
         }
         is_node
+    }
+
+    /// Wants copies of what the node has nothing of, and then asks for a stream without them.
+    fn take_inventory(&mut self, lane: LaneOf, inventory: &Inventory) {
+        let Self { shared, peers, taking, .. } = self;
+        taking.listed(shared, peers, lane, inventory);
+        peers.relink(shared);
+        peers.follow_after(shared, lane, inventory);
+    }
+
+    /// Takes a frame on a connection that is neither a device's nor a stream's.
+    fn hear_of_copy(&mut self, conn: ConnId, frame: Frame) -> bool {
+        self.stirred = true;
+        match (self.taking.number_of(conn), frame) {
+            (Some(number), frame) => self.taking.received(&mut self.shared, number, frame),
+            (None, Frame::Peer(Message::Copy(copying::Note::Written(bytes)), _)) => {
+                self.giving.written(conn, bytes, self.shared.now)
+            }
+            (None, frame) => return matches!(frame, Frame::Heartbeat) || !self.giving.has(conn),
+        }
+        true
     }
 
     fn hear_shipper(&mut self, conn: ConnId, lane: LaneOf, message: Message, mut records: Vec<Vec<Record>>) -> bool {
@@ -191,6 +231,7 @@ impl Node {
                 peers.welcomed(shared, lane, boot, start, witnessed);
                 self.payloads.relink(shared, peers);
             }
+            Message::Inventory(inventory) if follower.awaits_inventory() => self.take_inventory(lane, &inventory),
             Message::Differ(view) => {
                 peers.close(shared, conn);
                 let sender = shared.ledger.layout.nodes().find(|node| node.index == lane.0).map(|node| node.id);
@@ -258,6 +299,8 @@ impl Node {
         self.shared.now = now;
         self.stirred = true;
         self.peers.closed(&self.shared, conn);
+        self.giving.closed(conn);
+        self.taking.number_of(conn).into_iter().for_each(|number| self.taking.lost(&mut self.shared, number));
         self.forget_device(conn);
     }
 
@@ -284,6 +327,7 @@ impl Node {
         let others = [
             self.feed.next_wake(),
             self.payloads.fetcher.next_wake(),
+            self.giving.next_wake(self.timers.turned_at),
             Some(self.peers.next_wake(self.timers.turned_at)),
         ];
         others.into_iter().flatten().fold(self.timers.next_wake(), Now::min).max(now)

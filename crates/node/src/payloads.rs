@@ -5,12 +5,12 @@
 
 use std::{
     cell::OnceCell,
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
 };
 
 use instep_model::{Payload, SpaceId};
 use instep_payload::{Fetcher, Files, Setback};
-use instep_store::{Entry, Offset};
+use instep_store::{Entry, Offset, Result};
 use instep_wire::{ConnId, PayloadKey};
 
 use crate::{log::start_of, message::Message, peers::Peers, shared::Shared, standing::Pair};
@@ -21,6 +21,7 @@ const MISSING: usize = 2048;
 const HOLDS: usize = 4096;
 /// How many records one turn reads.
 const SCAN_RECORDS: usize = 2048;
+const QUEUED_RECORDS: usize = 64;
 /// After this many refusals, with every holder in reach, a payload no longer holds up a start or a change of map.
 const HOPELESS: u32 = 16;
 
@@ -38,6 +39,8 @@ pub(crate) struct Payloads {
     holds: BTreeMap<PayloadKey, BTreeSet<ConnId>>,
     /// Where in the log there may be missing payloads that are not listed.
     unscanned: Option<Offset>,
+    /// Further records that have large payloads and are not listed, in order.
+    queued: VecDeque<Offset>,
 }
 
 /// Which payloads can still be had, by the co-owners of their spaces.
@@ -61,7 +64,7 @@ impl Lacking<'_> {
             }
             firsts
         };
-        self.payloads.unscanned.is_none_or(|from| from >= end)
+        self.payloads.unlisted_from().is_none_or(|from| from >= end)
             && self.firsts.get_or_init(firsts).get(&pair).is_none_or(|first| *first >= end)
     }
 }
@@ -73,10 +76,24 @@ pub(crate) fn large_payload(entry: &Entry) -> Option<(PayloadKey, Offset)> {
     Some((PayloadKey { space: logged.space, ty: logged.ty.clone(), tree: logged.tree, hash, len }, start_of(logged)))
 }
 
+/// The large payload of the record at `start`, if that is sound and its space has not been given up.
+pub(crate) fn payload_at(shared: &Shared, start: Offset) -> Result<Option<PayloadKey>> {
+    let record = shared.log.store.read_log(start).next().transpose()?;
+    let key = record.and_then(|record| large_payload(&record.entry)).map(|(key, _)| key);
+    Ok(key.filter(|key| !shared.ledger.is_dropped(key.space, start + 1)))
+}
+
 impl Payloads {
     pub fn new(files: Files, held_before: Offset) -> Self {
         let fetcher = Fetcher::new(files.clone());
-        Self { files, fetcher, missing: BTreeMap::new(), holds: BTreeMap::new(), unscanned: Some(held_before) }
+        Self {
+            files,
+            fetcher,
+            missing: BTreeMap::new(),
+            holds: BTreeMap::new(),
+            unscanned: Some(held_before),
+            queued: VecDeque::new(),
+        }
     }
 
     /// Sees to it that the payload of the logged change at `start` gets here.
@@ -91,6 +108,16 @@ impl Payloads {
             ask_holders(&mut self.fetcher, shared, peers, &key);
             self.missing.insert(key, Missing { start, refusals: 0 });
         }
+    }
+
+    /// [`Payloads::need`], for the records of a copy.
+    pub fn need_all(&mut self, records: Vec<Offset>) {
+        self.queued.extend(records);
+    }
+
+    /// The first record whose payload may be missing although it is not listed.
+    fn unlisted_from(&self) -> Option<Offset> {
+        self.unscanned.into_iter().chain(self.queued.front().copied()).min()
     }
 
     fn scan_from(&mut self, start: Offset) {
@@ -182,6 +209,14 @@ impl Payloads {
             self.need(shared, peers, key, 0);
         }
         shared.mended_from.take().into_iter().for_each(|start| self.scan_from(start));
+        for _ in 0..QUEUED_RECORDS {
+            let Some(start) = self.queued.pop_front_if(|_| self.missing.len() < MISSING / 2) else { break };
+            match payload_at(shared, start) {
+                Ok(key) => key.into_iter().for_each(|key| self.need(shared, peers, key, start)),
+                Err(_) => self.scan_from(start),
+            }
+            shared.busy = true;
+        }
         let Some(from) = self.unscanned.take_if(|_| self.missing.len() < MISSING / 2) else { return };
         let records: Vec<_> = shared.log.store.read_log(from).take(SCAN_RECORDS).map_while(Result::ok).collect();
         let next = records.last().map_or(from, |record| record.end);
@@ -196,12 +231,12 @@ impl Payloads {
 
     /// The offset before which every record's payload is here, given that all before `limit` have been seen.
     pub fn held_before(&self, limit: Offset) -> Offset {
-        self.missing.values().map(|missing| missing.start).chain(self.unscanned).fold(limit, Offset::min)
+        self.missing.values().map(|missing| missing.start).chain(self.unlisted_from()).fold(limit, Offset::min)
     }
 
     /// How many are known to be missing, and one more while the log has not been read through.
     pub fn missing_count(&self) -> u64 {
-        self.missing.len() as u64 + u64::from(self.unscanned.is_some())
+        (self.missing.len() + self.queued.len()) as u64 + u64::from(self.unscanned.is_some())
     }
 
     /// Where each space's first unsaved change without its payload starts, if the node is pledged there.
@@ -227,7 +262,7 @@ impl Payloads {
     }
 
     pub fn has_all_that_can_be_had(&self) -> bool {
-        self.unscanned.is_none() && self.missing.values().all(|missing| missing.refusals >= HOPELESS)
+        self.unlisted_from().is_none() && self.missing.values().all(|missing| missing.refusals >= HOPELESS)
     }
 }
 

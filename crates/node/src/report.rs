@@ -1,8 +1,9 @@
 //! Telling operators how the node is, and taking their proposals for a new map.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use instep_model::{ClusterMap, DeviceId, NodeIndex, SpaceId};
+use instep_store::Shown;
 use instep_wire::{ConnId, ToDevice};
 
 use crate::{
@@ -58,6 +59,7 @@ impl Node {
                 comparison_steps: feed.totals.comparison_steps,
                 trees_served: feed.totals.trees_served,
                 fetches_deferred: feed.totals.deferred,
+                mended_blocks: self.store().mended_blocks(),
                 ..shared.counters
             },
         }
@@ -76,11 +78,15 @@ impl Node {
     /// Every space that the node has.
     pub fn spaces(&self) -> Vec<SpaceStatus> {
         let subscriptions = self.feed.subscriptions();
-        self.store().spaces().filter_map(|space| self.space_status(space, &subscriptions)).collect()
+        let spaces: BTreeSet<_> = self.store().spaces().chain(self.taking.shown().keys().copied()).collect();
+        spaces.into_iter().filter_map(|space| self.space_status(space, &subscriptions)).collect()
     }
 
     fn space_status(&self, space: SpaceId, subscriptions: &BTreeMap<SpaceId, usize>) -> Option<SpaceStatus> {
         let (shared, place) = (&self.shared, self.shared.peek_place(space));
+        if let Some(&Shown { digest, objects, .. }) = self.taking.shown().get(&space) {
+            return Some(SpaceStatus { space, name: None, devices: 0, digest, objects, serving: false, closed: false });
+        }
         let types = self.store().types(space).filter(|(ty, _)| !ty.is_members());
         (shared.log.has_saved(space) && place.is_holder(shared.me())).then(|| SpaceStatus {
             space,

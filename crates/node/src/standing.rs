@@ -3,7 +3,7 @@
 //! Any start may be on an old disk, so this is found out anew at each. It is kept for each pair of co-owners, not for
 //! each space, so it also answers for spaces that the node has never heard of.
 
-use instep_model::{ClusterMap, NodeIndex, OWNERS};
+use instep_model::{ClusterMap, NodeIndex, OWNERS, SpaceId};
 use instep_store::Offset;
 use serde::{Deserialize, Serialize};
 
@@ -82,6 +82,8 @@ impl Vote {
 pub(crate) struct Standing {
     /// The third owners of the spaces in which the node does not vote with this peer.
     pub abstains: Vec<NodeIndex>,
+    /// The further spaces in which it does not, since they have come as copies and are not yet whole.
+    pub lacks: Vec<SpaceId>,
     /// The peers whose logs it has yet to read.
     pub awaited: Vec<NodeIndex>,
     pub seal: Seal,
@@ -115,7 +117,8 @@ pub(crate) enum Past {
 impl Standing {
     /// Whether `node`, whose standing this is, may vote on the space.
     pub fn is_clear(&self, node: NodeIndex, place: &Placement) -> bool {
-        if !place.is_owner(node) || place.owners().iter().any(|owner| self.abstains.contains(owner)) {
+        let abstains = place.owners().iter().any(|owner| self.abstains.contains(owner));
+        if !place.is_owner(node) || abstains || self.lacks.binary_search(&place.space).is_ok() {
             return false;
         }
         // A change saved under the old map is in the logs of two old owners, so any two sealed logs include it.

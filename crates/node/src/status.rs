@@ -109,6 +109,8 @@ pub struct Counters {
     pub log_syncs: u64,
     /// Trees mended from a peer.
     pub repaired_trees: u64,
+    /// Blocks of the log mended from its parity.
+    pub mended_blocks: u64,
     /// Full passes of the scrub.
     pub scrub_passes: u64,
     /// Bytes in frames to devices.
@@ -130,7 +132,7 @@ pub struct SpaceStatus {
     pub name: Option<String>,
     /// How many devices are subscribed to it here.
     pub devices: u64,
-    /// The digest of its saved heads.
+    /// The digest of its saved heads. While it is being copied, those are here before its content.
     pub digest: Digest,
     /// Its number of objects, without the membership tree.
     pub objects: u64,

@@ -12,7 +12,7 @@ use crate::{
     agreement::Agreement,
     layout::{Lane, Layout, Phase},
     message::{Message, View},
-    peers::LINKS_UP,
+    peers::{Follower, LINKS_UP},
     standing::{Pair, Past, QUORUM},
 };
 
@@ -146,7 +146,7 @@ impl Node {
             }
             _ => false,
         };
-        read_enough && self.payloads.has_all_that_can_be_had()
+        read_enough && !self.peers.is_withholding() && self.payloads.has_all_that_can_be_had()
     }
 
     fn is_absent(&self, node: NodeIndex, wait: Duration) -> bool {
@@ -184,7 +184,7 @@ impl Node {
 
     /// Moves to a later layout, durably. No link outlives this, so nothing more is vouched for under the earlier one.
     fn adopt(&mut self, layout: Layout) {
-        self.peers.close_all(&mut self.shared);
+        self.close_links();
         let (me, log_end) = (self.shared.me(), self.shared.log.end());
         let shared = &mut self.shared;
         let ledger = &mut shared.ledger;
@@ -221,8 +221,10 @@ impl Node {
         }
         if !continues {
             ledger.copied.clear();
+            ledger.floors.clear();
         }
         ledger.cursors.retain(|(_, lane), _| *lane == Lane::Kept);
+        ledger.floors.retain(|(_, lane), _| *lane == Lane::Kept);
         ledger.sealed_at = if in_step { shared.log.synced() } else { 0 };
         (ledger.confirmed, ledger.settled) = (true, false);
         let peers: BTreeSet<_> = ledger.peers().collect();
@@ -241,6 +243,8 @@ impl Node {
         shared.places = Default::default();
         shared.save_ledger();
 
+        // What is known of a space that has come as a copy does not outlast the stage.
+        let in_step = in_step && !self.peers.has_late_spaces();
         match in_step {
             true => self.peers.enter_stage(&self.shared, &before),
             false => self.peers.await_again(&self.shared),
@@ -273,11 +277,15 @@ impl Node {
         let layout = &self.shared.ledger.layout;
         let lane = layout.extra_lane()?;
         let followers = || self.peers.followers.values().filter(|follower| follower.lane == lane);
+        let done = |follower: &Follower| match follower.withheld.is_empty() {
+            true => follower.peer_end - follower.behind_bytes(),
+            false => follower.peer_end.min(self.taking.written_bytes(follower.peer)),
+        };
         Some(Transition {
             target: layout.target().clone(),
             sealed: layout.is_sealed(),
             waiting_for: self.waiting_for(),
-            done_bytes: followers().map(|follower| follower.peer_end - follower.behind_bytes()).sum(),
+            done_bytes: followers().map(done).sum(),
             total_bytes: followers().map(|follower| follower.peer_end).sum(),
         })
     }

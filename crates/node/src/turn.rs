@@ -105,6 +105,7 @@ impl Node {
         self.reveal();
         self.intake.conclude(&mut self.shared);
 
+        self.move_copies(beat);
         self.move_payloads();
         if beat {
             self.on_beat();
@@ -176,6 +177,7 @@ impl Node {
         self.feed.set_far_behind(self.peers.is_far_behind());
         let revealed = log.reveal(frontier, end, 2 * *allowance, |store, logged| {
             shown.insert(logged.space);
+            self.giving.note(logged);
             self.feed.showing(store, logged)
         });
         match revealed {
@@ -190,6 +192,7 @@ impl Node {
                     tracing::error!(%error, "cannot write the index; trying again");
                 }
                 self.end_sessions(shown);
+                self.giving.close_all(&mut self.shared);
             }
         }
     }
@@ -198,6 +201,26 @@ impl Node {
     pub(crate) fn end_sessions(&mut self, spaces: impl IntoIterator<Item = SpaceId>) {
         let (feed, source) = self.feed_and_source();
         feed.reset(&source, spaces.into_iter().map(|space| (space, End::Unavailable)));
+    }
+
+    fn move_copies(&mut self, beat: bool) {
+        let Self { shared, peers, payloads, giving, taking, .. } = self;
+        giving.advance(shared, peers, beat);
+        taking.advance(shared, peers, beat);
+        if !self.intake.paused
+            && let Some(spaces) = taking.install(shared, peers, payloads)
+        {
+            self.audit.note_changed(spaces.iter().copied());
+            self.end_sessions(spaces);
+            self.checkpoint();
+        }
+    }
+
+    /// Ends every stream and every copy.
+    pub(crate) fn close_links(&mut self) {
+        self.peers.close_all(&mut self.shared);
+        self.giving.close_all(&mut self.shared);
+        self.taking.close_all(&mut self.shared);
     }
 
     fn move_payloads(&mut self) {
@@ -299,7 +322,7 @@ impl Node {
 
     /// Reads what the index lacks from the log again, as a start does, or builds all of it `anew`.
     fn replay_log(&mut self, anew: bool) {
-        self.peers.close_all(&mut self.shared);
+        self.close_links();
         self.turn_devices_away();
         let boot = self.shared.boot();
         self.shared.ledger.saved = self.shared.ledger.saved.max(self.shared.log.all_visible_to());

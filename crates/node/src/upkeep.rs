@@ -1,19 +1,20 @@
 //! Finding damage, by a paced scrub of the index, the log and the payloads, and telling when a hole is mended.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use instep_disk::{Job, Ticket};
 use instep_model::chunk_count;
-use instep_store::{Offset, Result};
+use instep_store::Offset;
 use instep_wire::{Now, PayloadKey};
 
 use crate::{
     Output,
     holes::Holes,
-    payloads::{Payloads, large_payload},
+    payloads::{Payloads, payload_at},
     peers::Peers,
     repairs::Repairs,
     shared::Shared,
+    sweep::Sweeps,
 };
 
 /// The pause between steps of the scrub, and between its passes.
@@ -21,8 +22,9 @@ const STEP: Duration = Duration::from_millis(250);
 const REST: Duration = Duration::from_secs(30);
 /// How many trees a step checks when damage is known to be there.
 const HURRIED_TREES: usize = 512;
-/// How many chunks of large payloads one step checks.
+/// How many chunks of large payloads one step checks, and how many of their records it reads.
 const STEP_CHUNKS: u64 = 16;
+const STEP_RECORDS: usize = 256;
 
 /// The paced check of all that is stored.
 pub(crate) struct Scrub {
@@ -36,14 +38,16 @@ pub(crate) struct Scrub {
     /// The last step failed, so the next one waits even in a hurry.
     failed: bool,
     payloads_at: Now,
-    /// The next record whose payload is to be checked, and the next chunk of it.
-    next: (Offset, u64),
+    sweeps: Sweeps,
+    /// The records whose payloads are to be checked, and the next chunk of the first.
+    unchecked: VecDeque<Offset>,
+    next_chunk: u64,
     checking: Option<Ticket<()>>,
 }
 
 impl Scrub {
-    pub fn new(now: Now) -> Self {
-        let first = now + STEP;
+    pub fn new(shared: &Shared) -> Self {
+        let first = shared.now + STEP;
         Self {
             store_at: first,
             hurried_passes: 0,
@@ -51,7 +55,9 @@ impl Scrub {
             mended_at: None,
             failed: false,
             payloads_at: first,
-            next: (0, 0),
+            sweeps: Sweeps::new(shared),
+            unchecked: VecDeque::new(),
+            next_chunk: 0,
             checking: None,
         }
     }
@@ -102,31 +108,31 @@ impl Scrub {
             }
             shared.busy |= hurried && !self.failed;
         }
+        let findings = self.sweeps.step(shared, self.unchecked.is_empty());
+        self.unchecked.extend(findings.payloads);
+        // Only the trees' histories tell whose changes the damage has taken.
+        self.hurried_passes = self.hurried_passes.max(2 * u8::from(findings.has_damage));
         self.checking.take_if(|ticket| ticket.take().is_some());
-        if pace > 0 && shared.now >= self.payloads_at && self.checking.is_none() {
-            self.check_payloads(shared, peers, payloads, pace);
+        if shared.now >= self.payloads_at && self.checking.is_none() && !self.unchecked.is_empty() {
+            self.check_payloads(shared, peers, payloads);
         }
     }
 
-    fn check_payloads(&mut self, shared: &mut Shared, peers: &Peers, payloads: &mut Payloads, pace: usize) {
-        let records: Vec<_> = shared.log.store.read_log(self.next.0).take(pace).map_while(Result::ok).collect();
-        self.payloads_at = shared.now + if records.is_empty() { REST } else { STEP };
-        if records.is_empty() {
-            self.next = (0, 0);
-        }
+    fn check_payloads(&mut self, shared: &mut Shared, peers: &Peers, payloads: &mut Payloads) {
+        self.payloads_at = shared.now + STEP;
         let mut chunks: Vec<(PayloadKey, u32)> = Vec::new();
-        for record in records {
-            let live = large_payload(&record.entry).filter(|(key, _)| !shared.ledger.is_dropped(key.space, record.end));
-            if let Some((key, start)) = live {
-                let stop = chunk_count(key.len).min(self.next.1 + STEP_CHUNKS - chunks.len() as u64);
-                chunks.extend((self.next.1..stop).map(|chunk| (key.clone(), chunk as u32)));
-                self.next.1 = stop;
+        for _ in 0..STEP_RECORDS {
+            let Some(&start) = self.unchecked.front() else { break };
+            if let Ok(Some(key)) = payload_at(shared, start) {
+                let stop = chunk_count(key.len).min(self.next_chunk + STEP_CHUNKS - chunks.len() as u64);
+                chunks.extend((self.next_chunk..stop).map(|chunk| (key.clone(), chunk as u32)));
+                self.next_chunk = stop;
                 if stop < chunk_count(key.len) {
                     break;
                 }
                 payloads.need(shared, peers, key, start);
             }
-            self.next = (record.end, 0);
+            (_, self.next_chunk) = (self.unchecked.pop_front(), 0);
         }
         if !chunks.is_empty() {
             let files = payloads.files.clone();

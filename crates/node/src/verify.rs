@@ -2,7 +2,7 @@
 
 use std::{io::ErrorKind, sync::Arc};
 
-use instep_disk::Disk;
+use instep_disk::{Disk, ForgivingDisk};
 use instep_payload::Files;
 use instep_store::{Entry, Record, Report, Store};
 
@@ -27,6 +27,7 @@ pub fn stored_address(disk: &dyn Disk) -> Option<String> {
 
 /// Checks a stopped node's folder in full, large payloads included. The node's next start fetches what is wrong again.
 pub fn verify(disk: Arc<dyn Disk>) -> Result<Report, Error> {
+    let disk = ForgivingDisk::shared(disk);
     let mut report = instep_store::verify(disk.clone(), &mut |_, _, _| None)?;
     let store = Store::open(disk.clone(), instep_store::Config::node(0))?;
     let (mut file, ledger) = LedgerFile::open(&*disk).map_err(Error::Ledger)?;
@@ -55,6 +56,7 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Report, Error> {
             first_unsound.get_or_insert(offset);
         }
     }
+    report.add_mended(&store);
     if let Some(offset) = first_unsound {
         ledger.payloads_held = ledger.payloads_held.min(offset);
         file.save(&ledger).map_err(Error::Ledger)?;

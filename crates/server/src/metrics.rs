@@ -104,6 +104,7 @@ fn counters(status: &Status, traffic: &Traffic) -> Vec<Figure<u64>> {
         ("shipped_bytes_total", "Bytes of changes sent to peers.", counters.shipped_bytes),
         ("log_syncs_total", "Group commits.", counters.log_syncs),
         ("repaired_trees_total", "Trees mended from a peer.", counters.repaired_trees),
+        ("mended_blocks_total", "Blocks of the log mended from its parity.", counters.mended_blocks),
         ("scrub_passes_total", "Full passes of the background scrub.", counters.scrub_passes),
         ("sent_bytes_total", "Bytes sent to devices and peers, TLS included.", traffic.bytes_sent()),
         ("received_bytes_total", "Bytes received from devices and peers, TLS included.", traffic.bytes_received()),

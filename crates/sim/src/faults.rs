@@ -276,8 +276,9 @@ impl World {
 
     /// Corrupts up to 512 bytes in a row of a node's log, which may take in several records.
     pub fn spoil_log_sector(&mut self, node: Host) {
-        let mut files = self.disk(node).files().into_iter();
-        let Some((path, len)) = files.find(|(path, len)| path.starts_with("store/log/") && *len > 0) else { return };
+        let mut files = self.disk(node).files();
+        files.retain(|(path, len)| path.starts_with("store/log/") && *len > 0);
+        let Some((path, len)) = files.choose(&mut self.random).cloned() else { return };
         let start = self.random.random_range(0..len);
         let end = len.min(start + self.random.random_range(1..=512));
         self.trace(node, format_args!("FLIP bytes {start} to {end} of {len} in {path}"));

@@ -203,6 +203,7 @@ impl World {
                 config.stream_after *= u32::from(!self.options.always_streams);
                 config.pledge_after = self.options.pledge_after.unwrap_or(config.pledge_after);
                 config.recent_bytes = self.options.recent_bytes;
+                config.parity_after.take_if(|_| !self.options.has_parity);
                 config.scrub_trees_per_s = self.options.scrub_trees_per_s.unwrap_or(config.scrub_trees_per_s);
                 Process::Node(Box::new(Node::open(disk, config, seed, Now::ZERO).map_err(|error| error.to_string())?))
             }

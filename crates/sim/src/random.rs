@@ -142,7 +142,12 @@ pub fn run_seed(seed: u64, trace: bool) -> Outcome {
     let shipment_bytes = [None, None, Some(0), Some(2000), None, None, None][(seed / 7 % 7) as usize];
     let stash_bytes = [Some(0), Some(0), Some(1000), Some(1000)].get((seed % 11) as usize).copied().flatten();
     let options = Options { nodes, overlay_bytes, stash_bytes, shipment_bytes, feed, trace, ..Options::small(seed) };
-    let options = Options { always_streams: seed / 13 % 2 == 1, pledge_after: pledge_after(seed), ..options };
+    let options = Options {
+        always_streams: seed / 13 % 2 == 1,
+        has_parity: seed / 17 % 2 == 1,
+        pledge_after: pledge_after(seed),
+        ..options
+    };
     let mut run = Run::new(World::new(options));
     if seed / 3 % 7 == 6 {
         run.go_to_the_edge();

@@ -48,6 +48,8 @@ pub struct Options {
     pub pledge_after: Option<Duration>,
     /// The pace of the nodes' scrub. A slow one leaves damage lying about, as in a large store.
     pub scrub_trees_per_s: Option<usize>,
+    /// Whether the nodes' logs have parity. Without it, a little damage does what otherwise takes much.
+    pub has_parity: bool,
     /// The nodes' frame sizes and memory budgets.
     pub feed: instep_node::FeedConfig,
     /// Whether to check each change and object as it moves, at a cost that grows with the square of the data.
@@ -70,6 +72,7 @@ impl Options {
             always_streams: false,
             pledge_after: None,
             scrub_trees_per_s: None,
+            has_parity: true,
             feed: Default::default(),
             check_each_step: true,
             trace: false,

@@ -62,12 +62,13 @@ impl<'a> Walk<'a> {
     }
 
     fn read(&self, offset: Offset) -> Result<Visited> {
-        let bytes = self.view.ok_or(Error::Damaged("a type's content is lost"))?.record(offset)?;
+        let view = self.view.ok_or(Error::Damaged("a type's content is lost"))?;
+        let bytes = view.record(offset)?;
         let input = &mut Reader::new(&bytes[HEADER_BYTES..]);
         if self.store.is_none_or(|store| store.log.is_some()) && Address::read(input)?.tree != self.tree {
             return Err(Error::Damaged("a history leads to another tree"));
         }
-        let link = Link::read(input)?;
+        let link = Link::read(input, view.origin(offset))?;
         if link.previous.is_some_and(|previous| previous >= offset) {
             return Err(Error::Damaged("a history leads forwards"));
         }

@@ -8,6 +8,7 @@
 //! them. The other modules each add one family of operations to [`Store`]. `docs/disk-format.md` has the bytes.
 
 mod content;
+mod copy;
 mod entries;
 mod error;
 mod folder;
@@ -25,11 +26,13 @@ mod repair;
 mod scrub;
 mod store;
 mod stub;
+mod sweep;
 mod table;
 mod verify;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
+pub use copy::{Build, Built, Export, Import, Installed, Shown, Taken};
 pub use entries::Found;
 pub use error::{Damage, Error, Result};
 pub use folder::{Config, Layout};
@@ -42,6 +45,7 @@ pub use places::Fit;
 pub use record::{Entry, Logged, Record, Ties};
 pub use store::Store;
 pub use stub::{Stub, Tip};
+pub use sweep::Swept;
 pub use verify::{Report, verify};
 
 /// A position in a node's log, or in the content of one of a device's types, in bytes.

@@ -8,10 +8,11 @@ use smallvec::SmallVec;
 
 use crate::{
     Entry, Error, Logged, Offset, Record, Result, Store, StoredChange, Stub, Ties, Tip,
+    copy::DRAFTS,
     folder::Folder,
     history::Walk,
     index::{Index, Section, SyncJob, TableId, last_number, sync_job},
-    log::{HEADER_BYTES, Log, Segments, View},
+    log::{HEADER_BYTES, Log, Parity, Segments, View},
     record::{Address, CHANGE, COPY, Link, NOTE},
     stub::prefix_key,
     table::WARMED_KEYS,
@@ -32,6 +33,8 @@ pub struct NodeLog {
     pub patches: BTreeMap<Offset, Offset>,
     /// The index knows that the log is durable up to here, and has the patches before it.
     pub marked: Offset,
+    /// How far the log had parity when it was opened.
+    pub covered_at_opening: Offset,
     syncing: SyncJob,
     /// The failure of the last sync, until it is taken.
     error: Option<Error>,
@@ -63,7 +66,7 @@ fn read_records(log: Option<View<'_>>, from: Offset) -> impl Iterator<Item = Res
     let mut records = log.map(|log| log.records(from));
     std::iter::from_fn(move || match records.as_mut()?.next() {
         Ok(record) => record.map(|record| {
-            let entry = record.body.and_then(|body| Entry::decode(body, record.offset, record.end).ok());
+            let entry = record.body.and_then(|body| Entry::decode(body, record.origin, record.offset, record.end).ok());
             Ok(Record { offset: record.offset, end: record.end, entry: entry.unwrap_or(Entry::Damaged) })
         }),
         Err(error) => {
@@ -76,6 +79,8 @@ fn read_records(log: Option<View<'_>>, from: Offset) -> impl Iterator<Item = Res
 /// Opens the log that goes with an index, and replaces an index that cannot be trusted. Also says whether it did.
 pub fn open(folder: &Folder, index: Result<(Index, bool)>) -> Result<(Index, NodeLog, bool)> {
     let files = Segments::new(folder.disk.clone(), "store/log".into(), SEGMENT_BYTES);
+    files.open_for_node(Parity::new(folder.disk.clone(), "store/parity", folder.salt))?;
+    folder.disk.remove_dir(DRAFTS)?;
     let stored_end = files.stored_end()?;
     let trusted = index.and_then(|(index, lost)| {
         let marked = index.number(Section::LogMark, 0)?.unwrap_or(0);
@@ -106,7 +111,8 @@ pub fn open(folder: &Folder, index: Result<(Index, bool)>) -> Result<(Index, Nod
     // The commit that gave up the index of a patched history may have been lost.
     index.doubts_places = !copies.is_empty() && !reset;
     patches.extend(copies.into_iter().filter(|&(_, copy)| copy < log.end()));
-    Ok((index, NodeLog { log, patches, marked, syncing: None, error: None }, reset))
+    let covered_at_opening = log.segments().parity().map_or(Ok(0), |parity| parity.cut_off(log.end()))?;
+    Ok((index, NodeLog { log, patches, marked, covered_at_opening, syncing: None, error: None }, reset))
 }
 
 impl NodeLog {
@@ -325,7 +331,7 @@ impl Store {
         let Some(first) = self.walk(state.space, &state.ty, stub.id, stub.held.last).last().transpose()? else {
             return Ok(None);
         };
-        Ok(match Entry::decode(&first.bytes[HEADER_BYTES..], 0, 0)? {
+        Ok(match Entry::decode(&first.bytes[HEADER_BYTES..], 0, 0, 0)? {
             Entry::Change(logged, _) | Entry::Copy(logged, _) => logged.root.filter(|root| root.id() == stub.id),
             Entry::Note(_) | Entry::Damaged => None,
         })

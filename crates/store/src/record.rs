@@ -129,7 +129,7 @@ pub struct Address<'a> {
     pub kind: u8,
     ties: Ties,
     pub tag: u64,
-    space: SpaceId,
+    pub space: SpaceId,
     ty: &'a [u8],
     pub tree: TreeId,
     nonce: Option<Nonce>,
@@ -183,8 +183,10 @@ impl Link {
         change.encode(out);
     }
 
-    pub fn read(input: &mut Reader<'_>) -> Result<Self, Malformed> {
-        let (previous, id) = (input.varint()?.checked_sub(1), ChangeId(input.array()?));
+    /// The record's offsets count from `origin`.
+    pub fn read(input: &mut Reader<'_>, origin: Offset) -> Result<Self, Malformed> {
+        let previous = input.varint()?.checked_sub(1).map(|previous| previous.saturating_add(origin));
+        let id = ChangeId(input.array()?);
         Ok(Self { previous, id, author: DeviceId(input.array()?), parents: Heads::decode(input)? })
     }
 
@@ -198,13 +200,13 @@ impl Link {
 
 impl Entry {
     /// Reads the body of the record of a node's log that lies from `offset` to `end`.
-    pub(crate) fn decode(body: &[u8], offset: Offset, end: Offset) -> Result<Self, Malformed> {
+    pub(crate) fn decode(body: &[u8], origin: Offset, offset: Offset, end: Offset) -> Result<Self, Malformed> {
         if let [NOTE, note @ ..] = body {
             return Ok(Self::Note(bytes::Bytes::copy_from_slice(note)));
         }
         let input = &mut Reader::new(body);
         let Address { kind, ties, tag, space, ty, tree, nonce, heads } = Address::read(input)?;
-        let (ty, Link { previous, id, author, parents }) = (type_name(ty)?, Link::read(input)?);
+        let (ty, Link { previous, id, author, parents }) = (type_name(ty)?, Link::read(input, origin)?);
         let root = nonce.map(|nonce| Root { space, ty: ty.clone(), author, nonce });
         let heads = heads.map(|heads| if heads.is_empty() { Heads::one(id) } else { heads }).unwrap_or_default();
         let tip = Tip { last: Some(offset), heads, ..Tip::default() };

@@ -19,6 +19,8 @@ const LOGGED: u8 = 8;
 const ONE_HEAD: u8 = 16;
 const COUNTED: u8 = 32;
 const INDEXED: u8 = 64;
+/// Its offsets count from the start of its type's content, which on a node is the extent that a copy has brought.
+const RELATIVE: u8 = 128;
 
 /// Added to the stored length of a history that has a tombstone.
 const TOMBSTONE: u64 = 1 << 50;
@@ -97,6 +99,13 @@ impl Stub {
         self.held.edition.inspect(|edition| out.extend_from_slice(&edition.get().to_le_bytes()));
     }
 
+    /// [`Stub::encode`], for offsets that count from the start of the type's content.
+    pub(crate) fn encode_relative(&self, out: &mut Vec<u8>) {
+        let flags = out.len();
+        self.encode(out);
+        out[flags] |= RELATIVE;
+    }
+
     /// How many heads it has, known or held.
     pub(crate) fn head_count(&self) -> usize {
         self.known.len().max(self.held.heads.len())
@@ -113,7 +122,12 @@ impl Stub {
 
     #[inline]
     pub(crate) fn decode(id: TreeId, bytes: &[u8], content_start: Offset) -> Result<Self, Malformed> {
-        Self::read(id, &mut Reader::new(bytes)).map(|stub| stub.narrowed(content_start))
+        let mut stub = Self::read(id, &mut Reader::new(bytes))?;
+        if bytes[0] & RELATIVE != 0 {
+            let offsets = stub.held.last.iter_mut().chain([&mut stub.created, &mut stub.changed]);
+            offsets.for_each(|offset| *offset = offset.saturating_add(content_start));
+        }
+        Ok(stub.narrowed(content_start))
     }
 
     #[inline]

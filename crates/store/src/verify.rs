@@ -30,6 +30,13 @@ pub struct Report {
 }
 
 impl Report {
+    /// Counts the damage that a node's store has met in its log, and that parity has been enough for.
+    pub fn add_mended(&mut self, store: &Store) {
+        if let blocks @ 1.. = store.mended_blocks() {
+            self.add(format!("{blocks} blocks of the log fail their checksums; its parity is enough to mend them"));
+        }
+    }
+
     /// Counts a problem, and lists it if it is one of the first.
     pub fn add(&mut self, problem: String) {
         self.problem_count += 1;
@@ -112,6 +119,7 @@ pub fn verify(disk: Arc<dyn Disk>, each: Check<'_>) -> Result<Report> {
         // A device's damage is not taken, so that the device hears of it when it next starts.
         other => other.map(|()| layout == Layout::Node && store.take_damage().contains(&Damage::Index))?,
     };
+    report.add_mended(&store);
     if rebuild {
         store.reset_index()?;
     }

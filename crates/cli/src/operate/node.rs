@@ -58,7 +58,7 @@ pub struct Run {
     /// How long a peer is missed before the other owners pledge to go on without it [default: 60]
     #[arg(long, value_name = "SECONDS", help_heading = "Tuning")]
     pledge_after: Option<u32>,
-    /// How fast spaces are copied to each new owner when nodes are added or removed [default: 64]
+    /// How fast spaces are copied to each new owner when nodes are added or removed [default: 1024]
     #[arg(long, value_name = "MIB_PER_S", help_heading = "Tuning")]
     copy_rate: Option<NonZeroU32>,
     /// What this node sends for one space before it has further nodes relay that space [default: 2000]

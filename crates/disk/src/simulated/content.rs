@@ -1,5 +1,7 @@
 //! The bytes of one simulated file: what a reader sees, what is durable, and the writes in between.
 
+use std::ops::Range;
+
 use rand::{Rng, rngs::SmallRng};
 
 use super::misread::WeakSpot;
@@ -20,6 +22,8 @@ pub(super) struct Content {
     pub(super) durable: Vec<u8>,
     unsynced: Vec<Write>,
     pub(super) weak_spots: Vec<WeakSpot>,
+    /// The bytes that the medium cannot read.
+    pub(super) unreadable: Vec<Range<usize>>,
 }
 
 fn put(file: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
@@ -35,12 +39,14 @@ impl Content {
     pub(super) fn write(&mut self, offset: usize, bytes: &[u8]) {
         if !bytes.is_empty() {
             put(&mut self.visible, offset, bytes);
+            self.unreadable.retain(|bad| bad.start < offset || offset + bytes.len() < bad.end);
             self.unsynced.push(Write::Bytes(offset, bytes.to_vec()));
         }
     }
 
     pub(super) fn truncate(&mut self, len: usize) {
         self.visible.resize(len, 0);
+        self.unreadable.retain(|bad| bad.start < len);
         self.weak_spots.iter_mut().for_each(|spot| spot.truncate(len as u64));
         self.unsynced.push(Write::Length(len));
     }

@@ -184,6 +184,13 @@ impl SimDisk {
         }
     }
 
+    /// Makes every read that takes in some of these bytes fail with `EIO`, until one write covers them all.
+    pub fn fail_reads(&self, path: &str, bytes: Range<u64>) {
+        if let Some(inode) = locked(&self.0).names.get(path) {
+            locked(inode).unreadable.push(bytes.start as usize..bytes.end as usize);
+        }
+    }
+
     /// Ends every [`SimDisk::misread`].
     pub fn end_misreads(&self) {
         let state = locked(&self.0);
@@ -366,6 +373,11 @@ impl File for SimFile {
         let mut content = locked(&self.inode);
         let bytes = content.visible.get(offset as usize..).unwrap_or_default().get(..buffer.len());
         buffer.copy_from_slice(bytes.ok_or(ErrorKind::UnexpectedEof)?);
+        let end = offset as usize + buffer.len();
+        if content.unreadable.iter().any(|bad| bad.start < end && (offset as usize) < bad.end) {
+            buffer.fill(0xee);
+            return Err(io::Error::from_raw_os_error(crate::forgiving::EIO));
+        }
         content.weak_spots.iter_mut().for_each(|spot| spot.garble(offset, buffer, &mut state.random));
         Ok(())
     }

@@ -11,12 +11,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map};
 
 pub(crate) use batch::Plan;
 use instep_model::{Body, Change, ChangeId, DeviceId, Heads, Members, SpaceId, TreeId, TypeName, limits};
-use instep_store::{self as store, Fit, Logged, Offset, Result, Store, Ties, Tip, WARMED_TREES};
+use instep_store::{self as store, Built, Fit, Installed, Logged, Offset, Result, Store, Ties, Tip, WARMED_TREES};
 use instep_wire::{BootId, Position, Record};
 use lately::Lately;
 
 use crate::{
     message::{Batch, TreeName},
+    peers::Spliced,
     share::fair_share,
     unsaved::Unsaved,
 };
@@ -83,6 +84,8 @@ pub(crate) struct Log {
     tail_bytes: usize,
     most_tail_bytes: usize,
     tear: Option<store::Error>,
+    /// The copies that have been installed since the start.
+    pub spliced: Vec<Spliced>,
 }
 
 pub(crate) fn start_of(logged: &Logged) -> Offset {
@@ -114,6 +117,7 @@ impl Log {
             tail_bytes: 0,
             most_tail_bytes: most_tail_bytes.unwrap_or(TAIL_BYTES),
             tear: None,
+            spliced: Vec::new(),
         }
     }
 
@@ -309,6 +313,16 @@ impl Log {
             }
         }
         Ok(Revealed { count: counts.iter().map(|(_, count)| count).sum(), more })
+    }
+
+    /// Makes a copy of spaces that the node has nothing of part of the log and the index. After an error, stop.
+    pub fn install(&mut self, copy: Built, spaces: &[SpaceId]) -> Result<Installed> {
+        spaces.iter().for_each(|space| _ = self.members.remove(space));
+        self.store.install(copy)
+    }
+
+    pub fn has_nothing_of(&self, space: SpaceId) -> bool {
+        !self.has_unsaved(space) && self.store.types(space).next().is_none()
     }
 
     /// Forgets a space's unsaved changes.

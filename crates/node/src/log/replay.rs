@@ -1,5 +1,7 @@
 //! Reading back the records that the index lacks, at a start or after damage.
 
+use std::collections::BTreeMap;
+
 use foldhash::HashSet;
 use instep_model::{Change, ChangeId, SpaceId};
 use instep_store::{Entry, Error, Logged, Offset, Record, Result, Ties, Tip};
@@ -15,6 +17,8 @@ pub(crate) struct Replay {
     next: Offset,
     /// The records before this go straight into the index.
     saved: Offset,
+    /// So do those before here of each space that has come as a copy.
+    copied: BTreeMap<SpaceId, Offset>,
     pub has_met_hole: bool,
 }
 
@@ -34,7 +38,7 @@ impl Log {
         let next = indexed(&self.store)?;
         // A replay that was cut short may have taken the index past a hole, and not yet have come to its unsaved children.
         let has_met_hole = holes.ranges().any(|hole| hole.start < next && hole.end > saved);
-        Ok(Replay { next, saved, has_met_hole })
+        Ok(Replay { next, saved, copied: BTreeMap::new(), has_met_hole })
     }
 
     /// Takes in the next records that are `live`, and adds those that it cannot take to `holes`. Returns false at the end.
@@ -44,10 +48,19 @@ impl Log {
         holes: &mut Holes,
         mut live: impl FnMut(SpaceId, Offset) -> bool,
     ) -> Result<bool> {
+        let mut extent = self.store.extent_from(replay.next);
+        while let Some(known) = extent.take_if(|it| it.start <= replay.next && self.store.has_installed(it)) {
+            (replay.next, extent) = (known.end, self.store.extent_from(known.end));
+        }
+        // A part lies wholly inside a copy, or wholly outside.
+        let is_copied = extent.as_ref().is_some_and(|extent| extent.start <= replay.next);
+        let stop = extent.map_or(Offset::MAX, |extent| if is_copied { extent.end } else { extent.start });
         let mut records = Vec::new();
         for record in self.store.read_log(replay.next) {
-            records.push(holes.mask(record?));
-            if records.len() >= REPLAY_CHANGES && !records.last().is_some_and(|last| ties(last).to_next) {
+            let record = holes.mask(record?);
+            let is_last = record.end >= stop || records.len() + 1 >= REPLAY_CHANGES && !ties(&record).to_next;
+            records.push(record);
+            if is_last {
                 break;
             }
         }
@@ -67,6 +80,7 @@ impl Log {
                         replay.has_met_hole = true;
                     }
                     Entry::Change(mut logged, body) if live(logged.space, end) && !self.is_indexed(&logged)? => {
+                        replay.copied.extend(is_copied.then_some((logged.space, end)));
                         let change = record_of(&logged, body)?.change;
                         let follows = self.complete(&mut logged, &change)?;
                         // Perhaps no peer has what its history lost in the hole. It comes again if it was saved.
@@ -110,8 +124,9 @@ impl Log {
     }
 
     /// Indexes the saved changes that have been read. On a full disk they just stay in memory, as unsaved ones do.
-    pub fn index_part(&mut self, &Replay { next, saved, .. }: &Replay) {
-        while self.reveal(|_| saved, next, REPLAY_CHANGES, |_, _| false).is_ok_and(|revealed| revealed.count > 0) {
+    pub fn index_part(&mut self, Replay { next, saved, copied, .. }: &Replay) {
+        let frontier = |space| copied.get(&space).map_or(*saved, |end| *end.max(saved));
+        while self.reveal(frontier, *next, REPLAY_CHANGES, |_, _| false).is_ok_and(|revealed| revealed.count > 0) {
             self.store.run_jobs();
         }
     }

@@ -1,6 +1,9 @@
 //! The receiving end of one lane: dials the peer, logs what is new, and acknowledges it once that is durable.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use instep_model::{ChangeId, NodeIndex, SpaceId};
 use instep_store::{Offset, Result};
@@ -36,6 +39,8 @@ pub(crate) struct Follower {
     pub peer: NodeIndex,
     pub lane: Lane,
     pub link: Option<Link>,
+    /// The spaces that the stream leaves out. While there are any, its positions hold for the others alone.
+    pub withheld: BTreeSet<SpaceId>,
     /// While there is no link: when to dial.
     pub dial_at: Now,
     /// While there is no stream: since when.
@@ -63,6 +68,8 @@ pub(crate) struct Follower {
 pub(crate) struct Link {
     pub conn: ConnId,
     pub heard: Now,
+    /// Whether the stream has yet to be asked for.
+    pub awaits_inventory: bool,
     /// The peer's boot, once it has said `Welcome`.
     pub boot: Option<BootId>,
     /// Whether a `Pong` on this link has been taken in.
@@ -142,6 +149,7 @@ impl Follower {
             peer,
             lane,
             link: None,
+            withheld: BTreeSet::new(),
             dial_at: shared.now,
             away_since: shared.now,
             pong: None,
@@ -160,6 +168,7 @@ impl Follower {
         self.link = Some(Link {
             conn,
             heard: now,
+            awaits_inventory: false,
             boot: None,
             answered: false,
             is_whole: false,
@@ -174,6 +183,21 @@ impl Follower {
             lost: None,
             retry_at: now,
         });
+    }
+
+    /// Forgets what the stream has shown, since the next leaves out other spaces. It must have ended, or not begun.
+    pub fn start_again(&mut self, shared: &Shared, withheld: BTreeSet<SpaceId>) {
+        let link = self.link.take();
+        *self = Self { link, withheld, away_since: self.away_since, ..Self::new(shared, self.peer, self.lane) };
+    }
+
+    pub fn awaits_inventory(&self) -> bool {
+        self.link.as_ref().is_some_and(|link| link.awaits_inventory)
+    }
+
+    /// Whether the peer has a link and has lately spoken on it, whether or not the stream has begun.
+    pub fn is_heard(&self, now: Now) -> bool {
+        self.link.as_ref().is_some_and(|link| now < link.heard + LULL)
     }
 
     /// The connection, if the stream has begun.
@@ -298,7 +322,7 @@ impl Follower {
                 Arrival::Pong(pong) => {
                     link.due.pop_back_if(|(end, due)| *end == shared.log.end() && matches!(due, Due::Read(_)));
                     link.due.push_back((shared.log.end(), Due::Read(pong.clone())));
-                    link.is_whole = pong.is_whole_for(shared.me());
+                    link.is_whole = pong.is_whole_for(shared.me()) && self.withheld.is_empty();
                     self.whole = self.marks.latest().filter(|_| link.is_whole).or(self.whole);
                     self.pongs.answered(pong.number, shared.now);
                     (self.pong, link.answered) = (Some(pong), true);
@@ -367,7 +391,10 @@ impl Follower {
                 }
             }
         }
-        durable.filter(|_| !self.has_gap).into_iter().for_each(|it| shared.ledger.advance_cursor(self.lane, it));
+        durable
+            .filter(|_| !self.has_gap && self.withheld.is_empty())
+            .into_iter()
+            .for_each(|it| shared.ledger.advance_cursor(self.lane, it));
         let again = link.acked.as_ref().filter(|(_, told)| told != barred).map(|(upto, _)| *upto);
         if let Some(upto) = durable.map(|position| position.offset).or(again) {
             link.acked = Some((upto, barred.to_vec()));

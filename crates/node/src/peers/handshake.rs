@@ -6,11 +6,11 @@ use instep_model::{DeviceId, NodeIndex};
 use instep_store::Offset;
 use instep_wire::{BootId, ConnId, Position};
 
-use super::{LINKS_UP, LaneOf, Peers, shipper::Shipper};
+use super::{Follower, LINKS_UP, LaneOf, Peers, shipper::Shipper, withholding::inventory};
 use crate::{
     DialId, Output,
     layout::Lane,
-    message::{Follow, Message, View},
+    message::{Follow, Inventory, Message, View},
     shared::Shared,
 };
 
@@ -20,37 +20,49 @@ pub(super) const REDIAL: Duration = Duration::from_millis(100);
 const DIAL_WAIT: Duration = Duration::from_secs(1);
 const LANES: [Lane; 3] = [Lane::Kept, Lane::Copy, Lane::Moving];
 
-/// A dial's number says what it is for, so a slow one still counts and nothing has to be remembered.
-fn dial_id(serial: u64, (peer, lane): LaneOf) -> DialId {
-    DialId(serial << 24 | u64::from(peer) << 8 | lane as u64)
+/// What a dial is for. Its number says so, so a slow one still counts and nothing has to be remembered.
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum Dial {
+    Stream(LaneOf),
+    /// With the copy's number.
+    Copy(u64),
 }
 
-fn lane_of(dial: DialId) -> Option<LaneOf> {
-    Some(((dial.0 >> 8) as NodeIndex, *LANES.get(usize::from(dial.0 as u8))?))
+impl Dial {
+    fn id(self, serial: u64) -> DialId {
+        DialId(match self {
+            Self::Stream((peer, lane)) => serial << 24 | u64::from(peer) << 8 | lane as u64,
+            Self::Copy(number) => number << 8 | LANES.len() as u64,
+        })
+    }
+
+    pub fn of(DialId(id): DialId) -> Option<Self> {
+        match usize::from(id as u8) {
+            kind if kind == LANES.len() => Some(Self::Copy(id >> 8)),
+            kind => Some(Self::Stream(((id >> 8) as NodeIndex, *LANES.get(kind)?))),
+        }
+    }
 }
 
 impl Peers {
     pub(super) fn dial(&mut self, shared: &mut Shared) {
-        let put_off = self.put_off(shared);
         let due = self.followers.iter_mut().filter(|(_, it)| it.link.is_none() && it.dial_at <= shared.now);
-        for (lane, follower) in due {
-            if put_off == Some(lane.0) {
-                follower.dial_at = shared.now + REDIAL;
-                continue;
-            }
-            follower.dial_at = shared.now + DIAL_WAIT;
-            let Some(node) = shared.ledger.layout.nodes().find(|node| node.index == lane.0) else { continue };
-            // An operator may have corrected an address in the cluster file.
-            let file = Some(&shared.config.map).filter(|map| map.version >= shared.ledger.layout.map.version);
-            let node = file.and_then(|map| map.node_with_id(&node.id)).unwrap_or(node).clone();
-            self.dials += 1;
-            shared.outputs.push_back(Output::Dial { dial: dial_id(self.dials, *lane), node });
-        }
+        let due: Vec<_> = due.map(|(lane, follower)| (*lane, follower.dial_at = shared.now + DIAL_WAIT).0).collect();
+        due.into_iter().for_each(|lane| self.dial_for(shared, lane.0, Dial::Stream(lane)));
+    }
+
+    pub fn dial_for(&mut self, shared: &mut Shared, peer: NodeIndex, purpose: Dial) {
+        let Some(node) = shared.ledger.layout.nodes().find(|node| node.index == peer) else { return };
+        // An operator may have corrected an address in the cluster file.
+        let file = Some(&shared.config.map).filter(|map| map.version >= shared.ledger.layout.map.version);
+        let node = file.and_then(|map| map.node_with_id(&node.id)).unwrap_or(node).clone();
+        self.dials += 1;
+        shared.outputs.push_back(Output::Dial { dial: purpose.id(self.dials), node });
     }
 
     /// A node that comes back dials this one, which then dials it at once. So there is no hurry, except at the start.
-    pub fn dial_failed(&mut self, shared: &Shared, dial: DialId) {
-        let follower = lane_of(dial).and_then(|lane| self.followers.get_mut(&lane));
+    pub fn dial_failed(&mut self, shared: &Shared, lane: LaneOf) {
+        let follower = self.followers.get_mut(&lane);
         if let Some(follower) = follower.filter(|follower| {
             self.standing.awaited.contains(&follower.peer) && shared.now < follower.away_since + LINKS_UP
         }) {
@@ -59,20 +71,37 @@ impl Peers {
     }
 
     /// Asks for a stream on a connection that this node has opened.
-    pub fn dialled(&mut self, shared: &mut Shared, conn: ConnId, id: DeviceId, dial: DialId) {
-        let lane = lane_of(dial).filter(|(peer, _)| shared.ledger.layout.index_of(&id) == Some(*peer));
+    pub fn dialled(&mut self, shared: &mut Shared, conn: ConnId, id: DeviceId, lane: LaneOf) {
+        let lane = Some(lane).filter(|(peer, _)| shared.ledger.layout.index_of(&id) == Some(*peer));
         let Some(follower) = lane.and_then(|lane| self.followers.get_mut(&lane)).filter(|it| it.link.is_none()) else {
             return shared.outputs.push_back(Output::Close { conn });
         };
         let (peer, lane) = (follower.peer, follower.lane);
         follower.connected(conn, shared.now);
         self.conns.insert(conn, ((peer, lane), true));
+        let has_cursor = shared.ledger.cursors.get(&(peer, lane)).is_some_and(|cursor| !cursor.is_empty());
+        self.follow(shared, (peer, lane), !has_cursor && !shared.ledger.layout.is_sealed());
+    }
+
+    /// Asks for the stream whose inventory has come.
+    pub fn follow_after(&mut self, shared: &mut Shared, lane: LaneOf, inventory: &Inventory) {
+        self.note_inventory(shared, lane, inventory);
+        self.follow(shared, lane, false);
+    }
+
+    fn follow(&mut self, shared: &mut Shared, (peer, lane): LaneOf, wants_inventory: bool) {
+        let Some(Follower { link: Some(link), withheld, .. }) = self.followers.get_mut(&(peer, lane)) else { return };
+        link.awaits_inventory = wants_inventory;
+        let (conn, withheld) = (link.conn, withheld.clone());
         let copies = shared.ledger.copied.iter().filter(|_| lane == Lane::Moving);
         let follow = Follow {
             view: shared.view(),
             lane,
             boot: shared.boot(),
             cursor: shared.ledger.cursors.get(&(peer, lane)).cloned().unwrap_or_default(),
+            wants_inventory,
+            floors: shared.ledger.floors.get(&(peer, lane)).cloned().unwrap_or_default(),
+            withheld,
             absorbed: self.whole_positions().into_iter().chain([shared.position(0)]).collect(),
             copied: copies
                 .filter_map(|(source, covers)| Some((*source, *covers.iter().find(|upto| upto.node == peer)?)))
@@ -82,12 +111,23 @@ impl Peers {
         shared.send(conn, &Message::Follow(Box::new(follow)));
     }
 
-    /// Starts shipping to a node that has asked, or tells it why not. Any newer layout of its has been adopted.
-    pub fn followed(&mut self, shared: &mut Shared, conn: ConnId, id: DeviceId, follow: &Follow) {
+    /// The stream that a node asks for, if the two are at the same stage.
+    fn agreed_lane(&self, shared: &Shared, id: DeviceId, follow: &Follow) -> Option<LaneOf> {
         let (ledger, theirs) = (&shared.ledger, &follow.view);
         let agreed = ledger.confirmed && theirs.confirmed && ledger.layout.stage() == theirs.layout.stage();
         let lane = ledger.layout.index_of(&id).map(|peer| (peer, follow.lane));
-        let Some(lane) = lane.filter(|lane| agreed && self.followers.contains_key(lane)) else {
+        lane.filter(|lane| agreed && self.followers.contains_key(lane))
+    }
+
+    /// Returns false if the node has not asked for an inventory, or is not to have one.
+    pub fn answer_with_inventory(&self, shared: &mut Shared, conn: ConnId, id: DeviceId, follow: &Follow) -> bool {
+        let lane = self.agreed_lane(shared, id, follow).filter(|_| follow.wants_inventory);
+        lane.map(|lane| shared.send(conn, &Message::Inventory(inventory(shared, lane)))).is_some()
+    }
+
+    /// Starts shipping to a node that has asked, or tells it why not. Any newer layout of its has been adopted.
+    pub fn followed(&mut self, shared: &mut Shared, conn: ConnId, id: DeviceId, follow: &Follow) {
+        let Some(lane) = self.agreed_lane(shared, id, follow) else {
             shared.send(conn, &Message::Differ(Box::new(shared.view())));
             return shared.outputs.push_back(Output::Close { conn });
         };

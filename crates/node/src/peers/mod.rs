@@ -11,11 +11,11 @@ mod pace;
 mod parts;
 mod pledges;
 mod read_back;
-mod refill;
 mod restore;
 mod shipper;
 mod standby;
 mod votes;
+mod withholding;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -24,6 +24,7 @@ use std::{
 
 pub(crate) use backfill::Backfill;
 pub(crate) use follower::{Absorbed, Follower, STALL_REQUEST};
+pub(crate) use handshake::Dial;
 use instep_model::{NodeIndex, SpaceId};
 use instep_store::Offset;
 use instep_wire::{ConnId, Cut, Now, Position};
@@ -34,6 +35,7 @@ pub(crate) use restore::{Restore, Source};
 use shipper::Shipper;
 use standby::Standby;
 use votes::Votes;
+pub(crate) use withholding::{Floors, Spliced};
 
 use crate::{
     Output,
@@ -50,6 +52,10 @@ pub(crate) const HEARTBEAT: Duration = Duration::from_millis(250);
 const LULL: Duration = Duration::from_secs(1);
 /// A link that is silent for this long is closed. Nothing waits for that: the first answer from either peer serves.
 pub(crate) const SILENCE: Duration = Duration::from_secs(3);
+/// The end of a peer's log that devices' cursors are likely to lie in: over a minute of a busy space.
+const RECENT_BYTES: u64 = 128 << 20;
+/// A `Pong` names each space that its sender lacks. So a stream that leaves out more than these lets it vote on none.
+const NAMED_SPACES: usize = 256;
 
 /// Names one stream in either direction.
 pub(crate) type LaneOf = (NodeIndex, Lane);
@@ -68,6 +74,8 @@ pub(crate) struct Peers {
     pub standing: Standing,
     votes: Votes,
     pledging: Pledging,
+    /// The spaces that wait for a copy.
+    withheld: BTreeSet<SpaceId>,
     /// What the followers have done in this turn.
     pub absorbed: Absorbed,
     /// The lanes read to the end in this boot and at this stage.
@@ -100,6 +108,7 @@ impl Peers {
             read: BTreeSet::new(),
             votes: Votes::default(),
             pledging: Pledging::default(),
+            withheld: BTreeSet::new(),
             suspects_loss: false,
             has_resumed_stream: false,
             departure_known_to: BTreeSet::new(),
@@ -122,6 +131,7 @@ impl Peers {
         let all = peers.iter().flat_map(|peer| lanes().map(move |lane| (*peer, lane)));
         self.followers = all.map(|(peer, lane)| ((peer, lane), Follower::new(shared, peer, lane))).collect();
         self.pledging.leave_stage();
+        self.withheld.clear();
         self.stage_began = shared.now;
         self.read.clear();
         self.departure_known_to.clear();
@@ -173,7 +183,8 @@ impl Peers {
     }
 
     fn all_sinks(&self, me: NodeIndex, place: &Placement) -> impl Iterator<Item = &Shipper> {
-        place.co_owners(me).filter_map(move |peer| self.shippers.get(&(peer, place.lane(peer, me)?)))
+        let all = place.co_owners(me).filter_map(move |peer| self.shippers.get(&(peer, place.lane(peer, me)?)));
+        all.filter(|shipper| !shipper.need.withheld.contains(&place.space))
     }
 
     /// The links on which to ask for content of a space.
@@ -268,9 +279,14 @@ impl Peers {
         Cut(std::iter::once(shared.position(offset)).chain(others).collect())
     }
 
+    /// Whether some peer's log is being read far from its end.
+    pub fn is_far_behind(&self) -> bool {
+        self.followers.values().any(|follower| follower.link.is_some() && follower.behind_bytes() > RECENT_BYTES)
+    }
+
     /// How far the log before `offset` covers each peer's.
     fn covers(&self, offset: Offset) -> impl Iterator<Item = Position> {
-        let kept = self.followers.values().filter(|follower| follower.lane == Lane::Kept);
+        let kept = self.followers.values().filter(|it| it.lane == Lane::Kept && it.withheld.is_empty());
         kept.filter(|follower| !follower.has_gap).filter_map(move |follower| follower.marks.at(offset))
     }
 
@@ -296,10 +312,11 @@ impl Peers {
         let Some(after) = self.shippers.get(&lane).map(|shipper| shipper.limit(shared)) else { return };
         let covers = match lane.1 {
             Lane::Copy => self.covers(after).chain([shared.position(after)]).collect(),
-            _ if refill::all_share_all(shared) => self.covers(after).collect(),
-            _ => Vec::new(),
+
+            Lane::Kept | Lane::Moving => Vec::new(),
         };
-        let standing = Standing { abstains: self.votes.pongs_barred(lane.0).to_vec(), ..self.standing.clone() };
+        let (abstains, lacks) = (self.votes.pongs_barred(lane.0).to_vec(), self.votes.lacked_beside(lane.0).to_vec());
+        let standing = Standing { abstains, lacks, ..self.standing.clone() };
         let pong = Pong { number, standing: Some(standing), after: self.pledging.stamp(lane.0), covers };
         self.shippers.entry(lane).and_modify(|shipper| shipper.pinged(after, pong, absorbed));
     }
@@ -335,6 +352,12 @@ impl Peers {
     }
 
     fn note_read(&mut self, shared: &mut Shared, lane: LaneOf, pong: Pong) {
+        if let Some(withheld) = self.followers.get(&lane).map(|it| &it.withheld).filter(|it| !it.is_empty()) {
+            if lane.1 == Lane::Kept && pong.standing.is_some() && withheld.len() <= NAMED_SPACES {
+                self.pledging.has_news |= self.votes.note_read(lane.0, withheld);
+            }
+            return;
+        }
         self.pledging.note_read(shared, lane, &pong);
         let Some(theirs) = pong.standing else { return };
         let (layout, peer, seal) = (&shared.ledger.layout, lane.0, &mut self.standing.seal);
@@ -345,11 +368,10 @@ impl Peers {
         }
         if lane.1 == Lane::Copy {
             shared.ledger.copied.insert(peer, pong.covers);
-        } else {
-            self.inherit_cursor(shared, peer, &pong.covers);
         }
+        shared.ledger.floors.remove(&lane);
         if self.read.insert(lane) && shared.ledger.layout.voting_lanes().all(|lane| self.read.contains(&(peer, lane))) {
-            self.votes.read.insert(peer);
+            self.votes.note_read(peer, &BTreeSet::new());
             self.pledging.has_news = true;
         }
     }

@@ -241,7 +241,7 @@ impl Peers {
         for (note, is_whole, stamp) in pledges.collect::<Vec<_>>() {
             let (pair, pledges) = (Pair::new(note.0, note.1), &shared.ledger.pledges);
             let is_mutual = pledges.given.get(&pair) == Some(&note.0) && !self.pledging.releases.contains_key(&pair);
-            let is_new = !pledges.notes.contains(&note) && is_whole && is_mutual && self.votes.of(pair) == Vote::Whole;
+            let is_new = !pledges.notes.contains(&note) && is_whole && is_mutual && self.votes.is_whole_beside(pair);
             if !is_new && !self.pledging.doubted.contains(&note) {
                 continue;
             }
@@ -269,7 +269,7 @@ impl Peers {
         let missed = words.flat_map(|(peer, word)| word.misses.iter().map(move |third| (peer, *third)));
         let is_open = |&(partner, third): &Note| {
             let pair = Pair::new(partner, third);
-            third != me && !self.is_linked(third) && is_in_use(pair) && self.votes.of(pair) == Vote::Whole
+            third != me && !self.is_linked(third) && is_in_use(pair) && self.votes.is_whole_beside(pair)
         };
         missed.filter(is_open).collect()
     }
@@ -324,7 +324,7 @@ impl Peers {
             let pledged = pledges.given.iter().filter(is_told);
             let last = self.pledging.told.get(&peer).filter(|(told_on, _)| *told_on == conn).map(|(_, word)| word);
             let mut word = Word {
-                pledged: pledged.map(|(pair, _)| (pair.other(peer), self.votes.of(*pair) == Vote::Whole)).collect(),
+                pledged: pledged.map(|(pair, _)| (pair.other(peer), self.votes.is_whole_beside(*pair))).collect(),
                 notes: pledges.notes.range((peer, 0)..=(peer, NodeIndex::MAX)).map(|(_, third)| *third).collect(),
                 misses: misses.clone(),
                 given_up: pledges.given_up.clone(),

@@ -203,8 +203,15 @@ impl Shipper {
                 if self.load.bytes >= BATCH_BYTES {
                     self.ship(shared);
                 }
+            } else if let Some(end) = self.need.end_of_needless_copy(shared, self.next, &self.absorbed) {
+                self.next = end;
             } else if may_read {
-                let gap = self.next..limit.min(shared.log.next_shipment(self.next));
+                let next_copy = shared
+                    .log
+                    .store
+                    .extent_from(self.next)
+                    .map(|it| if it.start > self.next { it.start } else { it.end });
+                let gap = self.next..limit.min(shared.log.next_shipment(self.next)).min(next_copy.unwrap_or(limit));
                 self.need.review(&self.absorbed, sources);
                 self.read_back.begin(shared, &self.need, gap)?;
                 may_read = !self.read_back.is_ready();

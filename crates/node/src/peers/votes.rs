@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use instep_model::NodeIndex;
+use instep_model::{NodeIndex, SpaceId};
 use instep_store::Offset;
 
 use super::Peers;
@@ -19,7 +19,11 @@ pub(super) struct Votes {
     /// The pairs beside which the node is not whole.
     waiting: BTreeMap<Pair, Vote>,
     /// The peers read on all lanes of some stage since the start, and so since any loss of the disk.
-    pub read: BTreeSet<NodeIndex>,
+    read: BTreeSet<NodeIndex>,
+    /// Those of them whose streams have so far left out these spaces.
+    read_without: BTreeMap<NodeIndex, BTreeSet<SpaceId>>,
+    /// The spaces that come as copies. Each takes the last steps by itself, so that its pair need not wait for it.
+    late: BTreeMap<SpaceId, (Pair, Vote)>,
     /// For each peer, the third owners of the spaces in which this node's answers do not count for it.
     abstentions: BTreeMap<NodeIndex, Abstention>,
     /// Whether it had read its old co-owners by the seal.
@@ -32,11 +36,38 @@ pub(super) struct Votes {
 struct Abstention {
     pongs: Vec<NodeIndex>,
     acks: Vec<NodeIndex>,
+    /// The late spaces that `pongs` does not cover, in order.
+    spaces: Vec<SpaceId>,
 }
 
 impl Votes {
     pub fn of(&self, pair: Pair) -> Vote {
         self.waiting.get(&pair).copied().unwrap_or(Vote::Whole)
+    }
+
+    /// Whether the node is whole in every space beside the pair.
+    pub fn is_whole_beside(&self, pair: Pair) -> bool {
+        self.of(pair) == Vote::Whole && self.late.values().all(|(of, _)| *of != pair)
+    }
+
+    /// Notes a space that is to come as a copy.
+    pub fn put_off(&mut self, shared: &Shared, space: SpaceId) {
+        let pair = Pair::among(shared.peek_place(space).owners(), shared.me());
+        self.late.extend(pair.map(|pair| (space, (pair, Vote::Reading { partner: None }))));
+    }
+
+    /// Notes that a peer has been read, but for the `withheld` spaces. Returns whether that is news.
+    pub fn note_read(&mut self, peer: NodeIndex, withheld: &BTreeSet<SpaceId>) -> bool {
+        let is_first = self.read.insert(peer);
+        let before = if is_first { withheld.clone() } else { self.read_without.remove(&peer).unwrap_or_default() };
+        let unread = &before & withheld;
+        let is_news = is_first || unread.len() < before.len();
+        self.read_without.extend((!unread.is_empty()).then_some((peer, unread)));
+        is_news
+    }
+
+    pub fn lacked_beside(&self, peer: NodeIndex) -> &[SpaceId] {
+        self.abstentions.get(&peer).map_or(&[], |abstention| &abstention.spaces)
     }
 
     pub fn pongs_barred(&self, peer: NodeIndex) -> &[NodeIndex] {
@@ -86,11 +117,16 @@ impl Peers {
     pub fn is_whole(&self, me: NodeIndex, place: &Placement) -> bool {
         let sets = [place.owners(), place.old];
         self.is_all_whole()
-            || sets.iter().filter_map(|it| Pair::among(*it, me)).all(|it| self.votes.of(it) == Vote::Whole)
+            || !self.votes.late.contains_key(&place.space)
+                && sets.iter().filter_map(|it| Pair::among(*it, me)).all(|it| self.votes.of(it) == Vote::Whole)
     }
 
     pub fn is_all_whole(&self) -> bool {
-        self.votes.waiting.is_empty()
+        self.votes.waiting.is_empty() && !self.has_late_spaces()
+    }
+
+    pub fn has_late_spaces(&self) -> bool {
+        !self.votes.late.is_empty()
     }
 
     /// Whether the node has yet to read the space's co-owners.
@@ -141,7 +177,7 @@ impl Peers {
     /// Stops waiting for the nodes that an operator has given up, unless they are there after all.
     fn pass_over_given_up(&mut self, shared: &mut Shared) {
         for gone in self.update_given_up(shared) {
-            self.votes.read.insert(gone);
+            self.votes.note_read(gone, &BTreeSet::new());
             shared.ledger.pledges.given.retain(|_, partner| *partner != gone);
             let relied_on_it =
                 self.votes.waiting.values_mut().filter(|it| **it == Vote::Reading { partner: Some(gone) });
@@ -166,7 +202,30 @@ impl Peers {
         }
         self.votes.is_moving = waiting.values().any(|vote| vote.has_read());
         self.votes.waiting = waiting;
-        has_advanced
+        self.advance_late_spaces(shared, lacking) || has_advanced
+    }
+
+    /// Returns whether any has become whole.
+    fn advance_late_spaces(&mut self, shared: &mut Shared, lacking: &Lacking) -> bool {
+        let mut late = std::mem::take(&mut self.votes.late);
+        for (space, (pair, vote)) in &mut late {
+            let is_unread = |peer| self.votes.read_without.get(peer).is_some_and(|unread| unread.contains(space));
+            if !vote.has_read()
+                && (self.withheld.contains(space) || !self.votes.of(*pair).has_read() || pair.0.iter().any(is_unread))
+            {
+                continue;
+            }
+            *vote = if vote.has_read() { *vote } else { Vote::Fetching(shared.log.end()) };
+            while let Some(next) = self.next_vote(shared, lacking, *pair, *vote) {
+                *vote = next;
+            }
+        }
+        // Until a long history has its index, a device's question about it would hold up the node.
+        let (before, is_indexing) = (late.len(), shared.log.store.is_indexing());
+        late.retain(|_, (_, vote)| *vote != Vote::Whole || is_indexing);
+        self.votes.is_moving |= late.values().any(|(_, vote)| vote.has_read());
+        self.votes.late = late;
+        self.votes.late.len() < before
     }
 
     fn next_vote(&mut self, shared: &mut Shared, lacking: &Lacking, pair: Pair, vote: Vote) -> Option<Vote> {
@@ -218,6 +277,10 @@ impl Peers {
             abstention.pongs.push(*partner);
             abstention.acks.push(*partner);
         }
+        for (space, (pair, _)) in self.votes.late.iter().filter(|(_, (pair, _))| self.votes.of(*pair) == Vote::Whole) {
+            pair.0.into_iter().for_each(|peer| abstentions.entry(peer).or_default().spaces.push(*space));
+        }
+        awaited.extend(self.votes.read_without.keys());
         self.votes.abstentions = abstentions;
         self.standing.awaited = awaited.into_iter().collect();
         self.standing.seal.past = if ledger.lossy { Past::Lost } else { self.votes.past };
@@ -240,7 +303,8 @@ impl Peers {
                 waits.entry(*partner).or_insert(WaitCause::Pledge);
             }
         }
-        for (pair, vote) in self.votes.waiting.iter().filter(|(_, vote)| vote.has_read()) {
+        let late = self.votes.late.values().map(|(pair, vote)| (pair, vote));
+        for (pair, vote) in self.votes.waiting.iter().chain(late).filter(|(_, vote)| vote.has_read()) {
             let cause =
                 if matches!(vote, Vote::Fetching(_)) { WaitCause::Payloads } else { WaitCause::Acknowledgement };
             let partner = shared.ledger.pledges.given.get(pair);

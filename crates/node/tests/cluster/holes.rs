@@ -178,6 +178,10 @@ fn two_mended_holes_that_join_are_sought_again() {
     damage_between(&cluster, 0, &records[5], &records[6]);
     cluster.wipe(2);
     cluster.start(2);
+    // With no other owner to copy from, it reads the damaged log.
+    cluster.cut(1, 2);
+    cluster.run(seconds(4));
+    cluster.blocked.clear();
     cluster.until_ready();
     cluster.run(seconds(10));
     assert_eq!(cluster.status(0).counters.repaired_trees, 4);

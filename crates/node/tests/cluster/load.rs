@@ -83,7 +83,7 @@ fn a_peer_that_is_far_behind_delays_no_save() {
         cluster.machines[2].turn_gap = 100 * STEP;
         cluster.start(2);
         let longest = longest_save(&mut cluster, &spaces, seconds(1));
-        assert!(!cluster.status(2).ready && cluster.status(2).log_bytes > 1 << 20, "it is catching up");
+        assert!(!cluster.status(2).ready && cluster.machines[2].disk.used_bytes() > 1 << 20, "it is catching up");
         assert!(longest <= usual, "{longest:?} against {usual:?}");
         cluster.machines[2].turn_gap = Duration::ZERO;
         cluster.until_ready();
@@ -147,19 +147,28 @@ fn payloads_are_read_for_a_peer_in_jobs_alone() {
 
 #[test]
 fn what_a_node_has_caught_up_on_does_not_go_back_to_an_owner_that_follows_it_late() {
+    [false, true].into_iter().for_each(catch_up_from_one_peer);
+}
+
+/// It is copied if the node is `wiped`, and streamed if the node comes back on an old disk.
+fn catch_up_from_one_peer(wiped: bool) {
     let mut cluster = Cluster::new(3);
     let space = cluster.create_space("depot");
+    cluster.run(seconds(2));
+    let old = if wiped { instep_disk::SimDisk::new(0) } else { cluster.machines[2].disk.snapshot() };
+    let had = if wiped { 0 } else { cluster.status(2).log_bytes };
     // More than a node keeps in memory for shipping.
     cluster.write(0, space, 5000, 4000);
     cluster.write(0, space, 5000, 4000);
     cluster.agree(space);
-    cluster.wipe(2);
+    cluster.rewind(2, &old);
     cluster.cut(1, 2);
     cluster.start(2);
-    cluster.until("refilled from one peer", seconds(5), |it| it.status(2).counters.visible > 10_000);
+    cluster.until("refilled from one peer", seconds(5), |it| it.status(2).log_bytes > 40_000_000);
     cluster.blocked.clear();
     cluster.until_ready();
     cluster.run(seconds(2));
     assert!(cluster.status(2).peers.iter().all(|peer| peer.connected && peer.unacknowledged_bytes == 0));
-    assert_eq!(cluster.status(2).counters.shipped_bytes, 0);
+    // An old disk ships all that it had again, which is the space's first changes.
+    assert!(cluster.status(2).counters.shipped_bytes <= had);
 }

@@ -3,6 +3,7 @@
 mod audit;
 mod batches;
 mod client;
+mod copying;
 mod damage;
 mod holes;
 mod load;

@@ -41,12 +41,14 @@ pub struct Machine {
     pub config: Config,
     /// While set, jobs pile up, as behind a disk that hangs.
     pub disk_hangs: bool,
+    /// The same for the jobs with this label alone.
+    pub held_label: Option<&'static str>,
     /// The node gets no turn for this long after each, as when other work fills its thread.
     pub turn_gap: Duration,
     /// How many reads of the disk jobs have made.
     pub job_reads: u64,
     turned_at: Now,
-    jobs: VecDeque<Job>,
+    jobs: Vec<Job>,
 }
 
 /// One end of a connection. The other has the id with the last bit flipped.
@@ -107,6 +109,8 @@ impl Cluster {
         let index = self.machines.len();
         let mut config = Config::new(info(index).id, self.map.clone());
         config.overlay_bytes = Some(64 << 10);
+        // So a flipped byte stands for damage that is more than parity can mend.
+        config.parity_after = None;
         let disk = SimDisk::new(self.serial + index as u64);
         let (turn_gap, job_reads, turned_at, jobs) = Default::default();
         self.machines.push(Machine {
@@ -115,6 +119,7 @@ impl Cluster {
             frozen: None,
             config,
             disk_hangs: false,
+            held_label: None,
             turn_gap,
             job_reads,
             turned_at,
@@ -303,7 +308,8 @@ impl Cluster {
         let Some(mut node) = machine.node.take_if(|_| self.now >= machine.turned_at + machine.turn_gap) else { return };
         machine.turned_at = self.now;
         let reads = machine.disk.reads();
-        let worked = !machine.disk_hangs && machine.jobs.drain(..).map(Job::run).count() > 0;
+        let is_due = |job: &mut Job| !machine.disk_hangs && Some(job.label()) != machine.held_label;
+        let worked = machine.jobs.extract_if(.., is_due).map(Job::run).count() > 0;
         machine.job_reads += machine.disk.reads() - reads;
         if worked || node.next_wake() <= self.now {
             node.tick(self.now);
@@ -317,7 +323,7 @@ impl Cluster {
                 }
                 Output::Close { conn } => self.close(conn),
                 Output::Dial { dial, node } => self.dials.push((index, dial, node.index.into())),
-                Output::Job(job) => self.machines[index].jobs.push_back(job),
+                Output::Job(job) => self.machines[index].jobs.push(job),
                 Output::Fatal(error) => panic!("node {index} has stopped: {error}"),
             }
         }

@@ -100,9 +100,9 @@ fn a_wiped_node_neither_votes_nor_is_ready_before_it_has_its_payloads() {
     cluster.start(2);
     while cluster.payload_file(2, &photo).is_none() {
         assert!(!cluster.status(2).ready && !cluster.node(2).space(space).is_some_and(|it| it.serving));
-        // Payloads are read in jobs, so the peers' disks hold them back.
+        // Payloads are read in jobs, which the peers hold back.
         let is_held_back = cluster.now < seconds(8);
-        (0..2).for_each(|node| cluster.machines[node].disk_hangs = is_held_back);
+        (0..2).for_each(|node| cluster.machines[node].held_label = is_held_back.then_some("read payloads"));
         if cluster.now.as_millis() == 7000 {
             assert!(cluster.status(2).waits.iter().all(|wait| wait.cause == WaitCause::Payloads));
         }

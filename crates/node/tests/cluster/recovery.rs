@@ -260,7 +260,9 @@ fn an_empty_node_of_three_gets_each_change_once_and_what_only_its_second_peer_ha
     cluster.until("refilled", seconds(3), |it| it.status(2).ready);
     assert_eq!(cluster.read(2, space), Ok(2005));
     cluster.run(seconds(1));
-    assert!(cluster.node_bytes - before < 2005 * 1120 * 11 / 10, "{} bytes", cluster.node_bytes - before);
+    // A copy is as long as the records that it stores, and 115 bytes for each object's entry.
+    let (moved, stored) = (cluster.node_bytes - before, cluster.status(2).log_bytes + 2005 * 115);
+    assert!(moved < stored * 11 / 10, "{moved} bytes for {stored}");
 }
 
 #[test]

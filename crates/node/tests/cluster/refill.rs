@@ -1,5 +1,6 @@
-//! What a refill costs the node's own thread, and that its short cuts change no answer.
+//! What catching up on a long stream costs the node's own thread, and that its short cuts change no answer.
 
+use instep_disk::SimDisk;
 use instep_model::{Prefix, SpaceId};
 use instep_wire::Record;
 
@@ -7,6 +8,15 @@ use crate::{
     client::writer,
     network::{Cluster, STEP, seconds},
 };
+
+/// A cluster with a space, and a backup of the space's last owner. A node that has some of a space is not sent a copy.
+fn backed_up(nodes: usize) -> (Cluster, SpaceId, SimDisk) {
+    let mut cluster = Cluster::new(nodes);
+    let space = cluster.create_space("depot");
+    cluster.run(seconds(2));
+    let backup = cluster.machines[cluster.owners(space)[2]].disk.snapshot();
+    (cluster, space, backup)
+}
 
 /// Saves `depth` changes of each of `count` new objects, each object's in a row, and returns them.
 fn import(cluster: &mut Cluster, space: SpaceId, count: usize, depth: usize) -> Vec<Record> {
@@ -21,10 +31,11 @@ fn import(cluster: &mut Cluster, space: SpaceId, count: usize, depth: usize) -> 
     records
 }
 
-/// Starts an owner again on an empty disk, and returns how many reads it makes outside jobs until it is ready.
-fn refill(cluster: &mut Cluster, node: usize, space: SpaceId, meanwhile: impl FnOnce(&mut Cluster)) -> u64 {
+/// Starts the last owner again on its `backup`, and returns how many reads it makes outside jobs until it is ready.
+fn refill(cluster: &mut Cluster, backup: &SimDisk, space: SpaceId, meanwhile: impl FnOnce(&mut Cluster)) -> u64 {
+    let node = cluster.owners(space)[2];
     cluster.agree(space);
-    cluster.wipe(node);
+    cluster.rewind(node, backup);
     cluster.machines[node].config.scrub_trees_per_s = 0;
     cluster.machines[node].turn_gap = 4 * STEP;
     cluster.start(node);
@@ -39,13 +50,12 @@ fn refill(cluster: &mut Cluster, node: usize, space: SpaceId, meanwhile: impl Fn
 
 #[test]
 fn changes_that_both_co_owners_bring_are_not_looked_for_in_the_log() {
-    let mut cluster = Cluster::new(4);
-    let space = cluster.create_space("depot");
+    let (mut cluster, space, backup) = backed_up(4);
     import(&mut cluster, space, 1000, 3);
     let [late, _, node] = cluster.owners(space);
     let config = &mut cluster.machines[node].config;
     (config.overlay_bytes, config.recent_bytes) = (None, Some(0));
-    let reads = refill(&mut cluster, node, space, |cluster| {
+    let reads = refill(&mut cluster, &backup, space, |cluster| {
         cluster.cut(late, node);
         cluster.run(seconds(1));
         cluster.blocked.clear();
@@ -55,8 +65,7 @@ fn changes_that_both_co_owners_bring_are_not_looked_for_in_the_log() {
 
 #[test]
 fn a_stream_that_is_far_behind_another_goes_faster() {
-    let mut cluster = Cluster::new(4);
-    let space = cluster.create_space("depot");
+    let (mut cluster, space, backup) = backed_up(4);
     let [early, late, node] = cluster.owners(space);
     cluster.write(late, space, 5000, 10);
     let time = |cluster: &mut Cluster, peer: usize| {
@@ -66,7 +75,7 @@ fn a_stream_that_is_far_behind_another_goes_faster() {
         cluster.until("the stream begins", seconds(10), is_under_way);
         cluster.until("the stream ends", seconds(10), |it| !is_under_way(it))
     };
-    refill(&mut cluster, node, space, |cluster| {
+    refill(&mut cluster, &backup, space, |cluster| {
         cluster.cut(late, node);
         let first = time(cluster, early);
         // After a restart no repeat is recent.
@@ -96,27 +105,27 @@ fn a_space_that_comes_back_to_a_node_is_logged_there_again() {
 
 #[test]
 fn waiting_changes_are_looked_up_in_jobs_again_when_the_index_gets_new_files() {
-    let mut cluster = Cluster::new(3);
-    let space = cluster.create_space("depot");
+    let (mut cluster, space, backup) = backed_up(3);
     let objects = cluster.write(0, space, 5000, 10);
     let edits: Vec<_> = objects.iter().map(|object| cluster.client.edit(object, 10)).collect();
     cluster.save(0, space, &edits);
-    cluster.machines[2].config.overlay_bytes = Some(1 << 19);
-    let before = cluster.machines[2].job_reads;
-    refill(&mut cluster, 2, space, |_| {});
+    let node = cluster.owners(space)[2];
+    cluster.machines[node].config.overlay_bytes = Some(1 << 19);
+    let before = cluster.machines[node].job_reads;
+    refill(&mut cluster, &backup, space, |_| {});
     // The whole log arrives before the index has a file.
-    let reads = cluster.machines[2].job_reads - before;
+    let reads = cluster.machines[node].job_reads - before;
     assert!(reads > 100, "{reads} reads");
 }
 
 #[test]
 fn a_run_of_changes_to_one_tree_is_indexed_once_and_as_if_one_by_one() {
-    let mut cluster = Cluster::new(3);
-    let space = cluster.create_space("depot");
+    let (mut cluster, space, backup) = backed_up(3);
     let records = import(&mut cluster, space, 100, 20);
-    cluster.machines[2].config.overlay_bytes = None;
-    refill(&mut cluster, 2, space, |_| {});
-    let store = cluster.node(2).store();
+    let node = cluster.owners(space)[2];
+    cluster.machines[node].config.overlay_bytes = None;
+    refill(&mut cluster, &backup, space, |_| {});
+    let store = cluster.node(node).store();
     assert!(store.committed() < 50_000, "{} bytes of commits", store.committed());
     for Record { ty, change, .. } in records.iter().step_by(20) {
         let stub = store.stub(space, ty, change.tree()).unwrap().unwrap();

@@ -9,10 +9,12 @@ use rand::{Rng, seq::IndexedRandom};
 
 use crate::{Host, World, random::Run};
 
-/// No seed's log outgrows its first file.
+/// No seed's log outgrows its first file, but copies have files of their own.
 const LOG: &str = "store/log/00000000";
+const EXTENT: &str = "store/log/extent-";
 const INDEX: &str = "store/index-";
 const HEADER_BYTES: u64 = 16;
+const PAGE_BYTES: u64 = 4096;
 
 /// Which record is hit.
 #[derive(Debug, Clone, Copy)]
@@ -64,6 +66,20 @@ impl World {
         store.read_log(0).map_while(Result::ok).take_while(|record| record.end <= end).collect()
     }
 
+    /// The file that has this byte of a node's log, the offset at which that starts, and where its run of bytes ends.
+    fn log_file(&self, node: Host, offset: u64) -> (String, u64, u64) {
+        for (path, _) in self.disk(node).files() {
+            let Some((start, end)) = path.strip_prefix(EXTENT).and_then(|range| range.split_once('-')) else {
+                continue;
+            };
+            let [start, end] = [start, end].map(|number| number.parse().expect("an offset"));
+            if offset < end {
+                return if offset < start { (LOG.into(), 0, start) } else { (path, start, end) };
+            }
+        }
+        (LOG.into(), 0, u64::MAX)
+    }
+
     fn is_aimed_at(&self, aim: Aim, records: &[Record], at: usize) -> bool {
         let is_hole = |at: usize| records.get(at).is_some_and(|record| record.entry == Entry::Damaged);
         let is_lacked = |change: ChangeId| {
@@ -111,17 +127,29 @@ impl Run {
         let more = if matches!(extent, Extent::Run) { self.pick(&[0, 1, 1, 2, 5]) } else { 0 };
         let hit = &records[first..records.len().min(first + more + 1)];
         let bytes = self.choose_bytes(hit[0].offset..hit[hit.len() - 1].end, extent);
+        let (path, origin, limit) = self.world.log_file(node, bytes.start);
         let misread = self.chance(passing_percent).then(|| self.some_misread());
+        // A read that fails takes its whole page with it, which has to be old enough too.
+        let page = (bytes.start - origin) / PAGE_BYTES * PAGE_BYTES + origin;
+        let fails = misread.is_none() && page + PAGE_BYTES <= end.min(limit) && self.chance(25);
+        let bytes = if fails { page..page + PAGE_BYTES } else { bytes.start..bytes.end.min(limit) };
 
-        let hit = hit.iter().filter(|record| record.offset < bytes.end && bytes.start < record.end);
+        let hit = records.iter().filter(|record| record.offset < bytes.end && bytes.start < record.end);
         let harmed: Vec<_> = hit.filter_map(|it| Some((it.offset..it.end, change_in(it)?))).collect();
-        self.world.trace(node, format_args!("HARM bytes {bytes:?} of the log, {aim:?}, {misread:?}: {harmed:?}"));
+        self.world.trace(
+            node,
+            format_args!("HARM bytes {bytes:?} of the log, {aim:?}, {misread:?}, fails {fails}: {harmed:?}"),
+        );
         self.world.tally.as_mut().expect("a run that harms logs counts holes").harmed.extend(harmed);
         self.world.note_corruption(node);
-        let disk = self.world.disk(node);
+        let (disk, bytes) = (self.world.disk(node), bytes.start - origin..bytes.end - origin);
         match misread {
-            Some(when) => disk.misread(LOG, bytes, when),
-            None => bytes.for_each(|offset| disk.flip_byte(LOG, offset)),
+            Some(when) => disk.misread(&path, bytes, when),
+            None if fails => disk.fail_reads(&path, bytes),
+            None => bytes.for_each(|offset| disk.flip_byte(&path, offset)),
+        }
+        if fails {
+            self.count(format_args!("FailedRead"));
         }
         self.count(aim);
         misread.iter().for_each(|_| self.count(format_args!("Misread")));

@@ -41,6 +41,7 @@ pub fn run_log_seed(seed: u64, trace: bool) -> Outcome {
         recent_bytes: [Some(0), Some(0), Some(1000), None][(seed % 4) as usize],
         scrub_trees_per_s: [Some(0), Some(0), Some(4), None][(seed / 4 % 4) as usize],
         pledge_after: pledge_after(seed),
+        has_parity: seed / 16 % 4 == 3,
         trace,
         ..Options::small(seed)
     };

@@ -6,6 +6,7 @@ mod access;
 mod batches;
 mod catching_up;
 mod comparing;
+mod copying;
 mod field_cases;
 mod maps;
 mod rebuilding;

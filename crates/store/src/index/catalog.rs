@@ -69,7 +69,7 @@ pub struct Recount {
     pub dropped: bool,
 }
 
-/// A device's stored changes of one type.
+/// A device's stored changes of one type. On a node, the extent that the type came in, if it was copied.
 #[derive(Debug, Clone, Default)]
 pub struct Content {
     /// Whatever lay before this has been narrowed away.

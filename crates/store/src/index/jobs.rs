@@ -189,6 +189,14 @@ impl Jobs {
         Self { generation, flushed, runs_changed: true, ..Self::default() }
     }
 
+    /// Takes the next generation for runs that no flush writes, whose keys have these type `numbers`. Also returns
+    /// the end of the commits that the runs cover.
+    pub fn count_ingested(&mut self, numbers: Range<u64>) -> (u64, Offset) {
+        self.live.iter_mut().for_each(|live| Arc::make_mut(live).extend(numbers.clone().map(|number| (number, 0))));
+        (self.generation, self.runs_changed) = (self.generation + 1, true);
+        (self.generation, self.flushed)
+    }
+
     pub fn wrote_content(&mut self, number: u64, files: &Arc<Segments>, offset: Offset, len: usize) {
         let (_, range) = self.content.entry(number).or_insert_with(|| (files.clone(), offset..offset));
         self.unsynced_content_bytes += len;
@@ -197,6 +205,11 @@ impl Jobs {
 }
 
 impl Index {
+    /// Whether every flush that has been begun is done.
+    pub fn can_ingest(&self) -> bool {
+        self.jobs.flush.is_none()
+    }
+
     /// How full the overlay is.
     pub fn load_bytes(&self) -> usize {
         let commit_bytes = (self.commits.end() - self.jobs.flushed) as usize + self.draft.bytes.len();

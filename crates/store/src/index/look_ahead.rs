@@ -39,7 +39,7 @@ impl Foreseen {
 impl LookAhead {
     /// Reads the disk for each of `prefixes`. `None` leaves a prefix, and any failure, to the store's own lookup.
     pub fn find(&self, prefixes: impl Iterator<Item = Prefix>) -> Vec<Option<Foreseen>> {
-        foresee(&self.runs, self.era, self.content_start, prefixes.map(|prefix| Some((self.number, prefix))))
+        foresee(&self.runs, self.era, prefixes.map(|prefix| Some((self.number, prefix, self.content_start))))
     }
 }
 
@@ -48,23 +48,22 @@ impl LookAhead {
 pub struct TreesAhead {
     runs: Snapshot,
     era: u64,
-    /// Each tree's type and prefix, unless the type is unknown or has twins.
-    sought: Vec<Option<(u64, Prefix)>>,
+    /// Each tree's type, prefix and start of content, unless the type is unknown or has twins.
+    sought: Vec<Option<(u64, Prefix, Offset)>>,
 }
 
 impl TreesAhead {
     /// [`LookAhead::find`], for these trees.
     pub fn find(self) -> Vec<Option<Foreseen>> {
-        foresee(&self.runs, self.era, 0, self.sought.into_iter())
+        foresee(&self.runs, self.era, self.sought.into_iter())
     }
 }
 
-/// Looks up prefixes, each with the number of its type.
+/// Looks up prefixes, each with the number of its type and the start of that type's content.
 fn foresee(
     runs: &Snapshot,
     era: u64,
-    content_start: Offset,
-    sought: impl Iterator<Item = Option<(u64, Prefix)>>,
+    sought: impl Iterator<Item = Option<(u64, Prefix, Offset)>>,
 ) -> Vec<Option<Foreseen>> {
     let (mut sorted, mut found) = (Vec::new(), Vec::new());
     for sought in sought {
@@ -72,9 +71,9 @@ fn foresee(
         found.push(None);
     }
     sorted.sort_unstable();
-    let starts: Vec<_> = sorted.iter().map(|&((number, prefix), _)| prefix_key(number, prefix)).collect();
+    let starts: Vec<_> = sorted.iter().map(|&((number, prefix, _), _)| prefix_key(number, prefix)).collect();
     let read = runs.sole_each(&starts, |at, entry| {
-        let ((number, prefix), place) = sorted[at];
+        let ((number, prefix, content_start), place) = sorted[at];
         let stub = entry.map(|(key, bytes)| Stub::decode(tree_of(key), bytes, content_start)).transpose();
         found[place] = stub.ok().map(|stub| Foreseen { era, number, prefix, stub });
     });
@@ -155,8 +154,8 @@ impl Store {
     ) -> Option<TreesAhead> {
         let runs = Some(self.index.table(TableId::Stubs).snapshot()).filter(|runs| !runs.is_empty());
         let sought = |(ty, tree): (&TypeName, TreeId)| {
-            let (number, _) = self.index.catalog.find(space, ty).filter(|(_, state)| !state.has_twins)?;
-            Some((number, tree.prefix()))
+            let (number, state) = self.index.catalog.find(space, ty).filter(|(_, state)| !state.has_twins)?;
+            Some((number, tree.prefix(), state.content.start))
         };
         let runs = runs.filter(|_| self.log.is_some())?;
         Some(TreesAhead { runs, era: self.index.era, sought: trees.map(sought).collect() })

@@ -7,6 +7,7 @@ mod authors;
 mod catalog;
 mod crowded;
 mod hashing;
+mod ingest;
 mod jobs;
 mod look_ahead;
 mod open;
@@ -29,6 +30,7 @@ use jobs::{Cleanup, Jobs};
 pub use jobs::{FSYNC_JOB, SyncJob, sync_job};
 pub use look_ahead::{Foreseen, LookAhead, StubRange, TreesAhead};
 use operation::{Draft, Operation};
+pub use operation::{counted, put_counted};
 use recent::Recent;
 pub use root_range::{RootRange, RootSeeker};
 
@@ -62,7 +64,7 @@ pub enum TableId {
 }
 
 impl TableId {
-    const ALL: [Self; 4] = [Self::Stubs, Self::Roots, Self::Meta, Self::Changes];
+    pub const ALL: [Self; 4] = [Self::Stubs, Self::Roots, Self::Meta, Self::Changes];
 }
 
 /// The first byte of a key in the metadata table.
@@ -76,6 +78,8 @@ pub enum Section {
     Caller = 6,
     Loss = 7,
     Author = 8,
+    /// Written and removed in one commit, to make that longer.
+    Padding = 9,
 }
 
 impl Section {
@@ -268,12 +272,15 @@ impl Index {
         self.commits.end() + self.draft.bytes.len() as u64
     }
 
+    /// The log's end only grows, and by more than a byte for each type, so no stored key has this number.
+    fn next_number(&self) -> u64 {
+        self.catalog.from(0).next_back().map_or(0, |(number, _)| number + 1).max(self.position())
+    }
+
     /// The number of a type, which is added if it is new.
     pub fn add_type(&mut self, space: SpaceId, ty: &TypeName) -> u64 {
         self.catalog.number(space, ty).unwrap_or_else(|| {
-            // The log's end only grows, and by more than a byte for each type, so no stored key has this number.
-            let after_all = self.catalog.from(0).next_back().map_or(0, |(number, _)| number + 1);
-            let number = after_all.max(self.position());
+            let number = self.next_number();
             let state = TypeState { files: self.content_files(number), ..TypeState::new(space, ty.clone()) };
             self.catalog.set(number, Some(state));
             self.unsettled.insert(number);

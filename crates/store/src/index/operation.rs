@@ -67,12 +67,12 @@ impl Draft {
     }
 }
 
-fn put_counted(out: &mut Vec<u8>, bytes: &[u8]) {
+pub fn put_counted(out: &mut Vec<u8>, bytes: &[u8]) {
     put_varint(out, bytes.len() as u64);
     out.extend_from_slice(bytes);
 }
 
-fn counted<'a>(input: &mut Reader<'a>) -> Result<&'a [u8], Malformed> {
+pub fn counted<'a>(input: &mut Reader<'a>) -> Result<&'a [u8], Malformed> {
     let len = input.count(1)?;
     input.slice(len)
 }

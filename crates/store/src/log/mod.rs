@@ -5,10 +5,12 @@
 //! the process.
 
 mod frame;
+mod parity;
 mod segments;
 
 use std::{
     io,
+    ops::Range,
     sync::{
         Arc, Mutex,
         atomic::{AtomicBool, AtomicU64, Ordering},
@@ -16,6 +18,7 @@ use std::{
 };
 
 pub use frame::{BODY_BYTES, HEADER_BYTES, View, put_record};
+pub use parity::{Parity, STRIPE_BYTES};
 pub use segments::Segments;
 
 use crate::{Offset, locked};
@@ -78,7 +81,7 @@ impl Log {
         mut each: impl FnMut(Offset, &[u8]) -> bool,
     ) -> io::Result<Self> {
         let stored_end = segments.stored_end()?;
-        let (mut synced, mut bad) = (from, std::collections::VecDeque::new());
+        let (mut synced, mut bad) = (from.max(segments.extents_end()), std::collections::VecDeque::new());
         let mut records = View { segments: &segments, salt, tail_start: stored_end, tail: &[] }.records(from);
         // Where the records begin that are waiting for one after which the log may end.
         let mut unfinished = None;
@@ -136,6 +139,16 @@ impl Log {
         self.trim();
         let (offset, synced) = (self.end(), self.synced());
         put_record(&mut self.tail, self.salt, offset, synced, body);
+    }
+
+    /// Makes the log durable, and then the `len` bytes of records at `path` its end. After an error, open it again.
+    pub fn splice(&mut self, path: &str, len: u64) -> io::Result<Range<Offset>> {
+        self.sync()?;
+        let range = self.end()..self.end() + len;
+        self.segments().splice(path, range.clone())?;
+        (self.tail, self.tail_start, self.written) = (Vec::new(), range.end, range.end);
+        self.shared.synced.store(range.end, Ordering::Release);
+        Ok(range)
     }
 
     /// Takes back the records from `end` on, which no [`Log::saver`] has been given and which are not durable.

@@ -1,18 +1,21 @@
 //! One long run of bytes, kept as equal files in a folder so that its start can be deleted.
+//!
+//! A node's log may also have *extents*: files that were written elsewhere, and then made a range of it in one step.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     io::{self, ErrorKind},
     ops::Range,
     sync::{
-        Arc, Mutex,
+        Arc, Mutex, OnceLock, PoisonError, RwLock,
         atomic::{AtomicU64, Ordering},
     },
 };
 
 use instep_disk::{Disk, File};
 
-use crate::locked;
+use super::Parity;
+use crate::{locked, plausible};
 
 /// Byte `n` is in the file named `n / segment_bytes`. Any thread may use it.
 #[derive(Debug)]
@@ -27,13 +30,101 @@ pub struct Segments {
     floor: AtomicU64,
     /// Bytes, by offset, that could not be written and are read from here instead.
     owed: Mutex<BTreeMap<u64, Vec<u8>>>,
+    /// In order. The segments have a gap where each is.
+    extents: RwLock<Vec<Extent>>,
+    /// Where the last of them ends. Most reads lie beyond it, and take no lock.
+    extents_end: AtomicU64,
+    /// Only a node's log has any.
+    parity: OnceLock<Parity>,
+}
+
+#[derive(Debug, Clone)]
+struct Extent {
+    range: Range<u64>,
+    file: Arc<dyn File>,
+}
+
+/// Fills `buffer`, with zeros beyond the file's end.
+fn read_or_zeros(file: &dyn File, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+    match file.read_at(offset, buffer) {
+        Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
+            buffer.fill(0);
+            let there = file.len()?.saturating_sub(offset).min(buffer.len() as u64) as usize;
+            if there > 0 { file.read_at(offset, &mut buffer[..there]) } else { Ok(()) }
+        }
+        other => other,
+    }
 }
 
 impl Segments {
     /// Touches no file.
     pub fn new(disk: Arc<dyn Disk>, dir: String, segment_bytes: u64) -> Arc<Self> {
-        let (files, named, floor, owed) = Default::default();
-        Arc::new(Self { disk, dir, segment_bytes, files, named, floor, owed })
+        let (files, named, floor, owed, extents, extents_end, parity) = Default::default();
+        Arc::new(Self { disk, dir, segment_bytes, files, named, floor, owed, extents, extents_end, parity })
+    }
+
+    pub fn parity(&self) -> Option<&Parity> {
+        self.parity.get()
+    }
+
+    /// Makes these the files of a node's log, and finds its extents. Call it before any other use.
+    pub fn open_for_node(&self, parity: Parity) -> io::Result<()> {
+        self.parity.get_or_init(|| parity);
+        let range = |name: &str| {
+            let (start, end) = name.strip_prefix("extent-")?.split_once('-')?;
+            Some(plausible(start.parse().ok()?).ok()?..plausible(end.parse().ok()?).ok()?)
+        };
+        for range in self.disk.list(&self.dir)?.iter().filter_map(|name| range(name)) {
+            if range.start >= self.extents_end() && !range.is_empty() {
+                self.add_extent(range)?;
+            }
+        }
+        // The last process may have died before the last name was durable.
+        if self.extents_end() > 0 { self.disk.sync_dir(&self.dir) } else { Ok(()) }
+    }
+
+    fn extent_path(&self, range: &Range<u64>) -> String {
+        format!("{}/extent-{:016}-{:016}", self.dir, range.start, range.end)
+    }
+
+    fn add_extent(&self, range: Range<u64>) -> io::Result<()> {
+        let (file, end) = (self.disk.open(&self.extent_path(&range))?, range.end);
+        self.extents.write().unwrap_or_else(PoisonError::into_inner).push(Extent { range, file });
+        self.extents_end.store(end, Ordering::Release);
+        Ok(())
+    }
+
+    /// Durably makes the durable file at `path` these bytes, which lie beyond all others.
+    pub fn splice(&self, path: &str, range: Range<u64>) -> io::Result<()> {
+        self.disk.rename(path, &self.extent_path(&range))?;
+        self.disk.sync_dir(&self.dir)?;
+        self.add_extent(range)
+    }
+
+    pub fn extents_end(&self) -> u64 {
+        self.extents_end.load(Ordering::Acquire)
+    }
+
+    /// Looks at the first extent that ends after `offset`.
+    fn next_extent<T>(&self, offset: u64, look: impl FnOnce(&Extent) -> T) -> Option<T> {
+        if offset >= self.extents_end() {
+            return None;
+        }
+        let extents = self.extents.read().unwrap_or_else(PoisonError::into_inner);
+        extents.get(extents.partition_point(|extent| extent.range.end <= offset)).map(look)
+    }
+
+    /// The first extent that ends after `offset`.
+    pub fn extent_from(&self, offset: u64) -> Option<Range<u64>> {
+        self.next_extent(offset, |extent| extent.range.clone())
+    }
+
+    /// What the offsets in the bytes at `offset` count from, and where that stops being so.
+    pub fn origin(&self, offset: u64) -> (u64, u64) {
+        match self.extent_from(offset) {
+            Some(extent) if extent.start <= offset => (extent.start, extent.end),
+            next => (0, next.map_or(u64::MAX, |extent| extent.start)),
+        }
     }
 
     fn path(&self, segment: u64) -> String {
@@ -93,22 +184,49 @@ impl Segments {
         Ok(())
     }
 
-    fn read_files(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        for (segment, within, piece) in self.pieces(offset, buffer.len()) {
-            let buffer = &mut buffer[piece];
-            let Some(file) = self.file(segment, false)? else {
-                buffer.fill(0);
-                continue;
+    /// Splits `len` bytes from `offset` at the ends of extents. `each` gets a part's extent if it has one, where it
+    /// starts in that or else in the segments, and its place among the bytes.
+    fn split(
+        &self,
+        offset: u64,
+        len: usize,
+        mut each: impl FnMut(Option<&dyn File>, u64, Range<usize>) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let mut done = 0;
+        while done < len {
+            let at = offset + done as u64;
+            let Some(Extent { range, file }) = self.next_extent(at, Extent::clone) else {
+                return each(None, at, done..len);
             };
-            match file.read_at(within, buffer) {
-                Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
-                    buffer.fill(0);
-                    let there = file.len()?.saturating_sub(within).min(buffer.len() as u64) as usize;
-                    if there > 0 {
-                        file.read_at(within, &mut buffer[..there])?;
-                    }
-                }
-                other => other?,
+            let (file, within, end) =
+                if range.start <= at { (Some(&*file), at - range.start, range.end) } else { (None, at, range.start) };
+            let part = done..(end - offset).min(len as u64) as usize;
+            done = part.end;
+            each(file, within, part)?;
+        }
+        Ok(())
+    }
+
+    fn read_files(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.split(offset, buffer.len(), |extent, at, part| match extent {
+            Some(file) => read_or_zeros(file, at, &mut buffer[part]),
+            None => self.read_segments(at, &mut buffer[part]),
+        })
+    }
+
+    /// Writes bytes again that have been written before, in extents too.
+    pub fn overwrite(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.split(offset, bytes.len(), |extent, at, part| match extent {
+            Some(file) => file.write_at(at, &bytes[part]),
+            None => self.write(at, &bytes[part]),
+        })
+    }
+
+    fn read_segments(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        for (segment, within, piece) in self.pieces(offset, buffer.len()) {
+            match self.file(segment, false)? {
+                Some(file) => read_or_zeros(&*file, within, &mut buffer[piece])?,
+                None => buffer[piece].fill(0),
             }
         }
         Ok(())
@@ -152,9 +270,9 @@ impl Segments {
 
     /// Where the last file ends.
     pub fn stored_end(&self) -> io::Result<u64> {
-        let Some(&last) = self.stored()?.last() else { return Ok(0) };
+        let Some(&last) = self.stored()?.last() else { return Ok(self.extents_end()) };
         let len = self.file(last, false)?.map_or(Ok(0), |file| file.len())?;
-        Ok(last * self.segment_bytes + len.min(self.segment_bytes))
+        Ok(self.extents_end().max(last * self.segment_bytes + len.min(self.segment_bytes)))
     }
 
     /// Durably cuts off all from `end` on.

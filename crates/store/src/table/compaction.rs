@@ -7,6 +7,8 @@ use std::{
 
 use instep_model::codec::Reader;
 
+use instep_disk::File;
+
 use super::{
     Cursor, Shape, Table,
     overlay::Overlay,
@@ -107,6 +109,21 @@ impl Table {
         self.runs.iter_mut().filter_map(Arc::get_mut).for_each(Run::evict);
         let (shape, overlay) = (self.shape.clone(), self.frozen.clone());
         Rewrite { shape, overlay, runs: Vec::new(), generations: (generation, generation), live, known_holes: 0 }
+    }
+
+    /// A writer of a run for [`Table::adopt`].
+    pub fn writer(&self, file: Arc<dyn File>) -> RunWriter {
+        RunWriter::new(file, self.shape.clone(), true)
+    }
+
+    /// Makes the finished run at `path` that of `generation`. The folder is not synced.
+    pub fn adopt(&mut self, path: &str, generation: u64) -> Result<()> {
+        let (disk, named) = (&*self.shape.disk, self.shape.path((generation, generation)));
+        disk.rename(path, &named)?;
+        let file = Some(RunFile::open(disk, &named, &self.shape)?).filter(|file| !file.is_lost());
+        let file = file.ok_or(Error::Damaged("a new run cannot be read"))?;
+        self.runs.insert(0, Arc::new(Run::new((generation, generation), Arc::new(file))));
+        Ok(())
     }
 
     /// Puts a new run in place of what it was made from, and returns that: freeing it can be slow.

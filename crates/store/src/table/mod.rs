@@ -29,6 +29,7 @@ use overlay::Overlay;
 pub use run::Run;
 use run::{Probe, RunFile};
 pub use snapshot::{Excerpt, Snapshot};
+pub use writer::RunWriter;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Result;

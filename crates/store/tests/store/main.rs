@@ -2,10 +2,12 @@
 
 mod age;
 mod bulk;
+mod copying;
 mod crash;
 mod damage;
 mod entries;
 mod format;
 mod history;
 mod node;
+mod parity;
 mod world;

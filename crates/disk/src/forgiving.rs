@@ -1,0 +1,96 @@
+//! A disk whose unreadable sectors read as zeros, for a program that checks all it reads and can get it again.
+
+use std::{io, sync::Arc};
+
+use crate::{Disk, File, Lock};
+
+/// The system's number for a read that the medium has failed. It is the same on every Unix.
+pub(crate) const EIO: i32 = 5;
+/// What one bad sector takes with it: a page of the system's cache.
+const PAGE_BYTES: u64 = 4096;
+
+/// Turns `EIO` from a read into damage, which the reader's checksums then find. Other errors pass.
+#[derive(Debug)]
+pub struct ForgivingDisk(Arc<dyn Disk>);
+
+#[derive(Debug)]
+struct ForgivingFile(Arc<dyn File>);
+
+impl ForgivingDisk {
+    /// Wraps `disk`.
+    pub fn shared(disk: Arc<dyn Disk>) -> Arc<dyn Disk> {
+        Arc::new(Self(disk))
+    }
+}
+
+impl Disk for ForgivingDisk {
+    fn open(&self, path: &str) -> io::Result<Arc<dyn File>> {
+        Ok(Arc::new(ForgivingFile(self.0.open(path)?)))
+    }
+
+    fn create(&self, path: &str) -> io::Result<Arc<dyn File>> {
+        Ok(Arc::new(ForgivingFile(self.0.create(path)?)))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.0.rename(from, to)
+    }
+
+    fn remove(&self, path: &str) -> io::Result<()> {
+        self.0.remove(path)
+    }
+
+    fn remove_dir(&self, dir: &str) -> io::Result<()> {
+        self.0.remove_dir(dir)
+    }
+
+    fn list(&self, dir: &str) -> io::Result<Vec<String>> {
+        self.0.list(dir)
+    }
+
+    fn sync_dir(&self, dir: &str) -> io::Result<()> {
+        self.0.sync_dir(dir)
+    }
+
+    fn lock(&self) -> io::Result<Lock> {
+        self.0.lock()
+    }
+}
+
+fn is_bad_sector(outcome: &io::Result<()>) -> bool {
+    outcome.as_ref().is_err_and(|error| error.raw_os_error() == Some(EIO))
+}
+
+impl File for ForgivingFile {
+    fn read_at(&self, mut offset: u64, mut buffer: &mut [u8]) -> io::Result<()> {
+        let whole = self.0.read_at(offset, buffer);
+        if !is_bad_sector(&whole) {
+            return whole;
+        }
+        while !buffer.is_empty() {
+            let (page, rest) = buffer.split_at_mut(buffer.len().min((PAGE_BYTES - offset % PAGE_BYTES) as usize));
+            match self.0.read_at(offset, page) {
+                outcome if is_bad_sector(&outcome) => page.fill(0),
+                outcome => outcome?,
+            }
+            (offset, buffer) = (offset + page.len() as u64, rest);
+        }
+        Ok(())
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.0.write_at(offset, bytes)
+    }
+
+    fn len(&self) -> io::Result<u64> {
+        self.0.len()
+    }
+
+    fn truncate(&self, len: u64) -> io::Result<()> {
+        self.0.truncate(len)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync()
+    }
+}

@@ -1,0 +1,85 @@
+//! The spaces that wait for a copy, and choosing whom to copy them from.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use instep_model::{NodeIndex, SpaceId};
+use instep_wire::Now;
+
+use crate::{
+    peers::{LINKS_UP, Peers},
+    shared::Shared,
+};
+
+/// A copy starts again if its link ends, and a stream does not. So after this many attempts a space is streamed.
+const ATTEMPTS: u32 = 4;
+/// The pause between them.
+const RETRY: Duration = Duration::from_millis(100);
+/// Spaces of a like size share a copy, and so one pass over the giver's log. A class ends at each of these numbers of trees.
+const CLASSES: [u64; 2] = [1 << 14, 1 << 20];
+/// The most spaces in one copy.
+const COPY_SPACES: usize = 1024;
+
+#[derive(Default)]
+pub(super) struct Sources(BTreeMap<SpaceId, Wanted>);
+
+#[derive(Default)]
+struct Wanted {
+    trees: u64,
+    /// The peers that have listed it, each with whether its copy has been found wanting.
+    listers: BTreeMap<NodeIndex, bool>,
+    attempts: u32,
+    /// When its last copy failed, or it was first listed. `None` while a copy is under way.
+    idle_since: Option<Now>,
+}
+
+/// What to do about the spaces that no copy is under way for.
+#[derive(Default)]
+pub(super) struct Plan {
+    pub copies: Vec<(NodeIndex, Vec<SpaceId>)>,
+    pub streams: Vec<SpaceId>,
+}
+
+impl Sources {
+    pub fn listed(&mut self, space: SpaceId, trees: u64, peer: NodeIndex, now: Now) {
+        let wanted = self.0.entry(space).or_insert_with(|| Wanted { idle_since: Some(now), ..Wanted::default() });
+        wanted.trees = wanted.trees.max(trees);
+        wanted.listers.entry(peer).or_default();
+    }
+
+    /// A copy has ended early. It `is_refused` if asking the same peer again would be of no use.
+    pub fn failed(&mut self, space: SpaceId, peer: NodeIndex, is_refused: bool, now: Now) {
+        let Some(wanted) = self.0.get_mut(&space) else { return };
+        (wanted.attempts, wanted.idle_since) = (wanted.attempts + 1, Some(now));
+        wanted.listers.insert(peer, is_refused);
+    }
+
+    pub fn remove(&mut self, space: &SpaceId) {
+        self.0.remove(space);
+    }
+
+    pub fn plan(&mut self, shared: &Shared, peers: &Peers) -> Plan {
+        let (mut classes, mut streams, now) = (BTreeMap::<_, Vec<_>>::new(), Vec::new(), shared.now);
+        for (space, wanted) in &mut self.0 {
+            let Some(since) = wanted.idle_since.filter(|since| wanted.attempts == 0 || now >= *since + RETRY) else {
+                continue;
+            };
+            let shippers = || peers.shippers_of(shared.me(), shared.peek_place(*space));
+            let has_refused = |peer| wanted.listers.get(&peer) == Some(&true);
+            let is_source = |peer: &NodeIndex| wanted.listers.get(peer) == Some(&false);
+            let linked = || shippers().filter(|it| it.is_heard(now)).map(|follower| follower.peer);
+            let is_stuck = linked().next().is_some() && now >= since + LINKS_UP;
+            let source = linked().filter(is_source).cycle().nth(wanted.attempts as usize);
+            if let Some(source) = source.filter(|_| wanted.attempts < ATTEMPTS) {
+                classes.entry((CLASSES.partition_point(|end| *end <= wanted.trees), source)).or_default().push(*space);
+                wanted.idle_since = None;
+            } else if wanted.attempts >= ATTEMPTS || is_stuck || shippers().all(|it| has_refused(it.peer)) {
+                streams.push(*space);
+            } else if linked().next().is_none() {
+                wanted.idle_since = Some(since.max(now.saturating_sub(RETRY)));
+            }
+        }
+        let copies =
+            classes.iter().flat_map(|((_, peer), all)| all.chunks(COPY_SPACES).map(|some| (*peer, some.to_vec())));
+        Plan { copies: copies.collect(), streams }
+    }
+}

@@ -1,0 +1,194 @@
+//! The taker's side of all copies: which spaces it wants, their connections, and installing what has come.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use instep_disk::Job;
+use instep_model::{DeviceId, NodeIndex, SpaceId};
+use instep_store::{Error, Shown};
+use instep_wire::ConnId;
+
+use super::{
+    Note,
+    sources::Sources,
+    transfer::{Transfer, Work},
+};
+use crate::{
+    Output,
+    incoming::Frame,
+    message::{Inventory, Message},
+    payloads::Payloads,
+    peers::{Dial, LaneOf, Peers, SILENCE, Spliced},
+    shared::Shared,
+};
+
+#[derive(Default)]
+pub(crate) struct Taking {
+    sources: Sources,
+    /// The spaces that are left to the streams, although nothing of them may have come yet.
+    streamed: BTreeSet<SpaceId>,
+    /// By their numbers.
+    transfers: BTreeMap<u64, Transfer>,
+    last_number: u64,
+    shown: BTreeMap<SpaceId, Shown>,
+    /// Whether `sources` is worth a look before the next beat.
+    has_news: bool,
+}
+
+/// Why a copy has ended early.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Failure {
+    /// The link or the own disk failed.
+    Broken,
+    /// The giver cannot read all of it.
+    Refused,
+}
+
+impl Taking {
+    /// The spaces whose heads are here, and whose records are on their way.
+    pub fn shown(&self) -> &BTreeMap<SpaceId, Shown> {
+        &self.shown
+    }
+
+    /// How much has come of the copies that a peer is giving.
+    pub fn written_bytes(&self, source: NodeIndex) -> u64 {
+        self.transfers.values().filter(|it| it.source == source).map(|it| it.written_bytes).sum()
+    }
+
+    /// Wants the spaces of an inventory that the node has nothing of.
+    pub fn listed(&mut self, shared: &Shared, peers: &mut Peers, lane: LaneOf, inventory: &Inventory) {
+        for &(space, trees) in inventory.spaces.iter().filter(|(_, trees)| *trees > 0) {
+            let is_on_lane = shared.peek_place(space).lane(shared.me(), lane.0) == Some(lane.1);
+            if is_on_lane && shared.log.has_nothing_of(space) && !self.streamed.contains(&space) {
+                self.sources.listed(space, trees, lane.0, shared.now);
+                peers.withhold(shared, space);
+                self.has_news = true;
+            }
+        }
+    }
+
+    pub fn dialled(&mut self, shared: &mut Shared, number: u64, conn: ConnId, id: DeviceId) {
+        let is_awaited = |it: &&mut Transfer| shared.ledger.layout.index_of(&id) == Some(it.source);
+        let Some(transfer) = self.transfers.get_mut(&number).filter(is_awaited) else {
+            return shared.outputs.push_back(Output::Close { conn });
+        };
+        (transfer.conn, transfer.heard) = (Some(conn), shared.now);
+        let want = Note::Want { stage: shared.ledger.layout.stage(), spaces: transfer.spaces.clone() };
+        shared.send(conn, &Message::Copy(want));
+    }
+
+    /// The copy that uses a connection.
+    pub fn number_of(&self, conn: ConnId) -> Option<u64> {
+        self.transfers.iter().find(|(_, transfer)| transfer.conn == Some(conn)).map(|(number, _)| *number)
+    }
+
+    pub fn received(&mut self, shared: &mut Shared, number: u64, frame: Frame) {
+        let Some(transfer) = self.transfers.get_mut(&number) else { return };
+        transfer.heard = shared.now;
+        match frame {
+            Frame::Heartbeat => {}
+            Frame::Piece(piece) => _ = (!transfer.arrived(piece)).then(|| self.fail(shared, number, Failure::Refused)),
+            Frame::Peer(Message::Copy(Note::Done(covers)), _) => {
+                transfer.covers = Some(covers);
+                shared.outputs.extend(transfer.conn.take().map(|conn| Output::Close { conn }));
+            }
+            _ => self.fail(shared, number, Failure::Refused),
+        }
+    }
+
+    /// A copy's dial has failed, or its connection has ended.
+    pub fn lost(&mut self, shared: &mut Shared, number: u64) {
+        self.transfers.entry(number).and_modify(|transfer| transfer.conn = None);
+        self.fail(shared, number, Failure::Broken);
+    }
+
+    fn fail(&mut self, shared: &mut Shared, number: u64, failure: Failure) {
+        let Some(transfer) = self.transfers.get(&number) else { return };
+        tracing::warn!(source = transfer.source, spaces = transfer.spaces.len(), ?failure, "a copy has ended early");
+        for space in &transfer.spaces {
+            self.sources.failed(*space, transfer.source, failure == Failure::Refused, shared.now);
+        }
+        self.end(shared, number);
+    }
+
+    fn end(&mut self, shared: &mut Shared, number: u64) {
+        let Some(transfer) = self.transfers.remove(&number) else { return };
+        transfer.spaces.iter().for_each(|space| _ = self.shown.remove(space));
+        shared.log.store.forget_import(number);
+        shared.outputs.extend(transfer.conn.map(|conn| Output::Close { conn }));
+        shared.outputs.push_back(Output::Job(Job::new("clean up", move || drop(transfer)).0));
+    }
+
+    /// Gives up every copy, since the index or the map is no longer what they were begun for.
+    pub fn close_all(&mut self, shared: &mut Shared) {
+        while let Some(&number) = self.transfers.keys().next() {
+            self.end(shared, number);
+        }
+        *self = Self { last_number: self.last_number, ..Self::default() };
+    }
+
+    /// Moves every copy on, and begins those that are due.
+    pub fn advance(&mut self, shared: &mut Shared, peers: &mut Peers, beat: bool) {
+        let mut failed = Vec::new();
+        for (&number, transfer) in &mut self.transfers {
+            let outcome = transfer.advance(shared, beat, &mut |shown| _ = self.shown.insert(shown.space, shown));
+            let is_silent = transfer.covers.is_none() && shared.now >= transfer.heard + SILENCE;
+            match outcome.inspect_err(|error| tracing::warn!(%error, "cannot take a copy")) {
+                Err(Error::Damaged(_) | Error::Invalid(_)) => failed.push((number, Failure::Refused)),
+                Ok(()) if !is_silent => {}
+                _ => failed.push((number, Failure::Broken)),
+            }
+        }
+        failed.into_iter().for_each(|(number, failure)| self.fail(shared, number, failure));
+        if !std::mem::take(&mut self.has_news) && !beat {
+            return;
+        }
+        let plan = self.sources.plan(shared, peers);
+        plan.copies.into_iter().for_each(|(source, spaces)| self.begin(shared, peers, source, spaces));
+        if !plan.streams.is_empty() {
+            tracing::warn!(spaces = plan.streams.len(), "no owner can give a copy; reading their logs instead");
+            plan.streams.iter().for_each(|space| self.sources.remove(space));
+            peers.stop_withholding(shared, &plan.streams);
+            self.streamed.extend(plan.streams);
+        }
+    }
+
+    fn begin(&mut self, shared: &mut Shared, peers: &mut Peers, source: NodeIndex, spaces: Vec<SpaceId>) {
+        self.last_number += 1;
+        let (number, now) = (self.last_number, shared.now);
+        match shared.log.store.import(number, spaces.iter().copied().collect()) {
+            Ok(import) => {
+                tracing::info!(source, spaces = spaces.len(), "copying spaces");
+                self.transfers.insert(number, Transfer::new(source, spaces, import, now));
+                peers.dial_for(shared, source, Dial::Copy(number));
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot begin a copy");
+                shared.log.store.forget_import(number);
+                spaces.into_iter().for_each(|space| self.sources.failed(space, source, false, now));
+            }
+        }
+    }
+
+    /// Makes one finished copy part of the store, and returns its spaces.
+    pub fn install(&mut self, shared: &mut Shared, peers: &mut Peers, payloads: &mut Payloads) -> Option<Vec<SpaceId>> {
+        let is_ready = |(_, it): &(&u64, &mut Transfer)| matches!(it.work, Work::Built(_));
+        let (&number, transfer) =
+            self.transfers.iter_mut().find(is_ready).filter(|_| shared.log.store.can_install())?;
+        let (Work::Built(built), Some(covers)) = (std::mem::take(&mut transfer.work), transfer.covers.take()) else {
+            return None;
+        };
+        let spaces = transfer.spaces.clone();
+        assert!(spaces.iter().all(|space| shared.log.has_nothing_of(*space)), "every stream withholds a wanted space");
+        let installed = shared.log.install(built, &spaces).map_err(|error| shared.fatal = Some(error.into())).ok()?;
+        let bytes = installed.extent.end - installed.extent.start;
+        tracing::info!(source = transfer.source, spaces = spaces.len(), bytes, "a copy is installed");
+        payloads.need_all(installed.payloads);
+        shared.outputs.push_back(Output::Job(installed.cleanup));
+        peers.copied(shared, Spliced::new(installed.extent, installed.landmarks, &covers), &covers);
+        peers.stop_withholding(shared, &spaces);
+        spaces.iter().for_each(|space| self.sources.remove(space));
+        self.end(shared, number);
+        shared.busy = true;
+        Some(spaces)
+    }
+}

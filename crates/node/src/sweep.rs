@@ -1,0 +1,121 @@
+//! Reading the log in order, in jobs: its end to give it parity, and all of it, once in each cycle, to find damage early.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use instep_disk::Ticket;
+use instep_store::{Offset, Result, Swept};
+use instep_wire::Now;
+
+use crate::{Output, shared::Shared};
+
+/// The metadata key of the offset at which the scrub goes on.
+const SCRUBBED: &[u8] = b"scrubbed";
+/// The pause between jobs, and between passes of the scrub.
+const STEP: Duration = Duration::from_millis(250);
+const REST: Duration = Duration::from_secs(30);
+/// The most that one job reads, and the least that one of the scrub does. That has to take in several stripes.
+const MOST_BYTES: u64 = 32 << 20;
+const LEAST_BYTES: u64 = 4 << 20;
+/// The scrub stores its place each time that it has come this much further.
+const NOTED_BYTES: u64 = 256 << 20;
+
+pub(crate) struct Sweeps {
+    /// The job that is out, and whether it is the scrub's.
+    job: Option<(Ticket<Result<Swept>>, bool)>,
+    /// How far the log has parity, where the job that adds to it starts, and when.
+    covered: Offset,
+    cover_from: Offset,
+    cover_at: Now,
+    scrub_from: Offset,
+    /// How far this pass has reported what it found.
+    reported: Offset,
+    scrub_at: Now,
+    /// Where damage has been reported. A repair leaves it as it is.
+    known_damage: BTreeSet<Offset>,
+}
+
+/// What a step of the scrub has found.
+#[derive(Default)]
+pub(crate) struct Findings {
+    /// Parity could not mend a part of the log that was not known to be damaged.
+    pub has_damage: bool,
+    /// The records that have large payloads.
+    pub payloads: Vec<Offset>,
+}
+
+impl Sweeps {
+    pub fn new(shared: &Shared) -> Self {
+        let (store, first) = (&shared.log.store, shared.now + STEP);
+        let stored = store.meta(SCRUBBED).ok().flatten().and_then(|bytes| bytes.try_into().ok());
+        let scrub_from = stored.map(u64::from_le_bytes).filter(|from| *from < store.log_synced()).unwrap_or(0);
+        let (covered, cover_from) = store.parity_at_opening();
+        let (job, known_damage) = Default::default();
+        Self {
+            job,
+            covered,
+            cover_from,
+            cover_at: first,
+            scrub_from,
+            reported: scrub_from,
+            scrub_at: first,
+            known_damage,
+        }
+    }
+
+    /// Takes in the last job, and starts the next if it is due. The scrub goes on only if it `may_scrub`.
+    pub fn step(&mut self, shared: &mut Shared, may_scrub: bool) -> Findings {
+        let mut findings = Findings::default();
+        if let Some((outcome, is_scrub)) = self.job.as_ref().and_then(|(job, is_scrub)| Some((job.take()?, *is_scrub)))
+        {
+            self.job = None;
+            match outcome {
+                Ok(swept) if is_scrub => findings = self.scrubbed(shared, swept),
+                Ok(swept) => (self.covered, self.cover_from) = (swept.covered, swept.resume),
+                Err(error) => tracing::debug!(%error, "the sweep of the log has to wait"),
+            }
+        }
+        if self.job.is_none() {
+            self.begin(shared, may_scrub && findings.payloads.is_empty());
+        }
+        findings
+    }
+
+    fn begin(&mut self, shared: &mut Shared, may_scrub: bool) {
+        let (config, synced, now) = (&shared.config, shared.log.synced(), shared.now);
+        let cover_after = config.parity_after.filter(|_| self.covered < synced && now >= self.cover_at);
+        let is_scrub_due = may_scrub && config.scrub_trees_per_s > 0 && now >= self.scrub_at;
+        // Whichever has waited longer goes first.
+        let (range, is_scrub) = match cover_after {
+            Some(after) if !is_scrub_due || self.cover_at <= self.scrub_at => {
+                self.cover_at = now + if synced - self.covered > MOST_BYTES { STEP } else { after };
+                (self.cover_from..self.covered + MOST_BYTES, false)
+            }
+            _ if is_scrub_due => {
+                let share = synced as f64 * STEP.div_duration_f64(config.scrub_cycle);
+                self.scrub_at = now + STEP;
+                (self.scrub_from..self.reported + (share as u64).clamp(LEAST_BYTES, MOST_BYTES), true)
+            }
+            _ => return,
+        };
+        let Some((job, ticket)) = shared.log.store.sweep_job(range, config.parity_after.is_some()) else { return };
+        self.job = Some((ticket, is_scrub));
+        shared.outputs.push_back(Output::Job(job));
+    }
+
+    fn scrubbed(&mut self, shared: &mut Shared, swept: Swept) -> Findings {
+        let Swept { next, resume, damaged, mut payloads, is_at_end, .. } = swept;
+        payloads.retain(|offset| *offset >= self.reported);
+        let has_damage = damaged.iter().filter(|part| self.known_damage.insert(part.start)).count() > 0;
+        let before = self.scrub_from / NOTED_BYTES;
+        (self.scrub_from, self.reported) = (resume, next);
+        if is_at_end {
+            (self.scrub_from, self.reported, self.scrub_at) = (0, 0, shared.now + REST);
+        }
+        if self.scrub_from / NOTED_BYTES != before {
+            let store = &mut shared.log.store;
+            let stored = store.put_meta(SCRUBBED, &self.scrub_from.to_le_bytes()).and_then(|()| store.commit());
+            stored.unwrap_or_else(|_| store.rollback());
+        }
+        Findings { has_damage, payloads }
+    }
+}

@@ -1,0 +1,82 @@
+//! What a copy costs, and that one space does not wait for another's.
+
+use instep_model::SpaceId;
+use instep_wire::End;
+
+use crate::network::{Cluster, seconds};
+
+fn digests_agree(cluster: &Cluster, [one, other]: [usize; 2], space: SpaceId) -> bool {
+    let digest = |node| cluster.node(node).space(space).map(|it| it.digest);
+    digest(one) == digest(other)
+}
+
+#[test]
+fn a_small_space_is_served_while_a_large_one_is_still_being_copied() {
+    let mut cluster = Cluster::new(3);
+    let [small, large] = ["small", "large"].map(|name| cluster.create_space(name));
+    cluster.write(0, small, 10, 100);
+    (0..4).for_each(|_| drop(cluster.write(0, large, 5000, 4000)));
+    cluster.agree(large);
+    cluster.wipe(2);
+    cluster.start(2);
+    while !cluster.node(2).store().spaces().any(|space| space == small) || cluster.node(2).space(large).is_none() {
+        cluster.step();
+    }
+    (0..2).for_each(|node| cluster.machines[node].held_label = Some("read records"));
+    cluster.run(seconds(1));
+    assert_eq!((cluster.read(2, small), cluster.read(2, large)), (Ok(10), Err(End::Unavailable)));
+    cluster.write(2, small, 1, 100);
+    // The digest of the large one keeps up meanwhile.
+    cluster.write(0, large, 3, 100);
+    cluster.until("the digests agree", seconds(1), |it| digests_agree(it, [0, 2], large));
+    assert!(!cluster.status(2).ready && cluster.status(2).recovering);
+
+    (0..2).for_each(|node| cluster.machines[node].held_label = None);
+    cluster.until_ready();
+    assert_eq!((cluster.read(2, small), cluster.read(2, large)), (Ok(11), Ok(20_003)));
+}
+
+#[test]
+fn the_bytes_before_the_digest_and_the_nodes_own_work_do_not_grow_with_the_history() {
+    let costs = [2, 20].map(|depth| {
+        let mut cluster = Cluster::new(4);
+        let space = cluster.create_space("depot");
+        let [source, _, node] = cluster.owners(space);
+        let mut heads = cluster.write(source, space, 1000, 100);
+        for _ in 1..depth {
+            heads = heads.iter().map(|head| cluster.client.edit(head, 100)).collect();
+            cluster.save(source, space, &heads);
+        }
+        cluster.agree(space);
+        cluster.wipe(node);
+        (cluster.machines[node].config.scrub_trees_per_s, cluster.machines[node].config.overlay_bytes) = (0, None);
+        cluster.start(node);
+        let own_reads = |it: &Cluster| it.machines[node].disk.reads() - it.machines[node].job_reads;
+        let (bytes, reads) = (cluster.node_bytes, own_reads(&cluster));
+        cluster.machines.iter_mut().for_each(|machine| machine.held_label = Some("read records"));
+        cluster.until("the digest is current", seconds(1), |it| digests_agree(it, [source, node], space));
+        let bytes = cluster.node_bytes - bytes;
+        cluster.machines.iter_mut().for_each(|machine| machine.held_label = None);
+        cluster.until_ready();
+        assert_eq!((cluster.status(node).counters.visible, cluster.agree(space)), (0, 1000));
+        (bytes, own_reads(&cluster) - reads)
+    });
+    assert!(costs[1].0 < costs[0].0 * 21 / 20 && costs[1].1 <= costs[0].1 + 10, "{costs:?}");
+}
+
+#[test]
+fn a_restart_does_not_read_a_copy_again() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    cluster.write(0, space, 5000, 4000);
+    cluster.agree(space);
+    cluster.wipe(2);
+    cluster.start(2);
+    cluster.until_ready();
+    cluster.stop(2);
+    let before = cluster.machines[2].disk.reads();
+    cluster.start(2);
+    assert!(cluster.machines[2].disk.reads() - before < 70, "{} reads", cluster.machines[2].disk.reads() - before);
+    cluster.until_ready();
+    assert_eq!(cluster.read(2, space), Ok(5000));
+}

@@ -1,0 +1,263 @@
+//! Copying spaces to an owner that has nothing of them, and the designs for that which look simpler.
+
+use instep_model::{ChangeId, SpaceId};
+use instep_sim::{Crash, Host, Options, Tablet, World, ms, secs};
+
+use crate::{cluster, fill, spread_cluster};
+
+/// The jobs that read a copy's records on its giver, and that finish it on its taker.
+const READING: Option<&str> = Some("read records");
+const FINISHING: Option<&str> = Some("index a copy");
+
+fn has_copied(world: &World, node: Host) -> bool {
+    world.disk(node).files().iter().any(|(path, _)| path.starts_with("store/log/extent-"))
+}
+
+fn is_serving(world: &World, node: Host, space: SpaceId) -> bool {
+    world.node(node).space(space).is_some_and(|it| it.serving)
+}
+
+fn wait_ready(world: &mut World, node: Host) {
+    world.wait_until("the node is ready", secs(30), |world| world.node(node).status().ready);
+}
+
+/// A space with some history, and its writer.
+fn filled(options: Options) -> (World, SpaceId, [Host; 3], Tablet) {
+    let (mut world, space, owners) = cluster(options);
+    let writer = world.join(space, &["order"]);
+    let objects = fill(&mut world, writer, "order", 30, Some(500));
+    objects.iter().cycle().take(60).for_each(|object| _ = world.edit(writer, *object));
+    fill(&mut world, writer, "order", 1, Some(40_000));
+    world.settle();
+    (world, space, owners, writer)
+}
+
+/// Saves a change on `a` and `b` while `c` is cut off from both, and wipes its writer.
+fn save_without_c(world: &mut World, space: SpaceId, [a, b, c]: [Host; 3]) -> ChangeId {
+    let writer = world.join(space, &["order"]);
+    world.reach_only(writer, a);
+    world.sync(writer);
+    world.separate(c, &[a, b]);
+    [a, b].into_iter().for_each(|node| world.drop_connections(c, Some(node)));
+    let change = world.create(writer, "order").change;
+    world.wait_saved(change);
+    world.wipe(writer);
+    change
+}
+
+fn rejoin(world: &mut World, one: Host, other: Host) {
+    world.set_cut(one, other, false);
+    world.set_cut(other, one, false);
+}
+
+#[test]
+fn a_wiped_owners_digest_follows_the_space_before_it_has_any_record() {
+    let (mut world, space, [a, b, c], writer) = filled(Options::small(1));
+    [a, b].into_iter().for_each(|node| world.hold_jobs(node, READING));
+    world.wipe(c);
+    world.start(c);
+    let digest = |world: &World, node| world.node(node).space(space).map(|it| (it.digest, it.objects));
+    world.wait_until("the digest is current", secs(1), |world| digest(world, c) == digest(world, a));
+    world.run_for(secs(5));
+    let status = world.node(c).status();
+    assert!(!is_serving(&world, c, space) && status.recovering && !status.ready && status.log_bytes == 0);
+    fill(&mut world, writer, "order", 5, None);
+    [a, b].into_iter().for_each(|node| world.hold_jobs(node, None));
+    wait_ready(&mut world, c);
+    assert!(has_copied(&world, c));
+    world.settle();
+}
+
+#[test]
+fn a_copy_from_one_owner_does_not_make_a_node_whole() {
+    let (mut world, space, [a, b, c]) = spread_cluster(2);
+    let reader = world.join(space, &["order"]);
+    world.isolate(reader);
+    let change = save_without_c(&mut world, space, [a, b, c]);
+    world.wipe(a);
+    rejoin(&mut world, a, c);
+    world.separate(a, &[b]);
+    world.hold_jobs(a, FINISHING);
+    world.start(a);
+    world.wait_until("it has the heads of c", secs(5), |world| world.node(a).space(space).is_some());
+    // It reads all of b but that space.
+    rejoin(&mut world, a, b);
+    world.run_for(secs(3));
+    world.separate(a, &[b]);
+    world.hold_jobs(a, None);
+    for node in [a, c] {
+        world.reach_only(reader, node);
+        assert_eq!(world.try_sync(reader, secs(15)), None, "neither node has the change, so neither may serve");
+    }
+    assert!(has_copied(&world, a) && !world.is_durable_on(change, a));
+    world.settle();
+}
+
+#[test]
+fn an_owner_that_is_copying_a_space_acknowledges_nothing_of_it() {
+    let (mut world, _, [a, b, c], writer) = filled(Options::small(3));
+    world.reach_only(writer, a);
+    world.wipe(c);
+    world.hold_jobs(c, FINISHING);
+    world.start(c);
+    world.run_for(secs(3));
+    world.set_disk_stalled(b, true);
+    let change = world.create(writer, "order").change;
+    world.run_for(secs(3));
+    assert!(world.is_durable_on(change, a) && !world.is_saved(change));
+    world.hold_jobs(c, None);
+    world.wait_saved(change);
+    assert!(world.is_durable_on(change, c));
+    world.settle();
+}
+
+#[test]
+fn a_copy_is_shipped_on_to_an_owner_that_lacks_part_of_it() {
+    let (mut world, space, [a, b, c]) = spread_cluster(4);
+    let change = save_without_c(&mut world, space, [a, b, c]);
+    world.run_for(secs(1));
+    world.wipe(a);
+    world.start(a);
+    world.wait_until("it has copied b", secs(5), |world| has_copied(world, a));
+    rejoin(&mut world, a, c);
+    wait_ready(&mut world, a);
+    world.destroy(b);
+    let reader = world.join(space, &["order"]);
+    world.reach_only(reader, c);
+    world.sync(reader);
+    assert!(world.is_durable_on(change, c));
+}
+
+#[test]
+fn a_copy_is_not_shipped_back_and_devices_keep_their_cursors() {
+    let (mut world, space, [a, _, c], writer) = filled(Options::small(5));
+    let reader = world.join(space, &[]);
+    world.sync(reader);
+    world.isolate(reader);
+    world.wipe(c);
+    world.start(c);
+    wait_ready(&mut world, c);
+    fill(&mut world, writer, "order", 1, None);
+    let before = world.traffic(reader).comparisons;
+    // A cursor names each owner's log, so the new one is learnt from any of them.
+    for node in [a, c] {
+        world.reach_only(reader, node);
+        world.sync(reader);
+    }
+    assert_eq!(world.traffic(reader).comparisons, before);
+    let status = world.node(c).status();
+    assert!(status.counters.shipped_bytes < 1000 && status.counters.visible < 5, "{:?}", status.counters);
+}
+
+#[test]
+fn an_owner_that_is_far_behind_keeps_the_only_copy_of_a_change() {
+    let (mut world, space, [a, b, c], writer) = filled(Options::small(6));
+    let change = save_without_c(&mut world, space, [a, b, c]);
+    world.crash(b, Crash::PowerLoss);
+    world.wipe(a);
+    world.heal();
+    world.start(a);
+    world.run_for(secs(10));
+    assert!(has_copied(&world, a) && !world.is_durable_on(change, a));
+    world.start(b);
+    fill(&mut world, writer, "order", 1, None);
+    world.settle();
+    assert!([a, b, c].iter().all(|node| world.is_durable_on(change, *node)) && !has_copied(&world, b));
+}
+
+#[test]
+fn a_new_owners_acknowledgement_does_not_count_before_the_seal() {
+    let (mut world, _, [a, b, c], writer) = filled(Options::small(7));
+    world.reach_only(writer, a);
+    world.hold_jobs(c, Some("sync log"));
+    world.hold_jobs(b, Some("sync log"));
+    let change = world.create(writer, "order").change;
+    world.wait_until("a has logged it", secs(1), |world| world.is_durable_on(change, a));
+    let d = world.change_map(true, Some(c)).unwrap();
+    world.separate(d, &[b, c]);
+    world.run_for(secs(10));
+    assert!(!world.is_saved(change));
+    [b, c].into_iter().for_each(|node| world.hold_jobs(node, None));
+    world.settle();
+}
+
+#[test]
+fn a_copy_whose_giver_dies_is_made_from_the_other_owner() {
+    let (mut world, space, [a, b, c], _) = filled(Options::small(8));
+    world.hold_jobs(a, READING);
+    world.wipe(c);
+    world.separate(c, &[b]);
+    world.start(c);
+    world.wait_until("it has the heads of a", secs(5), |world| world.node(c).space(space).is_some());
+    world.heal();
+    world.run_for(secs(2));
+    world.crash(a, Crash::PowerLoss);
+    world.wait_until("it has copied b", secs(10), |world| has_copied(world, c));
+    world.hold_jobs(a, None);
+    world.settle();
+}
+
+#[test]
+fn a_refill_may_crash_at_any_write() {
+    for (writes, how) in (0..75).flat_map(|writes| [(writes, Crash::Kill), (writes, Crash::PowerLoss)]) {
+        let (mut world, space, [.., c]) = cluster(Options::small(writes));
+        let writer = world.join(space, &["order"]);
+        fill(&mut world, writer, "order", 3, None);
+        world.wipe(c);
+        world.crash_after_writes(c, writes, how, ms(100));
+        world.start(c);
+        fill(&mut world, writer, "order", 2, None);
+        world.run_for(secs(1));
+        world.settle();
+        assert!(has_copied(&world, c), "after {writes} writes");
+        world.verify_disks();
+    }
+}
+
+/// Nodes that read their logs from the disk alone, and do not scrub.
+fn on_disk(seed: u64, has_parity: bool) -> Options {
+    Options {
+        has_parity,
+        shipment_bytes: Some(0),
+        recent_bytes: Some(0),
+        scrub_trees_per_s: Some(0),
+        ..Options::small(seed)
+    }
+}
+
+#[test]
+fn two_owners_with_a_bad_sector_each_refill_the_third_by_a_copy() {
+    let (mut world, space, [a, b, c], _) = filled(on_disk(9, true));
+    world.run_for(secs(5));
+    world.wipe(c);
+    // The two logs are alike, so neither could mend the other.
+    [a, b].into_iter().for_each(|node| world.disk(node).fail_reads("store/log/00000000", 8192..8704));
+    world.start(c);
+    wait_ready(&mut world, c);
+    assert!(has_copied(&world, c) && is_serving(&world, c, space));
+    let mended = [a, b].map(|node| world.node(node).status().counters);
+    assert!(mended.iter().any(|it| it.mended_blocks == 1) && mended.iter().all(|it| it.repaired_trees == 0));
+    world.settle();
+}
+
+#[test]
+fn a_sector_that_cannot_be_read_stops_no_refill_no_change_of_map_and_no_scrub() {
+    for has_parity in [true, false] {
+        let (mut world, space, [a, b, c], _) = filled(Options { scrub_trees_per_s: None, ..on_disk(10, has_parity) });
+        world.run_for(secs(5));
+        world.wipe(c);
+        world.disk(a).fail_reads("store/log/00000000", 8192..8704);
+        world.separate(c, &[b]);
+        world.start(c);
+        world.run_for(secs(10));
+        world.heal();
+        wait_ready(&mut world, c);
+        world.disk(a).fail_reads("store/log/00000000", 20_480..20_992);
+        let passes = world.node(a).status().counters.scrub_passes;
+        let d = world.change_map(true, Some(b)).unwrap();
+        world.wait_until("the map has changed", secs(60), World::is_map_in_force);
+        world.wait_until("a scrub ends", secs(90), |world| world.node(a).status().counters.scrub_passes > passes + 1);
+        world.settle();
+        assert!(is_serving(&world, d, space) && world.node(a).status().damaged_trees == 0);
+    }
+}

@@ -1,0 +1,179 @@
+//! Making a copy that has all arrived part of the store.
+
+use std::{ops::Range, sync::Arc};
+
+use instep_disk::{Job, Ticket};
+use instep_model::{SpaceId, TreeId, TypeName};
+
+use super::{
+    Import,
+    import::{Moved, Staged},
+};
+use crate::{
+    Error, Offset, Result, Store, Stub, Summary, Tip,
+    index::{TableId, TypeState},
+    stub::tree_key,
+    table::RunWriter,
+};
+
+const MISMATCH: Error = Error::Damaged("a copy's records are not the histories that its entries name");
+
+/// A copy whose runs are being written.
+#[derive(Debug)]
+pub struct Build {
+    import: Arc<Import>,
+    first_number: u64,
+    writing: Vec<Ticket<Result<Vec<Written>>>>,
+    types: Vec<Written>,
+}
+
+/// A copy that is checked and durable.
+#[derive(Debug)]
+pub struct Built(Build);
+
+/// What writing a type's stubs has shown.
+#[derive(Debug, Default)]
+struct Written {
+    changed: Offset,
+    has_twins: bool,
+    has_long_history: bool,
+}
+
+/// A copy that is part of the store.
+#[derive(Debug)]
+pub struct Installed {
+    /// Where its records are in the log.
+    pub extent: Range<Offset>,
+    /// Those of them that have large payloads, in order.
+    pub payloads: Vec<Offset>,
+    /// Where some of its records start, in the exporter's log and in this. The order is the same in both.
+    pub landmarks: Vec<(Offset, Offset)>,
+    /// Frees its memory and its drafts.
+    pub cleanup: Job,
+}
+
+impl Import {
+    fn staged(&self) -> impl Iterator<Item = (SpaceId, &TypeName, &Staged)> {
+        self.types.iter().flat_map(|(space, types)| types.iter().map(|(ty, staged)| (*space, ty, staged)))
+    }
+
+    /// The stubs' offsets count from the start of the records, whose place in the log is not yet known.
+    fn write_stubs(&self, first_number: u64, run: &mut RunWriter) -> Result<Vec<Written>> {
+        let (mut types, mut all_trees, mut value) = (Vec::new(), 0, Vec::new());
+        for (number, (.., staged)) in (first_number..).zip(self.staged()) {
+            let (mut written, mut trees, mut before) = (Written::default(), 0, None::<TreeId>);
+            self.for_each_entry(staged, |item| {
+                let Moved { created, last, last_bytes, length } = *self.histories.get(&item.last).ok_or(MISMATCH)?;
+                if before.is_some_and(|before| before >= item.id) || item.heads.is_empty() {
+                    return Err(MISMATCH);
+                }
+                let held = Tip { last: Some(last), heads: item.heads.clone(), length: length.into(), ..Tip::default() };
+                let changed = last + u64::from(last_bytes);
+                written.changed = written.changed.max(changed);
+                written.has_twins |= before.replace(item.id).is_some_and(|before| before.prefix() == item.id.prefix());
+                written.has_long_history |= held.length >= self.folder.long_history();
+                trees += 1;
+                value.clear();
+                Stub { id: item.id, known: item.heads, held, pinned: false, created, changed }
+                    .encode_relative(&mut value);
+                Ok(run.push(&tree_key(number, item.id), Some(&value))?)
+            })?;
+            if trees != staged.trees {
+                return Err(MISMATCH);
+            }
+            all_trees += trees;
+            types.push(written);
+        }
+        if all_trees == self.histories.len() as u64 { Ok(types) } else { Err(MISMATCH) }
+    }
+
+    fn write_roots(&self, first_number: u64, run: &mut RunWriter) -> Result<()> {
+        (first_number..).zip(self.staged()).try_for_each(|(number, (.., staged))| {
+            self.for_each_entry(staged, |item| {
+                let ((author, nonce), mut value) = (item.root.ok_or(MISMATCH)?, [0; 48]);
+                value[..32].copy_from_slice(&author.0);
+                value[32..].copy_from_slice(&nonce);
+                Ok(run.push(&tree_key(number, item.id), Some(&value))?)
+            })
+        })
+    }
+
+    fn write_run(&self, table: TableId, first_number: u64, mut run: RunWriter) -> Result<Vec<Written>> {
+        let mut types = Vec::new();
+        match table {
+            TableId::Stubs => types = self.write_stubs(first_number, &mut run)?,
+            TableId::Roots => self.write_roots(first_number, &mut run)?,
+            TableId::Meta => self.records.file.sync()?,
+            _ => {}
+        }
+        run.finish()?;
+        Ok(types)
+    }
+}
+
+impl Build {
+    /// Takes in the results of its jobs, and gives either the copy or, while any is still to run, itself.
+    pub fn finish(mut self) -> Result<Result<Built, Self>> {
+        while let Some(types) = self.writing.last().and_then(Ticket::take) {
+            self.writing.pop();
+            self.types.extend(types?);
+        }
+        Ok(if self.writing.is_empty() { Ok(Built(self)) } else { Err(self) })
+    }
+}
+
+impl Store {
+    /// Gives the jobs that check a copy, write its runs, and make it durable. Call it with nothing uncommitted.
+    pub fn build(&mut self, import: Import) -> Result<(Build, Vec<Job>)> {
+        let first_number = self.index.reserve_numbers(import.staged().count());
+        self.commit()?;
+        let import = Arc::new(import);
+        let job = |(table, file): (TableId, &Arc<_>)| {
+            let (import, run) = (import.clone(), self.index.table(table).writer(Arc::clone(file)));
+            Job::new("index a copy", move || import.write_run(table, first_number, run))
+        };
+        let (jobs, writing) = TableId::ALL.into_iter().zip(&import.runs).map(job).unzip();
+        Ok((Build { import, first_number, writing, types: Vec::new() }, jobs))
+    }
+
+    /// Whether [`Store::install`] can be called now. If not, a job is out whose end will allow it.
+    pub fn can_install(&self) -> bool {
+        self.index.can_ingest()
+    }
+
+    /// Durably makes a copy's records the end of the log, and its entries part of the index. The store must have nothing
+    /// of its spaces. After an error open the store again: it then has no part of the copy, or the records, or all.
+    pub fn install(&mut self, Built(Build { import, first_number, types, .. }): Built) -> Result<Installed> {
+        if import.records.len == 0 || import.types.keys().any(|space| self.types(*space).next().is_some()) {
+            return Err(Error::Invalid("a copy needs records, and spaces that the store does not have"));
+        }
+        let numbers = first_number..first_number + types.len() as u64;
+        self.index.ingest(|table| format!("{}/run-{}", import.dir, table as u8), numbers.clone())?;
+        let extent = self.node_log()?.log.splice(&format!("{}/records", import.dir), import.records.len)?;
+        for ((number, (space, ty, staged)), written) in numbers.zip(import.staged()).zip(types) {
+            let mut state = TypeState::new(space, ty.clone());
+            state.summary =
+                Summary { trees: staged.trees, present: staged.trees, changed: extent.start + written.changed };
+            (state.hash, state.has_twins) = (Some(staged.hash.clone().into()), written.has_twins);
+            (state.content.start, state.content.end) = (extent.start, extent.end);
+            self.index.add_ingested_type(number, state);
+            if written.has_long_history {
+                self.index_histories(space, ty);
+            }
+        }
+        self.commit_durably()?;
+        let payloads = import.payloads.iter().map(|offset| extent.start + offset).collect();
+        let landmarks = import.landmarks.iter().map(|(there, here)| (*there, extent.start + here)).collect();
+        Ok(Installed { extent, payloads, landmarks, cleanup: Job::new("clean up", move || drop(import)).0 })
+    }
+
+    /// On a node: the first copy in the log that ends after `offset`. Its records were saved before they came.
+    pub fn extent_from(&self, offset: Offset) -> Option<Range<Offset>> {
+        self.log.as_ref()?.log.segments().extent_from(offset)
+    }
+
+    /// Whether the index has had the entries of the copy at `extent` since it was installed.
+    pub fn has_installed(&self, extent: &Range<Offset>) -> bool {
+        self.index.catalog.from(0).any(|(_, state)| state.content.end == extent.end)
+    }
+}

@@ -1,0 +1,71 @@
+//! Copying spaces from one node's store to another's, in jobs, at a cost that is linear in their bytes.
+//!
+//! An [`Export`] turns spaces into *pieces*: their index, then their records, and beside those the entries that have
+//! changed meanwhile. An [`Import`] writes the records to a file of their own, and the entries to sorted runs. The store
+//! sees nothing of either until [`crate::Store::install`] makes the file an extent of its log, and the runs part of its index.
+//!
+//! The exporter passes over whatever it cannot read. The importer accepts the copy only if the records are exactly the
+//! histories that the entries name.
+
+mod export;
+mod import;
+mod install;
+
+pub use export::{Export, has_large_payload};
+pub use import::{Import, Shown, Taken};
+pub use install::{Build, Built, Installed};
+use instep_model::{
+    DeviceId, Heads, Nonce, TreeId,
+    codec::{Malformed, Reader, put_varint},
+};
+
+use crate::Offset;
+
+/// The folder of the copies that are not yet installed. Opening a store deletes it.
+pub(crate) const DRAFTS: &str = "store/copying";
+
+/// What the items of a piece start with. Records follow: each is its offset, that of the one before it plus 1, the
+/// bytes before that pointer, the bytes after it, and whether its payload is large.
+const RECORDS: u8 = 0;
+/// A type, and some of its entries in order of id. They follow those of the last such item.
+const ENTRIES: u8 = 1;
+/// A type, and entries that replace any sent so far.
+const CHANGED: u8 = 2;
+/// A type, its number of trees, and its hash.
+const SUMMARY: u8 = 3;
+/// A space, whose summaries now describe its entries.
+const SHOWN: u8 = 4;
+
+/// A tree's entry, on its way.
+#[derive(Debug, Clone)]
+struct Item {
+    id: TreeId,
+    heads: Heads,
+    /// Where its last record is in the exporter's log.
+    last: Offset,
+    /// `None` if an earlier item has it.
+    root: Option<(DeviceId, Nonce)>,
+}
+
+impl Item {
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.extend_from_slice(&self.id.0);
+        self.heads.encode(out);
+        put_varint(out, self.last << 1 | u64::from(self.root.is_some()));
+        if let Some((author, nonce)) = &self.root {
+            out.extend_from_slice(&author.0);
+            out.extend_from_slice(nonce);
+        }
+    }
+
+    fn decode(input: &mut Reader<'_>) -> Result<Self, Malformed> {
+        let (id, heads, last) = (TreeId(input.array()?), Heads::decode(input)?, input.varint()?);
+        let root = if last & 1 == 1 { Some((DeviceId(input.array()?), input.array()?)) } else { None };
+        Ok(Self { id, heads, last: last >> 1, root })
+    }
+
+    /// This item, after an `earlier` one of its tree.
+    fn after(self, earlier: Option<Self>) -> Self {
+        Self { root: self.root.or(earlier.and_then(|earlier| earlier.root)), ..self }
+    }
+}

@@ -1,0 +1,170 @@
+//! Copying a space from one node's store to another's.
+
+use std::collections::BTreeMap;
+
+use instep_disk::SimDisk;
+use instep_model::{Change, Prefix, Root, SpaceId};
+use instep_store::{Built, Error, Export, Logged, Result, Store, verify};
+
+use crate::{node::catch_up, world::*};
+
+const OTHER: SpaceId = SpaceId([8; 32]);
+
+/// Logs and indexes one more change of a tree of any space.
+fn save(store: &mut Store, root: &Root, bytes: usize) -> (Logged, Change) {
+    let tip = store.stub(root.space, &root.ty, root.id()).unwrap().map(|stub| stub.held).unwrap_or_default();
+    let change = change(root.id(), &tip.heads, &"x".repeat(bytes));
+    let logged = store.log_change(root.space, &root.ty, Some(root), &tip, &change, 0).unwrap();
+    sync_log(store);
+    store.index_change(&logged).unwrap();
+    store.commit().unwrap();
+    store.run_jobs();
+    (logged, change)
+}
+
+/// `trees` trees of three changes each, among changes of `other_bytes` each of another space.
+fn filled(disk: &SimDisk, trees: u64, other_bytes: usize) -> Store {
+    let mut store = node(disk, 16 << 10);
+    for number in (0..3).flat_map(|_| 0..trees) {
+        save(&mut store, &root(&ty(["a", "b"][number as usize % 2]), number), 40);
+        save(&mut store, &Root { space: OTHER, ..root(&ty("a"), number) }, other_bytes);
+    }
+    store
+}
+
+/// Copies the space as far as it can be installed. `meanwhile` is called between the steps.
+fn build(from: &mut Store, to: &mut Store, mut meanwhile: impl FnMut(&mut Store, &mut Export)) -> Result<Built> {
+    let mut export = from.export(BTreeMap::from([(SPACE, 0)]), from.log_end(), 0, 9);
+    let (mut import, mut shown) = (to.import(1, [SPACE].into())?, None);
+    while export.cuts().is_none() {
+        let (mut jobs, end, digest) = (Vec::new(), from.log_end(), from.space_digest(SPACE));
+        export.begin_round();
+        export.advance(from, |_| end, &mut jobs)?;
+        while let Some(piece) = export.next_piece(true) {
+            let taken = import.take(&[&piece[1..]])?;
+            shown = taken.shown.last().inspect(|shown| assert_eq!(shown.digest, digest)).copied().or(shown);
+            assert!(shown.is_some() || taken.write.is_none(), "the index comes first");
+            taken.write.map_or(Ok(()), |(job, ticket)| (job.run(), ticket.take().unwrap()).1)?;
+        }
+        meanwhile(from, &mut export);
+        jobs.into_iter().rev().for_each(|job| job.run());
+    }
+    let (build, jobs) = to.build(import)?;
+    jobs.into_iter().for_each(|job| job.run());
+    to.run_jobs();
+    Ok(build.finish()?.unwrap())
+}
+
+fn copy(from: &mut Store, to: &mut Store) -> Result<()> {
+    let built = build(from, to, |_, _| {})?;
+    to.install(built).map(drop)
+}
+
+#[track_caller]
+fn assert_alike(copy: &Store, original: &Store) {
+    assert_eq!(copy.space_digest(SPACE), original.space_digest(SPACE));
+    for (ty, summary) in original.types(SPACE) {
+        let (stubs, originals) = (rooted_stubs(copy, ty), rooted_stubs(original, ty));
+        assert_eq!((stubs.len() as u64, copy.summary(SPACE, ty).trees), (summary.trees, summary.trees));
+        assert_eq!(stubs.iter().map(|(stub, _)| stub.changed).max(), Some(copy.summary(SPACE, ty).changed));
+        for ((stub, root), (theirs, _)) in stubs.iter().zip(originals) {
+            assert_eq!(history(copy, root, &stub.held).unwrap(), history(original, root, &theirs.held).unwrap());
+            let ends: Vec<_> = copy.history(SPACE, ty, stub.id, &stub.held).map(|it| it.unwrap().end).collect();
+            assert_eq!(
+                (stub.changed, stub.created, stub.held.length),
+                (ends[0], ends[ends.len() - 1], ends.len() as u64)
+            );
+        }
+    }
+}
+
+#[test]
+fn a_copy_has_what_was_saved_while_it_was_made_and_can_be_copied_again() {
+    // With the larger neighbour, the space's records are read one by one.
+    for other_bytes in [10, 16_000] {
+        let (mut first, disk) = (filled(&SimDisk::new(0), 50, other_bytes), SimDisk::new(1));
+        let (mut second, mut step) = (node(&disk, 16 << 10), 0);
+        save(&mut second, &Root { space: OTHER, ..root(&ty("a"), 0) }, 100);
+        let mut later = Vec::new();
+        let built = build(&mut first, &mut second, |store, export| {
+            step += 1;
+            for root in [root(&ty("a"), 2 * step), root(&ty("b"), 101 + step), root(&ty("c"), 0)] {
+                let (logged, change) = save(store, &root, 10);
+                export.note(&logged);
+                later.push((root, change, logged.end));
+            }
+        });
+        second.install(built.unwrap()).unwrap();
+        let lacking = later.iter().filter(|(root, change, _)| {
+            let tip = second.stub(SPACE, &root.ty, root.id()).unwrap().unwrap_or_default().held;
+            !second.missing(SPACE, &root.ty, root.id(), &tip, &[change.id()]).unwrap().is_empty()
+        });
+        let lacking: Vec<_> = lacking.collect();
+        assert!(lacking.len() < later.len() && lacking[0].2 == later[later.len() - lacking.len()].2, "a prefix came");
+        lacking.into_iter().for_each(|(root, change, _)| _ = add(&mut second, true, root, change));
+        second.commit_durably().unwrap();
+        assert_alike(&second, &first);
+
+        let mut third = node(&SimDisk::new(2), 16 << 10);
+        copy(&mut second, &mut third).unwrap();
+        (0..300).for_each(|number| _ = save(&mut third, &Root { space: OTHER, ..root(&ty("a"), number) }, 10));
+        assert_alike(&third, &first);
+        drop(second);
+        disk.power_loss();
+        assert_eq!(verify(disk.shared(), &mut |_, _, _| None).unwrap().problems, [""; 0]);
+        assert_alike(&node(&disk, 16 << 10), &first);
+    }
+}
+
+#[test]
+fn a_small_space_beside_a_large_one_is_copied_without_reading_that() {
+    let disk = SimDisk::new(0);
+    let mut from = filled(&disk, 4, 10);
+    (0..2000).for_each(|number| _ = save(&mut from, &Root { space: OTHER, ..root(&ty("a"), number) }, 16_000));
+    let (mut to, before) = (node(&SimDisk::new(1), 16 << 10), disk.reads());
+    copy(&mut from, &mut to).unwrap();
+    assert!(disk.reads() - before < 80, "{} reads", disk.reads() - before);
+    assert_alike(&to, &from);
+}
+
+#[test]
+fn a_copy_that_lacks_a_record_is_refused_and_damage_to_another_space_is_no_matter() {
+    for (hit, other_bytes) in (0..4).flat_map(|hit| [(hit, 10), (hit, 16_000)]) {
+        let disk = SimDisk::new(0);
+        let mut from = filled(&disk, 10, other_bytes);
+        let tree = root(&ty("a"), 99);
+        let mut changes: Vec<_> = (0..3).map(|_| save(&mut from, &tree, 10).1).collect();
+        changes.push(save(&mut from, &Root { space: OTHER, ..tree }, 10).1);
+        save(&mut from, &root(&ty("a"), 0), 10);
+        from.sync().unwrap();
+        assert_eq!(flip(&disk, "store/log", &changes[hit].signature.0), 1);
+        let outcome = copy(&mut from, &mut node(&SimDisk::new(1), 16 << 10));
+        assert!(
+            if hit == 3 { outcome.is_ok() } else { matches!(outcome, Err(Error::Damaged(_))) },
+            "{hit}: {outcome:?}"
+        );
+    }
+}
+
+#[test]
+fn a_power_cut_at_any_write_leaves_none_of_a_copy_or_all_its_records() {
+    let mut from = filled(&SimDisk::new(0), 20, 10);
+    let mut outcomes = [0; 3];
+    for (seed, writes) in (0..4).flat_map(|seed| (0..80).map(move |writes| (seed, writes))) {
+        let disk = SimDisk::new(seed);
+        let mut to = node(&disk, 16 << 10);
+        disk.crash_after(writes);
+        let is_installed = copy(&mut from, &mut to).is_ok();
+        drop(to);
+        disk.power_loss();
+        let mut to = node(&disk, 16 << 10);
+        let outcome = usize::from(to.log_end() > 0) + usize::from(to.spaces().count() > 0);
+        assert!(outcome == 2 || !is_installed);
+        assert!(disk.files().iter().all(|(path, _)| !path.starts_with("store/copying")));
+        outcomes[outcome] += 1;
+        if outcome == 0 { copy(&mut from, &mut to) } else { catch_up(&mut to) }.unwrap();
+        assert_eq!(to.space_digest(SPACE), from.space_digest(SPACE));
+        assert_eq!(to.scan(SPACE, &ty("a"), Prefix::MIN).count(), 10);
+    }
+    assert!(!outcomes.contains(&0), "{outcomes:?}");
+}

@@ -1,0 +1,90 @@
+//! Mending a node's log from its parity.
+
+use instep_disk::{Disk, ForgivingDisk, SimDisk};
+use instep_store::{Config, Entry, Store, Swept, Tip};
+
+use crate::world::*;
+
+const LOG: &str = "store/log/00000000";
+const BLOCK: u64 = 4096;
+const STRIPE: u64 = 256 * BLOCK;
+
+fn open(disk: &SimDisk) -> Store {
+    Store::open(ForgivingDisk::shared(disk.shared()), Config { recent_bytes: 0, ..Config::node(1) }).unwrap()
+}
+
+fn sweep(store: &Store) -> Swept {
+    let (job, ticket) = store.sweep_job(0..u64::MAX, true).unwrap();
+    job.run();
+    ticket.take().unwrap().unwrap()
+}
+
+fn append(store: &mut Store, count: u64, letter: &str) {
+    (0..count).for_each(|number| _ = log(store, &root(&ty("a"), number), &Tip::default(), &letter.repeat(3000)));
+    sync_log(store);
+    store.put_meta(b"marks the log as durable", &[]).and_then(|()| store.commit_durably()).unwrap();
+}
+
+/// A log of two and a half stripes with parity, and its bytes.
+fn covered() -> (SimDisk, Vec<u8>) {
+    let disk = SimDisk::new(0);
+    let mut store = open(&disk);
+    append(&mut store, 800, "x");
+    assert_eq!(sweep(&store).covered, store.log_end());
+    let bytes = disk.read(LOG).unwrap().unwrap();
+    (disk, bytes)
+}
+
+fn sound_records(store: &Store) -> usize {
+    store.read_log(0).filter(|record| record.as_ref().unwrap().entry != Entry::Damaged).count()
+}
+
+#[test]
+fn eight_bad_blocks_in_each_stripe_are_mended_in_place_by_any_read() {
+    let (disk, sound) = covered();
+    let parity: u64 = disk.files().iter().filter(|(path, _)| path.starts_with("store/parity")).map(|it| it.1).sum();
+    assert!(parity < 3 * STRIPE * 33 / 1000);
+    (STRIPE - 8 * BLOCK..STRIPE + 8 * BLOCK).for_each(|at| disk.flip_byte(LOG, at));
+    disk.flip_byte(LOG, sound.len() as u64 - 1);
+    disk.fail_reads(LOG, 2 * STRIPE + 5 * BLOCK..2 * STRIPE + 7 * BLOCK);
+    let store = open(&disk);
+    assert_eq!((sound_records(&store), store.mended_blocks()), (800, 19));
+    assert!(disk.read(LOG).unwrap().unwrap() == sound);
+}
+
+#[test]
+fn more_is_left_as_damage_and_keeps_its_parity_for_when_some_reads_again() {
+    let (disk, sound) = covered();
+    (0..9).for_each(|block| disk.flip_byte(LOG, 10 * block * BLOCK + 100));
+    let store = open(&disk);
+    assert_eq!((sweep(&store).damaged.len(), sound_records(&store)), (9, 791));
+    disk.open(LOG).unwrap().write_at(0, &sound[..200]).unwrap();
+    sweep(&store);
+    assert_eq!(sweep(&store).damaged, []);
+    assert!(disk.read(LOG).unwrap().unwrap() == sound);
+}
+
+#[test]
+fn a_sweep_renews_damaged_parity() {
+    let (disk, _) = covered();
+    let (path, sound) = ("store/parity/00000000", disk.read("store/parity/00000000").unwrap());
+    [10, 40_000, 100_000].into_iter().for_each(|at| disk.flip_byte(path, at));
+    sweep(&open(&disk));
+    assert!(disk.read(path).unwrap() == sound);
+}
+
+#[test]
+fn parity_never_brings_back_a_record_that_the_log_has_lost_and_replaced() {
+    let disk = SimDisk::new(0);
+    let mut store = open(&disk);
+    append(&mut store, 1, "x");
+    sweep(&store);
+    drop(store);
+    disk.open(LOG).unwrap().truncate(0).unwrap();
+    let mut store = open(&disk);
+    append(&mut store, 1, "y");
+    drop(store);
+    disk.power_loss();
+    disk.flip_byte(LOG, 1000);
+    assert_eq!(sound_records(&open(&disk)), 0);
+}
