@@ -49,8 +49,11 @@ pub(crate) struct Round {
     pub is_resumed: bool,
     /// Whether a `sync` waits for it. Nothing then goes beyond its goal, or competes with it.
     pub is_awaited: bool,
-    /// Whether it is long, and has yet to move its goal to one that a crowd shares; and when that is known.
-    pub sharing_at: Option<Now>,
+    pub is_long: bool,
+    /// Whether it is long, and has yet to move its goal to one that a crowd shares.
+    pub is_to_share: bool,
+    /// If it has sent all its content before that goal is known, when it will be.
+    pub resumes_at: Now,
     /// Whether the device has yet to be told the goal.
     pub is_untold: bool,
     pace: Option<Pace>,
@@ -58,9 +61,9 @@ pub(crate) struct Round {
 
 impl Round {
     pub fn new(token: u64, goal: Arc<Mark>, now: Now) -> Self {
-        let (is_resumed, is_awaited, sharing_at, is_untold, pace) = Default::default();
+        let (is_resumed, is_awaited, is_long, is_to_share, resumes_at, is_untold, pace) = Default::default();
         let walk = Walk::new(goal, Aim::Content);
-        Self { token, began: now, walk, is_resumed, is_awaited, sharing_at, is_untold, pace }
+        Self { token, began: now, walk, is_resumed, is_awaited, is_long, is_to_share, resumes_at, is_untold, pace }
     }
 
     /// Moves the goal on, and starts through the types again.
@@ -94,7 +97,7 @@ impl Round {
 
     /// Whether it may send before the next flush.
     pub fn is_due(&self, now: Now) -> bool {
-        self.pace.as_ref().is_none_or(|pace| pace.allowance_bytes > 0) && self.sharing_at.is_none_or(|at| now >= at)
+        self.pace.as_ref().is_none_or(|pace| pace.allowance_bytes > 0) && now >= self.resumes_at
     }
 
     pub fn piece_bytes(&self, frame_bytes: usize) -> usize {

@@ -20,8 +20,6 @@ use crate::{
 
 /// A selected type that is at most this many changes behind keeps its content with its heads.
 const FEW_CHANGES: u64 = 128;
-/// The size of a piece of heads. A device applies a piece only when it has all of it, so the last one is time lost.
-const HEADS_BYTES: usize = 64 << 10;
 
 /// What is to reach the cut.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -56,6 +54,8 @@ struct Span {
     /// If the device had the trees before some prefix at a later cut than the others: that prefix, and whether the
     /// others have been sent.
     resumed: Option<(Prefix, bool)>,
+    /// The offsets that its runs are made from and to, and the entries between them.
+    bounds: Option<(Offset, Offset, u64)>,
 }
 
 #[derive(Debug, Default)]
@@ -136,11 +136,14 @@ impl Track {
         };
         let (batch, stated) = match is_content {
             true => self.content(turn, place, goal, piece_bytes)?,
-            false => self.heads(turn, place, goal, piece_bytes.min(HEADS_BYTES))?,
+            false => self.heads(turn, place, goal, piece_bytes)?,
         };
         let history = &turn.space.types[place];
         let state = stated.map(|at| history.state_at(at).ok_or(End::Unavailable));
-        let behind = history.count(self.trailing.unwrap_or(self.heads), goal.offset.max(self.heads));
+        let behind = match self.span.as_ref().and_then(|span| span.bounds).filter(|_| self.trailing.is_none()) {
+            Some((.., entries)) => entries,
+            None => history.count(self.trailing.unwrap_or(self.heads), goal.offset.max(self.heads)),
+        };
         self.shared = true;
         Ok(Fed { batch, cursor: self.cursor.clone(), behind, state: state.transpose().map_err(Halt::Ended)? })
     }
@@ -197,18 +200,22 @@ impl Track {
         piece_bytes: usize,
     ) -> Result<(Bytes, Option<Offset>), Halt> {
         let resumed = self.partial.map(|(prefix, _)| (prefix, false));
-        let span = self.span.get_or_insert_with(|| Span { goal: goal.clone(), resumed });
+        let span = self.span.get_or_insert_with(|| Span { goal: goal.clone(), resumed, bounds: None });
         let (goal, resumed, history) = (span.goal.clone(), span.resumed, &turn.space.types[place]);
         self.stated = false;
+        span.bounds.take_if(|(from, to, _)| !history.reaches(*from, Detail::Heads) || !history.fits(*from, *to));
         // If the history falls short, the digest will differ, and the device will compare.
         let has_history = history.reaches(self.heads, Detail::Heads) && history.fits(self.heads, goal.offset);
         if !has_history || !history.has_changed(self.heads, goal.offset) {
             self.reach(&goal);
             return Ok((Bytes::new(), Some(self.heads)));
         }
-        let (from, to) = (history.shared_start(self.heads, goal.offset), history.least(goal.offset));
+        let (from, to, entries) = *span.bounds.get_or_insert_with(|| {
+            let (from, to) = (history.shared_start(self.heads, goal.offset), history.least(goal.offset));
+            (from, to, history.count(from, to))
+        });
         let next = self.partial.map_or(Prefix::MIN, |(prefix, _)| prefix);
-        let form = Form::Heads(Slice::of(next, history.count(from, to)));
+        let form = Form::Heads(Slice::of(next, entries));
         let run = self.run(turn, &Key { space: turn.space.id, place, form, from, to, piece_bytes })?;
         let Piece { batch, through } =
             next.0.checked_sub(1).map_or(&run.pieces[0], |had| piece_after(&run, had)).clone();
@@ -221,7 +228,7 @@ impl Track {
             (None, Some((end, false))) => {
                 self.heads = self.partial.take().map_or(self.heads, |(_, offset)| offset);
                 self.cursor.partial.take().iter().for_each(|(_, cut)| self.cursor.heads.advance(cut));
-                self.span = Some(Span { goal, resumed: Some((end, true)) });
+                self.span = Some(Span { goal, resumed: Some((end, true)), bounds: None });
             }
             (None, _) => self.reach(&goal),
         }

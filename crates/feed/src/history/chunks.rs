@@ -12,6 +12,8 @@ use super::Entry;
 /// A chunk is full at two to this power entries, or with this much content. It is the unit in which content is compressed.
 const PLACE_BITS: u32 = 10;
 const CHUNK_CONTENT_BYTES: usize = 1 << 20;
+/// Content is read from the start of a part, so that few runs serve all cursors in a chunk.
+const PART_ENTRIES: usize = 64;
 /// An excerpt can be sliced by this many leading bits of the trees' ids.
 pub(crate) const SLICE_BITS: u32 = u32::BITS - PLACE_BITS;
 
@@ -21,6 +23,8 @@ pub(crate) type Serial = i64;
 struct Chunk {
     /// Never empty.
     entries: Vec<Entry>,
+    /// Where each ends. A search here touches little memory.
+    ends: Vec<Offset>,
     /// Once it is full: each entry's [`sort_key`], sorted.
     order: Vec<u32>,
     content_bytes: usize,
@@ -37,10 +41,6 @@ impl Chunk {
         self.entries.shrink_to_fit();
         self.order = self.entries.iter().enumerate().map(sort_key).collect();
         self.order.sort_unstable();
-    }
-
-    fn end(&self) -> Offset {
-        self.entries.last().map_or(0, |entry| entry.end)
     }
 }
 
@@ -67,6 +67,7 @@ impl Chunks {
         (*end, self.next) = (entry.end, self.next + 1);
         last.content_bytes += entry.content_bytes();
         (last.memory_bytes, self.memory_bytes) = (last.memory_bytes + bytes, self.memory_bytes + bytes);
+        last.ends.push(entry.end);
         last.entries.push(entry);
         if last.entries.len() == 1 << PLACE_BITS || last.content_bytes >= CHUNK_CONTENT_BYTES {
             last.seal();
@@ -89,7 +90,7 @@ impl Chunks {
             return;
         };
         let chunk = Arc::make_mut(chunk);
-        let count = chunk.entries.partition_point(|entry| entry.end <= offset);
+        let count = chunk.ends.drain(..chunk.ends.partition_point(|end| *end <= offset)).count();
         let bytes: usize = chunk.entries.drain(..count).map(|entry| entry.memory_bytes()).sum();
         (chunk.memory_bytes, self.memory_bytes) = (chunk.memory_bytes - bytes, self.memory_bytes - bytes);
         *first += count as Serial;
@@ -102,7 +103,7 @@ impl Chunks {
             return self.next;
         }
         let (first, _, chunk) = &self.chunks[self.chunks.partition_point(|(_, end, _)| *end <= offset)];
-        first + chunk.entries.partition_point(|entry| entry.end <= offset) as Serial
+        first + chunk.ends.partition_point(|end| *end <= offset) as Serial
     }
 
     fn place_of(&self, serial: Serial) -> usize {
@@ -112,12 +113,22 @@ impl Chunks {
     /// Where the entry before this one ends, if it is here.
     pub fn end_before(&self, serial: Serial) -> Option<Offset> {
         let (first, _, chunk) = self.chunks.get(self.place_of(serial - 1))?;
-        chunk.entries.get(usize::try_from(serial - 1 - first).ok()?).map(|entry| entry.end)
+        chunk.ends.get(usize::try_from(serial - 1 - first).ok()?).copied()
     }
 
-    /// Where the chunk that has the first entry after `offset` ends.
-    pub fn chunk_end(&self, offset: Offset) -> Option<Offset> {
-        self.chunks.get(self.chunks.partition_point(|(_, end, _)| *end <= offset)).map(|(.., chunk)| chunk.end())
+    /// Where the chunk that has the first entry after `offset` ends, if that entry begins one of its parts. Otherwise,
+    /// where that entry's part ends.
+    pub fn next_division(&self, offset: Offset) -> Option<Offset> {
+        let (.., chunk) = self.chunks.get(self.chunks.partition_point(|(_, end, _)| *end <= offset))?;
+        let place = chunk.ends.partition_point(|end| *end <= offset);
+        // The last chunk's readers are in step, and want all that is new in one frame.
+        let is_begun = !place.is_multiple_of(PART_ENTRIES) && !chunk.order.is_empty();
+        chunk
+            .ends
+            .get(place.next_multiple_of(PART_ENTRIES).wrapping_sub(1))
+            .filter(|_| is_begun)
+            .or(chunk.ends.last())
+            .copied()
     }
 
     /// The entries that end after `from`, and no later than `to`.

@@ -102,7 +102,7 @@ impl History {
 
     /// Whether the type has changed after `from`, and no later than `to`, or may have.
     pub fn has_changed(&self, from: Offset, to: Offset) -> bool {
-        from < self.changed.min(to) && (from < self.from || self.count(from, to) > 0)
+        from < self.changed.min(to) && (to >= self.changed || from < self.from || self.count(from, to) > 0)
     }
 
     /// Whether a reader gets all that it wants after `cursor`, up to the latest cut.
@@ -115,9 +115,11 @@ impl History {
         cursor >= self.rebuilt.0 || cut >= self.rebuilt.1
     }
 
-    /// The least offset that stands for the same entries.
+    /// The least offset that stands for the same entries, and that the history reaches and fits just as well.
     pub fn least(&self, offset: Offset) -> Offset {
-        self.entries.end_before(self.entries.after(offset)).unwrap_or(self.from.min(offset))
+        let bounds = [self.from, self.content_from, self.rebuilt.0, self.rebuilt.1, self.changed];
+        let end = self.entries.end_before(self.entries.after(offset));
+        bounds.into_iter().filter(|bound| *bound <= offset).chain(end).max().unwrap_or(offset)
     }
 
     /// Where to start the heads for a reader that needs those after `cursor`, up to `cut`.
@@ -127,9 +129,10 @@ impl History {
         start.filter(|start| self.fits(*start, cut)).unwrap_or_else(|| self.least(cursor))
     }
 
-    /// Where the content that follows `cursor` is next divided, on the way to `cut`.
+    /// Where the content that follows `cursor` is next divided, on the way to `cut`. Devices with different cursors soon
+    /// come to the same places.
     pub fn content_end(&self, cursor: Offset, cut: Offset) -> Offset {
-        self.entries.chunk_end(cursor).filter(|end| *end <= cut).unwrap_or_else(|| self.least(cut))
+        self.entries.next_division(cursor).filter(|end| *end <= cut).unwrap_or_else(|| self.least(cut))
     }
 
     pub fn excerpt(&self, from: Offset, to: Offset) -> Excerpt {

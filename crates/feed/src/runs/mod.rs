@@ -178,15 +178,18 @@ impl Feed {
     pub(crate) fn tend_runs(&mut self, source: &impl Source) {
         while let Some(Ended { key, waiters, outcome }) = self.shared.runs.jobs.take_ended(self.now) {
             let Some(run) = outcome else {
-                waiters
-                    .into_iter()
-                    .for_each(|(conn, channel)| self.end_session(source, conn, channel, End::Unavailable));
+                self.turn_away(source, waiters);
                 continue;
             };
             self.shared.totals.runs_encoded += 1;
             self.shared.runs.tidy(self.shared.config.run_cache_bytes, self.now);
             let run = self.shared.runs.keep(key.clone(), run, 1, self.now);
-            self.hand_over(waiters, Some((&key, &run)));
+            for (conn, channel) in waiters {
+                if let Some(session) = self.connections.get_mut(&conn).and_then(|it| it.sessions.get_mut(&channel)) {
+                    session.run_made(&key, &run);
+                    self.schedule(conn);
+                }
+            }
         }
         while let Some((key, waiters)) = self.shared.runs.jobs.next_in_line() {
             let history = self.shared.spaces.get(key.space).and_then(|space| space.types.get(key.place));
@@ -200,17 +203,13 @@ impl Feed {
                     let work = plan(key.clone(), history, source.store());
                     self.shared.runs.jobs.start((key, waiters), self.now, work);
                 }
-                None => self.hand_over(waiters, None),
+                None => self.turn_away(source, waiters),
             }
         }
     }
 
-    fn hand_over(&mut self, waiters: Vec<(ConnId, Channel)>, run: Option<(&Key, &Arc<Run>)>) {
-        for (conn, channel) in waiters {
-            if let Some(session) = self.connections.get_mut(&conn).and_then(|it| it.sessions.get_mut(&channel)) {
-                session.run_ended(run);
-                self.schedule(conn);
-            }
-        }
+    /// Ends the sessions that wait for a run which will not come. They would only ask for it again.
+    fn turn_away(&mut self, source: &impl Source, waiters: Vec<(ConnId, Channel)>) {
+        waiters.into_iter().for_each(|(conn, channel)| self.end_session(source, conn, channel, End::Unavailable));
     }
 }

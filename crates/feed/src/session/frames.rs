@@ -104,7 +104,7 @@ impl Session {
         let mut round = self.new_round(turn.space, self.token, goal, turn.now);
         if is_regular && !self.is_relay {
             round.pace(self.changes_to(turn.space, &round.walk.goal), self.beat);
-            round.sharing_at = None;
+            round.is_to_share = false;
         }
         Ok(round)
     }
@@ -113,7 +113,7 @@ impl Session {
         let is_long = !self.is_relay && self.changes_to(space, &goal) >= LONG_ROUND_CHANGES;
         let mut round = Round::new(token, goal, now);
         (round.is_awaited, round.is_untold) = (self.is_awaited, self.behind || self.is_relay);
-        round.sharing_at = is_long.then_some(now);
+        (round.is_long, round.is_to_share) = (is_long, is_long);
         round
     }
 
@@ -124,6 +124,12 @@ impl Session {
     /// The round's next frame, unless it has to wait or has been through all types.
     fn advance(&mut self, turn: &mut Turn<'_, '_>, round: &mut Round) -> Framed {
         loop {
+            if round.is_to_share
+                && let Ok(shared) = turn.space.cuts.shared(&round.walk.goal, turn.now)
+            {
+                round.aim_at(shared, Aim::Content);
+                round.is_to_share = false;
+            }
             // A goal has to hold all that the device has been shown.
             if std::mem::take(&mut round.is_untold) && self.furthest <= round.walk.goal.offset {
                 let goal = Goal { token: round.token, cut: round.walk.goal.cut.clone() };
@@ -132,7 +138,7 @@ impl Session {
             if self.find_news(turn.space, &mut round.walk) {
                 if round.walk.aim == Aim::Content && self.is_content_overdue(turn, round) {
                     round.aim_at(turn.origin.take_cut(turn.space, turn.now)?, Aim::Heads);
-                    round.sharing_at = None;
+                    round.is_to_share = false;
                     continue;
                 }
                 let Walk { goal, aim, place } = &round.walk;
@@ -150,14 +156,11 @@ impl Session {
             }
             self.content_owed_since = None;
             let goal = round.walk.goal.clone();
-            match round.sharing_at.take().map(|_| turn.space.cuts.shared(&goal, turn.now)) {
-                Some(Ok(shared)) => round.aim_at(shared, Aim::Content),
-                Some(Err(known_at)) => {
-                    round.sharing_at = Some(known_at);
-                    return Ok(None);
-                }
-                None => round.aim_at(goal, Aim::Heads),
+            if round.is_to_share {
+                round.resumes_at = turn.space.cuts.shared(&goal, turn.now).err().unwrap_or_default();
+                return Ok(None);
             }
+            round.aim_at(goal, Aim::Heads);
         }
     }
 

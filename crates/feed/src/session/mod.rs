@@ -128,10 +128,10 @@ impl Session {
         self.is_started() && self.waiting.is_none()
     }
 
-    /// The job that it waited for has made this `run`, or has been given up.
-    pub fn run_ended(&mut self, run: Option<(&Key, &Arc<Run>)>) {
+    /// The job that it waited for has made this `run`.
+    pub fn run_made(&mut self, key: &Key, run: &Arc<Run>) {
         if let Some(place) = self.waiting.take() {
-            self.tracks[place].run = run.map(|(key, run)| (key.clone(), Arc::downgrade(run)));
+            self.tracks[place].run = Some((key.clone(), Arc::downgrade(run)));
         }
     }
 

@@ -96,7 +96,7 @@ impl Session {
         if round.walk.aim == Aim::Content && !round.is_resumed && now < round.began + YOUNG {
             round.aim_at(origin.take_cut(space, now)?, Aim::Content);
             (round.token, round.is_awaited, round.is_untold) = (token, true, true);
-            round.sharing_at = round.sharing_at.map(|_| now);
+            (round.is_to_share, round.resumes_at) = (round.is_long, now);
         }
         Ok(())
     }

@@ -166,7 +166,9 @@ fn a_device_that_loses_power_in_a_catch_up_goes_on_from_its_last_frame_to_a_late
 #[test]
 fn a_comparison_in_a_catch_up_is_not_overwritten_by_older_frames() {
     let mut story = Story::new(6);
-    story.world.harm_entries(story.reader, &story.orders[..20], Half::Stub, Harm::Remove);
+    for half in [Half::Stub, Half::SkipRecord] {
+        story.world.harm_entries(story.reader, &story.orders[..20], half, Harm::Remove);
+    }
     story.come_back(0.2);
     let (comparisons, mut killed) = (story.world.traffic(story.reader).comparisons, None);
     story.catch_up(10, |story, bytes| {
@@ -240,6 +242,32 @@ fn a_device_without_cursors_is_placed_by_samples_and_takes_little_more_than_with
     let (_, bytes) = story.catch_up(0, |_, _| ());
     assert!(bytes < 1000 * STUB_BYTES * 5 / 4 && story.requests() == requests, "{bytes}");
     story.world.settle();
+}
+
+/// The history's heads then go further back than its content, whose first run is too long to be made on the spot.
+#[test]
+fn content_follows_heads_that_were_rebuilt_for_another_device() {
+    let (mut world, space, owners) = cluster(Options::large(1));
+    let (writer, skipping) = (world.join(space, &["order"]), world.join(space, &[]));
+    let orders = fill(&mut world, writer, "order", 50, None);
+    world.sync(skipping);
+    world.isolate(skipping);
+    (0..3).for_each(|_| orders.iter().for_each(|order| _ = world.edit(writer, *order)));
+    let selecting = world.join(space, &["order"]);
+    [writer, selecting].into_iter().for_each(|device| _ = world.sync(device));
+    world.isolate(selecting);
+    owners.into_iter().for_each(|node| world.crash_for(node, Crash::Kill, ms(100)));
+    world.run_for(secs(5));
+    world.reach_only(writer, owners[0]);
+    world.sync(writer);
+    orders.iter().for_each(|order| _ = world.edit(writer, *order));
+    fill(&mut world, writer, "order", 30, Some(10_000));
+    world.heal();
+    for reader in [skipping, selecting] {
+        world.reach_only(reader, owners[0]);
+    }
+    [skipping, selecting].into_iter().for_each(|reader| assert!(world.sync(reader) < secs(15)));
+    world.settle();
 }
 
 #[test]
