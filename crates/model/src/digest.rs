@@ -2,6 +2,8 @@
 
 use std::fmt;
 
+use rscrypto::{Digest as _, Xof as _};
+
 use crate::{Digest, Heads, TreeId, TypeName, ids::Domain};
 
 const LANES: usize = 1024;
@@ -52,10 +54,12 @@ impl SetHash {
 
     #[inline]
     fn combine(&mut self, tree: &TreeId, heads: &Heads, op: impl Fn(u16, u16) -> u16) {
-        let mut hasher = Domain::Entry.hasher();
+        // This is most of what a device works out for a stub. `rscrypto` makes BLAKE3's long outputs several blocks at a
+        // time on every processor, where the `blake3` crate does so only with AVX-512.
+        let mut hasher = rscrypto::Blake3::new_keyed(&Domain::Entry.key());
         if heads.len() < PIECE_IDS / 4 {
             hasher.update(&tree.0);
-            heads.iter().for_each(|head| _ = hasher.update(&head.0));
+            heads.iter().for_each(|head| hasher.update(&head.0));
         } else {
             let mut piece = Vec::with_capacity(PIECE_IDS);
             piece.push(tree.0);
@@ -69,7 +73,7 @@ impl SetHash {
             hasher.update(piece.as_flattened());
         }
         let mut bytes = [0; Self::BYTES];
-        hasher.finalize_xof().fill(&mut bytes);
+        hasher.finalize_xof().squeeze(&mut bytes);
         for (lane, pair) in self.0.iter_mut().zip(bytes.as_chunks().0) {
             *lane = op(*lane, u16::from_le_bytes(*pair));
         }
@@ -108,7 +112,7 @@ mod tests {
 
     #[test]
     fn many_heads_hash_as_their_ids_in_a_row_do() {
-        for count in [127_u32, 128, 511, 512, 1300] {
+        for count in [1, 2, 31, 32, 127_u32, 128, 511, 512, 1300] {
             let tree = TreeId([1; 32]);
             let heads: Heads = (0..count).map(|number| ChangeId(blake3::hash(&number.to_le_bytes()).into())).collect();
             let (mut hash, mut hasher, mut expected) =
