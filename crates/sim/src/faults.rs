@@ -179,7 +179,7 @@ impl World {
     pub(crate) fn note_recovery(&mut self) {
         let Some(node) = self.record.lossy_node.filter(|node| !self.machines[node.0].corrupted) else { return };
         let Some(status) = self.try_node(node).map(|node| node.status()) else { return };
-        if status.ready && !status.recovering && status.awaited.is_empty() && status.missing_payloads == 0 {
+        if status.ready {
             self.trace(node, format_args!("HAS RECOVERED"));
             self.record.lossy_node = None;
             self.check_all_copies(format_args!("{} says that it has recovered", self.name(node)));

@@ -146,6 +146,72 @@ fn a_note_covers_what_was_saved_with_the_third_owner_just_before_the_pledge() {
 }
 
 #[test]
+fn a_pledge_earns_no_note_while_the_partner_is_still_behind() {
+    let options = Options { pledge_after: Some(ms(0)), shipment_bytes: Some(0), ..Options::small(1) };
+    let (mut world, space, [a, b, c]) = cluster(options);
+    let [writer, reader] = [(); 2].map(|()| world.join(space, &["order"]));
+    world.isolate(reader);
+    world.reach_only(writer, a);
+    world.sync(writer);
+    world.separate(b, &[a, c]);
+    world.drop_connections(b, None);
+    fill(&mut world, writer, "order", 10, Some(10_000));
+    world.wipe(writer);
+    // The pledges cross at once, and what b lacks of the log of a does not.
+    world.hold_jobs(a, Some("read the log back"));
+    world.crash(c, Crash::Kill);
+    world.reconnect(b);
+    world.run_for(secs(10));
+    world.wipe(a);
+    world.hold_jobs(a, None);
+    world.start(a);
+    moves_to(&mut world, reader, a);
+    assert_eq!(world.try_sync(reader, secs(20)), None, "c alone has the changes");
+    world.settle();
+}
+
+#[test]
+fn a_pledge_holds_for_as_long_as_its_note_may() {
+    let (mut world, space, [a, b, c]) = cluster(Options { pledge_after: Some(ms(0)), ..Options::small(1) });
+    let [writer, reader] = [(); 2].map(|()| world.join(space, &["order"]));
+    world.isolate(reader);
+    world.isolate(c);
+    world.run_for(secs(10));
+    world.reconnect(c);
+    world.isolate(b);
+    moves_to(&mut world, writer, a);
+    let change = world.create(writer, "order").change;
+    world.run_for(secs(20));
+
+    // Had a saved that with c, the note that b still holds would now let it serve without.
+    [a, writer.host].into_iter().for_each(|host| world.wipe(host));
+    world.isolate(c);
+    world.reach_only(b, a);
+    world.start(a);
+    moves_to(&mut world, reader, a);
+    world.sync(reader);
+    assert!(!world.is_saved(change));
+}
+
+#[test]
+fn a_wiped_node_is_not_ready_while_a_payload_has_one_copy() {
+    let (mut world, space, [a, b, c]) = cluster(Options::small(1));
+    let writer = world.join(space, &["order"]);
+    world.isolate(c);
+    let change = world.try_create(writer, "order", Some(300_000)).unwrap().change;
+    world.wait_saved(change);
+    world.hold_jobs(b, Some("read payloads"));
+    world.wipe(a);
+    world.heal();
+    world.start(a);
+    assert_eq!(world.run_until(secs(30), |world| world.node(a).status().ready), None);
+    assert!(!world.is_durable_on(change, a));
+    world.hold_jobs(b, None);
+    wait_recovered(&mut world, a);
+    assert!(world.is_durable_on(change, a));
+}
+
+#[test]
 fn a_restored_cluster_lets_no_revoked_tablet_in_before_it_is_opened() {
     let (mut world, space, _) = cluster(Options::small(4));
     let [office, lost] = [(); 2].map(|()| world.join(space, &["order"]));
