@@ -63,7 +63,7 @@ fn main() -> Result<()> {
 fn long_history(site: &Site, changes: usize, tablets: usize) -> Result<()> {
     println!("one object of {changes} changes");
     let (mut author, bystander) = (Author::new(site)?, bystander(site)?);
-    let step = |what: &str, work: &mut dyn FnMut() -> Result<()>| watched(&bystander, what, work);
+    let step = |what: &str, work: &mut dyn FnMut() -> Result<()>| watched(site, &bystander, what, work);
     let node = site.cluster.processes().last().context("there is no node")?.1;
     step("idle", &mut || {
         thread::sleep(Duration::from_secs(2));
@@ -113,14 +113,14 @@ fn many_heads(site: &Site, heads: usize) -> Result<()> {
     follower.sync(PATIENCE)?;
     let usage = || site.cluster.processes().map(|(_, process)| process.usage()).collect::<Vec<_>>();
     let before = usage();
-    watched(&bystander, "loading, 10 at a time, until a follower has them", &mut || {
+    watched(site, &bystander, "loading, 10 at a time, until a follower has them", &mut || {
         let forks: Vec<_> =
             (0..heads).into_par_iter().map(|number| author.sign(number, author.heads.clone())).collect();
         forks.chunks(10).try_for_each(|lot| author.offer(lot))?;
         Ok(follower.sync(PATIENCE)?)
     })?;
     let tablet = site.device("tablet", Selection::All, Shape::default())?.0;
-    watched(&bystander, "a join", &mut || Ok(tablet.sync(PATIENCE)?))?;
+    watched(site, &bystander, "a join", &mut || Ok(tablet.sync(PATIENCE)?))?;
     [&follower, &tablet].into_iter().try_for_each(|device| is_present(device, author.tree, heads))?;
     for (before, after) in before.iter().zip(usage()) {
         let (disk_mb, added_mb) = (after.disk_bytes as f64 / 1e6, after.peak_rss_mb - before.peak_rss_mb);
@@ -218,8 +218,10 @@ fn bystander(site: &Site) -> Result<Space> {
     Ok(space)
 }
 
-/// Times `work`, and the saves that `bystander` makes meanwhile.
-fn watched(bystander: &Space, what: &str, work: &mut dyn FnMut() -> Result<()>) -> Result<()> {
+/// Times `work`, the saves that `bystander` makes meanwhile, and the busiest of the nodes' saving threads.
+fn watched(site: &Site, bystander: &Space, what: &str, work: &mut dyn FnMut() -> Result<()>) -> Result<()> {
+    let busy_s = |node: &NodeProcess| node.measure(Duration::from_secs(1)).and_then(|it| it.core_busy_s).unwrap_or(0.0);
+    let before: Vec<_> = site.cluster.processes().map(|(_, node)| (node, busy_s(node))).collect();
     let is_over = AtomicBool::new(false);
     let save = || {
         let mut saves_ms = Vec::new();
@@ -240,7 +242,9 @@ fn watched(bystander: &Space, what: &str, work: &mut dyn FnMut() -> Result<()>) 
     let (took_s, mut saves_ms) = (took?.as_secs_f64(), saves_ms?);
     saves_ms.sort_by(f64::total_cmp);
     let [median, p99, most] = [50, 99, 100].map(|percent| saves_ms[(saves_ms.len() - 1) * percent / 100]);
-    println!("  {what}: {took_s:.3} s; another space's saves: median {median:.1} ms, p99 {p99:.1}, at most {most:.1}");
+    let busiest_s = before.into_iter().map(|(node, before)| busy_s(node) - before).fold(0.0, f64::max);
+    print!("  {what}: {took_s:.3} s, {busiest_s:.2} s of a saving thread; ");
+    println!("another space's saves: median {median:.1} ms, p99 {p99:.1}, at most {most:.1}");
     Ok(())
 }
 

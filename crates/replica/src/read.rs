@@ -67,7 +67,14 @@ impl Space {
     }
 
     fn merged(&self, core: &Core, tree: TreeId) -> Result<(Entry, Merged)> {
-        let (ty, stub) = self.locate(core, tree)?;
+        self.merged_at(core, tree, self.locate(core, tree)?)
+    }
+
+    fn prepare_value(&self, core: &Core, ty: &TypeName, stub: Option<&Stub>) -> Result<u64> {
+        stub.map_or(Ok(0), |stub| Merge { space: self, core, ty, tree: stub.id, tip: &stub.held }.prepare())
+    }
+
+    fn merged_at(&self, core: &Core, tree: TreeId, (ty, stub): (TypeName, Option<Stub>)) -> Result<(Entry, Merged)> {
         let tip = &stub.as_ref().map(|stub| stub.held.clone()).unwrap_or_default();
         let entry = self.entry(ty, tree, stub);
         let merged = Merge { space: self, core, ty: &entry.ty, tree, tip }.at(&entry.held_heads)?;
@@ -167,6 +174,31 @@ impl Replica {
     pub fn object(&self, space: SpaceId, object: TreeId) -> Result<Object> {
         let (entry, Merged { value, deleted, .. }) = self.space(space)?.merged(&self.core, object)?;
         Ok(Object { entry, deleted, value })
+    }
+
+    /// [`Replica::object`], unless that would take long. Then call [`Replica::prepare_value`] first.
+    pub fn object_if_quick(&self, space: SpaceId, object: TreeId) -> Result<Option<Object>> {
+        let (core, space) = (&self.core, self.space(space)?);
+        let (ty, stub) = space.locate(core, object)?;
+        if space.prepare_value(core, &ty, stub.as_ref())? > 0 {
+            return Ok(None);
+        }
+        let (entry, Merged { value, deleted, .. }) = space.merged_at(core, object, (ty, stub))?;
+        Ok(Some(Object { entry, deleted, value }))
+    }
+
+    /// Does a bounded part of the work that reading a long history's value would, and says how much is left.
+    pub fn prepare_value(&self, space: SpaceId, object: TreeId) -> Result<u64> {
+        let (core, space) = (&self.core, self.space(space)?);
+        let (ty, stub) = space.locate(core, object)?;
+        space.prepare_value(core, &ty, stub.as_ref())
+    }
+
+    /// The same for [`Replica::history`].
+    pub fn prepare_history(&self, space: SpaceId, object: TreeId) -> Result<u64> {
+        let (core, space) = (&self.core, self.space(space)?);
+        let (ty, stub) = space.locate(core, object)?;
+        stub.map_or(Ok(0), |stub| Replay::prepare(space, core, &ty, &stub))
     }
 
     /// An object's last opaque change in replay order, if it has one and is not deleted.

@@ -9,10 +9,10 @@ use std::{
 };
 
 use foldhash::{HashMap, HashSet};
-use instep_model::{Change, ChangeId, Heads, TreeId, TypeName, replay_order};
+use instep_model::{Change, ChangeId, Heads, Since, TreeId, TypeName, replay_order};
 use instep_store::{Offset, StoredChange, Stub};
 
-use crate::{Error, Result, core::Core, outbox::read_record, space::Space};
+use crate::{Error, Result, core::Core, outbox::read_record, space::Space, value::STAGE_CHANGES};
 
 /// A history of this many changes is long.
 const LONG: usize = 128;
@@ -20,6 +20,8 @@ const LONG: usize = 128;
 const KEPT_CHANGES: usize = 32_768;
 /// A walk keeps this many of the newest changes for the read that it serves.
 const AT_HAND: usize = LONG;
+/// The most that one stage reads. That is more than [`LONG`] of the largest changes, so its outcome is kept.
+const STAGE_BYTES: usize = 4 << 20;
 
 #[derive(Debug)]
 struct Step {
@@ -30,11 +32,19 @@ struct Step {
     place: usize,
 }
 
+impl Step {
+    fn stored(StoredChange { offset, change, .. }: &StoredChange) -> (ChangeId, Self) {
+        (change.id(), Self { offset: Some(*offset), parents: change.parents.clone(), place: 0 })
+    }
+}
+
 #[derive(Debug, Default)]
 struct Walked {
     tree: TreeId,
     /// Where the held content ended when it was last walked.
     last: Option<Offset>,
+    /// How many changes it had.
+    length: u64,
     steps: HashMap<ChangeId, Step>,
     order: Vec<ChangeId>,
     /// The steps that were queued then.
@@ -116,6 +126,30 @@ impl Drop for Replay<'_> {
 }
 
 impl<'a> Replay<'a> {
+    /// Puts one more stage of a long history in order, unless no more than that is left. Gives the changes left after it,
+    /// or else 0.
+    pub fn prepare(space: &Space, core: &Core, ty: &TypeName, Stub { id, held, .. }: &Stub) -> Result<u64> {
+        if !core.store.is_indexed(held) {
+            return Ok(0);
+        }
+        let (mut walked, name) = (core.long_histories.take(*id), (space.id, ty, *id));
+        let read = |ordinals, max_bytes| core.store.changes_since(name, held, &Since::Changes(ordinals), max_bytes);
+        // The history may have been dropped and stored again.
+        let last = read(walked.length..walked.length + 1, 0)?.changes.first().map(|stored| stored.offset);
+        if last != walked.last {
+            walked = Walked { tree: *id, ..Walked::default() };
+        }
+        let mut left = 0;
+        if walked.length + STAGE_CHANGES < held.length {
+            let changes = read(walked.length + 1..walked.length + 1 + STAGE_CHANGES, STAGE_BYTES)?.changes;
+            (walked.last, walked.length) = (changes.last().map(|it| it.offset), walked.length + changes.len() as u64);
+            walked.add(changes.iter().map(Step::stored).collect())?;
+            left = held.length - walked.length;
+        }
+        core.long_histories.keep(walked);
+        Ok(left)
+    }
+
     /// Walks whatever of the held content has not been walked before, and puts all up to the readable `heads` in order.
     pub fn new(
         space: &'a Space,
@@ -130,14 +164,14 @@ impl<'a> Replay<'a> {
         let (mut new, mut is_extension) = (Vec::new(), last.is_some() && last == walked.last);
         let unwalked = stub.filter(|_| !is_extension).into_iter();
         for stored in unwalked.flat_map(|stub| core.store.history(space.id, ty, tree, &stub.held)) {
-            let StoredChange { offset, change, .. } = stored?;
-            is_extension = Some(offset) == walked.last;
+            let stored = stored?;
+            is_extension = Some(stored.offset) == walked.last;
             if is_extension {
                 break;
             }
-            new.push((change.id(), Step { offset: Some(offset), parents: change.parents.clone(), place: 0 }));
+            new.push(Step::stored(&stored));
             if at_hand.len() < AT_HAND {
-                at_hand.insert(change.id(), change);
+                at_hand.insert(stored.change.id(), stored.change);
             }
         }
         if !is_extension && walked.last.is_some() {
@@ -148,7 +182,7 @@ impl<'a> Replay<'a> {
             new.extend(queued().map(|it| (it.id, Step { offset: None, parents: it.parents.clone(), place: 0 })));
             walked.add(new)?;
         }
-        walked.last = last;
+        (walked.last, walked.length) = (last, stub.map_or(0, |stub| stub.held.length));
         // Damage can take the content from under unsaved changes.
         if !heads.iter().all(|head| walked.steps.contains_key(head)) {
             return Err(Error::Damaged);

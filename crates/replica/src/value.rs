@@ -30,7 +30,7 @@ const SPACING: usize = 4;
 /// The memory for all checkpoints. Those of the tree that was read last are kept whatever they take.
 const KEPT_BYTES: usize = 4 << 20;
 /// How many new changes are put in order at a time, unless forks reach further back.
-const STAGE_CHANGES: u64 = 8192;
+pub(crate) const STAGE_CHANGES: u64 = 2048;
 /// How much of those stays in memory from reading to merging. The others are read twice.
 const AT_HAND_BYTES: u64 = 4 << 20;
 const READ_BYTES: usize = 256 << 10;
@@ -63,11 +63,18 @@ struct Kept {
     /// The history that they were made from. Its heads are left out.
     tip: Tip,
     checkpoints: Vec<Checkpoint>,
+    /// How many changes the next stage takes, if that is more than usual.
+    stage: u64,
 }
 
 impl Kept {
+    /// Where the next stage ends.
+    fn stage_end(&self) -> u64 {
+        self.tip.length + self.stage.max(STAGE_CHANGES)
+    }
+
     fn bytes(&self) -> usize {
-        self.checkpoints.iter().map(|checkpoint| checkpoint.bytes).sum()
+        size_of::<Self>() + self.checkpoints.iter().map(|checkpoint| checkpoint.bytes).sum::<usize>()
     }
 
     /// Drops each checkpoint whose neighbours are close enough together.
@@ -95,6 +102,9 @@ impl Checkpoints {
 
     fn keep(&self, tree: TreeId, kept: Kept) {
         let (trees, bytes) = &mut *self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        if kept.checkpoints.is_empty() && kept.tip.length == 0 {
+            return;
+        }
         *bytes += kept.bytes();
         // Ids are hashes, so the next one is as good as a random one.
         while *bytes > KEPT_BYTES
@@ -143,19 +153,36 @@ impl Merge<'_> {
             }
             return Ok(merged);
         }
-        let (mut kept, mut stage) = (self.core.checkpoints.take(self.tree, self.tip), STAGE_CHANGES);
-        loop {
-            let length = self.tip.length.min(kept.tip.length + stage);
-            kept.tip = Tip { length, edition: self.tip.edition, ..Tip::default() };
-            let is_last = length == self.tip.length;
-            let (merged, replayed) = self.advance(&mut kept, is_last.then_some(heads))?;
-            if is_last {
-                self.core.checkpoints.keep(self.tree, kept);
-                return Ok(merged);
-            }
-            // So no more is replayed again than is replayed for the first time.
-            stage = STAGE_CHANGES.max(if replayed > 2 * stage { replayed } else { 0 });
+        let mut kept = self.core.checkpoints.take(self.tree, self.tip);
+        while self.take_stage(&mut kept)? {}
+        kept.tip = Tip { heads: Heads::default(), ..*self.tip };
+        let (merged, _) = self.advance(&mut kept, Some(heads))?;
+        self.core.checkpoints.keep(self.tree, kept);
+        Ok(merged)
+    }
+
+    /// Merges one stage of a long history, unless no more than that is left. Gives the changes left after it, or else 0.
+    pub fn prepare(&self) -> Result<u64> {
+        if !self.core.store.is_indexed(self.tip) {
+            return Ok(0);
         }
+        let mut kept = self.core.checkpoints.take(self.tree, self.tip);
+        let left = if self.take_stage(&mut kept)? { self.tip.length - kept.tip.length } else { 0 };
+        self.core.checkpoints.keep(self.tree, kept);
+        Ok(left)
+    }
+
+    /// Returns false if the next stage is the last, which it leaves.
+    fn take_stage(&self, kept: &mut Kept) -> Result<bool> {
+        let (length, stage) = (kept.stage_end(), kept.stage_end() - kept.tip.length);
+        if length >= self.tip.length {
+            return Ok(false);
+        }
+        kept.tip = Tip { length, edition: self.tip.edition, ..Tip::default() };
+        let (_, replayed) = self.advance(kept, None)?;
+        // So no more is replayed again than is replayed for the first time.
+        kept.stage = if replayed > 2 * stage { replayed } else { 0 };
+        Ok(true)
     }
 
     fn queued(&self) -> impl Iterator<Item = Item> {

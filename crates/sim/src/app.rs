@@ -136,6 +136,13 @@ impl World {
         self.write(tablet, Target::Append { object, parents: None }, body).expect("the write is taken").change
     }
 
+    /// Gives an object this merge patch, at one `parent` or else at its held heads.
+    #[track_caller]
+    pub fn patch(&mut self, tablet: Tablet, object: TreeId, parent: Option<ChangeId>, json: String) -> ChangeId {
+        let target = Target::Append { object, parents: parent.map(Heads::one) };
+        self.write(tablet, target, Body::Patch(json.into())).expect("the write is taken").change
+    }
+
     /// Gives an object the opaque payload of an `earlier` change again.
     #[track_caller]
     pub fn repeat(&mut self, tablet: Tablet, earlier: &Written) -> ChangeId {

@@ -1,7 +1,7 @@
 //! Objects with long histories or many heads. The work is counted in reads of the disk, and in bytes.
 
 use instep_model::{ChangeId, Json, Kind, TreeId, merge_patch, parse_patch, replay_order};
-use instep_replica::Written;
+use instep_replica::Replica;
 use instep_sim::{Crash, Host, Options, Tablet, World, ms, secs};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
@@ -83,7 +83,22 @@ fn a_long_history_is_joined_at_the_links_pace_and_then_costs_only_what_is_new() 
     world.sync(late);
 
     let value = |world: &World, tablet| world.replica(tablet).object(space, object).unwrap().value;
-    value(&world, tablet);
+    assert_eq!(world.replica(tablet).object_if_quick(space, object).unwrap(), None);
+    for prepare in [Replica::prepare_value, Replica::prepare_history] {
+        let mut left = u64::MAX;
+        while left > 0 {
+            let step = reads(&mut world, &[tablet.host], |world| {
+                left = prepare(world.replica(tablet), space, object).unwrap()
+            });
+            assert!(step < 2500, "{step} reads");
+        }
+    }
+    let rest = reads(&mut world, &[tablet.host], |world| {
+        value(world, tablet);
+        world.replica(tablet).history(space, object, None, 10).unwrap();
+    });
+    assert!(rest < 5000, "{rest} reads");
+    assert_reads_by_the_definitions(&world, tablet, object);
     for _ in 0..3 {
         age(&mut world, writer, &[object], 100);
         let expected = value(&world, writer);
@@ -127,6 +142,11 @@ fn many_heads_take_disk_and_traffic_in_proportion_to_their_number() {
     world.settle();
 }
 
+/// A patch that shows in the value if it is left out, and mostly if it is out of order.
+fn telling_patch(number: usize) -> String {
+    format!(r#"{{"own{number}":1,"shared{}":{number},"last":{number}}}"#, number % 61)
+}
+
 /// Checks the listed order against its definition, and the value against a plain replay of that.
 fn assert_reads_by_the_definitions(world: &World, tablet: Tablet, object: TreeId) {
     let replica = world.replica(tablet);
@@ -151,18 +171,17 @@ fn a_long_history_with_forks_of_every_age_reads_rightly_through_absences_and_cra
         let first = world.create(tablets[0], "board");
         tablets.into_iter().for_each(|tablet| _ = world.sync(tablet));
         let mut written: [Vec<ChangeId>; 3] = [(); 3].map(|()| vec![first.change]);
-        for _ in 0..500 {
+        for number in 0..500 {
             let (at, node) = (random.random_range(0..3), owners[random.random_range(0..3)]);
             let (tablet, own) = (tablets[at], &mut written[at]);
             match random.random_range(0..100) {
                 0..2 => world.isolate(tablet),
                 2..6 => world.heal(),
                 6 => world.crash_for(node, Crash::Kill, ms(200)),
-                7..14 => {
-                    let earlier = Written { change: own[random.random_range(0..own.len())], ..first.clone() };
-                    own.push(world.fork(tablet, &earlier));
+                draw => {
+                    let parent = (draw < 14).then(|| own[random.random_range(0..own.len())]);
+                    own.push(world.patch(tablet, first.object, parent, telling_patch(number)));
                 }
-                _ => own.push(world.edit(tablet, first.object)),
             }
             world.run_for(ms(random.random_range(0..40)));
             assert_reads_by_the_definitions(&world, tablets[random.random_range(0..3)], first.object);
@@ -176,4 +195,24 @@ fn a_long_history_with_forks_of_every_age_reads_rightly_through_absences_and_cra
         }
         world.settle();
     }
+}
+
+#[test]
+fn forks_that_reach_back_over_several_stages_of_a_first_read_give_the_right_value() {
+    let (mut world, space, _) = cluster(on_disk(4));
+    let (writer, random) = (world.join(space, &["board"]), &mut SmallRng::seed_from_u64(4));
+    let first = world.create(writer, "board");
+    let mut written = vec![first.change];
+    for _ in 0..12 {
+        for step in 0..=800 {
+            let parent = (step == 800).then(|| written[random.random_range(0..written.len())]);
+            written.push(world.patch(writer, first.object, parent, telling_patch(written.len())));
+        }
+        world.sync(writer);
+    }
+    let replica = world.replica(writer);
+    while replica.prepare_value(space, first.object).unwrap() + replica.prepare_history(space, first.object).unwrap()
+        > 0
+    {}
+    assert_reads_by_the_definitions(&world, writer, first.object);
 }
