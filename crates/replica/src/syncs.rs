@@ -129,10 +129,16 @@ impl Space {
         }
     }
 
+    /// Whether a sync has ended, and the application is told once that is durable. No session may apply anything meanwhile.
+    pub fn is_ending_sync(&self, core: &Core) -> bool {
+        core.is_telling(|event| matches!(event, Event::Synced { space, .. } if *space == self.id))
+    }
+
     /// Lets the inbox go on, once the application has been told of a sync's end and has had a moment to act on it.
     fn release_inbox(&mut self, core: &mut Core) {
+        let is_ending = self.session.as_ref().is_some_and(|it| it.inbox.is_held) && self.is_ending_sync(core);
         let Some(session) = self.session.as_mut().filter(|session| session.inbox.is_held) else { return };
-        if core.is_telling(|event| matches!(event, Event::Synced { space, .. } if *space == self.id)) {
+        if is_ending {
             return;
         }
         let ended_at = *self.syncs.ended_at.get_or_insert(core.clock.now);

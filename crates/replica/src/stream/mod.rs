@@ -200,6 +200,8 @@ impl Space {
         let Some(conn) = core.dial(node) else { return self.route.remap(core, self.id, None) };
         core.last_channel = core.last_channel.wrapping_add(1);
         core.channels.insert(core.last_channel, self.id);
+        let mut inbox = Inbox::default();
+        inbox.is_held = self.is_ending_sync(core);
         self.session = Some(Session {
             node,
             conn,
@@ -215,7 +217,7 @@ impl Space {
             is_paused: false,
             first_token: 0,
             token: 0,
-            inbox: Inbox::default(),
+            inbox,
             requests: BTreeMap::new(),
             last_request: 0,
             window: Window::new(WINDOW_BYTES),
