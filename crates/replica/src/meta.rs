@@ -30,6 +30,8 @@ pub(crate) enum Table {
     Receipts = b'w',
     /// The big-endian number of the last change of a batch; its numbers and its size.
     Batches = b'b',
+    /// The same again. The outbox lies between the two, so a damaged range that takes both takes the changes too.
+    BatchCopies = b'x',
     /// A change id; the reason, the change's number and its batch's, then an encoded `Record`.
     Refused = b'r',
     /// The id of a refused change that the application has discarded; its number.

@@ -16,6 +16,8 @@ use crate::{
     meta::{self, Table},
 };
 
+const TABLES: [Table; 2] = [Table::Batches, Table::BatchCopies];
+
 /// What it takes to offer a batch, or a change that stands alone.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct Size {
@@ -70,7 +72,8 @@ impl Binder {
 
     /// Call [`Batches::bind`] once this is committed.
     pub fn store(&self, store: &mut Store, space: SpaceId) -> Result<()> {
-        self.batches().try_for_each(|batch| Table::Batches.put(store, space, &batch.last().to_be_bytes(), batch))
+        let mut entries = self.batches().flat_map(|batch| TABLES.map(|table| (table, batch)));
+        entries.try_for_each(|(table, batch)| table.put(store, space, &batch.last().to_be_bytes(), batch))
     }
 }
 
@@ -82,7 +85,7 @@ pub(super) struct Batches {
 }
 
 impl Batches {
-    /// Reads a space's batches. Those of `earlier` that are still whole stay, since damage may have taken their entries.
+    /// Reads a space's batches. Those of `earlier` stay, since damage may have taken their entries.
     /// Also returns those that lack some of the `queued` changes.
     pub fn load(
         store: &Store,
@@ -96,13 +99,12 @@ impl Batches {
                 .iter()
                 .all(|run| run.start < run.end && queued.range(run.clone()).count() as u64 == run.end - run.start)
         };
-        let (mut batches, mut broken) = (Self::default(), Vec::new());
-        earlier.by_last.values().filter(|batch| is_whole(batch)).for_each(|batch| batches.insert(batch.clone()));
-        for entry in Table::Batches.scan(store, space) {
-            let Ok(batch) = meta::decode::<Batch>(&entry?.1) else { continue };
-            broken.extend((!is_whole(&batch)).then(|| batch.last()));
-            batches.insert(batch);
+        let mut batches = Self::default();
+        earlier.by_last.values().for_each(|batch| batches.insert(batch.clone()));
+        for entry in TABLES.into_iter().flat_map(|table| table.scan(store, space)) {
+            meta::decode(&entry?.1).into_iter().for_each(|batch| batches.insert(batch));
         }
+        let broken = batches.by_last.values().filter(|batch| !is_whole(batch)).map(Batch::last).collect();
         Ok((batches, broken))
     }
 
@@ -138,6 +140,6 @@ impl Batches {
     pub fn dissolve(&mut self, store: &mut Store, space: SpaceId, last: Seq) -> Result<()> {
         let Some(batch) = self.by_last.remove(&last) else { return Ok(()) };
         batch.runs.iter().for_each(|run| _ = self.runs.remove(&run.start));
-        Table::Batches.remove(store, space, &last.to_be_bytes())
+        TABLES.into_iter().try_for_each(|table| table.remove(store, space, &last.to_be_bytes()))
     }
 }

@@ -75,7 +75,7 @@ impl Alone {
         Self::on(self.disk)
     }
 
-    fn patch(&self, target: Target, value: serde_json::Value) -> Edit {
+    pub fn patch(&self, target: Target, value: serde_json::Value) -> Edit {
         Edit { target, content: self.replica.stager().patch(value.to_string().into()).unwrap() }
     }
 
@@ -83,7 +83,7 @@ impl Alone {
         Edit { target: Target::Create(ty("photo")), content: self.replica.stager().stream(&mut &*bytes).unwrap() }
     }
 
-    fn write(&mut self, edits: Vec<Edit>) -> Result<Vec<Written>> {
+    pub fn write(&mut self, edits: Vec<Edit>) -> Result<Vec<Written>> {
         self.replica.write(SPACE, edits, 1, self.now).map(|(_, written)| written)
     }
 

@@ -237,3 +237,21 @@ fn a_folder_of_0_4_0_keeps_its_finished_write_and_drops_its_unfinished_one() {
     let mut alone = alone.settled().lose_power();
     assert_eq!((alone.objects(), alone.stored(b"o"), alone.stored(b"u"), alone.refused().len()), (81, 81, 0, 0));
 }
+
+#[test]
+fn no_damaged_range_of_keys_lets_a_part_of_a_batch_be_offered() {
+    // The batch's entry, its three changes, and the entry's copy.
+    for lost in (0..5).flat_map(|first| (first..5).map(move |last| first..=last)) {
+        let mut alone = Alone::new(5);
+        let edits = (0..3).map(|number| alone.patch(note(), json!(number))).collect();
+        alone.write(edits).unwrap();
+        alone.run();
+        let store = alone.replica.store_mut();
+        let keys = store.scan_meta(&[], &[]).map(|entry| entry.unwrap().0).filter(|key| b"box".contains(&key[0]));
+        Vec::from_iter(keys)[lost.clone()].iter().for_each(|key| store.remove_meta(key).unwrap());
+        store.commit_durably().unwrap();
+        let alone = alone.lose_power().settled();
+        let left = (1..=3).filter(|at| !lost.contains(at)).count();
+        assert_eq!((alone.unsaved(), alone.refused().len()), if left == 3 { (3, 0) } else { (0, left) });
+    }
+}
