@@ -79,6 +79,7 @@ class Scenario:
             work.result()
         if self.cluster.relays and not any(e.op == "fault" and e.asked["relayed"] for e in self.rig.entries):
             raise Stalled("no fault began while a device was on a relay")
+        self._write_a_sample(self.users[0])
         self.retired.client.device.revoke(SPACES[0])
         clients = [*(user.client for user in self.users), self.prober.client, self.courier.client, watcher]
         self._settle(clients)
@@ -87,6 +88,16 @@ class Scenario:
         self._damage()
         self._restore_cluster()
         self._accept_loss(deck)
+
+    def _write_a_sample(self, user: User) -> None:
+        """What the tampering needs, which a short load may not have done."""
+        user.client.catch_up()
+        target = user.save("order", 40)[0].answer["id"]
+        user.client.read(target)
+        user.change(target, "order")
+        user.client.batch([user.patch()[1] | {"object": target, "type": "order"} for _ in range(2)])
+        user.client.history(target)
+        user.send_bad_input()
 
     def _settle(self, clients: list[Client]) -> None:
         """Only watches: no call here prompts a device to catch up."""

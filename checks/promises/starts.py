@@ -53,6 +53,7 @@ class Starts(Moves):
 
     def _expect_to_wait(self, starter: Node, holder: Node, receipt: Entry) -> None:
         """Whether anything is served meanwhile is judged by the same promises as ever."""
+        wait_for(f"{starter.name} to answer", lambda: starter.get("/healthz") is not None)
         client, end = self.cast.courier.client, self.rig.now() + SECONDS_TO_GO_WRONG
         while self.rig.now() < end:
             client.sync(1)
