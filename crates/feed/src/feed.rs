@@ -9,7 +9,7 @@ use instep_model::{DeviceId, SpaceId, limits::TYPES_PER_SPACE};
 use instep_store::{Logged, Store};
 use instep_wire::{
     Channel, ConnId, End, Fetch, Frame, Now, PayloadMessage, Sample, ToDevice, ToNode,
-    limits::{CHANNELS, DEVICE_SILENCE, HEARTBEAT, OPEN_REQUESTS, PULL_TREES},
+    limits::{ASKED_MEMBERS, CHANNELS, DEVICE_SILENCE, HEARTBEAT, OPEN_REQUESTS, PULL_TREES},
 };
 
 use crate::{
@@ -225,6 +225,16 @@ impl Feed {
             ToNode::Credit { until, frame_bytes } => {
                 (connection.credit_bytes, connection.frame_bytes) =
                     (until, LEAST_FRAME_BYTES.max(frame_bytes as usize));
+                return Ok(());
+            }
+            ToNode::Members { devices, .. } if devices.len() > ASKED_MEMBERS => return Err("too many devices at once"),
+            ToNode::Members { channel, devices } => {
+                let session = connection.sessions.get(&channel).filter(|session| session.is_started());
+                let Some(space) = session.map(|session| session.space) else { return Ok(()) };
+                match origin.members(space, connection.device, &devices) {
+                    Ok(answer) => connection.push(&answer),
+                    Err(why) => connection.end_session(source, &mut self.shared, channel, why),
+                }
                 return Ok(());
             }
             ToNode::Mark => {

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use instep_model::{DeviceId, SpaceId};
+use instep_model::{DeviceId, SpaceId, TypeName};
 use instep_store::Offset;
-use instep_wire::{Cut, End, Now, Position};
+use instep_wire::{Cut, End, Now, Position, ToDevice};
 
 use crate::{
     Source, Standing,
@@ -33,6 +33,19 @@ impl Origin<'_> {
             .get(space)
             .map_or_else(|| self.node.role(space, device), |mirror| mirror.members.role(device))
             .is_some()
+    }
+
+    /// The answer to a member's question about `devices`. Only an owner has the membership's heads at hand.
+    pub fn members(&mut self, space: SpaceId, asker: Option<DeviceId>, devices: &[DeviceId]) -> Result<ToDevice, End> {
+        if let Some(mirror) = self.mirrors.get(space) {
+            return Err(mirror.to_owner());
+        }
+        let members = Box::new(self.node.members(space, devices).ok_or(End::Unavailable)?);
+        if asker.is_none_or(|asker| !self.is_member(space, &asker)) {
+            return Err(End::NotAMember);
+        }
+        let stub = self.node.store().stub(space, &TypeName::members(), members.tree()).map_err(|_| End::Unavailable)?;
+        Ok(ToDevice::Members { members, heads: stub.map(|stub| stub.known).unwrap_or_default() })
     }
 
     /// A cut that has all the changes shown so far. On a relay, that is the last that the owner has told of.

@@ -1,7 +1,7 @@
 //! What the feed needs from the rest of the node.
 
 use bytes::Bytes;
-use instep_model::{ClusterMap, DeviceId, NodeIndex, Role, SpaceId};
+use instep_model::{ClusterMap, DeviceId, Members, NodeIndex, Role, SpaceId};
 use instep_store::{Offset, Store};
 use instep_wire::{Cut, End, PayloadKey, PayloadPart};
 
@@ -35,6 +35,11 @@ pub trait Source {
 
     /// A device's role, by the visible changes.
     fn role(&mut self, space: SpaceId, device: &DeviceId) -> Option<Role>;
+
+    /// The state of some devices in a space's membership, by the visible changes, if this node can tell.
+    fn members(&mut self, _space: SpaceId, _devices: &[DeviceId]) -> Option<Members> {
+        None
+    }
 
     /// An offset up to which every change of `space` is in the index, and after which none is.
     fn frontier(&self, space: SpaceId) -> Offset;

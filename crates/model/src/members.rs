@@ -59,7 +59,7 @@ impl MemberEdit {
     }
 }
 
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Member {
     generation: u64,
     role: Option<Role>,
@@ -67,7 +67,7 @@ struct Member {
 }
 
 /// A space's members. Applying the same changes in any order, or twice, gives the same state.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Members {
     space: SpaceId,
     admin: DeviceId,
@@ -105,6 +105,23 @@ impl Members {
             }
             _ => {}
         }
+    }
+
+    /// The state of these devices alone, which is enough to grant or revoke them.
+    pub fn excerpt(&self, devices: &[DeviceId]) -> Self {
+        let members = devices.iter().filter_map(|device| Some((*device, *self.members.get(device)?))).collect();
+        Self { name: self.name.clone(), members, ..*self }
+    }
+
+    /// Adds an excerpt that is no older than this state.
+    pub fn extend(&mut self, excerpt: Self) {
+        (self.name, self.generation) = (excerpt.name, self.generation.max(excerpt.generation));
+        self.members.extend(excerpt.members);
+    }
+
+    /// How many devices any grant or revocation has named.
+    pub fn named(&self) -> usize {
+        self.members.len()
     }
 
     /// The space's name, once it has been created.

@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use instep_feed::{Source, Standing};
-use instep_model::{ClusterMap, DeviceId, Role, SpaceId};
+use instep_model::{ClusterMap, DeviceId, Members, Role, SpaceId};
 use instep_payload::Files;
 use instep_store::{Offset, Store};
 use instep_wire::{Cut, End, Now, PayloadKey, PayloadMessage, PayloadPart};
@@ -145,6 +145,10 @@ impl Source for Served<'_> {
 
     fn role(&mut self, space: SpaceId, device: &DeviceId) -> Option<Role> {
         self.shared.log.members(space).ok()?.saved.role(device)
+    }
+
+    fn members(&mut self, space: SpaceId, devices: &[DeviceId]) -> Option<Members> {
+        Some(self.shared.log.members(space).ok()?.saved.excerpt(devices))
     }
 
     fn frontier(&self, space: SpaceId) -> Offset {

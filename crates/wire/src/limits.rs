@@ -18,6 +18,8 @@ pub const BATCH_PAYLOADS: usize = 64;
 pub const OFFERED_PAYLOADS: usize = 1024;
 /// The most trees in one pull.
 pub const PULL_TREES: usize = 4096;
+/// The most devices in one question about members.
+pub const ASKED_MEMBERS: usize = 4096;
 /// The most subscriptions on a connection.
 pub const CHANNELS: usize = 4096;
 /// The most unanswered fetches and payload requests on a connection. Further ones are told to come back later.

@@ -4,7 +4,7 @@
 //! older than those in an earlier one, on this connection or any before, and the device simply overwrites.
 
 use bytes::Bytes;
-use instep_model::{ChangeId, ClusterMap, Digest, NodeIndex, Prefix, Since, SpaceId, TreeId, TypeName};
+use instep_model::{ChangeId, ClusterMap, Digest, Heads, Members, NodeIndex, Prefix, Since, SpaceId, TreeId, TypeName};
 use serde::{Deserialize, Serialize};
 
 use crate::{BatchName, Channel, Cursor, Goal, PayloadMessage, RequestId};
@@ -128,6 +128,13 @@ pub enum ToDevice {
     Payload(PayloadMessage),
     /// Answers `Admin`.
     Admin(Bytes),
+    /// Answers [`crate::ToNode::Members`].
+    Members {
+        /// The state of those devices, by the saved changes.
+        members: Box<Members>,
+        /// The heads of the membership tree.
+        heads: Heads,
+    },
     /// Answers [`crate::ToNode::Mark`], ahead of all streams.
     Echo {
         /// When the mark came, by a clock of the node's with any start.

@@ -1,7 +1,7 @@
 //! What a device sends.
 
 use bytes::Bytes;
-use instep_model::{Prefix, Selection, Since, SpaceId, TreeId, TypeName};
+use instep_model::{DeviceId, Prefix, Selection, Since, SpaceId, TreeId, TypeName};
 use serde::{Deserialize, Serialize};
 
 use crate::{BatchName, Channel, Cursor, Goal, PayloadMessage, RequestId, ShortName};
@@ -89,6 +89,13 @@ pub enum ToNode {
         until: u64,
         /// The size that they should have at most.
         frame_bytes: u32,
+    },
+    /// Asks an owner about a few devices, without the membership's whole history. Answered by `Members`.
+    Members {
+        /// A subscription that has started.
+        channel: Channel,
+        /// At most [`crate::limits::ASKED_MEMBERS`].
+        devices: Vec<DeviceId>,
     },
     /// Asks for an `Echo`, which shows that all before it has arrived.
     Mark,

@@ -33,6 +33,11 @@ pub fn read(arguments: &[String], list: Option<&Path>) -> Result<Vec<DeviceId>> 
     Ok(devices.into_iter().collect())
 }
 
+/// The devices of which [`ensure_public`] has to know.
+pub fn to_look_up(devices: &[DeviceId]) -> Vec<DeviceId> {
+    devices.iter().flat_map(|device| [*device, SecretKey::from_seed(device.0).id()]).collect()
+}
+
 /// Fails if one of `devices` is in truth the secret of a known key. Up to 0.5.0 a key file's text looked like an id.
 pub fn ensure_public(devices: &[DeviceId], map: &ClusterMap, members: &Members) -> Result<()> {
     let strangers = devices.iter().filter(|device| members.role(device).is_none());

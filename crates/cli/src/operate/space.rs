@@ -155,7 +155,7 @@ async fn space_id(client: &Client, given: &str) -> Result<SpaceId> {
     }
     let named = SpaceId::named(&client.map().admin, given);
     let may_be_prefix = given.len() >= SHORTEST_SPACE_PREFIX && given.chars().all(|c| c.is_ascii_hexdigit());
-    if !may_be_prefix || !matches!(client.members(named).await, Err(ClientError::NoSuchSpace)) {
+    if !may_be_prefix || !matches!(client.members_among(named, &[]).await, Err(ClientError::NoSuchSpace)) {
         return Ok(named);
     }
     let spaces = Survey::take(client, Depth::Spaces).await.spaces();
@@ -182,7 +182,8 @@ async fn set_role(client: &Client, whom: Whom, role: Option<Role>) -> Result<()>
     let map = client.map();
     ensure!(!devices.contains(&map.admin), bad_input("the cluster's admin key always has every right"));
     let space = space_id(client, &whom.space).await?;
-    let members = client.members(space).await.map_err(in_space(&whom.space))?;
+    let members =
+        client.members_among(space, &device_list::to_look_up(&devices)).await.map_err(in_space(&whom.space))?;
     device_list::ensure_public(&devices, &map, &members)?;
     let before = client.set_role(space, &devices, role).await.map_err(in_space(&whom.space))?;
     let unchanged = devices.iter().filter(|device| before.role(device) == role).count();

@@ -7,12 +7,14 @@ use instep_model::limits::{DEVICES_PER_EDIT, PARENTS};
 use instep_model::{
     Change, DeviceId, Heads, Kind, MemberEdit, Members, Role, Root, Selection, Since, SpaceId, TypeName,
 };
-use instep_wire::{BatchReader, End, Fetch, Malformed, Record, ToDevice, ToNode};
+use instep_wire::limits::ASKED_MEMBERS;
+use instep_wire::{BatchReader, Channel, End, Fetch, Malformed, Record, ToDevice, ToNode};
 
 use super::{Attempts, Client, ClientError, Session};
 
 /// How long one node may take for each step of reading a membership tree.
 const STEP: Duration = Duration::from_secs(8);
+const CHANNEL: Channel = 1;
 
 impl Client {
     /// Creates a space with the cluster's admin key, and returns once that is saved. A repeat changes nothing.
@@ -28,18 +30,23 @@ impl Client {
 
     /// The members of a space, with every edit that was saved before the call.
     pub async fn members(&self, space: SpaceId) -> Result<Members, ClientError> {
-        Ok(self.membership(space).await?.0)
+        Ok(self.membership(space, None).await?.0)
     }
 
-    /// Gives `devices` a role, or revokes them with `None`, and returns once that is saved, with the members as they
-    /// were before.
+    /// [`Client::members`], of which only these `devices` are looked at. It takes no longer in a space with many.
+    pub async fn members_among(&self, space: SpaceId, devices: &[DeviceId]) -> Result<Members, ClientError> {
+        Ok(self.membership(space, Some(devices)).await?.0)
+    }
+
+    /// Gives `devices` a role, or revokes them with `None`, and returns once that is saved, with those devices as
+    /// they were before.
     pub async fn set_role(
         &self,
         space: SpaceId,
         devices: &[DeviceId],
         role: Option<Role>,
     ) -> Result<Members, ClientError> {
-        let (members, heads) = self.membership(space).await?;
+        let (members, heads) = self.membership(space, Some(devices)).await?;
         let root = Root::members(space, self.map().admin);
         let time_ms = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64);
         let mut parents: Heads = heads.iter().copied().take(PARENTS).collect();
@@ -58,15 +65,58 @@ impl Client {
         Ok(Change::sign(&self.key, root.id(), parents, time_ms, Kind::Opaque, edit.payload())?)
     }
 
-    async fn membership(&self, space: SpaceId) -> Result<(Members, Heads), ClientError> {
+    async fn membership(
+        &self,
+        space: SpaceId,
+        mut among: Option<&[DeviceId]>,
+    ) -> Result<(Members, Heads), ClientError> {
         let mut attempts = Attempts::new(self, space);
         loop {
             let node = attempts.node();
-            match pull_membership(self.session(&node), space, self.map().admin).await {
+            let (session, admin) = (self.session(&node), self.map().admin);
+            let membership = match among {
+                Some(devices) => ask_about(session, Members::new(space, admin), space, devices).await,
+                None => pull_membership(session, space, admin).await,
+            };
+            match membership {
+                // An edit with the last generation could never be overridden, so only signed changes may lead near it.
+                Ok((members, _)) if among.is_some() && members.next_generation() > u64::from(u32::MAX) => among = None,
                 Ok(membership) => return Ok(membership),
                 Err(error) => attempts.failed(node, error).await?,
             }
         }
+    }
+}
+
+fn subscribe(session: &mut Session, space: SpaceId) {
+    let (selection, cursors, opening) = (Selection::Only(BTreeSet::new()), Vec::new(), Default::default());
+    session.send(&ToNode::Subscribe { channel: CHANNEL, space, selection, beat_ms: 60_000, cursors, opening });
+}
+
+/// Takes a node's word for the state of `devices`.
+async fn ask_about(
+    mut session: Session,
+    mut members: Members,
+    space: SpaceId,
+    devices: &[DeviceId],
+) -> Result<(Members, Heads), ClientError> {
+    subscribe(&mut session, space);
+    let mut questions = devices.chunks(ASKED_MEMBERS);
+    loop {
+        match session.receive_within(STEP).await? {
+            ToDevice::Started { .. } => {}
+            ToDevice::Ended { why: End::NotAMember, .. } => return Err(ClientError::NoSuchSpace),
+            ToDevice::Ended { .. } => return Err(ClientError::Unavailable),
+            ToDevice::Members { members: more, .. } if more.name().is_none() => return Err(ClientError::NoSuchSpace),
+            ToDevice::Members { members: more, heads } => {
+                members.extend(*more);
+                if questions.len() == 0 {
+                    return Ok((members, heads));
+                }
+            }
+            _ => continue,
+        }
+        session.send(&ToNode::Members { channel: CHANNEL, devices: questions.next().unwrap_or_default().to_vec() });
     }
 }
 
@@ -76,16 +126,8 @@ async fn pull_membership(
     admin: DeviceId,
 ) -> Result<(Members, Heads), ClientError> {
     let (mut members, mut heads) = (Members::new(space, admin), Heads::default());
-    let (channel, ty, tree) = (1, TypeName::members(), members.tree());
-    let selection = Selection::Only(BTreeSet::new());
-    session.send(&ToNode::Subscribe {
-        channel,
-        space,
-        selection,
-        beat_ms: 60_000,
-        cursors: Vec::new(),
-        opening: Default::default(),
-    });
+    let (channel, ty, tree) = (CHANNEL, TypeName::members(), members.tree());
+    subscribe(&mut session, space);
     let mut seen = BTreeSet::from([tree.as_change()]);
     let mut rest = None;
     for request in 0.. {

@@ -60,6 +60,9 @@ pub(crate) struct Revealed {
     pub more: bool,
 }
 
+/// More members than this stay in memory, since reading them again would hold up saves.
+const MANY_MEMBERS: usize = 1000;
+
 /// A space's members, twice.
 pub(crate) struct Membership {
     /// By the saved changes. It decides who reads.
@@ -409,9 +412,11 @@ impl Log {
         self.members.get(&space).map_or(&members, |known| &known.saved).name().map(str::to_owned)
     }
 
-    /// Frees the members of the spaces that are neither `busy` nor waiting for a change to be saved.
+    /// Frees the members of the spaces that are neither `busy` nor waiting for a change to be saved, if they are few.
     pub fn sweep(&mut self, busy: impl Fn(&SpaceId) -> bool) {
-        self.members.retain(|space, _| busy(space) || self.unsaved.contains_key(space));
+        self.members.retain(|space, members| {
+            busy(space) || members.saved.named() > MANY_MEMBERS || self.unsaved.contains_key(space)
+        });
         self.unsaved.values_mut().for_each(Unsaved::shrink);
     }
 
