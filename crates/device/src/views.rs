@@ -2,7 +2,7 @@
 
 use instep_model::{Digest, NodeIndex, Role, Selection, TreeId, TypeName};
 use instep_net::Traffic;
-use instep_replica::{Counts, Link, Report, State};
+use instep_replica::{Counts, Link, Problem, Report, State};
 use serde::Serialize;
 
 /// Which objects to list. They come ordered by type, then id.
@@ -61,18 +61,23 @@ pub struct Status {
     pub bytes_sent: u64,
     /// How far fetching has come, while anything is pending.
     pub progress: Option<Progress>,
-    /// Why the space is not syncing, if that is known.
+    /// Why the space is not getting in step, if that is known.
     pub problem: Option<String>,
+    /// How many changes are known to be missing here, counting one for each pending object.
+    pub changes_behind: u64,
+    /// How long ago the index last had all that was saved: 0 in step, and `None` if it has not since opening.
+    pub seconds_behind: Option<f64>,
 }
 
 impl Status {
     /// `link_failure` is why the last connection failed or ended.
     pub(crate) fn new(status: instep_replica::Status, traffic: &Traffic, link_failure: Option<&str>) -> Self {
         let progress = (status.counts.pending > 0).then(|| Progress::of(&status));
-        let (node, problem) = match status.link {
-            Link::Connected(node) => (Some(node), None),
-            Link::Connecting => (None, link_failure.map(str::to_owned)),
-            Link::Denied(reason) => (None, Some(reason)),
+        let node = if let Link::Connected(node) = status.link { Some(node) } else { None };
+        let problem = match (status.link, status.problem, link_failure) {
+            (Link::Denied(reason), ..) => Some(reason),
+            (Link::Connecting, None | Some(Problem::NoLink(_)), Some(failure)) => Some(failure.to_owned()),
+            (_, problem, _) => problem.map(|problem| problem.to_string()),
         };
         Self {
             name: status.name,
@@ -93,6 +98,8 @@ impl Status {
             bytes_sent: traffic.bytes_sent(),
             progress,
             problem: if status.storage_full { Some(crate::Error::StorageFull.to_string()) } else { problem },
+            changes_behind: status.changes_behind,
+            seconds_behind: status.time_behind.map(|time| time.as_secs_f64()),
         }
     }
 }

@@ -319,8 +319,14 @@ pub struct Status {
     pub bytes_sent: u64,
     /// How far fetching has come, while anything is pending.
     pub progress: Option<Progress>,
-    /// Why the space is not syncing, if that is known.
+    /// Why the space is not getting in step, if that is known.
     pub problem: Option<String>,
+    /// How many changes are known to be missing here, counting one for each pending object.
+    #[uniffi(default = 0)]
+    pub changes_behind: u64,
+    /// How long ago the index last had all that was saved: 0 in step, and null if it has not since opening.
+    #[uniffi(default = None)]
+    pub seconds_behind: Option<f64>,
 }
 
 impl From<device::Status> for Status {
@@ -343,6 +349,8 @@ impl From<device::Status> for Status {
             bytes_sent: status.bytes_sent,
             progress: status.progress.map(Progress::from),
             problem: status.problem,
+            changes_behind: status.changes_behind,
+            seconds_behind: status.seconds_behind,
         }
     }
 }

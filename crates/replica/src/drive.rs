@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use instep_model::ClusterMap;
+use instep_model::{ClusterMap, SpaceId};
 use instep_payload::Setback;
 use instep_wire::{ConnId, Now, PayloadMessage, ToDevice, ToNode, limits::OPEN_REQUESTS};
 
-use crate::{Output, Replica, links::Upload, meta, space::Space, stream::Session};
+use crate::{Output, Replica, agenda::Setting, links::Upload, meta, stream::Session};
 
 /// Nodes get no more credit while this much waits to be applied, beyond what the link holds.
-const INBOX_BYTES: isize = 2 << 20;
+pub(crate) const INBOX_BYTES: isize = 2 << 20;
 /// A connection is dropped if its node sends on regardless until this much waits.
 const INBOX_LIMIT_BYTES: usize = 64 << 20;
 /// A chunk is uploaded only while less than this waits for the socket, so that small writes do not queue behind chunks.
@@ -44,6 +44,7 @@ impl Replica {
         match message {
             ToDevice::Verdicts { space, verdicts } => {
                 let Some(space) = self.spaces.get_mut(&space) else { return };
+                self.agenda.stir(space.id);
                 space.meter.received += bytes as u64;
                 space.hear_appeal(&verdicts);
                 space.guarded(&mut self.core, |space, core| space.take_verdicts(core, conn, &verdicts));
@@ -78,12 +79,14 @@ impl Replica {
     /// The connection broke, or its dial failed.
     pub fn closed(&mut self, conn: ConnId, now: Now) {
         self.stir(now);
+        self.core.links.note_failure(conn, "the connection failed");
         self.core.forget_link(conn);
     }
 
     /// The network is back: forget all back-off, and replace connections that have gone quiet.
     pub fn wake(&mut self, now: Now) {
         self.stir(now);
+        self.agenda.stir_all();
         let core = &mut self.core;
         core.close_quiet("it was quiet while the network was away");
         for space in self.spaces.values_mut() {
@@ -101,7 +104,12 @@ impl Replica {
         let was_stirred = self.stirred;
         self.stir(now);
         self.collect_store_jobs();
+        let wake_at = self.core.clock.wake_at.take();
         self.heal();
+        if self.core.clock.wake_at.is_some() {
+            self.agenda.stir_all();
+        }
+        wake_at.into_iter().for_each(|at| self.core.clock.wake(at));
         self.is_applying = self.apply_inboxes();
         self.renew_credit();
         // Between the slices of one frame, there is mostly nothing else to do.
@@ -138,7 +146,7 @@ impl Replica {
     }
 
     fn renew_credit(&mut self) {
-        let sessions = self.spaces.values().filter_map(|space| space.session.as_ref());
+        let sessions = self.agenda.receiving.iter().filter_map(|id| self.spaces.get(id)?.session.as_ref());
         let room_bytes = INBOX_BYTES - sessions.map(|session| session.inbox.bytes as isize).sum::<isize>();
         for conn in Vec::from_iter(self.core.links.open.keys().copied()) {
             self.core.renew_credit(conn, room_bytes);
@@ -151,25 +159,77 @@ impl Replica {
         if self.core.is_backlogged() {
             return false;
         }
-        let has_work = |space: &mut Space| space.session.as_mut().is_some_and(|session| session.inbox.has_work());
-        let waiting: Vec<_> =
-            self.spaces.values_mut().filter_map(|space| has_work(space).then_some(space.id)).collect();
-        let next = waiting.iter().find(|id| **id > self.last_served).or(waiting.first());
-        let Some(space) = next.and_then(|id| self.spaces.get_mut(id)) else { return false };
+        let Some(space) = self.next_to_apply().and_then(|id| self.spaces.get_mut(&id)) else { return false };
         self.last_served = space.id;
+        self.agenda.stir(space.id);
         space.guarded(&mut self.core, |space, core| space.apply_inbox(core));
-        waiting.len() > 1 || has_work(space)
+        if space.session.as_ref().is_none_or(|session| session.inbox.is_empty()) {
+            self.agenda.receiving.remove(&space.id);
+        }
+        self.next_to_apply().is_some()
+    }
+
+    fn next_to_apply(&mut self) -> Option<SpaceId> {
+        let receiving = &self.agenda.receiving;
+        let later = receiving.range(self.last_served..).filter(|id| **id != self.last_served);
+        later.chain(receiving.range(..=self.last_served)).copied().find(|id| {
+            self.spaces
+                .get_mut(id)
+                .and_then(|space| space.session.as_mut())
+                .is_some_and(|session| session.inbox.has_work())
+        })
+    }
+
+    /// Gives a space its turn, and notes what it then waits for.
+    fn take_turn(&mut self, id: SpaceId) {
+        let Some(space) = self.spaces.get_mut(&id) else { return };
+        let core = &mut self.core;
+        let (others_wake, outputs) = (core.clock.wake_at.take(), core.outputs.len());
+        space.take_turn(core);
+        if let Some(session) = space.session.as_ref().filter(|session| session.started && !session.covers(0)) {
+            space.route.stand_by(core, session.node);
+        }
+        if core.outputs.range(outputs..).any(|output| matches!(output, Output::Job(_))) {
+            self.agenda.keep_awake(id, core.clock.now);
+        }
+        if space.session.as_ref().is_none_or(|session| session.inbox.is_empty()) {
+            self.agenda.receiving.remove(&id);
+        }
+        // Without a link, an outbox waits for nothing but a dial.
+        let is_saving =
+            !space.outbox.changes.is_empty() && (core.links.is_up() || core.store.synced() < core.store.committed());
+        let is_held = space.session.as_ref().is_some_and(|session| session.inbox.is_held);
+        let is_restless = is_saving
+            || is_held
+            || space.syncs.are_waiting() && core.links.is_up()
+            || !space.reclaim.is_idle()
+            || space.stash.payloads().next().is_some();
+        self.agenda.plan(id, std::mem::replace(&mut core.clock.wake_at, others_wake), is_restless, core.clock.now);
     }
 
     fn take_turns(&mut self) {
         self.stirred = false;
-        self.spaces.values_mut().for_each(|space| space.take_turn(&mut self.core));
+        let core = &self.core;
+        let setting = Setting {
+            link_changes: core.links.changes,
+            map_version: core.config.map.version,
+            needs_scrub: core.store.needs_scrub(),
+            disk_works: core.check_disk().is_ok(),
+        };
+        let due = self.agenda.take_due(setting, core.clock.now);
+        due.unwrap_or_else(|| self.spaces.keys().copied().collect()).into_iter().for_each(|id| self.take_turn(id));
         self.download();
         self.upload();
         self.renew_credit();
         self.core.tend_links();
         self.collect_store_jobs();
         self.core.start_sync();
+        let clock = &mut self.core.clock;
+        clock.wake(if self.core.links.changes == setting.link_changes {
+            self.agenda.next_wake(clock.now)
+        } else {
+            clock.now
+        });
     }
 
     fn queue(&mut self, conn: ConnId, message: ToDevice, bytes: usize) {
@@ -189,6 +249,8 @@ impl Replica {
         let Some(space) = self.core.channels.get(&channel).and_then(|space| self.spaces.get_mut(space)) else { return };
         let Some(session) = space.session.as_mut().filter(|session| session.conn == conn) else { return };
         space.meter.received += bytes as u64;
+        self.agenda.receiving.insert(space.id);
+        space.meter.lag.hear(&message, bytes);
         if session.receive(message, bytes, self.core.clock.now) {
             space.meter.content_bytes += bytes as u64;
         }
@@ -291,12 +353,14 @@ impl Replica {
                 }
                 instep_payload::Output::Fetched(key) => {
                     if let Some(space) = self.spaces.get_mut(&key.space) {
+                        self.agenda.stir(key.space);
                         space.guarded(core, |space, core| space.payload_arrived(core, &key));
                         core.clock.again();
                     }
                 }
                 instep_payload::Output::Setback(key, setback) => {
                     let Some(space) = self.spaces.get_mut(&key.space) else { continue };
+                    self.agenda.stir(key.space);
                     match setback {
                         Setback::Disk(error) => {
                             space.meter.storage_full = error.kind() == std::io::ErrorKind::StorageFull

@@ -7,6 +7,7 @@
 //! A local write goes through `outbox`: it is stored, offered, and dropped once the index covers it. All that comes from
 //! the cluster goes through `stream`. `read` lays the first over the second.
 
+mod agenda;
 mod config;
 mod content;
 mod core;
@@ -18,6 +19,7 @@ mod heal;
 mod links;
 mod meta;
 mod outbox;
+mod problem;
 mod read;
 mod reclaim;
 mod replay;
@@ -40,6 +42,7 @@ pub use instep_payload::DamagedPayload;
 pub use instep_store::{FSYNC_JOB, Report};
 pub use instep_wire::{ConnId, Now};
 pub use outbox::{Edit, LongWrite, Stored, Target, Written};
+pub use problem::Problem;
 pub use replica::Replica;
 pub use stream::PREPARE_JOB;
 pub use verify::verify;

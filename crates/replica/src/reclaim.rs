@@ -51,6 +51,10 @@ impl Reclaim {
         }
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.due.is_empty() && self.payloads.is_empty() && self.running.is_none()
+    }
+
     /// Stops a job that goes by an earlier idea of what is wanted.
     pub fn interrupt(&mut self) {
         if let Some(running) = &mut self.running {

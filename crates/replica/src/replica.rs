@@ -11,6 +11,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use crate::{
     Commit, Config, Edit, Error, LongWrite, Result, Stager, Stored, SyncToken, Written,
+    agenda::Agenda,
     core::{Clock, Core},
     heal::Scrub,
     meta::{self, Joined, Table, undamaged},
@@ -23,6 +24,7 @@ pub struct Replica {
     pub(crate) core: Core,
     pub(crate) spaces: BTreeMap<SpaceId, Space>,
     pub(crate) scrub: Scrub,
+    pub(crate) agenda: Agenda,
     /// Whether there has been input since the spaces last took their turn.
     pub(crate) stirred: bool,
     /// Whether an inbox has work for the next slice.
@@ -79,8 +81,15 @@ impl Replica {
             space.must_reload = undamaged(space.load(&mut core))?.is_none();
             spaces.insert(id, space);
         }
-        let mut replica =
-            Self { core, spaces, scrub, stirred: true, is_applying: false, last_served: SpaceId::default() };
+        let mut replica = Self {
+            core,
+            spaces,
+            scrub,
+            agenda: Agenda::default(),
+            stirred: true,
+            is_applying: false,
+            last_served: SpaceId::default(),
+        };
         replica.heal();
         Ok(replica)
     }
@@ -102,8 +111,9 @@ impl Replica {
         if matches!(&selection, Selection::Only(types) if types.len() > TYPES_PER_SPACE) {
             return Err(Error::TooLarge(format!("at most {TYPES_PER_SPACE} types can be selected")));
         }
-        if let Some(space) = self.spaces.get_mut(&space) {
-            return space.select(&mut self.core, selection);
+        if self.spaces.contains_key(&space) {
+            let (space, core) = self.enter(space, now)?;
+            return space.select(core, selection);
         }
         if self.spaces.len() >= CHANNELS {
             return Err(Error::TooLarge(format!("a device can join at most {CHANNELS} spaces")));
@@ -117,6 +127,7 @@ impl Replica {
         // If damage took the space's record, its outbox may still be there.
         joined.must_reload = joined.load(&mut self.core).is_err();
         self.spaces.insert(space, joined);
+        self.agenda.stir(space);
         Ok(commit)
     }
 
@@ -197,6 +208,7 @@ impl Replica {
     /// Drops every cursor and subscribes anew, so that the index is compared with a node's.
     pub fn forget_cursors(&mut self, now: Now) -> Result<Commit> {
         self.stir(now);
+        self.agenda.stir_all();
         let forget = |core: &mut Core| self.spaces.values_mut().try_for_each(|space| space.forget_cursors(core));
         Ok(self.core.transact(forget)?.0)
     }
@@ -232,6 +244,7 @@ impl Replica {
     #[doc(hidden)]
     pub fn store_mut(&mut self) -> &mut Store {
         self.stirred = true;
+        self.agenda.stir_all();
         &mut self.core.store
     }
 
@@ -239,6 +252,12 @@ impl Replica {
     #[doc(hidden)]
     pub fn outbox_work(&self, space: SpaceId) -> Result<crate::outbox::Work> {
         Ok(self.space(space)?.outbox.work)
+    }
+
+    /// How many turns the spaces have taken, for tests that count work.
+    #[doc(hidden)]
+    pub fn turns(&self) -> u64 {
+        self.agenda.turns
     }
 
     pub(crate) fn stir(&mut self, now: Now) {
@@ -252,7 +271,9 @@ impl Replica {
 
     fn enter(&mut self, id: SpaceId, now: Now) -> Result<(&mut Space, &mut Core)> {
         self.stir(now);
-        Ok((self.spaces.get_mut(&id).ok_or(Error::NotJoined(id))?, &mut self.core))
+        let space = self.spaces.get_mut(&id).ok_or(Error::NotJoined(id))?;
+        self.agenda.keep_awake(id, self.core.clock.now);
+        Ok((space, &mut self.core))
     }
 }
 

@@ -52,6 +52,10 @@ pub(crate) struct Route {
     rivals: Vec<ConnId>,
     /// When to try the owner of choice again, and the dial that does.
     homing: Option<(Now, Option<ConnId>)>,
+    /// Whether a node has been dialled again since things last worked.
+    has_redialled: bool,
+    /// Whether the next owner has been dialled ahead of need, during this stream.
+    has_stood_by: bool,
     /// The last late dial that has been considered.
     late: Option<ConnId>,
 }
@@ -70,6 +74,8 @@ impl Route {
             backoff: Backoff::default(),
             rivals: Vec::new(),
             homing: None,
+            has_redialled: false,
+            has_stood_by: false,
             late: core.links.late,
         }
     }
@@ -98,7 +104,7 @@ impl Route {
 
     /// Notes the node whose stream has begun.
     pub fn served_by(&mut self, node: NodeIndex) {
-        self.homing = None;
+        (self.homing, self.has_stood_by) = (None, false);
         self.relay = Some(node).filter(|node| !self.owners.contains(node));
         self.note_host(node);
     }
@@ -137,7 +143,7 @@ impl Route {
         if !is_slow || !self.detour.is_empty() {
             return false;
         }
-        self.dial_two_owners(core);
+        self.dial_rival(core);
         let open = &core.links.open;
         let rival = self.rivals.first().and_then(|rival| open.get(rival)).filter(|link| !link.up);
         if self.rivals.len() == 1 && self.attempts == 0 && rival.is_some_and(|link| core.clock.due(link.doubtful_at()))
@@ -160,21 +166,46 @@ impl Route {
         true
     }
 
-    /// Dials the owner whose turn it is and the next, once and only beside a first attempt.
+    /// Dials the owner whose turn it is and the next, once and only beside a first attempt that is no redial.
     pub fn dial_two_owners(&mut self, core: &mut Core) {
+        if !self.has_redialled {
+            self.dial_rival(core);
+        }
+    }
+
+    fn dial_rival(&mut self, core: &mut Core) {
         if self.rivals.is_empty() && self.attempts == 0 {
             core.dial(self.owner(0));
             self.rivals.extend(core.dial(self.owner(1)));
         }
     }
 
+    /// During a catch-up on a good link, has a connection to the next owner ready, in case this one's node dies.
+    pub fn stand_by(&mut self, core: &mut Core, serving: NodeIndex) {
+        if core.links.is_receiving() && !core.links.is_thin() && !self.has_stood_by && serving == self.owner(0) {
+            self.has_stood_by = true;
+            core.dial(self.owner(1));
+        }
+    }
+
+    /// Whether every owner has been tried in vain.
+    pub fn has_tried_all(&self) -> bool {
+        self.attempts >= OWNERS
+    }
+
     /// Forgets past failures.
     pub fn worked(&mut self) {
         (self.attempts, self.backoff, self.rivals) = (0, Backoff::default(), Vec::new());
+        self.has_redialled = false;
     }
 
     /// Moves on from `node`, unless the route has moved on already.
     pub fn failed(&mut self, core: &mut Core, node: NodeIndex) {
+        // On a thin link, the link is the likelier cause, and the same node can go on where it was.
+        let is_cut = core.links.is_thin() && core.links.to(node).is_none() && self.host == Some(node);
+        if is_cut && self.attempts == 0 && self.rivals.is_empty() && !std::mem::replace(&mut self.has_redialled, true) {
+            return;
+        }
         if node == self.node() && self.detour.pop().is_none() {
             self.turn += 1;
             // All the owners may have been replaced while the device was away. Any other node then has the newer map.
@@ -206,6 +237,13 @@ impl Route {
         self.attempts += 1;
         if self.attempts.is_multiple_of(OWNERS) {
             self.backoff.pause(core);
+            // Spaces try again together, so that many of them dial no more often than one.
+            let (now, links) = (core.clock.now, &mut core.links);
+            let pause = self.backoff.until - now;
+            if !(now + pause / 2..now + (2 * pause).min(LONGEST_PAUSE)).contains(&links.retry_at) {
+                links.retry_at = self.backoff.until;
+            }
+            self.backoff.until = links.retry_at;
         }
     }
 }

@@ -175,6 +175,7 @@ impl Space {
             self.rest = Backoff::default();
         }
         self.meter.storage_full = matches!(error, Error::StorageFull);
+        self.meter.lag.storage_failure = Some(error.to_string());
         self.reload(core);
     }
 
@@ -195,7 +196,7 @@ impl Space {
             core.store.commit()?;
         }
         if core.store.committed() > before {
-            (self.meter.moved, self.meter.storage_full) = (true, false);
+            (self.meter.moved, self.meter.storage_full, self.meter.lag.storage_failure) = (true, false, None);
         }
         let Uncommitted { changed, events, .. } = std::mem::take(&mut self.uncommitted);
         changed.into_iter().for_each(|(ty, objects)| core.tell(Event::Changed { space: self.id, ty, objects }));

@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, time::Duration};
 use instep_model::{Digest, TypeName, space_digest};
 use instep_wire::Now;
 
-use crate::{Counts, Error, Event, Link, Progress, Result, Status, core::Core, space::Space, syncs::DENIED};
+use crate::{
+    Counts, Error, Event, Link, Problem, Progress, Result, Status, core::Core, problem::Lag, space::Space,
+    syncs::DENIED,
+};
 
 const PROGRESS_PAUSE: Duration = Duration::from_millis(250);
 /// A beat is recent for three beats and this long.
@@ -18,6 +21,7 @@ struct Flags {
     in_step: bool,
     index_complete: bool,
     storage_full: bool,
+    problem: Option<Problem>,
 }
 
 /// Where the current download began.
@@ -37,6 +41,7 @@ pub(crate) struct Meter {
     /// Whether counts or the digest may have changed since the last event.
     pub moved: bool,
     pub storage_full: bool,
+    pub lag: Lag,
     told: Option<(Flags, Now)>,
     download: Option<Download>,
 }
@@ -96,22 +101,24 @@ impl Space {
         session.beat.filter(|_| is_whole).map(|(_, at)| at + 3 * core.config.beat + BEAT_GRACE)
     }
 
-    fn flags(&self, core: &Core, now: Now) -> Flags {
+    fn flags(&self, core: &Core, in_step: bool) -> Flags {
         let link = match self.session.as_ref().filter(|session| session.started) {
             Some(session) if core.links.open.contains_key(&session.conn) => Link::Connected(session.node),
             _ if self.is_denied() => Link::Denied(DENIED.into()),
             _ => Link::Connecting,
         };
         Flags {
+            problem: self.problem(core),
             link,
-            in_step: self.in_step_until(core).is_some_and(|until| now < until),
+            in_step,
             index_complete: self.is_index_complete(core),
             storage_full: self.meter.storage_full || matches!(core.check_disk(), Err(Error::StorageFull)),
         }
     }
 
     pub fn status(&self, core: &Core, now: Now) -> Result<Status> {
-        let Flags { link, in_step, index_complete, storage_full } = self.flags(core, now);
+        let Flags { link, in_step, index_complete, storage_full, problem } =
+            self.flags(core, self.in_step_until(core).is_some_and(|until| now < until));
         let by_type = self.counts(core);
         let counts = total(&by_type);
         Ok(Status {
@@ -129,6 +136,9 @@ impl Space {
             link,
             storage_full,
             progress: self.progress(core, &by_type, now),
+            problem,
+            changes_behind: if in_step { 0 } else { self.changes_behind(core) },
+            time_behind: if in_step { Some(Duration::ZERO) } else { self.meter.lag.time(now) },
             by_type: by_type.into_iter().collect(),
         })
     }
@@ -152,10 +162,9 @@ impl Space {
     /// Tells the application when the status has changed.
     pub fn report_progress(&mut self, core: &mut Core) {
         let now = core.clock.now;
-        let flags = self.flags(core, now);
-        if let Some(until) = self.in_step_until(core).filter(|_| flags.in_step) {
-            core.clock.wake(until);
-        }
+        let in_step = self.in_step_until(core).is_some_and(|until| !core.clock.due(until));
+        self.watch_lag(core, in_step);
+        let flags = self.flags(core, in_step);
         let is_due = match &self.meter.told {
             Some((told, at)) if *told == flags => self.meter.moved && core.clock.due(*at + PROGRESS_PAUSE),
             _ => true,

@@ -230,4 +230,10 @@ pub struct Status {
     pub storage_full: bool,
     /// The current download.
     pub progress: Progress,
+    /// Why the space is not getting in step, other than a denial.
+    pub problem: Option<crate::Problem>,
+    /// How many changes are known to be missing here, counting one for each pending object.
+    pub changes_behind: u64,
+    /// How long ago the index last had all that was saved: zero in step, and `None` if it has not since opening.
+    pub time_behind: Option<Duration>,
 }

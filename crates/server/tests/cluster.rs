@@ -66,6 +66,21 @@ fn a_large_payload_is_served_to_the_node_that_asks() {
 }
 
 #[test]
+fn a_grant_takes_few_bytes_however_many_members_there_are() {
+    let cluster = TestCluster::start(3);
+    let space = cluster.create_space("north");
+    let crowd: Vec<_> = (0..10_000).map(|_| DeviceId(instep_net::fresh_random())).collect();
+    cluster.grant(space, &crowd, Role::Reader);
+    let client = cluster.client();
+    assert_eq!(block_on(client.members_among(space, &crowd)).unwrap(), block_on(client.members(space)).unwrap());
+    let client = cluster.client();
+    let before = block_on(client.set_role(space, &crowd[7..8], None)).unwrap();
+    assert_eq!(before.role(&crowd[7]), Some(Role::Reader));
+    assert!(client.traffic().bytes_received() < 20_000, "{}", client.traffic().bytes_received());
+    assert_eq!(block_on(client.members(space)).unwrap().iter().count(), crowd.len() - 1);
+}
+
+#[test]
 fn roles_decide_who_may_write_and_grant() {
     let cluster = TestCluster::start(3);
     let space = cluster.create_space("north");

@@ -64,6 +64,12 @@ fn why_offline(status: &Status) -> String {
     status.problem.as_deref().map_or("not connected".into(), |problem| format!("not connected: {}", plain(problem)))
 }
 
+fn how_far_behind(status: &Status) -> String {
+    let time = status.seconds_behind.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
+    let time = time.map_or(String::new(), |time| format!(", last current {} ago", HumanDuration(time)));
+    format!("{} known to be missing{time}", count(status.changes_behind, "change"))
+}
+
 fn describe(status: &Status) -> String {
     let state = match status {
         Status { in_step: true, .. } => "in step".into(),
@@ -87,6 +93,9 @@ fn describe(status: &Status) -> String {
         format!("writes    {unsaved} unsaved, {refused} refused"),
         format!("traffic   {} received, {} sent", HumanBytes(status.bytes_received), HumanBytes(status.bytes_sent)),
     ];
+    if !status.in_step && (status.changes_behind > 0 || status.seconds_behind.is_some()) {
+        lines.insert(2, format!("behind    {}", how_far_behind(status)));
+    }
     if let Some(progress) = status.progress {
         let left = progress.seconds_left.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
         let left = left.map_or(String::new(), |left| format!(", about {} left", HumanDuration(left)));
@@ -124,7 +133,7 @@ pub fn wait_until_synced(space: &Space, before: &Status, timeout: Option<Duratio
         }
     });
     let started = Instant::now();
-    let (mut last_connected, mut told, mut most_left) = (started, false, 0);
+    let (mut last_connected, mut told, mut told_held_up, mut most_left) = (started, false, false, 0);
     let bar = object_bar("syncing", 0);
     let after = loop {
         if let Ok(synced) = outcome.recv_timeout(PROGRESS_INTERVAL) {
@@ -139,14 +148,19 @@ pub fn wait_until_synced(space: &Space, before: &Status, timeout: Option<Duratio
         if status.connected {
             last_connected = Instant::now();
         }
+        let held_up = status.problem.as_deref().filter(|_| status.connected);
+        let held_up = held_up.map(|problem| format!("{}; {}", plain(problem), how_far_behind(&status)));
         if timeout.map_or(last_connected.elapsed() > OFFLINE_LIMIT, |timeout| started.elapsed() > timeout) {
-            let why = if status.connected { "out of time".into() } else { why_offline(&status) };
+            let why = if status.connected { held_up.unwrap_or("out of time".into()) } else { why_offline(&status) };
             let left =
                 format!("{} pending and {} unsaved", count(status.pending, "object"), count(status.unsaved, "change"));
             return Err(failure(Code::TimedOut, format!("gave up with {left}: {why}")));
         }
         if last_connected.elapsed() > OFFLINE_NOTICE && !std::mem::replace(&mut told, true) {
             bar.suspend(|| note(format_args!("{}; still trying", why_offline(&status))));
+        }
+        if let Some(held_up) = held_up.filter(|_| !std::mem::replace(&mut told_held_up, true)) {
+            bar.suspend(|| note(held_up));
         }
     };
     drop(bar);

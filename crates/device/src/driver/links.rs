@@ -58,7 +58,7 @@ impl Links {
             open: HashMap::new(),
             inbox,
             window: Arc::new(Semaphore::new(WINDOW_BYTES)),
-            last_failure: None,
+            last_failure: options.offline.then(|| "the device was opened offline".into()),
         };
         (links, received)
     }

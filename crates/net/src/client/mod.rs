@@ -12,7 +12,7 @@ use instep_wire::{Malformed, Refusal};
 pub use session::Session;
 use tokio::time::Instant;
 
-use crate::{Dialer, Endpoint, LinkError, TcpDialer};
+use crate::{Dialer, Endpoint, LinkError, TcpDialer, Traffic};
 
 const PATIENCE: Duration = Duration::from_secs(20);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -94,6 +94,11 @@ impl Client {
     /// The newest map that the client has seen.
     pub fn map(&self) -> ClusterMap {
         self.map.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    /// The bytes that the client and its clones have moved.
+    pub fn traffic(&self) -> &Traffic {
+        self.endpoint.traffic()
     }
 
     /// Keeps `offered` if it is a newer map of the same cluster.

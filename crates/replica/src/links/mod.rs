@@ -27,6 +27,9 @@ const UNUSED: Duration = Duration::from_secs(30);
 const SLOW_DIAL: Duration = Duration::from_millis(300);
 /// How late a heartbeat may be on a good link.
 const HEARTBEAT_SLACK: Duration = Duration::from_millis(300);
+/// A link is thin below 2 Mbit/s, or above this round trip.
+pub(crate) const THIN_BYTES_PER_S: f64 = 250e3;
+const LONG_ROUND_TRIP: Duration = Duration::from_millis(400);
 
 /// A node's request for part of a payload, not yet answered in full.
 #[derive(Debug)]
@@ -118,6 +121,12 @@ pub(crate) struct Links {
     overdue: BTreeMap<ConnId, Connection>,
     /// The last of them that has got through.
     pub late: Option<ConnId>,
+    /// How often a connection has come up or gone.
+    pub changes: u64,
+    /// The last node that was given up or passed over, and why, unless a dial has worked since.
+    pub failure: Option<(NodeIndex, &'static str)>,
+    /// When the pause ends that a space last began after finding no node.
+    pub retry_at: Now,
     round_trip: Duration,
     /// How long a message from a node waits behind feed and content, as of the last input.
     queue: Duration,
@@ -133,6 +142,26 @@ impl Links {
     /// The connection to `node`, if it is up and has missed no heartbeat.
     pub fn heard_from(&self, node: NodeIndex, now: Now) -> Option<ConnId> {
         self.to(node).filter(|(_, link)| !link.is_quiet(now)).map(|(conn, _)| conn)
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.open.values().any(|link| link.up)
+    }
+
+    /// Whether the link is known to be thin or long.
+    pub fn is_thin(&self) -> bool {
+        let best = [self.uplink.bytes_per_s(), self.downlink.bytes_per_s()].into_iter().flatten().reduce(f64::max);
+        self.round_trip > LONG_ROUND_TRIP || best.is_some_and(|rate| rate < THIN_BYTES_PER_S)
+    }
+
+    pub fn note_failure(&mut self, conn: ConnId, why: &'static str) {
+        self.failure = self.open.get(&conn).map(|link| (link.node, why)).or(self.failure);
+    }
+
+    /// The measured bytes per second up and down, each if that way is now full.
+    pub fn rates_if_full(&self) -> [Option<f64>; 2] {
+        let is_sending = self.open.values().any(|link| link.is_crossing(link.place(), link.heard));
+        [self.uplink.bytes_per_s().filter(|_| is_sending), self.downlink.bytes_per_s().filter(|_| self.is_receiving())]
     }
 
     /// The network's round trip, going by the quickest connection. Any other may be waiting for its node.
@@ -248,6 +277,7 @@ impl Core {
         let Some(link) = self.links.open.get_mut(&conn) else { return };
         let round_trip = now.saturating_sub(link.heard) / 2;
         (link.up, link.heard, link.used, link.path) = (true, now + 2 * round_trip, now, Path::new(round_trip));
+        (self.links.changes, self.links.failure) = (self.links.changes + 1, None);
         self.links.downlink.dialled(round_trip);
         self.links.uplink.first_bytes = self.links.uplink.first_bytes.max(self.links.downlink.first_window_bytes());
         self.links.review(now);
@@ -298,6 +328,7 @@ impl Core {
     /// Forgets a connection that has ended. Its spaces notice at their next turn.
     pub fn forget_link(&mut self, conn: ConnId) {
         if let Some(link) = self.links.open.remove(&conn) {
+            self.links.changes += 1;
             link.path.ended(&mut self.links.uplink, link.heard.saturating_sub(self.links.queue));
         }
         self.links.overdue.remove(&conn);
@@ -323,9 +354,11 @@ impl Core {
     /// Has the spaces go on without a dial, which itself goes on unless an older one to its node does.
     fn pass_over(&mut self, conn: ConnId) {
         let Some(node) = self.links.open.get(&conn).map(|link| link.node) else { return };
+        self.links.note_failure(conn, "no answer while connecting");
         if self.links.overdue.values().any(|link| link.node == node) {
             return self.close(conn, "the dial took too long");
         }
+        self.links.changes += 1;
         self.links.overdue.extend(self.links.open.remove_entry(&conn));
         self.clock.again();
     }
@@ -343,6 +376,7 @@ impl Core {
                     self.pass_over(conn);
                 }
             } else if self.clock.due(link.heard + silence) {
+                self.links.note_failure(conn, "it has fallen silent");
                 self.close(conn, "the node is silent");
             } else if self.clock.due(link.used + UNUSED) {
                 self.close(conn, "no space needs it");

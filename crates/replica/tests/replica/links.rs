@@ -128,3 +128,30 @@ fn an_idle_space_costs_under_100_bytes_a_second_and_no_writes_to_flash() {
     assert!(after.bytes_down + after.bytes_up - before.bytes_down - before.bytes_up < 100 * 100);
     assert_eq!(depot.world.disk(depot.crew).writes(), writes);
 }
+
+#[test]
+fn a_space_takes_turns_for_its_own_sake_and_not_for_those_of_others() {
+    const SPACES: u64 = 100;
+    let Depot { mut world, crew, .. } = Depot::new(1);
+    for _ in 1..SPACES {
+        let tablet = Tablet { space: world.create_space(), ..crew };
+        let grant = world.grant(&[tablet], Some(Role::Writer));
+        world.wait_saved(grant);
+        world.select(tablet, &["order"]);
+    }
+    world.run_for(secs(5));
+    let turns_per_s = |world: &mut instep_sim::World, is_writing: bool| {
+        let before = world.replica(crew).turns();
+        for _ in 0..600 {
+            is_writing.then(|| world.create(crew, "order"));
+            world.run_for(ms(50));
+        }
+        (world.replica(crew).turns() - before) / 30
+    };
+    let (idle, writing) = (turns_per_s(&mut world, false), turns_per_s(&mut world, true));
+    assert!(idle < 2 * SPACES && writing < 5 * SPACES, "{idle} {writing}");
+    world.nodes().to_vec().into_iter().for_each(|node| world.crash(node, Crash::Kill));
+    world.run_for(secs(60));
+    let offline = turns_per_s(&mut world, false);
+    assert!(offline < 5 * SPACES, "{offline}");
+}

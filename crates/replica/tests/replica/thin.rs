@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use instep_replica::SaveState;
+use instep_replica::{Problem, SaveState};
 use instep_sim::{Crash, Link, World, ms, secs};
 
 use crate::Depot;
@@ -173,4 +173,44 @@ fn verdicts_come_while_feed_waits_to_be_applied_and_that_feed_is_bounded() {
     depot.world.wait_until("the crew hears of its save", ms(100), is_saved);
     depot.world.hold_jobs(crew.host, None);
     depot.world.sync(crew);
+}
+
+#[test]
+fn a_device_that_is_not_getting_in_step_says_why_and_how_far_behind_it_is() {
+    let mut edge = Edge::new((64, 600));
+    let Depot { crew, space, office, .. } = edge.depot;
+    let world = edge.start();
+    world.create(office, "order");
+    world.sync(office);
+    world.sync(crew);
+    let status = world.status(crew);
+    assert_eq!((status.problem, status.changes_behind), (None, 0));
+
+    // Three times what the link takes.
+    for _ in 0..600 {
+        (0..6).for_each(|_| drop(world.try_create(office, "order", Some(250))));
+        world.run_for(ms(100));
+    }
+    let status = world.status(crew);
+    assert!(
+        matches!(status.problem, Some(Problem::SlowLink { is_upward: false, kbit_per_s: 50..80, .. })),
+        "{status:?}"
+    );
+    assert!(status.changes_behind > 300, "{status:?}");
+    world.try_sync(crew, secs(400)).unwrap();
+    world.wait_until("there is no problem", secs(5), |world| world.status(crew).problem.is_none());
+
+    world.try_create(crew, "order", Some(300_000)).unwrap();
+    world.run_for(secs(20));
+    let problem = world.status(crew).problem;
+    assert!(matches!(problem, Some(Problem::SlowLink { is_upward: true, kbit_per_s: 50..80, .. })), "{problem:?}");
+
+    world.isolate(crew);
+    world.run_for(secs(20));
+    let status = world.status(crew);
+    assert!(matches!(status.problem, Some(Problem::NoLink(_))) && status.time_behind > Some(secs(15)), "{status:?}");
+
+    world.heal();
+    world.owners(space)[1..].iter().for_each(|node| world.crash(*node, Crash::Kill));
+    world.wait_until("it knows why", secs(40), |world| world.status(crew).problem == Some(Problem::NotServed));
 }

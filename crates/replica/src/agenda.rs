@@ -1,0 +1,89 @@
+//! Which spaces take a turn: those that have had input or whose timer is due, and not all that a device has joined.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use instep_model::SpaceId;
+use instep_wire::Now;
+
+/// Every space takes a turn this often, which keeps its connection in use whatever its beat.
+const SWEEP: Duration = Duration::from_secs(10);
+/// For this long after a call or a job of its own, a space shares in every turn, since a job's end names no space.
+const AFTERMATH: Duration = Duration::from_secs(2);
+
+/// What any space may depend on. When it changes, all take a turn.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Setting {
+    pub link_changes: u64,
+    pub map_version: u64,
+    pub needs_scrub: bool,
+    pub disk_works: bool,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Agenda {
+    setting: Setting,
+    sweep_at: Now,
+    stirred: BTreeSet<SpaceId>,
+    /// Spaces that wait for something that all share, such as an fsync or room on a link, each until when at the least.
+    restless: BTreeMap<SpaceId, Now>,
+    timers: BTreeSet<(Now, SpaceId)>,
+    timer_of: BTreeMap<SpaceId, Now>,
+    /// Spaces with frames in their inboxes.
+    pub receiving: BTreeSet<SpaceId>,
+    /// How many turns spaces have taken.
+    pub turns: u64,
+}
+
+impl Agenda {
+    pub fn stir(&mut self, space: SpaceId) {
+        self.stirred.insert(space);
+    }
+
+    pub fn stir_all(&mut self) {
+        self.sweep_at = Now::ZERO;
+    }
+
+    /// Has a space take part in every turn for a while.
+    pub fn keep_awake(&mut self, space: SpaceId, now: Now) {
+        self.restless.insert(space, now + AFTERMATH);
+    }
+
+    /// The spaces whose turn it is, or `None` for all.
+    pub fn take_due(&mut self, setting: Setting, now: Now) -> Option<BTreeSet<SpaceId>> {
+        let mut due = std::mem::take(&mut self.stirred);
+        if std::mem::replace(&mut self.setting, setting) != setting || now >= self.sweep_at {
+            self.sweep_at = now + SWEEP;
+            return None;
+        }
+        due.extend(
+            self.timers.iter().take_while(|(at, _)| *at <= now).map(|(_, space)| space).chain(self.restless.keys()),
+        );
+        Some(due)
+    }
+
+    /// Notes what a space waits for after its turn.
+    pub fn plan(&mut self, space: SpaceId, wake_at: Option<Now>, is_restless: bool, now: Now) {
+        self.turns += 1;
+        let before = match wake_at {
+            Some(at) => self.timer_of.insert(space, at),
+            None => self.timer_of.remove(&space),
+        };
+        if before != wake_at {
+            before.map(|at| self.timers.remove(&(at, space)));
+            self.timers.extend(wake_at.map(|at| (at, space)));
+        }
+        if is_restless {
+            self.restless.entry(space).or_default();
+        } else if self.restless.get(&space).is_some_and(|until| *until <= now) {
+            self.restless.remove(&space);
+        }
+    }
+
+    pub fn next_wake(&self, now: Now) -> Now {
+        let first = if self.stirred.is_empty() { self.timers.first().map(|(at, _)| *at) } else { Some(now) };
+        first.map_or(self.sweep_at, |at| at.min(self.sweep_at))
+    }
+}
