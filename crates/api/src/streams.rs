@@ -23,7 +23,7 @@ use crate::{ApiError, Code, error::Result, limits, server::blocking};
 
 /// How much of a payload is read at once.
 pub const PIECE_BYTES: u64 = 512 << 10;
-/// How long the rest of a refused request is read for.
+/// How long the rest of an answered request is read for.
 const DRAIN_TIME: Duration = Duration::from_secs(2);
 
 /// A request's body, for a thread that may block.
@@ -115,8 +115,8 @@ pub fn download(mut source: impl Read + Send + 'static, length: u64) -> Result<B
     Ok(Body::from_stream(stream::iter([Ok(first)]).chain(rest)))
 }
 
-/// Reads what a refused request still has to send. Many clients read no answer until they have sent all, and would
-/// otherwise see a broken connection in place of the error.
+/// Reads what a request still has to send once it has its answer. Otherwise the connection breaks: in place of the
+/// answer for a client that reads none until it has sent all, and under the next request for one that keeps it open.
 pub async fn drain_unread_body(request: Request, next: Next) -> Response {
     if request.body().is_end_stream() || request.headers().contains_key(EXPECT) {
         return next.run(request).await;
@@ -130,8 +130,6 @@ pub async fn drain_unread_body(request: Request, next: Next) -> Response {
         })
     };
     let response = next.run(Request::from_parts(parts, Body::from_stream(share()))).await;
-    if !response.status().is_success() {
-        drop(timeout(DRAIN_TIME, share().try_for_each(|_| async { Ok(()) })).await);
-    }
+    drop(timeout(DRAIN_TIME, share().try_for_each(|_| async { Ok(()) })).await);
     response
 }
