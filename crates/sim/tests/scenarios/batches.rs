@@ -149,13 +149,13 @@ fn a_sync_that_waits_for_a_slow_disk_lets_no_new_connection_begin_a_later_batch(
     let (mut world, space, _) = cluster(Options::large(4));
     let [writer, office] = [(); 2].map(|()| world.join(space, &["order", "note"]));
     world.sync(office);
-    world.set_disk_stalled(office, true);
+    world.hold_jobs(office.host, Some("sync commits"));
     fill(&mut world, writer, "order", 1, None);
     assert!(world.try_sync(office, secs(1)).is_none());
     world.drop_connections(office, None);
     let written = world.write_batch(writer, creations(300)).unwrap();
     world.run_for(secs(2));
     assert!(world.is_saved(written[0].change) && world.heads(office, written[0].object).is_empty());
-    world.set_disk_stalled(office, false);
+    world.hold_jobs(office.host, None);
     world.settle();
 }
