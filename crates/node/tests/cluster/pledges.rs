@@ -6,6 +6,7 @@ use instep_wire::{End, Verdict};
 
 use crate::{
     client::writer,
+    holes::{damage_for_a_while, reading_from_disk},
     network::{Cluster, admin, info, seconds},
     recovery::assert_no_quorum,
 };
@@ -110,6 +111,24 @@ fn a_wiped_node_neither_votes_nor_is_ready_before_it_has_its_payloads() {
     }
     assert!(cluster.now >= seconds(8));
     cluster.until_ready();
+}
+
+#[test]
+fn a_wiped_node_does_not_recover_from_a_peer_that_has_just_failed_to_read_a_change() {
+    let (mut cluster, space) = reading_from_disk();
+    cluster.freeze(2);
+    let change = cluster.write(0, space, 1, 100).remove(0);
+    cluster.write(0, space, 1, 100);
+    cluster.run(seconds(2));
+    cluster.wipe(1);
+    let undo = damage_for_a_while(&cluster, 0, &change);
+    cluster.start(1);
+    cluster.thaw(2);
+    cluster.run(seconds(3));
+    assert_eq!(cluster.read(1, space), Err(End::Unavailable));
+    undo();
+    cluster.until("it is ready", seconds(30), |it| it.status(1).ready);
+    assert_eq!(cluster.read(1, space), Ok(2));
 }
 
 /// Nodes 0 and 1 were pledged to each other and are released. Gives their disks from that time.
