@@ -5,7 +5,7 @@
 //!
 //! Changes have 100 bytes of payload and are signed beforehand. A third of them start an object, and the rest edit one.
 //! The steady load is 5,000 edits a second, five to an offer. The data goes under `TMPDIR`, so point that at the disk
-//! to be measured. With more than three nodes, the others only stand by, but a refill reads both co-owners in full.
+//! to be measured. With more than three nodes, the others only stand by.
 
 use std::{
     collections::VecDeque,
