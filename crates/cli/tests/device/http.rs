@@ -272,18 +272,14 @@ fn the_openapi_file_is_current() {
 
 #[test]
 fn a_connection_outlasts_a_late_body_that_its_route_has_no_use_for() {
-    use std::io::Write;
-
     let cluster = Cluster::offline();
     let api = cluster.device("tablet", "--all").serve();
-    let mut connection = std::net::TcpStream::connect(api.url.trim_start_matches("http://")).unwrap();
+    let mut connection = TcpStream::connect(api.url.trim_start_matches("http://")).unwrap();
     let head =
         |rest| format!("POST /v1/wake HTTP/1.1\r\nhost: a\r\nauthorization: Bearer {}\r\n{rest}\r\n\r\n", api.token);
     connection.write_all(head("content-length: 2").as_bytes()).unwrap();
     // Gives the server the chance to answer before the body has come.
-    connection.set_read_timeout(Some(std::time::Duration::from_millis(200))).unwrap();
-    drop(connection.peek(&mut [0]));
-    connection.set_read_timeout(None).unwrap();
+    std::thread::sleep(std::time::Duration::from_millis(200));
     connection.write_all(format!("{{}}{}", head("connection: close")).as_bytes()).unwrap();
     assert_eq!(std::io::read_to_string(connection).unwrap().matches("200 OK").count(), 2);
 }
