@@ -14,8 +14,7 @@ use instep_wire::{Channel, ConnId, Now, PayloadKey, ToNode};
 use rand::rngs::StdRng;
 
 use crate::{
-    Commit, Config, Error, Event, Output, Result, Stager, deleted::LiveTrees, links::Links, replay::LongHistories,
-    value::Checkpoints,
+    Commit, Config, Error, Event, Output, Result, Stager, links::Links, replay::LongHistories, value::Checkpoints,
 };
 
 /// How long received data may go without an fsync. It can be fetched again, so a slow pace costs little and saves flash.
@@ -86,7 +85,6 @@ pub(crate) struct Core {
     pub lost_payloads: Mutex<BTreeSet<PayloadKey>>,
     pub long_histories: LongHistories,
     pub checkpoints: Checkpoints,
-    pub live_trees: LiveTrees,
     pub links: Links,
     pub clock: Clock,
     pub rng: StdRng,

@@ -11,7 +11,6 @@ mod agenda;
 mod config;
 mod content;
 mod core;
-mod deleted;
 mod drive;
 mod error;
 mod event;

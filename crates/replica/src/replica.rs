@@ -65,7 +65,6 @@ impl Replica {
             lost_payloads: Default::default(),
             long_histories: Default::default(),
             checkpoints: Default::default(),
-            live_trees: Default::default(),
             links: Default::default(),
             clock: Clock { now, wake_at: Some(now) },
             salt: rng.random(),

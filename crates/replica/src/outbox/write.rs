@@ -8,7 +8,7 @@ use instep_store::Store;
 use instep_wire::Record;
 
 use super::{Lane, Overlay, Queued, Seq, Signed, batches::Binder, encode_record, put_record, sign::Placed};
-use crate::{Commit, Content, Error, Event, Result, State, core::Core, space::Space};
+use crate::{Commit, Content, Error, Event, Result, State, core::Core, meta::undamaged, space::Space};
 
 /// A write of this many edits goes to the system at once. Each job that has to fsync it would otherwise take a copy.
 const MANY_EDITS: usize = 1024;
@@ -254,7 +254,7 @@ impl Space {
                 let (ty, stub) = self.locate(core, tree)?;
                 self.check_writable(core, &ty)?;
                 if let Some(stub) = &stub
-                    && core.live_trees.is_deleted(&core.store, self.id, &ty, stub)?
+                    && undamaged(core.store.is_deleted(self.id, &ty, stub.id, &stub.held))? == Some(true)
                 {
                     return Err(Error::Deleted(tree));
                 }
