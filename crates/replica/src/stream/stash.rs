@@ -162,7 +162,12 @@ impl Space {
                 self.drain_stash(core, ty, stub)
             }
             Outcome::Stored | Outcome::Held | Outcome::NotNeeded => Ok(()),
+            // What waits is stored later without another look, so the known heads have to cover it.
+            Outcome::NeedsParents if stub.is_present() => Ok(()),
             _ => {
+                if stub.is_present() {
+                    stub.known.advance(&change);
+                }
                 self.stash_change(core, ty, detached(change)?, outcome);
                 Ok(())
             }

@@ -196,6 +196,20 @@ fn a_change_shows_only_with_heads_that_the_node_had_even_another_node() {
     assert_eq!(script.replica.entry(space(), beyond.tree()).unwrap().heads, both);
 }
 
+/// A history that was rebuilt does not say what its changes did to the heads.
+#[test]
+fn a_fork_that_waits_for_its_payload_is_among_the_heads() {
+    let mut script = Script::new(ADMIN, false);
+    let (first, lacked) = (script.first.clone(), script.lacked.clone());
+    script.feed(ty("order"), bare([&lacked]), FRONTIER - 2, None);
+    script.assert_holds(&[&lacked]);
+    let payload = Payload::Large { len: 1 << 20, hash: instep_model::PayloadHash([1; 32]) };
+    let fork = Change::sign(&key(ADMIN), first.tree(), Heads::one(first.id()), 0, Kind::Opaque, payload).unwrap();
+    script.feed(ty("order"), bare([&fork]), FRONTIER - 1, None);
+    let heads = script.replica.entry(space(), first.tree()).unwrap().heads;
+    assert_eq!(heads, Heads::from_iter([lacked.id(), fork.id()]));
+}
+
 /// A relay's copy of one type can be behind its copy of another.
 #[test]
 fn a_relay_s_position_in_one_type_says_nothing_of_the_heads_of_another() {
