@@ -2,7 +2,7 @@
 //!
 //! Each function gives no frame if a job has to make it first. The session then stands still until that has ended.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use instep_model::TypeName;
 use instep_wire::{End, Goal, Now, ToDevice};
@@ -19,6 +19,8 @@ use crate::{
 
 /// A round with this many changes moves its goal to one that a crowd shares.
 const LONG_ROUND_CHANGES: u64 = 16_384;
+/// How many different times within a beat its rounds can begin at.
+const PHASES: u32 = 4;
 
 type Framed = Result<Option<ToDevice>, End>;
 
@@ -84,7 +86,10 @@ impl Session {
     pub fn round_frame(&mut self, turn: &mut Turn<'_, '_>) -> Framed {
         let mut round = match self.round.take() {
             Some(round) => round,
-            None => self.begin_round(turn)?,
+            None => {
+                let goal = turn.origin.take_cut(turn.space, turn.now)?;
+                self.begin_round(turn.space, goal, turn.now)
+            }
         };
         let frame = self.advance(turn, &mut round)?;
         if frame.is_none() && round.walk.aim == Aim::Heads && round.walk.place == usize::MAX {
@@ -94,19 +99,14 @@ impl Session {
         Ok(frame)
     }
 
-    fn begin_round(&mut self, turn: &mut Turn<'_, '_>) -> Result<Round, End> {
-        let is_regular = self.next_round.1 && !self.is_awaited;
-        let goal = match turn.space.cuts.newest() {
-            Some(newest) if is_regular => newest.clone(),
-            _ => turn.origin.take_cut(turn.space, turn.now)?,
-        };
+    pub(super) fn begin_round(&mut self, space: &Space, goal: Arc<Mark>, now: Now) -> Round {
         (self.flushing, self.flushed) = (None, goal.offset);
-        let mut round = self.new_round(turn.space, self.token, goal, turn.now);
-        if is_regular && !self.is_relay {
-            round.pace(self.changes_to(turn.space, &round.walk.goal), self.beat);
+        let mut round = self.new_round(space, self.token, goal, now);
+        if self.next_round.1 && !self.is_awaited && !self.is_relay {
+            round.pace(self.changes_to(space, &round.walk.goal), self.beat);
             round.is_to_share = false;
         }
-        Ok(round)
+        round
     }
 
     pub(super) fn new_round(&self, space: &Space, token: u64, goal: Arc<Mark>, now: Now) -> Round {
@@ -182,7 +182,10 @@ impl Session {
             Standing::Ended(why) => return Err(why),
             standing => standing == Standing::Ready,
         };
+        // Beats keep to a few phases, so that devices in step share their runs.
         let (due, age) = (round.began + self.beat, turn.space.cuts.age(goal, now));
+        let due = due - Duration::from_nanos((due.as_nanos() % (self.beat / PHASES).as_nanos()) as u64);
+        self.told_token = (!round.is_resumed).then_some(round.token);
         self.behind = !is_ready || age > self.beat + self.beat.max(FLUSH * 4);
         self.content_owed_since.take_if(|_| self.tracks.iter().all(|track| track.trailing.is_none()));
         // Otherwise a later barrier has passed, or a save is to be shown, and the next round is due.

@@ -47,6 +47,8 @@ pub(crate) struct Session {
     barriers: VecDeque<(u64, u64)>,
     /// The token of the last barrier passed.
     token: u64,
+    /// That of the last round that ended.
+    told_token: Option<u64>,
     /// Whether a `sync` waits for a round with that token, and for its content.
     is_awaited: bool,
     /// Until when a save gets a round of its own, and the last token after which one could.
@@ -99,6 +101,7 @@ impl Session {
             sampling: Sampling::NotAsked,
             barriers: VecDeque::from([(opening.token, barrier)]),
             token: 0,
+            told_token: None,
             is_awaited: opening.is_awaited,
             opening: Some((cursors, opening)),
             echo_until: None,
@@ -201,6 +204,9 @@ impl Session {
             let is_due = now >= (paused_at + config.content_patience).max(space.changed_at + QUIET);
             self.next_round = (if is_due && has_news { now } else { now + self.beat.max(QUIET) }, false);
         }
+        if self.round.is_none() && self.is_routine() && now >= self.next_round.0 {
+            self.round = Some(self.begin_round(space, newest.clone(), now));
+        }
         let may_flush = match &self.round {
             _ if self.paused_at.is_some() && self.content_owed_since.is_none() => false,
             Some(round) if round.is_awaited || round.walk.aim == Aim::Content => false,
@@ -211,6 +217,11 @@ impl Session {
             self.flushed = newest.offset;
             self.flushing = Some(Walk::new(newest, Aim::Content));
         }
+    }
+
+    /// Whether any cut will do for the next round. It then begins at a flush, and shares that cut with other sessions.
+    fn is_routine(&self) -> bool {
+        !self.is_awaited && self.told_token == Some(self.token)
     }
 
     /// When a flush is next needed if nothing changes.
@@ -233,7 +244,8 @@ impl Session {
     }
 
     pub fn has_round_due(&self, now: Now) -> bool {
-        self.is_flowing() && self.round.as_ref().map_or(now >= self.next_round.0, |round| round.is_due(now))
+        self.is_flowing()
+            && self.round.as_ref().map_or(now >= self.next_round.0 && !self.is_routine(), |round| round.is_due(now))
     }
 }
 

@@ -25,11 +25,11 @@ pub(super) fn put_plain(out: &mut Vec<u8>, bytes: &[u8]) {
 pub(super) fn put(out: &mut Vec<u8>, bytes: &[u8], effort: Effort) {
     let pack = |level| zstd::bulk::compress(bytes, level).ok().filter(|packed| packed.len() + 8 < bytes.len());
     // The quick attempt also shows whether a thorough one could gain anything.
-    let Some(mut packed) = (bytes.len() >= LEAST_BYTES).then(|| pack(1)).flatten() else {
+    let Some(mut packed) = (bytes.len() >= LEAST_BYTES).then(|| pack(3)).flatten() else {
         return put_plain(out, bytes);
     };
     if effort == Effort::Thorough {
-        packed = pack(12).filter(|better| better.len() < packed.len()).unwrap_or(packed);
+        packed = pack(9).filter(|better| better.len() < packed.len()).unwrap_or(packed);
     }
     put_varint(out, (bytes.len() as u64) << 1 | 1);
     put_varint(out, packed.len() as u64);
