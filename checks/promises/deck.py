@@ -32,7 +32,7 @@ class Deck(Moves):
         self.usual = [*self.gentle, *self.opening[1:4], faults.wipe, faults.rewind_unannounced, faults.resize]
         self.usual += [starts.hide_saved_change] * 2 + [starts.hide_revocation, starts.wipe_in_turn]
         self.usual += [starts.stop_beside_dead_node, writes.sync_beside_batches, writes.join_many_heads]
-        self.usual += [writes.flap_thin_link]
+        self.usual += [writes.flap_thin_link, starts.ravage_node]
         # Each with the seconds that must be left for it.
         self.slow: dict[Fault, int] = {faults.replace: 60, starts.outlive_dead_node: 240}
 

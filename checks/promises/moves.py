@@ -51,6 +51,11 @@ class Moves:
     def _restarting(self, device: Device) -> AbstractContextManager[None]:
         return self.rig.during(device.name, "restart")
 
+    def _dismiss(self, client: Client) -> None:
+        client.wait_until_nothing_is_unsaved()
+        self.rig.note(client.device.name, "dismiss", client.space)
+        client.device.verify()
+
     def _probe(self) -> None:
         prober = self.cast.prober
         with self.rig.during(prober.client.device.name, "must_save", prober.client.space):

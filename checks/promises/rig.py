@@ -4,6 +4,7 @@ import os
 import signal
 import subprocess
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -142,6 +143,24 @@ class Process:
             data[offset] ^= 0xFF
             path.write_bytes(data)
             self.rig.note(self.name, "damage", path=str(path), offset=offset)
+
+    def ravage(self, chance: Random) -> None:
+        """Overwrites a long run of, cuts short or removes a large file in two folders of the stopped process."""
+        folders = defaultdict(list)
+        for path in sorted(self.data.rglob("*")):
+            if path.is_file() and path.stat().st_size > 4096:
+                parts = path.relative_to(self.data).parts
+                folders[parts[: 2 if parts[0] == "store" else 1]].append(path)
+        for paths in chance.sample(list(folders.values()), 2):
+            path, how = chance.choice(paths), chance.choice(["overwrite", "overwrite", "cut", "remove"])
+            data = path.read_bytes()
+            start = chance.randrange(max(1, len(data.rstrip(b"\0"))))
+            end = min(len(data), start + chance.choice([4096, 100_000]))
+            if how == "remove":
+                path.unlink()
+            else:
+                path.write_bytes(data[:start] + (b"" if how == "cut" else chance.randbytes(end - start) + data[end:]))
+            self.rig.note(self.name, "damage", path=str(path), how=how, offset=start, end=end)
 
     def damage_bytes(self, marker: bytes) -> bool:
         """Flips one bit in each copy of the marker, in whichever files of the stopped process have one."""

@@ -6,8 +6,9 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 
 from cluster import NEW_COPY, OLD_COPY, Node
-from load import RECEIPT, SIZES, User
+from load import RECEIPT, SIZES, TYPES, User
 from moves import Moves
+from network import Link
 from record import Entry
 from rig import wait_for
 
@@ -68,9 +69,10 @@ class Starts(Moves):
     def only_holder_away(self, third_is: str, harm: str, holder_is: str, size: int) -> Iterator[Node]:
         """A change is saved on two owners. One comes back without it, beside the third, while the other is away."""
         starter, holder, third = self._owners(self.cast.courier)
-        starter.back_up(NEW_COPY)
         with ExitStack() as until_the_end:
             with self._away(third, third_is):
+                # The third has seen nothing later, so it cannot tell that the copy is old.
+                starter.back_up(NEW_COPY)
                 receipt, payload = self._leave_receipt(size)
                 starter.stop()
                 until_the_end.enter_context(self._away(holder, holder_is))
@@ -102,8 +104,8 @@ class Starts(Moves):
         client.catch_up()
         device.stop()
         starter, holder, third = self._owners(guest)
-        starter.back_up(NEW_COPY)
         with self._away(third, "dead"):
+            starter.back_up(NEW_COPY)
             device.revoke(client.space)
             starter.put_back(NEW_COPY)
             holder.send(signal.SIGSTOP)
@@ -114,6 +116,27 @@ class Starts(Moves):
         client.wait_until_nothing_is_unsaved()
         client.refused()
         device.verify()
+
+    def ravage_node(self) -> None:
+        """More than parity mends. A new device then gets all through that node alone. A wipe ends whatever is left."""
+        guest = self._welcome()
+        guest.client.device.stop()
+        node = self._owners(guest)[0]
+        node.stop(self.random.choice([signal.SIGTERM, signal.SIGKILL]))
+        node.ravage(self.random)
+        node.start()
+        node.wait_until_whole()
+        for other in self.cluster.owners(guest.client.space_id):
+            other.front.link = Link.OPEN if other is node else Link.RESETTING
+        guest.client.device.start()
+        guest.client.select(TYPES)
+        guest.client.catch_up()
+        for item in self.random.choices(guest.client.objects().answer, k=50):
+            guest.client.read(item["id"])
+        self.cluster.network.heal()
+        self._dismiss(guest.client)
+        node.wipe()
+        node.start()
 
     def wipe_in_turn(self) -> None:
         """Each owner loses its disk the moment that the last is ready, beginning with the two that have a payload."""

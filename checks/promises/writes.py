@@ -27,11 +27,6 @@ class Writes(Moves):
         guest.client.catch_up()
         return guest, [entry.answer["id"] for entry in created]
 
-    def _dismiss(self, client: Client) -> None:
-        client.wait_until_nothing_is_unsaved()
-        self.rig.note(client.device.name, "dismiss", client.space)
-        client.device.verify()
-
     def _edit_all(self, guest: User, targets: list[str]) -> None:
         guest.client.batch([guest.patch()[1] | {"object": target, "type": JOURNAL} for target in targets])
 
