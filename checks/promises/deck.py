@@ -101,7 +101,4 @@ class Deck(Moves):
                 for process in running:
                     process.start()
         self.cluster.operate("status", "--wait", 100)
-        # Their connections have gone with the old processes.
-        for client in (self.cast.prober.client, self.cast.courier.client):
-            client.catch_up()
         self.writes.retry_refused(guest)

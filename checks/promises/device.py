@@ -27,6 +27,7 @@ class Device(Process):
         self.http = Port()
         self.spaces = spaces
         self.cluster = cluster
+        self.starts = 0
         self.id = self.rig.must("device", "init", self.data, "--cluster", cluster.file)
         for space in spaces:
             self.grant(space, role)
@@ -41,6 +42,7 @@ class Device(Process):
 
     def start(self) -> None:
         self.spawn("device", "run", self.data, "--http", self.http)
+        self.starts += 1
         client = Client(self, next(iter(self.spaces)))
         wait_for(f"{self.name} to answer", lambda: client.call("status", "GET", "").status != NO_ANSWER)
 
@@ -54,6 +56,7 @@ class Client:
         self.space = space
         self.space_id = device.spaces[space]
         self._connection = http.client.HTTPConnection(HOST, device.http.number, timeout=PATIENCE + 10)
+        self._starts = device.starts
 
     def _record(self, op: str, start: float, status: int, asked: dict[str, Any], answer: Any) -> Entry:
         entry = Entry(self.device.name, self.space, op, start, self.rig.now(), status, asked, answer)
@@ -61,6 +64,10 @@ class Client:
         return entry
 
     def _request(self, method: str, path: str, body: bytes, media: str) -> http.client.HTTPResponse:
+        if self._starts != (starts := self.device.starts):
+            # The connection has gone with the last process, and would lose this request.
+            self._connection.close()
+            self._starts = starts
         token = (self.device.data / "token").read_text().strip()
         headers = {"Authorization": f"Bearer {token}", "Content-Type": media}
         self._connection.request(method, f"/v1/spaces/{self.space_id}{path}", body, headers)
