@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterator
+from itertools import pairwise
 
 from history import AFTER_RESTORE, AUDITOR, History, shown
 from record import NO_ANSWER, Entry
@@ -200,8 +201,12 @@ def refused_work_can_be_retried(history: History) -> Iterator[str]:
     order = {change: place for place, change in enumerate(history.writes)}
     for entry in history.of("refused"):
         listed = [c for c in entry.answer if c["id"] in order] if entry.ok and entry.start > history.upgraded else []
-        if listed != sorted(listed, key=lambda change: order[change["id"]]):
-            yield f"not in the order of writing: {entry}"
+        for first, second in pairwise(listed):
+            # 0.5.0 stored no order, so what it wrote within one millisecond only has parents first.
+            is_old = history.writes[first["id"]].start < history.upgraded
+            is_tie = is_old and first["time_ms"] == second["time_ms"] and second["id"] not in first["parents"]
+            if order[first["id"]] > order[second["id"]] and not is_tie:
+                yield f"{first} is listed before {second}, which was written earlier"
         for change in listed:
             kept, write = history.changes.get(change["id"]), history.writes[change["id"]]
             if change.get("type") != write.asked["type"] or not change.get("parents") or not change.get("time_ms"):
