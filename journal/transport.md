@@ -21,9 +21,7 @@ The feed makes each frame at the moment that the link can take it, which is only
 sit on megabytes. A small send buffer would cap the rate on long round trips. `TCP_NOTSENT_LOWAT` limits only what is
 not yet sent, so it is set to 32 KiB: 13 ms of a 20 Mbit/s link. A frame counts as flushed when the socket has taken it.
 
-Signs of life during a long frame come for each TLS record, not for each byte. Watching the socket's counter would take a
-timer on every connection. So a link slower than one 16 KiB record in 4 s, about 33 kbit/s, looks dead while it carries
-a long frame.
+Signs of life during a long frame come from the bytes given to TLS, checked whenever the read is woken. That needs no timer.
 
 ## What a link costs
 

@@ -89,7 +89,9 @@ fn members(site: &Site, count: usize) -> Result<()> {
     let (admin, files) = (&site.cluster.admin, ClusterFolder(site.folder.path().join("cluster")));
     let key = read_key(&files.admin_key())?;
     let root = Root::members(site.space, key.id());
-    let (mut parents, mut records) = (Heads::one(root.id().as_change()), Vec::new());
+    let creation = MemberEdit::Create { name: "yard".into() }.payload();
+    let creation = Change::sign(&key, root.id(), Heads::one(root.id().as_change()), 0, Kind::Opaque, creation)?;
+    let (mut parents, mut records) = (Heads::one(creation.id()), Vec::new());
     for generation in 1..=count as u64 {
         let edit = MemberEdit::Set { generation, role: Some(Role::Reader), devices: vec![DeviceId(rand::random())] };
         let change = Change::sign(&key, root.id(), parents, 0, Kind::Opaque, edit.payload())?;

@@ -1,8 +1,7 @@
 //! Thin, long and broken links: a catch-up, a backlog, an upload and a download over each, against real nodes.
 //!
-//! Each job first runs on a link with no limits, which gives the bytes that it needs. On a steady link its time is set
-//! against 1.3 times the link's time for those, plus 8 round trips. On a link that is reset every 10 s, what the device
-//! hands to its sockets is set against those bytes.
+//! On a steady link a job's time is set against 1.3 times the link's time for its bytes, plus 8 round trips. On a link that
+//! is reset every 10 s, all that passes the device's sockets is set against those bytes.
 //!
 //! ```text
 //! cargo build --release && cargo run --release -p instep-fleet --example thin [-- --seconds 6]
@@ -24,8 +23,8 @@ use site::Site;
 const PATIENCE: Duration = Duration::from_secs(900);
 const CUT_EVERY: Duration = Duration::from_secs(10);
 const RECORD_BYTES: usize = 250;
-/// About what a record takes on the link.
-const SENT_RECORD_BYTES: usize = 400;
+/// The same with its signature, author, nonce, time and type.
+const SIGNED_RECORD_BYTES: usize = 375;
 /// Rates in kbit/s, and round trips in ms.
 const STEADY: [(u32, u64); 6] = [(20, 100), (20, 5000), (64, 600), (64, 2800), (1000, 600), (1000, 5000)];
 const BROKEN: [(u32, u64); 5] = [(20, 100), (20, 1500), (64, 600), (64, 1500), (1000, 1500)];
@@ -55,7 +54,7 @@ impl Job {
 
     fn write(self, space: &Space, bytes: usize) -> Result<()> {
         let (count, bytes) = match self {
-            Self::CatchUp | Self::Backlog => (bytes / SENT_RECORD_BYTES + 1, RECORD_BYTES),
+            Self::CatchUp | Self::Backlog => (bytes.div_ceil(SIGNED_RECORD_BYTES), RECORD_BYTES),
             Self::Download | Self::Upload => (1, bytes),
         };
         for _ in 0..count {
@@ -95,9 +94,10 @@ fn main() -> Result<()> {
     let jobs = [Job::CatchUp, Job::Download, Job::Backlog, Job::Upload];
     let links = STEADY.map(|link| (link, false)).into_iter().chain(BROKEN.map(|link| (link, true)));
     std::thread::scope(|scope| {
-        let trials = links.flat_map(|link| jobs.map(|job| scope.spawn(move || trial(site, job, link, seconds))));
-        for trial in Vec::from_iter(trials) {
-            println!("{}", trial.join().ok().context("a trial panicked")?.unwrap_or_else(|error| format!("{error:#}")));
+        for (link, job) in links.flat_map(|link| jobs.map(|job| (link, job))) {
+            scope.spawn(move || {
+                println!("{}", trial(site, job, link, seconds).unwrap_or_else(|error| format!("{error:#}")))
+            });
         }
         Ok(())
     })
@@ -107,12 +107,11 @@ fn trial(site: &Site, job: Job, ((kbit_s, rtt_ms), is_cut): ((u32, u64), bool), 
     let name = format!("{job:?}, {kbit_s} kbit/s, {rtt_ms} ms{}", if is_cut { ", cut" } else { "" });
     let (rate, round_trip) = (f64::from(kbit_s) * 125.0, Duration::from_millis(rtt_ms));
     let bytes = (rate * seconds) as usize;
-    let (_, needed) = run(site, &format!("{name}, free"), job, bytes, Shape::default(), false)?;
     let shape = Shape { one_way: round_trip / 2, bytes_per_s: Some(rate) };
     let (took, moved) = run(site, &name, job, bytes, shape, is_cut).context(name.clone())?;
-    let target = Duration::from_secs_f64(1.3 * needed as f64 / rate) + 8 * round_trip;
+    let target = Duration::from_secs_f64(1.3 * seconds) + 8 * round_trip;
     let target = if is_cut { String::new() } else { format!(" of {target:.1?}") };
-    Ok(format!("{name}: {took:.1?}{target}, {:.2} times the bytes", moved as f64 / needed as f64))
+    Ok(format!("{name}: {took:.1?}{target}, {:.2} times the bytes", moved as f64 / bytes as f64))
 }
 
 /// Does a job in a new space, with a device that knows nothing of its link. Gives the time, and the bytes in the job's direction.

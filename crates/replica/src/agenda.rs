@@ -12,6 +12,9 @@ use instep_wire::Now;
 const SWEEP: Duration = Duration::from_secs(10);
 /// For this long after a call or a job of its own, a space shares in every turn, since a job's end names no space.
 const AFTERMATH: Duration = Duration::from_secs(2);
+/// A turn looks at each type. With more than a few, turns are this far apart for each, so that they take a bounded share.
+const REST_PER_TYPE: Duration = Duration::from_micros(4);
+const FEW_TYPES: usize = 250;
 
 /// What any space may depend on. When it changes, all take a turn.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -31,6 +34,8 @@ pub(crate) struct Agenda {
     restless: BTreeMap<SpaceId, Now>,
     timers: BTreeSet<(Now, SpaceId)>,
     timer_of: BTreeMap<SpaceId, Now>,
+    /// For spaces with many types: when the next turn may be, and the beat that the last one saw.
+    rests: BTreeMap<SpaceId, (Now, Option<(u64, Now)>)>,
     /// Spaces with frames in their inboxes.
     pub receiving: BTreeSet<SpaceId>,
     /// How many turns spaces have taken.
@@ -64,9 +69,31 @@ impl Agenda {
         Some(due)
     }
 
+    /// Puts a space's turn off if it has many `types` and has just had one. A `sync` must see each `beat`, though.
+    pub fn puts_off(&mut self, space: SpaceId, types: usize, beat: Option<(u64, Now)>, now: Now) -> bool {
+        if types <= FEW_TYPES {
+            return false;
+        }
+        let rest = self.rests.get(&space).copied().filter(|(until, seen)| now < *until && *seen == beat);
+        match rest {
+            Some((until, _)) => self.set_timer(space, Some(until)),
+            None => drop(self.rests.insert(space, (now + REST_PER_TYPE * types as u32, beat))),
+        }
+        rest.is_some()
+    }
+
     /// Notes what a space waits for after its turn.
     pub fn plan(&mut self, space: SpaceId, wake_at: Option<Now>, is_restless: bool, now: Now) {
         self.turns += 1;
+        self.set_timer(space, wake_at);
+        if is_restless {
+            self.restless.entry(space).or_default();
+        } else if self.restless.get(&space).is_some_and(|until| *until <= now) {
+            self.restless.remove(&space);
+        }
+    }
+
+    fn set_timer(&mut self, space: SpaceId, wake_at: Option<Now>) {
         let before = match wake_at {
             Some(at) => self.timer_of.insert(space, at),
             None => self.timer_of.remove(&space),
@@ -74,11 +101,6 @@ impl Agenda {
         if before != wake_at {
             before.map(|at| self.timers.remove(&(at, space)));
             self.timers.extend(wake_at.map(|at| (at, space)));
-        }
-        if is_restless {
-            self.restless.entry(space).or_default();
-        } else if self.restless.get(&space).is_some_and(|until| *until <= now) {
-            self.restless.remove(&space);
         }
     }
 

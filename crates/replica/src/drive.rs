@@ -184,6 +184,10 @@ impl Replica {
     fn take_turn(&mut self, id: SpaceId) {
         let Some(space) = self.spaces.get_mut(&id) else { return };
         let core = &mut self.core;
+        let (types, beat) = space.session.as_ref().map_or((0, None), |session| (session.types.len(), session.beat));
+        if self.agenda.puts_off(id, types, beat, core.clock.now) {
+            return;
+        }
         let (others_wake, outputs) = (core.clock.wake_at.take(), core.outputs.len());
         space.take_turn(core);
         if let Some(session) = space.session.as_ref().filter(|session| session.started && !session.covers(0)) {
@@ -247,8 +251,14 @@ impl Replica {
             _ => return,
         };
         let Some(space) = self.core.channels.get(&channel).and_then(|space| self.spaces.get_mut(space)) else { return };
-        let Some(session) = space.session.as_mut().filter(|session| session.conn == conn) else { return };
+        if space.session.as_ref().is_none_or(|session| session.conn != conn) {
+            return;
+        }
         space.meter.received += bytes as u64;
+        if space.take_idle_beat(&message, self.core.clock.now) {
+            return;
+        }
+        let Some(session) = &mut space.session else { return };
         self.agenda.receiving.insert(space.id);
         space.meter.lag.hear(&message, bytes);
         if session.receive(message, bytes, self.core.clock.now) {

@@ -84,7 +84,7 @@ pub(crate) struct Lag {
     /// Bytes of frames with content or heads.
     useful_bytes: u64,
     /// The last moment as of which the index had all that was saved.
-    current_at: Option<Now>,
+    pub current_at: Option<Now>,
     look: Option<Look>,
     slowness: Option<Problem>,
     /// Why the last commit failed, until one works.

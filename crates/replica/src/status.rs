@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use instep_model::{Digest, TypeName, space_digest};
-use instep_wire::Now;
+use instep_wire::{Now, ToDevice};
 
 use crate::{
     Counts, Error, Event, Link, Problem, Progress, Result, Status, core::Core, problem::Lag, space::Space,
@@ -157,6 +157,27 @@ impl Space {
         let bytes_left = known_left.saturating_add(mean.saturating_mul(counts.pending.saturating_sub(downloading)));
         let seconds = now.saturating_sub(download.at).as_secs_f64() * bytes_left as f64 / bytes_done as f64;
         Progress { objects_done, bytes_done, bytes_left, time_left: Duration::try_from_secs_f64(seconds).ok() }
+    }
+
+    /// Takes in a beat that says only that a space which is in step still is, and says whether it was one. It needs no turn.
+    pub fn take_idle_beat(&mut self, message: &ToDevice, now: Now) -> bool {
+        let (&ToDevice::Beat { token, age_ms, is_level: true, .. }, Some(session)) = (message, &mut self.session)
+        else {
+            return false;
+        };
+        let is_idle = self.meter.told.as_ref().is_some_and(|(flags, _)| flags.in_step)
+            && session.is_level
+            && session.inbox.is_empty()
+            && !session.inbox.is_held
+            && self.goal.is_none()
+            && self.outbox.changes.is_empty()
+            && !self.syncs.are_waiting();
+        let at = now.saturating_sub(Duration::from_millis(age_ms.into()));
+        let beat = session.beat.as_mut().filter(|(covered, before)| is_idle && token <= *covered && at >= *before);
+        let Some((_, before)) = beat else { return false };
+        *before = at;
+        self.meter.lag.current_at = Some(at);
+        true
     }
 
     /// Tells the application when the status has changed.

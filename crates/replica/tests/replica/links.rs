@@ -130,6 +130,21 @@ fn an_idle_space_costs_under_100_bytes_a_second_and_no_writes_to_flash() {
 }
 
 #[test]
+fn a_join_of_many_types_takes_far_fewer_turns_than_it_has_types() {
+    let mut depot = Depot::new(1);
+    let all = |depot: &mut Depot, tablet| depot.world.try_select(tablet, instep_model::Selection::All).unwrap();
+    let (office, crew) = (depot.office, depot.crew);
+    all(&mut depot, office);
+    (0..2000).for_each(|number| _ = depot.world.create(office, &format!("type{number}")));
+    depot.world.sync(office);
+    let newcomer = depot.world.join(crew.space, &[]);
+    all(&mut depot, newcomer);
+    depot.world.sync(newcomer);
+    let turns = depot.world.replica(newcomer).turns();
+    assert!(depot.world.status(newcomer).counts.present == 2000 && turns < 500, "{turns}");
+}
+
+#[test]
 fn a_space_takes_turns_for_its_own_sake_and_not_for_those_of_others() {
     const SPACES: u64 = 100;
     let Depot { mut world, crew, .. } = Depot::new(1);
@@ -149,7 +164,7 @@ fn a_space_takes_turns_for_its_own_sake_and_not_for_those_of_others() {
         (world.replica(crew).turns() - before) / 30
     };
     let (idle, writing) = (turns_per_s(&mut world, false), turns_per_s(&mut world, true));
-    assert!(idle < 2 * SPACES && writing < 5 * SPACES, "{idle} {writing}");
+    assert!(idle < SPACES / 2 && writing < 5 * SPACES, "{idle} {writing}");
     world.nodes().to_vec().into_iter().for_each(|node| world.crash(node, Crash::Kill));
     world.run_for(secs(60));
     let offline = turns_per_s(&mut world, false);
