@@ -102,6 +102,25 @@ fn a_reset_moves_the_stream_at_once_and_silence_within_five_seconds() {
 }
 
 #[test]
+fn the_death_of_a_node_during_a_catch_up_costs_no_dial() {
+    let mut depot = Depot::new(3);
+    let (crew, orders) = (depot.crew, depot.publish("order", 1000, 100));
+    depot.world.sync(crew);
+    depot.world.isolate(crew);
+    depot.world.drop_connections(crew, None);
+    let edits = orders.iter().map(|&object| (instep_replica::Target::Append { object, parents: None }, Some(4000)));
+    Vec::from_iter(edits).chunks(10).for_each(|edits| drop(depot.world.write_batch(depot.office, edits.to_vec())));
+    depot.world.sync(depot.office);
+    depot.come_back();
+    depot.world.run_for(ms(800));
+    let (home, link) = (depot.home(), depot.world.status(crew).link);
+    depot.world.crash(home, Crash::Kill);
+    depot.world.wait_until("the crew knows", secs(1), |world| world.status(crew).link != link);
+    let is_served = |world: &mut instep_sim::World| matches!(world.status(crew).link, Link::Connected(_));
+    assert!(depot.world.wait_until("another node serves it", secs(1), is_served) < 2 * ROUND_TRIP);
+}
+
+#[test]
 fn a_device_goes_back_to_its_node_once_that_has_restarted() {
     let mut depot = Depot::new(5);
     let home = depot.home();
