@@ -195,7 +195,8 @@ impl Feed {
                 }
                 let (beat, barrier) = (Duration::from_millis(beat_ms.into()), origin.barrier(space));
                 let subscription = Subscription { channel, space, selection, beat, cursors, opening };
-                connection.sessions.insert(channel, Session::new(subscription, connection.device.is_none(), barrier));
+                let session = Session::new(subscription, connection.device.is_none(), barrier, &self.shared.config);
+                connection.sessions.insert(channel, session);
                 self.waiting.add(space, barrier, conn);
                 return Ok(());
             }

@@ -55,6 +55,8 @@ pub struct Config {
     pub history_bytes: usize,
     /// A type with fewer trees than this is compared, and not sampled, if a device has no cursor for it.
     pub sampled_trees: u64,
+    /// A round with this many changes moves its goal to one that a crowd shares.
+    pub long_round_changes: u64,
     /// How long a round may take before the heads of selected types run ahead of their content.
     pub content_patience: Duration,
     /// What a node sends for one space before it shares the devices, if they are many, with nodes that send far less.
@@ -77,6 +79,7 @@ impl Default for Config {
             run_cache_bytes: 256 << 20,
             history_bytes: 512 << 20,
             sampled_trees: 64,
+            long_round_changes: 16_384,
             content_patience: Duration::from_secs(20),
             spread_bytes_per_s: 1_250_000,
             serve_bytes_per_s: 250_000_000,

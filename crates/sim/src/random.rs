@@ -127,6 +127,12 @@ pub fn run_seed(seed: u64, trace: bool) -> Outcome {
         true => instep_node::FeedConfig { serve_bytes_per_s: 200, ..usual },
         false => usual,
     };
+    let usual = match seed / 19 % 4 {
+        // So low that small spaces take the paths of large ones.
+        0 => instep_node::FeedConfig { sampled_trees: 1, long_round_changes: 1, ..usual },
+        1 => instep_node::FeedConfig { sampled_trees: 1, content_patience: ms(200), ..usual },
+        _ => usual,
+    };
     let feed = match seed % 3 {
         0 => usual,
         1 => instep_node::FeedConfig { frame_bytes: 200, page_bytes: 500, ..usual },

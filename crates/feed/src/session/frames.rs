@@ -17,8 +17,6 @@ use crate::{
     track::{Aim, Fed, Halt},
 };
 
-/// A round with this many changes moves its goal to one that a crowd shares.
-const LONG_ROUND_CHANGES: u64 = 16_384;
 /// How many different times within a beat its rounds can begin at.
 const PHASES: u32 = 4;
 
@@ -110,7 +108,7 @@ impl Session {
     }
 
     pub(super) fn new_round(&self, space: &Space, token: u64, goal: Arc<Mark>, now: Now) -> Round {
-        let is_long = !self.is_relay && self.changes_to(space, &goal) >= LONG_ROUND_CHANGES;
+        let is_long = !self.is_relay && self.changes_to(space, &goal) >= self.long_round_changes;
         let mut round = Round::new(token, goal, now);
         (round.is_awaited, round.is_untold) = (self.is_awaited, self.behind || self.is_relay);
         (round.is_long, round.is_to_share) = (is_long, is_long);

@@ -37,6 +37,7 @@ pub(crate) struct Session {
     pub space: SpaceId,
     selection: Selection,
     beat: Duration,
+    long_round_changes: u64,
     is_relay: bool,
     /// What the device came with, until the stream starts.
     opening: Option<(Vec<(TypeName, Cursor)>, Opening)>,
@@ -89,13 +90,14 @@ pub(crate) struct Subscription {
 }
 
 impl Session {
-    pub fn new(subscription: Subscription, is_relay: bool, barrier: u64) -> Self {
+    pub fn new(subscription: Subscription, is_relay: bool, barrier: u64, config: &crate::Config) -> Self {
         let Subscription { channel, space, selection, beat, cursors, opening } = subscription;
         Self {
             channel,
             space,
             selection,
             beat: beat.max(SHORTEST_BEAT),
+            long_round_changes: config.long_round_changes,
             is_relay,
             preparing: (0, 0),
             sampling: Sampling::NotAsked,
