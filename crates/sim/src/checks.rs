@@ -86,7 +86,11 @@ impl World {
         for (_, stub) in index.iter().flatten() {
             stub.known.iter().for_each(|head| self.note_saved(*head, node));
         }
-        self.check_batches_at(node, space);
+        // A stream past a hole can bring part of a saved batch. No barrier passes before the rest is there too, which
+        // the devices' checks show, and so does the end of the run.
+        if !self.record.lossy_node.is_some_and(|lossy| self.machines[lossy.0].corrupted) {
+            self.check_batches_at(node, space);
+        }
         index
     }
 
