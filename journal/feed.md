@@ -1,5 +1,7 @@
 # The feed: a compacted history in place of spans
 
+This is the design up to 3c8bf8e. [The catch-up](catch-up.md) says why the moving end and the compacted history were replaced.
+
 **Problem.** A tablet that was away for 60 s has missed 21 MB, 8.5 s of its link. Its node is killed up to 4 s into that.
 Starting again would take 13 s, over the target of 12, so progress has to survive a change of node. A thousand do this at
 once, with different cursors, and the node may keep no queue for any of them.
