@@ -146,12 +146,14 @@ pub(crate) struct Batch {
     pub records: Bytes,
     /// Whether they are one batch of a device, to be logged whole. If not, each stands alone.
     pub is_whole: bool,
+    /// Whether they may be a remnant of a saved batch: what a hole has left of one, or a repair's copies.
+    pub is_remnant: bool,
 }
 
 impl Batch {
     /// Changes that each stand alone.
     pub fn loose(space: SpaceId, records: Bytes) -> Self {
-        Self { space, origin: None, records, is_whole: false }
+        Self { space, origin: None, records, is_whole: false, is_remnant: false }
     }
 }
 

@@ -31,6 +31,8 @@ const SAVING: usize = 16;
 struct Barrier {
     /// The last round that a session waits for.
     wanted: Round,
+    /// No session starts before this round has passed, whichever it asked for.
+    least: Round,
     /// Since when sessions have waited with no barrier passing.
     waiting_since: Now,
     /// They have waited in vain, and are to try another owner.
@@ -99,6 +101,16 @@ pub(crate) struct Served<'a> {
     pub files: &'a Files,
 }
 
+impl Served<'_> {
+    /// Has the sessions that wait for a barrier wait for a new one. Says whether any may have started already.
+    pub fn renew_barrier(&mut self, space: SpaceId) -> bool {
+        let Some(has_passed) = self.barriers.spaces.get(&space).map(|barrier| barrier.passed > 0) else { return false };
+        let round = self.barrier(space);
+        self.barriers.spaces.entry(space).and_modify(|barrier| barrier.least = round);
+        has_passed
+    }
+}
+
 impl Source for Served<'_> {
     fn store(&self) -> &Store {
         &self.shared.log.store
@@ -132,7 +144,7 @@ impl Source for Served<'_> {
         }
         let unavailable = Standing::Ended(End::Unavailable);
         let Some(barrier) = self.barriers.spaces.get(&space) else { return unavailable };
-        if round.is_some_and(|round| round > barrier.passed) {
+        if round.is_some_and(|round| round.max(barrier.least) > barrier.passed) {
             return if barrier.hopeless { unavailable } else { Standing::Waiting };
         }
         let is_whole = self.peers.is_whole(self.shared.me(), &place);

@@ -95,6 +95,7 @@ impl Node {
 
         self.peers.take_in(&mut self.shared);
         self.audit.advance(&mut self.shared, &mut self.peers);
+        self.stop_serving_remnants();
         self.intake.admit(&mut self.shared, &self.peers, &mut self.payloads);
         if let Some(error) = self.shared.log.take_tear() {
             self.shared.fatal = Some(error.into());
@@ -194,6 +195,16 @@ impl Node {
                 self.end_sessions(shown);
                 self.giving.close_all(&mut self.shared);
             }
+        }
+    }
+
+    /// Ends the sessions of the spaces whose index is about to get a part of a saved batch. New ones begin with a barrier,
+    /// and no `Pong` counts before it has brought the rest.
+    fn stop_serving_remnants(&mut self) {
+        let mut spaces = BTreeSet::from_iter(std::mem::take(&mut self.peers.absorbed.remnants));
+        spaces.retain(|space| self.feed_and_source().1.renew_barrier(*space));
+        if !spaces.is_empty() {
+            self.end_sessions(spaces);
         }
     }
 

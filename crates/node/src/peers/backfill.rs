@@ -28,10 +28,13 @@ impl Backfill {
 
     /// Logs a part. Returns false if the peer could not read it, or if not all of it is here now.
     pub fn take(&mut self, shared: &mut Shared, part: Option<Vec<Record>>, done: &mut Absorbed) -> bool {
+        let start = shared.log.end();
         let log = |record: &Record| {
             let is_here = log_record(shared, self.tree.space, record, None, done).unwrap_or(false);
             is_here.then(|| self.held.advance(&record.change)).is_some()
         };
-        part.is_some_and(|records| records.iter().all(log))
+        let is_all_here = part.is_some_and(|records| records.iter().all(log));
+        done.remnants.extend((shared.log.end() > start).then_some(self.tree.space));
+        is_all_here
     }
 }

@@ -131,6 +131,8 @@ struct Stall {
 pub(crate) struct Absorbed {
     /// The large payloads of new changes, each with the start of its record.
     pub payloads: Vec<(PayloadKey, Offset)>,
+    /// The spaces in which what may be a part of a batch has been logged without the rest.
+    pub remnants: Vec<SpaceId>,
     /// For each run that was taken in: the third owner of its space, and the node that shipped it.
     pub news: Vec<(NodeIndex, NodeIndex)>,
     /// Counts the changes that were looked up and found to be here.
@@ -417,6 +419,7 @@ impl Link {
             tracing::debug!(%space, %error, "a peer's changes have to wait");
             self.retry_at = shared.now + RETRY;
         }
+        done.remnants.extend((run.batch.is_remnant && shared.log.end() > start).then_some(space));
         // Only a run that is all here can be passed on as it came. For a part, shippers read the log.
         if run.records.is_empty() {
             let origin = run.batch.origin.unwrap_or(from);
@@ -442,7 +445,7 @@ impl Link {
                     *foresight = Foresight::Nothing;
                     if self.lost.take().as_ref() == Some(&tree) {
                         // No owner can have all of it any more.
-                        run.batch.is_whole = false;
+                        (run.batch.is_whole, run.batch.is_remnant) = (false, true);
                         return self.log_records(shared, run, via, done);
                     }
                     let is_waiting =

@@ -106,11 +106,12 @@ fn frame(
             let Record { offset, end, entry } =
                 known_holes.mask(records.next().ok_or(Error::Damaged("the log has no record where a peer left off"))??);
             (next, is_in_batch) = (end, matches!(&entry, Entry::Change(logged, _) if logged.ties.to_next));
+            let is_copy = matches!(entry, Entry::Copy(..));
             match entry {
                 Entry::Change(logged, body) | Entry::Copy(logged, body) => {
                     if is_needed(&logged) {
                         match record_of(&logged, body) {
-                            Ok(record) => batches.push(&logged, &record),
+                            Ok(record) => batches.push(&logged, &record, is_copy),
                             Err(_) => holes.push(offset..end),
                         }
                     }
@@ -120,7 +121,7 @@ fn frame(
             }
         }
         let bytes = batches.bytes;
-        let frame = Message::Ship { batches: batches.finish(), upto: next, log_end }.frame();
+        let frame = Message::Ship { batches: batches.finish(!holes.is_empty()), upto: next, log_end }.frame();
         parts.push_back(Part { frame, covers: start..next, bytes, holes });
     }
     Ok(parts)
@@ -136,20 +137,24 @@ struct Batches {
 struct Run {
     space: SpaceId,
     is_whole: bool,
+    is_remnant: bool,
     changes: usize,
     records: Vec<u8>,
 }
 
 impl Batches {
-    fn push(&mut self, &Logged { space, ties, .. }: &Logged, record: &instep_wire::Record) {
+    fn push(&mut self, &Logged { space, ties, .. }: &Logged, record: &instep_wire::Record, is_copy: bool) {
         let is_whole = ties != Ties::default();
-        let has_room = |run: &Run| if is_whole { ties.to_previous } else { run.changes < TURN_CHANGES };
+        let has_room = |run: &Run| match is_whole {
+            true => run.is_whole && ties.to_previous,
+            false => !run.is_whole && run.is_remnant == is_copy && run.changes < TURN_CHANGES,
+        };
         let last = self.runs.iter().rposition(|run| run.space == space);
-        let at =
-            last.filter(|at| self.runs[*at].is_whole == is_whole && has_room(&self.runs[*at])).unwrap_or_else(|| {
-                self.runs.push(Run { space, is_whole, changes: 0, records: Vec::new() });
-                self.runs.len() - 1
-            });
+        let at = last.filter(|at| has_room(&self.runs[*at])).unwrap_or_else(|| {
+            let is_remnant = is_copy || ties.to_previous;
+            self.runs.push(Run { space, is_whole, is_remnant, changes: 0, records: Vec::new() });
+            self.runs.len() - 1
+        });
         let Run { changes, records, .. } = &mut self.runs[at];
         let before = records.len();
         record.encode(records);
@@ -157,8 +162,12 @@ impl Batches {
         self.bytes += records.len() - before;
     }
 
-    fn finish(self) -> Vec<Batch> {
-        let batch = |run: Run| Batch { is_whole: run.is_whole, ..Batch::loose(run.space, run.records.into()) };
+    fn finish(self, has_holes: bool) -> Vec<Batch> {
+        let batch = |Run { space, is_whole, is_remnant, records, .. }| Batch {
+            is_whole,
+            is_remnant: is_remnant || is_whole && has_holes,
+            ..Batch::loose(space, records.into())
+        };
         self.runs.into_iter().map(batch).collect()
     }
 }

@@ -190,3 +190,39 @@ fn a_power_cut_at_any_moment_leaves_all_of_a_batch_or_none() {
         assert!([0, 200].contains(&cluster.agree(space)));
     }
 }
+
+#[test]
+fn an_owner_that_gets_a_batch_in_pieces_past_a_hole_serves_nobody_until_it_has_all() {
+    // Without a first change, the stream would wait for it.
+    for harmed in [2, 3] {
+        let mut cluster = Cluster::cold(3, 0);
+        (cluster.machines[0].config.shipment_bytes, cluster.machines[0].config.recent_bytes) = (Some(0), Some(0));
+        (0..3).for_each(|node| cluster.start(node));
+        cluster.until_ready();
+        let space = cluster.create_space("depot");
+        let reader = cluster.subscribe(2, space);
+        cluster.run(seconds(1));
+
+        // Node 0's stream to node 2 fills its window, and then has to read the batch from the disk.
+        cluster.isolate(2);
+        cluster.write(0, space, 400, 15_000);
+        let batch = cluster.batch(space, 2, 10);
+        let conn = cluster.offer_batch(0, space, &batch);
+        assert_eq!(cluster.await_verdict(conn, &batch), Verdict::Saved);
+        cluster.write(0, space, 10, 15_000);
+        cluster.write(0, space, 1, 10);
+        damage(&cluster, 0, &batch[harmed]);
+        cluster.blocked.clear();
+        cluster.isolate(1);
+        assert!(cluster.client.streams[&reader].is_ok());
+
+        let shown = |it: &Cluster| batch.iter().filter(|record| it.shows(2, space, record)).count();
+        cluster.until("node 2 has a piece", seconds(4), |it| shown(it) > 0);
+        cluster.run(Duration::from_millis(5));
+        assert!(shown(&cluster) < 4 && cluster.client.streams[&reader].is_err());
+        assert!(cluster.read(2, space).is_err());
+        cluster.blocked.clear();
+        assert_eq!(cluster.agree(space), 413);
+        assert_eq!((cluster.read(2, space), shown(&cluster)), (Ok(413), 4));
+    }
+}
