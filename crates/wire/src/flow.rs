@@ -96,7 +96,7 @@ impl Downlink {
             let least = total.saturating_sub(PACKET_BYTES) as f64 / took.max(span).as_secs_f64();
             // A few small frames say little, and must not close the first window.
             let is_full = self.busy_at.is_some_and(|at| at > *since) && span == LONG_SPAN && took >= span;
-            let is_telling = is_full && *total >= first_bytes * 3 / 8 || least * window_span >= first_bytes as f64;
+            let is_telling = is_full && *total >= first_bytes / 4 || least * window_span >= first_bytes as f64;
             if self.bytes_per_s.map_or(is_telling, |rate| least > rate) {
                 self.bytes_per_s = Some(least.max(LEAST_BYTES_PER_S));
             }
@@ -231,6 +231,23 @@ mod tests {
             assert!(share > 0.95, "{bits_per_s} bit/s, {round_trip:?}: {share}");
             assert!(wait < round_trip + Duration::from_secs(4), "{bits_per_s} bit/s, {round_trip:?}: {wait:?}");
         }
+    }
+
+    #[test]
+    fn the_thinnest_link_is_measured_within_the_few_seconds_between_two_cuts() {
+        let (mut downlink, mut credit, round_trip) =
+            (Downlink::default(), Credit::default(), Duration::from_millis(1500));
+        downlink.dialled(round_trip);
+        credit.renewal(&downlink, round_trip, 2 << 20);
+        for packet in 1..8 {
+            let now = Now::from_millis(5000 + 584 * packet);
+            let frames = |packets| packets as usize * PACKET_BYTES / (LEAST_FRAME_BYTES + FRAMING_BYTES);
+            match frames(packet) > frames(packet - 1) {
+                true => credit.received(&mut downlink, LEAST_FRAME_BYTES, round_trip, now),
+                false => credit.arriving(&mut downlink, PACKET_BYTES, round_trip, now),
+            }
+        }
+        assert_eq!(downlink.bytes_per_s(), Some(LEAST_BYTES_PER_S));
     }
 
     #[test]
