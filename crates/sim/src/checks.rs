@@ -86,9 +86,9 @@ impl World {
         for (_, stub) in index.iter().flatten() {
             stub.known.iter().for_each(|head| self.note_saved(*head, node));
         }
-        // A stream past a hole can bring part of a saved batch. No barrier passes before the rest is there too, which
-        // the devices' checks show, and so does the end of the run.
-        if !self.record.lossy_node.is_some_and(|lossy| self.machines[lossy.0].corrupted) {
+        // A stream past a hole, or the fetch of a parent after a loss, can bring part of a saved batch. The node serves
+        // nobody before the rest is there too, which the devices' checks show, and so does the end of the run.
+        if self.record.lossy_node.is_none() {
             self.check_batches_at(node, space);
         }
         index

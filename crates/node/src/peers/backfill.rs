@@ -2,13 +2,16 @@
 
 use instep_model::Heads;
 use instep_store::Result;
-use instep_wire::{ConnId, Record};
+use instep_wire::{BootId, ConnId, Record};
 
 use super::follower::{Absorbed, log_record};
 use crate::{
     message::{Message, TreeName},
     shared::Shared,
 };
+
+/// What the log has for the sender of these changes. They come without their batches, so they are shipped on as remnants.
+pub(super) const BACKFILLED: BootId = BootId(1);
 
 pub(crate) struct Backfill {
     pub tree: TreeName,
@@ -30,7 +33,7 @@ impl Backfill {
     pub fn take(&mut self, shared: &mut Shared, part: Option<Vec<Record>>, done: &mut Absorbed) -> bool {
         let start = shared.log.end();
         let log = |record: &Record| {
-            let is_here = log_record(shared, self.tree.space, record, None, done).unwrap_or(false);
+            let is_here = log_record(shared, self.tree.space, record, Some(BACKFILLED), done).unwrap_or(false);
             is_here.then(|| self.held.advance(&record.change)).is_some()
         };
         let is_all_here = part.is_some_and(|records| records.iter().all(log));

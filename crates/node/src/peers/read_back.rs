@@ -8,7 +8,7 @@ use instep_disk::{Job, Ticket};
 use instep_model::SpaceId;
 use instep_store::{Entry, Error, Logged, Offset, Record, Result, Ties};
 
-use super::need::Need;
+use super::{backfill::BACKFILLED, need::Need};
 use crate::{
     Output,
     holes::Holes,
@@ -111,7 +111,7 @@ fn frame(
                 Entry::Change(logged, body) | Entry::Copy(logged, body) => {
                     if is_needed(&logged) {
                         match record_of(&logged, body) {
-                            Ok(record) => batches.push(&logged, &record, is_copy),
+                            Ok(record) => batches.push(&logged, &record, is_copy || logged.tag == BACKFILLED.0),
                             Err(_) => holes.push(offset..end),
                         }
                     }
@@ -143,15 +143,15 @@ struct Run {
 }
 
 impl Batches {
-    fn push(&mut self, &Logged { space, ties, .. }: &Logged, record: &instep_wire::Record, is_copy: bool) {
+    fn push(&mut self, &Logged { space, ties, .. }: &Logged, record: &instep_wire::Record, is_stray: bool) {
         let is_whole = ties != Ties::default();
         let has_room = |run: &Run| match is_whole {
             true => run.is_whole && ties.to_previous,
-            false => !run.is_whole && run.is_remnant == is_copy && run.changes < TURN_CHANGES,
+            false => !run.is_whole && run.is_remnant == is_stray && run.changes < TURN_CHANGES,
         };
         let last = self.runs.iter().rposition(|run| run.space == space);
         let at = last.filter(|at| has_room(&self.runs[*at])).unwrap_or_else(|| {
-            let is_remnant = is_copy || ties.to_previous;
+            let is_remnant = is_stray || ties.to_previous;
             self.runs.push(Run { space, is_whole, is_remnant, changes: 0, records: Vec::new() });
             self.runs.len() - 1
         });
@@ -170,4 +170,21 @@ impl Batches {
         };
         self.runs.into_iter().map(batch).collect()
     }
+}
+
+#[test]
+fn a_backfilled_change_is_shipped_apart_as_a_remnant() {
+    use instep_model::{Change, Heads, Kind, Payload, SecretKey, TreeId, TypeName};
+    let record = |(offset, tag): (Offset, u64)| {
+        let (key, parents) = (SecretKey::from_seed([1; 32]), Heads::one(instep_model::ChangeId([1; 32])));
+        let change =
+            Change::sign(&key, TreeId::default(), parents, offset, Kind::Opaque, Payload::Inline(Bytes::new()));
+        let (change, ty, end) = (change.unwrap(), TypeName::members(), offset + 1);
+        let (space, tree, root, tip, previous, ties) = Default::default();
+        let logged = Logged { space, ty, tree, id: change.id(), root, tip, previous, end, tag, ties };
+        Ok(Record { offset, end, entry: Entry::Change(logged, change.into_body()) })
+    };
+    let parts = frame((0..).zip([0, BACKFILLED.0, 0]).map(record), &Holes::default(), 0..3, 3, |_| true).unwrap();
+    let Ok(Message::Ship { batches, .. }) = instep_wire::decode(&parts[0].frame[1..]) else { panic!("no `Ship`") };
+    assert_eq!(Vec::from_iter(batches.iter().map(|batch| batch.is_remnant)), [false, true, false]);
 }
