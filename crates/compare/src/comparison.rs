@@ -150,10 +150,13 @@ impl Comparison {
 
     fn begin_bucket(&mut self, index: &impl Index, depth: u32, number: u64) -> Result<(), Error> {
         let entries = self.pass.entries_at(depth);
-        // A thin link may be cut several times within a slice. What is left to list is then its end.
+        // A thin link may be cut several times within a slice. The pieces that are left are listed at once.
         if let Some(most) = self.most_answer_bytes
-            && let split @ 1.. = depth_for(entries as u64, (most / ENTRY_BYTES).max(LEAST_PIECE_ENTRIES) as u64)
-            && self.has_little(index, depth + split, ((number + 1) << split) - 1)?
+            && let split @ 1.. = depth_for(
+                entries as u64,
+                (most / ENTRY_BYTES).clamp(LEAST_PIECE_ENTRIES, 8 * LEAST_PIECE_ENTRIES) as u64,
+            )
+            && self.lacks_a_piece(index, depth + split, number << split..(number + 1) << split)?
         {
             return (0..2).try_for_each(|half| self.begin_bucket(index, depth + 1, number << 1 | half));
         }
@@ -170,6 +173,10 @@ impl Comparison {
             });
         }
         Ok(())
+    }
+
+    fn lacks_a_piece(&self, index: &impl Index, depth: u32, mut numbers: std::ops::Range<u64>) -> Result<bool, Error> {
+        numbers.try_fold(false, |lacks, number| Ok(lacks || self.has_little(index, depth, number)?))
     }
 
     /// Whether the device has under a quarter of what the node should have in a bucket.

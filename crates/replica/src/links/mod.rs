@@ -189,6 +189,11 @@ impl Links {
         self.downlink.bytes_per_s().filter(|rate| *rate < 64e3).map(|rate| rate as usize)
     }
 
+    /// The same for a comparison, which on any thin or long link must be able to go on after a cut.
+    pub fn most_compared_bytes(&self) -> Option<usize> {
+        self.downlink.bytes_per_s().filter(|_| self.is_thin()).map(|rate| rate as usize)
+    }
+
     /// Whether to send an offer now. Offers may go beyond the window, so that uploads never keep them out.
     pub fn has_room(&self, conn: ConnId) -> bool {
         let is_uploading = self.open.get(&conn).is_some_and(|link| !link.uploads.is_empty());

@@ -83,7 +83,7 @@ impl Space {
                 let (trees, comparing) = (followed.state.map_or(0, |state| state.trees), &mut followed.comparing);
                 let comparison = (comparing.comparison)
                     .get_or_insert_with(|| Comparison::new(trees, comparing.passes, core.rng.random()));
-                comparison.most_answer_bytes = core.links.most_answer_bytes();
+                comparison.most_answer_bytes = core.links.most_compared_bytes();
                 let index = StoredType { store: &core.store, space: self.id, ty: &ty };
                 let (ask, bytes) = match comparison.next_ask(&index) {
                     Ok(Some(next)) => next,

@@ -79,8 +79,8 @@ fn a_payload_goes_up_any_link_in_little_more_than_its_time() {
 
 #[test]
 fn a_join_and_a_catch_up_end_although_the_link_is_cut_every_ten_seconds() {
-    for mut edge in [(20, 600), (64, 1500)].map(Edge::new) {
-        let (crew, count) = (edge.depot.crew, edge.bytes_in(120.0) / 400);
+    for mut edge in [(1000, 1500), (20, 600), (64, 1500)].map(Edge::new) {
+        let (crew, count) = (edge.depot.crew, (edge.bytes_in(120.0) / 400).min(20_000));
         let orders = edge.depot.publish("order", count, 250);
         edge.start();
         edge.cut_until(|world| world.status(crew).counts.present == count as u64);
