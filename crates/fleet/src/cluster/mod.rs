@@ -27,8 +27,8 @@ use crate::plan::event::{CutFrom, Verb};
 
 /// How long a node may take to answer an operator.
 const ANSWER: Duration = Duration::from_secs(2);
-/// Ports are taken below the range that Linux gives to outgoing connections, so none takes that of a dead node.
-const PORTS: std::ops::Range<u16> = 12_000..32_000;
+/// Ports are taken below the ranges that systems give to outgoing connections, so none takes that of a dead node.
+const PORTS: std::ops::Range<u16> = 4_000..16_384;
 
 /// Where the nodes are, and which of them this part runs.
 #[derive(Clone, Debug)]

@@ -6,6 +6,7 @@
 mod hedging;
 mod parts;
 mod verdicts;
+mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,12 +17,12 @@ use instep_wire::{
     limits::{BATCH_PAYLOADS, OFFER_CHANGES, OFFERED_PAYLOADS},
 };
 use parts::Parts;
+use window::Window;
 
 use super::{Outbox, Seq, Size, read_encoded};
 use crate::{Result, core::Core, route::Backoff, space::Space};
 
 const WINDOW_BATCHES: usize = 4096;
-const WINDOW_BYTES: usize = 4 << 20;
 const WINDOW_UPLOADS: usize = 64;
 /// A batch goes in parts if it is longer than this, and than two frames.
 const UNPARTED_BYTES: usize = 2 << 10;
@@ -89,6 +90,7 @@ pub(crate) struct Offers {
     /// The size of those that are no uploads, and the number of those that are.
     sent_bytes: usize,
     uploads: usize,
+    window: Window,
     /// How many payloads the node may be asking for at a time.
     payloads: usize,
     /// Those that have parts left to send.
@@ -227,7 +229,7 @@ impl Offers {
 
     /// The next batch that can go now.
     fn next_batch(&mut self, outbox: &Outbox, round: &mut Round) -> Option<Seq> {
-        while round.looks < LOOKS && self.sent.len() < WINDOW_BATCHES && self.sent_bytes < WINDOW_BYTES {
+        while round.looks < LOOKS && self.sent.len() < WINDOW_BATCHES && self.sent_bytes < self.window.bytes {
             round.looks += 1;
             let last = outbox.batches.last_of(self.next_in_turn(outbox, round)?);
             let Some(queued) = outbox.changes.get(&last).filter(|_| !self.sent.contains_key(&last)) else { continue };

@@ -44,6 +44,11 @@ impl Space {
             sent.inspect(|sent| offers.hedging.note_verdict(sent, verdict == Verdict::Saved, now));
             // A late refusal from a node that was left must not cut short the patience with the next.
             is_answer |= sent.is_some() || verdict == Verdict::Saved;
+            match (verdict, sent) {
+                (Verdict::Saved, Some(sent)) => offers.window.note_saved(sent.size.bytes),
+                (Verdict::Unavailable, Some(sent)) => offers.window.note_turned_away(offers.sent_bytes, sent.at, now),
+                _ => {}
+            }
             match (verdict, sent.map(|sent| sent.membership_agreed)) {
                 (Verdict::Saved, _) => self.take_saved(core, last),
                 // It has gone to another owner since, whose answer will do.
