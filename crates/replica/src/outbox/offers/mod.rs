@@ -11,7 +11,7 @@ mod window;
 use std::collections::{BTreeMap, BTreeSet};
 
 use hedging::Hedging;
-use instep_model::{NodeIndex, TreeId, TypeName};
+use instep_model::{NodeIndex, TypeName};
 use instep_wire::{
     ConnId, Now, Offered, PayloadKey, RequestId, ShortName, ToNode,
     limits::{BATCH_PAYLOADS, OFFER_CHANGES, OFFERED_PAYLOADS},
@@ -79,8 +79,8 @@ pub(crate) struct Offers {
     /// Batches that wait for `rest`.
     resting: Vec<Seq>,
     rest: Backoff,
-    /// When the node first and last lacked a parent in each tree that this device cannot give it.
-    orphaned: BTreeMap<TreeId, (Now, Now)>,
+    /// When the node first and last lacked a parent of each batch that this device cannot give it.
+    orphaned: BTreeMap<Seq, (Now, Now)>,
     /// Batches that wait for room among the uploads.
     large: BTreeSet<Seq>,
     /// For a batch, those that follow it and wait until it is saved or ahead of them on the link.
@@ -190,6 +190,7 @@ impl Offers {
 
     fn note_decided(&mut self, seq: Seq) {
         self.again.remove(&seq);
+        self.orphaned.remove(&seq);
         self.unanswered.remove(&seq);
         if self.begun.remove(&seq).is_some() && self.begun.is_empty() {
             self.hedging.release();

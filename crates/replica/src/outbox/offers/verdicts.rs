@@ -35,7 +35,7 @@ impl Space {
                 continue;
             };
             let last = self.outbox.batches.last_of(seq);
-            if verdict == Verdict::ParentMissing && self.is_orphaned(core, last) {
+            if verdict == Verdict::ParentMissing && self.is_orphaned(core, conn, last) {
                 self.refuse(core, [last], Reason::ParentLost)?;
                 continue;
             }
@@ -95,7 +95,7 @@ impl Space {
     }
 
     /// Whether the cluster has long lacked a parent of this batch, although all that was held here has been offered.
-    fn is_orphaned(&mut self, core: &Core, last: Seq) -> bool {
+    fn is_orphaned(&mut self, core: &Core, conn: ConnId, last: Seq) -> bool {
         let (offers, outbox) = (&mut self.offers, &self.outbox);
         let follows_doubted = outbox.batches_before(last).any(|parent| offers.doubted.contains(&parent));
         offers.has_seen_loss |= follows_doubted;
@@ -105,11 +105,13 @@ impl Space {
         {
             return false;
         }
+        // The verdict on an earlier offer may be from before the parent was saved.
+        let Some(sent) = offers.sent.get(&last).filter(|sent| sent.conn == conn) else { return false };
         let now = core.clock.now;
-        let (first, latest) = offers.orphaned.entry(outbox.changes[&last].tree).or_insert((now, now));
+        let (first, latest) = offers.orphaned.entry(last).or_insert((now, now));
         if now > std::mem::replace(latest, now) + ORPHANED_AFTER {
             *first = now;
         }
-        now > *first + ORPHANED_AFTER
+        sent.at > *first + ORPHANED_AFTER
     }
 }
