@@ -182,18 +182,20 @@ fn parents_that_are_missing_only_for_a_moment_refuse_nothing_however_often() {
     let mut depot = Depot::new(3);
     let (crew, order) = (depot.crew, depot.publish("order", 1, 10)[0]);
     depot.world.sync(crew);
-    // As under overload, each edit is first answered as if it had overtaken the one before.
-    let mut seen = std::collections::BTreeSet::new();
+    // As under overload, some offer is always waiting, and each edit is first answered as if it had overtaken the one before.
+    let (waiting, mut seen) = (depot.world.create(crew, "order").change, std::collections::BTreeSet::new());
     depot.world.intercept(crew, move |message| match message {
         ToDevice::Verdicts { verdicts, .. } => {
-            verdicts.iter_mut().filter(|(id, _)| seen.insert(*id)).for_each(|it| it.1 = Verdict::ParentMissing)
+            for (id, verdict) in verdicts.iter_mut().filter(|(id, _)| *id == waiting || seen.insert(*id)) {
+                *verdict = if *id == waiting { Verdict::Unavailable } else { Verdict::ParentMissing };
+            }
         }
         ToDevice::Feed { channel, .. } => *channel = 0,
         _ => {}
     });
     for _ in 0..15 {
         depot.world.edit(crew, order);
-        depot.world.wait_until("it is decided", secs(5), |world| world.status(crew).unsaved == 0);
+        depot.world.wait_until("it is decided", secs(15), |world| world.status(crew).unsaved == 1);
         assert_eq!(depot.world.status(crew).refused, 0);
         depot.world.run_for(secs(2));
     }
