@@ -317,7 +317,10 @@ impl Fetcher {
             Some(bytes) => link.window.answered(flight, bytes, now),
             None => link.window.lost(flight),
         }
-        self.ready.insert(conn);
+        // A source that answers in order and passes over an earlier request only lacks room. That request goes on, and its
+        // answer leads to the next.
+        let lacks_room = bytes.is_none() && link.requests.range(..request).any(|(_, (of, ..))| *of == attempt);
+        self.ready.extend((!lacks_room).then_some(conn));
         let Some(fetch) = self.fetches.get_mut(&attempt) else { return };
         let Some(parts) = &mut fetch.parts else { return };
         let setback = match bytes.map(|bytes| parts.store(&self.files, &fetch.key, part, &bytes)) {
@@ -333,6 +336,7 @@ impl Fetcher {
                 parts.put_back(part);
                 return self.advance(attempt, false);
             }
+            None if lacks_room => return parts.put_back(part),
             None => Setback::Missing(conn),
             Some(Err(Rejected::Wrong)) => Setback::Wrong(conn),
             Some(Err(Rejected::Disk(error))) => Setback::Disk(error),

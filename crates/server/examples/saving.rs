@@ -94,11 +94,9 @@ fn main() {
     while !cluster.status(wiped).ready || cluster.space(wiped, space).is_none_or(|it| it.digest != digest) {
         thread::sleep(Duration::from_millis(10));
     }
-    let (took, refilled) = (began.elapsed().as_secs_f64(), cluster.status(wiped).counters.visible as f64);
-    let [own, peers] =
-        [core_time_s(&cluster, wiped), peers_time_s(&cluster) - peers_before].map(|s| 1e6 * s / refilled);
-    println!("refill of an empty node: {took:.1} s, {:.0} changes/s", refilled / took);
-    println!("  each change: {own:.1} µs of its core thread, {peers:.2} µs of its peers'");
+    let took = began.elapsed().as_secs_f64();
+    let (own, peers) = (core_time_s(&cluster, wiped), peers_time_s(&cluster) - peers_before);
+    println!("refill of an empty node: {took:.1} s; {own:.2} s of its core thread, {peers:.2} s of its peers'");
 
     thread::scope(|scope| {
         let load = scope.spawn(|| play(3, &[first, restarted], steady));
@@ -110,9 +108,9 @@ fn main() {
         }
         ended.store(true, Ordering::Relaxed);
         cluster.agreed_digest(space);
-        let (took, refilled) = (began.elapsed().as_secs_f64(), cluster.status(wiped).counters.visible as f64);
+        let took = began.elapsed().as_secs_f64();
         let waits = summary(load.join().expect("the load has failed"));
-        println!("refill under load: {took:.1} s, {:.0} changes/s; saves {waits}", refilled / took);
+        println!("refill under load: {took:.1} s; saves {waits}");
     });
 }
 

@@ -180,12 +180,14 @@ impl Session {
             Standing::Ended(why) => return Err(why),
             standing => standing == Standing::Ready,
         };
+        // Content that trails goes between rounds, so those must leave it room.
+        self.content_owed_since.take_if(|_| self.tracks.iter().all(|track| track.trailing.is_none()));
+        let beat = if self.content_owed_since.is_some() { self.beat.max(FLUSH * 8) } else { self.beat };
+        let (due, age) = (round.began + beat, turn.space.cuts.age(goal, now));
         // Beats keep to a few phases, so that devices in step share their runs.
-        let (due, age) = (round.began + self.beat, turn.space.cuts.age(goal, now));
         let due = due - Duration::from_nanos((due.as_nanos() % (self.beat / PHASES).as_nanos()) as u64);
         self.told_token = (!round.is_resumed).then_some(round.token);
         self.behind = !is_ready || age > self.beat + self.beat.max(FLUSH * 4);
-        self.content_owed_since.take_if(|_| self.tracks.iter().all(|track| track.trailing.is_none()));
         // Otherwise a later barrier has passed, or a save is to be shown, and the next round is due.
         if round.token == self.token && !round.is_resumed && (round.is_awaited || !self.is_awaited) {
             self.next_round = if self.paused_at.is_some() { (now + QUIET, false) } else { (due, now < due) };
