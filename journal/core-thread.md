@@ -40,7 +40,7 @@ that they were in step with old heads; the scenario written for it showed that.
 | While 140 tablets widened one after another, the slowed owners were 24 to 66% busy in the first 15 s, and later full | pages are built in jobs (8a62534) | 16 to 22% in those 15 s, together with the next |
 | After an owner's loss another had 276 of its 303 devices behind for 18 s, with its relays at 25 to 55% | an owner with N relays keeps 1/(N + 1) of a relay's share, not half (802441b) | it had 116, in step within 6 s |
 
-These runs shared the machine with builds, at loads of 20 to over 100, so they show what waits for what and not how long. [Scale](../docs/scale.md#slow-owners)
+These runs shared the machine with builds, at loads of 20 to over 100, so they show what waits for what and not how long. [The journal of real machines](real-machines.md#slow-owners-before-refills-were-copies)
 has a run with all of these, on a machine that was otherwise nearly idle. Nothing collapses in it, but the wiped owner's refill on a quarter of a core still takes 160 s.
 
 An answer to a comparison must describe the instant of the feed before it. The job reads an excerpt taken at that instant, and

@@ -184,7 +184,7 @@ on a disk that the first two had left full. Seed 1 then ran at 4066469 in 511 s,
 | save p99 of the office; of the tablets | | 6.2 s; 0.34 s |
 | peak memory of a node | 2.05 GB | 1.56 GB |
 
-**The cause is not known.** Long saves have now shown three times, always at 3M objects and short of processor time: here, [with slowed owners](../docs/scale.md#slow-owners), and
+**The cause is not known.** Long saves have now shown three times, always at 3M objects and short of processor time: here, [with slowed owners](real-machines.md#slow-owners-before-refills-were-copies), and
 [after history was first built in jobs](core-thread.md#the-feed-in-a-crowd). Where it is known, they were those of the device that selects everything and writes most, and with slowed owners its local writes waited
 too, for up to 2 s, while the owners' threads were mostly idle. One pair of `scaled.toml` with processors to spare showed no difference from 0.4.0: 0.5 s against 0.7. Nor did this seed at 7d43391 on the faster machine, in memory:
 9.5 s at the median, 11.9 at most, and no save over 0.7 s. Four runs that mixed old and new devices and

@@ -1,7 +1,7 @@
 # What real machines showed
 
-[docs/scale.md](../docs/scale.md) has the machines and the figures. Saving, recovery and placement held in every run.
-Relays did not, and nothing on one machine had shown it: in the simulator, work takes no time and links are not shared.
+[docs/scale.md](../docs/scale.md) has the machines and today's figures. Relays gave way on real machines, and later so did saving under
+overload. Nothing on one machine had shown either: in the simulator, work takes no time and links are not shared.
 
 ## Relays, in five rounds
 
@@ -53,7 +53,7 @@ stands in for a full link there. They show devices stuck on their owners beside 
 
 At ab2cce7, with relays that follow the load and outlast a lost link, and 4 cores for a node in place of 8. The start and the first
 stage of the change of map went better than before, and so did most of the first crowd. The space collapsed all the
-same, at 187 s, in the middle of the copy, and this time the 60 s promise was broken. It has not been run since.
+same, at 187 s, in the middle of the copy, and this time the 60 s promise was broken: digests agreed 100 s after the last write.
 
 What was measured:
 
@@ -77,6 +77,48 @@ complete. For the busy space it is real.
 
 Pacing the copy's reading ([changing-the-map.md](changing-the-map.md)) had been thought enough, after a rehearsal on six nodes.
 It still raised the mean core thread from 52 to 65% busy, and these owners had no such room. It should yield to all other work instead.
+
+## Slow owners, before refills were copies
+
+`hot-owners.toml` at dc194a1, on one 32-core machine, once as it is and once with each owner's core thread held to a quarter of a processor,
+which is about what the virtual machines of the time gave. The collapse was gone. What was left was the wiped owner, which replayed the whole history.
+
+| | whole cores | a quarter |
+|---|---|---|
+| longest save when an owner dies; when a node is added | 0.5; 0.3 s | 1.1; 13.8 s |
+| slowest real tablet to get in step; slowest light one | 10.0; 52 s | 10.6; 56 s |
+| digests agree after the last write | 21 s | 90 s, and 150 s at 1880ab6 |
+
+The saves of 13.8 s were all of the one device that writes most, and their cause was not found. The last row led to [copying](copying.md).
+
+## Writers that offer too much
+
+`machines/saves.toml` offers about five times what three nodes can save. Its first run, at 9d0c36b, saved over 100,000 changes/s for a few seconds and then 33,000 for
+200 s. One node's counters showed why: it was offered 209,000 changes a second and turned 180,000 of them away. Once its room for waiting offers is full it
+answers `Unavailable`, and each writer then took its whole window to the next owner.
+
+It also broke promises, with no fault at all. Devices refused 450,000 of their own writes as following a lost change, and so hid them for a while. By the code, a late
+`ParentMissing` counted against a tree even if the parent had been saved through another owner since, and no save reset the count. All were saved in the end. 0.5.0
+had the same flaw: it refused 280,000, and about 50,000 of those were never saved.
+
+| version | changes saved a second | verdict |
+|---|---|---|
+| 0.5.0 | 60,000 | writes refused and left unsaved |
+| 9d0c36b | 35,000 | writes refused, heads moved backwards |
+| f56acb4: a writer narrows its window, and only its current offer counts against a tree | 73,000 | no violation |
+
+## The machines' network
+
+The main job was first run with six machines for the tablets, and `aged.toml` with three. Every one of them then received a flat 1.7 to 2.3 Gbit/s, which is also all
+that plain TCP could bring in. With ten, the limit moved to what the two surviving nodes could send, and the slowest tablets took 14 to 31 s, against 11. The
+likely reason is that flows share a full link unevenly: so did the plain TCP flows of a test, by up to nine to one between receivers. Measure both limits before choosing the machines.
+
+Six more nodes, as relays, shortened the longest save from 4 s to 1 s but not the waits. A new relay took 3 to 7 s to fill before it sent anything. In the second crowd
+a relay that was left from the first sent only 1.6 Gbit/s for 20 s, while others were idle; why is not known.
+
+`faults.toml` also ran whole on single 8-core machines, which it fills. Stalls then reached 5 s. In three of 21 starts a node could not listen, since those machines give outgoing
+connections ports from 16,384 up and the runner chose its nodes' ports from the same range. One run never began, one was stopped, and seed 17 failed its check with `replica_failed`. The runner now
+chooses lower ports. The other runs broke no promise.
 
 ## A check that was wrong
 
