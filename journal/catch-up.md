@@ -75,6 +75,10 @@ Expanding with AES would have been cheaper still, but changes every stored diges
 
 The link needs 5.33 s for 13.3 MB, and the fastest tablet took 5.42 s. In the seconds in which the slowest end, the two nodes that are left have their saving threads at 90 to 96%,
 and the runner takes 24 of the 32 cores. A tablet whose node dies has the next owner connected already, but pays for a barrier and for what was in flight.
+
+That run had one return of the crowd. With three, at 83a052d, each seed's slowest took 7.2 to 7.8 s. Whether the later returns are the slow ones was not examined. A node that has been
+killed has to build its history again, which makes that likely. The host was also noisier. So one cycle flatters the result, and should not be used to judge 6 s.
+
 More than half of the bytes are heads, which are hashes and stay whole.
 
 ## Wrong answers on the way
@@ -82,3 +86,5 @@ More than half of the bytes are heads, which are hashes and stay whole.
 - Heads at a goal are not enough for a whole batch: a type can be past the goal, or a tree pending. A `sync` now ends only with all types at one cut and nothing pending.
 - A present tree kept a fork that was waiting for its payload, which its heads did not cover, and stored it later, when other changes had made the tree pending.
   Only the simulator's long run found it (seeds 43155 and 34173 at the time).
+- Content that trails goes between rounds. Once beats began at flushes, a beat shorter than a flush left it no turn, for ever. One seed in 100,000 showed it, and only after the
+  seeds had been given thresholds low enough for small spaces to take the paths of large ones.

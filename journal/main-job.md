@@ -110,7 +110,7 @@ and the runner's are not separated. Node CPU rose by 3%.
 
 On a machine with faster cores and its data in memory, 5fcfa8f took 9.9 and 10.5 s in single cycles. So its miss was one of processor time, and nothing measured on that machine is quoted for this target.
 
-The baseline's second set of turns, against b81f24b at `scaled.toml`, gave these for seeds 1, 2 and 3. [Performance](../docs/performance.md#against-the-baseline) has the third.
+The baseline's second set of turns, against b81f24b at `scaled.toml`, gave these for seeds 1, 2 and 3. [Performance](figures-0.5.0.md#against-the-baseline) has the third.
 
 | measure | baseline | b81f24b |
 |---|---|---|
