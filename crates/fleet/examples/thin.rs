@@ -74,7 +74,7 @@ struct Breaking {
 impl Dialer for Breaking {
     fn dial<'a>(&'a self, address: &'a str) -> Dialing<'a> {
         Box::pin(async move {
-            let connecting = self.link.connect(address, Vec::new());
+            let connecting = self.link.connect(address, Vec::new(), None);
             let Some(from) = self.cut_from else { return connecting.await };
             let cut_at = (from + CUT_EVERY * (1 + from.elapsed().div_duration_f64(CUT_EVERY) as u32)).into();
             let mut far = tokio::time::timeout_at(cut_at, connecting).await??;

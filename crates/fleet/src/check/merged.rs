@@ -37,6 +37,8 @@ pub struct Merged {
     pub shrunk_bytes: Vec<u64>,
     /// The refills, by their beginning and node.
     pub refills: BTreeMap<(Time, usize), Refill>,
+    /// For each device, the connections that their nodes ended, from the dial on.
+    pub(super) hang_ups: Vec<Vec<Range<Time>>>,
     pub(super) writes: Vec<Wrote>,
     pub(super) durable: HashSet<Mark>,
     pub(super) saved: HashMap<Mark, Time>,
@@ -82,6 +84,7 @@ impl Merged {
             unwritten: 0,
             shrunk_bytes: Vec::new(),
             refills: BTreeMap::new(),
+            hang_ups: vec![Vec::new(); plan.devices.len()],
             writes: Vec::new(),
             durable: HashSet::default(),
             saved: HashMap::default(),
@@ -137,6 +140,7 @@ impl Merged {
             Entry::Busy { worker, during, busy_s } => self.busy.push((worker, during, busy_s)),
             Entry::Shrunk { bytes } => self.shrunk_bytes.push(bytes),
             Entry::Refill(refill) => drop(self.refills.insert((refill.began, refill.node), refill)),
+            Entry::HungUp { device, during } => self.hang_ups[device].push(during),
             Entry::End { at } => {
                 self.parts.insert(self.part.index, true);
                 self.ended = self.ended.max(at);
@@ -152,7 +156,7 @@ impl Merged {
         match entry {
             Entry::Begin { part, .. } => part.count > 0,
             Entry::Wrote(wrote) => wrote.device < devices && wrote.kind < kinds,
-            Entry::Turn(turn) => turn.device < devices,
+            Entry::Turn(Turn { device, .. }) | Entry::HungUp { device, .. } => *device < devices,
             Entry::Sighting { device, sighting, .. } => *device < devices && seen(sighting),
             Entry::Probe(probe) => probe.device < devices && probe.sightings.iter().all(seen),
             Entry::Digest { replica, space, .. } => known(replica) && *space < spaces,

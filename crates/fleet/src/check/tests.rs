@@ -155,7 +155,7 @@ fn an_honest_record_passes_and_is_measured() {
     assert!(report.violations.is_empty(), "{:#?}", report.violations);
     let crew = &report.by_group["crew"];
     assert_eq!((crew.step_ms.n, crew.step_ms.max, crew.content_step_ms.max), (1, 300.0, 100.0));
-    assert_eq!(crew.steps, [Step { at_s: 5.0, device: CREW, ms: 300.0 }]);
+    assert_eq!(crew.steps, [Step { at_s: 5.0, device: CREW, ms: 300.0, lost_node: false }]);
     assert_eq!(report.timeline[5].worst_step_ms, 300.0);
     assert_eq!((crew.stub_lag_ms.n, crew.stub_lag_ms.max), (1, 480.0));
     assert_eq!((crew.traffic.step_bytes, crew.traffic.step_floor_bytes), (300, 36 + 36 + 64));
@@ -432,6 +432,30 @@ fn the_summary_gives_the_longest_waits_and_whether_the_run_counts() {
     let mut spoilt = Story::honest();
     spoilt.entries.pop();
     assert!(summary(spoilt).ends_with("do not count\n"));
+}
+
+#[test]
+fn the_summary_tells_crowds_apart_and_devices_that_lost_a_node_in_their_catch_up() {
+    let mut story = Story::honest();
+    // The first is a connection from before the return, which the node gave up while the device was away.
+    story.entries.extend([1_000..5_010, 5_020..5_400].map(|ms| hung_up(&ms)));
+    let mut report = story.report();
+    assert!(!report.by_group["crew"].steps[0].lost_node);
+    story = Story::honest();
+    story.entries.push(hung_up(&(5_020..5_200)));
+    let lost = story.report().by_group["crew"].steps[0];
+    let steps = &mut report.by_group.get_mut("crew").unwrap().steps;
+    steps.extend([Step { at_s: 9.0, ms: 700.0, ..lost }, Step { at_s: 30.0, ms: 900.0, ..lost }]);
+    let expected = "\
+        crew step_ms, back at 5 s: kept node n 1, p50 300, p99 300, max 300; lost node n 1, p50 700, p99 700, max 700\n\
+        crew step_ms, back at 30 s: lost node n 1, p50 900, p99 900, max 900\n\
+        crew step_ms, all returns: kept node n 1, p50 300, p99 300, max 300; lost node n 2, p50 700, p99 900, max 900\n";
+    let summary = Summary(&report).to_string();
+    assert!(summary.starts_with(expected), "{summary}");
+}
+
+fn hung_up(ms: &std::ops::Range<u64>) -> Entry {
+    Entry::HungUp { device: CREW, during: at(ms.start)..at(ms.end) }
 }
 
 #[test]

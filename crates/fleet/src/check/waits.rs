@@ -156,9 +156,13 @@ pub(super) fn tally(run: &Merged, lives: &[Life], tally: &mut Tally, findings: &
             let time = wait.began..wait.ended.unwrap_or(run.ended);
             let waited = match wait.measure {
                 Measure::Join | Measure::Widen => time.end.saturating_sub(time.start),
-                _ => life.present_in(time),
+                _ => life.present_in(time.clone()),
             };
             tally.sample(device, wait.measure, wait.began, waited);
+            if wait.measure == Measure::Step && !device.light {
+                let is_inside = |lost: &Range<Time>| time.start <= lost.start && lost.end <= time.end;
+                tally.keep_step(device, wait.began, waited, run.hang_ups[device.index].iter().any(is_inside));
+            }
         }
         if let Some(wait) = life.waits.iter().find(|wait| wait.ended.is_none()) {
             let name = run.plan.device_name(device.index);

@@ -48,12 +48,20 @@ pub(super) struct Handover {
 pub(super) struct Arrivals {
     pieces: mpsc::UnboundedReceiver<Held>,
     reading: Option<Held>,
+    /// Called if the device reads the end of the stream.
+    pub on_end: Option<OnEnd>,
 }
+
+/// Hears that the far end has closed or reset a connection that the device was still reading.
+pub type OnEnd = Box<dyn FnOnce() + Send>;
 
 /// A receive buffer that holds at most `bytes`.
 pub(super) fn receive_buffer(bytes: usize) -> (Handover, Arrivals) {
     let (send, pieces) = mpsc::unbounded_channel();
-    (Handover { pieces: send, room: Arc::new(Semaphore::new(bytes)), bytes }, Arrivals { pieces, reading: None })
+    (
+        Handover { pieces: send, room: Arc::new(Semaphore::new(bytes)), bytes },
+        Arrivals { pieces, reading: None, on_end: None },
+    )
 }
 
 impl Outlet for Handover {
@@ -80,6 +88,8 @@ impl AsyncRead for Arrivals {
             let taken = piece.len().min(out.remaining());
             out.put_slice(&piece[..taken]);
             piece.advance(taken);
+        } else if let Some(tell) = self.on_end.take() {
+            tell();
         }
         self.reading.take_if(|(piece, _)| piece.is_empty());
         Poll::Ready(Ok(()))

@@ -21,7 +21,7 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use self::alarm::Alarm;
-use self::ends::{Inlet, Outlet, receive_buffer};
+use self::ends::{Inlet, OnEnd, Outlet, receive_buffer};
 pub use self::gate::{Gate, passable};
 
 /// How much link time is moved in one piece.
@@ -121,7 +121,12 @@ impl Link {
     }
 
     /// Opens a TCP connection over the link and through `gates`, which takes a round trip.
-    pub async fn connect(self: &Arc<Self>, address: &str, gates: Vec<Arc<Gate>>) -> io::Result<Stream> {
+    pub async fn connect(
+        self: &Arc<Self>,
+        address: &str,
+        gates: Vec<Arc<Gate>>,
+        on_end: Option<OnEnd>,
+    ) -> io::Result<Stream> {
         passable(&gates).await;
         sleep(self.present_shape().one_way * 2).await;
         passable(&gates).await;
@@ -131,13 +136,19 @@ impl Link {
             // The socket's buffer is the queue in front of the link. Below two loopback segments TCP stalls.
             SockRef::from(&socket).set_recv_buffer_size(self.shape.queue_bytes().max(96 << 10))?;
         }
-        Ok(self.attach(socket.into_split(), gates))
+        Ok(self.attach(socket.into_split(), gates, on_end))
     }
 
     /// Starts to carry a connection to `far`, and returns the device's end of it.
-    fn attach(self: &Arc<Self>, far: (impl Inlet, impl Outlet), gates: Vec<Arc<Gate>>) -> Stream {
+    fn attach(
+        self: &Arc<Self>,
+        far: (impl Inlet, impl Outlet),
+        gates: Vec<Arc<Gate>>,
+        on_end: Option<OnEnd>,
+    ) -> Stream {
         let (sending, from_device) = tokio::io::duplex(self.shape.queue_bytes());
-        let (to_device, arrivals) = receive_buffer(self.shape.queue_bytes());
+        let (to_device, mut arrivals) = receive_buffer(self.shape.queue_bytes());
+        arrivals.on_end = on_end;
         self.carry_halves((from_device, to_device), far, gates);
         Box::new(tokio::io::join(arrivals, sending))
     }
@@ -227,7 +238,7 @@ pub struct Ungated(pub Arc<Link>);
 
 impl Dialer for Ungated {
     fn dial<'a>(&'a self, address: &'a str) -> Dialing<'a> {
-        Box::pin(self.0.connect(address, Vec::new()))
+        Box::pin(self.0.connect(address, Vec::new(), None))
     }
 }
 
@@ -248,7 +259,7 @@ mod tests {
 
     fn connect(link: &Arc<Link>, gate: &Arc<Gate>) -> (Stream, Stream) {
         let (far, node) = duplex(SHAPE.queue_bytes());
-        (link.attach(split(far), vec![gate.clone()]), Box::new(node))
+        (link.attach(split(far), vec![gate.clone()], None), Box::new(node))
     }
 
     async fn transfer(mut from: impl AsyncWrite + Unpin, mut to: impl AsyncRead + Unpin, bytes: usize) {
@@ -295,6 +306,19 @@ mod tests {
         gate.mend();
         device.read_to_end(&mut received).await.unwrap();
         assert_eq!(received, b"late");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_an_end_that_the_device_reads_is_told() {
+        for device_leaves in [false, true] {
+            let ((far, node), (tell, told)) = (duplex(64), tokio::sync::oneshot::channel());
+            let device = shaped().attach(split(far), Vec::new(), Some(Box::new(|| tell.send(()).unwrap())));
+            drop(node);
+            if let Some(mut device) = Some(device).filter(|_| !device_leaves) {
+                assert_eq!(device.read(&mut [0]).await.unwrap(), 0);
+            }
+            assert_eq!(told.await.is_err(), device_leaves);
+        }
     }
 
     #[tokio::test(start_paused = true)]

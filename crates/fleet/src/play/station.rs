@@ -61,7 +61,7 @@ impl Station {
             device,
             condition,
             behind_since: Time::ZERO,
-            dialer: Arc::new(ShapedDialer { stage: stage.clone(), link, gate: Arc::default() }),
+            dialer: Arc::new(ShapedDialer { stage: stage.clone(), device, link, gate: Arc::default() }),
             silenced: false,
             in_step: watch::Sender::new(false),
             last_turn: Time::ZERO,
@@ -184,6 +184,7 @@ pub fn starts_in_step(plan: &Plan, device: usize) -> bool {
 /// Dials TCP, and puts the device's link in front of the socket.
 struct ShapedDialer {
     stage: Arc<Stage>,
+    device: DevicePlan,
     link: Arc<Link>,
     gate: Arc<Gate>,
 }
@@ -193,7 +194,13 @@ impl Dialer for ShapedDialer {
         Box::pin(async move {
             let gates: Vec<_> =
                 [self.gate.clone()].into_iter().chain(self.stage.cluster.device_gate(address)).collect();
-            self.link.connect(address, gates).await
+            let (stage, device, dialled) = (self.stage.clone(), self.device, self.stage.recorder.now());
+            let on_end = move || {
+                if stage.is_playing() && !device.light {
+                    stage.recorder.note(&Entry::HungUp { device: device.index, during: dialled..stage.recorder.now() });
+                }
+            };
+            self.link.connect(address, gates, Some(Box::new(on_end))).await
         })
     }
 }

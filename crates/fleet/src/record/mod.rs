@@ -120,6 +120,8 @@ pub enum Entry {
     Shrunk { bytes: u64 },
     /// How far a refill has come. It replaces the last entry with the same node and beginning.
     Refill(Refill),
+    /// A node ended a connection that a real device was using, and had dialled at the start of `during`.
+    HungUp { device: usize, during: Range<Time> },
 }
 
 /// The refill of a wiped or added node.

@@ -141,6 +141,9 @@ pub struct Step {
     pub device: usize,
     /// Its wait.
     pub ms: f64,
+    /// Whether a node that it reached meanwhile hung up on it, as one does that dies.
+    #[serde(default)]
+    pub lost_node: bool,
 }
 
 /// Bytes on the wire, both ways, and their floors.

@@ -2,10 +2,12 @@
 
 use std::fmt;
 
-use super::{Distribution, Report, Second, Traffic, pool};
+use super::{Distribution, Report, Second, Step, Traffic, pool};
 
 /// The longest waits that are shown. They give the 99th percentile of up to 599 samples pooled from several runs.
 const LONGEST: usize = 6;
+/// Devices that come back less than this apart are one crowd.
+const CROWD_GAP_S: f64 = 10.0;
 
 /// Shows a report briefly.
 pub struct Summary<'a>(pub &'a Report);
@@ -13,6 +15,8 @@ pub struct Summary<'a>(pub &'a Report);
 impl fmt::Display for Summary<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let report = self.0;
+        // First, so that what is kept of a long summary's end is the figures over all returns.
+        report.by_group.iter().try_for_each(|(name, group)| returns(f, name, &group.steps))?;
         for (name, group) in &report.by_group {
             for (key, ms) in group.samples.iter().filter(|(_, ms)| !ms.is_empty()) {
                 let Distribution { n, p50, .. } = Distribution::of(&mut ms.clone());
@@ -78,6 +82,23 @@ impl Summary<'_> {
         let (cores, late_ms) = (most(|second| second.runner_cores), most(|second| second.runner_late_ms));
         writeln!(f, "runner: {cpu_s:.0} core-s, at most {cores:.1} cores and {late_ms:.0} ms late")
     }
+}
+
+/// A group's times to step: for each crowd by itself, and apart for those that lost a node.
+fn returns(f: &mut fmt::Formatter<'_>, name: &str, steps: &[Step]) -> fmt::Result {
+    let apart = |steps: &[Step]| {
+        let parts = [(false, "kept"), (true, "lost")].into_iter().filter_map(|(lost, word)| {
+            let mut ms: Vec<_> = steps.iter().filter(|step| step.lost_node == lost).map(|step| step.ms).collect();
+            let waits = Distribution::of(&mut ms);
+            (waits.n > 0).then(|| format!("{word} node {}", brief(waits)))
+        });
+        parts.collect::<Vec<_>>().join("; ")
+    };
+    let crowds: Vec<_> = steps.chunk_by(|one, next| next.at_s - one.at_s < CROWD_GAP_S).collect();
+    for crowd in &crowds {
+        writeln!(f, "{name} step_ms, back at {:.0} s: {}", crowd[0].at_s, apart(crowd))?;
+    }
+    if crowds.len() > 1 { writeln!(f, "{name} step_ms, all returns: {}", apart(steps)) } else { Ok(()) }
 }
 
 fn node_cores(second: &Second) -> f64 {

@@ -76,9 +76,6 @@ impl Tally {
     pub fn sample(&mut self, device: &DevicePlan, measure: Measure, at: Time, waited: Duration) {
         let ms = milliseconds(waited);
         self.groups[device.group].ms.entry((measure, device.light)).or_default().push(ms);
-        if measure == Measure::Step && !device.light {
-            self.groups[device.group].steps.push(Step { at_s: at.as_secs_f64(), device: device.index, ms });
-        }
         let second = self.second(at);
         let worst = match measure {
             Measure::Step if device.light => &mut second.worst_light_step_ms,
@@ -89,6 +86,12 @@ impl Tally {
             _ => return,
         };
         *worst = worst.max(ms);
+    }
+
+    /// Keeps a real device's sample of `step_ms` by itself too.
+    pub fn keep_step(&mut self, device: &DevicePlan, at: Time, waited: Duration, lost_node: bool) {
+        let step = Step { at_s: at.as_secs_f64(), device: device.index, ms: milliseconds(waited), lost_node };
+        self.groups[device.group].steps.push(step);
     }
 
     /// Lays a save that ended at `at` to the charge of the last fault of a node before it.
