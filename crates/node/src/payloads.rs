@@ -41,6 +41,8 @@ pub(crate) struct Payloads {
     unscanned: Option<Offset>,
     /// Further records that have large payloads and are not listed, in order.
     queued: VecDeque<Offset>,
+    /// Whether one of the `unscanned` was left out of the list while its change was unsaved.
+    has_unlisted_unsaved: bool,
 }
 
 /// Which payloads can still be had, by the co-owners of their spaces.
@@ -48,6 +50,8 @@ pub(crate) struct Lacking<'a> {
     payloads: &'a Payloads,
     /// Where the first change that lacks one starts.
     firsts: OnceCell<BTreeMap<Pair, Offset>>,
+    /// Where an unsaved change lacks one.
+    unsaved: OnceCell<BTreeSet<Pair>>,
 }
 
 impl Lacking<'_> {
@@ -66,6 +70,18 @@ impl Lacking<'_> {
         };
         self.payloads.unlisted_from().is_none_or(|from| from >= end)
             && self.firsts.get_or_init(firsts).get(&pair).is_none_or(|first| *first >= end)
+    }
+
+    /// Whether the unsaved records have theirs, in the spaces shared with `pair`.
+    pub fn has_all_unsaved(&self, shared: &Shared, pair: Pair) -> bool {
+        let pairs = || {
+            let is_unsaved = |(key, missing): &(&PayloadKey, &Missing)| {
+                missing.refusals < HOPELESS && missing.start >= shared.log.visible_to(key.space)
+            };
+            let unsaved = self.payloads.missing.iter().filter(is_unsaved);
+            unsaved.filter_map(|(key, _)| Pair::among(shared.peek_place(key.space).owners(), shared.me())).collect()
+        };
+        !self.payloads.has_unlisted_unsaved && !self.unsaved.get_or_init(pairs).contains(&pair)
     }
 }
 
@@ -93,6 +109,7 @@ impl Payloads {
             holds: BTreeMap::new(),
             unscanned: Some(held_before),
             queued: VecDeque::new(),
+            has_unlisted_unsaved: false,
         }
     }
 
@@ -104,6 +121,7 @@ impl Payloads {
         }
         if self.missing.len() >= MISSING {
             self.scan_from(start);
+            self.has_unlisted_unsaved |= start >= shared.log.visible_to(key.space);
         } else {
             ask_holders(&mut self.fetcher, shared, peers, &key);
             self.missing.insert(key, Missing { start, refusals: 0 });
@@ -221,6 +239,7 @@ impl Payloads {
         let records: Vec<_> = shared.log.store.read_log(from).take(SCAN_RECORDS).map_while(Result::ok).collect();
         let next = records.last().map_or(from, |record| record.end);
         self.unscanned = Some(next).filter(|next| *next < shared.log.end());
+        self.has_unlisted_unsaved &= self.unscanned.is_some();
         shared.busy |= self.unscanned.is_some() && next > from;
         for (key, start) in records.iter().filter_map(|record| large_payload(&record.entry)) {
             if !shared.ledger.is_dropped(key.space, start + 1) {
@@ -258,7 +277,7 @@ impl Payloads {
     }
 
     pub fn lacking(&self) -> Lacking<'_> {
-        Lacking { payloads: self, firsts: OnceCell::new() }
+        Lacking { payloads: self, firsts: OnceCell::new(), unsaved: OnceCell::new() }
     }
 
     pub fn has_all_that_can_be_had(&self) -> bool {

@@ -61,6 +61,10 @@ pub enum Flaw {
     ReleaseWithoutPayloads,
     /// A pledged owner calls a change saved before it has the payload.
     RecordBeforePayload,
+    /// A pledged owner acknowledges a record before it has the payload.
+    AcknowledgesWithoutPayload,
+    /// A starter that has lost its own pledge pays no heed to its partner's.
+    PartnersPledgeIgnored,
     /// A pledge is released before the partner has withdrawn its own.
     HolderReleasedFirst,
     /// A starter acknowledges before it knows whether it is pledged.

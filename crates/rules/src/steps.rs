@@ -101,9 +101,7 @@ impl Rule {
         let notes = others.and(self.noted()).iter().flat_map(move |of| [disk.notes.with(of), disk.notes.without(of)]);
         let marks = pledges.chain(notes.map(move |notes| Disk { notes, ..disk }));
         let lost = contents.map(|content| Disk { content, ..disk });
-        // The note on A's partner is not in the model. It would make the partner take its pledge up again.
-        let pledge = disk.pledge.filter(|_| !self.noted().has(id));
-        let forgotten = [Disk { pledge, ..disk }, Disk { stage: earlier, ..disk }];
+        let forgotten = [Disk { pledge: None, ..disk }, Disk { stage: earlier, ..disk }];
         let is_mutual = self.is_mutual();
         let is_possible = move |older: &Disk| !is_mutual || older.notes.iter().all(|of| older.pledge == Some(of));
         lost.into_iter().chain(forgotten).chain(marks).filter(move |older| *older != disk && is_possible(older))
@@ -156,6 +154,7 @@ impl Rule {
             && disk.stage == world[other].disk.stage
             && disk.stage.owners().covers(Set::of(&[id, other]))
             && (is_free || disk.pledge.is_none_or(|partner| partner == other))
+            && world[id].heeded.without(other).count() == 0
     }
 
     /// Whether the node may count the other's word.
@@ -176,7 +175,7 @@ impl Rule {
         });
         Some(match act {
             Act::Ships => {
-                only_if(self.scope == Scope::Payload && self.may_read(world, from, to))?;
+                only_if(self.scope == Scope::Payload)?;
                 self.take_record(&mut world[to].disk, sender.content.record);
                 world[to].disk.content.payload |= receiver.content.record && sender.content.payload;
                 None
@@ -195,6 +194,7 @@ impl Rule {
                     }
                 }
                 only_if(world[from].disk.content.record && world[to].disk.content.record)?;
+                only_if(self.may_confirm(&world[from].disk) || self.has(Flaw::AcknowledgesWithoutPayload))?;
                 Some(Word::Ack)
             }
             Act::Tells => Some(self.tell(world, from, to)?),
@@ -238,6 +238,11 @@ impl Rule {
         if world[to].disk.pledge.is_some_and(|partner| partner != from) && !self.has(Flaw::RivalNoteKept) {
             world[from].disk.notes = world[from].disk.notes.without(to);
         }
+        let is_unnoted = world[to].start.is_some_and(|start| start.holder.is_none());
+        let is_heeded = self.is_mutual() && is_unnoted && !self.has(Flaw::PartnersPledgeIgnored);
+        if is_heeded && world[from].disk.pledge == Some(to) {
+            world[to].heeded = world[to].heeded.with(from);
+        }
         Some(Word::Note(world[from].disk.notes.has(to)))
     }
 
@@ -246,7 +251,7 @@ impl Rule {
             self.hear(world, Message { from, to, word, outlived_sender: false });
         }
         let (sender, is_sealed) = (world[from], world[from].disk.stage == Stage::Sealed);
-        only_if((is_sealed || !world[to].is_whole()) && self.may_read(world, from, to))?;
+        only_if(is_sealed || !world[to].is_whole())?;
         if is_sealed && OLD.has(from) {
             // A seal is confirmed as a change is, by two old owners of which neither is pledged to the third.
             let is_free = |id, other| knows_its_pledge(world, id) && world[id].disk.pledge.is_none_or(|to| to == other);
@@ -262,13 +267,6 @@ impl Rule {
         Some(Word::Pong { record: sender.disk.content.record, pledged: sender.disk.pledge == Some(to) })
     }
 
-    /// Steps around a known gap: A's record reaching the third before the holder of A's note. If A were then wiped, the
-    /// change could be saved while its payload is still being fetched from that holder.
-    fn may_read(&self, world: &World, from: Id, to: Id) -> bool {
-        let is_behind = |holder: Id| world[holder].disk.notes.has(from) && !world[holder].disk.content.record;
-        self.scope != Scope::Payload || !world[from].disk.content.record || !OLD.without(to).iter().any(is_behind)
-    }
-
     /// Logs the record, if the sender had it. A large payload is fetched later.
     fn take_record(&self, disk: &mut Disk, record: bool) {
         disk.content.record |= record;
@@ -278,20 +276,22 @@ impl Rule {
     /// Whether the node may confirm its record. While it is pledged, the payload's second copy may have been on a disk
     /// that was lost and made up for by a note.
     fn may_confirm(&self, disk: &Disk) -> bool {
-        disk.content.payload || disk.pledge.is_none() || self.has(Flaw::RecordBeforePayload)
+        disk.content.payload || disk.pledge.is_none()
     }
 
     fn hear(&self, world: &mut World, Message { from, to, word, .. }: Message) {
         let counts = self.deals_with(world, to, from);
         match word {
             Word::Held => world[to].disk.content.record |= counts,
-            Word::Ack => world.saved |= counts && self.may_confirm(&world[to].disk),
+            Word::Ack => {
+                world.saved |= counts && (self.may_confirm(&world[to].disk) || self.has(Flaw::RecordBeforePayload))
+            }
             Word::Note(holds) => {
-                let Node { start: Some(start), disk, .. } = &mut world[to] else { return };
+                let Node { start: Some(start), disk, heeded, .. } = &mut world[to] else { return };
                 if !holds {
                     start.no_note = start.no_note.with(from);
                 } else if disk.pledge.is_none_or(|partner| partner == from) || self.has(Flaw::RivalNoteKept) {
-                    start.holder = Some(from);
+                    (start.holder, *heeded) = (Some(from), Set::default());
                     disk.pledge = if self.has(Flaw::PledgeNotAdopted) { disk.pledge } else { Some(from) };
                 }
             }
@@ -322,7 +322,11 @@ impl Rule {
     }
 
     pub(crate) fn end_starts(&self, world: &mut World) {
-        ALL.iter().for_each(|id| _ = self.become_whole(world, id));
+        for id in ALL.iter() {
+            self.become_whole(world, id);
+            let ended = world[id].heeded.iter().filter(|pledger| world[*pledger].disk.pledge != Some(id));
+            world[id].heeded = ended.fold(world[id].heeded, Set::without);
+        }
     }
 
     /// The start rule. Around a seal a starter has to pass it among the old owners and among the new.

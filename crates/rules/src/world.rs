@@ -99,6 +99,8 @@ pub struct Node {
     pub disk: Disk,
     /// Nothing once the node is whole.
     pub start: Option<Start>,
+    /// Who told it of a pledge that still stands, at a start at which nobody held its note. It works with them alone.
+    pub heeded: Set,
     /// Whether it has seen another old owner sealed, its partner if it has one.
     pub has_firm_seal: bool,
     /// The old owners that it has read while they were whole and had a firm seal.

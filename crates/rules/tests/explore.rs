@@ -53,6 +53,8 @@ tests! {
     a_release_waits_for_the_thirds_payloads: breaks(Scope::Payload, Flaw::ReleaseWithoutPayloads),
     partners_are_released_together: breaks(Scope::Payload, Flaw::HolderReleasedFirst),
     a_pledged_owner_saves_nothing_without_its_payload: breaks(Scope::Payload, Flaw::RecordBeforePayload),
+    a_pledged_owner_acknowledges_nothing_without_its_payload: breaks(Scope::Payload, Flaw::AcknowledgesWithoutPayload),
+    a_starter_heeds_a_pledge_to_it: breaks(Scope::Payload, Flaw::PartnersPledgeIgnored),
     a_pledged_owner_does_not_seal_alone: breaks(Scope::NewOwner, Flaw::SealsAlone),
     a_note_covers_one_set_of_owners: breaks(Scope::NewOwner, Flaw::NoteOutlivesOwners),
     a_new_owner_reads_two_sealed_logs_first: breaks(Scope::NewOwner, Flaw::NewOwnerVotesAtOnce),

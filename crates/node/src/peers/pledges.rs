@@ -105,6 +105,9 @@ pub(super) struct Pledging {
     /// The notes found on the disk, which may be an old one, until the pledger has been read again.
     doubted: BTreeSet<Note>,
     releases: BTreeMap<Pair, Release>,
+    /// The pledges to this node that it found at its start, when nobody held its note. It may have had a pledge in
+    /// return, and lost that with its disk. So it leaves the third owner out until they are withdrawn.
+    pub heeded: BTreeSet<Note>,
     pub has_news: bool,
     is_stopping: bool,
 }
@@ -157,6 +160,7 @@ impl Peers {
     pub fn hear_word(&mut self, conn: ConnId, peer: NodeIndex, word: Word) {
         let is_same_link = self.pledging.heard.get(&peer).is_some_and(|heard| heard.conn == conn);
         self.pledging.noting.retain(|(of, third), _| *of != peer || is_same_link && word.pledged.contains_key(third));
+        self.pledging.heeded.retain(|(of, third)| *of != peer || word.pledged.contains_key(third));
         self.pledging.heard.insert(peer, Heard { word, conn, is_at_stage: true });
         self.pledging.has_news = true;
     }
@@ -202,7 +206,7 @@ impl Peers {
     /// Finds out, after a start, which of the pair holds this node's note, if any does, and takes up that pledge.
     ///
     /// A note that is at odds with a pledge on the disk proves nothing. Its holder erases it on hearing that.
-    pub(super) fn learn_pledge(&self, shared: &mut Shared, pair: Pair) -> Option<Option<NodeIndex>> {
+    pub(super) fn learn_pledge(&mut self, shared: &mut Shared, pair: Pair) -> Option<Option<NodeIndex>> {
         let holds_note = |(peer, third): Note| match self.is_gone(shared, peer) {
             true => Some(false),
             false => self.pledging.heard.get(&peer).map(|heard| heard.word.notes.contains(&third)),
@@ -213,7 +217,15 @@ impl Peers {
                 return Some(Some(holder));
             }
         }
-        (answers == [Some(false); 2]).then_some(None)
+        if answers != [Some(false); 2] {
+            return None;
+        }
+        for (peer, third) in pair.sides() {
+            if self.pledging.heard.get(&peer).is_some_and(|heard| heard.word.pledged.contains_key(&third)) {
+                self.pledging.heeded.extend((!self.is_gone(shared, peer)).then_some((peer, third)));
+            }
+        }
+        Some(None)
     }
 
     /// Erases the pair's doubted notes that cannot be confirmed now. Returns whether none is left in doubt.

@@ -26,6 +26,9 @@ pub(super) struct Votes {
     late: BTreeMap<SpaceId, (Pair, Vote)>,
     /// For each peer, the third owners of the spaces in which this node's answers do not count for it.
     abstentions: BTreeMap<NodeIndex, Abstention>,
+    /// The pairs in which it is pledged and lacks a payload whose change may be unsaved. It confirms nothing there: that
+    /// payload's second copy may have been on a disk that was lost, and made up for by a note.
+    short: BTreeSet<Pair>,
     /// Whether it had read its old co-owners by the seal.
     past: Past,
     /// Whether some pair waits for a payload or an acknowledgement, which any turn may bring.
@@ -102,7 +105,9 @@ impl Peers {
             let is_new = |pair: &Pair| !pair.is_under(before.origin(), me) && !pair.is_under(before.target(), me);
             waiting.extend(Pair::all(layout.target(), me).filter(is_new).map(|pair| (pair, Vote::Asking)));
         }
-        waiting.retain(|pair, _| maps.iter().any(|map| pair.is_under(map, me)));
+        let is_kept = |pair: Pair| maps.iter().any(|map| pair.is_under(map, me));
+        waiting.retain(|pair, _| is_kept(*pair));
+        self.pledging.heeded.retain(|(pledger, third)| is_kept(Pair::new(*pledger, *third)));
         self.restart(shared);
     }
 
@@ -141,10 +146,13 @@ impl Peers {
 
     /// Takes the steps that have become possible. Call it once the turn's new records have had their payloads asked for.
     pub fn review(&mut self, shared: &mut Shared, payloads: &Payloads, beat: bool) {
-        if !(std::mem::take(&mut self.pledging.has_news) || beat || self.votes.is_moving || self.pledging.is_moving()) {
+        let lacking = payloads.lacking();
+        let is_moving = self.votes.is_moving || self.pledging.is_moving();
+        let is_due = std::mem::take(&mut self.pledging.has_news) || beat || is_moving;
+        if !is_due && self.short_pairs(shared, &lacking) == self.votes.short {
             return;
         }
-        let (before, owed, lacking) = (shared.ledger.pledges.clone(), shared.ledger.owed.len(), payloads.lacking());
+        let (before, owed) = (shared.ledger.pledges.clone(), shared.ledger.owed.len());
         let restore = shared.ledger.restore.clone();
         self.pass_over_given_up(shared);
         self.keep_notes(shared, &lacking);
@@ -152,6 +160,8 @@ impl Peers {
         self.review_restore(shared);
         self.make_pledges(shared);
         self.release_pledges(shared, &lacking);
+        let short = self.short_pairs(shared, &lacking);
+        let has_advanced = std::mem::replace(&mut self.votes.short, short) != self.votes.short || has_advanced;
         self.update_standing(shared);
         shared.ledger.owed.retain(|peer| self.standing.awaited.contains(peer));
         if shared.ledger.owed.len() < owed {
@@ -174,11 +184,27 @@ impl Peers {
         self.send_words(shared);
     }
 
+    fn short_pairs(&self, shared: &Shared, lacking: &Lacking) -> BTreeSet<Pair> {
+        let is_short = |pair: &Pair| match self.votes.of(*pair) {
+            Vote::Whole => !lacking.has_all_unsaved(shared, *pair),
+            // Its index does not tell what is saved.
+            _ => !lacking.has_all(shared, *pair, shared.log.end()),
+        };
+        shared.ledger.pledges.given.keys().copied().filter(is_short).collect()
+    }
+
+    /// Each pair in which the node works with one of the two alone, with that one. A pair can be here twice.
+    fn partnerships<'a>(&'a self, shared: &'a Shared) -> impl Iterator<Item = (Pair, NodeIndex)> + 'a {
+        let given = shared.ledger.pledges.given.iter().map(|(pair, partner)| (*pair, *partner));
+        given.chain(self.pledging.heeded.iter().map(|(pledger, third)| (Pair::new(*pledger, *third), *pledger)))
+    }
+
     /// Stops waiting for the nodes that an operator has given up, unless they are there after all.
     fn pass_over_given_up(&mut self, shared: &mut Shared) {
         for gone in self.update_given_up(shared) {
             self.votes.note_read(gone, &BTreeSet::new());
             shared.ledger.pledges.given.retain(|_, partner| *partner != gone);
+            self.pledging.heeded.retain(|(pledger, _)| *pledger != gone);
             let relied_on_it =
                 self.votes.waiting.values_mut().filter(|it| **it == Vote::Reading { partner: Some(gone) });
             relied_on_it.for_each(|vote| *vote = Vote::Asking);
@@ -252,7 +278,9 @@ impl Peers {
             let counts = |lane: Lane| {
                 self.shippers.get(&(peer, lane)).is_some_and(|it| it.acked >= end && !it.barred.contains(&third))
             };
-            shared.ledger.pledges.given.get(&pair) != Some(&third) && shared.ledger.layout.voting_lanes().all(counts)
+            shared.ledger.pledges.given.get(&pair) != Some(&third)
+                && !self.pledging.heeded.contains(&(third, peer))
+                && shared.ledger.layout.voting_lanes().all(counts)
         })
     }
 
@@ -272,10 +300,11 @@ impl Peers {
                 abstention.acks.extend((*vote == Vote::Asking).then_some(third));
             }
         }
-        for (pair, partner) in &ledger.pledges.given {
-            let abstention = abstentions.entry(pair.other(*partner)).or_default();
-            abstention.pongs.push(*partner);
-            abstention.acks.push(*partner);
+        let shut_out = self.partnerships(shared).map(|(pair, partner)| (pair.other(partner), partner));
+        for (peer, third) in shut_out.chain(self.votes.short.iter().flat_map(|pair| pair.sides())) {
+            let abstention = abstentions.entry(peer).or_default();
+            abstention.pongs.push(third);
+            abstention.acks.push(third);
         }
         for (space, (pair, _)) in self.votes.late.iter().filter(|(_, (pair, _))| self.votes.of(*pair) == Vote::Whole) {
             pair.0.into_iter().for_each(|peer| abstentions.entry(peer).or_default().spaces.push(*space));
@@ -298,9 +327,11 @@ impl Peers {
     /// For whom the node waits before it votes in all its spaces, and why.
     pub fn waits(&self, shared: &Shared) -> Vec<Wait> {
         let mut waits = BTreeMap::from_iter(self.standing.awaited.iter().map(|peer| (*peer, WaitCause::Log)));
-        for (pair, partner) in &shared.ledger.pledges.given {
-            if !self.is_linked(*partner) && self.is_linked(pair.other(*partner)) {
-                waits.entry(*partner).or_insert(WaitCause::Pledge);
+        for (pair, partner) in self.partnerships(shared) {
+            if !self.is_linked(partner) && self.is_linked(pair.other(partner)) {
+                waits.entry(partner).or_insert(WaitCause::Pledge);
+            } else if self.votes.short.contains(&pair) {
+                waits.entry(partner).or_insert(WaitCause::Payloads);
             }
         }
         let late = self.votes.late.values().map(|(pair, vote)| (pair, vote));

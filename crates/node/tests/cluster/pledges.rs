@@ -2,7 +2,7 @@
 
 use instep_model::SpaceId;
 use instep_node::{AdminReply, AdminRequest, Wait, WaitCause};
-use instep_wire::{End, Verdict};
+use instep_wire::{End, Record, Verdict};
 
 use crate::{
     client::writer,
@@ -188,6 +188,71 @@ fn a_pledged_node_saves_nothing_with_the_third_until_its_partner_has_released_it
     cluster.run(seconds(2));
     cluster.stop(0);
     cluster.write(2, space, 1, 100);
+}
+
+fn withhold_payloads(cluster: &mut Cluster, is_on: bool) {
+    cluster.machines.iter_mut().for_each(|machine| machine.held_label = is_on.then_some("read payloads"));
+}
+
+/// Node 0 logs the photo and ships it to the returning node 2 alone. It is wiped, and has just become whole by node 1's
+/// note. That leaves the record on node 2 and the payload on node 1.
+fn part_record_from_payload(cluster: &mut Cluster, space: SpaceId, photo: &Record) {
+    cluster.freeze(2);
+    cluster.wait_for_notes(2);
+    cluster.offer(0, space, std::slice::from_ref(photo));
+    while cluster.status(0).unsaved == 0 {
+        cluster.step();
+    }
+    withhold_payloads(cluster, true);
+    cluster.isolate(1);
+    cluster.thaw(2);
+    cluster.run(seconds(4));
+    cluster.wipe(0);
+    cluster.blocked.clear();
+    cluster.isolate(2);
+    cluster.start(0);
+    while !cluster.status(0).ready {
+        cluster.step();
+    }
+    assert_eq!([0, 1, 2].map(|node| cluster.status(node).unsaved), [0, 0, 1]);
+    assert_eq!([0, 1, 2].map(|node| cluster.payload_file(node, photo).is_some()), [false, true, false]);
+}
+
+fn assert_saved_only_with_its_second_copy(cluster: &mut Cluster, space: SpaceId, photo: &Record) {
+    cluster.blocked.clear();
+    cluster.run(seconds(5));
+    let is_shown = |node| cluster.status(node).ready && cluster.shows(node, space, photo);
+    assert_eq!([0, 1, 2].map(is_shown), [false; 3]);
+    withhold_payloads(cluster, false);
+    cluster.until_ready();
+    assert_eq!(cluster.agree(space), 1);
+}
+
+#[test]
+fn a_record_that_comes_back_by_way_of_the_third_is_saved_only_once_both_partners_have_its_payload() {
+    let (mut cluster, space) = with_space();
+    let photo = cluster.client.create(&writer(), space, 100_000);
+    part_record_from_payload(&mut cluster, space, &photo);
+    assert_saved_only_with_its_second_copy(&mut cluster, space, &photo);
+}
+
+#[test]
+fn a_node_that_has_lost_its_pledge_still_heeds_its_partners() {
+    let (mut cluster, space) = with_space();
+    let photo = cluster.client.create(&writer(), space, 100_000);
+    withhold_payloads(&mut cluster, true);
+    let given_up = cluster.offer(1, space, std::slice::from_ref(&photo));
+    cluster.until("it is uploaded", seconds(1), |it| it.payload_file(1, &photo).is_some());
+    cluster.close(given_up);
+    restart(&mut cluster, &[1]);
+    cluster.until_ready();
+    withhold_payloads(&mut cluster, false);
+    let unpledged = cluster.machines[1].disk.snapshot();
+
+    part_record_from_payload(&mut cluster, space, &photo);
+    cluster.rewind(1, &unpledged);
+    cluster.start(1);
+    assert_saved_only_with_its_second_copy(&mut cluster, space, &photo);
 }
 
 #[test]
