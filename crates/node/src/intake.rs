@@ -151,8 +151,10 @@ impl Intake {
         let load = self.loads.entry(conn).or_insert(Load { sender, waiting_bytes: 0 });
         let has_room =
             load.waiting_bytes + cost <= CONN_WAITING_BYTES && self.total.waiting_bytes + cost <= WAITING_BYTES;
-        if !is_owner_or_tells(shared, conn, space) || !has_room {
+        if !is_owner_or_tells(shared, conn, space) {
             return answer_all(shared, conn, space, &offered, Verdict::Unavailable);
+        } else if !has_room {
+            return answer_all(shared, conn, space, &offered, Verdict::Crowded);
         }
         load.waiting_bytes += cost;
         self.total.waiting_bytes += cost;
@@ -294,8 +296,10 @@ impl Intake {
         }
         let tree = |record: &Record| TreeName { space, ty: record.ty.clone(), id: record.change.tree() };
         let is_unmended = !shared.unmended.is_empty() && records().any(|it| shared.unmended.contains(&tree(it)));
-        if self.paused || shared.has_too_much_unsaved() || is_unmended {
+        if self.paused || is_unmended {
             return Ok(Outcome::Now(Verdict::Unavailable));
+        } else if shared.has_too_much_unsaved() {
+            return Ok(Outcome::Now(Verdict::Crowded));
         }
         Ok(Outcome::Log(new))
     }
@@ -481,7 +485,7 @@ fn answer(shared: &mut Shared, conn: ConnId, space: SpaceId, rulings: impl IntoI
         *match verdict {
             Verdict::Saved => &mut shared.counters.saved,
             Verdict::Refused(_) => &mut shared.counters.refused,
-            Verdict::ParentMissing | Verdict::Unavailable => &mut shared.counters.deferred,
+            Verdict::ParentMissing | Verdict::Unavailable | Verdict::Crowded => &mut shared.counters.deferred,
         } += u64::from(changes);
         (last, verdict)
     };

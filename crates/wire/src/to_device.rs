@@ -198,6 +198,8 @@ pub enum Verdict {
     Unavailable,
     /// It will not be saved.
     Refused(Refusal),
+    /// Like `Unavailable`, but because more is offered than this node can save. Keep less on its way.
+    Crowded,
 }
 
 /// Why a change was refused for good.

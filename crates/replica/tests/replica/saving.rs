@@ -200,3 +200,36 @@ fn parents_that_are_missing_only_for_a_moment_refuse_nothing_however_often() {
         depot.world.run_for(secs(2));
     }
 }
+
+/// How long 2 MB take to be saved, after the offers of 100 KB before them were first answered with `verdict`.
+fn backlog_after(verdict: Verdict, reconnects: bool) -> std::time::Duration {
+    let mut depot = Depot::new(4);
+    let (crew, world, mut left) = (depot.crew, &mut depot.world, 10);
+    world.set_link(crew, Link { bits_per_second: 100_000_000, ..FIELD });
+    let drain = |world: &mut instep_sim::World, count| {
+        (0..count).for_each(|_| _ = world.try_create(crew, "order", Some(10_000)).unwrap());
+        world.wait_until("all is saved", secs(60), |world| world.status(crew).unsaved == 0)
+    };
+    drain(world, 200);
+    world.intercept(crew, move |message| {
+        if let ToDevice::Verdicts { verdicts, .. } = message {
+            for (_, first) in verdicts.iter_mut().take(left) {
+                (*first, left) = (verdict, left - 1);
+            }
+        }
+    });
+    drain(world, 10);
+    if reconnects {
+        world.drop_connections(crew, None);
+    }
+    world.run_for(secs(5));
+    drain(world, 200)
+}
+
+#[test]
+fn only_a_crowded_node_narrows_the_window_and_only_until_the_next_subscription() {
+    let usual = backlog_after(Verdict::Saved, false);
+    assert!(backlog_after(Verdict::Crowded, false) > 2 * usual);
+    assert!(backlog_after(Verdict::Crowded, true) < usual * 3 / 2);
+    assert!(backlog_after(Verdict::Unavailable, false) < usual * 3 / 2);
+}

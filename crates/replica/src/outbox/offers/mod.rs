@@ -116,7 +116,7 @@ pub(crate) struct Offers {
 impl Offers {
     /// Starts over with the first change, for a new connection. What is on its way over a live one stays there.
     pub fn restart(&mut self) {
-        (self.fresh, self.next_doubted, self.has_seen_loss, self.rest) = Default::default();
+        (self.fresh, self.next_doubted, self.has_seen_loss, self.rest, self.window) = Default::default();
         self.hedging.restart();
         self.doubted.append(&mut self.saved);
         self.again.clear();

@@ -46,14 +46,14 @@ impl Space {
             is_answer |= sent.is_some() || verdict == Verdict::Saved;
             match (verdict, sent) {
                 (Verdict::Saved, Some(sent)) => offers.window.note_saved(sent.size.bytes),
-                (Verdict::Unavailable, Some(sent)) => offers.window.note_turned_away(offers.sent_bytes, sent.at, now),
+                (Verdict::Crowded, Some(sent)) => offers.window.note_turned_away(offers.sent_bytes, sent.at, now),
                 _ => {}
             }
             match (verdict, sent.map(|sent| sent.membership_agreed)) {
                 (Verdict::Saved, _) => self.take_saved(core, last),
                 // It has gone to another owner since, whose answer will do.
                 (_, None) => {}
-                (Verdict::Unavailable, _) => {
+                (Verdict::Unavailable | Verdict::Crowded, _) => {
                     offers.forget(last);
                     offers.again.insert(last);
                     unavailable = true;
