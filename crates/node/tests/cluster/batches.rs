@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use instep_model::{Change, Role, SpaceId};
-use instep_wire::{BatchName, ConnId, Offered, Record, Refusal, ToNode, Verdict, encode};
+use instep_wire::{
+    BatchName, ConnId, Offered, Record, Refusal, ToNode, Verdict, encode,
+    limits::{BATCH_BYTES, BATCH_CHANGES},
+};
 
 use crate::{
     client::writer,
@@ -131,6 +134,22 @@ fn one_bad_change_keeps_its_whole_batch_out() {
         }
     }
     assert_eq!(cluster.agree(space), 0);
+}
+
+#[test]
+fn a_batch_beyond_either_limit_is_refused_at_its_first_part() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    let refused = Some(Verdict::Refused(Refusal::Invalid));
+    for (more_changes, more_bytes, verdict) in [(0, 0, None), (1, 0, refused), (0, 1, refused)] {
+        let (conn, part) = (cluster.connect(0, writer().id()), cluster.batch(space, 1, 10));
+        let (changes, bytes) = ((BATCH_CHANGES + more_changes) as u32, (BATCH_BYTES + more_bytes) as u32);
+        let batch = BatchName { last: part[1].change.id(), changes, bytes };
+        let records = encoded(&part[..1], Vec::new()).into();
+        cluster.send(conn, encode(&ToNode::OfferPart { space, batch, after: 0, records }));
+        cluster.run(seconds(1));
+        assert_eq!(cluster.verdict(conn, &part[1]), verdict);
+    }
 }
 
 #[test]

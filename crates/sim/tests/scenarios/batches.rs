@@ -1,8 +1,9 @@
 //! The cluster saves or refuses a batch whole.
 
-use instep_model::{Role, TreeId};
+use instep_model::{Role, TreeId, limits::INLINE_PAYLOAD_BYTES};
 use instep_replica::Target;
 use instep_sim::{Crash, Options, World, ms, secs};
+use instep_wire::limits::{BATCH_BYTES, BATCH_CHANGES};
 
 use crate::{cluster, fill, link, spread_cluster};
 
@@ -114,17 +115,32 @@ fn a_batch_that_a_revocation_overtakes_is_refused_whole_and_a_retry_saves_it_who
 
 #[test]
 fn a_longer_write_than_the_limit_is_saved_as_several_batches_in_order() {
+    assert_eq!(first_batch_of(BATCH_CHANGES + 100, None), BATCH_CHANGES);
+}
+
+#[test]
+fn a_write_of_more_bytes_than_the_limit_is_split_there() {
+    // A record has under 200 bytes besides its payload.
+    let fitting = BATCH_BYTES / (INLINE_PAYLOAD_BYTES + 200)..=BATCH_BYTES / INLINE_PAYLOAD_BYTES;
+    let first = first_batch_of(fitting.end() + 100, Some(INLINE_PAYLOAD_BYTES));
+    assert!(fitting.contains(&first), "{first}");
+}
+
+/// Makes one write of `count` new objects, which a node must show in two steps. Returns the size of the first.
+fn first_batch_of(count: usize, payload_bytes: Option<usize>) -> usize {
     let (mut world, space, owners) = cluster(Options::large(2));
     let tablet = world.join(space, &["order"]);
     world.sync(tablet);
     world.set_link(tablet, link(100.0, 10));
-    let (most, mut counts) = (instep_wire::limits::BATCH_CHANGES, Vec::new());
-    world.write_batch(tablet, vec![(create("order"), None); most + 100]).unwrap();
+    let mut counts = vec![0];
+    world.write_batch(tablet, vec![(create("order"), payload_bytes); count]).unwrap();
     world.wait_until("all is saved", secs(20), |world| {
-        counts.push(world.node(owners[0]).space(space).unwrap().objects);
-        world.status(tablet).unsaved == 0 && counts.last() == Some(&(most as u64 + 100))
+        counts.push(world.node(owners[0]).space(space).unwrap().objects as usize);
+        world.status(tablet).unsaved == 0 && counts.last() == Some(&count)
     });
-    assert!(counts.iter().all(|count| [0, most, most + 100].contains(&(*count as usize))));
+    counts.dedup();
+    let [0, first, _] = counts[..] else { panic!("shown in the steps {counts:?}") };
+    first
 }
 
 #[test]
