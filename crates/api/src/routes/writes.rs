@@ -145,7 +145,7 @@ pub async fn create_object(
 #[into_params(parameter_in = Query)]
 pub struct Parents {
     /// Change ids, joined by commas: the heads that an editor showed. The default is the held heads. A URL has room for
-    /// 1,000; a batch takes any number.
+    /// 900; a batch takes any number.
     #[param(pattern = "^[0-9a-f]{64}(,[0-9a-f]{64})*$")]
     parents: Option<String>,
 }

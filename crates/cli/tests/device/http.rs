@@ -51,6 +51,20 @@ fn an_object_is_written_merged_listed_and_deleted() {
 }
 
 #[test]
+fn a_url_has_room_for_as_many_parents_as_the_manual_says() {
+    let cluster = Cluster::offline();
+    let api = cluster.device("tablet", "order").serve();
+    let (id, first) = api.patch("/objects?type=order", "{}");
+    let forks = Vec::from_iter((0..1000).map(|at| json!({"object": id, "parents": [first], "patch": {"at": at}})));
+    api.send("POST /batch", JSON, json!({"writes": forks}).to_string()).json(200);
+    let heads: Vec<String> =
+        serde_json::from_value(api.call(&format!("GET /objects/{id}")).json(200)["heads"].take()).unwrap();
+    // Most clients escape the commas.
+    api.patch(&format!("/objects/{id}/changes?parents={}", heads[..900].join("%2C")), "{}");
+    assert_eq!(api.call(&format!("GET /objects/{id}")).json(200)["heads"].as_array().unwrap().len(), 101);
+}
+
+#[test]
 fn bad_requests_name_their_cause_and_change_nothing() {
     let cluster = Cluster::offline();
     let mut api = cluster.device("tablet", "order").serve();
