@@ -18,6 +18,8 @@ use crate::{
 
 /// The most objects listed under one hold of the lock.
 const LIST_STEP: usize = 1024;
+/// The most that are looked up.
+const LOOK_UP_STEP: usize = 128;
 
 /// The selection of these types. With none, a device keeps heads alone; [`Selection::All`] keeps everything.
 pub fn types(names: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Selection> {
@@ -209,6 +211,16 @@ impl Space {
     /// An object's type, state and heads, without reading its content.
     pub fn entry(&self, object: TreeId) -> Result<Entry> {
         self.driver.read(|replica| replica.entry(self.id, object))
+    }
+
+    /// The entries of some objects of one type, such as those of an [`Event::Changed`](crate::Event::Changed): `None`
+    /// for one that [`Space::list`] lacks. Several times quicker than [`Space::entry`] for each, most of all in order of id.
+    pub fn entries(&self, ty: &TypeName, objects: &[TreeId]) -> Result<Vec<Option<Entry>>> {
+        let mut entries = Vec::with_capacity(objects.len());
+        for some in objects.chunks(LOOK_UP_STEP) {
+            entries.extend(self.driver.read(|replica| replica.entries(self.id, ty, some))?);
+        }
+        Ok(entries)
     }
 
     /// The one object whose id starts with these hex digits.

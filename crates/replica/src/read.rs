@@ -170,6 +170,23 @@ impl Replica {
         Ok(space.entry(ty, object, stub))
     }
 
+    /// The entries of some objects of one type, as [`Replica::list`] has them: `None` for one that it lacks.
+    pub fn entries(&self, space: SpaceId, ty: &TypeName, objects: &[TreeId]) -> Result<Vec<Option<Entry>>> {
+        let (core, space) = (&self.core, self.space(space)?);
+        let entry = |&id: &TreeId| {
+            let stub = core.store.stub(space.id, ty, id)?;
+            let is_queued = || space.outbox.trees.get(&id).is_some_and(|edited| edited.ty == *ty);
+            Ok((stub.is_some() || is_queued()).then(|| space.entry(ty.clone(), id, stub)))
+        };
+        let entries: Vec<_> = objects.iter().map(entry).collect::<Result<_>>()?;
+        // The keys of a damaged block read as absent, and only the store's doubt shows it.
+        if core.store.entries_in_doubt() && entries.iter().any(Option::is_none) {
+            Err(Error::Damaged)
+        } else {
+            Ok(entries)
+        }
+    }
+
     /// An object with its value.
     pub fn object(&self, space: SpaceId, object: TreeId) -> Result<Object> {
         let (entry, Merged { value, deleted, .. }) = self.space(space)?.merged(&self.core, object)?;

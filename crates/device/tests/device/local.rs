@@ -130,6 +130,17 @@ fn every_page_but_the_last_is_full() {
 }
 
 #[test]
+fn entries_read_together_are_those_listed_also_before_they_are_saved() {
+    let (_folder, _, space) = alone();
+    create_many(&space, "note", 300);
+    let listed = space.list(&Query::default()).unwrap().items;
+    let ids: Vec<_> = listed.iter().map(|entry| entry.id).chain([Default::default()]).collect();
+    assert_eq!(space.entries(&"task".parse().unwrap(), &ids[..1]).unwrap(), [None]);
+    let together = space.entries(&listed[0].ty, &ids).unwrap();
+    assert_eq!(together, Vec::from_iter(listed.into_iter().map(Some).chain([None])));
+}
+
+#[test]
 fn the_start_of_an_id_names_an_object_if_it_is_unambiguous() {
     let (_folder, _, space) = alone();
     let id = create_many(&space, "note", 500)[0].id;

@@ -44,6 +44,8 @@ fn a_selective_tablet_agrees_with_the_nodes_on_what_it_skips() {
     assert!(matches!(tablet.change(photos[0].id, numbered(0)), Err(Error::TypeNotSelected(_))));
     assert!(matches!(tablet.get(Default::default()), Err(Error::NotFound(_))));
     assert_eq!(tablet.list(&Query { state: Some(State::Skipped), ..Query::default() }).unwrap().items.len(), 30);
+    let together = tablet.entries(&photo.ty, &[orders[7].id, photos[0].id, Default::default()]).unwrap();
+    assert_eq!(together, [None, Some(photo), None]);
 }
 
 #[test]
