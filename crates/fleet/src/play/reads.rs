@@ -6,11 +6,12 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use foldhash::HashSet;
-use instep_device::{Error, Query, Space};
+use instep_device::{Error, Space};
 use instep_model::TreeId;
 use rand::seq::IndexedRandom;
 
 use super::Stage;
+use super::station::starts_in_step;
 use super::writes::Job;
 use crate::plan::workload::TypeSet;
 use crate::plan::{DevicePlan, Plan};
@@ -18,9 +19,8 @@ use crate::record::{Entry, Mark, Probe, Sighting, Time};
 
 /// How many of the most recently saved trees are read before all others, and again after a crash.
 const LATEST_TREES: usize = 2_000;
-/// Listing this many trees costs about as much as looking one up.
-const LISTED_PER_LOOKUP: usize = 40;
-const LIST_PAGE: usize = 1_024;
+/// Where one tree in this many has changed, a probe reads them together, without their roots.
+const DENSE_ONE_IN: usize = 40;
 /// How many preloaded trees of each type a probe reads besides those that changed, for joins and widenings.
 const PRELOADED_PER_TYPE: usize = 50;
 /// A device in step can still be a beat behind, so a probe reaches back this far before it left.
@@ -100,11 +100,20 @@ pub struct Reader {
 impl Reader {
     /// Records each watched tree that the device reports as changed, until it stops.
     pub fn watch(self, changed: &mpsc::Receiver<(usize, Vec<TreeId>)>) {
+        let (plan, recorder) = (&self.stage.plan, &self.stage.recorder);
+        let has_preload = starts_in_step(plan, self.device.index);
         for (kind, trees) in changed {
-            for tree in trees {
-                let Some(sighting) = self.read(kind, tree) else { return };
-                let at = self.stage.recorder.now();
-                self.stage.recorder.note(&Entry::Sighting { device: self.device.index, at, sighting });
+            let is_old =
+                |tree: &TreeId| has_preload && plan.find_preloaded(self.device.space, kind, tree.prefix()).is_some();
+            let (old, new): (Vec<_>, Vec<_>) = trees.into_iter().partition(is_old);
+            let note = |sightings: Vec<Sighting>| {
+                let (device, at) = (self.device.index, recorder.now());
+                sightings.into_iter().for_each(|sighting| recorder.note(&Entry::Sighting { device, at, sighting }));
+            };
+            // A tree that the device has stored in play is read by itself, which also takes its root.
+            let each = || new.into_iter().try_for_each(|tree| self.read(kind, tree).map(|it| note(vec![it])));
+            if self.read_together(kind, &old).map(note).and_then(|()| each()).is_none() {
+                return;
             }
         }
     }
@@ -149,25 +158,19 @@ impl Reader {
         rest.sort_unstable_by(|a, b| (a.0, a.1.prefix()).cmp(&(b.0, b.1.prefix())).then_with(|| a.1.cmp(&b.1)));
         rest.dedup();
         rest.chunk_by(|a, b| a.0 == b.0).try_for_each(|trees| {
-            let dense = trees.len() * LISTED_PER_LOOKUP > plan.preloaded(space, trees[0].0).len();
-            if dense { self.read_by_listing(trees, &note) } else { read_each(trees) }
+            let kind = trees[0].0;
+            if trees.len() * DENSE_ONE_IN <= plan.preloaded(space, kind).len() {
+                return read_each(trees);
+            }
+            let trees: Vec<_> = trees.iter().map(|(_, tree)| *tree).collect();
+            trees.chunks(TREES_PER_ENTRY).try_for_each(|some| note(self.read_together(kind, some)?))
         })
     }
 
-    /// Reads `trees`, which are of one type and in order, by going through the list of that type.
-    fn read_by_listing(&self, mut trees: &[(usize, TreeId)], note: impl Fn(Vec<Sighting>) -> Option<()>) -> Option<()> {
-        let mut query =
-            Query { ty: Some(self.stage.plan.types[trees[0].0].clone()), limit: LIST_PAGE, ..Query::default() };
-        while !trees.is_empty() {
-            let page = self.unless_stopped(self.space.list(&query))?;
-            let here;
-            (here, trees) =
-                trees.split_at(trees.partition_point(|(_, tree)| page.next.is_none_or(|last| *tree <= last)));
-            let find = |tree| page.items.binary_search_by_key(&tree, |entry| entry.id).ok().map(|at| &page.items[at]);
-            note(here.iter().map(|&(kind, tree)| sighting(kind, tree, find(tree))).collect())?;
-            query.after = page.next;
-        }
-        Some(())
+    /// What the device shows of some trees of one type; `None` if it has stopped.
+    fn read_together(&self, kind: usize, trees: &[TreeId]) -> Option<Vec<Sighting>> {
+        let entries = self.unless_stopped(self.space.entries(&self.stage.plan.types[kind], trees))?;
+        Some(trees.iter().zip(&entries).map(|(tree, entry)| sighting(kind, *tree, entry.as_ref())).collect())
     }
 
     /// What the device shows of a tree; `None` if it has stopped.
