@@ -13,6 +13,8 @@ use crate::record::{Fingerprint, Mark};
 
 /// The informational time of every preloaded change: the start of 2026.
 const TIME_MS: u64 = 1_767_225_600_000;
+/// How often a search guesses an object's place before it walks.
+const GUESSES: usize = 5;
 
 /// What the runner remembers of a preloaded object.
 #[derive(Clone, Copy, Debug)]
@@ -88,7 +90,14 @@ impl Plan {
     /// The preloaded object with this prefix.
     pub fn find_preloaded(&self, space: usize, kind: usize, tree: Prefix) -> Option<&Preloaded> {
         let objects = self.preloaded(space, kind);
-        objects.binary_search_by_key(&tree, |object| object.id.prefix()).ok().map(|at| &objects[at])
+        let (prefix, last) = (|at: usize| objects[at].id.prefix(), objects.len().checked_sub(1)?);
+        // Prefixes are spread evenly, so a few guesses miss the cache less often than a binary search.
+        let step = |at: usize| ((i128::from(tree.0) - i128::from(prefix(at).0)) * objects.len() as i128) >> 64;
+        let mut at = (0..GUESSES).fold(0_usize, |at, _| at.saturating_add_signed(step(at) as isize).min(last));
+        while at > 0 && prefix(at) > tree {
+            at -= 1;
+        }
+        objects[at..].iter().find(|object| object.id.prefix() >= tree).filter(|object| object.id.prefix() == tree)
     }
 
     fn summarise(&self, space: usize, kind: usize) -> Vec<Preloaded> {

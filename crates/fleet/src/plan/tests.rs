@@ -147,3 +147,16 @@ proptest! {
         let _ = plan_of(&lines.join("\n")).and_then(|plan| unroll(&plan));
     }
 }
+
+#[test]
+fn every_preloaded_object_is_found_and_no_other() {
+    let plan = plan_of(SMOKE).unwrap();
+    for kind in 0..plan.types.len() {
+        let find = |prefix| plan.find_preloaded(0, kind, instep_model::Prefix(prefix)).map(|object| object.id);
+        for object in plan.preloaded(0, kind) {
+            let own = object.id.prefix().0;
+            assert_eq!([own - 1, own, own + 1].map(find), [None, Some(object.id), None]);
+        }
+        assert_eq!([0, u64::MAX].map(find), [None; 2]);
+    }
+}
