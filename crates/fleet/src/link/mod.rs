@@ -26,6 +26,8 @@ pub use self::gate::{Gate, passable};
 
 /// How much link time is moved in one piece.
 const PIECE: Duration = Duration::from_millis(10);
+/// The same for a link in a crowd, whose state has left the processor's cache by the time of its next piece.
+const COARSE_PIECE: Duration = Duration::from_millis(40);
 /// How far the link may be booked ahead: enough to keep it busy over a late wake-up.
 const BOOK_AHEAD: Duration = Duration::from_millis(20);
 /// The most link time that is made up after a late wake-up.
@@ -65,6 +67,8 @@ pub struct Link {
     shape: Shape,
     shaping: AtomicBool,
     exact: bool,
+    /// The link time in a piece, and the most bytes.
+    piece: (Duration, usize),
     down: Lane,
     up: Lane,
 }
@@ -97,12 +101,25 @@ impl Link {
     /// A link with no limit on its rate until [`Link::start_shaping`]. It has its delay from the start, since a device
     /// sizes its windows by the quickest answer that a connection has given.
     pub fn new(shape: Shape) -> Self {
-        Self { shape, shaping: AtomicBool::new(false), exact: false, down: Lane::new(), up: Lane::new() }
+        Self {
+            shape,
+            shaping: AtomicBool::new(false),
+            exact: false,
+            piece: (PIECE, MOST_PIECE_BYTES),
+            down: Lane::new(),
+            up: Lane::new(),
+        }
     }
 
     /// [`Link::new`], for a device whose waits are samples: arrivals are not put off to a whole millisecond.
     pub fn exact(shape: Shape) -> Self {
         Self { exact: true, ..Self::new(shape) }
+    }
+
+    /// [`Link::new`], for a device that only makes load. A piece arrives when its last byte would, so a transfer ends
+    /// no later for the larger pieces.
+    pub fn coarse(shape: Shape) -> Self {
+        Self { piece: (COARSE_PIECE, 2 * MOST_PIECE_BYTES), ..Self::new(shape) }
     }
 
     /// Applies the rate from now on, to open connections too.
@@ -187,8 +204,7 @@ impl Link {
         lane: &Lane,
         gates: &[Arc<Gate>],
     ) -> io::Result<()> {
-        let window =
-            self.shape.bytes_in(4 * (self.shape.one_way + BOOK_AHEAD), 4 * MOST_PIECE_BYTES, MOST_WINDOW_BYTES);
+        let window = self.shape.bytes_in(4 * (self.shape.one_way + BOOK_AHEAD), 4 * self.piece.1, MOST_WINDOW_BYTES);
         let window = Semaphore::new(window);
         // Bounded by `window`.
         let (send, mut in_flight) = mpsc::unbounded_channel::<(Instant, Bytes, _)>();
@@ -196,7 +212,7 @@ impl Link {
             let send = send;
             let (mut buffer, mut queued) = (BytesMut::new(), false);
             loop {
-                let piece_bytes = self.present_shape().bytes_in(PIECE, LEAST_PIECE_BYTES, MOST_PIECE_BYTES);
+                let piece_bytes = self.present_shape().bytes_in(self.piece.0, LEAST_PIECE_BYTES, self.piece.1);
                 if buffer.capacity() < piece_bytes / 2 {
                     buffer = BytesMut::with_capacity(piece_bytes);
                 }
@@ -276,6 +292,15 @@ mod tests {
         tokio::join!(transfer(a.1, a.0, 2_500_000), transfer(b.1, b.0, 2_500_000), transfer(c.0, c.1, 5_000_000));
         assert!((2_030..2_035).contains(&began.elapsed().as_millis()), "{:?}", began.elapsed());
         assert_eq!(link.bytes(), 10_000_000);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_transfer_over_a_coarse_link_ends_at_the_same_time() {
+        let link = Arc::new(Link::coarse(SHAPE));
+        link.start_shaping();
+        let ((device, node), began) = (connect(&link, &Arc::default()), Instant::now());
+        transfer(node, device, 5_000_000).await;
+        assert!((2_030..2_035).contains(&began.elapsed().as_millis()), "{:?}", began.elapsed());
     }
 
     #[tokio::test(start_paused = true)]

@@ -55,7 +55,7 @@ pub struct Station {
 impl Station {
     pub fn new(stage: &Arc<Stage>, device: DevicePlan, condition: Condition) -> Self {
         let shape = stage.plan.shape_of(device.index);
-        let link = Arc::new(if device.light { Link::new(shape) } else { Link::exact(shape) });
+        let link = Arc::new(if device.light { Link::coarse(shape) } else { Link::exact(shape) });
         Self {
             stage: stage.clone(),
             device,
