@@ -7,25 +7,20 @@
 //! The steady load is 5,000 edits a second, five to an offer. The data goes under `TMPDIR`, so point that at the disk
 //! to be measured. With more than three nodes, the others only stand by.
 
+mod writers;
+
 use std::{
-    collections::VecDeque,
     fs,
     sync::atomic::{AtomicBool, Ordering},
     thread,
     time::{Duration, Instant},
 };
 
-use bytes::Bytes;
-use instep_model::{
-    Change, ChangeId, ClusterMap, Heads, Kind, Nonce, Payload, Role, Root, SecretKey, SpaceId, TreeId, TypeName,
-};
-use instep_net::Client;
+use instep_model::{Role, SpaceId};
 use instep_server::testing::{TestCluster, block_on, wait_for};
-use instep_wire::{Record, ToDevice, ToNode, Verdict};
+use writers::{Writer, each, summary};
 
 const WRITERS: usize = 12;
-/// How many changes each writer has on their way.
-const WINDOW: usize = 1024;
 const CHANGES_PER_OBJECT: usize = 3;
 const STEADY_CHANGES_PER_S: usize = 5000;
 const STEADY_PER_OFFER: usize = 5;
@@ -49,11 +44,13 @@ fn main() {
     cluster.wait_ready();
     let (map, space) = (cluster.map().clone(), cluster.create_space("measured"));
     let owners @ [first, restarted, wiped] = map.owners(&space).map(usize::from);
-    let mut writers: Vec<_> = (0..WRITERS).map(|number| Writer::new(number, space, objects_each)).collect();
+    let mut writers: Vec<_> = (0..WRITERS).map(|number| Writer::new(number, WRITERS, space, objects_each)).collect();
     cluster.grant(space, &writers.iter().map(|writer| writer.key.id()).collect::<Vec<_>>(), Role::Writer);
 
     let loads = each(&mut writers, |writer| {
-        let mut sign = |changes, per_offer| writer.sign(changes, per_offer);
+        // It goes round its objects, so all are made before any is edited, and edits find them cold.
+        let mut objects = (0..objects_each).cycle();
+        let mut sign = |changes, per_offer| writer.sign(objects.by_ref().take(changes), per_offer);
         [
             sign(objects_each * CHANGES_PER_OBJECT, per_offer),
             sign(steady_s * STEADY_CHANGES_PER_S / WRITERS, STEADY_PER_OFFER),
@@ -144,99 +141,8 @@ fn measure(name: &str, cluster: &TestCluster, space: SpaceId, play: impl FnOnce(
     );
 }
 
-fn summary(mut waits: Vec<f64>) -> String {
-    waits.sort_by(f64::total_cmp);
-    let at = |percent: usize| 1000.0 * waits.get(waits.len().saturating_sub(1) * percent / 100).unwrap_or(&f64::NAN);
-    let [median, p99, worst] = [50, 99, 100].map(at);
-    format!("wait {median:.1} ms, p99 {p99:.1}, worst {worst:.1}")
-}
-
 /// How long a node's core thread has run, where the system tells.
 fn core_time_s(cluster: &TestCluster, node: usize) -> f64 {
     let stats = cluster.server(node).inspect(|_| fs::read_to_string("/proc/thread-self/schedstat").ok()).flatten();
     stats.and_then(|stats| stats.split(' ').next()?.parse().ok()).unwrap_or(f64::NAN) / 1e9
-}
-
-/// Works on all items at once.
-fn each<I: Send, T: Send>(items: impl IntoIterator<Item = I>, work: impl Fn(I) -> T + Sync) -> Vec<T> {
-    thread::scope(|scope| {
-        let work = &work;
-        let threads: Vec<_> = items.into_iter().map(|item| scope.spawn(move || work(item))).collect();
-        threads.into_iter().map(|thread| thread.join().expect("a writer has failed")).collect()
-    })
-}
-
-/// An encoded offer, and its number of changes.
-type Offer = (Bytes, usize);
-
-struct Writer {
-    number: usize,
-    key: SecretKey,
-    space: SpaceId,
-    ty: TypeName,
-    /// Its objects, in the order in which they are next changed: each with its head and, until it is made, its nonce.
-    trees: VecDeque<(TreeId, ChangeId, Option<Nonce>)>,
-}
-
-impl Writer {
-    fn new(number: usize, space: SpaceId, objects: usize) -> Self {
-        let (key, ty) = (SecretKey::from_seed([number as u8; 32]), "reading".parse::<TypeName>().expect("a type name"));
-        let roots =
-            (0..objects as u128).map(|at| Root { space, ty: ty.clone(), author: key.id(), nonce: at.to_le_bytes() });
-        let trees = roots.map(|root| (root.id(), root.id().as_change(), Some(root.nonce))).collect();
-        Self { number, key, space, ty, trees }
-    }
-
-    /// Its next changes. It goes round its objects, so all are made before any is edited, and edits find them cold.
-    fn sign(&mut self, changes: usize, per_offer: usize) -> Vec<Offer> {
-        let sizes = (0..changes).step_by(per_offer).map(|done| per_offer.min(changes - done));
-        let offer = |size| {
-            let mut records = Vec::new();
-            for _ in 0..size {
-                let (tree, head, nonce) = self.trees.pop_front().expect("it has objects");
-                let payload = Payload::Inline(head.0.into_iter().cycle().take(100).collect());
-                let change =
-                    Change::sign(&self.key, tree, Heads::one(head), 0, Kind::Opaque, payload).expect("well formed");
-                self.trees.push_back((tree, change.id(), None));
-                Record { ty: self.ty.clone(), nonce, change }.encode(&mut records);
-            }
-            (records.into(), size)
-        };
-        sizes.map(offer).collect()
-    }
-
-    /// Makes one offer to `node` in `every` period, and returns how many seconds each waited.
-    async fn save(
-        &self,
-        map: &ClusterMap,
-        node: usize,
-        offers: impl Iterator<Item = &Offer>,
-        every: Duration,
-    ) -> Vec<f64> {
-        let mut session = Client::new(self.key.clone(), map.clone()).session(&map.nodes[node]);
-        let (mut offers, mut due) = (offers.peekable(), Instant::now() + every * self.number as u32 / WRITERS as u32);
-        let (mut sent, mut saved, mut open, mut waits) = (0, 0, VecDeque::new(), Vec::new());
-        while saved < sent || offers.peek().is_some() {
-            while sent - saved < WINDOW
-                && due <= Instant::now()
-                && let Some((records, count)) = offers.next()
-            {
-                session.send(&ToNode::Offer { space: self.space, records: records.clone() });
-                (sent, due) = (sent + count, due + every);
-                open.push_back((sent, Instant::now()));
-            }
-            let message = tokio::select! {
-                message = session.receive() => message.expect("the node answers"),
-                () = tokio::time::sleep_until(due.into()), if sent - saved < WINDOW && offers.peek().is_some() => continue,
-            };
-            if let ToDevice::Verdicts { verdicts, .. } = message {
-                assert_eq!(verdicts.iter().find(|(_, verdict)| *verdict != Verdict::Saved), None);
-                saved += verdicts.len();
-            }
-            while let Some((_, since)) = open.pop_front_if(|(end, _)| *end <= saved) {
-                waits.push(since.elapsed().as_secs_f64());
-            }
-        }
-        waits
-    }
 }
