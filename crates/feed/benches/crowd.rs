@@ -1,4 +1,4 @@
-//! What a returning crowd, and then keeping it in step, costs a node's core thread, with no sockets or TLS.
+//! What a returning crowd, and then keeping it in step, costs a node's serving thread, with no sockets or TLS.
 //!
 //! `cargo bench -p instep-feed --bench crowd`. 500 devices come back within 5 s after a minute of 5,000 changes/s, on
 //! 20 Mbit/s links in simulated time. Each one's last digests are checked against the node's.
@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use instep_disk::SimDisk;
-use instep_feed::{Config, Feed, Output, Source, Standing};
+use instep_feed::{Config, Feed, Output, Recorder, Source, Standing};
 use instep_model::{
     Body, Change, ClusterMap, DeviceId, Heads, Kind, NodeInfo, Payload, Role, Root, SecretKey, Signature, SpaceId,
     TreeId, TypeName,
@@ -26,14 +26,15 @@ const LINK_BYTES_PER_STEP: usize = 5000;
 /// A node that saves at once, and lets everyone in.
 struct Node {
     store: Store,
-    map: ClusterMap,
+    recorder: Recorder,
     types: [(TypeName, Vec<TreeId>); 2],
     rng: StdRng,
+    now: Now,
 }
 
 impl Node {
     /// One change in eight is to the selected type, and one in ten starts a tree.
-    fn write(&mut self, feed: &mut Feed, creating: bool) {
+    fn write(&mut self, creating: bool) {
         let rng = &mut self.rng;
         let (ty, trees) = &mut self.types[usize::from(rng.random_ratio(7, 8))];
         let author = DeviceId([rng.random_range(0..32); 32]);
@@ -54,12 +55,13 @@ impl Node {
         let logged =
             self.store.log_change(SPACE, ty, root.as_ref(), &tip, &Change::new(tree, body).unwrap(), 0).unwrap();
         self.store.log_sync_job().into_iter().for_each(instep_disk::Job::run);
-        feed.showing(&self.store, &logged);
+        self.recorder.showing(&self.store, &logged);
         self.store.index_change(&logged).unwrap();
     }
 
     fn write_many(&mut self, feed: &mut Feed, changes: usize, creating: bool) {
-        (0..changes).for_each(|_| self.write(feed, creating));
+        (0..changes).for_each(|_| self.write(creating));
+        self.recorder.take().into_iter().for_each(|notice| feed.hear(notice, self.now));
         self.store.commit().unwrap();
         self.store.run_jobs();
     }
@@ -74,8 +76,12 @@ impl Source for Node {
         0
     }
 
-    fn map(&self) -> &ClusterMap {
-        &self.map
+    fn recorder(&mut self) -> &mut Recorder {
+        &mut self.recorder
+    }
+
+    fn is_closed_to(&mut self, _: SpaceId, _: &DeviceId) -> bool {
+        false
     }
 
     fn barrier(&mut self, _: SpaceId) -> u64 {
@@ -118,7 +124,7 @@ struct Device {
 /// Runs one step, and gives the time that the feed took. That of its `jobs` is added up apart.
 fn step(node: &mut Node, feed: &mut Feed, devices: &mut [Device], jobs: &mut Vec<Duration>, now: Now) -> Duration {
     let began = Instant::now();
-    feed.tick(node, now);
+    feed.tick(now);
     for (conn, device) in (0..).map(ConnId).zip(devices.iter_mut()).filter(|(_, device)| device.on_link > 0) {
         let bytes = device.on_link.min(LINK_BYTES_PER_STEP);
         device.on_link -= bytes;
@@ -128,7 +134,11 @@ fn step(node: &mut Node, feed: &mut Feed, devices: &mut [Device], jobs: &mut Vec
     let mut busy = began.elapsed();
     loop {
         let began = Instant::now();
-        let output = feed.poll(node, now);
+        let mut output = feed.poll(now);
+        while output.is_none() && feed.wants_visit() {
+            feed.visit(node, now);
+            output = feed.poll(now);
+        }
         busy += began.elapsed();
         let (conn, frame) = match output {
             Some(Output::Send(conn, frame)) => (conn, frame),
@@ -160,13 +170,15 @@ fn main() {
         address: format!("node:{index}"),
         zone: String::new(),
     };
+    let map = ClusterMap::new(&admin, (0..3).map(info).collect()).unwrap();
     let node = &mut Node {
         store: Store::open(SimDisk::new(0).shared(), instep_store::Config::node(0)).unwrap(),
-        map: ClusterMap::new(&admin, (0..3).map(info).collect()).unwrap(),
+        recorder: Recorder::default(),
+        now: Now::ZERO,
         types: ["order", "log"].map(|name| (TypeName::new(name).unwrap(), Vec::new())),
         rng: StdRng::seed_from_u64(1),
     };
-    let feed = &mut Feed::new(Config::default());
+    let feed = &mut Feed::new(Config::default(), map.clone());
     let is_restarted = std::env::args().any(|argument| argument == "restarted");
     (0..if is_restarted { 600 } else { 200 }).for_each(|_| node.write_many(feed, 5000, true));
     let mut left_at = Vec::new();
@@ -176,7 +188,7 @@ fn main() {
     }
     (0..if is_restarted { 45 } else { 60 }).for_each(|_| node.write_many(feed, 5000, false));
     if is_restarted {
-        *feed = Feed::new(Config::default());
+        (*feed, node.recorder) = (Feed::new(Config::default(), map), Recorder::default());
     }
 
     let (mut jobs, mut at_first) = (Vec::new(), Duration::ZERO);
@@ -184,6 +196,7 @@ fn main() {
     let (mut busy, mut longest, mut bytes) = ([Duration::ZERO; 2], Duration::ZERO, 0);
     for tick in 0..14_000 {
         let now = STEP * tick;
+        node.now = now;
         if let Some(conn) =
             (tick % 5 == 0).then_some(ConnId(u64::from(tick) / 5)).filter(|conn| conn.0 < DEVICES as u64)
         {
@@ -191,8 +204,7 @@ fn main() {
             let cut = node.cut(SPACE, left_at.pop().unwrap());
             let cursors = node.types.iter().map(|(ty, _)| (ty.clone(), cut.clone().into())).collect();
             feed.open(conn, DeviceId::default(), now);
-            feed.handle(
-                node,
+            feed.received(
                 conn,
                 ToNode::Subscribe {
                     channel: 1,
@@ -221,11 +233,11 @@ fn main() {
     let digests = node.types.each_ref().map(|(ty, _)| node.store.digest(SPACE, ty));
     assert!(devices.iter().all(|device| device.digests == digests && device.in_step_at < Some(STEP * 8000)));
     println!("first device: in step after {:.2?}, {bytes} bytes in 16 s", devices[0].in_step_at.unwrap());
-    println!("the crowd's 16 s: {:.2?} of the core thread; longest step {longest:.2?}", busy[0]);
+    println!("the crowd's 16 s: {:.2?} of the thread; longest step {longest:.2?}", busy[0]);
     println!(
-        "its first 10 ms: {at_first:.2?} of the core thread; its {} jobs: {:.2?}",
+        "its first 10 ms: {at_first:.2?} of the thread; its {} jobs: {:.2?}",
         jobs.len(),
         jobs.iter().sum::<Duration>()
     );
-    println!("10 s in step: {:.2?} of the core thread", busy[1]);
+    println!("10 s in step: {:.2?} of the thread", busy[1]);
 }

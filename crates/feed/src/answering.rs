@@ -12,10 +12,10 @@ use instep_store::Store;
 use instep_wire::{Channel, ConnId, End, Fetch, Now, RequestId, ToDevice};
 
 use crate::{
-    Feed, Source,
+    Feed,
     connection::{Connection, Shared},
     jobs::{Ended, Jobs, Work},
-    request::{Failure, Request, Want},
+    request::{Failure, Request, Stop, Want},
 };
 
 pub(crate) struct Answering;
@@ -57,7 +57,7 @@ impl Connection {
             && asked == ty
         {
             let question = Question::new(StoredType { store, space, ty }, ask.clone());
-            let question = question.map_err(|error| Failure::Protocol(error.0))?;
+            let question = question.map_err(|error| Failure::protocol(error.0))?;
             let (is_listing, step) = (question.is_listing(), shared.totals.comparison_steps);
             shared.answering.start(((conn, Some(step)), vec![(channel, *request)]), now, move || question.answer());
             self.answers.push((channel, step));
@@ -74,7 +74,7 @@ impl Connection {
 
 impl Feed {
     /// Sends the answers that are ready, and lets a connection that is in line try again for each.
-    pub(crate) fn collect_answers(&mut self, source: &impl Source) {
+    pub(crate) fn collect_answers(&mut self) {
         while let Some(Ended { key: (conn, step), waiters, outcome }) = self.shared.answering.take_ended(self.now) {
             self.call_next_in_line();
             let (Some(connection), Some(&(channel, request))) = (self.connections.get_mut(&conn), waiters.first())
@@ -89,8 +89,9 @@ impl Feed {
             }
             match outcome.map_or(Err(End::Unavailable.into()), |answer| answer.map_err(Failure::from)) {
                 Ok(answer) => self.send(conn, &ToDevice::Compared { request, answer }),
-                Err(Failure::Ended(why)) => self.end_session(source, conn, channel, why),
-                Err(Failure::Protocol(reason)) => self.disconnect(conn, reason),
+                Err(Failure::Ended(why)) => self.end_session(conn, channel, why),
+                Err(Failure::Stop(Stop::Protocol(reason))) => self.disconnect(conn, reason),
+                Err(Failure::Stop(Stop::NeedsNode)) => self.end_session(conn, channel, End::Unavailable),
             }
         }
     }

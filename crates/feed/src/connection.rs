@@ -5,20 +5,20 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use instep_model::DeviceId;
+use instep_model::{ClusterMap, DeviceId};
 use instep_wire::{Channel, ConnId, End, Fetch, Frame, Now, PayloadMessage, ToDevice, limits::FRAME_BYTES};
 
 use crate::{
-    Config, Source, Totals,
+    Config, Totals,
     answering::Answering,
     content::Pages,
     extending::Extending,
     jobs::Jobs,
-    origin::Origin,
+    origin::Visit,
     paging::Paging,
     parts::Parts,
     placing::Placing,
-    request::{Failure, Request, Want},
+    request::{Failure, Request, Stop, Want},
     runs::Runs,
     scheduler::Class,
     session::{Session, Turn},
@@ -36,9 +36,10 @@ const THIN_FRAME_BYTES: usize = 16 << 10;
 const WHOLE_FRAMES: usize = 4;
 
 /// What all connections share.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct Shared {
     pub config: Config,
+    pub map: ClusterMap,
     pub spaces: Spaces,
     pub pages: Pages,
     pub runs: Runs,
@@ -54,10 +55,34 @@ pub(crate) struct Shared {
     pub braking: bool,
 }
 
+impl Shared {
+    pub fn new(config: Config, map: ClusterMap) -> Self {
+        let (spaces, pages, runs, answering, paging, parts, extending, placing, totals) = Default::default();
+        let (request_bytes, braking) = Default::default();
+        Self {
+            config,
+            map,
+            spaces,
+            pages,
+            runs,
+            answering,
+            paging,
+            parts,
+            extending,
+            placing,
+            totals,
+            request_bytes,
+            braking,
+        }
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct Connection {
     /// `None` for a relay.
     pub device: Option<DeviceId>,
+    /// The latest map that it is known to have.
+    map_version: u64,
     pub sessions: BTreeMap<Channel, Session>,
     /// Frames that belong to no stream. They go out before all else, and need no credit.
     urgent: VecDeque<Frame>,
@@ -86,7 +111,7 @@ pub(crate) struct Connection {
     pub credit_bytes: u64,
     /// The longest frame that the device's link takes in good time.
     pub frame_bytes: usize,
-    /// For each class, whether it has a place in the scheduler's queue. It never has two in one.
+    /// For each class, whether it has a place in the queue of a scheduler. It never has two.
     pub queued: [bool; 4],
     pub heard_at: Now,
     pub sent_at: Now,
@@ -98,6 +123,7 @@ impl Connection {
     pub fn new(device: Option<DeviceId>, now: Now) -> Self {
         Self {
             device,
+            map_version: 1,
             sessions: BTreeMap::new(),
             urgent: VecDeque::new(),
             unfinished: Bytes::new(),
@@ -138,6 +164,15 @@ impl Connection {
         }
         self.message_bytes += frame.len();
         self.messages.push_back(frame);
+    }
+
+    /// Keeps a device's map current, so that it is not left knowing only nodes that have gone. Call it once the caller has
+    /// spoken as a device, since a node that this one does not know yet could not read it.
+    pub fn tell_map(&mut self, map: &ClusterMap) {
+        if self.device.is_some() && self.map_version < map.version {
+            self.map_version = map.version;
+            self.push(&ToDevice::Map(map.clone()));
+        }
     }
 
     /// The session that has had the last turn.
@@ -185,9 +220,9 @@ impl Connection {
         }
     }
 
-    pub fn end_session(&mut self, source: &dyn Source, shared: &mut Shared, channel: Channel, why: End) {
+    pub fn end_session(&mut self, shared: &mut Shared, channel: Channel, why: End) {
         if matches!(why, End::Redirect(_)) {
-            self.push(&ToDevice::Map(source.map().clone()));
+            self.push(&ToDevice::Map(shared.map.clone()));
         }
         self.push(&ToDevice::Ended { channel, why });
         self.remove_session(shared, channel);
@@ -227,22 +262,22 @@ impl Connection {
         })
     }
 
-    /// The next frame, if the work that gave the connection its `class` yields one. An error closes the connection.
+    /// The next frame, if the work that gave the connection its `class` yields one.
     pub fn next_frame(
         &mut self,
         conn: ConnId,
-        origin: &mut Origin<'_>,
+        visit: &mut Visit<'_>,
         shared: &mut Shared,
         class: Class,
         now: Now,
-    ) -> Result<Option<Frame>, &'static str> {
+    ) -> Result<Option<Frame>, Stop> {
         if let Some(frame) = self.urgent.pop_front() {
             self.message_bytes -= frame.len();
             return Ok(Some(frame));
         }
         let is_apart = self.frame_bytes < THIN_FRAME_BYTES;
         if self.unfinished.is_empty() {
-            let Some(mut frame) = self.next_whole_frame(conn, origin, shared, class, now)? else { return Ok(None) };
+            let Some(mut frame) = self.next_whole_frame(conn, visit, shared, class, now)? else { return Ok(None) };
             if frame.len() <= WHOLE_FRAMES * self.frame_bytes {
                 frame.is_apart = is_apart && frame.len() > self.frame_bytes / 4;
                 return Ok(Some(frame));
@@ -258,11 +293,11 @@ impl Connection {
     fn next_whole_frame(
         &mut self,
         conn: ConnId,
-        origin: &mut Origin<'_>,
+        visit: &mut Visit<'_>,
         shared: &mut Shared,
         class: Class,
         now: Now,
-    ) -> Result<Option<Frame>, &'static str> {
+    ) -> Result<Option<Frame>, Stop> {
         if let Some(frame) = self.messages.pop_front() {
             self.message_bytes -= frame.len();
             return Ok(Some(frame));
@@ -281,8 +316,11 @@ impl Connection {
             };
             next
         };
-        self.last_channel = channel;
-        match self.take_step(conn, origin, shared, channel, step, now) {
+        let outcome = self.take_step(conn, visit, shared, channel, step, now);
+        if !matches!(outcome, Err(Failure::Stop(Stop::NeedsNode))) {
+            self.last_channel = channel;
+        }
+        match outcome {
             Ok(message) => {
                 let frame = message.map(|message| Frame::of(&self.first_piece(shared, channel, message)));
                 let bytes = frame.as_ref().map_or(0, Frame::len) as isize;
@@ -294,10 +332,10 @@ impl Connection {
                 Ok(frame)
             }
             Err(Failure::Ended(why)) => {
-                self.end_session(origin.node, shared, channel, why);
+                self.end_session(shared, channel, why);
                 Ok(None)
             }
-            Err(Failure::Protocol(reason)) => Err(reason),
+            Err(Failure::Stop(stop)) => Err(stop),
         }
     }
 
@@ -320,7 +358,7 @@ impl Connection {
     fn take_step(
         &mut self,
         conn: ConnId,
-        origin: &mut Origin<'_>,
+        visit: &mut Visit<'_>,
         shared: &mut Shared,
         channel: Channel,
         step: Step,
@@ -335,37 +373,42 @@ impl Connection {
         let session = self.sessions.get_mut(&channel).ok_or(End::Unavailable)?;
         let space = shared.spaces.get(session.space).ok_or(End::Unavailable)?;
         let config = &Config { frame_bytes: shared.config.frame_bytes.min(self.frame_bytes), ..shared.config.clone() };
-        let turn = &mut Turn { origin, space, device: self.device, config, runs: &mut shared.runs, conn, now };
+        let turn = &mut Turn { visit, space, device: self.device, config, runs: &mut shared.runs, conn, now };
         let members = session.members_frame(turn)?;
         if members.is_some() || !session.is_flowing() {
             return Ok(members);
         }
         let at = match step {
-            Step::Selected | Step::Trailing => return Ok(session.selected_frame(turn)?),
-            Step::Round => return Ok(session.round_frame(turn)?),
+            Step::Selected | Step::Trailing => return session.selected_frame(turn),
+            Step::Round => return session.round_frame(turn),
             Step::Request(at) => at,
         };
         let space = session.space;
         if let Want::Fetch(ty, Fetch::Compare(_)) = &self.requests[at].want
-            && turn.origin.mirrors.get(space).is_none()
+            && turn.visit.origin()?.mirrors.get(space).is_none()
         {
             // A comparison is about one instant.
             let (before, is_there) = session.frame_before_answer(turn, ty)?;
             if is_there {
-                self.begin_answers((conn, channel), shared, (origin.node.store(), space, &ty.clone()), now)?;
+                self.begin_answers((conn, channel), shared, (visit.origin()?.node.store(), space, &ty.clone()), now)?;
             }
             return Ok(before);
         }
+        if matches!(self.requests[at].want, Want::Fetch(_, Fetch::Page { .. })) {
+            self.paged_at = Some(now);
+        }
+        if let Some(answer) = self.requests[at].answer_at_hand(shared, space, now) {
+            self.take_request(shared, at);
+            return Ok(Some(answer));
+        }
+        let origin = visit.origin()?;
         let request = self.take_request(shared, at).ok_or(End::Unavailable)?;
         if let Some(part) = request.part(origin, space) {
             self.awaits_part = true;
             shared.parts.wait((conn, request.id), (request, Some(part)));
             return Ok(None);
         }
-        if matches!(request.want, Want::Fetch(_, Fetch::Page { .. })) {
-            self.paged_at = Some(now);
-        }
-        request.answer(conn, origin, shared, (space, 2 * WHOLE_FRAMES * self.frame_bytes), now)
+        request.answer(conn, origin, shared, (space, 2 * WHOLE_FRAMES * self.frame_bytes))
     }
 }
 

@@ -32,9 +32,7 @@ impl Feed {
         while let Some(Ended { key: (space, ty), waiters, outcome }) = self.shared.extending.take_ended(self.now) {
             let warn = |error: &_| tracing::warn!(%error, "cannot read the index for a type's history");
             let Some(older) = outcome.and_then(|older| older.inspect_err(warn).ok()) else {
-                waiters
-                    .iter()
-                    .for_each(|&(conn, channel, _)| self.end_session(source, conn, channel, End::Unavailable));
+                waiters.iter().for_each(|&(conn, channel, _)| self.end_session(conn, channel, End::Unavailable));
                 continue;
             };
             self.shared.spaces.extend(space, &ty, older);

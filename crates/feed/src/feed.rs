@@ -5,21 +5,20 @@ use std::{
     time::Duration,
 };
 
-use instep_model::{DeviceId, SpaceId, limits::TYPES_PER_SPACE};
-use instep_store::{Logged, Store};
+use instep_model::{ClusterMap, DeviceId, SpaceId};
 use instep_wire::{
-    Channel, ConnId, End, Fetch, Frame, Now, PayloadMessage, Sample, ToDevice, ToNode,
-    limits::{ASKED_MEMBERS, CHANNELS, DEVICE_SILENCE, HEARTBEAT, OPEN_REQUESTS, PULL_TREES},
+    Channel, ConnId, End, Frame, Now, ToDevice, ToNode,
+    limits::{DEVICE_SILENCE, HEARTBEAT},
 };
 
 use crate::{
-    Config, Output, Source, Standing, Stats,
+    Config, Notice, Output, Source, Stats,
     connection::{Connection, Shared},
-    origin::Origin,
+    origin::{Origin, Visit},
     relay::{self, Balance, Forwarded, Mirrors, Note},
-    request::{Request, Want, later},
+    request::{Request, Stop, Want},
     scheduler::{Brake, Class, Scheduler},
-    session::{Session, Subscription},
+    visit::Errand,
     waiting::Waiting,
 };
 
@@ -35,7 +34,7 @@ const LEAST_FRAME_BYTES: usize = 1 << 10;
 const WIDENING: Duration = Duration::from_secs(3);
 
 /// All of a node's connections to devices.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Feed {
     pub(crate) shared: Shared,
     pub(crate) mirrors: Mirrors,
@@ -44,21 +43,53 @@ pub struct Feed {
     pub(crate) live_bytes_per_s: u64,
     pub(crate) connections: BTreeMap<ConnId, Connection>,
     scheduler: Scheduler,
+    /// The connections whose next frame needs the node.
+    pub(crate) visitors: Scheduler,
+    pub(crate) errands: VecDeque<Errand>,
+    /// Whether a barrier, a job or a timer is to be looked at.
+    pub(crate) is_stirred: bool,
     pub(crate) brake: Brake,
     pub(crate) waiting: Waiting,
-    closed: VecDeque<(ConnId, &'static str)>,
+    outputs: VecDeque<Output>,
     all_links_bytes: usize,
     /// The time of the last input that told it.
     pub(crate) now: Now,
-    flushed_at: Now,
-    next_flush: Option<Now>,
+    pub(crate) flushed_at: Now,
+    pub(crate) next_flush: Option<Now>,
+    /// A visit has taken the cuts for a flush, or measured the loads. The rest is done after it.
+    pub(crate) is_flush_due: bool,
+    is_tidying_due: bool,
     tidied_at: Now,
 }
 
 impl Feed {
     /// A feed with no connections.
-    pub fn new(config: Config) -> Self {
-        Self { shared: Shared { config, ..Shared::default() }, ..Self::default() }
+    pub fn new(config: Config, map: ClusterMap) -> Self {
+        let (mirrors, balances, live_bytes_per_s, connections, scheduler, visitors, errands, brake) =
+            Default::default();
+        let (waiting, outputs, all_links_bytes, now, flushed_at, next_flush, tidied_at) = Default::default();
+        let (is_stirred, is_flush_due, is_tidying_due) = Default::default();
+        Self {
+            shared: Shared::new(config, map),
+            mirrors,
+            balances,
+            live_bytes_per_s,
+            connections,
+            scheduler,
+            visitors,
+            errands,
+            is_stirred,
+            brake,
+            waiting,
+            outputs,
+            all_links_bytes,
+            now,
+            flushed_at,
+            next_flush,
+            is_flush_due,
+            is_tidying_due,
+            tidied_at,
+        }
     }
 
     /// A device has connected.
@@ -93,8 +124,58 @@ impl Feed {
         self.schedule(conn);
     }
 
-    /// Sends a short message of the node's own, such as verdicts, ahead of all streams.
-    pub fn send(&mut self, conn: ConnId, message: &ToDevice) {
+    /// Takes a device's message. Offers, operators' requests and answers about payloads are not the feed's.
+    pub fn received(&mut self, conn: ConnId, message: ToNode, now: Now) {
+        self.heard(conn, now);
+        let Some(connection) = self.connections.get_mut(&conn) else { return };
+        match message {
+            ToNode::Credit { until, frame_bytes } => {
+                (connection.credit_bytes, connection.frame_bytes) =
+                    (until, LEAST_FRAME_BYTES.max(frame_bytes as usize));
+            }
+            ToNode::Mark => connection.push(&ToDevice::Echo { at_us: now.as_micros() as u64 }),
+            message => return self.errands.push_back(Errand::Asked(conn, message.into())),
+        }
+        self.schedule(conn);
+    }
+
+    /// Takes the saving side's next notice.
+    pub fn hear(&mut self, notice: Notice, now: Now) {
+        self.now = now;
+        match notice {
+            Notice::Shown(shown) => {
+                for (space, ty, entry) in shown.entries {
+                    match self.mirrors.spaces.get_mut(&space) {
+                        Some(mirror) => mirror.obsolete = true,
+                        None => self.shared.spaces.record(space, &ty, entry, now),
+                    }
+                }
+                self.shared.spaces.large.extend(shown.large);
+                self.flush_by(Now::ZERO);
+            }
+            Notice::Send(conn, message) => self.send(conn, &message),
+            Notice::Heard { conn, is_offer } => {
+                self.heard(conn, now);
+                if let Some(connection) = self.connections.get_mut(&conn).filter(|_| is_offer) {
+                    connection.tell_map(&self.shared.map);
+                    self.schedule(conn);
+                }
+            }
+            Notice::Closed(conn) => self.close(conn),
+            Notice::Map(map) => self.shared.map = *map,
+            Notice::Left(mut spaces) => {
+                spaces.retain(|(space, _, may_relay)| !(*may_relay && self.relays(*space)));
+                self.reset(spaces.into_iter().map(|(space, owners, _)| (space, End::Redirect(owners))));
+            }
+            Notice::Reset(spaces) => self.reset(spaces.into_iter().map(|space| (space, End::Unavailable))),
+            Notice::FromNode(node, message) => self.errands.push_back(Errand::FromNode(node, message)),
+            Notice::NodeLost(node) => self.errands.push_back(Errand::NodeLost(node)),
+            Notice::Visit => self.is_stirred = true,
+        }
+    }
+
+    /// Sends a short message ahead of all streams.
+    pub(crate) fn send(&mut self, conn: ConnId, message: &ToDevice) {
         if let Some(connection) = self.connections.get_mut(&conn) {
             if let ToDevice::Verdicts { space, .. } = message {
                 let sessions = connection.sessions.values_mut().filter(|session| session.space == *space);
@@ -105,27 +186,9 @@ impl Feed {
         }
     }
 
-    /// A change is about to become visible: call this just before [`Store::index_change`].
-    /// Returns whether it has read the index, which must then have this change before the tree's next is shown.
-    pub fn showing(&mut self, store: &Store, logged: &Logged) -> bool {
-        if let Some(mirror) = self.mirrors.spaces.get_mut(&logged.space) {
-            mirror.obsolete = true;
-        } else if self.shared.spaces.record(store, logged, self.now) {
-            self.flush_by(Now::ZERO);
-            return true;
-        }
-        false
-    }
-
-    /// Says whether the changes being shown are so old that no device's cursor is likely to lie before them. While they
-    /// are, only a device starts a space's history.
-    pub fn set_far_behind(&mut self, is_far_behind: bool) {
-        self.shared.spaces.is_far_behind = is_far_behind;
-    }
-
-    /// The index of these spaces has changed other than as told to [`Feed::showing`], or is gone. Their sessions end, each
-    /// for its space's reason. A call goes through all sessions, so give it all the spaces at once.
-    pub fn reset(&mut self, source: &impl Source, spaces: impl IntoIterator<Item = (SpaceId, End)>) {
+    /// Forgets these spaces. Their sessions end, each for its space's reason. A call goes through all sessions, so give it
+    /// all the spaces at once.
+    pub(crate) fn reset(&mut self, spaces: impl IntoIterator<Item = (SpaceId, End)>) {
         let spaces = BTreeMap::from_iter(spaces);
         if spaces.is_empty() {
             return;
@@ -145,14 +208,14 @@ impl Feed {
             sessions.filter_map(|(channel, session)| Some((*conn, *channel, spaces.get(&session.space)?)))
         });
         for (conn, channel, why) in sessions.collect::<Vec<_>>() {
-            self.end_session(source, conn, channel, why.clone());
+            self.end_session(conn, channel, why.clone());
         }
     }
 
-    pub(crate) fn end_session(&mut self, source: &impl Source, conn: ConnId, channel: Channel, why: End) {
+    pub(crate) fn end_session(&mut self, conn: ConnId, channel: Channel, why: End) {
         if let Some(connection) = self.connections.get_mut(&conn) {
             if connection.sessions.contains_key(&channel) {
-                connection.end_session(source, &mut self.shared, channel, why);
+                connection.end_session(&mut self.shared, channel, why);
             }
             self.schedule(conn);
         }
@@ -173,119 +236,10 @@ impl Feed {
         is_open
     }
 
-    /// Takes a device's message. Offers, operators' requests and answers about payloads are not the feed's.
-    pub fn handle(&mut self, source: &mut impl Source, conn: ConnId, message: ToNode, now: Now) {
-        self.heard(conn, now);
-        match self.accept(source, conn, message) {
-            Ok(()) => self.schedule(conn),
-            Err(reason) => self.disconnect(conn, reason),
-        }
-    }
-
-    fn accept(&mut self, source: &mut impl Source, conn: ConnId, message: ToNode) -> Result<(), &'static str> {
-        let Some(connection) = self.connections.get_mut(&conn) else { return Ok(()) };
-        let mut origin = Origin { node: source, mirrors: &mut self.mirrors };
-        let request = match message {
-            ToNode::Subscribe { channel, space, selection, beat_ms, cursors, opening } => {
-                if connection.sessions.len() >= CHANNELS || connection.sessions.contains_key(&channel) {
-                    return Err("too many subscriptions, or one channel used twice");
-                }
-                if cursors.len() > 2 * TYPES_PER_SPACE {
-                    return Err("too many cursors");
-                }
-                let (beat, barrier) = (Duration::from_millis(beat_ms.into()), origin.barrier(space));
-                let subscription = Subscription { channel, space, selection, beat, cursors, opening };
-                let session = Session::new(subscription, connection.device.is_none(), barrier, &self.shared.config);
-                connection.sessions.insert(channel, session);
-                self.waiting.add(space, barrier, conn);
-                return Ok(());
-            }
-            ToNode::Samples { samples, .. } if samples.len() > Sample::TYPES => return Err("too many samples"),
-            ToNode::Samples { channel, samples } => {
-                if let Some(session) = connection.sessions.get_mut(&channel)
-                    && session.takes_samples()
-                {
-                    self.shared.placing.wait((session.space, conn, channel), samples);
-                }
-                return Ok(());
-            }
-            ToNode::Select { channel, selection } => {
-                if let Some(session) = connection.sessions.get_mut(&channel) {
-                    session.select(self.shared.spaces.get(session.space), selection);
-                }
-                return Ok(());
-            }
-            ToNode::Sync { channel, token } => {
-                if let Some(session) = connection.sessions.get_mut(&channel) {
-                    let barrier = origin.barrier(session.space);
-                    session.sync(token, barrier);
-                    self.waiting.add(session.space, barrier, conn);
-                }
-                return Ok(());
-            }
-            ToNode::Credit { until, frame_bytes } => {
-                (connection.credit_bytes, connection.frame_bytes) =
-                    (until, LEAST_FRAME_BYTES.max(frame_bytes as usize));
-                return Ok(());
-            }
-            ToNode::Members { devices, .. } if devices.len() > ASKED_MEMBERS => return Err("too many devices at once"),
-            ToNode::Members { channel, devices } => {
-                let session = connection.sessions.get(&channel).filter(|session| session.is_started());
-                let Some(space) = session.map(|session| session.space) else { return Ok(()) };
-                match origin.members(space, connection.device, &devices) {
-                    Ok(answer) => connection.push(&answer),
-                    Err(why) => connection.end_session(source, &mut self.shared, channel, why),
-                }
-                return Ok(());
-            }
-            ToNode::Mark => {
-                connection.push(&ToDevice::Echo { at_us: self.now.as_micros() as u64 });
-                return Ok(());
-            }
-            ToNode::Pause { channel, is_paused } => {
-                connection.sessions.entry(channel).and_modify(|session| session.pause(is_paused, self.now));
-                self.flush_by(self.now);
-                return Ok(());
-            }
-            ToNode::Unsubscribe { channel } => {
-                connection.remove_session(&mut self.shared, channel);
-                return Ok(());
-            }
-            ToNode::Fetch { what: Fetch::Pull { trees, .. }, .. } if trees.len() > PULL_TREES => {
-                return Err("too many trees in a pull");
-            }
-            ToNode::Fetch { channel, request, ty, what } if connection.sessions.contains_key(&channel) => {
-                Request { channel, id: request, want: Want::Fetch(ty, what) }
-            }
-            ToNode::Payload(PayloadMessage::Want { request, key, part }) => {
-                let Some((&channel, _)) = connection.sessions.iter().find(|(_, session)| session.space == key.space)
-                else {
-                    connection.push(&ToDevice::Payload(PayloadMessage::Missing { request }));
-                    return Ok(());
-                };
-                Request { channel, id: request, want: Want::Payload(key, part) }
-            }
-            _ => return Ok(()),
-        };
-        // One small request of each kind always gets in, so every device makes progress and heads never wait for content.
-        let fits = self.shared.request_bytes + request.bytes() <= self.shared.config.request_bytes
-            || (!connection.has_request_like(&request) && request.bytes() <= 64 << 10);
-        if fits && connection.open_requests() < OPEN_REQUESTS {
-            connection.add_request(&mut self.shared, request);
-            return Ok(());
-        }
-        let later = later(request.id, &mut self.shared.totals);
-        connection.push(&match request.want {
-            Want::Payload(..) => ToDevice::Payload(PayloadMessage::Missing { request: request.id }),
-            _ => later,
-        });
-        Ok(())
-    }
-
     pub(crate) fn disconnect(&mut self, conn: ConnId, reason: &'static str) {
         self.close(conn);
         if relay::node_of(conn).is_none() {
-            self.closed.push_back((conn, reason));
+            self.outputs.push_back(Output::Close(conn, reason));
         }
     }
 
@@ -303,7 +257,12 @@ impl Feed {
         self.next_flush = Some(self.next_flush.map_or(time, |planned| planned.min(time)));
     }
 
-    /// When [`Feed::tick`] is next needed, if no barrier passes before.
+    /// Whether it will flush soon by itself, and so see to any change that it has been shown by then.
+    pub fn is_gathering(&self) -> bool {
+        self.next_flush.is_some_and(|time| time <= self.flushed_at + FLUSH)
+    }
+
+    /// When [`Feed::tick`] is next needed.
     pub fn next_wake(&self) -> Option<Now> {
         let Shared { spaces, pages, runs, .. } = &self.shared;
         let needs_tidying = spaces.memory_bytes
@@ -312,59 +271,27 @@ impl Feed {
             + self.mirrors.spaces.len()
             + self.balances.len()
             > 0;
-        let (tidy, look) = (needs_tidying.then_some(self.tidied_at + TIDY), self.waiting.has_more.then_some(self.now));
-        [self.next_flush, tidy, look].into_iter().flatten().min()
+        self.next_flush.into_iter().chain(needs_tidying.then_some(self.tidied_at + TIDY)).min()
     }
 
-    /// Does what is due. Call it at [`Feed::next_wake`], and whenever a barrier may have passed.
-    pub fn tick(&mut self, source: &mut impl Source, now: Now) {
-        self.now = now;
-        let origin = &mut Origin { node: source, mirrors: &mut self.mirrors };
-        let is_decided = |space, barrier| origin.standing(space, Some(barrier)) != Standing::Waiting;
-        for conn in self.waiting.take_decided(is_decided) {
-            self.pass_barriers(source, conn);
-        }
-        self.tend_relays(source);
-        if self.next_flush.is_some_and(|time| time <= now) {
-            self.shared.spaces.take_cuts(source, now);
-            self.flush();
-        }
-        if now >= self.tidied_at + TIDY {
-            let elapsed = now - std::mem::replace(&mut self.tidied_at, now);
-            self.balance(source, elapsed);
-            let Shared { config, spaces, pages, runs, .. } = &mut self.shared;
-            runs.tidy(config.run_cache_bytes, now);
-            spaces.tidy(config.history_bytes, now);
-            pages.tidy(config.page_cache_bytes, now);
-        }
+    /// It is time for [`Feed::next_wake`], or one of its jobs has run.
+    pub fn tick(&mut self, now: Now) {
+        (self.now, self.is_stirred) = (now, true);
     }
 
-    fn pass_barriers(&mut self, source: &mut impl Source, conn: ConnId) {
-        let Some(connection) = self.connections.get_mut(&conn) else { return };
-        let (device, origin) = (connection.device, &mut Origin { node: source, mirrors: &mut self.mirrors });
-        let waiting = connection.sessions.iter_mut().filter(|(_, session)| session.awaits_barrier());
-        let passed = waiting.map(|(channel, session)| {
-            (*channel, session.pass_barriers(origin, &mut self.shared, (conn, device), self.now))
-        });
-        for (channel, outcome) in
-            passed.filter_map(|(channel, outcome)| Some((channel, outcome.transpose()?))).collect::<Vec<_>>()
-        {
-            match outcome {
-                Ok(started) => {
-                    // A device on a relay offers its writes to the owners, so it must know them.
-                    if connection
-                        .sessions
-                        .get(&channel)
-                        .is_some_and(|session| self.mirrors.get(session.space).is_some())
-                    {
-                        connection.push(&ToDevice::Map(source.map().clone()));
-                    }
-                    connection.push(&started);
-                }
-                Err(why) => connection.end_session(source, &mut self.shared, channel, why),
-            }
-        }
-        self.schedule(conn);
+    /// The time since memory and loads were last measured, if that is due again.
+    pub(crate) fn time_to_tidy(&mut self) -> Option<Duration> {
+        (self.now >= self.tidied_at + TIDY).then(|| {
+            self.is_tidying_due = true;
+            self.now - std::mem::replace(&mut self.tidied_at, self.now)
+        })
+    }
+
+    fn tidy(&mut self) {
+        let Shared { config, spaces, pages, runs, .. } = &mut self.shared;
+        runs.tidy(config.run_cache_bytes, self.now);
+        spaces.tidy(config.history_bytes, self.now);
+        pages.tidy(config.page_cache_bytes, self.now);
     }
 
     /// Wakes every connection that has something due, and finds when that is next needed.
@@ -394,7 +321,7 @@ impl Feed {
             next = Some(next.map_or(due, |next| next.min(due)));
         }
         silent.into_iter().for_each(|conn| self.disconnect(conn, "the device is silent"));
-        (self.flushed_at, self.next_flush) = (now, next.map(|next| next.max(now + FLUSH)));
+        next.into_iter().for_each(|next| self.flush_by(next));
         // The line moves as answers come, unless the devices that they were for have gone.
         self.call_next_in_line();
         if self.shared.answering.has_line() {
@@ -402,16 +329,16 @@ impl Feed {
         }
     }
 
-    /// The next thing to do. Each call makes at most one frame, so the caller can turn to saves in between.
-    pub fn poll(&mut self, source: &mut impl Source, now: Now) -> Option<Output> {
+    /// The next thing to do, short of a [visit](Feed::wants_visit). Each call makes at most one frame.
+    pub fn poll(&mut self, now: Now) -> Option<Output> {
         self.now = now;
-        self.collect_answers(source);
-        self.tend_samples(source);
-        self.tend_histories(source);
+        if std::mem::take(&mut self.is_flush_due) {
+            self.flush();
+        }
+        if std::mem::take(&mut self.is_tidying_due) {
+            self.tidy();
+        }
         loop {
-            self.tend_pages(source);
-            self.tend_parts(source);
-            self.tend_runs(source);
             let Shared { answering, paging, parts, extending, placing, runs, .. } = &mut self.shared;
             let unstarted = [
                 &mut runs.jobs.unstarted,
@@ -421,52 +348,67 @@ impl Feed {
                 &mut parts.unstarted,
                 &mut extending.unstarted,
             ];
-            if let Some(job) = unstarted.into_iter().find_map(VecDeque::pop_front) {
-                return Some(Output::Job(job));
+            let job = || unstarted.into_iter().find_map(VecDeque::pop_front).map(Output::Job);
+            if let Some(output) = self.outputs.pop_front().or_else(job) {
+                return Some(output);
             }
-            if let Some((conn, reason)) = self.closed.pop_front() {
-                return Some(Output::Close(conn, reason));
+            if self.brake.holds(now) {
+                self.brake.has_held = true;
+                self.flush_by(now);
             }
-            let lowest = match self.all_links_bytes / self.shared.config.all_links_bytes.div_ceil(2).max(1) {
-                _ if self.brake.holds(now) => {
-                    self.brake.has_held = true;
-                    self.flush_by(now);
-                    Class::Urgent
-                }
-                0 => Class::Bulk,
-                1 => Class::CatchUp,
-                _ => Class::Live,
-            };
-            let (class, conn) = self.scheduler.pop(lowest)?;
-            let Some(connection) = self.connections.get_mut(&conn) else { continue };
-            connection.queued[class as usize] = false;
-            if connection.class(&self.shared.config, now) != Some(class) {
-                self.schedule(conn);
-                continue;
-            }
-            let origin = &mut Origin { node: source, mirrors: &mut self.mirrors };
-            match connection.next_frame(conn, origin, &mut self.shared, class, now) {
-                Err(reason) => self.disconnect(conn, reason),
-                Ok(None) => {
-                    self.scheduler.charge(class, connection.message_bytes);
-                    self.after_turn(conn);
-                }
-                Ok(Some(frame)) => {
-                    connection.link_bytes += frame.len();
-                    connection.sent_bytes += frame.len() as u64;
-                    connection.sent_at = now;
-                    self.all_links_bytes += frame.len();
-                    self.shared.totals.sent_bytes += frame.len() as u64;
-                    self.scheduler.charge(class, frame.len());
-                    self.brake.charge(frame.len(), now);
-                    self.after_turn(conn);
-                    match relay::node_of(conn) {
-                        Some(node) => self.mirrors.outbox.push_back((node, Note::Down(frame.joined()))),
-                        None => return Some(Output::Send(conn, frame)),
-                    }
-                }
-            }
+            let (class, conn) = self.scheduler.pop(self.lowest_class())?;
+            let bytes = self.serve(class, conn, None);
+            self.scheduler.charge(class, bytes);
         }
+    }
+
+    /// The least urgent kind of work for which there is room on all links together.
+    pub(crate) fn lowest_class(&self) -> Class {
+        match self.all_links_bytes / self.shared.config.all_links_bytes.div_ceil(2).max(1) {
+            _ if self.brake.holds(self.now) => Class::Urgent,
+            0 => Class::Bulk,
+            1 => Class::CatchUp,
+            _ => Class::Live,
+        }
+    }
+
+    /// Gives a connection its turn, or passes that on to a visit. Returns the bytes that it has come to.
+    pub(crate) fn serve(&mut self, class: Class, conn: ConnId, node: Option<&mut dyn Source>) -> usize {
+        let (now, Some(connection)) = (self.now, self.connections.get_mut(&conn)) else { return 0 };
+        connection.queued[class as usize] = false;
+        if connection.class(&self.shared.config, now) != Some(class) {
+            self.schedule(conn);
+            return 0;
+        }
+        let visit = &mut Visit(node.map(|node| Origin { node, mirrors: &mut self.mirrors }));
+        let bytes = match connection.next_frame(conn, visit, &mut self.shared, class, now) {
+            Err(Stop::Protocol(reason)) => {
+                self.disconnect(conn, reason);
+                return 0;
+            }
+            Err(Stop::NeedsNode) => {
+                connection.queued[class as usize] = true;
+                self.visitors.push(class, conn);
+                return 0;
+            }
+            Ok(None) => connection.message_bytes,
+            Ok(Some(frame)) => {
+                let bytes = frame.len();
+                connection.link_bytes += bytes;
+                connection.sent_bytes += bytes as u64;
+                connection.sent_at = now;
+                self.all_links_bytes += bytes;
+                self.shared.totals.sent_bytes += bytes as u64;
+                self.brake.charge(bytes, now);
+                match relay::node_of(conn) {
+                    Some(node) => self.mirrors.outbox.push_back((node, Note::Down(frame.joined()))),
+                    None => self.outputs.push_back(Output::Send(conn, frame)),
+                }
+                bytes
+            }
+        };
+        self.after_turn(conn);
+        bytes
     }
 
     fn after_turn(&mut self, conn: ConnId) {

@@ -1,8 +1,10 @@
 //! The node's side of its connections to devices: feeds, beats, comparisons, pages and pulls, and their pacing.
 //!
 //! Nothing is queued for a device but its cursors and its own requests. A frame is sent when the link has room for it,
-//! and its batch is shared by all who are at the same place. The crate has no sockets, clock or randomness, and reaches the rest of the node
-//! through [`Source`].
+//! and its batch is shared by all who are at the same place. The crate has no sockets, clock or randomness.
+//!
+//! A feed can run on a thread of its own. It hears of saved changes through [`Notice`]s, and makes most frames from its own
+//! memory. For the rest it pays the node a short [visit](Feed::visit), and sees it as a [`Source`].
 
 mod answering;
 mod connection;
@@ -12,6 +14,7 @@ mod extending;
 mod feed;
 mod history;
 mod jobs;
+mod notice;
 mod origin;
 mod paging;
 mod parts;
@@ -25,6 +28,7 @@ mod session;
 mod source;
 mod space;
 mod track;
+mod visit;
 mod waiting;
 
 use std::time::Duration;
@@ -32,6 +36,7 @@ use std::time::Duration;
 pub use feed::Feed;
 use instep_disk::Job;
 use instep_wire::{ConnId, Frame};
+pub use notice::{Notice, Recorder, Shown};
 pub use source::{Source, Standing};
 
 /// Sizes and budgets. The defaults suit a node with 2 GB of memory.
@@ -95,7 +100,7 @@ pub enum Output {
     Send(ConnId, Frame),
     /// Close this connection, for this reason. The feed has forgotten it.
     Close(ConnId, &'static str),
-    /// Run this on another thread, then call [`Feed::poll`].
+    /// Run this on another thread, then call [`Feed::tick`].
     Job(Job),
 }
 

@@ -10,6 +10,7 @@ use crate::{
     Source, Standing,
     cuts::Mark,
     relay::Mirrors,
+    request::{Failure, Stop},
     space::{MEMBERS, Space},
 };
 
@@ -17,6 +18,16 @@ use crate::{
 pub(crate) struct Origin<'a> {
     pub node: &'a mut dyn Source,
     pub mirrors: &'a mut Mirrors,
+}
+
+/// The origin, during a visit.
+pub(crate) struct Visit<'a>(pub Option<Origin<'a>>);
+
+impl<'a> Visit<'a> {
+    /// A step that fails here is taken again, so it must have changed nothing that a repeat would not.
+    pub fn origin(&mut self) -> Result<&mut Origin<'a>, Failure> {
+        self.0.as_mut().ok_or(Failure::Stop(Stop::NeedsNode))
+    }
 }
 
 impl Origin<'_> {

@@ -32,7 +32,7 @@ impl Feed {
         while let Some(Ended { key, waiters, outcome }) = self.shared.paging.take_ended(self.now) {
             let warn = |error: &_| tracing::warn!(%error, "cannot read the index for a page");
             let Some(page) = outcome.and_then(|page| page.inspect_err(warn).ok()) else {
-                waiters.iter().for_each(|it| self.end_session(source, it.conn, it.channel, End::Unavailable));
+                waiters.iter().for_each(|it| self.end_session(it.conn, it.channel, End::Unavailable));
                 continue;
             };
             for request in waiters {

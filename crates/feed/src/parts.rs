@@ -7,7 +7,7 @@ use std::time::Duration;
 use instep_wire::{ConnId, End, Fetch, RequestId, ToDevice};
 
 use crate::{
-    Feed, Source,
+    Feed,
     content::PartSource,
     jobs::{Ended, Work},
     request::{Request, Want},
@@ -28,7 +28,7 @@ impl Work for Parts {
 
 impl Feed {
     /// Puts finished parts first in their connections, and begins the next ones.
-    pub(crate) fn tend_parts(&mut self, source: &impl Source) {
+    pub(crate) fn tend_parts(&mut self) {
         while let Some(Ended { key: (conn, _), mut waiters, outcome }) = self.shared.parts.take_ended(self.now) {
             let Some(((mut request, _), connection)) = waiters.pop().zip(self.connections.get_mut(&conn)) else {
                 continue;
@@ -36,7 +36,7 @@ impl Feed {
             connection.awaits_part = false;
             match (outcome, &mut request.want) {
                 _ if !connection.sessions.contains_key(&request.channel) => {}
-                (None, _) => self.end_session(source, conn, request.channel, End::Unavailable),
+                (None, _) => self.end_session(conn, request.channel, End::Unavailable),
                 (Some(Ok(answer)), _) => {
                     connection.add_first(&mut self.shared, Request { want: Want::Answered(answer.into()), ..request });
                 }

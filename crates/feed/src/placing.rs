@@ -50,7 +50,7 @@ impl Feed {
                     places.into_iter().for_each(|(ty, offset)| session.place(&ty, source.cut(space, offset)));
                     self.wake(conn, channel);
                 }
-                _ => self.end_session(source, conn, channel, End::Unavailable),
+                _ => self.end_session(conn, channel, End::Unavailable),
             }
         }
         while let Some((key @ (space, ..), waiters)) = self.shared.placing.next_in_line() {

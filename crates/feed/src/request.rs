@@ -80,6 +80,18 @@ impl Request {
         PartSource::new(index, trees)
     }
 
+    /// The answer, if it is made already.
+    pub fn answer_at_hand(&self, shared: &mut Shared, space: SpaceId, now: Now) -> Option<ToDevice> {
+        match &self.want {
+            Want::Answered(answer) => Some((**answer).clone()),
+            Want::Fetch(ty, what) => {
+                shared.pages.tidy(shared.config.page_cache_bytes, now);
+                shared.pages.cached(space, ty, what, self.id, &mut shared.totals)
+            }
+            Want::Payload(..) => None,
+        }
+    }
+
     /// The answer, or `None` if the request has been passed on: to a job, or by a relay to the owner.
     pub fn answer(
         self,
@@ -87,17 +99,12 @@ impl Request {
         origin: &mut Origin<'_>,
         shared: &mut Shared,
         (space, most_bytes): (SpaceId, usize),
-        now: Now,
     ) -> Result<Option<ToDevice>, Failure> {
-        let Shared { config, pages, paging, totals, .. } = shared;
+        let Shared { config, paging, totals, .. } = shared;
         let Self { channel, id: request, want } = self;
         let mut forwarded =
             Forwarded { conn, channel, request, is_payload: matches!(want, Want::Payload(..)), page: None };
         if let Want::Fetch(ty, page @ Fetch::Page { .. }) = &want {
-            pages.tidy(config.page_cache_bytes, now);
-            if let Some(answer) = pages.cached(space, ty, page, request, totals) {
-                return Ok(Some(answer));
-            }
             forwarded.page = Some((ty.clone(), page.clone()));
         }
         match (want, origin.mirrors.get(space)) {
@@ -145,9 +152,25 @@ pub(crate) fn later(request: RequestId, totals: &mut Totals) -> ToDevice {
 }
 
 /// Why a session cannot go on.
+#[derive(Debug)]
 pub(crate) enum Failure {
     Ended(End),
+    Stop(Stop),
+}
+
+/// Why a connection has no frame.
+#[derive(Debug)]
+pub(crate) enum Stop {
+    /// It is to be closed.
     Protocol(&'static str),
+    /// The same step is to be taken again in a visit.
+    NeedsNode,
+}
+
+impl Failure {
+    pub fn protocol(reason: &'static str) -> Self {
+        Self::Stop(Stop::Protocol(reason))
+    }
 }
 
 impl From<End> for Failure {
@@ -166,7 +189,7 @@ impl From<instep_store::Error> for Failure {
 impl From<instep_compare::Error> for Failure {
     fn from(error: instep_compare::Error) -> Self {
         match error {
-            instep_compare::Error::Malformed(error) => Self::Protocol(error.0),
+            instep_compare::Error::Malformed(error) => Self::protocol(error.0),
             instep_compare::Error::Store(error) => error.into(),
         }
     }

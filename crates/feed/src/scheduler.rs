@@ -75,13 +75,22 @@ impl Scheduler {
         Some((class, conn))
     }
 
+    /// Whether [`Scheduler::pop`] would give one.
+    pub fn has_any(&self, lowest: Class) -> bool {
+        self.queues[..=lowest as usize].iter().any(|queue| !queue.is_empty())
+    }
+
     /// Notes what the last [`Scheduler::pop`] has led to, even if that was nothing.
     pub fn charge(&mut self, class: Class, bytes: usize) {
         let cost = bytes as u64 + FRAME_COST;
         self.used[class as usize] = self.used[class as usize].max(self.floor) + class.weigh(cost);
-        if let Some((_, _, spent)) = self.turn.as_mut().filter(|turn| turn.1 == class) {
+        if let Some((conn, _, spent)) = self.turn.as_mut().filter(|turn| turn.1 == class) {
             *spent += cost;
-            self.turn.take_if(|(_, _, spent)| *spent >= TURN_BYTES);
+            if *spent >= TURN_BYTES {
+                let queue = &mut self.queues[class as usize];
+                queue.pop_front_if(|first| first == conn).into_iter().for_each(|conn| queue.push_back(conn));
+                self.turn = None;
+            }
         }
     }
 }

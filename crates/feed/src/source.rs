@@ -1,9 +1,11 @@
 //! What the feed needs from the rest of the node.
 
 use bytes::Bytes;
-use instep_model::{ClusterMap, DeviceId, Members, NodeIndex, Role, SpaceId};
+use instep_model::{DeviceId, Members, NodeIndex, Role, SpaceId};
 use instep_store::{Offset, Store};
 use instep_wire::{Cut, End, PayloadKey, PayloadPart};
+
+use crate::Recorder;
 
 /// Whether the node may serve a space.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -16,7 +18,7 @@ pub enum Standing {
     Ended(End),
 }
 
-/// The node, as the feed sees it. Offsets are into the node's own log.
+/// The node, as the feed sees it in a visit. Offsets are into the node's own log.
 pub trait Source {
     /// The store, whose index holds exactly the visible changes. Damage that the feed runs into shows there.
     fn store(&self) -> &Store;
@@ -24,8 +26,11 @@ pub trait Source {
     /// This node.
     fn me(&self) -> NodeIndex;
 
-    /// The current cluster map.
-    fn map(&self) -> &ClusterMap;
+    /// What notes the changes that become visible.
+    fn recorder(&mut self) -> &mut Recorder;
+
+    /// Whether `space` has been restored, and does not let this device in yet.
+    fn is_closed_to(&mut self, space: SpaceId, device: &DeviceId) -> bool;
 
     /// Starts or joins a read barrier for `space`, and names it.
     fn barrier(&mut self, space: SpaceId) -> u64;

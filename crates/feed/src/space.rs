@@ -6,19 +6,17 @@ use std::{
 };
 
 use instep_model::{SetHash, SpaceId, TypeName};
-use instep_store::{Logged, Offset, Store};
+use instep_store::{Offset, Store};
 use instep_wire::{Cut, Now, TypeState};
 
 use crate::{
-    Source,
+    Recorder, Source,
     cuts::Cuts,
-    history::{History, Older},
+    history::{Entry, History, Older},
 };
 
 /// How long a space's history is kept up after its last device has left, for when they return.
 const LINGER: Duration = Duration::from_secs(20 * 60);
-/// A device would have to wait for the scan of a type with this many trees, so a change to it starts its space's history.
-const LARGE_TYPE_TREES: u64 = 100_000;
 /// Histories that nobody has followed here get one part in this many of the budget. A device goes back to the node that it
 /// left, so they serve those whose own node has failed. A job builds the rest if someone does want it.
 const UNFOLLOWED_SHARE: usize = 6;
@@ -39,6 +37,8 @@ pub(crate) struct Space {
     /// The types that have changed since the last cut, and when one last did.
     unstated: Vec<usize>,
     pub changed_at: Now,
+    /// Until when it may be served without asking the node again.
+    pub ready_until: Now,
     followed_at: Now,
     /// How many types it had when it was last followed. This node has given nobody a cursor for the later ones.
     followed_types: usize,
@@ -48,8 +48,19 @@ pub(crate) struct Space {
 
 impl Space {
     fn new(id: SpaceId, now: Now) -> Self {
-        let (types, places, cuts, unstated, laggards) = Default::default();
-        Self { id, types, places, cuts, unstated, changed_at: now, followed_at: now, followed_types: 0, laggards }
+        let (types, places, cuts, unstated, laggards, ready_until) = Default::default();
+        Self {
+            id,
+            types,
+            places,
+            cuts,
+            unstated,
+            changed_at: now,
+            ready_until,
+            followed_at: now,
+            followed_types: 0,
+            laggards,
+        }
     }
 
     /// On an owner, sees to it that the newest cut has all the changes shown so far.
@@ -84,10 +95,10 @@ impl Space {
         self.places.get(ty).copied()
     }
 
-    /// A type's history, whose state is to be noted at the next cut.
-    fn history(&mut self, store: &Store, ty: &TypeName) -> &mut History {
+    /// A type's history, whose state is to be noted at the next cut. A new one starts at `from`.
+    fn history(&mut self, ty: &TypeName, from: Offset) -> &mut History {
         let (id, types) = (self.id, self.types.len());
-        let place = self.place_or(ty, || History::new(id, ty.clone(), store.summary(id, ty).changed, false));
+        let place = self.place_or(ty, || History::new(id, ty.clone(), from, false));
         if place == types || self.types[place].is_stated() {
             self.unstated.push(place);
         }
@@ -122,8 +133,10 @@ pub(crate) struct Spaces {
     changed: BTreeSet<SpaceId>,
     /// As of the last [`Spaces::tidy`], plus what rebuilding has added since.
     pub memory_bytes: usize,
-    /// See [`crate::Feed::set_far_behind`].
-    pub is_far_behind: bool,
+    /// The large spaces whose histories the next visit begins.
+    pub large: BTreeSet<SpaceId>,
+    /// Those that have been begun or forgotten since the recorder was told.
+    untold: BTreeSet<SpaceId>,
 }
 
 impl Spaces {
@@ -140,12 +153,24 @@ impl Spaces {
     fn begin(&mut self, store: &Store, id: SpaceId, now: Now) -> &mut Space {
         self.spaces.entry(id).or_insert_with(|| {
             let mut space = Space::new(id, now);
-            space.history(store, &TypeName::members());
-            for (ty, _) in store.types(id) {
-                space.history(store, ty);
+            let members = TypeName::members();
+            for ty in std::iter::once(&members).chain(store.types(id).map(|(ty, _)| ty)) {
+                space.history(ty, store.summary(id, ty).changed);
             }
+            self.untold.insert(id);
             space
         })
+    }
+
+    pub fn begin_large(&mut self, store: &Store, now: Now) {
+        std::mem::take(&mut self.large).into_iter().for_each(|id| _ = self.begin(store, id, now));
+    }
+
+    /// Has the node record the changes of exactly the spaces that are here. A visit ends with this.
+    pub fn tell(&mut self, recorder: &mut Recorder) {
+        for id in std::mem::take(&mut self.untold) {
+            _ = if self.spaces.contains_key(&id) { recorder.spaces.insert(id) } else { recorder.spaces.remove(&id) };
+        }
     }
 
     pub fn history(&mut self, id: SpaceId, ty: &TypeName) -> Option<&mut History> {
@@ -167,6 +192,7 @@ impl Spaces {
         let space = self.spaces.entry(id).or_insert_with(|| {
             let mut space = Space::new(id, now);
             space.copy_of(&TypeName::members(), 0);
+            self.untold.insert(id);
             space
         });
         space.note_followed(now);
@@ -174,22 +200,18 @@ impl Spaces {
     }
 
     pub fn forget(&mut self, id: SpaceId) {
-        self.spaces.remove(&id);
+        self.large.remove(&id);
+        self.untold.extend(self.spaces.remove(&id).map(|_| id));
     }
 
-    /// Adds a change to its type's history, and says whether anyone may be following it.
-    pub fn record(&mut self, store: &Store, logged: &Logged, now: Now) -> bool {
-        let is_large = || store.summary(logged.space, &logged.ty).trees >= LARGE_TYPE_TREES;
-        if !self.is_far_behind && !self.spaces.contains_key(&logged.space) && is_large() {
-            self.begin(store, logged.space, now);
-        }
-        let Some(space) = self.spaces.get_mut(&logged.space) else { return false };
+    /// Adds a change to its type's history. A space has had all its types since it was begun, so one that it lacks is new.
+    pub fn record(&mut self, id: SpaceId, ty: &TypeName, entry: Entry, now: Now) {
+        let Some(space) = self.spaces.get_mut(&id) else { return };
         space.changed_at = now;
-        space.history(store, &logged.ty).record(store, logged);
+        space.history(ty, 0).push(entry);
         if space.followed_types > 0 {
-            self.changed.insert(logged.space);
+            self.changed.insert(id);
         }
-        true
     }
 
     /// Takes a cut in each space that devices follow, if it has changed.
@@ -201,7 +223,7 @@ impl Spaces {
 
     /// Drops the spaces that nobody has followed for a while, and shrinks the largest histories until all fit.
     pub fn tidy(&mut self, budget_bytes: usize, now: Now) {
-        self.spaces.retain(|_, space| now < space.followed_at + LINGER);
+        self.untold.extend(self.spaces.extract_if(.., |_, space| now >= space.followed_at + LINGER).map(|(id, _)| id));
         for space in self.spaces.values_mut() {
             space.cuts.sweep(now);
             let oldest_cut = space.cuts.oldest().map_or(0, |mark| mark.offset);
@@ -228,9 +250,21 @@ fn fit(mut histories: Vec<&mut History>, budget_bytes: usize) -> usize {
 #[cfg(test)]
 mod tests {
     use instep_model::{ChangeId, DeviceId, Heads, Root};
-    use instep_store::{Config, Tip};
+    use instep_store::{Config, Logged, Tip};
 
     use super::*;
+    use crate::{Notice, notice::LARGE_TYPE_TREES};
+
+    /// Passes a change through the recorder, and makes a visit.
+    fn show(spaces: &mut Spaces, recorder: &mut Recorder, store: &Store, logged: &Logged) {
+        spaces.tell(recorder);
+        recorder.showing(store, logged);
+        if let Some(Notice::Shown(shown)) = recorder.take() {
+            shown.entries.into_iter().for_each(|(id, ty, entry)| spaces.record(id, &ty, entry, Now::ZERO));
+            spaces.large.extend(shown.large);
+        }
+        spaces.begin_large(store, Now::ZERO);
+    }
 
     /// A store with a large type, and a change to that.
     fn large_type() -> (Store, Logged) {
@@ -263,7 +297,8 @@ mod tests {
         for (followed, expected) in [(None, &part), (Some(&before_the_type), &part), (Some(&store), &all)] {
             let mut spaces = Spaces::default();
             followed.into_iter().for_each(|store| _ = spaces.follow(store, logged.space, Now::ZERO));
-            (1..10_000).for_each(|end| _ = spaces.record(&store, &Logged { end, ..logged.clone() }, Now::ZERO));
+            let recorder = &mut Recorder::default();
+            (1..10_000).for_each(|end| show(&mut spaces, recorder, &store, &Logged { end, ..logged.clone() }));
             spaces.tidy(budget_bytes, LINGER / 2);
             assert!(expected.contains(&spaces.memory_bytes), "{}", spaces.memory_bytes);
         }
@@ -274,12 +309,15 @@ mod tests {
         let (store, logged) = large_type();
         let (space, ty) = (logged.space, logged.ty.clone());
         for (is_far_behind, is_followed, is_kept) in [(false, false, true), (true, false, false), (true, true, true)] {
-            let mut spaces = Spaces { is_far_behind, ..Spaces::default() };
+            let (mut spaces, mut recorder) = (Spaces::default(), Recorder::default());
+            recorder.is_far_behind = is_far_behind;
             if is_followed {
                 spaces.follow(&store, space, Now::ZERO);
             }
-            spaces.record(&store, &logged, Now::ZERO);
-            assert_eq!(spaces.get(space).map(|space| space.history(&store, &ty).count(0, 1)), is_kept.then_some(1));
+            [1, 2]
+                .into_iter()
+                .for_each(|end| show(&mut spaces, &mut recorder, &store, &Logged { end, ..logged.clone() }));
+            assert_eq!(spaces.get(space).map(|space| space.history(&ty, 0).count(1, 2)), is_kept.then_some(1));
         }
     }
 }

@@ -14,6 +14,7 @@ use instep_wire::{Cursor, End, TypeState};
 use crate::{
     cuts::Mark,
     history::{Detail, History},
+    request::Failure,
     runs::{Form, Key, Piece, Run, Slice},
     session::Turn,
 };
@@ -35,7 +36,13 @@ pub(crate) enum Aim {
 pub(crate) enum Halt {
     /// It waits for a job to make this run.
     Waits(Key),
-    Ended(End),
+    Fails(Failure),
+}
+
+impl<F: Into<Failure>> From<F> for Halt {
+    fn from(failure: F) -> Self {
+        Self::Fails(failure.into())
+    }
 }
 
 /// The parts of a [`instep_wire::ToDevice::Feed`].
@@ -123,7 +130,7 @@ impl Track {
         let history = &turn.space.types[place];
         let has_content = |from| history.reaches(from, Detail::Content) && history.fits(from, goal.offset);
         let is_content = match self.trailing {
-            _ if turn.device.is_none() && !has_content(self.heads) => return Err(Halt::Ended(End::Unavailable)),
+            _ if turn.device.is_none() && !has_content(self.heads) => return Err(End::Unavailable.into()),
             _ if turn.device.is_none() => true,
             _ if !self.selected || self.span.is_some() || self.partial.is_some() => false,
             // A device takes content that trails only within heads whose digest it has checked.
@@ -145,7 +152,7 @@ impl Track {
             None => history.count(self.trailing.unwrap_or(self.heads), goal.offset.max(self.heads)),
         };
         self.shared = true;
-        Ok(Fed { batch, cursor: self.cursor.clone(), behind, state: state.transpose().map_err(Halt::Ended)? })
+        Ok(Fed { batch, cursor: self.cursor.clone(), behind, state: state.transpose()? })
     }
 
     /// The next piece of content, and the offset of the state that goes with it.
@@ -175,18 +182,20 @@ impl Track {
             key.form = Form::Content(turn.device);
             run = self.run(turn, &key)?;
         }
-        let Piece { batch, through } = piece_after(&run, from).clone();
+        let piece = piece_after(&run, from);
+        let (batch, through) = (piece.batch.clone(), piece.through);
         let is_last = !turn.space.types[place].has_changed(through.max(from), to);
+        let cut = (!is_last).then(|| turn.cut_after(piece)).transpose()?;
         if self.trailing.is_some() {
-            self.trailing = (!is_last).then_some(through);
-            self.cursor.content = self.trailing.map(|offset| turn.cut_at(offset));
+            (self.trailing, self.cursor.content) = ((!is_last).then_some(through), cut);
             return Ok((batch, None));
         }
-        if is_last {
-            self.reach(goal);
-        } else {
-            (self.heads, self.stated) = (through, false);
-            self.cursor.heads.advance(&turn.cut_at(through));
+        match cut {
+            None => self.reach(goal),
+            Some(cut) => {
+                (self.heads, self.stated) = (through, false);
+                self.cursor.heads.advance(&cut);
+            }
         }
         Ok((batch, is_last.then_some(self.heads)))
     }
@@ -217,8 +226,7 @@ impl Track {
         let next = self.partial.map_or(Prefix::MIN, |(prefix, _)| prefix);
         let form = Form::Heads(Slice::of(next, entries));
         let run = self.run(turn, &Key { space: turn.space.id, place, form, from, to, piece_bytes })?;
-        let Piece { batch, through } =
-            next.0.checked_sub(1).map_or(&run.pieces[0], |had| piece_after(&run, had)).clone();
+        let Piece { batch, through, .. } = next.0.checked_sub(1).map_or(&run.pieces[0], |had| piece_after(&run, had));
         let next = through.checked_add(1).map(Prefix);
         match (next.filter(|next| resumed.is_none_or(|(end, is_second)| !is_second || *next < end)), resumed) {
             (Some(next), _) => {
@@ -232,7 +240,7 @@ impl Track {
             }
             (None, _) => self.reach(&goal),
         }
-        Ok((batch, self.stated.then_some(self.heads)))
+        Ok((batch.clone(), self.stated.then_some(self.heads)))
     }
 
     fn reach(&mut self, goal: &Mark) {
@@ -245,7 +253,7 @@ impl Track {
         if let Some(run) = self.run.as_ref().filter(|(last, _)| last == key).and_then(|(_, run)| run.upgrade()) {
             return Ok(run);
         }
-        let run = turn.runs.get(key, &turn.space.types[key.place], turn.origin.node.store(), turn.now);
+        let run = turn.runs.get(key, &turn.space.types[key.place], turn.visit, turn.now)?;
         let run = run.ok_or_else(|| Halt::Waits(key.clone()))?;
         self.run = Some((key.clone(), Arc::downgrade(&run)));
         Ok(run)

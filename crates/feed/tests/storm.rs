@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use instep_disk::SimDisk;
-use instep_feed::{Config, Feed, Source, Standing};
+use instep_feed::{Config, Feed, Notice, Recorder, Source, Standing};
 use instep_model::{ClusterMap, DeviceId, NodeIndex, NodeInfo, Role, SecretKey, Selection, SpaceId};
 use instep_store::{Offset, Store};
 use instep_wire::{ConnId, Cut, End, PayloadKey, PayloadPart, ToNode};
@@ -14,7 +14,7 @@ const DEVICES: usize = 5000;
 /// A node whose barriers all stand alike, and which counts how often it is asked.
 struct Node {
     store: Store,
-    map: ClusterMap,
+    recorder: Recorder,
     standing: Standing,
     asked: usize,
 }
@@ -28,8 +28,12 @@ impl Source for Node {
         0
     }
 
-    fn map(&self) -> &ClusterMap {
-        &self.map
+    fn recorder(&mut self) -> &mut Recorder {
+        &mut self.recorder
+    }
+
+    fn is_closed_to(&mut self, _: SpaceId, _: &DeviceId) -> bool {
+        false
     }
 
     fn barrier(&mut self, _: SpaceId) -> u64 {
@@ -73,23 +77,29 @@ fn a_waiting_crowd_is_not_looked_at_in_every_turn_and_still_gets_its_answer() {
     };
     let map = ClusterMap::new(&key(9), (0..3).map(info).collect()).unwrap();
     let store = Store::open(Arc::new(SimDisk::new(0)), instep_store::Config::node(0)).unwrap();
-    let (mut node, mut feed) =
-        (Node { store, map, standing: Standing::Waiting, asked: 0 }, Feed::new(Config::default()));
+    let (mut node, mut feed) = (
+        Node { store, recorder: Recorder::default(), standing: Standing::Waiting, asked: 0 },
+        Feed::new(Config::default(), map),
+    );
     for conn in (0..DEVICES as u64).map(ConnId) {
         let (space, selection, cursors) = (SpaceId([1; 32]), Selection::All, Vec::new());
         let subscribe =
             ToNode::Subscribe { channel: 1, space, selection, beat_ms: 1000, cursors, opening: Default::default() };
         feed.open(conn, key(8).id(), Duration::ZERO);
-        feed.handle(&mut node, conn, subscribe, Duration::ZERO);
+        feed.received(conn, subscribe, Duration::ZERO);
     }
-    (0..250).for_each(|ms| feed.tick(&mut node, Duration::from_millis(ms)));
+    let turn = |feed: &mut Feed, node: &mut Node, ms| {
+        feed.hear(Notice::Visit, Duration::from_millis(ms));
+        feed.visit(node, Duration::from_millis(ms));
+    };
+    (0..250).for_each(|ms| turn(&mut feed, &mut node, ms));
     assert!(node.asked <= 250, "asked {} times", node.asked);
 
     node.standing = Standing::Ended(End::Unavailable);
-    feed.tick(&mut node, Duration::from_millis(250));
+    turn(&mut feed, &mut node, 250);
     assert!(feed.stats().subscriptions > DEVICES - 100, "one turn deals with a few");
-    while feed.next_wake().is_some_and(|wake| wake <= Duration::from_millis(250)) {
-        feed.tick(&mut node, Duration::from_millis(250));
+    while feed.wants_visit() {
+        feed.visit(&mut node, Duration::from_millis(250));
     }
     assert_eq!(feed.stats().subscriptions, 0);
 }

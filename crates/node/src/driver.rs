@@ -68,7 +68,7 @@ pub struct DialId(pub u64);
 /// Something for the driver to do.
 #[derive(Debug)]
 pub enum Output {
-    /// Send a frame, and report its length to [`crate::Node::sent`] once the socket has taken it.
+    /// Send a frame. [`crate::Node`] is to be told its length once the socket has taken it.
     Send {
         /// Where.
         conn: ConnId,
@@ -80,14 +80,14 @@ pub enum Output {
         /// Which.
         conn: ConnId,
     },
-    /// Connect to a node and check its key, then call [`crate::Node::connected`] or [`crate::Node::dial_failed`].
+    /// Connect to a node and check its key, then call [`crate::Saver::connected`] or [`crate::Saver::dial_failed`].
     Dial {
         /// To be given back.
         dial: DialId,
         /// Whom.
         node: NodeInfo,
     },
-    /// Run this on another thread, then call [`crate::Node::tick`].
+    /// Run this on another thread, then call [`crate::Saver::tick`].
     Job(Job),
     /// The node cannot go on. Drop it; opening it again is safe.
     Fatal(Error),

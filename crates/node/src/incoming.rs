@@ -4,14 +4,38 @@ use std::fmt;
 
 use bytes::Bytes;
 use instep_model::{SpaceId, verify_changes};
-use instep_wire::{BatchName, Malformed, Offered, Record, ToNode, limits};
+use instep_wire::{BatchName, Malformed, Offered, PayloadMessage, Record, ToNode, limits};
 
 use crate::message::{Batch, MARK, Message, PIECE_MARK};
 
 /// A frame that has been parsed, hashed and checked.
 pub struct Incoming(pub(crate) Frame);
 
+/// A frame, sorted by the side of the node that takes it.
+#[derive(Debug)]
+pub enum Sides {
+    /// For [`crate::Saver::received`].
+    Saver(Incoming),
+    /// For [`instep_feed::Feed::received`].
+    Feed(Box<ToNode>),
+}
+
 impl Incoming {
+    /// Which side takes it.
+    pub fn sides(self) -> Sides {
+        match self.0 {
+            Frame::Device(message @ ToNode::Payload(PayloadMessage::Want { .. })) => Sides::Feed(message.into()),
+            Frame::Device(ToNode::Recall { .. } | ToNode::Admin(_) | ToNode::Payload(_)) => Sides::Saver(self),
+            Frame::Device(message) => Sides::Feed(message.into()),
+            _ => Sides::Saver(self),
+        }
+    }
+
+    /// Whether it is empty.
+    pub fn is_heartbeat(&self) -> bool {
+        matches!(self.0, Frame::Heartbeat)
+    }
+
     /// Whether it is a device's offer of changes.
     pub fn is_offer(&self) -> bool {
         matches!(self.0, Frame::Offer(_) | Frame::Part(_))

@@ -1,7 +1,8 @@
 //! A sync node, as a state machine with no sockets, clocks or threads of its own.
 //!
-//! A driver passes each frame through [`decode`] on any thread, gives the [`Node`] every input that is ready, and then
-//! drains [`Node::poll`]. All that came in between two drains shares one fsync.
+//! A driver passes each frame through [`decode`] on any thread, gives the [`Saver`] every input that is ready, and then
+//! drains [`Saver::poll`]. All that came in between two drains shares one fsync. Devices are served by a feed, which can have
+//! a thread of its own: `serving` is the seam. [`Node`] is the two on one thread.
 //!
 //! A change's path: `incoming` checks its signature, `intake` its author's membership, `log` holds it, `peers` ships it
 //! and collects the acknowledgement, and `turn` makes it visible to `sessions`. `docs/replication.md` has the protocol.
@@ -23,6 +24,8 @@ mod payloads;
 mod peers;
 mod repairs;
 mod report;
+mod saver;
+mod serving;
 mod sessions;
 mod share;
 mod shared;
@@ -37,8 +40,10 @@ mod upkeep;
 mod verify;
 
 pub use driver::{Config, DialId, Error, Output};
-pub use incoming::{Incoming, decode};
+pub use incoming::{Incoming, Sides, decode};
 pub use instep_feed::{Config as FeedConfig, Stats as FeedStats};
 pub use node::Node;
+pub use report::Report;
+pub use saver::Saver;
 pub use status::{AdminReply, AdminRequest, Counters, PeerStatus, SpaceStatus, Status, Transition, Wait, WaitCause};
 pub use verify::{is_node_folder, stored_address, verify};

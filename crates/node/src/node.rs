@@ -1,453 +1,139 @@
-//! The node's inputs and outputs, and the routing of each message to the part that handles it.
+//! Both sides of a node on one thread, for drivers that have no more.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
-use instep_disk::{Disk, ForgivingDisk};
+use instep_disk::Disk;
 use instep_feed::Feed;
 use instep_model::{DeviceId, SpaceId};
-use instep_payload::Files;
 use instep_store::Store;
-use instep_wire::{ConnId, End, Now, PayloadMessage, Record, ToDevice, ToNode, Verdict};
+use instep_wire::{ConnId, Now};
 
-use crate::{
-    Config, DialId, Error, Incoming, Output,
-    audit::{self, Audit},
-    copying::{self, Giving, Taking},
-    incoming::Frame,
-    intake::{self, Intake},
-    layout::Lane,
-    message::{Batch, Follow, Inventory, Message},
-    payloads::Payloads,
-    peers::{Dial, LaneOf, Peers, STALL_REQUEST},
-    repairs::Repairs,
-    sessions::{Barriers, Served},
-    shared::Shared,
-    start,
-    turn::Timers,
-    upkeep::Scrub,
-};
+use crate::{Config, DialId, Error, Incoming, Output, Report, Saver, SpaceStatus, Status, incoming::Sides};
 
-/// One sync node. It is `Send`.
+/// One sync node: a [`Saver`], and the [`Feed`] that serves its devices. It is `Send`.
 pub struct Node {
-    pub(crate) shared: Shared,
-    pub(crate) peers: Peers,
-    pub(crate) intake: Intake,
-    pub(crate) barriers: Barriers,
-    pub(crate) feed: Feed,
-    pub(crate) payloads: Payloads,
-    pub(crate) repairs: Repairs,
-    pub(crate) giving: Giving,
-    pub(crate) taking: Taking,
-    pub(crate) scrub: Scrub,
-    pub(crate) audit: Audit,
-    pub(crate) timers: Timers,
-    /// The connections that others have opened, unless they have turned out to be followers'.
-    pub(crate) devices: BTreeMap<ConnId, Caller>,
-    /// An input has come since the last turn.
-    stirred: bool,
-    stopped: bool,
-}
-
-pub(crate) struct Caller {
-    id: DeviceId,
-    /// The latest map that it is known to have.
-    map_version: u64,
+    saver: Saver,
+    feed: Feed,
 }
 
 impl Node {
-    /// Opens or makes the node's data. `seed` must be fresh randomness at each start.
+    /// [`Saver::open`].
     pub fn open(disk: Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result<Self, Error> {
-        let disk = ForgivingDisk::shared(disk);
-        let shared = start::open(&disk, config, seed, now)?;
-        let files = Files::open(disk).map_err(instep_store::Error::from)?;
-        Ok(Self {
-            peers: Peers::new(&shared),
-            intake: Intake::default(),
-            barriers: Barriers::default(),
-            feed: Feed::new(shared.config.feed.clone()),
-            payloads: Payloads::new(files, shared.ledger.payloads_held),
-            repairs: Repairs::default(),
-            giving: Giving::default(),
-            taking: Taking::default(),
-            scrub: Scrub::new(&shared),
-            audit: Audit::default(),
-            timers: Timers::new(&shared),
-            devices: BTreeMap::new(),
-            stirred: true,
-            stopped: false,
-            shared,
-        })
+        let (saver, feed) = Saver::open(disk, config, seed, now)?;
+        Ok(Self { saver, feed })
     }
 
-    /// A connection is up, and `peer` has proved its key. `dial` is `None` if the other end opened it.
+    /// [`Saver::connected`].
     pub fn connected(&mut self, conn: ConnId, peer: DeviceId, dial: Option<DialId>, now: Now) {
-        self.shared.now = now;
-        let layout = &self.shared.ledger.layout;
-        let always_welcome = || peer == layout.map.admin || layout.index_of(&peer).is_some();
-        if let Some(dial) = dial {
-            match Dial::of(dial) {
-                Some(Dial::Stream(lane)) => self.peers.dialled(&mut self.shared, conn, peer, lane),
-                Some(Dial::Copy(number)) => self.taking.dialled(&mut self.shared, number, conn, peer),
-                None => self.shared.outputs.push_back(Output::Close { conn }),
-            }
-        } else if self.devices.len() < self.shared.config.max_devices || always_welcome() {
-            self.devices.insert(conn, Caller { id: peer, map_version: 1 });
+        if dial.is_none() {
             self.feed.open(conn, peer, now);
-        } else {
-            self.shared.outputs.push_back(Output::Close { conn });
         }
+        self.saver.connected(conn, peer, dial, now);
     }
 
-    /// An attempt to connect has failed.
+    /// [`Saver::dial_failed`].
     pub fn dial_failed(&mut self, dial: DialId, now: Now) {
-        self.shared.now = now;
-        match Dial::of(dial) {
-            Some(Dial::Stream(lane)) => self.peers.dial_failed(&self.shared, lane),
-            Some(Dial::Copy(number)) => self.taking.lost(&mut self.shared, number),
-            None => {}
-        }
+        self.saver.dial_failed(dial, now);
     }
 
     /// A frame has arrived. Those of one connection must come in order.
     pub fn received(&mut self, conn: ConnId, incoming: Incoming, now: Now) {
-        self.shared.now = now;
-        let understood = if let Some(&Caller { id, .. }) = self.devices.get(&conn) {
-            self.feed.heard(conn, now);
-            self.hear_device(conn, id, incoming.0)
-        } else if let Some((lane, following)) = self.peers.heard(conn, now) {
-            self.stirred = true;
-            match incoming.0 {
-                Frame::Heartbeat => true,
-                Frame::Peer(message, records) if following => self.hear_shipper(conn, lane, message, records),
-                Frame::Peer(message, _) => self.hear_follower(conn, lane, message),
-                Frame::Offer(_) | Frame::Part(_) | Frame::Device(_) | Frame::Piece(_) => false,
-            }
-        } else {
-            self.hear_of_copy(conn, incoming.0)
-        };
-        if !understood {
-            tracing::debug!(?conn, "closing a connection that has broken the protocol");
-            self.shared.outputs.push_back(Output::Close { conn });
-            self.closed(conn, now);
+        match incoming.sides() {
+            Sides::Saver(incoming) => self.saver.received(conn, incoming, now),
+            Sides::Feed(message) => self.feed.received(conn, *message, now),
         }
-    }
-
-    fn hear_device(&mut self, conn: ConnId, id: DeviceId, frame: Frame) -> bool {
-        let now = self.shared.now;
-        self.stirred |= !matches!(
-            frame,
-            Frame::Heartbeat | Frame::Device(ToNode::Fetch { .. } | ToNode::Credit { .. } | ToNode::Mark)
-        );
-        if matches!(
-            frame,
-            Frame::Offer(_) | Frame::Part(_) | Frame::Device(ToNode::Subscribe { .. } | ToNode::Sync { .. })
-        ) {
-            self.tell_map(conn);
-        }
-        match frame {
-            Frame::Heartbeat => {}
-            Frame::Offer(offer) if self.is_closed_to(id, offer.space) => {
-                intake::answer_all(&mut self.shared, conn, offer.space, &offer.signed, Verdict::Unavailable);
-            }
-            Frame::Part(part) if self.is_closed_to(id, part.space) => {
-                let verdicts = vec![(part.batch.last, Verdict::Unavailable)];
-                self.feed.send(conn, &ToDevice::Verdicts { space: part.space, verdicts });
-            }
-            Frame::Device(ToNode::Subscribe { channel, space, .. }) if self.is_closed_to(id, space) => {
-                self.feed.send(conn, &ToDevice::Ended { channel, why: End::Unavailable });
-            }
-            Frame::Device(ToNode::Payload(PayloadMessage::Want { request, key, .. }))
-                if self.is_closed_to(id, key.space) =>
-            {
-                self.feed.send(conn, &ToDevice::Payload(PayloadMessage::Missing { request }));
-            }
-            Frame::Offer(offer) => self.intake.offer(&mut self.shared, &mut self.peers, conn, id, offer),
-            Frame::Part(part) => self.intake.offer_part(&mut self.shared, &mut self.peers, conn, id, part),
-            Frame::Device(ToNode::Recall { space, request, changes }) => {
-                let changes = if self.is_closed_to(id, space) { &[][..] } else { &changes };
-                intake::recall(&mut self.shared, conn, space, request, changes);
-            }
-            Frame::Device(ToNode::Admin(request)) => self.answer_operator(conn, id, &request),
-            Frame::Device(ToNode::Payload(answer)) if !matches!(answer, PayloadMessage::Want { .. }) => {
-                self.payloads.fetcher.received(conn, answer, now);
-            }
-            Frame::Device(message) => {
-                self.timers.sessions_stirred |= matches!(message, ToNode::Subscribe { .. } | ToNode::Sync { .. });
-                let (feed, mut source) = self.feed_and_source();
-                feed.handle(&mut source, conn, message, now);
-            }
-            Frame::Peer(Message::Follow(follow), _) => return self.followed(conn, id, &follow),
-            Frame::Peer(Message::Copy(copying::Note::Want { stage, spaces }), _) => {
-                let Some(peer) = self.shared.ledger.layout.index_of(&id) else { return false };
-                self.forget_device(conn);
-                self.giving.begin(&mut self.shared, conn, peer, stage, &spaces);
-            }
-            Frame::Peer(..) | Frame::Piece(_) => return false,
-        }
-        true
-    }
-
-    /// Whether the space has been restored, and lets in nobody but the admin.
-    fn is_closed_to(&mut self, device: DeviceId, space: SpaceId) -> bool {
-        let (place, ledger) = (self.shared.place(space), &self.shared.ledger);
-        device != ledger.layout.map.admin && ledger.restore.closes(ledger.index, &place)
-    }
-
-    fn followed(&mut self, conn: ConnId, id: DeviceId, follow: &Follow) -> bool {
-        let is_node = self.compare_views(id, &follow.view);
-        if is_node && !self.peers.answer_with_inventory(&mut self.shared, conn, id, follow) {
-            self.forget_device(conn);
-            self.peers.followed(&mut self.shared, conn, id, follow);
-        }
-        is_node
-    }
-
-    /// Wants copies of what the node has nothing of, and then asks for a stream without them.
-    fn take_inventory(&mut self, lane: LaneOf, inventory: &Inventory) {
-        let Self { shared, peers, taking, .. } = self;
-        taking.listed(shared, peers, lane, inventory);
-        peers.relink(shared);
-        peers.follow_after(shared, lane, inventory);
-    }
-
-    /// Takes a frame on a connection that is neither a device's nor a stream's.
-    fn hear_of_copy(&mut self, conn: ConnId, frame: Frame) -> bool {
-        self.stirred = true;
-        match (self.taking.number_of(conn), frame) {
-            (Some(number), frame) => self.taking.received(&mut self.shared, number, frame),
-            (None, Frame::Peer(Message::Copy(copying::Note::Written(bytes)), _)) => {
-                self.giving.written(conn, bytes, self.shared.now)
-            }
-            (None, frame) => return matches!(frame, Frame::Heartbeat) || !self.giving.has(conn),
-        }
-        true
-    }
-
-    fn hear_shipper(&mut self, conn: ConnId, lane: LaneOf, message: Message, mut records: Vec<Vec<Record>>) -> bool {
-        let (shared, peers) = (&mut self.shared, &mut self.peers);
-        let Some(follower) = peers.followers.get_mut(&lane) else { return false };
-        match message {
-            Message::Welcome { boot, start, witnessed } if follower.conn().is_none() => {
-                peers.welcomed(shared, lane, boot, start, witnessed);
-                self.payloads.relink(shared, peers);
-            }
-            Message::Inventory(inventory) if follower.awaits_inventory() => self.take_inventory(lane, &inventory),
-            Message::Differ(view) => {
-                peers.close(shared, conn);
-                let sender = shared.ledger.layout.nodes().find(|node| node.index == lane.0).map(|node| node.id);
-                sender.into_iter().for_each(|sender| _ = self.compare_views(sender, &view));
-            }
-            Message::Agreement(agreement) => self.hear(agreement),
-            Message::Word(word) if lane.1 == Lane::Kept => peers.hear_word(conn, lane.0, *word),
-            Message::Uploading(key) => self.payloads.follow(shared, conn, &key),
-            Message::Hold(key) => self.payloads.hold(shared, conn, key),
-            Message::Payload(answer) => self.payloads.fetcher.received(conn, answer, shared.now),
-            Message::History { request: STALL_REQUEST, more, .. } => {
-                follower.history(shared, records.pop(), more, &mut peers.absorbed);
-            }
-            Message::History { request: audit::REQUEST, .. } => self.audit.history(shared, peers, conn, records.pop()),
-            Message::Audit(note) => self.audit.hear(shared, conn, lane.0, note),
-            Message::History { request, more, .. } => self.repairs.answered(shared, request, records.pop(), more),
-            Message::Relay(note) => {
-                let now = shared.now;
-                self.timers.sessions_stirred = true;
-                let (feed, mut source) = self.feed_and_source();
-                feed.from_node(&mut source, lane.0, &note, now);
-            }
-            message => return follower.arrived(message, records),
-        }
-        true
-    }
-
-    fn hear_follower(&mut self, conn: ConnId, lane: LaneOf, message: Message) -> bool {
-        let (shared, peers) = (&mut self.shared, &mut self.peers);
-        match message {
-            Message::Ack { upto, synced, barred } => {
-                peers.shippers.entry(lane).and_modify(|shipper| shipper.acknowledged(upto, barred, shared.now));
-                peers.witness(shared, lane, synced);
-            }
-            Message::Ping { number, synced, absorbed } => {
-                peers.pinged(shared, lane, number, absorbed);
-                peers.witness(shared, lane, synced);
-            }
-            Message::Held(key) if !peers.works_with(lane.0, &shared.place(key.space)) => {}
-            Message::Held(key) => self.intake.held(shared, peers, &mut self.payloads, conn, &key),
-            Message::Payload(PayloadMessage::Want { request, key, part }) => {
-                peers.shippers.entry(lane).and_modify(|shipper| shipper.parts.want(request, key, part));
-            }
-            Message::WantHistory { request, tree, held } => {
-                // A stream would wait for ever for what no holder has.
-                let nothing = || (Batch::loose(tree.space, Default::default()), false);
-                let history = shared.log.history(&tree, &held).ok();
-                let (batch, more) = history.or_else(|| self.repairs.is_hopeless(&tree).then(nothing)).unzip();
-                shared.send(conn, &Message::History { request, batch, more: more == Some(true) });
-            }
-            Message::Audit(note) => return self.audit.answer(shared, conn, note),
-            _ => return false,
-        }
-        true
     }
 
     /// The socket has taken this many more bytes of frames.
-    pub fn sent(&mut self, conn: ConnId, bytes: usize, now: Now) {
-        self.shared.now = now;
+    pub fn sent(&mut self, conn: ConnId, bytes: usize, _now: Now) {
         self.feed.sent(conn, bytes);
     }
 
-    /// A connection has ended.
+    /// [`Saver::closed`].
     pub fn closed(&mut self, conn: ConnId, now: Now) {
-        self.shared.now = now;
-        self.stirred = true;
-        self.peers.closed(&self.shared, conn);
-        self.giving.closed(conn);
-        self.taking.number_of(conn).into_iter().for_each(|number| self.taking.lost(&mut self.shared, number));
-        self.forget_device(conn);
-    }
-
-    fn forget_device(&mut self, conn: ConnId) {
-        if self.devices.remove(&conn).is_some() {
-            self.feed.close(conn);
-            let keys = self.intake.closed(conn);
-            self.forget_source(conn, keys);
-        }
+        self.saver.closed(conn, now);
     }
 
     /// Time has passed, or a job has run.
     pub fn tick(&mut self, now: Now) {
-        self.shared.now = now;
-        self.stirred = true;
+        self.saver.tick(now);
+        self.feed.tick(now);
     }
 
     /// When to call [`Node::tick`] at the latest. It may be now.
     pub fn next_wake(&self) -> Now {
-        let now = self.shared.now;
-        if self.shared.busy || self.stirred {
-            return now;
-        }
-        let others = [
-            self.feed.next_wake(),
-            self.payloads.fetcher.next_wake(),
-            self.giving.next_wake(self.timers.turned_at),
-            Some(self.peers.next_wake(self.timers.turned_at)),
-        ];
-        others.into_iter().flatten().fold(self.timers.next_wake(), Now::min).max(now)
+        let wake = self.saver.next_wake();
+        if self.feed.wants_visit() { Now::ZERO } else { self.feed.next_wake().map_or(wake, |other| other.min(wake)) }
     }
 
-    /// Gets ready for a clean stop: where a third owner is missing, the node pledges now, so that it can start again
-    /// without that one. Go on driving it for a moment, until [`Node::may_stop`].
+    /// [`Saver::prepare_to_stop`].
     pub fn prepare_to_stop(&mut self) {
-        self.peers.prepare_to_stop();
-        self.stirred = true;
+        self.saver.prepare_to_stop();
     }
 
-    /// Whether a stop now would cut no exchange of pledges short. Stopping is safe at any time.
+    /// [`Saver::may_stop`].
     pub fn may_stop(&self) -> bool {
-        self.peers.may_stop(&self.shared)
+        self.saver.may_stop()
     }
 
-    /// Whether saving has work that the last turn left for the next.
-    pub fn is_behind(&self) -> bool {
-        self.shared.busy
-    }
-
-    /// Whether a round is waiting for its time. An offer that comes before [`Node::next_wake`] would only join it, so it
-    /// is as good to hand that in then.
-    pub fn is_gathering_offers(&self) -> bool {
-        self.peers.ping_at().is_some()
+    /// [`Saver::finish`].
+    pub fn finish(&mut self) -> Result<(), Error> {
+        self.saver.finish()
     }
 
     /// The next thing to do. Call it until `None` after any input. Saves come before frames for devices.
     pub fn poll(&mut self, now: Now) -> Option<Output> {
-        let saving = self.poll_saving(now);
-        if saving.is_some() || self.stopped {
-            return saving;
-        }
-        self.poll_feed().or_else(|| self.poll_relay())
-    }
-
-    /// [`Node::poll`], without the frames for devices. It ends after the outputs of one turn.
-    pub fn poll_saving(&mut self, now: Now) -> Option<Output> {
-        self.shared.now = now;
-        if std::mem::take(&mut self.stirred) && !self.stopped && self.shared.fatal.is_none() {
-            self.turn();
-        }
-        if let Some(error) = self.shared.fatal.take() {
-            self.stopped = true;
-            return Some(Output::Fatal(error));
-        }
-        if self.stopped {
-            return None;
-        }
-        self.shared.outputs.pop_front().or_else(|| self.poll_relay())
-    }
-
-    fn poll_feed(&mut self) -> Option<Output> {
-        let now = self.shared.now;
-        let (feed, mut source) = self.feed_and_source();
-        Some(match feed.poll(&mut source, now)? {
-            instep_feed::Output::Send(conn, frame) => Output::Send { conn, frame },
-            instep_feed::Output::Job(job) => Output::Job(job),
-            instep_feed::Output::Close(conn, reason) => {
-                tracing::debug!(?conn, reason, "closing a device's connection");
-                self.forget_device(conn);
-                Output::Close { conn }
+        loop {
+            let output = self.saver.poll(now);
+            if output.is_some() || self.saver.has_stopped() {
+                return output;
             }
-        })
+            self.saver.take_notices().for_each(|notice| self.feed.hear(notice, now));
+            match self.feed.poll(now) {
+                Some(instep_feed::Output::Send(conn, frame)) => return Some(Output::Send { conn, frame }),
+                Some(instep_feed::Output::Job(job)) => return Some(Output::Job(job)),
+                Some(instep_feed::Output::Close(conn, _)) => {
+                    self.saver.closed(conn, now);
+                    return Some(Output::Close { conn });
+                }
+                None if self.feed.wants_visit() => self.saver.host(&mut self.feed, now),
+                None => return None,
+            }
+        }
     }
 
-    /// A note for a node that is out of reach is dropped. The feed hears of the lost link in the next turn.
-    fn poll_relay(&mut self) -> Option<Output> {
-        std::iter::from_fn(|| self.feed.poll_relay()).find_map(|(peer, note)| {
-            let conn = self.peers.shippers.get(&(peer, Lane::Kept))?.conn;
-            Some(Output::Send { conn, frame: Message::Relay(note).frame().into() })
-        })
+    /// What it can tell of itself.
+    pub fn report(&self) -> Report<'_> {
+        Report { saver: &self.saver, feed: &self.feed }
+    }
+
+    /// [`Report::status`].
+    pub fn status(&self) -> Status {
+        self.report().status()
+    }
+
+    /// [`Report::space`].
+    pub fn space(&self, space: SpaceId) -> Option<SpaceStatus> {
+        self.report().space(space)
+    }
+
+    /// [`Report::spaces`].
+    pub fn spaces(&self) -> Vec<SpaceStatus> {
+        self.report().spaces()
+    }
+
+    /// [`Report::short_trees`].
+    pub fn short_trees(&self) -> u64 {
+        self.report().short_trees()
     }
 
     /// The store, for checks. Its index holds the visible changes.
     pub fn store(&self) -> &Store {
-        &self.shared.log.store
-    }
-
-    /// How many trees a comparison with another owner has found to lack a saved change. Checks expect none.
-    pub fn short_trees(&self) -> u64 {
-        self.audit.short_trees
+        &self.saver.shared.log.store
     }
 
     /// The figures of the devices' sessions.
     pub fn feed_stats(&self) -> instep_feed::Stats {
         self.feed.stats()
-    }
-
-    pub(crate) fn feed_and_source(&mut self) -> (&mut Feed, Served<'_>) {
-        let Self { feed, shared, peers, barriers, payloads, .. } = self;
-        (feed, Served { shared, peers, barriers, files: &payloads.files })
-    }
-
-    /// Keeps a device's map current, so that it is not left knowing only nodes that have gone. It waits until the
-    /// caller has spoken as a device, since a node that this one does not know yet could not read it.
-    fn tell_map(&mut self, conn: ConnId) {
-        let map = &self.shared.ledger.layout.map;
-        if let Some(caller) = self.devices.get_mut(&conn).filter(|caller| caller.map_version < map.version) {
-            caller.map_version = map.version;
-            self.feed.send(conn, &ToDevice::Map(map.clone()));
-        }
-    }
-
-    /// Turns away the devices and offers of the spaces that the node has ceased to own.
-    pub(crate) fn layout_changed(&mut self) {
-        let has_left = |shared: &Shared, space| !shared.peek_place(space).is_owner(shared.me());
-        self.intake.withdraw(&mut self.shared, has_left);
-        self.barriers.forget(|space| has_left(&self.shared, *space));
-        let mut redirects = Vec::new();
-        for space in self.feed.subscriptions().into_keys() {
-            let goes_on_relaying = self.feed.relays(space) && !self.shared.place(space).is_holder(self.shared.me());
-            if has_left(&self.shared, space) && !goes_on_relaying {
-                redirects.push((space, End::Redirect(self.shared.place(space).owners().to_vec())));
-            }
-        }
-        let (feed, source) = self.feed_and_source();
-        feed.reset(&source, redirects);
-        self.payloads.relink(&mut self.shared, &self.peers);
-        self.repairs.retain_held(&mut self.shared);
     }
 }

@@ -2,22 +2,37 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use instep_feed::Feed;
 use instep_model::{ClusterMap, DeviceId, NodeIndex, SpaceId};
 use instep_store::Shown;
 use instep_wire::{ConnId, ToDevice};
 
 use crate::{
-    AdminReply, AdminRequest, Counters, Node, PeerStatus, SpaceStatus, Status,
+    AdminReply, AdminRequest, Counters, PeerStatus, Saver, SpaceStatus, Status,
     layout::{Lane, Placement},
 };
 
-impl Node {
+/// Both sides of a node at one moment.
+#[derive(Clone, Copy)]
+pub struct Report<'a> {
+    /// The side that saves.
+    pub saver: &'a Saver,
+    /// The side that serves.
+    pub feed: &'a Feed,
+}
+
+impl Report<'_> {
+    /// How many trees a comparison with another owner has found to lack a saved change. Checks expect none.
+    pub fn short_trees(&self) -> u64 {
+        self.saver.audit.short_trees
+    }
+
     /// The node's state.
     pub fn status(&self) -> Status {
-        let (shared, ledger, feed) = (&self.shared, &self.shared.ledger, self.feed.stats());
-        let kept = || self.peers.followers.values().filter(|follower| follower.lane == Lane::Kept);
+        let (shared, ledger, feed) = (&self.saver.shared, &self.saver.shared.ledger, self.feed.stats());
+        let kept = || self.saver.peers.followers.values().filter(|follower| follower.lane == Lane::Kept);
         let peer = |follower: &crate::peers::Follower| {
-            let shipper = self.peers.shippers.get(&(follower.peer, Lane::Kept));
+            let shipper = self.saver.peers.shippers.get(&(follower.peer, Lane::Kept));
             PeerStatus {
                 index: follower.peer,
                 connected: follower.conn().is_some() && shipper.is_some(),
@@ -27,23 +42,27 @@ impl Node {
         };
         let places = shared.log.spaces().into_iter().map(|space| shared.peek_place(space));
         let places: Vec<_> = places.filter(|place| place.is_holder(ledger.index)).collect();
-        let serves_all = places.iter().all(|it| !it.is_owner(ledger.index) || self.peers.has_quorum(shared, it));
+        let serves_all = places.iter().all(|it| !it.is_owner(ledger.index) || self.saver.peers.has_quorum(shared, it));
         let hears_voter = kept().any(|follower| {
             follower.is_lively(shared.now) && follower.pong.as_ref().is_some_and(|pong| pong.is_whole_for(ledger.index))
         });
         Status {
             index: ledger.index,
-            ready: self.peers.is_all_whole() && !ledger.lossy && serves_all && hears_voter && !self.intake.paused,
+            ready: self.saver.peers.is_all_whole()
+                && !ledger.lossy
+                && serves_all
+                && hears_voter
+                && !self.saver.intake.paused,
             recovering: !ledger.owed.is_empty() || ledger.lossy,
-            awaited: self.peers.standing.awaited.clone(),
-            waits: self.peers.waits(shared),
-            can_restart_without: self.peers.noted_absentees(shared),
-            storage_full: self.intake.paused,
+            awaited: self.saver.peers.standing.awaited.clone(),
+            waits: self.saver.peers.waits(shared),
+            can_restart_without: self.saver.peers.noted_absentees(shared),
+            storage_full: self.saver.intake.paused,
             map: ledger.layout.map.clone(),
-            transition: self.transition_status(),
+            transition: self.saver.transition_status(),
             removed: ledger.is_removed(),
             spaces: places.len() as u64,
-            closed_spaces: places.iter().filter(|place| self.is_closed(place)).count() as u64,
+            closed_spaces: places.iter().filter(|place| self.saver.is_closed(place)).count() as u64,
             devices: feed.connections as u64,
             subscriptions: feed.subscriptions as u64,
             catching_up: feed.catching_up as u64,
@@ -51,23 +70,18 @@ impl Node {
             log_bytes: shared.log.end(),
             disk_bytes: shared.disk_bytes,
             unsaved: shared.log.unsaved_count(),
-            missing_payloads: self.payloads.missing_count(),
-            damaged_trees: self.repairs.count(),
+            missing_payloads: self.saver.payloads.missing_count(),
+            damaged_trees: self.saver.repairs.count(),
             peers: kept().map(peer).collect(),
             counters: Counters {
                 device_bytes: feed.totals.sent_bytes,
                 comparison_steps: feed.totals.comparison_steps,
                 trees_served: feed.totals.trees_served,
                 fetches_deferred: feed.totals.deferred,
-                mended_blocks: self.store().mended_blocks(),
+                mended_blocks: self.saver.shared.log.store.mended_blocks(),
                 ..shared.counters
             },
         }
-    }
-
-    /// Takes the size of the node's folder, which the driver measures.
-    pub fn set_disk_bytes(&mut self, bytes: u64) {
-        self.shared.disk_bytes = bytes;
     }
 
     /// One space, if the node has it.
@@ -78,25 +92,33 @@ impl Node {
     /// Every space that the node has.
     pub fn spaces(&self) -> Vec<SpaceStatus> {
         let subscriptions = self.feed.subscriptions();
-        let spaces: BTreeSet<_> = self.store().spaces().chain(self.taking.shown().keys().copied()).collect();
+        let spaces: BTreeSet<_> =
+            self.saver.shared.log.store.spaces().chain(self.saver.taking.shown().keys().copied()).collect();
         spaces.into_iter().filter_map(|space| self.space_status(space, &subscriptions)).collect()
     }
 
     fn space_status(&self, space: SpaceId, subscriptions: &BTreeMap<SpaceId, usize>) -> Option<SpaceStatus> {
-        let (shared, place) = (&self.shared, self.shared.peek_place(space));
-        if let Some(&Shown { digest, objects, .. }) = self.taking.shown().get(&space) {
+        let (shared, place) = (&self.saver.shared, self.saver.shared.peek_place(space));
+        if let Some(&Shown { digest, objects, .. }) = self.saver.taking.shown().get(&space) {
             return Some(SpaceStatus { space, name: None, devices: 0, digest, objects, serving: false, closed: false });
         }
-        let types = self.store().types(space).filter(|(ty, _)| !ty.is_members());
+        let types = self.saver.shared.log.store.types(space).filter(|(ty, _)| !ty.is_members());
         (shared.log.has_saved(space) && place.is_holder(shared.me())).then(|| SpaceStatus {
             space,
             name: shared.log.name(space),
             devices: subscriptions.get(&space).map_or(0, |count| *count as u64),
-            digest: self.store().space_digest(space),
+            digest: self.saver.shared.log.store.space_digest(space),
             objects: types.map(|(_, summary)| summary.trees).sum(),
-            closed: self.is_closed(&place),
-            serving: self.peers.is_clear(shared, &place),
+            closed: self.saver.is_closed(&place),
+            serving: self.saver.peers.is_clear(shared, &place),
         })
+    }
+}
+
+impl Saver {
+    /// Takes the size of the node's folder, which the driver measures.
+    pub fn set_disk_bytes(&mut self, bytes: u64) {
+        self.shared.disk_bytes = bytes;
     }
 
     /// Until it has heard from its co-owners, a restored node cannot tell.
@@ -105,27 +127,32 @@ impl Node {
         self.shared.ledger.restore.closes(me, place) && !self.peers.is_reading(me, place)
     }
 
-    fn open_to_devices(&mut self) -> AdminReply {
+    fn open_to_devices(&mut self) {
         self.shared.ledger.restore = Default::default();
         self.shared.save_ledger();
-        AdminReply::Status(self.status().into())
     }
 
-    pub(crate) fn answer_operator(&mut self, conn: ConnId, id: DeviceId, request: &[u8]) {
+    pub(crate) fn answer_operator(&mut self, feed: &Feed, conn: ConnId, id: DeviceId, request: &[u8]) {
+        let status = |saver: &Self| AdminReply::Status(Report { saver, feed }.status().into());
         let outcome = match instep_wire::decode(request) {
             _ if id != self.shared.ledger.layout.map.admin => Err("this takes the cluster's admin key".into()),
             Err(error) => Err(error.to_string()),
-            Ok(AdminRequest::Status) => Ok(AdminReply::Status(self.status().into())),
-            Ok(AdminRequest::Spaces) => Ok(AdminReply::Spaces(self.spaces())),
-            Ok(AdminRequest::Open) => Ok(self.open_to_devices()),
-            Ok(AdminRequest::Propose(map)) => self.propose(map, false),
-            Ok(AdminRequest::ProposeAcceptingLoss(map)) => self.propose(map, true),
+            Ok(AdminRequest::Status) => Ok(status(self)),
+            Ok(AdminRequest::Spaces) => Ok(AdminReply::Spaces(Report { saver: self, feed }.spaces())),
+            Ok(AdminRequest::Open) => {
+                self.open_to_devices();
+                Ok(status(self))
+            }
+            Ok(AdminRequest::Propose(map)) => self.propose(map, false).map(|()| status(self)),
+            Ok(AdminRequest::ProposeAcceptingLoss(map)) => self.propose(map, true).map(|()| status(self)),
         };
         let reply = outcome.unwrap_or_else(AdminReply::Refused);
+        // The reply goes with the next turn, which does not come if the ledger has failed.
         self.shared.to_devices.push((conn, ToDevice::Admin(instep_wire::encode(&reply))));
+        self.stirred = true;
     }
 
-    fn propose(&mut self, map: ClusterMap, accepts_loss: bool) -> Result<AdminReply, String> {
+    fn propose(&mut self, map: ClusterMap, accepts_loss: bool) -> Result<(), String> {
         let retired: Vec<_> = self.shared.ledger.peers().filter(|peer| map.node(*peer).is_none()).collect();
         let is_needed = |peer: &&NodeIndex| {
             self.peers.standing.awaited.contains(peer) && !self.shared.ledger.pledges.given_up.contains(peer)
@@ -149,6 +176,6 @@ impl Node {
             self.shared.save_ledger();
             self.gossip();
         }
-        Ok(AdminReply::Status(self.status().into()))
+        Ok(())
     }
 }

@@ -9,8 +9,8 @@ use std::{
 };
 
 use bytes::Bytes;
-use instep_feed::{Source, Standing};
-use instep_model::{ClusterMap, DeviceId, Members, Role, SpaceId};
+use instep_feed::{Recorder, Source, Standing};
+use instep_model::{DeviceId, Members, Role, SpaceId};
 use instep_payload::Files;
 use instep_store::{Offset, Store};
 use instep_wire::{Cut, End, Now, PayloadKey, PayloadMessage, PayloadPart};
@@ -99,6 +99,9 @@ pub(crate) struct Served<'a> {
     pub peers: &'a mut Peers,
     pub barriers: &'a mut Barriers,
     pub files: &'a Files,
+    pub recorder: &'a mut Recorder,
+    /// Whether the node needs a turn.
+    pub stirred: &'a mut bool,
 }
 
 impl Served<'_> {
@@ -120,13 +123,18 @@ impl Source for Served<'_> {
         self.shared.me()
     }
 
-    fn map(&self) -> &ClusterMap {
-        &self.shared.ledger.layout.map
+    fn recorder(&mut self) -> &mut Recorder {
+        self.recorder
+    }
+
+    fn is_closed_to(&mut self, space: SpaceId, device: &DeviceId) -> bool {
+        self.shared.is_closed_to(*device, space)
     }
 
     fn barrier(&mut self, space: SpaceId) -> u64 {
         let (place, me) = (self.shared.place(space), self.shared.me());
         let round = self.peers.begin_round(me, &place);
+        *self.stirred = true;
         if place.is_owner(me) {
             let barrier = self.barriers.spaces.entry(space).or_default();
             barrier.wanted = round;

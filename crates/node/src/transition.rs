@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, time::Duration};
 use instep_model::{DeviceId, NodeIndex, SpaceId};
 
 use crate::{
-    Node, Transition,
+    Saver, Transition,
     agreement::Agreement,
     layout::{Lane, Layout, Phase},
     message::{Message, View},
@@ -19,7 +19,7 @@ use crate::{
 /// How long a step waits for one node that cannot be reached. That node later recovers as if it had lost its disk.
 const PATIENCE: Duration = Duration::from_secs(30);
 
-impl Node {
+impl Saver {
     /// Adopts a peer's layout if it is later. Returns false if the sender is no node of this cluster.
     pub(crate) fn compare_views(&mut self, sender: DeviceId, theirs: &View) -> bool {
         let ledger = &self.shared.ledger;

@@ -3,13 +3,13 @@
 use std::{collections::BTreeSet, io, time::Duration};
 
 use instep_disk::Ticket;
-use instep_model::SpaceId;
+use instep_feed::Notice;
 use instep_payload::{Output as Fetch, Setback};
 use instep_store::Damage;
-use instep_wire::{ConnId, End, Now, PayloadKey, ToDevice};
+use instep_wire::{ConnId, Now, PayloadKey, ToDevice};
 
 use crate::{
-    Error, Node, Output, audit,
+    Error, Output, Saver, audit,
     layout::Lane,
     ledger::Ledger,
     log::Revealed,
@@ -41,8 +41,6 @@ pub(crate) struct Timers {
     /// The ledger as it was last written, and that write if it is under way.
     written: Option<Ledger>,
     writing: Option<Ticket<io::Result<()>>>,
-    /// A session has begun to wait for a barrier.
-    pub sessions_stirred: bool,
 }
 
 impl Timers {
@@ -57,7 +55,6 @@ impl Timers {
             index_trouble: None,
             written: Some(shared.ledger.clone()),
             writing: None,
-            sessions_stirred: false,
         }
     }
 
@@ -76,7 +73,7 @@ fn is_due(at: &mut Now, now: Now, period: Duration) -> bool {
     due
 }
 
-impl Node {
+impl Saver {
     pub(crate) fn turn(&mut self) {
         let now = self.shared.now;
         self.shared.allowance = share::allowance(now.saturating_sub(self.timers.turned_at));
@@ -88,8 +85,7 @@ impl Node {
             self.forget_source(conn, Vec::new());
             self.audit.forget(conn);
             if lane == Lane::Kept {
-                let (feed, mut source) = self.feed_and_source();
-                feed.node_lost(&mut source, peer, now);
+                self.tell(Notice::NodeLost(peer));
             }
         }
 
@@ -117,12 +113,10 @@ impl Node {
 
         let passed = self.barriers.advance(&mut self.shared, &self.peers, beat);
         for (conn, message) in std::mem::take(&mut self.shared.to_devices) {
-            self.feed.send(conn, &message);
+            self.tell(Notice::Send(conn, message.into()));
         }
-        let stirred = std::mem::take(&mut self.timers.sessions_stirred);
-        if passed || beat || stirred || self.feed.next_wake().is_some_and(|at| at <= now) {
-            let (feed, mut source) = self.feed_and_source();
-            feed.tick(&mut source, now);
+        if passed || beat {
+            self.tell(Notice::Visit);
         }
         self.start_jobs();
     }
@@ -175,11 +169,11 @@ impl Node {
                 &places.of(&ledger.layout, space),
             )
         };
-        self.feed.set_far_behind(self.peers.is_far_behind());
+        self.serving.recorder.is_far_behind = self.peers.is_far_behind();
         let revealed = log.reveal(frontier, end, 2 * *allowance, |store, logged| {
             shown.insert(logged.space);
             self.giving.note(logged);
-            self.feed.showing(store, logged)
+            self.serving.recorder.showing(store, logged)
         });
         match revealed {
             Ok(Revealed { count, more }) => {
@@ -202,16 +196,10 @@ impl Node {
     /// and no `Pong` counts before it has brought the rest.
     fn stop_serving_remnants(&mut self) {
         let mut spaces = BTreeSet::from_iter(std::mem::take(&mut self.peers.absorbed.remnants));
-        spaces.retain(|space| self.feed_and_source().1.renew_barrier(*space));
+        spaces.retain(|space| self.source().renew_barrier(*space));
         if !spaces.is_empty() {
             self.end_sessions(spaces);
         }
-    }
-
-    /// Sends these spaces' devices elsewhere, since the index is not what their feed has been told.
-    pub(crate) fn end_sessions(&mut self, spaces: impl IntoIterator<Item = SpaceId>) {
-        let (feed, source) = self.feed_and_source();
-        feed.reset(&source, spaces.into_iter().map(|space| (space, End::Unavailable)));
     }
 
     fn move_copies(&mut self, beat: bool) {
@@ -281,11 +269,7 @@ impl Node {
         // A device should not wait here for what this node cannot finish. A repeat elsewhere does no harm.
         let paused = intake.paused;
         intake.withdraw(shared, |shared, space| paused || !peers.has_sink(shared, &shared.peek_place(space)));
-        if is_due(&mut timers.sweep_at, shared.now, SWEEP) {
-            let (followed, offered) = (self.feed.subscriptions(), intake.take_offered());
-            self.barriers.forget(|space| !followed.contains_key(space));
-            shared.log.sweep(|space| followed.contains_key(space) || offered.contains(space));
-        }
+        self.serving.is_sweep_due |= is_due(&mut timers.sweep_at, shared.now, SWEEP);
         if is_due(&mut timers.audit_at, shared.now, audit::PERIOD) {
             self.audit.end_period(shared, peers);
         }

@@ -1,11 +1,10 @@
 //! Runs a sync node on real sockets, disks and threads.
 //!
-//! One thread, the *core*, owns the [`Node`] state machine and does nothing else. Tokio runtimes around it do TLS,
-//! parse frames and check their signatures: one for devices and HTTP, and others for peers and disk jobs, so that a crowd
-//! of devices cannot slow the round trips that a save takes. They meet in the core's inbox.
+//! One thread runs the [`Saver`], and another the feed that serves its devices. Tokio runtimes around them do TLS, parse
+//! frames and check their signatures: one for devices and HTTP, and others for peers and disk jobs, so that a crowd of devices
+//! cannot slow the round trips that a save takes. They meet in the two threads' inboxes.
 
 mod accept;
-mod core;
 mod disk_use;
 mod http;
 mod inbox;
@@ -13,15 +12,18 @@ mod links;
 mod metrics;
 mod movable;
 mod outlet;
-mod shares;
+mod saving;
+mod serving;
 mod state;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod threads;
 
 use std::net::{SocketAddr, TcpListener};
 use std::num::NonZeroUsize;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 pub use accept::listen;
@@ -30,16 +32,18 @@ use instep_disk::Disk;
 use instep_model::{ClusterMap, SecretKey};
 use instep_net::{Dialer, Endpoint, TcpDialer};
 pub use instep_node::Config;
-use instep_node::Node;
+use instep_node::{Report, Saver};
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
-use crate::core::Core;
-use crate::inbox::{Inbox, Input, Lane};
-use crate::links::Links;
+use crate::inbox::Lane;
+use crate::links::{Inboxes, Links};
 use crate::metrics::Timings;
+use crate::saving::Saving;
+use crate::serving::Serving;
+use crate::threads::Threads;
 
-/// TLS at this many threads already outruns what one core thread can feed.
+/// TLS at this many threads already outruns what one serving thread can feed.
 const DEFAULT_THREADS_MAX: NonZeroUsize = NonZeroUsize::new(8).expect("it is not zero");
 
 /// What a node runs with.
@@ -91,10 +95,10 @@ impl From<io::Error> for Error {
 
 /// A running node. Dropping it stops the node, and waits until its folder and ports are free.
 pub struct Server {
-    inbox: Inbox,
+    inboxes: Inboxes,
     address: SocketAddr,
     http_address: Option<SocketAddr>,
-    /// Its sender lives as long as the core runs.
+    /// Its sender lives as long as the node runs.
     running: watch::Receiver<()>,
     core: Option<thread::JoinHandle<Result<(), Error>>>,
 }
@@ -107,19 +111,20 @@ impl Server {
         let http_address = http.as_ref().map(TcpListener::local_addr).transpose()?;
         let peers = config.map.nodes.iter().map(|node| node.id).collect();
         let window_bytes = config.feed.link_bytes;
-        let node = Node::open(disk.clone(), config, rand::random(), Duration::ZERO)?;
-        let span = tracing::info_span!("node", index = node.status().index);
+        let (saver, feed) = Saver::open(disk.clone(), config, rand::random(), Duration::ZERO)?;
+        let span = tracing::info_span!("node", index = Report { saver: &saver, feed: &feed }.status().index);
 
         let for_devices = runtime("instep-devices", threads.get())?;
         let for_peers = (0..threads.get().div_ceil(2)).map(|_| runtime("instep-peers", 1));
         let for_peers = for_peers.collect::<io::Result<Vec<_>>>()?;
-        let (inbox, inputs) = inbox::new();
+        let ((saving, to_save), (serving, to_serve)) = (inbox::new(), inbox::new());
+        let inboxes = Inboxes { saving: saving.clone(), serving: serving.clone() };
         let endpoint = Endpoint::new(&key);
         let timings = Timings::new();
         let links = Arc::new(Links::new(
             endpoint.clone(),
             dialer,
-            inbox.clone(),
+            inboxes.clone(),
             peers,
             for_peers.iter().map(|it| it.handle().clone()).collect(),
             threads,
@@ -129,23 +134,33 @@ impl Server {
             let _in_runtime = for_devices.enter();
             for_devices.spawn(accept::accept_all(accept::in_runtime(listener)?, links.clone(), threads));
             if let Some(listener) = http {
-                let view =
-                    http::View { inbox: inbox.clone(), traffic: endpoint.traffic().clone(), timings: timings.clone() };
+                let view = http::View {
+                    inbox: serving.clone(),
+                    traffic: endpoint.traffic().clone(),
+                    timings: timings.clone(),
+                };
                 for_devices.spawn(http::serve(accept::in_runtime(listener)?, view));
             }
         }
-        let told = inbox.clone();
-        let measuring = disk_use::watch(disk, move |bytes| told.post(Lane::Devices, Input::DiskUsed(bytes)))?;
+        let told = saving.clone();
+        let measuring = disk_use::watch(disk, move |bytes| told.post(Lane::Devices, saving::Input::DiskUsed(bytes)))?;
         let (alive, running) = watch::channel(());
-        let core = Core::new(node, inputs, inbox.clone(), links, for_peers[0].handle().clone(), timings);
-        let core = thread::Builder::new().name("instep-core".into()).spawn(move || {
+        let (saver, runtime) = (Arc::new(saver.into()), for_peers[0].handle().clone());
+        let threads = Threads { saver, saving, serving, started: Instant::now(), runtime, timings };
+        let core = thread::Builder::new().name("instep-saving".into()).spawn(move || {
             let _in_span = span.enter();
             tracing::info!(%address, http = http_address.map(tracing::field::display), "listening");
             // The runtimes go before the node does: that waits for running jobs, which still use the node's folder.
-            let (mut core, _runtimes, _alive) = (core, (for_devices, for_peers), (alive, measuring));
-            core.run()
+            let (_alive, threads, _runtimes) = (alive, threads, (for_devices, for_peers, measuring));
+            thread::scope(|scope| {
+                let serve = || span.in_scope(|| threads.guard(|| Serving::new(threads.clone(), feed, to_serve).run()));
+                thread::Builder::new().name("instep-serving".into()).spawn_scoped(scope, serve)?;
+                let saved = catch_unwind(AssertUnwindSafe(|| Saving::new(threads.clone(), to_save, links).run()));
+                threads.serving.post(Lane::Peers, serving::Input::Stop);
+                saved.unwrap_or(Err(Error::Panicked))
+            })
         })?;
-        Ok(Self { inbox, address, http_address, running, core: Some(core) })
+        Ok(Self { inboxes, address, http_address, running, core: Some(core) })
     }
 
     /// Where it listens for devices and peers.
@@ -158,10 +173,12 @@ impl Server {
         self.http_address
     }
 
-    /// Looks at the node from its own thread, and blocks until then. `None` if it has stopped.
-    pub fn inspect<T: Send + 'static>(&self, look: impl FnOnce(&Node) -> T + Send + 'static) -> Option<T> {
+    /// Looks at the node while it stands still, and blocks until then. `None` if it has stopped.
+    pub fn inspect<T: Send + 'static>(&self, look: impl FnOnce(Report<'_>) -> T + Send + 'static) -> Option<T> {
         let (answer, answered) = std::sync::mpsc::sync_channel(1);
-        self.inbox.post(Lane::Devices, Input::Inspect(Box::new(move |node| drop(answer.send(look(node))))));
+        self.inboxes
+            .serving
+            .post(Lane::Devices, serving::Input::Inspect(Box::new(move |node| drop(answer.send(look(node))))));
         answered.recv().ok()
     }
 
@@ -176,7 +193,7 @@ impl Server {
     }
 
     fn join(&mut self) -> Result<(), Error> {
-        self.inbox.post(Lane::Peers, Input::Stop);
+        self.inboxes.saving.post(Lane::Peers, saving::Input::Stop);
         self.core.take().map_or(Ok(()), |core| core.join().unwrap_or(Err(Error::Panicked)))
     }
 }

@@ -1,4 +1,4 @@
-//! Each connection's task: it parses and checks frames off the core thread, and posts them to the core in order.
+//! Each connection's task: it parses and checks frames, and posts them in order to the thread that takes them.
 
 use std::io::ErrorKind;
 use std::mem::{Discriminant, discriminant};
@@ -12,7 +12,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use instep_model::{DeviceId, NodeInfo};
 use instep_net::{Connection, Dialer, Endpoint, Link, LinkError, LinkEvent, Mismatch, Turnstile};
-use instep_node::DialId;
+use instep_node::{DialId, Sides};
 use instep_wire::{ConnId, limits::DEVICE_FRAME_BYTES};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
@@ -20,9 +20,10 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinHandle;
 use tracing::{Instrument, debug, warn};
 
-use crate::inbox::{Inbox, Input, Lane, Room};
+use crate::inbox::{Inbox, Lane, Room};
 use crate::movable::Movable;
-use crate::outlet::Outlet;
+use crate::outlet::{Outlet, Pressure};
+use crate::{saving, serving};
 
 /// A frame up to this long holds a few signatures at most, and is checked on the spot.
 const QUICK_FRAME_BYTES: usize = 2 << 10;
@@ -32,18 +33,46 @@ const QUICK_PEER_FRAME_BYTES: usize = 32 << 10;
 const PEERS_PER_THREAD: usize = 4;
 /// What any frame costs while it waits, beyond its bytes.
 const FRAME_OVERHEAD_BYTES: usize = 256;
-/// Bytes read and not yet taken by the core: for one connection, and for a whole lane. Beyond them reading stops, and
+/// Bytes read and not yet taken by a thread: for one connection, and for a whole lane. Beyond them reading stops, and
 /// TCP pushes back. The first also bounds how much one busy writer can put ahead of everybody else's saves.
 const CONNECTION_BYTES: usize = 1 << 20;
 const LANE_BYTES: usize = 32 << 20;
 /// A fleet that has not been upgraded calls thousands of times a second.
 const COMPLAINT_PAUSE: Duration = Duration::from_secs(10);
 
+#[derive(Clone)]
+pub(crate) struct Inboxes {
+    pub(crate) saving: Inbox<saving::Input>,
+    pub(crate) serving: Inbox<serving::Input>,
+}
+
+/// A frame for one of the threads, or `None` at the end of its connection.
+type Input = Option<(Sides, Room)>;
+
+impl Inboxes {
+    fn post(&self, conn: ConnId, lane: Lane, input: Input) {
+        match input {
+            Some((Sides::Feed(message), room)) => {
+                self.serving.post(Lane::Devices, serving::Input::Received(conn, message, room));
+            }
+            Some((Sides::Saver(incoming), room)) => {
+                // A device's heartbeat can wait for the saver's own.
+                let (can_wait, is_urgent) = (incoming.is_offer(), lane == Lane::Peers || !incoming.is_heartbeat());
+                self.saving.leave(lane, saving::Input::Received(conn, incoming, room));
+                if is_urgent {
+                    self.saving.wake(can_wait);
+                }
+            }
+            None => self.saving.post(lane, saving::Input::Closed(conn)),
+        }
+    }
+}
+
 /// What all connections share.
 pub(crate) struct Links {
     endpoint: Endpoint,
     dialer: Arc<dyn Dialer>,
-    inbox: Inbox,
+    inboxes: Inboxes,
     /// The keys of nodes, numbered. Every node dials every other, so dialling keeps this up to date with the map.
     peers: RwLock<HashMap<DeviceId, usize>>,
     /// The peers whose dials are failing in a way that has been logged.
@@ -68,7 +97,7 @@ impl Links {
     pub(crate) fn new(
         endpoint: Endpoint,
         dialer: Arc<dyn Dialer>,
-        inbox: Inbox,
+        inboxes: Inboxes,
         peers: Vec<DeviceId>,
         for_peers: Vec<Handle>,
         threads: NonZeroUsize,
@@ -79,7 +108,7 @@ impl Links {
         Self {
             endpoint,
             dialer,
-            inbox,
+            inboxes,
             peers: RwLock::new(peers.into_iter().zip(0..).collect()),
             complained_of: Mutex::default(),
             other_versions: Mutex::default(),
@@ -125,7 +154,7 @@ impl Links {
                 {
                     warn!(peer = node.index, address = node.address, %error, "cannot reach a peer; trying again");
                 }
-                self.inbox.post(Lane::Peers, Input::DialFailed(dial));
+                self.inboxes.saving.post(Lane::Peers, saving::Input::DialFailed(dial));
             }
         }
     }
@@ -163,9 +192,15 @@ impl Links {
     async fn run(&self, connection: Connection, lane: Lane, dial: Option<DialId>) {
         let (conn, peer) = (ConnId(self.next_conn.fetch_add(1, Relaxed)), connection.peer());
         let (link, outgoing) = Link::new();
-        let (outlet, pressure) = Outlet::new(link, self.window_bytes);
+        let (link, mut pressure) = (Arc::new(parking_lot::Mutex::new(link)), Pressure::default());
+        let Inboxes { saving, serving } = &self.inboxes;
+        if dial.is_none() {
+            let outlet;
+            (outlet, pressure) = Outlet::new(link.clone(), self.window_bytes);
+            serving.post(Lane::Peers, serving::Input::Connected { conn, peer, outlet });
+        }
+        saving.post(lane, saving::Input::Connected { conn, peer, dial, link });
         let pressure = &pressure;
-        self.inbox.post(lane, Input::Connected { conn, peer, dial, outlet });
         let bytes = Semaphore::new(CONNECTION_BYTES).into();
         let relay = &Relay { links: self, conn, lane, bytes, last_posting: Mutex::new(None) };
         let report = |event| async move {
@@ -174,11 +209,14 @@ impl Links {
                 LinkEvent::Frame(frame) => relay.frame(frame).await,
                 LinkEvent::Arriving(_) => relay.frame(Bytes::new()).await,
                 LinkEvent::Flushed(0) => {}
-                LinkEvent::Flushed(bytes) if pressure.is_high() => self.inbox.post(lane, Input::Sent(conn, bytes)),
-                LinkEvent::Flushed(bytes) => self.inbox.leave(lane, Input::Sent(conn, bytes)),
+                LinkEvent::Flushed(bytes) => match pressure.is_high() {
+                    Some(true) => serving.post(Lane::Devices, serving::Input::Sent(conn, bytes)),
+                    Some(false) => serving.leave(Lane::Devices, serving::Input::Sent(conn, bytes)),
+                    None => {}
+                },
                 LinkEvent::Closed(cause) => {
                     debug!(conn = conn.0, %cause, "disconnected");
-                    relay.post(Input::Closed(conn));
+                    relay.post(None);
                 }
             }
         };
@@ -186,7 +224,7 @@ impl Links {
     }
 }
 
-/// Takes one connection's frames to the core. Long ones are checked on several threads at once, and each is posted
+/// Takes one connection's frames to the threads. Long ones are checked on several threads at once, and each is posted
 /// only after the one before it.
 struct Relay<'a> {
     links: &'a Links,
@@ -211,13 +249,13 @@ impl Relay<'_> {
             let _held = decoder;
             decode(conn, frame, room)
         });
-        self.post_later(async move { decoding.await.unwrap_or(Input::Closed(conn)) });
+        self.post_later(async move { decoding.await.ok().flatten() });
     }
 
     fn post(&self, input: Input) {
         if self.last_posting.lock().unwrap_or_else(PoisonError::into_inner).as_ref().is_none_or(JoinHandle::is_finished)
         {
-            self.links.inbox.post(self.lane, input);
+            self.links.inboxes.post(self.conn, self.lane, input);
         } else {
             self.post_later(std::future::ready(input));
         }
@@ -225,12 +263,12 @@ impl Relay<'_> {
 
     fn post_later(&self, input: impl Future<Output = Input> + Send + 'static) {
         let mut last_posting = self.last_posting.lock().unwrap_or_else(PoisonError::into_inner);
-        let (previous, inbox, lane) = (last_posting.take(), self.links.inbox.clone(), self.lane);
+        let (previous, inboxes, conn, lane) = (last_posting.take(), self.links.inboxes.clone(), self.conn, self.lane);
         *last_posting = Some(tokio::spawn(async move {
             if let Some(previous) = previous {
                 let _ = previous.await;
             }
-            inbox.post(lane, input.await);
+            inboxes.post(conn, lane, input.await);
         }));
     }
 }
@@ -242,10 +280,10 @@ async fn acquire(budget: &Arc<Semaphore>, amount: u32) -> OwnedSemaphorePermit {
 /// A frame that does not parse ends its connection.
 fn decode(conn: ConnId, frame: Bytes, room: Room) -> Input {
     match instep_node::decode(frame) {
-        Ok(incoming) => Input::Received(conn, incoming, room),
+        Ok(incoming) => Some((incoming.sides(), room)),
         Err(error) => {
             debug!(conn = conn.0, %error, "closing a connection after a bad frame");
-            Input::Closed(conn)
+            None
         }
     }
 }

@@ -11,24 +11,36 @@ const BUCKETS_S: [f64; 12] = [0.0001, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025,
 /// How long the driver's own work takes.
 #[derive(Clone)]
 pub(crate) struct Timings {
-    turns: Histogram,
+    saving: Histogram,
+    serving: Histogram,
+    visits: Histogram,
     jobs: HistogramVec,
 }
 
 impl Timings {
     pub(crate) fn new() -> Self {
         let options = |name, help| HistogramOpts::new(name, help).buckets(BUCKETS_S.into());
-        let turns = options("instep_core_turn_seconds", "Turns of the core thread. The sum is the time it was busy.");
-        let jobs = options("instep_job_seconds", "Disk work done off the core thread, such as fsyncs and merges.");
+        let jobs = options("instep_job_seconds", "Disk work done off those threads, such as fsyncs and merges.");
         let valid = "the names and buckets are valid";
+        let plain = |name, help| Histogram::with_opts(options(name, help)).expect(valid);
         Self {
-            turns: Histogram::with_opts(turns).expect(valid),
+            saving: plain("instep_core_turn_seconds", "Turns of the saving thread. The sum is the time it was busy."),
+            serving: plain("instep_serving_turn_seconds", "The same for the thread that serves devices."),
+            visits: plain("instep_visit_seconds", "Times for which the serving thread has kept the saving one out."),
             jobs: HistogramVec::new(jobs, &["kind"]).expect(valid),
         }
     }
 
-    pub(crate) fn turn(&self, took: Duration) {
-        self.turns.observe(took.as_secs_f64());
+    pub(crate) fn saving_turn(&self, took: Duration) {
+        self.saving.observe(took.as_secs_f64());
+    }
+
+    pub(crate) fn serving_turn(&self, took: Duration) {
+        self.serving.observe(took.as_secs_f64());
+    }
+
+    pub(crate) fn visit(&self, took: Duration) {
+        self.visits.observe(took.as_secs_f64());
     }
 
     pub(crate) fn job(&self, kind: &str, took: Duration) {
@@ -36,7 +48,7 @@ impl Timings {
     }
 
     pub(crate) fn core_busy_s(&self) -> f64 {
-        self.turns.get_sample_sum()
+        self.saving.get_sample_sum()
     }
 }
 
@@ -59,7 +71,9 @@ pub(crate) fn render(status: &Status, traffic: &Traffic, timings: &Timings) -> p
         }
         registry.register(Box::new(gauge))?;
     }
-    registry.register(Box::new(timings.turns.clone()))?;
+    for histogram in [&timings.saving, &timings.serving, &timings.visits] {
+        registry.register(Box::new(histogram.clone()))?;
+    }
     registry.register(Box::new(timings.jobs.clone()))?;
     #[cfg(target_os = "linux")]
     registry.register(Box::new(prometheus::process_collector::ProcessCollector::for_self()))?;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use instep_model::NodeIndex;
-use instep_node::{Node, Status};
+use instep_node::{Report, Status};
 use instep_wire::Now;
 use tracing::{info, warn};
 
@@ -21,7 +21,7 @@ pub(crate) struct StateLog {
 }
 
 impl StateLog {
-    pub(crate) fn look(&mut self, node: &Node, now: Now) {
+    pub(crate) fn look(&mut self, node: Report<'_>, now: Now) {
         if now < self.next_look {
             return;
         }

@@ -2,9 +2,12 @@
 
 use std::sync::Arc;
 
+use instep_compare::StoredType;
 use instep_model::{Change, ChangeId, DeviceId, Heads, Nonce, Payload, TreeId};
-use instep_store::Offset;
+use instep_store::{Logged, Offset, Store};
 use instep_wire::{HeadSum, Told};
+
+use crate::content::find;
 
 /// More heads than this are kept, and sent, as differences.
 pub(crate) const FEW_HEADS: usize = 8;
@@ -78,6 +81,24 @@ impl Tips {
 impl Entry {
     pub fn new(tree: TreeId, (start, end): (Option<Offset>, Offset), tips: Tips, ambiguous: bool) -> Self {
         Self { tree, start, end, tips, replaced: 0, ambiguous, root: None, change: None }
+    }
+
+    /// The entry for a change that is about to go into the index.
+    pub fn of(store: &Store, logged: &Logged) -> Self {
+        // The store notes any damage, and then the node's spaces are reset.
+        let found = find(StoredType { store, space: logged.space, ty: &logged.ty }, logged.tree);
+        let (before, ambiguous) = found.unwrap_or((None, true));
+        let (before, after) = (before.map_or_else(Heads::default, |stub| stub.known), &logged.tip.heads);
+        let tips = match after.len() {
+            ..=FEW_HEADS => Tips::all(after),
+            _ => {
+                let parents = before.difference(after).collect();
+                Tips::Many(Arc::new(Step { id: logged.id, parents, sum: HeadSum::of(after) }))
+            }
+        };
+        let replaced = if before.len() <= FEW_HEADS { (before.len() + 1).saturating_sub(after.len()) as u8 } else { 0 };
+        let root = logged.root.as_ref().map(|root| Arc::new((root.author, root.nonce)));
+        Self { replaced, root, ..Self::new(logged.tree, (logged.tip.last, logged.end), tips, ambiguous) }
     }
 
     /// About the size of its change.

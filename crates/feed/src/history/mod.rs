@@ -10,21 +10,17 @@ mod rebuilding;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::VecDeque, sync::Arc};
+use std::collections::VecDeque;
 
 use chunks::Chunks;
 pub(crate) use chunks::{Excerpt, SLICE_BITS};
 pub(crate) use copying::{copy_in, copy_out};
 pub(crate) use entry::{Entry, Tips};
-use entry::{FEW_HEADS, Step};
-use instep_compare::StoredType;
-use instep_model::{Heads, SpaceId, TypeName};
-use instep_store::{Logged, Offset, Store};
-use instep_wire::{HeadSum, TypeState};
+use instep_model::{SpaceId, TypeName};
+use instep_store::Offset;
+use instep_wire::TypeState;
 use rebuilding::Refusal;
 pub(crate) use rebuilding::{Older, Reach};
-
-use crate::content::find;
 
 /// A span of heads may start this share earlier than it has to, so that a crowd shares it.
 const SPARE_SHARE: u64 = 256;
@@ -142,27 +138,6 @@ impl History {
     /// The cursor of a reader that has all up to `offset`, or else the earliest after which every change has an entry.
     pub fn nearest_whole(&self, offset: Offset) -> Offset {
         self.least(offset).max(self.content_from).min(self.changed)
-    }
-
-    /// Adds a change that is about to go into the index.
-    pub fn record(&mut self, store: &Store, logged: &Logged) {
-        if logged.end <= self.changed {
-            return;
-        }
-        // The store notes any damage, and then the node's spaces are reset.
-        let found = find(StoredType { store, space: self.space, ty: &self.ty }, logged.tree);
-        let (before, ambiguous) = found.unwrap_or((None, true));
-        let (before, after) = (before.map_or_else(Heads::default, |stub| stub.known), &logged.tip.heads);
-        let tips = match after.len() {
-            ..=FEW_HEADS => Tips::all(after),
-            _ => {
-                let parents = before.difference(after).collect();
-                Tips::Many(Arc::new(Step { id: logged.id, parents, sum: HeadSum::of(after) }))
-            }
-        };
-        let replaced = if before.len() <= FEW_HEADS { (before.len() + 1).saturating_sub(after.len()) as u8 } else { 0 };
-        let root = logged.root.as_ref().map(|root| Arc::new((root.author, root.nonce)));
-        self.push(Entry { replaced, root, ..Entry::new(logged.tree, (logged.tip.last, logged.end), tips, ambiguous) });
     }
 
     /// Adds an entry, unless it is here.

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use instep_disk::{Job, SimDisk};
-use instep_model::{Body, Change, DeviceId, Kind, Payload, Prefix, Root, Signature, TreeId};
-use instep_store::{Config, Tip};
+use instep_model::{Body, Change, DeviceId, Heads, Kind, Payload, Prefix, Root, Signature, TreeId};
+use instep_store::{Config, Store, Tip};
 use instep_wire::{BatchReader, Told, TreeRef};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 
@@ -58,8 +58,8 @@ impl Twins {
         let body = Body { parents, author, time_ms: store.log_end(), kind: Kind::Opaque, payload, signature };
         let logged = store.log_change(SPACE, &ty, Some(&root), &tip, &Change::new(tree, body).unwrap(), 0).unwrap();
         store.log_sync_job().into_iter().for_each(Job::run);
-        self.whole.record(store, &logged);
-        self.trimmed.record(store, &logged);
+        self.whole.push(Entry::of(store, &logged));
+        self.trimmed.push(Entry::of(store, &logged));
         store.index_change(&logged).unwrap();
         store.commit().unwrap();
         store.run_jobs();

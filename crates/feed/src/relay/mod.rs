@@ -53,35 +53,34 @@ pub(crate) fn node_of(conn: ConnId) -> Option<NodeIndex> {
 }
 
 impl Feed {
-    /// The next message for another node's [`Feed::from_node`]. Call it after [`Feed::poll`]. Without a link to that
-    /// node, drop the message.
+    /// The next message for another node's feed. Call it before a visit ends. Without a link to that node, drop the message.
     pub fn poll_relay(&mut self) -> Option<(NodeIndex, Bytes)> {
         self.mirrors.outbox.pop_front().map(|(node, note)| (node, instep_wire::encode(&note)))
     }
 
     /// Takes a message from another node's [`Feed::poll_relay`].
-    pub fn from_node(&mut self, source: &mut impl Source, node: NodeIndex, message: &[u8], now: Now) {
-        self.now = now;
+    pub(crate) fn hear_node(&mut self, source: &mut impl Source, node: NodeIndex, message: &[u8]) {
+        let now = self.now;
         if let Err(error) = self.take_note(source, node, message) {
             tracing::warn!(node, %error, "giving up relaying with a node");
             self.close(conn_of(node));
             self.balances.values_mut().for_each(|balance| balance.rest(node, now));
-            self.drop_mirrors(source, |mirror| mirror.owner == node);
+            self.drop_mirrors(|mirror| mirror.owner == node);
         }
     }
 
     /// The link to another node has dropped, and with it any messages on their way. Relaying goes on if it is soon
     /// back, as it is after each stage of a change of map.
-    pub fn node_lost(&mut self, source: &mut impl Source, node: NodeIndex, now: Now) {
-        self.now = now;
+    pub(crate) fn node_lost(&mut self, node: NodeIndex) {
+        let now = self.now;
         self.close(conn_of(node));
         self.balances.values_mut().for_each(|balance| balance.interrupt(node, now));
-        self.interrupt_mirrors(source, node);
+        self.interrupt_mirrors(node);
         self.mirrors.outbox.retain(|(to, _)| *to != node);
     }
 
     /// Whether this node relays `space`.
-    pub fn relays(&self, space: SpaceId) -> bool {
+    pub(crate) fn relays(&self, space: SpaceId) -> bool {
         self.mirrors.get(space).is_some()
     }
 
@@ -95,12 +94,12 @@ impl Feed {
             }
             Note::Load(space, load) => match self.relay_channel(node, space) {
                 Some(channel) => self.relay_reported(node, channel, space, load),
-                None => self.owner_reported(source, node, space, load),
+                None => self.owner_reported(node, space, load),
             },
             Note::Up(message) => {
                 self.connections.entry(conn).or_insert_with(|| Connection::new(None, now));
                 if self.admits(source, node, &message) {
-                    self.handle(source, conn, message, now);
+                    self.handle(source, conn, message);
                 }
             }
             Note::Read(bytes) => {
@@ -118,14 +117,14 @@ impl Feed {
     }
 
     /// Does what cannot wait for the next measurement: handing devices on, and mending or giving up lost streams.
-    pub(crate) fn tend_relays(&mut self, source: &mut impl Source) {
+    pub(crate) fn tend_relays(&mut self) {
         let now = self.now;
         for mirror in self.mirrors.spaces.values_mut() {
             self.mirrors.outbox.extend(mirror.keep_time(now).map(|sync| (mirror.owner, Note::Up(sync))));
         }
-        self.drop_mirrors(source, |mirror| mirror.is_stale(now));
+        self.drop_mirrors(|mirror| mirror.is_stale(now));
         for space in self.balances.keys().copied().collect::<Vec<_>>() {
-            self.tend_balance(source, space);
+            self.tend_balance(space);
         }
     }
 

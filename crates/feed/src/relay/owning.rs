@@ -66,7 +66,7 @@ impl Feed {
         let &ToNode::Subscribe { channel, space, ref cursors, .. } = message else { return true };
         match self.relay_channel(node, space) {
             Some(open) if open == channel => return false,
-            Some(open) => self.end_session(source, conn_of(node), open, End::Unavailable),
+            Some(open) => self.end_session(conn_of(node), open, End::Unavailable),
             None => {}
         }
         let (is_whole, now) = (self.has_all_after(source, space, cursors), self.now);
@@ -95,7 +95,7 @@ impl Feed {
         if load.relays_needed(config) == 0 && !self.balances.contains_key(&space) {
             return;
         }
-        let candidates = balance::candidates(&source.map().ranking(&space), source.me());
+        let candidates = balance::candidates(&self.shared.map.ranking(&space), source.me());
         let balance = self.balances.entry(space).or_default();
         let moves = balance.plan(load, config, &candidates, self.now);
         // On a full link a relay's stream gets no more than each of thousands of devices, and so could never take them.
@@ -114,7 +114,7 @@ impl Feed {
                 Move::Invite(node) => self.mirrors.outbox.push_back((node, Note::Invite(space))),
                 Move::Release(node) => {
                     if let Some(channel) = self.relay_channel(node, space) {
-                        self.end_session(source, conn_of(node), channel, End::Unavailable);
+                        self.end_session(conn_of(node), channel, End::Unavailable);
                     }
                 }
             }
@@ -137,7 +137,7 @@ impl Feed {
 
     /// Calls back the relays whose links were lost, and hands on the devices beyond this node's share. That is done
     /// several times a second, so a crowd is passed on as it arrives.
-    pub(super) fn tend_balance(&mut self, source: &impl Source, space: SpaceId) {
+    pub(super) fn tend_balance(&mut self, space: SpaceId) {
         let now = self.now;
         let Some(mut balance) = self.balances.remove(&space) else { return };
         let mut handed = Vec::new();
@@ -156,7 +156,7 @@ impl Feed {
         }
         self.balances.insert(space, balance);
         for (conn, channel, node) in handed {
-            self.end_session(source, conn, channel, End::Redirect(vec![node]));
+            self.end_session(conn, channel, End::Redirect(vec![node]));
         }
     }
 }

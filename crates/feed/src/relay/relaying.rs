@@ -22,9 +22,9 @@ impl Feed {
             if !is_stranger || self.relays(space) || self.live_bytes_per_s > busy_from {
                 return self.mirrors.outbox.push_back((owner, Note::Decline(space)));
             }
-            self.reset(source, [(space, End::Unavailable)]);
+            self.reset([(space, End::Unavailable)]);
             self.mirrors.numbered += 1;
-            let members = Members::new(space, source.map().admin);
+            let members = Members::new(space, self.shared.map.admin);
             self.mirrors.spaces.insert(space, Mirror::new(owner, self.mirrors.numbered as u32, members, self.now));
         }
         let copy = self.shared.spaces.follow_copy(space, self.now);
@@ -33,7 +33,7 @@ impl Feed {
     }
 
     /// Takes an owner's figures. A relay that is well over its share sends some devices back, to be handed to others.
-    pub(super) fn owner_reported(&mut self, source: &impl Source, owner: NodeIndex, space: SpaceId, load: Load) {
+    pub(super) fn owner_reported(&mut self, owner: NodeIndex, space: SpaceId, load: Load) {
         self.mirrors.inviting = Some((owner, load.bytes_per_s));
         let Some(why) = self.mirrors.get(space).filter(|mirror| mirror.owner == owner).map(Mirror::to_owner) else {
             return;
@@ -42,7 +42,7 @@ impl Feed {
         let excess = self.device_sessions(space).count().saturating_sub(share.saturating_add(share / 4 + 1));
         let in_step = self.device_sessions(space).filter(|it| !it.session.behind && it.is_at_rest(self.now));
         for (conn, channel) in in_step.take(excess.div_ceil(4)).map(|it| (it.conn, it.channel)).collect::<Vec<_>>() {
-            self.end_session(source, conn, channel, why.clone());
+            self.end_session(conn, channel, why.clone());
         }
     }
 
@@ -92,9 +92,9 @@ impl Feed {
                 mirror.beat(self.shared.spaces.follow_copy(space, self.now), token, self.now);
                 self.flush_by(Now::ZERO);
                 self.mirrors.ask_for_barrier(space);
-                self.tick(source, self.now);
+                self.look_in(source);
             }
-            _ => self.drop_mirrors(source, |mirror| mirror.owner == owner && mirror.channel == channel),
+            _ => self.drop_mirrors(|mirror| mirror.owner == owner && mirror.channel == channel),
         }
         Ok(())
     }
@@ -115,8 +115,8 @@ impl Feed {
     }
 
     /// Keeps serving from the copies that are complete, while waiting for `owner` to be heard again.
-    pub(super) fn interrupt_mirrors(&mut self, source: &mut impl Source, owner: NodeIndex) {
-        self.drop_mirrors(source, |mirror| mirror.owner == owner && !mirror.is_ready());
+    pub(super) fn interrupt_mirrors(&mut self, owner: NodeIndex) {
+        self.drop_mirrors(|mirror| mirror.owner == owner && !mirror.is_ready());
         for mirror in self.mirrors.spaces.values_mut().filter(|mirror| mirror.owner == owner) {
             self.mirrors.numbered += 1;
             mirror.interrupt(self.mirrors.numbered as u32, self.now);
@@ -138,13 +138,13 @@ impl Feed {
     }
 
     /// Stops relaying some spaces, and sends their devices to the owners: the other two, if this one is out of reach.
-    pub(super) fn drop_mirrors(&mut self, source: &mut impl Source, is_over: impl Fn(&Mirror) -> bool) {
+    pub(super) fn drop_mirrors(&mut self, is_over: impl Fn(&Mirror) -> bool) {
         let over = self.mirrors.spaces.iter().filter(|(_, mirror)| is_over(mirror));
         let over: Vec<_> = over.map(|(space, mirror)| (*space, mirror.silent_owner(self.now))).collect();
         for (space, silent) in over {
-            let owners = source.map().owners(&space);
+            let owners = self.shared.map.owners(&space);
             let why = End::Redirect(owners.into_iter().filter(|it| Some(*it) != silent).collect());
-            self.reset(source, [(space, why)]);
+            self.reset([(space, why)]);
         }
     }
 }

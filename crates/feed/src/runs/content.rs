@@ -38,14 +38,14 @@ pub(super) fn encode(
     let count = whole.len().max(content_bytes / MOST_SHRINKING).div_ceil(key.piece_bytes);
     let mut run = Run { pieces: Vec::new(), writers: writers(&loaded, content_bytes) };
     if loaded.is_empty() || count <= 1 && effort == Effort::Quick {
-        run.pieces.push(Piece { batch: whole, through: key.to });
+        run.pieces.push(Piece::new(whole, key.to));
         return run;
     }
     let (mut first, mut from, mut bytes) = (0, key.from, 0);
     for (at, (entry, _)) in loaded.iter().enumerate() {
         bytes += entry.content_bytes();
         if at + 1 == loaded.len() || bytes * count > content_bytes * (run.pieces.len() + 1) {
-            run.pieces.push(Piece { batch: batch(from, &loaded[first..=at], effort), through: entry.end });
+            run.pieces.push(Piece::new(batch(from, &loaded[first..=at], effort), entry.end));
             (first, from) = (at + 1, entry.end);
         }
     }

@@ -47,10 +47,10 @@ pub(super) fn encode(entries: &Excerpt, slice: Slice, state: Option<TypeState>, 
         // A cursor cannot lie between two trees that share a prefix.
         let (prefix, next) = (changes[0].tree.prefix(), trees.get(at + 1).map(|next| next[0].tree.prefix()));
         if batch.len() >= most_bytes + most_bytes / 8 && next.is_some_and(|next| next > prefix) {
-            run.pieces.push(Piece { batch: std::mem::replace(&mut batch, writer()).finish(), through: prefix.0 });
+            run.pieces.push(Piece::new(std::mem::replace(&mut batch, writer()).finish(), prefix.0));
         }
     }
-    run.pieces.push(Piece { batch: batch.finish(), through: slice.last().0 });
+    run.pieces.push(Piece::new(batch.finish(), slice.last().0));
     run
 }
 

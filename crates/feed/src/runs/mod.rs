@@ -8,7 +8,7 @@ mod heads;
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
@@ -16,12 +16,14 @@ use bytes::Bytes;
 pub(crate) use heads::Slice;
 use instep_model::{DeviceId, SpaceId};
 use instep_store::{Offset, Store};
-use instep_wire::{Channel, ConnId, End, Now};
+use instep_wire::{Channel, ConnId, Cut, End, Now};
 
 use crate::{
     Feed, Source,
-    history::{Detail, History},
+    history::{Detail, Entry, Excerpt, History},
     jobs::{Ended, Jobs, Work},
+    origin::Visit,
+    request::Failure,
 };
 
 /// How long a run is kept: one that was made on the spot, and one that took a job.
@@ -64,11 +66,19 @@ impl Form {
 }
 
 /// One frame's batch.
-#[derive(Debug, Clone)]
+#[derive(Debug)]
 pub(crate) struct Piece {
     pub batch: Bytes,
     /// How far it goes: for heads the last prefix, and otherwise the offset.
     pub through: u64,
+    /// The cursor for that offset, once a session has needed it.
+    pub cut: OnceLock<Cut>,
+}
+
+impl Piece {
+    fn new(batch: Bytes, through: u64) -> Self {
+        Self { batch, through, cut: OnceLock::new() }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -81,7 +91,7 @@ pub(crate) struct Run {
 
 impl Run {
     fn memory_bytes(&self) -> usize {
-        RUN_OVERHEAD_BYTES + self.pieces.iter().map(|piece| piece.batch.len() + 64).sum::<usize>()
+        RUN_OVERHEAD_BYTES + self.pieces.iter().map(|piece| piece.batch.len() + 192).sum::<usize>()
     }
 }
 
@@ -107,24 +117,31 @@ pub(crate) struct Runs {
 }
 
 impl Runs {
-    /// The run for `key`, unless it takes a job.
-    pub fn get(&mut self, key: &Key, history: &History, store: &Store, now: Now) -> Option<Arc<Run>> {
+    /// The run for `key`, unless it takes a job. Only a visit starts one.
+    pub fn get(
+        &mut self,
+        key: &Key,
+        history: &History,
+        visit: &mut Visit<'_>,
+        now: Now,
+    ) -> Result<Option<Arc<Run>>, Failure> {
         if let Some(run) = self.kept.get(key) {
-            return Some(run.clone());
+            return Ok(Some(run.clone()));
         }
-        if history.count(key.from, key.to) > FEW_ENTRIES {
-            return None;
-        }
-        let entries = history.excerpt(key.from, key.to);
-        let run = match key.form {
-            Form::Heads(slice) => heads::encode(&entries, slice, history.state_at(key.to), key.piece_bytes),
-            _ if entries.iter().map(|entry| entry.content_bytes()).sum::<usize>() > FEW_CONTENT_BYTES => return None,
+        let entries = (history.count(key.from, key.to) <= FEW_ENTRIES).then(|| history.excerpt(key.from, key.to));
+        let run = if let (Form::Heads(slice), Some(entries)) = (key.form, &entries) {
+            heads::encode(entries, slice, history.state_at(key.to), key.piece_bytes)
+        } else {
+            let store = visit.origin()?.node.store();
+            let is_short =
+                |entries: &Excerpt| entries.iter().map(Entry::content_bytes).sum::<usize>() <= FEW_CONTENT_BYTES;
+            let Some(entries) = entries.filter(is_short) else { return Ok(None) };
             // A read here gets round damage that has been repaired, and tells the store of any other.
-            _ => content::encode(&entries, key, instep_wire::Effort::Quick, |entry, start| {
+            content::encode(&entries, key, instep_wire::Effort::Quick, |entry, start| {
                 store.read_change(history.space, &history.ty, entry.tree, start).ok()
-            }),
+            })
         };
-        Some(self.keep(key.clone(), run, 0, now))
+        Ok(Some(self.keep(key.clone(), run, 0, now)))
     }
 
     fn keep(&mut self, key: Key, run: Run, life: usize, now: Now) -> Arc<Run> {
@@ -178,7 +195,7 @@ impl Feed {
     pub(crate) fn tend_runs(&mut self, source: &impl Source) {
         while let Some(Ended { key, waiters, outcome }) = self.shared.runs.jobs.take_ended(self.now) {
             let Some(run) = outcome else {
-                self.turn_away(source, waiters);
+                self.turn_away(waiters);
                 continue;
             };
             self.shared.totals.runs_encoded += 1;
@@ -203,13 +220,13 @@ impl Feed {
                     let work = plan(key.clone(), history, source.store());
                     self.shared.runs.jobs.start((key, waiters), self.now, work);
                 }
-                None => self.turn_away(source, waiters),
+                None => self.turn_away(waiters),
             }
         }
     }
 
     /// Ends the sessions that wait for a run which will not come. They would only ask for it again.
-    fn turn_away(&mut self, source: &impl Source, waiters: Vec<(ConnId, Channel)>) {
-        waiters.into_iter().for_each(|(conn, channel)| self.end_session(source, conn, channel, End::Unavailable));
+    fn turn_away(&mut self, waiters: Vec<(ConnId, Channel)>) {
+        waiters.into_iter().for_each(|(conn, channel)| self.end_session(conn, channel, End::Unavailable));
     }
 }

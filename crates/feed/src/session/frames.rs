@@ -9,9 +9,9 @@ use instep_wire::{End, Goal, Now, ToDevice};
 
 use super::{ECHO, QUIET, Session, Turn};
 use crate::{
-    Standing,
     cuts::Mark,
     feed::FLUSH,
+    request::Failure,
     round::{Round, Walk},
     space::{MEMBERS, Space},
     track::{Aim, Fed, Halt},
@@ -20,7 +20,7 @@ use crate::{
 /// How many different times within a beat its rounds can begin at.
 const PHASES: u32 = 4;
 
-type Framed = Result<Option<ToDevice>, End>;
+type Framed = Result<Option<ToDevice>, Failure>;
 
 impl Session {
     /// What must come before any other frame: the end, for a device that is no longer a member, or else new members.
@@ -28,13 +28,14 @@ impl Session {
         self.add_tracks(turn.space, |_| 0);
         let history = &turn.space.types[MEMBERS];
         let changed = history.changed;
-        if std::mem::replace(&mut self.admitted_at, changed) != changed {
-            self.admit(turn.origin, turn.device)?;
+        if self.admitted_at != changed {
+            self.admit(turn.visit.origin()?, turn.device)?;
+            self.admitted_at = changed;
         }
         if !self.tracks[MEMBERS].has_news(history, changed, Aim::Content) {
             return Ok(None);
         }
-        let goal = turn.origin.members_cut(turn.space, turn.now)?;
+        let goal = turn.visit.origin()?.members_cut(turn.space, turn.now)?;
         self.frame(turn, (MEMBERS, &goal, Aim::Content), turn.config.frame_bytes)
     }
 
@@ -44,7 +45,7 @@ impl Session {
         &mut self,
         turn: &mut Turn<'_, '_>,
         ty: &TypeName,
-    ) -> Result<(Option<ToDevice>, bool), End> {
+    ) -> Result<(Option<ToDevice>, bool), Failure> {
         let Some(place) = turn.space.place(ty) else { return Ok((None, true)) };
         let has_news = |this: &Self, space: &Space| {
             this.tracks[place].has_news(&space.types[place], instep_store::Offset::MAX, Aim::Heads)
@@ -52,7 +53,7 @@ impl Session {
         if !has_news(self, turn.space) {
             return Ok((None, true));
         }
-        let goal = turn.origin.take_cut(turn.space, turn.now)?;
+        let goal = turn.visit.origin()?.take_cut(turn.space, turn.now)?;
         let frame = self.frame(turn, (place, &goal, Aim::Heads), turn.config.frame_bytes)?;
         Ok((frame, !has_news(self, turn.space)))
     }
@@ -85,16 +86,19 @@ impl Session {
         let mut round = match self.round.take() {
             Some(round) => round,
             None => {
-                let goal = turn.origin.take_cut(turn.space, turn.now)?;
+                let goal = turn.visit.origin()?.take_cut(turn.space, turn.now)?;
                 self.begin_round(turn.space, goal, turn.now)
             }
         };
-        let frame = self.advance(turn, &mut round)?;
-        if frame.is_none() && round.walk.aim == Aim::Heads && round.walk.place == usize::MAX {
-            return self.end_round(turn, &round);
+        let mut frame = self.advance(turn, &mut round);
+        if matches!(frame, Ok(None)) && round.walk.aim == Aim::Heads && round.walk.place == usize::MAX {
+            match turn.is_ready() {
+                Ok(is_ready) => return Ok(self.end_round(turn, &round, is_ready)),
+                Err(failure) => frame = Err(failure),
+            }
         }
         self.round = Some(round);
-        Ok(frame)
+        frame
     }
 
     pub(super) fn begin_round(&mut self, space: &Space, goal: Arc<Mark>, now: Now) -> Round {
@@ -135,7 +139,7 @@ impl Session {
             }
             if self.find_news(turn.space, &mut round.walk) {
                 if round.walk.aim == Aim::Content && self.is_content_overdue(turn, round) {
-                    round.aim_at(turn.origin.take_cut(turn.space, turn.now)?, Aim::Heads);
+                    round.aim_at(turn.visit.origin()?.take_cut(turn.space, turn.now)?, Aim::Heads);
                     round.is_to_share = false;
                     continue;
                 }
@@ -174,12 +178,8 @@ impl Session {
         is_overdue && !self.is_relay
     }
 
-    fn end_round(&mut self, turn: &mut Turn<'_, '_>, round: &Round) -> Framed {
+    fn end_round(&mut self, turn: &Turn<'_, '_>, round: &Round, is_ready: bool) -> Option<ToDevice> {
         let (goal, now) = (&round.walk.goal, turn.now);
-        let is_ready = match turn.origin.standing(self.space, None) {
-            Standing::Ended(why) => return Err(why),
-            standing => standing == Standing::Ready,
-        };
         // Content that trails goes between rounds, so those must leave it room.
         self.content_owed_since.take_if(|_| self.tracks.iter().all(|track| track.trailing.is_none()));
         let beat = if self.content_owed_since.is_some() { self.beat.max(FLUSH * 8) } else { self.beat };
@@ -198,7 +198,7 @@ impl Session {
         }
         let is_level = self.furthest <= goal.offset;
         let age_ms = age.as_millis().try_into().unwrap_or(u32::MAX);
-        Ok(is_ready.then_some(ToDevice::Beat { channel: self.channel, token: round.token, age_ms, is_level }))
+        is_ready.then_some(ToDevice::Beat { channel: self.channel, token: round.token, age_ms, is_level })
     }
 
     /// The next frame of a type that has news.
@@ -223,8 +223,8 @@ impl Session {
                 self.waiting = Some(place);
                 Ok(None)
             }
-            Err(Halt::Waits(_)) => Err(End::Unavailable),
-            Err(Halt::Ended(why)) => Err(why),
+            Err(Halt::Waits(_)) => Err(End::Unavailable.into()),
+            Err(Halt::Fails(failure)) => Err(failure),
         }
     }
 }

@@ -15,11 +15,13 @@ use instep_wire::{Channel, Cursor, Cut, Now, Opening, limits::SHORTEST_BEAT};
 
 use self::starting::Sampling;
 use crate::{
-    Config,
+    Config, Standing,
+    feed::FLUSH,
     history::History,
-    origin::Origin,
+    origin::Visit,
+    request::Failure,
     round::{Round, Walk},
-    runs::{Key, Run, Runs},
+    runs::{Key, Piece, Run, Runs},
     space::Space,
     track::{Aim, Track},
 };
@@ -253,7 +255,7 @@ impl Session {
 
 /// What a session needs to make a frame.
 pub(crate) struct Turn<'a, 'o> {
-    pub origin: &'a mut Origin<'o>,
+    pub visit: &'a mut Visit<'o>,
     pub space: &'a mut Space,
     pub runs: &'a mut Runs,
     pub conn: instep_wire::ConnId,
@@ -264,8 +266,24 @@ pub(crate) struct Turn<'a, 'o> {
 }
 
 impl Turn<'_, '_> {
-    /// The cursor for an offset that may lie between cuts.
-    pub fn cut_at(&self, offset: Offset) -> Cut {
-        self.origin.cut_between(self.space, offset)
+    /// The cursor for the end of a piece of content, which may lie between cuts.
+    pub fn cut_after(&mut self, piece: &Piece) -> Result<Cut, Failure> {
+        if let Some(cut) = piece.cut.get() {
+            return Ok(cut.clone());
+        }
+        let cut = self.visit.origin()?.cut_between(self.space, piece.through);
+        Ok(piece.cut.get_or_init(|| cut).clone())
+    }
+
+    /// Whether the space may be served. A yes holds for one flush.
+    pub fn is_ready(&mut self) -> Result<bool, Failure> {
+        if self.now >= self.space.ready_until {
+            match self.visit.origin()?.standing(self.space.id, None) {
+                Standing::Ended(why) => return Err(why.into()),
+                Standing::Waiting => return Ok(false),
+                Standing::Ready => self.space.ready_until = self.now + FLUSH,
+            }
+        }
+        Ok(true)
     }
 }

@@ -10,14 +10,15 @@ use axum::response::{IntoResponse, Response};
 use axum::{Json, Router, routing::get};
 use instep_model::SpaceId;
 use instep_net::Traffic;
-use instep_node::{Node, Status, WaitCause};
+use instep_node::{Report, Status, WaitCause};
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
 
-use crate::inbox::Inbox;
+use crate::inbox::{Inbox, Lane};
 use crate::metrics::{self, Timings};
+use crate::serving::Input;
 
-/// A core thread that takes longer than this to answer is stuck.
+/// A node that takes longer than this to answer is stuck.
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 /// The status page lists only this many spaces: those in trouble, then the busiest.
 const LISTED_SPACES: usize = 100;
@@ -26,15 +27,24 @@ const PAGE_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'sel
 /// What the routes can see.
 #[derive(Clone)]
 pub(crate) struct View {
-    pub(crate) inbox: Inbox,
+    pub(crate) inbox: Inbox<Input>,
     pub(crate) traffic: Arc<Traffic>,
     pub(crate) timings: Timings,
 }
 
 impl View {
-    async fn inspect<T: Send + 'static>(&self, look: impl FnOnce(&Node) -> T + Send + 'static) -> Result<T, Failure> {
-        let answer = tokio::time::timeout(ANSWER_WITHIN, self.inbox.inspect(look)).await;
-        answer.ok().flatten().ok_or(Failure(StatusCode::SERVICE_UNAVAILABLE, "unavailable", "the node is stuck".into()))
+    async fn inspect<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(Report<'_>) -> T + Send + 'static,
+    ) -> Result<T, Failure> {
+        let (answer, answered) = tokio::sync::oneshot::channel();
+        self.inbox.post(Lane::Devices, Input::Inspect(Box::new(move |node| drop(answer.send(look(node))))));
+        let answer = tokio::time::timeout(ANSWER_WITHIN, answered).await;
+        answer.ok().and_then(Result::ok).ok_or(Failure(
+            StatusCode::SERVICE_UNAVAILABLE,
+            "unavailable",
+            "the node is stuck".into(),
+        ))
     }
 }
 
@@ -74,7 +84,7 @@ async fn health(State(view): State<View>) -> Result<&'static str, Failure> {
 }
 
 async fn readiness(State(view): State<View>) -> Result<(StatusCode, String), Failure> {
-    let status = view.inspect(Node::status).await?;
+    let status = view.inspect(|node| node.status()).await?;
     Ok((if status.ready { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }, condition(&status) + "\n"))
 }
 
@@ -118,7 +128,7 @@ pub fn condition(status: &Status) -> String {
 }
 
 async fn scrape(State(view): State<View>) -> Result<impl IntoResponse, Failure> {
-    let status = view.inspect(Node::status).await?;
+    let status = view.inspect(|node| node.status()).await?;
     // Counting the process's open files reads a folder with an entry for each connection.
     let text = tokio::task::spawn_blocking(move || metrics::render(&status, &view.traffic, &view.timings)).await;
     let internal = |error: String| Failure(StatusCode::INTERNAL_SERVER_ERROR, "internal", error);

@@ -1,0 +1,94 @@
+//! What the saving side tells the feed, in order, and the part of the feed that runs there to note saved changes.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use instep_model::{ClusterMap, NodeIndex, SpaceId, TypeName};
+use instep_store::{Logged, Store};
+use instep_wire::{ConnId, ToDevice};
+
+use crate::history::Entry;
+
+/// A device would have to wait for the scan of a type with this many trees, so a change to it starts its space's history.
+pub(crate) const LARGE_TYPE_TREES: u64 = 100_000;
+
+/// Something that has happened on the saving side. Give each to [`crate::Feed::hear`].
+#[derive(Debug)]
+pub enum Notice {
+    /// These changes have become visible.
+    Shown(Shown),
+    /// A short message for a device, such as verdicts. It goes ahead of all streams.
+    Send(ConnId, Box<ToDevice>),
+    /// A device has offered changes, or sent something else that is not the feed's.
+    Heard {
+        /// Where.
+        conn: ConnId,
+        /// Whether it was an offer. Only then is the caller known to be a device, which can read a map.
+        is_offer: bool,
+    },
+    /// A connection has been closed, or has turned out to be a node's.
+    Closed(ConnId),
+    /// A new map is in force.
+    Map(Box<ClusterMap>),
+    /// The node does not own these spaces. Each comes with its owners, and with whether the node may relay it.
+    Left(Vec<(SpaceId, Vec<NodeIndex>, bool)>),
+    /// The index of these spaces has changed other than as shown, or is gone.
+    Reset(Vec<SpaceId>),
+    /// A message from another node's [`crate::Feed::poll_relay`].
+    FromNode(NodeIndex, Bytes),
+    /// The link to another node has dropped, and with it any messages on their way.
+    NodeLost(NodeIndex),
+    /// The node has something for a visit, such as a barrier that has passed.
+    Visit,
+}
+
+impl Notice {
+    /// Whether a feed that [is gathering](crate::Feed::is_gathering) need not wake for it.
+    pub fn can_wait(&self) -> bool {
+        matches!(self, Self::Shown(_) | Self::Heard { .. })
+    }
+}
+
+/// Changes for the feed's histories.
+#[derive(Debug, Default)]
+pub struct Shown {
+    pub(crate) entries: Vec<(SpaceId, TypeName, Entry)>,
+    /// The spaces with no history that should have one.
+    pub(crate) large: BTreeSet<SpaceId>,
+}
+
+/// Makes an entry of each change to a space that the feed has a history of.
+#[derive(Debug, Default)]
+pub struct Recorder {
+    /// It changes only in visits. The feed may have forgotten some since.
+    pub(crate) spaces: BTreeSet<SpaceId>,
+    /// Whether the changes being shown are so old that no device's cursor is likely to lie before them. While they are, only
+    /// a device starts a space's history.
+    pub is_far_behind: bool,
+    shown: Shown,
+}
+
+impl Recorder {
+    /// A change is about to become visible: call this just before [`Store::index_change`].
+    /// Returns whether it has read the index, which must then have this change before the tree's next is shown.
+    pub fn showing(&mut self, store: &Store, logged: &Logged) -> bool {
+        let is_recorded = self.spaces.contains(&logged.space);
+        if is_recorded {
+            self.shown.entries.push((logged.space, logged.ty.clone(), Entry::of(store, logged)));
+        } else if !self.is_far_behind && store.summary(logged.space, &logged.ty).trees >= LARGE_TYPE_TREES {
+            self.shown.large.insert(logged.space);
+        }
+        is_recorded
+    }
+
+    /// What it has been shown since the last call. The feed must hear of it before its next visit.
+    pub fn take(&mut self) -> Option<Notice> {
+        let is_empty = self.shown.entries.is_empty() && self.shown.large.is_empty();
+        (!is_empty).then(|| Notice::Shown(std::mem::take(&mut self.shown)))
+    }
+
+    /// The spaces that devices may be following.
+    pub fn spaces(&self) -> impl Iterator<Item = SpaceId> {
+        self.spaces.iter().copied()
+    }
+}

@@ -1,0 +1,224 @@
+//! Visits: all that the feed does with the node at hand, which stands still meanwhile.
+//!
+//! Before a visit the feed hears every notice, so its histories end where the index does. Between visits it works on its own
+//! memory alone, exactly as if it had done that just after the last notice that it has heard.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use instep_model::{NodeIndex, limits::TYPES_PER_SPACE};
+use instep_wire::{
+    ConnId, End, Fetch, Now, PayloadMessage, Sample, ToDevice, ToNode,
+    limits::{ASKED_MEMBERS, CHANNELS, OPEN_REQUESTS, PULL_TREES},
+};
+
+use crate::{
+    Feed, Source, Standing,
+    origin::Origin,
+    request::{Request, Want, later},
+    session::{Session, Subscription},
+};
+
+/// Something that waits for the next visit.
+#[derive(Debug)]
+pub(crate) enum Errand {
+    Asked(ConnId, Box<ToNode>),
+    FromNode(NodeIndex, Bytes),
+    NodeLost(NodeIndex),
+}
+
+impl Feed {
+    /// Whether [`Feed::visit`] has something to do.
+    pub fn wants_visit(&self) -> bool {
+        self.is_stirred
+            || self.waiting.has_more
+            || !self.errands.is_empty()
+            || !self.mirrors.outbox.is_empty()
+            || self.visitors.has_any(self.lowest_class())
+    }
+
+    /// Does all that is short, and makes at most one frame. Give it every notice first, and call [`Feed::poll_relay`] and
+    /// [`Feed::poll`] after it.
+    pub fn visit(&mut self, source: &mut impl Source, now: Now) {
+        self.now = now;
+        let is_stirred = std::mem::take(&mut self.is_stirred) || self.waiting.has_more || !self.errands.is_empty();
+        while let Some(errand) = self.errands.pop_front() {
+            match errand {
+                Errand::Asked(conn, message) => self.handle(source, conn, *message),
+                Errand::FromNode(node, message) => self.hear_node(source, node, &message),
+                Errand::NodeLost(node) => self.node_lost(node),
+            }
+        }
+        if is_stirred {
+            self.look_in(source);
+        }
+        self.collect_answers();
+        if let Some((class, conn)) = self.visitors.pop(self.lowest_class()) {
+            let bytes = self.serve(class, conn, Some(source));
+            self.visitors.charge(class, bytes);
+        }
+        self.tend_samples(source);
+        self.tend_histories(source);
+        self.tend_pages(source);
+        self.tend_parts();
+        self.tend_runs(source);
+        self.shared.spaces.tell(source.recorder());
+    }
+
+    /// Looks at the barriers, the relays and the timers.
+    pub(crate) fn look_in(&mut self, source: &mut impl Source) {
+        let now = self.now;
+        self.shared.spaces.begin_large(source.store(), now);
+        let origin = &mut Origin { node: source, mirrors: &mut self.mirrors };
+        let is_decided = |space, barrier| origin.standing(space, Some(barrier)) != Standing::Waiting;
+        for conn in self.waiting.take_decided(is_decided) {
+            self.pass_barriers(source, conn);
+        }
+        self.tend_relays();
+        if self.next_flush.take_if(|time| *time <= now).is_some() {
+            self.shared.spaces.take_cuts(source, now);
+            (self.flushed_at, self.is_flush_due) = (now, true);
+        }
+        if let Some(elapsed) = self.time_to_tidy() {
+            self.balance(source, elapsed);
+        }
+    }
+
+    fn pass_barriers(&mut self, source: &mut impl Source, conn: ConnId) {
+        let Some(connection) = self.connections.get_mut(&conn) else { return };
+        let (device, origin) = (connection.device, &mut Origin { node: source, mirrors: &mut self.mirrors });
+        let waiting = connection.sessions.iter_mut().filter(|(_, session)| session.awaits_barrier());
+        let passed = waiting.map(|(channel, session)| {
+            (*channel, session.pass_barriers(origin, &mut self.shared, (conn, device), self.now))
+        });
+        for (channel, outcome) in
+            passed.filter_map(|(channel, outcome)| Some((channel, outcome.transpose()?))).collect::<Vec<_>>()
+        {
+            match outcome {
+                Ok(started) => {
+                    // A device on a relay offers its writes to the owners, so it must know them.
+                    if connection
+                        .sessions
+                        .get(&channel)
+                        .is_some_and(|session| self.mirrors.get(session.space).is_some())
+                    {
+                        connection.push(&ToDevice::Map(self.shared.map.clone()));
+                    }
+                    connection.push(&started);
+                }
+                Err(why) => connection.end_session(&mut self.shared, channel, why),
+            }
+        }
+        self.schedule(conn);
+    }
+
+    pub(crate) fn handle(&mut self, source: &mut impl Source, conn: ConnId, message: ToNode) {
+        match self.accept(source, conn, message) {
+            Ok(()) => self.schedule(conn),
+            Err(reason) => self.disconnect(conn, reason),
+        }
+    }
+
+    fn accept(&mut self, source: &mut impl Source, conn: ConnId, message: ToNode) -> Result<(), &'static str> {
+        let Some(connection) = self.connections.get_mut(&conn) else { return Ok(()) };
+        if matches!(message, ToNode::Subscribe { .. } | ToNode::Sync { .. }) {
+            connection.tell_map(&self.shared.map);
+        }
+        let mut origin = Origin { node: source, mirrors: &mut self.mirrors };
+        let mut is_closed = |space| connection.device.is_some_and(|device| origin.node.is_closed_to(space, &device));
+        let request = match message {
+            ToNode::Subscribe { channel, space, .. } if is_closed(space) => {
+                connection.push(&ToDevice::Ended { channel, why: End::Unavailable });
+                return Ok(());
+            }
+            ToNode::Payload(PayloadMessage::Want { request, key, .. }) if is_closed(key.space) => {
+                connection.push(&ToDevice::Payload(PayloadMessage::Missing { request }));
+                return Ok(());
+            }
+            ToNode::Subscribe { channel, space, selection, beat_ms, cursors, opening } => {
+                if connection.sessions.len() >= CHANNELS || connection.sessions.contains_key(&channel) {
+                    return Err("too many subscriptions, or one channel used twice");
+                }
+                if cursors.len() > 2 * TYPES_PER_SPACE {
+                    return Err("too many cursors");
+                }
+                let (beat, barrier) = (Duration::from_millis(beat_ms.into()), origin.barrier(space));
+                let subscription = Subscription { channel, space, selection, beat, cursors, opening };
+                let session = Session::new(subscription, connection.device.is_none(), barrier, &self.shared.config);
+                connection.sessions.insert(channel, session);
+                self.waiting.add(space, barrier, conn);
+                return Ok(());
+            }
+            ToNode::Samples { samples, .. } if samples.len() > Sample::TYPES => return Err("too many samples"),
+            ToNode::Samples { channel, samples } => {
+                if let Some(session) = connection.sessions.get_mut(&channel)
+                    && session.takes_samples()
+                {
+                    self.shared.placing.wait((session.space, conn, channel), samples);
+                }
+                return Ok(());
+            }
+            ToNode::Select { channel, selection } => {
+                if let Some(session) = connection.sessions.get_mut(&channel) {
+                    session.select(self.shared.spaces.get(session.space), selection);
+                }
+                return Ok(());
+            }
+            ToNode::Sync { channel, token } => {
+                if let Some(session) = connection.sessions.get_mut(&channel) {
+                    let barrier = origin.barrier(session.space);
+                    session.sync(token, barrier);
+                    self.waiting.add(session.space, barrier, conn);
+                }
+                return Ok(());
+            }
+            ToNode::Members { devices, .. } if devices.len() > ASKED_MEMBERS => return Err("too many devices at once"),
+            ToNode::Members { channel, devices } => {
+                let session = connection.sessions.get(&channel).filter(|session| session.is_started());
+                let Some(space) = session.map(|session| session.space) else { return Ok(()) };
+                match origin.members(space, connection.device, &devices) {
+                    Ok(answer) => connection.push(&answer),
+                    Err(why) => connection.end_session(&mut self.shared, channel, why),
+                }
+                return Ok(());
+            }
+            ToNode::Pause { channel, is_paused } => {
+                connection.sessions.entry(channel).and_modify(|session| session.pause(is_paused, self.now));
+                self.flush_by(self.now);
+                return Ok(());
+            }
+            ToNode::Unsubscribe { channel } => {
+                connection.remove_session(&mut self.shared, channel);
+                return Ok(());
+            }
+            ToNode::Fetch { what: Fetch::Pull { trees, .. }, .. } if trees.len() > PULL_TREES => {
+                return Err("too many trees in a pull");
+            }
+            ToNode::Fetch { channel, request, ty, what } if connection.sessions.contains_key(&channel) => {
+                Request { channel, id: request, want: Want::Fetch(ty, what) }
+            }
+            ToNode::Payload(PayloadMessage::Want { request, key, part }) => {
+                let Some((&channel, _)) = connection.sessions.iter().find(|(_, session)| session.space == key.space)
+                else {
+                    connection.push(&ToDevice::Payload(PayloadMessage::Missing { request }));
+                    return Ok(());
+                };
+                Request { channel, id: request, want: Want::Payload(key, part) }
+            }
+            _ => return Ok(()),
+        };
+        // One small request of each kind always gets in, so every device makes progress and heads never wait for content.
+        let fits = self.shared.request_bytes + request.bytes() <= self.shared.config.request_bytes
+            || (!connection.has_request_like(&request) && request.bytes() <= 64 << 10);
+        if fits && connection.open_requests() < OPEN_REQUESTS {
+            connection.add_request(&mut self.shared, request);
+            return Ok(());
+        }
+        let later = later(request.id, &mut self.shared.totals);
+        connection.push(&match request.want {
+            Want::Payload(..) => ToDevice::Payload(PayloadMessage::Missing { request: request.id }),
+            _ => later,
+        });
+        Ok(())
+    }
+}

@@ -1,0 +1,333 @@
+//! The saving side's inputs and outputs, and the routing of each message to the part that handles it.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use instep_disk::{Disk, ForgivingDisk};
+use instep_feed::{Feed, Notice};
+use instep_model::DeviceId;
+use instep_payload::Files;
+use instep_wire::{ConnId, Now, PayloadMessage, Record, ToDevice, ToNode, Verdict};
+
+use crate::{
+    Config, DialId, Error, Incoming, Output,
+    audit::{self, Audit},
+    copying::{self, Giving, Taking},
+    incoming::Frame,
+    intake::{self, Intake},
+    layout::Lane,
+    message::{Batch, Follow, Inventory, Message},
+    payloads::Payloads,
+    peers::{Dial, LaneOf, Peers, STALL_REQUEST},
+    repairs::Repairs,
+    serving::Serving,
+    sessions::Barriers,
+    shared::Shared,
+    start,
+    turn::Timers,
+    upkeep::Scrub,
+};
+
+/// All of a node but its [`Feed`]: it saves changes, and keeps the store. It is `Send`.
+pub struct Saver {
+    pub(crate) shared: Shared,
+    pub(crate) peers: Peers,
+    pub(crate) intake: Intake,
+    pub(crate) barriers: Barriers,
+    pub(crate) serving: Serving,
+    pub(crate) payloads: Payloads,
+    pub(crate) repairs: Repairs,
+    pub(crate) giving: Giving,
+    pub(crate) taking: Taking,
+    pub(crate) scrub: Scrub,
+    pub(crate) audit: Audit,
+    pub(crate) timers: Timers,
+    /// The connections that others have opened, unless they have turned out to be followers'.
+    pub(crate) devices: BTreeMap<ConnId, DeviceId>,
+    /// An input has come since the last turn.
+    pub(crate) stirred: bool,
+    stopped: bool,
+}
+
+impl Saver {
+    /// Opens or makes the node's data. `seed` must be fresh randomness at each start.
+    pub fn open(disk: Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result<(Self, Feed), Error> {
+        let disk = ForgivingDisk::shared(disk);
+        let shared = start::open(&disk, config, seed, now)?;
+        let files = Files::open(disk).map_err(instep_store::Error::from)?;
+        let feed = Feed::new(shared.config.feed.clone(), shared.ledger.layout.map.clone());
+        let saver = Self {
+            peers: Peers::new(&shared),
+            intake: Intake::default(),
+            barriers: Barriers::default(),
+            serving: Serving::default(),
+            payloads: Payloads::new(files, shared.ledger.payloads_held),
+            repairs: Repairs::default(),
+            giving: Giving::default(),
+            taking: Taking::default(),
+            scrub: Scrub::new(&shared),
+            audit: Audit::default(),
+            timers: Timers::new(&shared),
+            devices: BTreeMap::new(),
+            stirred: true,
+            stopped: false,
+            shared,
+        };
+        Ok((saver, feed))
+    }
+
+    /// A connection is up, and `peer` has proved its key. `dial` is `None` if the other end opened it, and the
+    /// feed must then have been told first.
+    pub fn connected(&mut self, conn: ConnId, peer: DeviceId, dial: Option<DialId>, now: Now) {
+        self.shared.now = now;
+        let layout = &self.shared.ledger.layout;
+        let always_welcome = || peer == layout.map.admin || layout.index_of(&peer).is_some();
+        if let Some(dial) = dial {
+            match Dial::of(dial) {
+                Some(Dial::Stream(lane)) => self.peers.dialled(&mut self.shared, conn, peer, lane),
+                Some(Dial::Copy(number)) => self.taking.dialled(&mut self.shared, number, conn, peer),
+                None => self.shared.outputs.push_back(Output::Close { conn }),
+            }
+        } else if self.devices.len() < self.shared.config.max_devices || always_welcome() {
+            self.devices.insert(conn, peer);
+        } else {
+            self.tell(Notice::Closed(conn));
+            self.shared.outputs.push_back(Output::Close { conn });
+        }
+    }
+
+    /// An attempt to connect has failed.
+    pub fn dial_failed(&mut self, dial: DialId, now: Now) {
+        self.shared.now = now;
+        match Dial::of(dial) {
+            Some(Dial::Stream(lane)) => self.peers.dial_failed(&self.shared, lane),
+            Some(Dial::Copy(number)) => self.taking.lost(&mut self.shared, number),
+            None => {}
+        }
+    }
+
+    /// A frame has arrived that is [not the feed's](Incoming::sides). Those of one connection must come in order.
+    pub fn received(&mut self, conn: ConnId, incoming: Incoming, now: Now) {
+        self.shared.now = now;
+        let understood = if let Some(&id) = self.devices.get(&conn) {
+            self.tell(Notice::Heard { conn, is_offer: incoming.is_offer() });
+            self.hear_device(conn, id, incoming.0)
+        } else if let Some((lane, following)) = self.peers.heard(conn, now) {
+            self.stirred = true;
+            match incoming.0 {
+                Frame::Heartbeat => true,
+                Frame::Peer(message, records) if following => self.hear_shipper(conn, lane, message, records),
+                Frame::Peer(message, _) => self.hear_follower(conn, lane, message),
+                Frame::Offer(_) | Frame::Part(_) | Frame::Device(_) | Frame::Piece(_) => false,
+            }
+        } else {
+            self.hear_of_copy(conn, incoming.0)
+        };
+        if !understood {
+            tracing::debug!(?conn, "closing a connection that has broken the protocol");
+            self.shared.outputs.push_back(Output::Close { conn });
+            self.closed(conn, now);
+        }
+    }
+
+    fn hear_device(&mut self, conn: ConnId, id: DeviceId, frame: Frame) -> bool {
+        let now = self.shared.now;
+        self.stirred |= !matches!(frame, Frame::Heartbeat);
+        match frame {
+            Frame::Heartbeat => {}
+            Frame::Offer(offer) if self.shared.is_closed_to(id, offer.space) => {
+                intake::answer_all(&mut self.shared, conn, offer.space, &offer.signed, Verdict::Unavailable);
+            }
+            Frame::Part(part) if self.shared.is_closed_to(id, part.space) => {
+                let verdicts = vec![(part.batch.last, Verdict::Unavailable)];
+                self.shared.to_devices.push((conn, ToDevice::Verdicts { space: part.space, verdicts }));
+            }
+            Frame::Offer(offer) => self.intake.offer(&mut self.shared, &mut self.peers, conn, id, offer),
+            Frame::Part(part) => self.intake.offer_part(&mut self.shared, &mut self.peers, conn, id, part),
+            Frame::Device(ToNode::Recall { space, request, changes }) => {
+                let changes = if self.shared.is_closed_to(id, space) { &[][..] } else { &changes };
+                intake::recall(&mut self.shared, conn, space, request, changes);
+            }
+            Frame::Device(ToNode::Admin(request)) => {
+                self.serving.requests.push((conn, id, request));
+                self.tell(Notice::Visit);
+            }
+            Frame::Device(ToNode::Payload(answer)) => self.payloads.fetcher.received(conn, answer, now),
+            Frame::Peer(Message::Follow(follow), _) => return self.followed(conn, id, &follow),
+            Frame::Peer(Message::Copy(copying::Note::Want { stage, spaces }), _) => {
+                let Some(peer) = self.shared.ledger.layout.index_of(&id) else { return false };
+                self.forget_device(conn);
+                self.giving.begin(&mut self.shared, conn, peer, stage, &spaces);
+            }
+            Frame::Device(_) | Frame::Peer(..) | Frame::Piece(_) => return false,
+        }
+        true
+    }
+
+    fn followed(&mut self, conn: ConnId, id: DeviceId, follow: &Follow) -> bool {
+        let is_node = self.compare_views(id, &follow.view);
+        if is_node && !self.peers.answer_with_inventory(&mut self.shared, conn, id, follow) {
+            self.forget_device(conn);
+            self.peers.followed(&mut self.shared, conn, id, follow);
+        }
+        is_node
+    }
+
+    /// Wants copies of what the node has nothing of, and then asks for a stream without them.
+    fn take_inventory(&mut self, lane: LaneOf, inventory: &Inventory) {
+        let Self { shared, peers, taking, .. } = self;
+        taking.listed(shared, peers, lane, inventory);
+        peers.relink(shared);
+        peers.follow_after(shared, lane, inventory);
+    }
+
+    /// Takes a frame on a connection that is neither a device's nor a stream's.
+    fn hear_of_copy(&mut self, conn: ConnId, frame: Frame) -> bool {
+        self.stirred = true;
+        match (self.taking.number_of(conn), frame) {
+            (Some(number), frame) => self.taking.received(&mut self.shared, number, frame),
+            (None, Frame::Peer(Message::Copy(copying::Note::Written(bytes)), _)) => {
+                self.giving.written(conn, bytes, self.shared.now)
+            }
+            (None, frame) => return matches!(frame, Frame::Heartbeat) || !self.giving.has(conn),
+        }
+        true
+    }
+
+    fn hear_shipper(&mut self, conn: ConnId, lane: LaneOf, message: Message, mut records: Vec<Vec<Record>>) -> bool {
+        let (shared, peers) = (&mut self.shared, &mut self.peers);
+        let Some(follower) = peers.followers.get_mut(&lane) else { return false };
+        match message {
+            Message::Welcome { boot, start, witnessed } if follower.conn().is_none() => {
+                peers.welcomed(shared, lane, boot, start, witnessed);
+                self.payloads.relink(shared, peers);
+            }
+            Message::Inventory(inventory) if follower.awaits_inventory() => self.take_inventory(lane, &inventory),
+            Message::Differ(view) => {
+                peers.close(shared, conn);
+                let sender = shared.ledger.layout.nodes().find(|node| node.index == lane.0).map(|node| node.id);
+                sender.into_iter().for_each(|sender| _ = self.compare_views(sender, &view));
+            }
+            Message::Agreement(agreement) => self.hear(agreement),
+            Message::Word(word) if lane.1 == Lane::Kept => peers.hear_word(conn, lane.0, *word),
+            Message::Uploading(key) => self.payloads.follow(shared, conn, &key),
+            Message::Hold(key) => self.payloads.hold(shared, conn, key),
+            Message::Payload(answer) => self.payloads.fetcher.received(conn, answer, shared.now),
+            Message::History { request: STALL_REQUEST, more, .. } => {
+                follower.history(shared, records.pop(), more, &mut peers.absorbed);
+            }
+            Message::History { request: audit::REQUEST, .. } => self.audit.history(shared, peers, conn, records.pop()),
+            Message::Audit(note) => self.audit.hear(shared, conn, lane.0, note),
+            Message::History { request, more, .. } => self.repairs.answered(shared, request, records.pop(), more),
+            Message::Relay(note) => self.tell(Notice::FromNode(lane.0, note)),
+            message => return follower.arrived(message, records),
+        }
+        true
+    }
+
+    fn hear_follower(&mut self, conn: ConnId, lane: LaneOf, message: Message) -> bool {
+        let (shared, peers) = (&mut self.shared, &mut self.peers);
+        match message {
+            Message::Ack { upto, synced, barred } => {
+                peers.shippers.entry(lane).and_modify(|shipper| shipper.acknowledged(upto, barred, shared.now));
+                peers.witness(shared, lane, synced);
+            }
+            Message::Ping { number, synced, absorbed } => {
+                peers.pinged(shared, lane, number, absorbed);
+                peers.witness(shared, lane, synced);
+            }
+            Message::Held(key) if !peers.works_with(lane.0, &shared.place(key.space)) => {}
+            Message::Held(key) => self.intake.held(shared, peers, &mut self.payloads, conn, &key),
+            Message::Payload(PayloadMessage::Want { request, key, part }) => {
+                peers.shippers.entry(lane).and_modify(|shipper| shipper.parts.want(request, key, part));
+            }
+            Message::WantHistory { request, tree, held } => {
+                // A stream would wait for ever for what no holder has.
+                let nothing = || (Batch::loose(tree.space, Default::default()), false);
+                let history = shared.log.history(&tree, &held).ok();
+                let (batch, more) = history.or_else(|| self.repairs.is_hopeless(&tree).then(nothing)).unzip();
+                shared.send(conn, &Message::History { request, batch, more: more == Some(true) });
+            }
+            Message::Audit(note) => return self.audit.answer(shared, conn, note),
+            _ => return false,
+        }
+        true
+    }
+
+    /// A connection has ended.
+    pub fn closed(&mut self, conn: ConnId, now: Now) {
+        self.shared.now = now;
+        self.stirred = true;
+        self.peers.closed(&self.shared, conn);
+        self.giving.closed(conn);
+        self.taking.number_of(conn).into_iter().for_each(|number| self.taking.lost(&mut self.shared, number));
+        self.forget_device(conn);
+    }
+
+    fn forget_device(&mut self, conn: ConnId) {
+        if self.devices.remove(&conn).is_some() {
+            self.tell(Notice::Closed(conn));
+            let keys = self.intake.closed(conn);
+            self.forget_source(conn, keys);
+        }
+    }
+
+    /// Time has passed, or a job has run.
+    pub fn tick(&mut self, now: Now) {
+        self.shared.now = now;
+        self.stirred = true;
+    }
+
+    /// When to call [`Saver::tick`] at the latest. It may be now.
+    pub fn next_wake(&self) -> Now {
+        let now = self.shared.now;
+        if self.shared.busy || self.stirred || !self.shared.outputs.is_empty() || self.shared.fatal.is_some() {
+            return now;
+        }
+        let others = [
+            self.payloads.fetcher.next_wake(),
+            self.giving.next_wake(self.timers.turned_at),
+            Some(self.peers.next_wake(self.timers.turned_at)),
+        ];
+        others.into_iter().flatten().fold(self.timers.next_wake(), Now::min).max(now)
+    }
+
+    /// Gets ready for a clean stop: where a third owner is missing, the node pledges now, so that it can start again
+    /// without that one. Go on driving it for a moment, until [`Saver::may_stop`].
+    pub fn prepare_to_stop(&mut self) {
+        self.peers.prepare_to_stop();
+        self.stirred = true;
+    }
+
+    /// Whether a stop now would cut no exchange of pledges short. Stopping is safe at any time.
+    pub fn may_stop(&self) -> bool {
+        self.peers.may_stop(&self.shared)
+    }
+
+    /// Whether it has given [`Output::Fatal`], or is about to. The feed must stop too.
+    pub fn has_stopped(&self) -> bool {
+        self.stopped || self.shared.fatal.is_some()
+    }
+
+    /// Whether a round is waiting for its time. An offer that comes before [`Saver::next_wake`] would only join it, so it
+    /// is as good to hand that in then.
+    pub fn is_gathering_offers(&self) -> bool {
+        self.peers.ping_at().is_some()
+    }
+
+    /// The next thing to do. Call it until `None` after any input, and then [`Saver::take_notices`]. It ends after the
+    /// outputs of one turn.
+    pub fn poll(&mut self, now: Now) -> Option<Output> {
+        self.shared.now = now;
+        if std::mem::take(&mut self.stirred) && !self.has_stopped() {
+            self.turn();
+        }
+        if let Some(error) = self.shared.fatal.take() {
+            self.stopped = true;
+            return Some(Output::Fatal(error));
+        }
+        if self.stopped {
+            return None;
+        }
+        self.shared.outputs.pop_front()
+    }
+}

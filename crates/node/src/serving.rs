@@ -1,0 +1,96 @@
+//! The seam between saving and serving: the notices that the feed gets, and its visits.
+
+use instep_feed::{Feed, Notice, Recorder};
+use instep_model::{DeviceId, SpaceId};
+use instep_wire::{ConnId, Now};
+
+use crate::{Output, Saver, layout::Lane, message::Message, sessions::Served, shared::Shared};
+
+/// What waits for the feed.
+#[derive(Default)]
+pub(crate) struct Serving {
+    pub recorder: Recorder,
+    notices: Vec<Notice>,
+    /// The version of the map that the feed has.
+    map_version: u64,
+    /// Operators' requests. The answers have the feed's figures.
+    pub requests: Vec<(ConnId, DeviceId, bytes::Bytes)>,
+    /// Whether to free what only spaces with devices need.
+    pub is_sweep_due: bool,
+}
+
+impl Serving {
+    pub fn tell(&mut self, shared: &Shared, notice: Notice) {
+        self.bring_up_to_date(shared);
+        self.notices.push(notice);
+    }
+
+    fn bring_up_to_date(&mut self, shared: &Shared) {
+        self.notices.extend(self.recorder.take());
+        let map = &shared.ledger.layout.map;
+        if std::mem::replace(&mut self.map_version, map.version) != map.version {
+            self.notices.push(Notice::Map(map.clone().into()));
+        }
+    }
+}
+
+impl Saver {
+    /// What the feed has yet to hear, in order. A node that cannot go on says nothing more.
+    pub fn take_notices(&mut self) -> impl Iterator<Item = Notice> {
+        self.serving.bring_up_to_date(&self.shared);
+        let goes_on = !self.has_stopped();
+        self.serving.notices.drain(..).filter(move |_| goes_on)
+    }
+
+    /// Has the feed [visit](Feed::visit). It must have heard all notices that have been taken. Look at
+    /// [`Saver::next_wake`] afterwards.
+    pub fn host(&mut self, feed: &mut Feed, now: Now) {
+        self.shared.now = now;
+        for (conn, id, request) in std::mem::take(&mut self.serving.requests) {
+            self.answer_operator(feed, conn, id, &request);
+        }
+        self.take_notices().for_each(|notice| feed.hear(notice, now));
+        feed.visit(&mut self.source(), now);
+        // A note for a node that is out of reach is dropped. The feed hears of the lost link after the next turn.
+        while let Some((peer, note)) = feed.poll_relay() {
+            if let Some(shipper) = self.peers.shippers.get(&(peer, Lane::Kept)) {
+                let frame = Message::Relay(note).frame().into();
+                self.shared.outputs.push_back(Output::Send { conn: shipper.conn, frame });
+            }
+        }
+        if std::mem::take(&mut self.serving.is_sweep_due) {
+            let (followed, offered) = (feed.subscriptions(), self.intake.take_offered());
+            self.barriers.forget(|space| !followed.contains_key(space));
+            self.shared.log.sweep(|space| followed.contains_key(space) || offered.contains(space));
+        }
+    }
+
+    pub(crate) fn source(&mut self) -> Served<'_> {
+        let Self { shared, peers, barriers, payloads, serving, stirred, .. } = self;
+        Served { shared, peers, barriers, files: &payloads.files, recorder: &mut serving.recorder, stirred }
+    }
+
+    pub(crate) fn tell(&mut self, notice: Notice) {
+        self.serving.tell(&self.shared, notice);
+    }
+
+    /// Sends these spaces' devices elsewhere, since the index is not what their feed has been told.
+    pub(crate) fn end_sessions(&mut self, spaces: impl IntoIterator<Item = SpaceId>) {
+        self.tell(Notice::Reset(spaces.into_iter().collect()));
+    }
+
+    /// Turns away the devices and offers of the spaces that the node has ceased to own.
+    pub(crate) fn layout_changed(&mut self) {
+        let has_left = |shared: &Shared, space| !shared.peek_place(space).is_owner(shared.me());
+        self.intake.withdraw(&mut self.shared, has_left);
+        self.barriers.forget(|space| has_left(&self.shared, *space));
+        let left = self.serving.recorder.spaces().filter(|space| has_left(&self.shared, *space)).map(|space| {
+            let place = self.shared.peek_place(space);
+            (space, place.owners().to_vec(), !place.is_holder(self.shared.me()))
+        });
+        self.tell(Notice::Left(left.collect()));
+        self.tell(Notice::Visit);
+        self.payloads.relink(&mut self.shared, &self.peers);
+        self.repairs.retain_held(&mut self.shared);
+    }
+}

@@ -1,0 +1,172 @@
+//! The serving thread: gives the feed its inputs, sends its frames, and takes it to visit the saver.
+
+use std::ops::ControlFlow::{self, Break, Continue};
+use std::time::Duration;
+
+use foldhash::HashMap;
+use instep_feed::{Feed, Notice, Output};
+use instep_model::DeviceId;
+use instep_node::Report;
+use instep_wire::{ConnId, Now, ToNode};
+
+use crate::inbox::{Inputs, Lane, Room};
+use crate::outlet::Outlet;
+use crate::saving;
+use crate::state::StateLog;
+use crate::threads::{SLICE, Threads};
+
+/// A visit may take one part in this many of the time that the saver has made it wait, so that long turns starve nobody.
+const VISIT_SHARE: u32 = 2;
+
+pub(crate) type Look = Box<dyn FnOnce(Report<'_>) + Send>;
+
+/// A device's frames, and what its socket has taken, come in the devices' lane, and all else in the other.
+pub(crate) enum Input {
+    Connected { conn: ConnId, peer: DeviceId, outlet: Outlet },
+    Notice(Notice),
+    Received(ConnId, Box<ToNode>, Room),
+    Sent(ConnId, usize),
+    JobDone,
+    Inspect(Look),
+    Stop,
+}
+
+pub(crate) struct Serving {
+    threads: Threads,
+    feed: Feed,
+    inputs: Inputs<Input>,
+    open: HashMap<ConnId, Outlet>,
+    looks: Vec<Look>,
+    state_log: StateLog,
+}
+
+impl Serving {
+    pub(crate) fn new(threads: Threads, feed: Feed, inputs: Inputs<Input>) -> Self {
+        let (open, looks, state_log) = Default::default();
+        Self { threads, feed, inputs, open, looks, state_log }
+    }
+
+    /// Runs until it is told to stop, or the saver has failed.
+    pub(crate) fn run(&mut self) {
+        while self.turn().is_continue() {}
+    }
+
+    fn turn(&mut self) -> ControlFlow<()> {
+        let began = self.threads.now();
+        self.take_notices()?;
+        let is_drained = self.take_frames()?;
+        let now = self.threads.now();
+        if self.feed.next_wake().is_some_and(|wake| wake <= now) {
+            self.feed.tick(now);
+        }
+        if self.feed.wants_visit() || !self.looks.is_empty() {
+            self.visit(now)?;
+        }
+        let is_served = self.serve();
+        let now = self.threads.now();
+        self.threads.timings.serving_turn(now - began);
+        if is_drained && is_served && !self.feed.wants_visit() {
+            let sleep = self.feed.next_wake().map_or(Duration::MAX, |wake| wake.saturating_sub(now));
+            self.inputs.wait(sleep, self.feed.is_gathering());
+        }
+        Continue(())
+    }
+
+    fn take_notices(&mut self) -> ControlFlow<()> {
+        let now = self.threads.now();
+        while let Some(input) = self.inputs.take(Lane::Peers) {
+            self.apply(input, now)?;
+        }
+        Continue(())
+    }
+
+    /// Takes the devices' inputs for a slice of time, and returns whether that was all of them.
+    fn take_frames(&mut self) -> ControlFlow<(), bool> {
+        let until = self.threads.now() + SLICE;
+        while let Some(input) = self.inputs.take(Lane::Devices) {
+            // Its connection may have been announced since the other lane was looked at.
+            if matches!(&input, Input::Received(conn, ..) if !self.open.contains_key(conn)) {
+                self.take_notices()?;
+            }
+            let now = self.threads.now();
+            self.apply(input, now)?;
+            if now >= until {
+                return Continue(false);
+            }
+        }
+        Continue(true)
+    }
+
+    fn apply(&mut self, input: Input, now: Now) -> ControlFlow<()> {
+        match input {
+            Input::Connected { conn, peer, outlet } => {
+                self.open.insert(conn, outlet);
+                self.feed.open(conn, peer, now);
+            }
+            Input::Notice(notice) => {
+                if let Notice::Closed(conn) = &notice {
+                    self.open.remove(conn);
+                }
+                self.feed.hear(notice, now);
+            }
+            Input::Received(conn, message, _room) => self.feed.received(conn, *message, now),
+            Input::Sent(conn, bytes) => {
+                if let Some(outlet) = self.open.get_mut(&conn) {
+                    outlet.reported(bytes);
+                    self.feed.sent(conn, bytes);
+                }
+            }
+            Input::JobDone => self.feed.tick(now),
+            Input::Inspect(look) => self.looks.push(look),
+            Input::Stop => return Break(()),
+        }
+        Continue(())
+    }
+
+    fn visit(&mut self, asked_at: Now) -> ControlFlow<()> {
+        let shared = self.threads.saver.clone();
+        let mut saver = shared.lock();
+        if saver.has_stopped() {
+            return Break(());
+        }
+        self.take_notices()?;
+        let (began, planned) = (self.threads.now(), saver.next_wake());
+        let (mut now, until) = (began, began + SLICE.max((began - asked_at) / VISIT_SHARE));
+        while now < until && self.feed.wants_visit() {
+            saver.host(&mut self.feed, now);
+            now = self.threads.now();
+        }
+        let report = Report { saver: &saver, feed: &self.feed };
+        self.looks.drain(..).for_each(|look| look(report));
+        self.state_log.look(report, now);
+        let wake = saver.next_wake();
+        drop(saver);
+        self.threads.timings.visit(self.threads.now() - began);
+        if wake <= now || wake < planned {
+            self.threads.saving.wake(false);
+        }
+        Continue(())
+    }
+
+    /// Makes frames for a slice of time, and returns whether that was all of them.
+    fn serve(&mut self) -> bool {
+        let mut now = self.threads.now();
+        let until = now + SLICE;
+        while now < until {
+            match self.feed.poll(now) {
+                None => return true,
+                Some(Output::Send(conn, frame)) => drop(self.open.entry(conn).and_modify(|outlet| outlet.send(frame))),
+                Some(Output::Close(conn, reason)) => {
+                    tracing::debug!(?conn, reason, "closing a device's connection");
+                    self.open.remove(&conn);
+                    self.threads.saving.post(Lane::Devices, saving::Input::Closed(conn));
+                }
+                Some(Output::Job(job)) => {
+                    self.threads.start(job, |threads| threads.serving.post(Lane::Peers, Input::JobDone))
+                }
+            }
+            now = self.threads.now();
+        }
+        false
+    }
+}
