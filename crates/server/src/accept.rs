@@ -5,7 +5,7 @@
 //! they cost nothing.
 
 use std::io;
-use std::net::{Ipv4Addr, Ipv6Addr, TcpListener, ToSocketAddrs};
+use std::net::{Ipv4Addr, Ipv6Addr, Shutdown, TcpListener, ToSocketAddrs};
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
@@ -53,9 +53,27 @@ pub fn listen(address: &str) -> io::Result<TcpListener> {
     Err(failure)
 }
 
-pub(crate) fn in_runtime(listener: TcpListener) -> io::Result<tokio::net::TcpListener> {
+/// Stops a socket's listening when dropped. Closing is not enough: a child that another thread is just starting shares it.
+struct Listening(Socket);
+
+impl Drop for Listening {
+    fn drop(&mut self) {
+        let _ = self.0.shutdown(Shutdown::Both);
+    }
+}
+
+/// The task that `serve` makes of a listener. Its port is free as soon as the task is dropped.
+pub(crate) fn in_runtime<T: Future>(
+    listener: TcpListener,
+    serve: impl FnOnce(tokio::net::TcpListener) -> T,
+) -> io::Result<impl Future<Output = T::Output>> {
     listener.set_nonblocking(true)?;
-    tokio::net::TcpListener::from_std(listener)
+    let listening = Listening(listener.try_clone()?.into());
+    let task = serve(tokio::net::TcpListener::from_std(listener)?);
+    Ok(async move {
+        let _listening = listening;
+        task.await
+    })
 }
 
 pub(crate) async fn accept_all(listener: tokio::net::TcpListener, links: Arc<Links>, threads: NonZeroUsize) {
@@ -107,6 +125,18 @@ mod tests {
         for host in ["127.0.0.1", "::1"].into_iter().filter(|host| TcpListener::bind((*host, 0)).is_ok()) {
             std::net::TcpStream::connect((host, port)).unwrap();
         }
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn a_port_is_free_although_a_copy_of_its_socket_is_still_open() {
+        let (_reservation, address) = crate::testing::reserve_port();
+        let listener = listen(&address.to_string()).unwrap();
+        let _inherited = listener.try_clone().unwrap();
+        let task = in_runtime(listener, |listener| async move { listener.accept().await }).unwrap();
+        assert!(listen(&address.to_string()).is_err());
+        drop(task);
+        listen(&address.to_string()).unwrap();
     }
 
     #[tokio::test(start_paused = true)]

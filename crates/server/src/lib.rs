@@ -132,14 +132,15 @@ impl Server {
         ));
         {
             let _in_runtime = for_devices.enter();
-            for_devices.spawn(accept::accept_all(accept::in_runtime(listener)?, links.clone(), threads));
+            let accepted = links.clone();
+            for_devices.spawn(accept::in_runtime(listener, move |it| accept::accept_all(it, accepted, threads))?);
             if let Some(listener) = http {
                 let view = http::View {
                     inbox: serving.clone(),
                     traffic: endpoint.traffic().clone(),
                     timings: timings.clone(),
                 };
-                for_devices.spawn(http::serve(accept::in_runtime(listener)?, view));
+                for_devices.spawn(accept::in_runtime(listener, |it| http::serve(it, view))?);
             }
         }
         let told = saving.clone();
