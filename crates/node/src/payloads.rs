@@ -8,7 +8,7 @@ use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
 };
 
-use instep_model::{Payload, SpaceId};
+use instep_model::Payload;
 use instep_payload::{Fetcher, Files, Setback};
 use instep_store::{Entry, Offset, Result};
 use instep_wire::{ConnId, PayloadKey};
@@ -256,24 +256,6 @@ impl Payloads {
     /// How many are known to be missing, and one more while the log has not been read through.
     pub fn missing_count(&self) -> u64 {
         (self.missing.len() + self.queued.len()) as u64 + u64::from(self.unscanned.is_some())
-    }
-
-    /// Where each space's first unsaved change without its payload starts, if the node is pledged there.
-    ///
-    /// Such a change may be the third owner's, and its payload's second copy may have gone with a disk since. It is not
-    /// saved until the payload is here.
-    pub fn holding_back(&self, shared: &Shared, peers: &Peers) -> BTreeMap<SpaceId, Offset> {
-        let (mut firsts, pledges) = (BTreeMap::new(), &shared.ledger.pledges.given);
-        for (key, missing) in self.missing.iter().take_while(|_| !pledges.is_empty()) {
-            let place = shared.peek_place(key.space);
-            let is_pledged = Pair::among(place.owners(), shared.me()).is_some_and(|pair| pledges.contains_key(&pair));
-            let is_unsaved = missing.start >= shared.log.visible_to(key.space);
-            if is_pledged && is_unsaved && missing.refusals < HOPELESS && !peers.is_reading(shared.me(), &place) {
-                let first = firsts.entry(key.space).or_insert(missing.start);
-                *first = missing.start.min(*first);
-            }
-        }
-        firsts
     }
 
     pub fn lacking(&self) -> Lacking<'_> {

@@ -156,19 +156,12 @@ impl Saver {
 
     /// Makes the changes that have become saved visible.
     fn reveal(&mut self) {
-        let held_back = self.payloads.holding_back(&self.shared, &self.peers);
         let Shared { log, ledger, places, now, allowance, .. } = &mut self.shared;
         if self.timers.index_trouble.is_some_and(|retry_at| *now < retry_at) {
             return;
         }
         let (synced, end, mut shown) = (log.synced(), log.end(), BTreeSet::new());
-        let frontier = |space| {
-            self.peers.frontier(
-                ledger.index,
-                held_back.get(&space).map_or(synced, |at| synced.min(*at)),
-                &places.of(&ledger.layout, space),
-            )
-        };
+        let frontier = |space| self.peers.frontier(ledger.index, synced, &places.of(&ledger.layout, space));
         self.serving.recorder.is_far_behind = self.peers.is_far_behind();
         let revealed = log.reveal(frontier, end, 2 * *allowance, |store, logged| {
             shown.insert(logged.space);
