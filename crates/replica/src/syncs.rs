@@ -67,7 +67,7 @@ pub(crate) struct Syncs {
     /// When the last sync's end was told, while the inbox is held for that.
     ended_at: Option<Now>,
     /// Saved changes that are still queued, and when the first of them was saved.
-    saved: Vec<Seq>,
+    saved: VecDeque<Seq>,
     saved_at: Now,
     /// A barrier, and the changes that were saved before it.
     covering: Option<(u64, VecDeque<Seq>)>,
@@ -125,7 +125,7 @@ impl Space {
             if self.syncs.saved.is_empty() {
                 self.syncs.saved_at = now;
             }
-            self.syncs.saved.push(seq);
+            self.syncs.saved.push_back(seq);
         }
     }
 
@@ -196,8 +196,8 @@ impl Space {
             && core.clock.due(syncs.saved_at + ECHO_PATIENCE)
         {
             // Only the oldest has had its time. Asking for the others at every turn would make the beat race.
-            let overdue = syncs.saved.first().is_some_and(|seq| self.outbox.changes.contains_key(seq));
-            syncs.saved.retain(|seq| self.outbox.changes.contains_key(seq));
+            let overdue = syncs.saved.front().is_some_and(|seq| self.outbox.changes.contains_key(seq));
+            while syncs.saved.pop_front_if(|seq| !self.outbox.changes.contains_key(seq)).is_some() {}
             (syncs.saved_at, is_covering) = (core.clock.now, overdue);
             core.clock.wake(syncs.saved_at + ECHO_PATIENCE);
         }
@@ -209,7 +209,7 @@ impl Space {
         self.meter.sent += core.send(session.conn, &ToNode::Sync { channel: session.channel, token: session.token });
         syncs.waiters.values_mut().for_each(|waiter| waiter.barrier = waiter.barrier.or(Some(session.token)));
         if is_covering {
-            syncs.covering = Some((session.token, std::mem::take(&mut syncs.saved).into()));
+            syncs.covering = Some((session.token, std::mem::take(&mut syncs.saved)));
         }
     }
 

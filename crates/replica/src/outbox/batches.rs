@@ -39,6 +39,8 @@ pub(super) struct Batch {
     /// Its numbers, in order.
     pub runs: Vec<Range<Seq>>,
     pub size: Size,
+    /// Whether any of its changes has a parent besides a root.
+    pub follows_changes: bool,
 }
 
 impl Batch {
@@ -58,7 +60,8 @@ impl Binder {
         {
             self.0.push(Batch::default());
         }
-        let Some(Batch { runs, size }) = self.0.last_mut() else { return };
+        let Some(Batch { runs, size, follows_changes }) = self.0.last_mut() else { return };
+        *follows_changes |= queued.child_entries(seq).next().is_some();
         *size = Size { changes: size.changes + 1, bytes: size.bytes + bytes, payload: size.payload.max(payload) };
         match runs.last_mut() {
             Some(run) if run.end == seq => run.end += 1,

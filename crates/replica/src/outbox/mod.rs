@@ -14,7 +14,7 @@ mod write;
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     mem::take,
-    ops::RangeInclusive,
+    ops::{Range, RangeInclusive},
 };
 
 use batches::{Batches, Size};
@@ -417,9 +417,13 @@ impl Outbox {
 
     /// The changes of the batch that ends with `last`, in order.
     fn members(&self, last: Seq) -> impl Iterator<Item = Seq> {
+        self.runs(last).flatten()
+    }
+
+    fn runs(&self, last: Seq) -> impl DoubleEndedIterator<Item = Range<Seq>> {
         let runs = self.batches.get(last).map(|batch| &batch.runs);
-        let alone = runs.is_none().then_some(last);
-        runs.into_iter().flatten().cloned().flatten().chain(alone)
+        let alone = runs.is_none().then_some(last..last + 1);
+        runs.into_iter().flatten().cloned().chain(alone)
     }
 
     fn size(&self, last: Seq) -> Size {

@@ -8,8 +8,8 @@ use instep_model::{ChangeId, Heads, TreeId, TypeName};
 use instep_store::{Fit, Stub, Tip};
 use instep_wire::Record;
 
-use super::{Lane, News, Outbox, Overlay, Queued, Seq, encode_record, put_record, read_record};
-use crate::{Event, Result, core::Core, meta::undamaged, space::Space};
+use super::{Edited, Lane, News, Outbox, Overlay, Queued, Seq, encode_record, put_record, read_record};
+use crate::{Result, core::Core, meta::undamaged, space::Space};
 
 /// How a queued change relates to its tree's held content.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -48,14 +48,21 @@ impl Outbox {
     }
 
     /// A tree's overlay on an entry that has moved forward, from which changes have at most retired.
-    fn moved_overlay(&self, old: &Overlay, stub: Option<&Stub>) -> Overlay {
-        let new = Overlay::of(stub);
+    fn moved_overlay(&self, tree: TreeId, stub: Option<&Stub>) -> Overlay {
+        let (Edited { seqs, overlay: old, detached, .. }, new) = (&self.trees[&tree], Overlay::of(stub));
+        if seqs.is_empty() {
+            return new;
+        }
         let lay_over = |indexed: &Heads, old: &Heads, counts: fn(&Queued) -> bool| -> Heads {
             let left = indexed.iter().filter(|head| !self.children_of(head).any(|(_, child)| counts(child)));
             left.chain(old.iter().filter(|head| self.find(head).is_some_and(|(_, it)| counts(it)))).copied().collect()
         };
         let heads = lay_over(&new.heads, &old.heads, |_| true);
-        Overlay { heads, held: lay_over(&new.held, &old.held, |queued| queued.overlaid), deleted: old.deleted, ..new }
+        let held = match *detached == 0 && new.held == new.heads && old.held == old.heads {
+            true => heads.clone(),
+            false => lay_over(&new.held, &old.held, |queued| queued.overlaid),
+        };
+        Overlay { heads, held, deleted: old.deleted, ..new }
     }
 }
 
@@ -92,7 +99,7 @@ impl Space {
                 self.outbox.of_tree(tree).filter(|(seq, _)| !covered.contains(seq)).for_each(|(_, it)| overlay.add(it));
                 overlay
             } else {
-                self.outbox.moved_overlay(&self.outbox.trees[&tree].overlay, stub.as_ref())
+                self.outbox.moved_overlay(tree, stub.as_ref())
             };
             self.outbox.set_overlay(tree, overlay);
         }
@@ -154,8 +161,8 @@ impl Space {
         let (tree, held_before, mut dropped) = (stub.id, stub.held.last, Vec::new());
         for &seq in covered {
             // The cluster shows no part of a batch before it has saved all.
-            self.note_saved(core, seq);
-            self.offers.forget(self.outbox.batches.last_of(seq));
+            self.confirm(core, self.outbox.batches.last_of(seq));
+            self.mark_saved(core, seq);
             self.offers.note_gone(seq);
             let Queued { id, overlaid, large, .. } = &self.outbox.changes[&seq];
             let (id, mut is_dropped) = (*id, *overlaid);
@@ -180,29 +187,6 @@ impl Space {
         }
         self.meter.moved = true;
         Ok(dropped.iter().any(|id| self.outbox.children_of(id).next().is_some()))
-    }
-
-    /// Notes that a queued change is saved, and with it its batch and all that they follow. The application is told of
-    /// those for which that is news.
-    pub(super) fn note_saved(&mut self, core: &mut Core, seq: Seq) {
-        let (mut next, mut saved) = (vec![seq], Vec::new());
-        while let Some(seq) = next.pop() {
-            if self.outbox.unsaved.contains(&seq) {
-                let (last, first) = (self.outbox.batches.last_of(seq), saved.len());
-                saved.extend(self.outbox.members(last).filter(|seq| self.outbox.unsaved.contains(seq)));
-                saved[first..].iter().for_each(|seq| _ = self.outbox.unsaved.remove(seq));
-                next.extend(saved[first..].iter().flat_map(|seq| self.outbox.parents_of(*seq)));
-                self.offers.forget(last);
-            }
-        }
-        saved.sort_unstable();
-        for seq in saved {
-            let Queued { id, tree, .. } = self.outbox.changes[&seq];
-            core.tell(Event::Saved { space: self.id, object: tree, change: id });
-            self.offers.note_saved(seq);
-            self.await_cover(seq, core.clock.now);
-            self.meter.moved = true;
-        }
     }
 
     /// Notes that the index covers these changes, which were saved before a barrier that it has since passed.

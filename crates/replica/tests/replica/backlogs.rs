@@ -4,7 +4,7 @@ use std::{cell::Cell, rc::Rc, time::Duration};
 
 use instep_replica::Target;
 use instep_sim::{Link, ms, secs};
-use instep_wire::ToDevice;
+use instep_wire::{ConnId, ToDevice, Verdict};
 
 use crate::{Depot, ty};
 
@@ -118,4 +118,29 @@ fn a_new_connection_offers_unsaved_changes_first_and_saved_ones_only_if_the_feed
     world.sync(crew);
     let sent = world.traffic(crew).bytes_up - before;
     assert!(sent < 100_000, "{sent} bytes");
+}
+
+#[test]
+fn the_verdict_on_a_long_batch_is_taken_in_slices() {
+    let Depot { mut world, crew, space, .. } = Depot::new(2);
+    world.intercept(crew, |message| match message {
+        ToDevice::Verdicts { verdicts, .. } => verdicts.clear(),
+        ToDevice::Feed { channel, .. } => *channel = 0,
+        _ => {}
+    });
+    let last = world.write_batch(crew, vec![(Target::Create(ty("order")), None); 10_000]).unwrap()[9_999].change;
+    world.wait_saved(last);
+    let verdict = instep_wire::encode(&ToDevice::Verdicts { space, verdicts: vec![(last, Verdict::Saved)] });
+    world.call(crew, |replica, now| {
+        let unsaved = |replica: &instep_replica::Replica| replica.status(space, now).unwrap().unsaved;
+        let conn = (1..10).map(ConnId).find(|conn| {
+            replica.received(*conn, verdict.clone(), now);
+            unsaved(replica) < 10_000
+        });
+        assert!(conn.is_some() && unsaved(replica) > 9_000);
+        while let before @ 1.. = unsaved(replica) {
+            replica.tick(now);
+            assert!((1..1000).contains(&(before - unsaved(replica))));
+        }
+    });
 }

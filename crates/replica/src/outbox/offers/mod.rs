@@ -3,6 +3,7 @@
 //! A batch is known here by its last number, and a change that stands alone is a batch of one. Unsaved batches go in
 //! order, except that each waits only for what it follows. `hedging` chooses the owner, and `verdicts` takes the answers.
 
+mod confirming;
 mod hedging;
 mod parts;
 mod verdicts;
@@ -10,6 +11,7 @@ mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use confirming::Confirmed;
 use hedging::Hedging;
 use instep_model::{NodeIndex, TypeName};
 use instep_wire::{
@@ -101,6 +103,7 @@ pub(crate) struct Offers {
     /// For batches that go in parts, the node that was last sent some.
     begun: BTreeMap<Seq, NodeIndex>,
 
+    confirmed: Confirmed,
     /// Changes that were saved since the last subscription.
     saved: BTreeSet<Seq>,
     /// Those saved before it, which a restored cluster may have lost. They are offered again if the feed does not show
@@ -118,6 +121,7 @@ impl Offers {
     pub fn restart(&mut self) {
         (self.fresh, self.next_doubted, self.has_seen_loss, self.rest, self.window) = Default::default();
         self.hedging.restart();
+        self.confirmed = Confirmed::default();
         self.doubted.append(&mut self.saved);
         self.again.clear();
         self.resting.clear();
@@ -275,7 +279,8 @@ impl Round {
 impl Outbox {
     /// The other queued batches that a batch directly follows, with repeats.
     fn batches_before(&self, last: Seq) -> impl Iterator<Item = Seq> {
-        let parents = self.members(last).flat_map(|seq| self.parents_of(seq));
+        let may_follow = self.batches.get(last).is_none_or(|batch| batch.follows_changes);
+        let parents = self.members(last).take_while(move |_| may_follow).flat_map(|seq| self.parents_of(seq));
         parents.map(|parent| self.batches.last_of(parent)).filter(move |parent| *parent != last)
     }
 }
@@ -283,6 +288,10 @@ impl Outbox {
 impl Space {
     /// Offers a frame of what is durable and not yet on its way.
     pub fn offer(&mut self, core: &mut Core) -> Result<()> {
+        self.mark_confirmed(core);
+        if !self.offers.confirmed.is_empty() {
+            return Ok(());
+        }
         self.refuse_broken(core)?;
         self.offers.take_back_overdue(core, &self.route);
         if !self.offers.resting.is_empty() && core.clock.due(self.offers.rest.until) {

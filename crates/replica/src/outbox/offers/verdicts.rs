@@ -70,6 +70,7 @@ impl Space {
                 }
             }
         }
+        self.mark_confirmed(core);
         if is_answer {
             self.offers.hedging.note_answer(now);
         }
@@ -85,7 +86,7 @@ impl Space {
             self.offers.rest = Backoff::default();
         }
         if self.outbox.unsaved.contains(&last) {
-            return self.note_saved(core, last);
+            return self.confirm(core, last);
         }
         self.offers.forget(last);
         for seq in Vec::from_iter(self.outbox.members(last)) {
