@@ -56,6 +56,19 @@ impl SetHash {
     fn combine(&mut self, tree: &TreeId, heads: &Heads, op: impl Fn(u16, u16) -> u16) {
         // This is most of what a device works out for a stub. `rscrypto` makes BLAKE3's long outputs several blocks at a
         // time on every processor, where the `blake3` crate does so only with AVX-512.
+        let mut output = match heads.sole() {
+            // A hasher is 2 KB to set up and to wipe.
+            Some(head) => rscrypto::Blake3::keyed_xof(&Domain::Entry.key(), [tree.0, head.0].as_flattened()),
+            None => Self::hash_many(tree, heads),
+        };
+        let mut bytes = [0; Self::BYTES];
+        output.squeeze(&mut bytes);
+        for (lane, pair) in self.0.iter_mut().zip(bytes.as_chunks().0) {
+            *lane = op(*lane, u16::from_le_bytes(*pair));
+        }
+    }
+
+    fn hash_many(tree: &TreeId, heads: &Heads) -> rscrypto::Blake3XofReader {
         let mut hasher = rscrypto::Blake3::new_keyed(&Domain::Entry.key());
         if heads.len() < PIECE_IDS / 4 {
             hasher.update(&tree.0);
@@ -72,11 +85,7 @@ impl SetHash {
             });
             hasher.update(piece.as_flattened());
         }
-        let mut bytes = [0; Self::BYTES];
-        hasher.finalize_xof().squeeze(&mut bytes);
-        for (lane, pair) in self.0.iter_mut().zip(bytes.as_chunks().0) {
-            *lane = op(*lane, u16::from_le_bytes(*pair));
-        }
+        hasher.finalize_xof()
     }
 }
 
