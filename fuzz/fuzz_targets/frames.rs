@@ -11,7 +11,7 @@ fn read_batch(batch: &Bytes, space: SpaceId, ty: &TypeName) {
         let mut own: Vec<_> = brief.names().flat_map(|name| [name, Prefix(name.0 | 1)]).collect();
         own.sort_unstable();
         own.dedup();
-        assert!(brief.resolve(&own).iter().all(|(place, _)| brief.fits(own[*place], &mut 0)));
+        assert!(brief.resolve(&own).iter().all(|(place, _)| brief.ranges().any(|range| range.contains(&own[*place]))));
     }
     for mut item in items.flatten() {
         let tree = if let TreeRef::Id(tree) = item.tree { tree } else { TreeId::default() };

@@ -116,8 +116,10 @@ fn a_brief_name_finds_its_own_tree_or_none() {
     let (all, batch) = tenth_of(50_000, BatchWriter::with_brief_names(50_000));
     let brief = BatchReader::new(&batch, SPACE, &ty()).unwrap().brief.unwrap();
     let resolve = |own: &[Prefix]| {
-        let mut from = 0;
-        let own: Vec<_> = own.iter().copied().filter(|prefix| brief.fits(*prefix, &mut from)).collect();
+        let ranges: Vec<_> = brief.ranges().collect();
+        let range_at = |prefix| ranges.get(ranges.partition_point(|range| range.end() < prefix));
+        let own: Vec<_> =
+            own.iter().filter(|it| range_at(it).is_some_and(|range| range.contains(it))).copied().collect();
         let resolved = brief.resolve(&own);
         assert!(resolved.iter().all(|(place, head)| *head == head_of(own[*place])));
         (own.len(), resolved.len())

@@ -90,7 +90,7 @@ impl Space {
         if !session.started {
             arrival.steps = Steps::Bad("a frame came before the stream began");
         }
-        let Ready { steps, foreseen, cover } = match &mut arrival.steps {
+        let Ready { steps, foreseen, named, cover } = match &mut arrival.steps {
             Steps::Ready(ready) => ready,
             Steps::Bad(why) => {
                 tracing::warn!(space = ?self.id, why, "a node sent something invalid");
@@ -111,9 +111,12 @@ impl Space {
             self.session.iter_mut().for_each(|session| session.is_level = false);
         }
         let cover = cover.get_or_insert_with(|| self.cover_of(&ty, &arrival.message));
-        while slice.lasts()
-            && let Some(step) = steps.next()
-        {
+        while slice.lasts() {
+            let Some(step) = steps.next() else {
+                let Some(named) = named.take() else { break };
+                (*steps, *foreseen) = (named.0.into_iter(), named.1.into_iter());
+                continue;
+            };
             if let Some(Some(foreseen)) = foreseen.next() {
                 core.store.prime(foreseen);
             }
@@ -121,7 +124,7 @@ impl Space {
             slice.spent += self.apply_step(core, &ty, step, Batch { source, cover, rest: steps.as_slice() })?;
             slice.spent += RETIRING_COST * self.outbox.stale.len().saturating_sub(stale);
         }
-        Ok(steps.len() == 0)
+        Ok(steps.len() == 0 && named.is_none())
     }
 
     /// Applies one step, and gives its cost. Trees that the feed leaves pending are noted for pulling.

@@ -96,17 +96,15 @@ impl Space {
     }
 }
 
-/// The steps for stubs with brief names, from a scan of `own`, and what the disk has for each.
-pub(super) fn name_trees(brief: &BriefStubs, own: &StubRange) -> Vec<(Step, Option<Foreseen>)> {
+/// A step for each tree in `own` that fits a brief name, and what the disk has for it. One that is not meant is told nothing.
+pub(super) fn name_trees(brief: &BriefStubs, own: &StubRange) -> (Vec<Step>, Vec<Option<Foreseen>>) {
     // Damage ends the scan. The store has been told, and the digest will differ.
-    let mut from = 0;
-    let fitting = own.scan_where(brief.range().0, |prefix| brief.fits(prefix, &mut from));
-    let mut stubs: Vec<_> = fitting.map_while(Result::ok).collect();
-    let prefixes: Vec<_> = stubs.iter().map(|stub| stub.id.prefix()).collect();
-    let step = |(place, head): (usize, ChangeId)| {
-        let (tree, told) = (TreeRef::Prefix(prefixes[place]), Told::Heads(Heads::one(head)));
-        let stub = Some(std::mem::take(&mut stubs[place])).filter(|stub| !stub.known.is_empty());
-        (Step::Ready { tree, root: None, change: None, told, is_guess: false }, stub.and_then(|stub| own.foresee(stub)))
+    let (prefixes, found) = own.find(brief.ranges());
+    let mut heads = vec![None; prefixes.len()];
+    brief.resolve(&prefixes).into_iter().for_each(|(place, head)| heads[place] = Some(head));
+    let step = |(prefix, head): (Prefix, Option<ChangeId>)| {
+        let told = head.map_or(Told::Nothing, |head| Told::Heads(Heads::one(head)));
+        Step::Ready { tree: TreeRef::Prefix(prefix), root: None, change: None, told, is_guess: false }
     };
-    brief.resolve(&prefixes).into_iter().map(step).collect()
+    (prefixes.into_iter().zip(heads).map(step).collect(), found)
 }

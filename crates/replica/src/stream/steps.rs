@@ -86,6 +86,8 @@ pub(super) struct Read {
 pub(super) struct Ready {
     pub steps: vec::IntoIter<Step>,
     pub foreseen: vec::IntoIter<Option<Foreseen>>,
+    /// What takes the place of those two at their end: the stubs with brief names.
+    pub named: Option<Box<(Vec<Step>, Vec<Option<Foreseen>>)>>,
     /// Set when the first step is applied.
     pub cover: Option<Cover>,
 }
@@ -105,13 +107,9 @@ impl Read {
                 return Steps::Bad("a change has a wrong signature");
             }
         }
-        if let Some((brief, own)) = self.brief.zip(own) {
-            self.foreseen.resize_with(self.steps.len(), || None);
-            let mut both = (self.steps, self.foreseen);
-            both.extend(name_trees(&brief, &own));
-            (self.steps, self.foreseen) = both;
-        }
-        Steps::Ready(Ready { steps: self.steps.into_iter(), foreseen: self.foreseen.into_iter(), cover: None })
+        let (steps, foreseen) = (self.steps.into_iter(), self.foreseen.into_iter());
+        let named = self.brief.zip(own).map(|(brief, own)| Box::new(name_trees(&brief, &own)));
+        Steps::Ready(Ready { steps, foreseen, named, cover: None })
     }
 }
 

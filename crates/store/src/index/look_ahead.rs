@@ -1,6 +1,6 @@
 //! Reading stubs on another thread: lookups ahead of the calls that will need them, and scans of one range.
 
-use std::sync::atomic::Ordering;
+use std::{ops::RangeInclusive, sync::atomic::Ordering};
 
 use instep_model::{Prefix, SpaceId, TreeId, TypeName};
 
@@ -95,34 +95,42 @@ pub struct StubRange {
 }
 
 impl StubRange {
-    /// A stub that [`StubRange::scan`] gave, for [`Store::prime`].
-    pub fn foresee(&self, stub: Stub) -> Option<Foreseen> {
-        let (era, (_, number, _)) = self.era.zip(self.entries.as_ref())?;
-        Some(Foreseen { era, number: *number, prefix: stub.id.prefix(), stub: Some(stub) })
-    }
-
     /// [`Store::scan`], from a prefix in the range to its end.
     pub fn scan(&self, from: Prefix) -> impl Iterator<Item = Result<Stub>> {
-        self.scan_where(from, |_| true)
-    }
-
-    /// [`StubRange::scan`], of the trees whose prefixes are wanted. It passes the others without decoding them.
-    pub fn scan_where(
-        &self,
-        from: Prefix,
-        mut is_wanted: impl FnMut(Prefix) -> bool,
-    ) -> impl Iterator<Item = Result<Stub>> {
-        let stubs = self.entries.as_ref().map(|(excerpt, number, content_start)| {
-            excerpt.scan(&number.to_be_bytes(), &prefix_key(*number, from)).map(move |key, value| {
-                let tree = Some(tree_of(key)).filter(|tree| tree.prefix() > self.last || is_wanted(tree.prefix()))?;
-                let stub = self.crowded.decode(*number, tree, value, *content_start);
-                if stub.is_none() {
-                    excerpt.raise_alarm();
-                }
-                stub
-            })
+        let stubs = self.entries.as_ref().map(|(excerpt, number, _)| {
+            excerpt.scan(&number.to_be_bytes(), &prefix_key(*number, from)).map(|key, value| self.decode(key, value))
         });
         stubs.into_iter().flatten().take_while(|stub| !stub.as_ref().is_ok_and(|stub| stub.id.prefix() > self.last))
+    }
+
+    /// The trees whose prefixes are in the `wanted` parts of the range, which ascend: each one's prefix, and its stub
+    /// for [`Store::prime`]. A failure to read ends them.
+    pub fn find(&self, wanted: impl Iterator<Item = RangeInclusive<Prefix>>) -> (Vec<Prefix>, Vec<Option<Foreseen>>) {
+        let Some(&(ref excerpt, number, _)) = self.entries.as_ref() else { return Default::default() };
+        let rank = |prefix: &Prefix| u128::from_be_bytes(prefix_key(number, *prefix));
+        let ranks: Vec<_> = wanted.map(|part| rank(part.start())..=rank(part.end())).collect();
+        let Some(first) = ranks.first() else { return Default::default() };
+        // A few parts have more than one tree.
+        let room = ranks.len() + ranks.len() / 32;
+        let (mut prefixes, mut found) = (Vec::with_capacity(room), Vec::with_capacity(room));
+        let mut entries = excerpt.scan(&number.to_be_bytes(), &first.start().to_be_bytes()).only(&ranks);
+        while entries.advance().unwrap_or(false) {
+            let Some(stub) = entries.value().and_then(|value| self.decode(entries.key(), value)) else { continue };
+            let prefix = stub.id.prefix();
+            prefixes.push(prefix);
+            found.push(self.era.map(|era| Foreseen { era, number, prefix, stub: Some(stub) }));
+        }
+        (prefixes, found)
+    }
+
+    #[inline]
+    fn decode(&self, key: &[u8], value: &[u8]) -> Option<Stub> {
+        let (excerpt, number, content_start) = self.entries.as_ref()?;
+        let stub = self.crowded.decode(*number, tree_of(key), value, *content_start);
+        if stub.is_none() {
+            excerpt.raise_alarm();
+        }
+        stub
     }
 }
 

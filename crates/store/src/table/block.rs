@@ -5,7 +5,7 @@ use std::{cmp::Ordering, ops::Range};
 use instep_model::codec::{Reader, put_varint};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::key::{compare_short, shared_len};
+use super::key::{compare_short, rank, shared_len};
 
 const CHECK_BYTES: usize = 8;
 
@@ -173,6 +173,16 @@ impl Block {
     pub fn entry(&self, index: usize) -> (&[u8], Option<&[u8]>) {
         let (key, value) = self.locate(index);
         (self.at(key), value.map(|value| self.at(value)))
+    }
+
+    /// The first index from `index` on whose key may not be less than `key`. Quicker than a search over a few entries.
+    #[inline]
+    pub fn pass(&self, index: usize, key: &[u8]) -> usize {
+        let Some(rest) = key.strip_prefix(self.shared()) else {
+            return if key < self.shared() { index } else { self.len };
+        };
+        let least = rank(rest);
+        (index..self.len).find(|index| rank(self.entry(*index).0) >= least).unwrap_or(self.len)
     }
 
     /// The index of the first key that is not less than `key`, or with `beyond`, greater than it.

@@ -1,6 +1,6 @@
 //! One ordered view of overlays and runs, in which the newest entry for a key wins.
 
-use std::{io, sync::Arc};
+use std::{io, ops::RangeInclusive, sync::Arc};
 
 use super::{
     key::{Key, rank},
@@ -19,6 +19,33 @@ enum Layer<'a> {
 struct Source<'a> {
     layer: Layer<'a>,
     key: Vec<u8>,
+    /// The ranks that are still to be visited, unless all are.
+    wanted: Option<&'a [RangeInclusive<u128>]>,
+}
+
+impl Source<'_> {
+    /// Moves to the next entry, and says whether there is one.
+    #[inline]
+    fn step(&mut self, within: &[u8], mut note: impl FnMut(Hole)) -> io::Result<bool> {
+        match &mut self.layer {
+            Layer::Overlay(overlay, place, value) => {
+                let Some(entry) = overlay.next(place) else { return Ok(false) };
+                entry.0.clone_into(&mut self.key);
+                *value = entry.1;
+                Ok(true)
+            }
+            Layer::Run(run) => loop {
+                if let Some([next, ..]) = self.wanted {
+                    run.pass(&next.start().to_be_bytes());
+                }
+                match run.step(&mut self.key, within)? {
+                    Step::Entry => return Ok(true),
+                    Step::Hole(hole) => note(*hole),
+                    Step::End => return Ok(false),
+                }
+            },
+        }
+    }
 }
 
 /// Call [`Cursor::advance`] before the first read.
@@ -63,12 +90,22 @@ impl<'a> Cursor<'a> {
 
     /// Adds an overlay that is older than all added so far.
     pub fn add_overlay(&mut self, overlay: &'a Overlay, from: &[u8]) {
-        self.sources.push(Source { layer: Layer::Overlay(overlay, overlay.seek(from), None), key: Vec::new() });
+        self.sources.push(Source {
+            layer: Layer::Overlay(overlay, overlay.seek(from), None),
+            key: Vec::new(),
+            wanted: None,
+        });
     }
 
     /// Adds a run that is older than all added so far.
     pub fn add_run(&mut self, run: &'a Run, from: &[u8]) {
-        self.sources.push(Source { layer: Layer::Run(RunCursor::new(run, from)), key: Vec::new() });
+        self.sources.push(Source { layer: Layer::Run(RunCursor::new(run, from)), key: Vec::new(), wanted: None });
+    }
+
+    /// Visits only keys of these ranks, which ascend. Each layer passes over its others, so they are never merged.
+    pub fn only(mut self, ranks: &'a [RangeInclusive<u128>]) -> Self {
+        self.sources.iter_mut().for_each(|source| source.wanted = Some(ranks));
+        self
     }
 
     #[inline]
@@ -88,23 +125,21 @@ impl<'a> Cursor<'a> {
     /// Moves a source to its next entry, and queues it.
     #[inline]
     fn step(&mut self, index: usize) -> io::Result<()> {
-        let Source { layer, key } = &mut self.sources[index];
-        match layer {
-            Layer::Overlay(overlay, place, value) => {
-                let Some(entry) = overlay.next(place) else { return Ok(()) };
-                entry.0.clone_into(key);
-                *value = entry.1;
+        let source = &mut self.sources[index];
+        let own = loop {
+            if !source.step(&self.within, |hole| self.holes.push((index, hole)))? {
+                return Ok(());
             }
-            Layer::Run(run) => loop {
-                match run.step(key, &self.within)? {
-                    Step::Entry => break,
-                    Step::Hole(hole) => self.holes.push((index, *hole)),
-                    Step::End => return Ok(()),
-                }
-            },
-        }
-        let own = rank(key);
-        if self.inner_ranks.contains(&own) || key.starts_with(&self.within) {
+            let own = rank(&source.key);
+            let Some(wanted) = &mut source.wanted else { break own };
+            *wanted = &wanted[wanted.iter().take_while(|ranks| *ranks.end() < own).count()..];
+            match wanted.first() {
+                Some(ranks) if *ranks.start() <= own => break own,
+                Some(_) => {}
+                None => return Ok(()),
+            }
+        };
+        if self.inner_ranks.contains(&own) || source.key.starts_with(&self.within) {
             let key = &self.sources[index].key;
             let earlier = |&(rank, other): &(u128, usize)| {
                 rank < own || (rank == own && (&self.sources[other].key, other) < (key, index))

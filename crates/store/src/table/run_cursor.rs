@@ -75,6 +75,12 @@ impl<'a> RunCursor<'a> {
         Ok(Step::Entry)
     }
 
+    /// Leaves out entries of the present block that are less than `key`.
+    #[inline]
+    pub fn pass(&mut self, key: &[u8]) {
+        self.next_entry = self.block.pass(self.next_entry, key);
+    }
+
     /// Moves to the next block or group, or says why it did not.
     fn load_block(&mut self, within: &[u8]) -> io::Result<Option<Step>> {
         let (file, top) = (&self.run.file, &self.run.file.top);

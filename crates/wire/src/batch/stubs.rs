@@ -5,7 +5,7 @@
 //! by scanning its index, and now and then two fit one name. Each group of names therefore has a checksum of the whole
 //! prefixes. It picks the right trees, and shows when the reader lacks one.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use instep_model::{
     ChangeId, Prefix,
@@ -107,15 +107,12 @@ impl BriefStubs {
         self.stubs.iter().map(|(name, _)| *name)
     }
 
-    /// Whether some name fits `prefix`. `from` is 0 at first, and serves the next call, which is for a later prefix.
-    #[inline]
-    pub fn fits(&self, prefix: Prefix, from: &mut usize) -> bool {
-        let name = Prefix(prefix.0 & !self.unnamed);
-        *from += self.stubs[*from..].iter().take_while(|(other, _)| *other < name).count();
-        self.stubs.get(*from).is_some_and(|(other, _)| *other == name)
+    /// The prefixes that fit each name.
+    pub fn ranges(&self) -> impl Iterator<Item = RangeInclusive<Prefix>> {
+        self.names().map(|name| name..=Prefix(name.0 | self.unnamed))
     }
 
-    /// Gives each head the place of its tree in `own`, which are the reader's prefixes that [fit](Self::fits), in order.
+    /// Gives each head the place of its tree in `own`, which are the reader's prefixes that [fit](Self::ranges), in order.
     /// A group is left out unless exactly one choice of trees has its checksum.
     pub fn resolve(&self, own: &[Prefix]) -> Vec<(usize, ChangeId)> {
         let (mut resolved, mut from) = (Vec::with_capacity(self.stubs.len()), 0);
