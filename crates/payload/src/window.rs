@@ -66,6 +66,14 @@ impl Window {
         }
     }
 
+    /// Starts an idle window from what other traffic has shown of the link, which spares it the doubling.
+    pub fn assume(&mut self, bytes_per_s: f64, round_trip: Duration, now: Now) {
+        if self.requests == 0 {
+            self.quickest.get_or_insert(round_trip);
+            (self.rates, self.epoch_start) = ([0.0, self.rate().max(bytes_per_s)], now);
+        }
+    }
+
     /// The measured bytes per second; 0 before the first answer.
     pub fn rate(&self) -> f64 {
         self.rates[0].max(self.rates[1])

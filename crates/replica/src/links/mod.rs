@@ -164,6 +164,11 @@ impl Links {
         [self.uplink.bytes_per_s().filter(|_| is_sending), self.downlink.bytes_per_s().filter(|_| self.is_receiving())]
     }
 
+    /// The measured bytes per second down.
+    pub fn bytes_per_s_down(&self) -> Option<f64> {
+        self.downlink.bytes_per_s()
+    }
+
     /// The network's round trip, going by the quickest connection. Any other may be waiting for its node.
     pub fn round_trip(&self) -> Duration {
         self.round_trip

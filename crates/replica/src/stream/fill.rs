@@ -262,7 +262,8 @@ impl Space {
             filler.pressing = false;
             let trees: Vec<_> = filler.hints.difference(&filler.asked).take(size).copied().collect();
             if !trees.is_empty() {
-                self.pull(core, ty, trees, false)?;
+                // All other content waits for the membership, which must not wait behind every listing of a join.
+                self.pull(core, ty, trees, ty.is_members())?;
                 return Ok(true);
             }
         }
@@ -359,6 +360,9 @@ impl Space {
     fn ask_content(&mut self, core: &mut Core, ty: &TypeName, asked: Asked, what: Fetch, expected_bytes: usize) {
         let Some(session) = &mut self.session else { return };
         session.freed = session.freed.saturating_sub(1);
+        if let Some(rate) = core.links.bytes_per_s_down().filter(|_| matches!(asked, Asked::Page { .. })) {
+            session.window.assume(rate, core.links.round_trip(), core.clock.now);
+        }
         let flight = Some(session.window.sent(expected_bytes as u64, core.clock.now));
         self.meter.sent += session.ask(core, Request { ty: ty.clone(), asked, flight }, what);
     }

@@ -44,6 +44,27 @@ fn widening_fills_the_link_with_few_requests_and_its_estimate_of_the_time_left_h
 }
 
 #[test]
+fn pages_fill_a_link_of_known_rate_from_the_first_round_trip() {
+    let (mut depot, _) = Depot::with_photos(0, 10_000, 20);
+    let start = depot.world.now();
+    let bytes = depot.downloaded(|depot| {
+        depot.widen();
+        depot.world.sync(depot.crew);
+    });
+    let idle = depot.world.now() - start - link_time(bytes);
+    assert!(idle < ROUND_TRIP * 2, "{idle:?}");
+}
+
+#[test]
+fn a_join_has_the_membership_long_before_the_last_heads() {
+    let (mut depot, _) = Depot::with_photos(0, 20_000, 1);
+    let newcomer = depot.world.join(depot.space, &["order"]);
+    depot.world.set_link(newcomer, FIELD);
+    depot.world.wait_until("it has the membership", secs(10), |world| world.status(newcomer).name.is_some());
+    assert!(depot.world.status(newcomer).counts.skipped < 10_000);
+}
+
+#[test]
 fn a_power_cut_and_a_dead_node_during_widening_cost_little() {
     let (mut depot, _) = Depot::with_photos(1, 20_000, 1000);
     let bytes = depot.downloaded(|depot| {
