@@ -93,6 +93,8 @@ pub(crate) struct Core {
     pub channels: BTreeMap<Channel, SpaceId>,
     pub last_channel: Channel,
     pub durability: Durability,
+    /// A catch-up has the processor and the disk to itself until then.
+    pub merges_wait_until: Now,
     pub outputs: VecDeque<Output>,
 }
 
@@ -165,6 +167,7 @@ impl Core {
     /// Takes in the store's finished jobs, hands out new ones, and tells what has become durable.
     /// Returns whether an fsync has failed.
     pub fn collect_store_jobs(&mut self) -> bool {
+        self.store.put_off_merges(!self.clock.due(self.merges_wait_until));
         while let Some(job) = self.store.next_job() {
             self.outputs.push_back(Output::Job(job));
         }

@@ -72,6 +72,7 @@ impl Replica {
             channels: BTreeMap::new(),
             last_channel: 0,
             durability: Default::default(),
+            merges_wait_until: Now::ZERO,
             outputs: Default::default(),
         };
         let mut spaces = BTreeMap::new();

@@ -128,6 +128,11 @@ impl Store {
         self.index.next_job(!self.needs_scrub())
     }
 
+    /// While `put_off`, starts no merge for the next few flushes, unless it would mend damage.
+    pub fn put_off_merges(&mut self, put_off: bool) {
+        self.index.put_off_merges(put_off);
+    }
+
     /// Runs jobs on this thread until there are none.
     pub fn run_jobs(&mut self) {
         while let Some(job) = self.next_job() {

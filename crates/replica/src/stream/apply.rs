@@ -29,6 +29,8 @@ const CHANGE_COST: usize = 2;
 /// For a tree with queued changes, which the commit will have to retire.
 const RETIRING_COST: usize = 8;
 const MESSAGE_COST: usize = 4;
+/// Merges wait until no frame of a catch-up has come for this long.
+const MERGE_PAUSE: Duration = Duration::from_secs(1);
 
 /// Where an item comes from.
 ///
@@ -237,6 +239,9 @@ impl Space {
             ToDevice::WantSamples { types, .. } if !session.started => self.send_samples(core, types),
             ToDevice::Goal { goal, .. } if session.started => self.goal = Some(goal),
             ToDevice::Feed { ty, cursor, behind, state, is_for_goal, .. } => {
+                if session.beat.is_none() {
+                    core.merges_wait_until = core.clock.now + MERGE_PAUSE;
+                }
                 let followed = session.types.entry(ty.clone()).or_default();
                 followed.content_flowing = behind > 0;
                 if state.is_some() {

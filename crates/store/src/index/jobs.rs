@@ -29,6 +29,8 @@ const HASH_LOAD_BYTES: usize = 512;
 const UNSYNCED_BYTES: u64 = 1 << 20;
 /// Content is synced this often for each flush. All at once, it would hold up the fsyncs that writers wait for.
 const CONTENT_SYNCS_PER_OVERLAY: usize = 12;
+/// Merges can be put off for this many flushes, each of which costs lookups a run more.
+const FLUSHES_WITHOUT_MERGES: u64 = 6;
 
 /// The label of the job that makes commits durable.
 pub const FSYNC_JOB: &str = "sync commits";
@@ -172,6 +174,8 @@ pub struct Jobs {
     runs_changed: bool,
     merging: Option<Ticket<Result<(TableId, Run)>>>,
     merge_backoff: Backoff,
+    /// The generation at which merges were put off, while they are.
+    merges_put_off_at: Option<u64>,
     syncing: SyncJob,
     cleanup: Vec<Cleanup>,
     cleaning: Option<Ticket<(Result<()>, Vec<Cleanup>)>>,
@@ -371,8 +375,14 @@ impl Index {
         due.then(|| sync_job(FSYNC_JOB, &self.folder, &self.commits, &mut jobs.syncing))?
     }
 
+    pub fn put_off_merges(&mut self, put_off: bool) {
+        self.jobs.merges_put_off_at = put_off.then(|| self.jobs.merges_put_off_at.unwrap_or(self.jobs.generation));
+    }
+
     fn merge_job(&mut self, mended: bool) -> Option<Job> {
-        if self.jobs.merging.is_some() || !self.jobs.merge_backoff.is_over() {
+        let is_put_off =
+            self.jobs.merges_put_off_at.is_some_and(|at| self.jobs.generation < at + FLUSHES_WITHOUT_MERGES);
+        if self.jobs.merging.is_some() || is_put_off && self.holes() == 0 || !self.jobs.merge_backoff.is_over() {
             return None;
         }
         let mended = mended && !self.folder.is_node() && !self.alarm.load(Ordering::Acquire);

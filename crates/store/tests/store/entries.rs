@@ -216,6 +216,27 @@ fn looking_ahead_changes_no_answer_whatever_happens_before_it_is_used() {
 }
 
 #[test]
+fn merges_can_be_put_off_but_only_for_a_few_flushes() {
+    // The flushes before the next merge, when merges are put off from flush 2 until some later one.
+    let merges = |put_off_until: usize| {
+        let (mut store, mut model, mut workload) = (device(&SimDisk::new(0), 1), Model::default(), Workload::new(0, 5));
+        let (mut flushes, mut merges) = (0, Vec::new());
+        while flushes < 20 {
+            workload.write(&mut store, &mut model).and_then(|()| store.commit()).unwrap();
+            store.put_off_merges((2..put_off_until).contains(&flushes));
+            while let Some(job) = store.next_job() {
+                flushes += usize::from(job.label() == "flush");
+                merges.extend((job.label() == "merge" && flushes > 2).then_some(flushes));
+                job.run();
+            }
+        }
+        merges[0]
+    };
+    let [never, briefly, for_ever] = [0, 6, usize::MAX].map(merges);
+    assert!(never < 6 && (6..=7).contains(&briefly) && (8..=9).contains(&for_ever), "{never}, {briefly}, {for_ever}");
+}
+
+#[test]
 fn a_range_of_stubs_stays_as_it_was_taken() {
     let (mut store, mut model, photo) = (device(&SimDisk::new(0), 8 << 10), Model::default(), ty("photo"));
     let (mut workload, mut seen) = (Workload::new(0, 100), 0);
