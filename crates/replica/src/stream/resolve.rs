@@ -96,8 +96,11 @@ impl Space {
     }
 }
 
-/// A step for each tree in `own` that fits a brief name, and what the disk has for it. One that is not meant is told nothing.
-pub(super) fn name_trees(brief: &BriefStubs, own: &StubRange) -> (Vec<Step>, Vec<Option<Foreseen>>) {
+/// Steps, and what the disk has for each.
+pub(super) type Named = (Vec<Step>, Vec<Option<Foreseen>>);
+
+/// A step for each tree in `own` that fits a brief name. One that is not meant is told nothing.
+pub(super) fn name_trees(brief: &BriefStubs, own: &StubRange) -> Named {
     // Damage ends the scan. The store has been told, and the digest will differ.
     let (prefixes, found) = own.find(brief.ranges());
     let mut heads = vec![None; prefixes.len()];

@@ -11,7 +11,7 @@ use instep_wire::{BatchReader, BriefStubs, Item, Malformed, Told, TreeRef};
 
 use super::{
     cover::Cover,
-    resolve::{RecentIds, name_trees},
+    resolve::{Named, RecentIds, name_trees},
 };
 
 /// One item of a batch, ready to be applied.
@@ -87,7 +87,7 @@ pub(super) struct Ready {
     pub steps: vec::IntoIter<Step>,
     pub foreseen: vec::IntoIter<Option<Foreseen>>,
     /// What takes the place of those two at their end: the stubs with brief names.
-    pub named: Option<Box<(Vec<Step>, Vec<Option<Foreseen>>)>>,
+    pub named: Option<Box<Named>>,
     /// Set when the first step is applied.
     pub cover: Option<Cover>,
 }
