@@ -88,6 +88,11 @@ pub(crate) struct Part {
     pub is_signed: bool,
 }
 
+/// Whether a node's frame is a piece of a copy. Those take no parsing, and the copy's own window bounds them.
+pub fn is_piece(frame: &[u8]) -> bool {
+    frame.first() == Some(&PIECE_MARK)
+}
+
 /// Parses a frame from a device or a node, empty ones included. On an error, close the connection.
 pub fn decode(frame: Bytes) -> Result<Incoming, Malformed> {
     let parsed = match frame.split_first() {

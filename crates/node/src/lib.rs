@@ -40,7 +40,7 @@ mod upkeep;
 mod verify;
 
 pub use driver::{Config, DialId, Error, Output};
-pub use incoming::{Incoming, Sides, decode};
+pub use incoming::{Incoming, Sides, decode, is_piece};
 pub use instep_feed::{Config as FeedConfig, Stats as FeedStats};
 pub use node::Node;
 pub use report::Report;

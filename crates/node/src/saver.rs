@@ -60,10 +60,10 @@ impl Saver {
             intake: Intake::default(),
             barriers: Barriers::default(),
             serving: Serving::default(),
-            payloads: Payloads::new(files, shared.ledger.payloads_held),
+            payloads: Payloads::new(files.clone(), shared.ledger.payloads_held),
             repairs: Repairs::default(),
-            giving: Giving::default(),
-            taking: Taking::default(),
+            giving: Giving::new(files.clone()),
+            taking: Taking::new(files),
             scrub: Scrub::new(&shared),
             audit: Audit::default(),
             timers: Timers::new(&shared),
@@ -153,10 +153,10 @@ impl Saver {
             }
             Frame::Device(ToNode::Payload(answer)) => self.payloads.fetcher.received(conn, answer, now),
             Frame::Peer(Message::Follow(follow), _) => return self.followed(conn, id, &follow),
-            Frame::Peer(Message::Copy(copying::Note::Want { stage, spaces }), _) => {
+            Frame::Peer(Message::Copy(copying::Note::Want(want)), _) => {
                 let Some(peer) = self.shared.ledger.layout.index_of(&id) else { return false };
                 self.forget_device(conn);
-                self.giving.begin(&mut self.shared, conn, peer, stage, &spaces);
+                self.giving.begin(&mut self.shared, conn, peer, &want);
             }
             Frame::Device(_) | Frame::Peer(..) | Frame::Piece(_) => return false,
         }
@@ -185,9 +185,7 @@ impl Saver {
         self.stirred = true;
         match (self.taking.number_of(conn), frame) {
             (Some(number), frame) => self.taking.received(&mut self.shared, number, frame),
-            (None, Frame::Peer(Message::Copy(copying::Note::Written(bytes)), _)) => {
-                self.giving.written(conn, bytes, self.shared.now)
-            }
+            (None, Frame::Peer(Message::Copy(note), _)) => return self.giving.hear(conn, &note, self.shared.now),
             (None, frame) => return matches!(frame, Frame::Heartbeat) || !self.giving.has(conn),
         }
         true

@@ -82,6 +82,32 @@ impl io::Write for Writer {
     }
 }
 
+impl Files {
+    /// Durably stores whole payloads, with one sync of each folder. Bytes that do not fit their key are
+    /// [`ErrorKind::InvalidData`], and then none is stored.
+    pub fn store_all(&self, payloads: &[(PayloadKey, &[u8])]) -> io::Result<()> {
+        let write = |(key, bytes): &(PayloadKey, &[u8])| {
+            let hashes: Vec<_> = bytes.chunks(CHUNK_BYTES).map(chunk_hash).collect();
+            if (key.len, key.hash) != (bytes.len() as u64, large_payload_hash(key.len, &hashes)) {
+                return Err(io::Error::new(ErrorKind::InvalidData, "a payload does not fit its hash"));
+            }
+            let draft = self.writer()?;
+            draft.file.write_at(0, bytes)?;
+            draft.file.write_at(key.len, hashes.as_flattened())?;
+            Ok(draft)
+        };
+        let drafts = payloads.iter().map(write).collect::<io::Result<Vec<_>>>()?;
+        drafts.iter().try_for_each(|draft| draft.file.sync())?;
+        let names = drafts.iter().zip(payloads).map(|(draft, (key, _))| (draft.scratch.path.clone(), key));
+        self.publish(&names.collect::<Vec<_>>())
+    }
+
+    /// The spaces that have a folder of payloads.
+    pub fn spaces(&self) -> io::Result<Vec<SpaceId>> {
+        Ok(self.disk.list("payloads")?.iter().filter_map(|name| name.parse().ok()).collect())
+    }
+}
+
 /// A complete payload that belongs to no tree yet. Dropping it leaves nothing.
 #[derive(Debug)]
 pub struct Draft {

@@ -237,11 +237,13 @@ struct Relay<'a> {
 impl Relay<'_> {
     async fn frame(&self, frame: Bytes) {
         let budget = &self.links.budgets[self.lane as usize];
-        let cost = (frame.len() + FRAME_OVERHEAD_BYTES).min(CONNECTION_BYTES) as u32;
-        let lane_cost = (frame.len() + FRAME_OVERHEAD_BYTES).min(LANE_BYTES) as u32;
+        // Or else a copy would move only so far in each turn of the core.
+        let len = if self.lane == Lane::Peers && instep_node::is_piece(&frame) { 0 } else { frame.len() };
+        let cost = (len + FRAME_OVERHEAD_BYTES).min(CONNECTION_BYTES) as u32;
+        let lane_cost = (len + FRAME_OVERHEAD_BYTES).min(LANE_BYTES) as u32;
         let room = [acquire(&self.bytes, cost).await, acquire(&budget.bytes, lane_cost).await];
         let conn = self.conn;
-        if frame.len() <= if self.lane == Lane::Peers { QUICK_PEER_FRAME_BYTES } else { QUICK_FRAME_BYTES } {
+        if len <= if self.lane == Lane::Peers { QUICK_PEER_FRAME_BYTES } else { QUICK_FRAME_BYTES } {
             return self.post(decode(conn, frame, room));
         }
         let decoder = acquire(&budget.decoders, 1).await;

@@ -2,14 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use instep_model::{Kind, SpaceId, TreeId, TypeName};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use instep_model::{Kind, TreeId};
 
 use crate::{
     Error, Offset, Result, Store, Stub, Tip,
     folder::Upgrade,
     index::TableId,
-    stub::{Edition, tree_key, tree_of},
+    stub::{edition, tree_key, tree_of},
 };
 
 /// How many stubs or records go by between two commits of an upgrade.
@@ -56,8 +55,8 @@ struct Indexing {
 impl Indexing {
     fn new(store: &Store, number: u64, tree: TreeId) -> Self {
         // Entries of an earlier edition may name records that are sound, and no longer part of the history.
-        let edition = xxh3_64_with_seed(&tree.0, store.index.folder.salt ^ store.index.position());
-        let done = Tip { edition: Edition::new(edition | 1), ..Tip::default() };
+        let edition = edition(tree, store.index.folder.salt ^ store.index.position());
+        let done = Tip { edition, ..Tip::default() };
         Self { number, tree, done, next: None, offsets: Vec::new() }
     }
 
@@ -115,11 +114,6 @@ impl Store {
             self.backlog.trees.insert((number, tree));
         }
         Ok(())
-    }
-
-    /// Has the scrub index those of a type's long histories that are not. Until then they are only slow.
-    pub fn index_histories(&mut self, space: SpaceId, ty: &TypeName) {
-        self.backlog.types.extend(self.index.catalog.number(space, ty).map(|number| (number, Vec::new())));
     }
 
     /// Whether [`Store::scrub`] has histories to index.

@@ -21,6 +21,9 @@ const FIRST_MILESTONES: u64 = 4;
 const CHANGE: u8 = 0;
 const MILESTONE: u8 = 1;
 
+/// Added to an offset that counts from the start of its type's content, which is the extent that a copy has brought.
+pub(crate) const RELATIVE: Offset = 1 << 50;
+
 /// How a change relates to a stored history.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Fit {
@@ -69,25 +72,33 @@ fn stem(key: &[u8]) -> &[u8] {
 }
 
 /// An entry's place, and the rest of its value.
-fn entry<'a>(key: &[u8], value: &'a [u8]) -> Result<(Place, &'a [u8]), Malformed> {
+fn entry<'a>(key: &[u8], value: &'a [u8], content_start: Offset) -> Result<(Place, &'a [u8]), Malformed> {
     let input = &mut Reader::new(value);
-    Ok((Place { ordinal: last_number(key), offset: input.varint()? }, input.rest()))
+    let stored = input.varint()?;
+    let offset = stored.checked_sub(RELATIVE).map_or(stored, |offset| offset.saturating_add(content_start));
+    Ok((Place { ordinal: last_number(key), offset }, input.rest()))
+}
+
+/// Passes on the entries for the last change of an indexed history.
+pub(crate) fn for_each_place(number: u64, tip: &Tip, id: ChangeId, long: u64, mut each: impl FnMut(&[u8], &[u8])) {
+    let Some((edition, offset)) = tip.edition.zip(tip.last) else { return };
+    let mut value = Vec::new();
+    put_varint(&mut value, offset);
+    each(&key(number, edition, Some(id), tip.length), &value);
+    if tip.length.is_multiple_of(long / FIRST_MILESTONES) {
+        // So the heads never take more than an id for each change.
+        if tip.length.is_multiple_of(tip.heads.len().next_power_of_two() as u64) {
+            tip.heads.encode(&mut value);
+        }
+        each(&key(number, edition, None, tip.length), &value);
+    }
 }
 
 impl Index {
     /// Adds the entries for the last change of an indexed history.
     pub fn put_place(&mut self, number: u64, tip: &Tip, id: ChangeId) {
-        let Some((edition, offset)) = tip.edition.zip(tip.last) else { return };
-        let mut value = Vec::new();
-        put_varint(&mut value, offset);
-        self.put(TableId::Changes, &key(number, edition, Some(id), tip.length), Some(&value));
-        if tip.length.is_multiple_of(self.folder.long_history() / FIRST_MILESTONES) {
-            // So the heads never take more than an id for each change.
-            if tip.length.is_multiple_of(tip.heads.len().next_power_of_two() as u64) {
-                tip.heads.encode(&mut value);
-            }
-            self.put(TableId::Changes, &key(number, edition, None, tip.length), Some(&value));
-        }
+        let long = self.folder.long_history();
+        for_each_place(number, tip, id, long, |key, value| self.put(TableId::Changes, key, Some(value)));
     }
 }
 
@@ -97,6 +108,7 @@ pub(crate) struct Places<'a> {
     tree: Tree<'a>,
     number: u64,
     edition: Edition,
+    content_start: Offset,
     pub last: Place,
 }
 
@@ -104,16 +116,18 @@ impl<'a> Places<'a> {
     /// `None` if the history is short, or its index cannot be trusted.
     pub fn of(tree: Tree<'a>, tip: &Tip) -> Option<Self> {
         let (edition, offset) = tip.edition.zip(tip.last).filter(|_| tree.store.trusts_places())?;
-        let number = tree.store.index.catalog.number(tree.space, tree.ty)?;
-        Some(Self { tree, number, edition, last: Place { ordinal: tip.length, offset: tree.store.stand_in(offset) } })
+        let (number, state) = tree.store.index.catalog.find(tree.space, tree.ty)?;
+        let last = Place { ordinal: tip.length, offset: tree.store.stand_in(offset) };
+        Some(Self { tree, number, edition, content_start: state.content.start, last })
     }
 
     /// Where a change is. On a device, `None` proves nothing unless [`Store::trusts_places`] afterwards.
     pub fn find(&self, id: ChangeId) -> Result<Option<Place>> {
         let (table, sought) =
             (self.tree.store.index.table(TableId::Changes), key(self.number, self.edition, Some(id), 0));
-        let read =
-            |key: &[u8], value: &[u8]| entry(key, value).ok().filter(|_| stem(key) == stem(&sought)).map(|it| it.0);
+        let read = |key: &[u8], value: &[u8]| {
+            entry(key, value, self.content_start).ok().filter(|_| stem(key) == stem(&sought)).map(|it| it.0)
+        };
         // Only the record has the whole id.
         let is_it = |place: Place| Ok::<_, Error>(place <= self.last && self.tree.id_at(place.offset)? == id);
         match table.sole(&sought[..PREFIX_KEY_BYTES], read)? {
@@ -139,8 +153,9 @@ impl<'a> Places<'a> {
     pub fn milestones(&self, from: u64) -> impl Iterator<Item = Result<Milestone>> + use<'a> {
         let (first, last) = (key(self.number, self.edition, None, from), self.last);
         let entries = self.tree.store.index.table(TableId::Changes).scan(stem(&first), &first);
-        let read = |key: &[u8], value: &[u8]| {
-            entry(key, value).ok().map(|(place, heads)| Milestone { place, heads: heads.to_vec() })
+        let content_start = self.content_start;
+        let read = move |key: &[u8], value: &[u8]| {
+            entry(key, value, content_start).ok().map(|(place, heads)| Milestone { place, heads: heads.to_vec() })
         };
         entries.map(read).take_while(move |found| !found.as_ref().is_ok_and(|found| found.place > last))
     }

@@ -186,6 +186,11 @@ impl Link {
     /// The record's offsets count from `origin`.
     pub fn read(input: &mut Reader<'_>, origin: Offset) -> Result<Self, Malformed> {
         let previous = input.varint()?.checked_sub(1).map(|previous| previous.saturating_add(origin));
+        Self::read_after(previous, input)
+    }
+
+    /// [`Link::read`], from the change's id on.
+    pub fn read_after(previous: Option<Offset>, input: &mut Reader<'_>) -> Result<Self, Malformed> {
         let id = ChangeId(input.array()?);
         Ok(Self { previous, id, author: DeviceId(input.array()?), parents: Heads::decode(input)? })
     }

@@ -6,6 +6,7 @@ use instep_model::{
     ChangeId, Heads, Prefix, TreeId,
     codec::{Malformed, Reader, put_varint},
 };
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Offset;
 
@@ -27,6 +28,11 @@ const TOMBSTONE: u64 = 1 << 50;
 
 /// Names one indexing of one long history.
 pub type Edition = NonZeroU64;
+
+/// An edition that no other tree has, nor this one with another `seed`.
+pub fn edition(tree: TreeId, seed: u64) -> Option<Edition> {
+    Edition::new(xxh3_64_with_seed(&tree.0, seed) | 1)
+}
 
 /// The end of a tree's stored history.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]

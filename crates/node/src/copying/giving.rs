@@ -3,72 +3,100 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use instep_model::{NodeIndex, SpaceId};
-use instep_store::{Export, Logged, Result};
+use instep_payload::Files;
+use instep_store::{Export, Logged, Pace, Result};
 use instep_wire::{ConnId, Now};
 
-use super::{Note, WINDOW_BYTES};
+use super::{Note, OF_STORE, Want, parcels::Parcels, window::Window};
 use crate::{
     Output,
-    message::{Message, PIECE_MARK},
+    message::Message,
     peers::{HEARTBEAT, Peers, SILENCE},
     shared::Shared,
 };
 
-#[derive(Default)]
-pub(crate) struct Giving(BTreeMap<ConnId, Gift>);
+/// One job reads this part of the window, and at least so much.
+const JOBS_IN_WINDOW: u64 = 16;
+const LEAST_JOB_BYTES: u64 = 4 << 20;
+
+pub(crate) struct Giving {
+    files: Files,
+    gifts: BTreeMap<ConnId, Gift>,
+}
 
 struct Gift {
     /// `None` once all has been sent.
     export: Option<Export>,
+    parcels: Parcels,
     heard: Now,
-    sent_bytes: u64,
-    written_bytes: u64,
+    window: Window,
+    may_proceed: bool,
     /// For a new owner, whose copy protects no data yet: when the next records may go.
     paced_until: Option<Now>,
 }
 
 impl Giving {
+    pub fn new(files: Files) -> Self {
+        Self { files, gifts: BTreeMap::new() }
+    }
+
     /// Takes a peer's [`Note::Want`].
-    pub fn begin(&mut self, shared: &mut Shared, conn: ConnId, peer: NodeIndex, stage: (u64, u8), spaces: &[SpaceId]) {
+    pub fn begin(&mut self, shared: &mut Shared, conn: ConnId, peer: NodeIndex, want: &Want) {
         let (me, ledger) = (shared.me(), &shared.ledger);
+        let spaces = || want.spaces.iter().map(|(space, _)| *space);
         let can_give =
-            |space: &SpaceId| shared.peek_place(*space).lane(peer, me).is_some() && shared.log.has_saved(*space);
-        if !ledger.confirmed || ledger.layout.stage() != stage || spaces.is_empty() || !spaces.iter().all(can_give) {
+            |space: SpaceId| shared.peek_place(space).lane(peer, me).is_some() && shared.log.has_saved(space);
+        let is_current = ledger.confirmed && ledger.layout.stage() == want.stage;
+        let Some(first) = spaces().next().filter(|_| is_current && spaces().all(can_give)) else {
             return fail(shared, conn);
-        }
-        let floors = spaces.iter().map(|space| (*space, ledger.dropped.get(space).copied().unwrap_or(0))).collect();
-        let visible = spaces.iter().map(|space| shared.log.visible_to(*space)).fold(shared.log.synced(), u64::min);
-        let export = Some(shared.log.store.export(floors, visible, PIECE_MARK, shared.boot().0));
-        let paced_until = (!shared.peek_place(spaces[0]).is_owner(peer)).then_some(shared.now);
-        self.0.insert(conn, Gift { export, heard: shared.now, sent_bytes: 0, written_bytes: 0, paced_until });
+        };
+        let floors = spaces().map(|space| (space, ledger.dropped.get(&space).copied().unwrap_or(0))).collect();
+        let visible = spaces().map(|space| shared.log.visible_to(space)).fold(shared.log.synced(), u64::min);
+        let with_payloads = want.spaces.iter().filter_map(|(space, is_wanted)| is_wanted.then_some(*space));
+        let gift = Gift {
+            export: Some(shared.log.store.export(floors, visible, OF_STORE, shared.boot().0)),
+            parcels: Parcels::new(self.files.clone(), with_payloads.collect()),
+            heard: shared.now,
+            window: Window::default(),
+            may_proceed: false,
+            paced_until: (!shared.peek_place(first).is_owner(peer)).then_some(shared.now),
+        };
+        self.gifts.insert(conn, gift);
     }
 
     pub fn has(&self, conn: ConnId) -> bool {
-        self.0.contains_key(&conn)
+        self.gifts.contains_key(&conn)
     }
 
-    /// Takes a [`Note::Written`], which is also the taker's heartbeat.
-    pub fn written(&mut self, conn: ConnId, bytes: u64, now: Now) {
-        self.0.entry(conn).and_modify(|gift| (gift.written_bytes, gift.heard) = (bytes.min(gift.sent_bytes), now));
+    /// Takes a taker's further notes, which are also its heartbeat. Returns false if it is none of those.
+    pub fn hear(&mut self, conn: ConnId, note: &Note, now: Now) -> bool {
+        let Some(gift) = self.gifts.get_mut(&conn) else { return true };
+        match note {
+            Note::Proceed => gift.may_proceed = true,
+            Note::Written(bytes) => gift.window.written(*bytes),
+            _ => return false,
+        }
+        gift.heard = now;
+        true
     }
 
     /// Sees each change that enters the index.
     pub fn note(&mut self, logged: &Logged) {
-        self.0.values_mut().filter_map(|gift| gift.export.as_mut()).for_each(|export| export.note(logged));
+        self.gifts.values_mut().filter_map(|gift| gift.export.as_mut()).for_each(|export| export.note(logged));
     }
 
     pub fn closed(&mut self, conn: ConnId) {
-        self.0.remove(&conn);
+        self.gifts.remove(&conn);
     }
 
     /// Ends all copies, since the index or the map is no longer what they have been read from.
     pub fn close_all(&mut self, shared: &mut Shared) {
-        shared.outputs.extend(std::mem::take(&mut self.0).into_keys().map(|conn| Output::Close { conn }));
+        shared.outputs.extend(std::mem::take(&mut self.gifts).into_keys().map(|conn| Output::Close { conn }));
     }
 
     /// Sends what has been read. On the `beat` the takers' indexes are brought up to date.
     pub fn advance(&mut self, shared: &mut Shared, peers: &Peers, beat: bool) {
-        self.0.retain(|&conn, gift| {
+        self.gifts.retain(|&conn, gift| {
             if shared.now >= gift.heard + SILENCE {
                 shared.outputs.push_back(Output::Close { conn });
                 return false;
@@ -82,7 +110,7 @@ impl Giving {
     }
 
     pub fn next_wake(&self, now: Now) -> Option<Now> {
-        self.0.values().filter_map(|gift| gift.paced_until).filter(|at| *at > now).min()
+        self.gifts.values().filter_map(|gift| gift.paced_until).filter(|at| *at > now).min()
     }
 }
 
@@ -96,24 +124,28 @@ impl Gift {
         let Some(export) = &mut self.export else { return Ok(()) };
         if beat {
             export.begin_round();
+            self.window.beat();
             shared.send_frame(conn, Default::default());
         }
-        let mut jobs = Vec::new();
+        let job_bytes = LEAST_JOB_BYTES.max(self.window.bytes() / JOBS_IN_WINDOW);
+        let (pace, mut jobs) = (Pace { job_bytes, reads_records: self.may_proceed }, Vec::new());
         // Sending makes room for further jobs.
         for _ in 0..2 {
-            shared.busy |= export.advance(&shared.log.store, |space| shared.log.visible_to(space), &mut jobs)?;
-            while self.sent_bytes - self.written_bytes < WINDOW_BYTES
-                && let Some(piece) = export.next_piece(self.paced_until.is_none_or(|at| at <= shared.now))
+            shared.busy |= export.advance(&shared.log.store, |space| shared.log.visible_to(space), pace, &mut jobs)?;
+            self.parcels.advance(export, job_bytes, &mut jobs);
+            while self.window.has_room()
+                && let is_due = self.paced_until.is_none_or(|at| at <= shared.now)
+                && let Some(piece) = export.next_piece(is_due).or_else(|| self.parcels.pieces.pop_front_if(|_| is_due))
             {
                 let takes = Duration::from_secs_f64(piece.len() as f64 / shared.config.copy_bytes_per_s.max(1) as f64);
                 self.paced_until = self.paced_until.map(|at| at.max(shared.now.saturating_sub(HEARTBEAT)) + takes);
-                self.sent_bytes += piece.len() as u64;
+                self.window.sent(piece.len());
                 shared.counters.shipped_bytes += piece.len() as u64;
                 shared.send_frame(conn, piece);
             }
         }
         shared.outputs.extend(jobs.into_iter().map(Output::Job));
-        if let Some(cuts) = export.cuts() {
+        if let Some(cuts) = export.cuts().filter(|_| self.parcels.is_idle()) {
             let covers = cuts.iter().map(|(space, cut)| (*space, peers.covered_by_copy(shared, *space, *cut)));
             shared.send(conn, &Message::Copy(Note::Done(covers.collect())));
             self.export = None;

@@ -10,30 +10,49 @@
 //!                      │  └────────┴─ fails ─┴─────────┘                     │
 //!                      └───────────────── no source is left ─────────────────┘
 //! ```
+//!
+//! Pieces and jobs pass through the nodes' own threads, whose turns can be tens of milliseconds apart. So no step does a
+//! fixed small amount in a turn: the window grows with the rate, and a job takes all that is waiting.
 
 mod giving;
+mod parcels;
 mod sources;
 mod taking;
 mod transfer;
+mod window;
 
 pub(crate) use giving::Giving;
 use instep_model::SpaceId;
+use instep_store::Mark;
 use instep_wire::Position;
 use serde::{Deserialize, Serialize};
 pub(crate) use taking::Taking;
 
-/// The most bytes of pieces that are sent and not yet written.
-const WINDOW_BYTES: u64 = 16 << 20;
+use crate::message::PIECE_MARK;
+
+/// What a piece starts with, if it is the store's, and if it is a large payload.
+const OF_STORE: Mark = [PIECE_MARK, 0];
+const OF_PAYLOAD: Mark = [PIECE_MARK, 1];
 
 /// What the two ends of a copy say, besides its pieces.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Note {
-    /// Taker, first: asks for these spaces, if the giver is at this stage of the map.
-    Want { stage: (u64, u8), spaces: Vec<SpaceId> },
+    /// Taker, first: asks for a copy.
+    Want(Want),
+    /// Taker: the records and payloads may come too. Until then the giver sends the index, and keeps it current.
+    Proceed,
     /// Taker: it has written this many bytes of pieces.
     Written(u64),
     /// Giver, last: for each space, how far the copy covers the log of each owner. The giver's own comes first.
     Done(Vec<(SpaceId, Vec<Position>)>),
     /// Giver, last: it cannot read them.
     Failed,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Want {
+    /// The giver has to be at this stage of the map.
+    stage: (u64, u8),
+    /// Each with whether its large payloads are wanted too.
+    spaces: Vec<(SpaceId, bool)>,
 }

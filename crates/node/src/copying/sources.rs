@@ -19,6 +19,9 @@ const CLASSES: [u64; 2] = [1 << 14, 1 << 20];
 /// The most spaces in one copy.
 const COPY_SPACES: usize = 1024;
 
+/// The number of a class of size, from the smallest.
+pub(super) type Class = usize;
+
 #[derive(Default)]
 pub(super) struct Sources(BTreeMap<SpaceId, Wanted>);
 
@@ -35,7 +38,8 @@ struct Wanted {
 /// What to do about the spaces that no copy is under way for.
 #[derive(Default)]
 pub(super) struct Plan {
-    pub copies: Vec<(NodeIndex, Vec<SpaceId>)>,
+    /// Those with the fewest trees come first.
+    pub copies: Vec<((Class, NodeIndex), Vec<SpaceId>)>,
     pub streams: Vec<SpaceId>,
 }
 
@@ -78,8 +82,11 @@ impl Sources {
                 wanted.idle_since = Some(since.max(now.saturating_sub(RETRY)));
             }
         }
-        let copies =
-            classes.iter().flat_map(|((_, peer), all)| all.chunks(COPY_SPACES).map(|some| (*peer, some.to_vec())));
-        Plan { copies: copies.collect(), streams }
+        let copies = classes.iter().flat_map(|(key, all)| all.chunks(COPY_SPACES).map(|some| (*key, some.to_vec())));
+        let mut copies: Vec<_> = copies.collect();
+        copies.sort_by_cached_key(|(_, spaces)| {
+            spaces.iter().map(|space| self.0[space].trees).fold(0, u64::saturating_add)
+        });
+        Plan { copies, streams }
     }
 }

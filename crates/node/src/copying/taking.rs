@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use instep_disk::Job;
 use instep_model::{DeviceId, NodeIndex, SpaceId};
+use instep_payload::Files;
 use instep_store::{Error, Shown};
 use instep_wire::ConnId;
 
 use super::{
-    Note,
-    sources::Sources,
+    Note, Want,
+    sources::{Class, Sources},
     transfer::{Transfer, Work},
 };
 use crate::{
@@ -21,8 +22,13 @@ use crate::{
     shared::Shared,
 };
 
-#[derive(Default)]
+/// How many copies of one class bring records at a time. Dozens would leave the others' indexes too little of the link.
+const PROCEEDING: usize = 3;
+
 pub(crate) struct Taking {
+    files: Files,
+    /// The spaces that had payloads here at the start. They fetch only those that they lack.
+    with_payloads: BTreeSet<SpaceId>,
     sources: Sources,
     /// The spaces that are left to the streams, although nothing of them may have come yet.
     streamed: BTreeSet<SpaceId>,
@@ -44,6 +50,12 @@ enum Failure {
 }
 
 impl Taking {
+    pub fn new(files: Files) -> Self {
+        let with_payloads = files.spaces().into_iter().flatten().collect();
+        let (sources, streamed, transfers, shown) = Default::default();
+        Self { files, with_payloads, sources, streamed, transfers, last_number: 0, shown, has_news: false }
+    }
+
     /// The spaces whose heads are here, and whose records are on their way.
     pub fn shown(&self) -> &BTreeMap<SpaceId, Shown> {
         &self.shown
@@ -72,8 +84,9 @@ impl Taking {
             return shared.outputs.push_back(Output::Close { conn });
         };
         (transfer.conn, transfer.heard) = (Some(conn), shared.now);
-        let want = Note::Want { stage: shared.ledger.layout.stage(), spaces: transfer.spaces.clone() };
-        shared.send(conn, &Message::Copy(want));
+        let spaces = transfer.spaces.iter().map(|space| (*space, !self.with_payloads.contains(space))).collect();
+        shared.send(conn, &Message::Copy(Note::Want(Want { stage: shared.ledger.layout.stage(), spaces })));
+        self.let_proceed(shared);
     }
 
     /// The copy that uses a connection.
@@ -86,7 +99,7 @@ impl Taking {
         transfer.heard = shared.now;
         match frame {
             Frame::Heartbeat => {}
-            Frame::Piece(piece) => _ = (!transfer.arrived(piece)).then(|| self.fail(shared, number, Failure::Refused)),
+            Frame::Piece(piece) => _ = (!transfer.arrived(&piece)).then(|| self.fail(shared, number, Failure::Refused)),
             Frame::Peer(Message::Copy(Note::Done(covers)), _) => {
                 transfer.covers = Some(covers);
                 shared.outputs.extend(transfer.conn.take().map(|conn| Output::Close { conn }));
@@ -123,14 +136,15 @@ impl Taking {
         while let Some(&number) = self.transfers.keys().next() {
             self.end(shared, number);
         }
-        *self = Self { last_number: self.last_number, ..Self::default() };
+        (self.sources, self.streamed) = Default::default();
     }
 
     /// Moves every copy on, and begins those that are due.
     pub fn advance(&mut self, shared: &mut Shared, peers: &mut Peers, beat: bool) {
         let mut failed = Vec::new();
         for (&number, transfer) in &mut self.transfers {
-            let outcome = transfer.advance(shared, beat, &mut |shown| _ = self.shown.insert(shown.space, shown));
+            let outcome =
+                transfer.advance(shared, &self.files, beat, &mut |shown| _ = self.shown.insert(shown.space, shown));
             let is_silent = transfer.covers.is_none() && shared.now >= transfer.heard + SILENCE;
             match outcome.inspect_err(|error| tracing::warn!(%error, "cannot take a copy")) {
                 Err(Error::Damaged(_) | Error::Invalid(_)) => failed.push((number, Failure::Refused)),
@@ -139,11 +153,12 @@ impl Taking {
             }
         }
         failed.into_iter().for_each(|(number, failure)| self.fail(shared, number, failure));
+        self.let_proceed(shared);
         if !std::mem::take(&mut self.has_news) && !beat {
             return;
         }
         let plan = self.sources.plan(shared, peers);
-        plan.copies.into_iter().for_each(|(source, spaces)| self.begin(shared, peers, source, spaces));
+        plan.copies.into_iter().for_each(|((class, source), spaces)| self.begin(shared, peers, source, class, spaces));
         if !plan.streams.is_empty() {
             tracing::warn!(spaces = plan.streams.len(), "no owner can give a copy; reading their logs instead");
             plan.streams.iter().for_each(|space| self.sources.remove(space));
@@ -152,13 +167,28 @@ impl Taking {
         }
     }
 
-    fn begin(&mut self, shared: &mut Shared, peers: &mut Peers, source: NodeIndex, spaces: Vec<SpaceId>) {
+    /// Lets the earliest copies of each class bring their records.
+    fn let_proceed(&mut self, shared: &mut Shared) {
+        let mut counts = BTreeMap::<Class, usize>::new();
+        for transfer in self.transfers.values().filter(|it| it.proceeds && it.covers.is_none()) {
+            *counts.entry(transfer.class).or_default() += 1;
+        }
+        for transfer in self.transfers.values_mut().filter(|it| !it.proceeds) {
+            let count = counts.entry(transfer.class).or_default();
+            if let Some(conn) = transfer.conn.filter(|_| *count < PROCEEDING) {
+                (transfer.proceeds, *count) = (true, *count + 1);
+                shared.send(conn, &Message::Copy(Note::Proceed));
+            }
+        }
+    }
+
+    fn begin(&mut self, shared: &mut Shared, peers: &mut Peers, source: NodeIndex, class: Class, spaces: Vec<SpaceId>) {
         self.last_number += 1;
         let (number, now) = (self.last_number, shared.now);
         match shared.log.store.import(number, spaces.iter().copied().collect()) {
             Ok(import) => {
                 tracing::info!(source, spaces = spaces.len(), "copying spaces");
-                self.transfers.insert(number, Transfer::new(source, spaces, import, now));
+                self.transfers.insert(number, Transfer::new(source, class, spaces, import, now));
                 peers.dial_for(shared, source, Dial::Copy(number));
             }
             Err(error) => {

@@ -5,27 +5,34 @@ use std::{collections::VecDeque, io};
 use bytes::Bytes;
 use instep_disk::{Job, Ticket};
 use instep_model::{NodeIndex, SpaceId};
-use instep_store::{Build, Built, Import, Result, Shown, Taken};
+use instep_payload::Files;
+use instep_store::{Build, Built, Import, Records, Result, Shown, Taken};
 use instep_wire::{ConnId, Now, Position};
 
-use super::{Note, WINDOW_BYTES};
+use super::{Note, OF_PAYLOAD, OF_STORE, parcels, sources::Class, window};
 use crate::{Output, message::Message, shared::Shared};
 
-/// About how many bytes of pieces one job takes.
-const JOB_BYTES: usize = 2 << 20;
+/// The most bytes of pieces that one job takes in, and that one writes.
+const TAKEN_BYTES: u64 = 64 << 20;
+const WRITTEN_BYTES: u64 = 16 << 20;
+/// How many jobs write records at a time, and how many payloads. One of them is mostly in an fsync.
+const WRITERS: usize = 3;
 
 pub(super) struct Transfer {
     pub source: NodeIndex,
+    pub class: Class,
     pub spaces: Vec<SpaceId>,
     /// From the answer to the dial until the giver's last word.
     pub conn: Option<ConnId>,
     pub heard: Now,
+    /// Whether the giver has been told to send the records.
+    pub proceeds: bool,
     /// That last word.
     pub covers: Option<Vec<(SpaceId, Vec<Position>)>>,
     pub work: Work,
-    pieces: VecDeque<Bytes>,
-    /// The jobs that write records, each with the bytes of the pieces that they came in.
-    writes: VecDeque<(Option<Ticket<io::Result<()>>>, u64)>,
+    pieces: Queue<Bytes>,
+    records: Writes<Records>,
+    payloads: Writes<Bytes>,
     received_bytes: u64,
     pub written_bytes: u64,
 }
@@ -33,53 +40,124 @@ pub(super) struct Transfer {
 #[derive(Default)]
 pub(super) enum Work {
     Waiting(Box<Import>),
-    Taking(Ticket<(Box<Import>, Result<Taken>)>, u64),
+    Taking(Ticket<(Box<Import>, Result<AllTaken>)>),
     Building(Build),
     Built(Built),
     #[default]
     Over,
 }
 
-impl Transfer {
-    pub fn new(source: NodeIndex, spaces: Vec<SpaceId>, import: Import, now: Now) -> Self {
-        let (conn, covers, pieces, writes) = Default::default();
-        let work = Work::Waiting(import.into());
-        Self { source, spaces, conn, heard: now, covers, work, pieces, writes, received_bytes: 0, written_bytes: 0 }
+/// Something, and the length of the piece that it came in.
+type Counted<T> = (T, u64);
+type AllTaken = Vec<Counted<Taken>>;
+
+struct Queue<T>(VecDeque<Counted<T>>);
+
+impl<T> Queue<T> {
+    /// All that waits, up to about so many bytes.
+    fn take(&mut self, most_bytes: u64) -> Vec<Counted<T>> {
+        let mut bytes = 0;
+        std::iter::from_fn(|| self.0.pop_front_if(|_| bytes < most_bytes).inspect(|(_, len)| bytes += len)).collect()
+    }
+}
+
+/// What waits to be written, and the jobs that are writing.
+struct Writes<T> {
+    waiting: Queue<T>,
+    jobs: Vec<Counted<Ticket<io::Result<()>>>>,
+}
+
+impl<T: Send + 'static> Writes<T> {
+    fn new() -> Self {
+        Self { waiting: Queue(VecDeque::new()), jobs: Vec::new() }
     }
 
-    /// Queues a piece. Returns false if the giver has not kept to its window.
-    pub fn arrived(&mut self, piece: Bytes) -> bool {
-        let is_within = self.received_bytes - self.written_bytes < WINDOW_BYTES;
+    /// Starts further jobs, and returns how many bytes of pieces those that have ended wrote.
+    fn advance(
+        &mut self,
+        shared: &mut Shared,
+        write: impl Fn(Vec<T>) -> io::Result<()> + Clone + Send + 'static,
+    ) -> io::Result<u64> {
+        let mut written_bytes = 0;
+        for (job, bytes) in std::mem::take(&mut self.jobs) {
+            match job.take().transpose()? {
+                Some(()) => written_bytes += bytes,
+                None => self.jobs.push((job, bytes)),
+            }
+        }
+        while self.jobs.len() < WRITERS && !self.waiting.0.is_empty() {
+            let (items, lens): (Vec<_>, Vec<_>) = self.waiting.take(WRITTEN_BYTES).into_iter().unzip();
+            let write = write.clone();
+            let (job, ticket) = Job::new("write a copy", move || write(items));
+            self.jobs.push((ticket, lens.iter().sum()));
+            shared.outputs.push_back(Output::Job(job));
+        }
+        Ok(written_bytes)
+    }
+}
+
+impl Transfer {
+    pub fn new(source: NodeIndex, class: Class, spaces: Vec<SpaceId>, import: Import, now: Now) -> Self {
+        Self {
+            source,
+            class,
+            spaces,
+            conn: None,
+            heard: now,
+            proceeds: false,
+            covers: None,
+            work: Work::Waiting(import.into()),
+            pieces: Queue(VecDeque::new()),
+            records: Writes::new(),
+            payloads: Writes::new(),
+            received_bytes: 0,
+            written_bytes: 0,
+        }
+    }
+
+    /// Queues a piece. Returns false if it is of no known kind, or the giver has not kept to its window.
+    pub fn arrived(&mut self, piece: &Bytes) -> bool {
+        let (queue, rest) = match piece.split_first_chunk() {
+            Some((&OF_STORE, rest)) => (&mut self.pieces, rest),
+            Some((&OF_PAYLOAD, rest)) => (&mut self.payloads.waiting, rest),
+            _ => return false,
+        };
+        let is_within = self.received_bytes - self.written_bytes < window::MOST_BYTES;
         self.received_bytes += piece.len() as u64;
-        self.pieces.push_back(piece.slice(1..));
+        queue.0.push_back((piece.slice_ref(rest), piece.len() as u64));
         is_within
     }
 
     /// Collects what jobs have done, and starts the next. On the `beat` it speaks even if it has nothing new to say.
-    pub fn advance(&mut self, shared: &mut Shared, beat: bool, shown: &mut impl FnMut(Shown)) -> Result<()> {
+    pub fn advance(
+        &mut self,
+        shared: &mut Shared,
+        files: &Files,
+        beat: bool,
+        shown: &mut impl FnMut(Shown),
+    ) -> Result<()> {
         let written_before = self.written_bytes;
-        if let Work::Taking(ticket, bytes) = &self.work
-            && let Some((import, taken)) = ticket.take()
+        if let Work::Taking(ticket) = &self.work
+            && let Some((import, all)) = ticket.take()
         {
-            let taken = taken?;
-            let (job, ticket) = taken.write.unzip();
-            taken.shown.into_iter().for_each(shown);
-            shared.outputs.extend(job.map(Output::Job));
-            self.writes.push_back((ticket, *bytes));
+            for (taken, bytes) in all? {
+                taken.shown.into_iter().for_each(&mut *shown);
+                match taken.records {
+                    Some(records) => self.records.waiting.0.push_back((records, bytes)),
+                    None => self.written_bytes += bytes,
+                }
+            }
             self.work = Work::Waiting(import);
         }
-        while let Some(outcome) =
-            self.writes.front().and_then(|(job, _)| job.as_ref().map_or(Some(Ok(())), Ticket::take))
-        {
-            outcome?;
-            self.written_bytes += self.writes.pop_front().map_or(0, |(_, bytes)| bytes);
-        }
+        let files = files.clone();
+        self.written_bytes += self.records.advance(shared, |all| all.into_iter().try_for_each(Records::write))?;
+        self.written_bytes += self.payloads.advance(shared, move |all| parcels::store(&files, &all))?;
         if let Some(conn) = self.conn.filter(|_| beat || self.written_bytes > written_before) {
             shared.send(conn, &Message::Copy(Note::Written(self.written_bytes)));
         }
         self.work = match std::mem::take(&mut self.work) {
-            Work::Waiting(import) if !self.pieces.is_empty() => self.take_pieces(shared, import),
-            Work::Waiting(import) if self.covers.is_some() && self.writes.is_empty() => {
+            Work::Waiting(import) if !self.pieces.0.is_empty() => self.take_pieces(shared, import),
+            Work::Waiting(import) if self.covers.is_some() && self.written_bytes == self.received_bytes => {
                 let (build, jobs) = shared.log.store.build(*import)?;
                 shared.outputs.extend(jobs.into_iter().map(Output::Job));
                 Work::Building(build)
@@ -91,16 +169,12 @@ impl Transfer {
     }
 
     fn take_pieces(&mut self, shared: &mut Shared, mut import: Box<Import>) -> Work {
-        let (mut pieces, mut bytes) = (Vec::new(), 0);
-        while let Some(piece) = self.pieces.pop_front_if(|_| bytes < JOB_BYTES) {
-            bytes += 1 + piece.len();
-            pieces.push(piece);
-        }
+        let pieces = self.pieces.take(TAKEN_BYTES);
         let (job, ticket) = Job::new("take a copy", move || {
-            let taken = import.take(&pieces);
+            let taken = pieces.into_iter().map(|(piece, bytes)| Ok((import.take(&piece)?, bytes))).collect();
             (import, taken)
         });
         shared.outputs.push_back(Output::Job(job));
-        Work::Taking(ticket, bytes as u64)
+        Work::Taking(ticket)
     }
 }

@@ -1,5 +1,7 @@
 //! What a copy costs, and that one space does not wait for another's.
 
+use std::time::Duration;
+
 use instep_model::SpaceId;
 use instep_wire::End;
 
@@ -79,4 +81,62 @@ fn a_restart_does_not_read_a_copy_again() {
     assert!(cluster.machines[2].disk.reads() - before < 70, "{} reads", cluster.machines[2].disk.reads() - before);
     cluster.until_ready();
     assert_eq!(cluster.read(2, space), Ok(5000));
+}
+
+#[test]
+fn a_copy_moves_many_megabytes_in_each_turn_of_busy_nodes() {
+    const GAP: Duration = Duration::from_millis(20);
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    (0..8).for_each(|_| drop(cluster.write(0, space, 1000, 16_000)));
+    (0..8).for_each(|_| drop(cluster.write(0, space, 8, 500_000)));
+    cluster.agree(space);
+    cluster.wipe(2);
+    cluster.machines.iter_mut().for_each(|machine| machine.turn_gap = GAP);
+    cluster.start(2);
+    // At two mebibytes a turn, the records alone would take 63.
+    cluster.until("it is ready", 50 * GAP, |it| it.status(2).ready);
+}
+
+#[test]
+fn copies_from_many_givers_all_show_their_digests_and_bring_their_records_a_few_at_a_time() {
+    let mut cluster = Cluster::new(9);
+    let mut spaces = Vec::new();
+    for number in 0..60 {
+        let space = cluster.create_space(&format!("depot-{number}"));
+        if cluster.owners(space).contains(&0) {
+            cluster.write(0, space, 3, 100);
+            cluster.agree(space);
+            spaces.push((space, cluster.node(0).space(space).map(|it| it.digest)));
+        }
+    }
+    cluster.wipe(0);
+    cluster.machines.iter_mut().for_each(|machine| machine.held_label = Some("read records"));
+    cluster.start(0);
+    cluster.run(seconds(1));
+    assert!(spaces.iter().all(|(space, digest)| cluster.node(0).space(*space).map(|it| it.digest) == *digest));
+    let drafts = cluster.machines[0].disk.files().iter().filter(|(path, _)| path.ends_with("/records")).count();
+    let reading: usize = cluster.machines.iter().map(|machine| machine.held_jobs()).sum();
+    assert!(drafts > 3 && reading == 3, "{reading} of {drafts} copies");
+    cluster.machines.iter_mut().for_each(|machine| machine.held_label = None);
+    cluster.until_ready();
+    assert!(spaces.iter().all(|(space, _)| cluster.read(0, *space) == Ok(3)));
+}
+
+#[test]
+fn a_payload_that_the_giver_cannot_read_is_fetched_from_the_other_owner() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    let photos = cluster.write(0, space, 2, 100_000);
+    cluster.run(seconds(1));
+    let path = cluster.payload_file(0, &photos[0]).unwrap();
+    cluster.machines[0].disk.shared().open(&path).unwrap().write_at(10, b"damage").unwrap();
+    cluster.wipe(2);
+    cluster.cut(2, 1);
+    cluster.start(2);
+    cluster.until("the copy is installed", seconds(1), |it| it.node(2).store().spaces().count() > 0);
+    assert_eq!(photos.iter().map(|photo| cluster.payload_file(2, photo).is_some()).collect::<Vec<_>>(), [false, true]);
+    cluster.blocked.clear();
+    cluster.until_ready();
+    assert!(cluster.payload_file(2, &photos[0]).is_some());
 }

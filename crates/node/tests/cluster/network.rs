@@ -51,6 +51,13 @@ pub struct Machine {
     jobs: Vec<Job>,
 }
 
+impl Machine {
+    /// How many jobs wait for `held_label` to change.
+    pub fn held_jobs(&self) -> usize {
+        self.jobs.iter().filter(|job| Some(job.label()) == self.held_label).count()
+    }
+}
+
 /// One end of a connection. The other has the id with the last bit flipped.
 struct End {
     /// `None` for the client.

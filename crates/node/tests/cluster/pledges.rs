@@ -94,23 +94,26 @@ fn a_clean_stop_pledges_at_once() {
 
 #[test]
 fn a_wiped_node_neither_votes_nor_is_ready_before_it_has_its_payloads() {
-    let (mut cluster, space) = with_space();
-    let photo = cluster.write(0, space, 1, 3_000_000).remove(0);
-    cluster.run(seconds(2));
-    cluster.wipe(2);
-    cluster.start(2);
-    while cluster.payload_file(2, &photo).is_none() {
-        assert!(!cluster.status(2).ready && !cluster.node(2).space(space).is_some_and(|it| it.serving));
-        // Payloads are read in jobs, which the peers hold back.
-        let is_held_back = cluster.now < seconds(8);
-        (0..2).for_each(|node| cluster.machines[node].held_label = is_held_back.then_some("read payloads"));
-        if cluster.now.as_millis() == 7000 {
-            assert!(cluster.status(2).waits.iter().all(|wait| wait.cause == WaitCause::Payloads));
+    // The shorter one comes with the copy of the log, and the longer is fetched after that.
+    for (bytes, cause) in [(3_000_000, WaitCause::Log), (5_000_000, WaitCause::Payloads)] {
+        let (mut cluster, space) = with_space();
+        let photo = cluster.write(0, space, 1, bytes).remove(0);
+        cluster.run(seconds(2));
+        cluster.wipe(2);
+        cluster.start(2);
+        while cluster.payload_file(2, &photo).is_none() {
+            assert!(!cluster.status(2).ready && !cluster.node(2).space(space).is_some_and(|it| it.serving));
+            // Payloads are read in jobs, which the peers hold back.
+            let is_held_back = cluster.now < seconds(8);
+            (0..2).for_each(|node| cluster.machines[node].held_label = is_held_back.then_some("read payloads"));
+            if cluster.now.as_millis() == 7000 {
+                assert!(cluster.status(2).waits.iter().all(|wait| wait.cause == cause));
+            }
+            cluster.step();
         }
-        cluster.step();
+        assert!(cluster.now >= seconds(8));
+        cluster.until_ready();
     }
-    assert!(cluster.now >= seconds(8));
-    cluster.until_ready();
 }
 
 #[test]

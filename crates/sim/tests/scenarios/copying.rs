@@ -1,5 +1,7 @@
 //! Copying spaces to an owner that has nothing of them, and the designs for that which look simpler.
 
+use std::collections::BTreeSet;
+
 use instep_model::{ChangeId, SpaceId};
 use instep_sim::{Crash, Host, Options, Tablet, World, ms, secs};
 
@@ -66,6 +68,86 @@ fn a_wiped_owners_digest_follows_the_space_before_it_has_any_record() {
     wait_ready(&mut world, c);
     assert!(has_copied(&world, c));
     world.settle();
+}
+
+#[test]
+fn a_wiped_owners_digest_follows_the_space_while_its_payloads_come() {
+    let (mut world, space, [a, b, c], writer) = filled(Options::small(11));
+    fill(&mut world, writer, "order", 4, Some(3_000_000));
+    world.settle();
+    [a, b].into_iter().for_each(|node| world.hold_jobs(node, Some("read payloads")));
+    world.wipe(c);
+    world.start(c);
+    world.run_for(secs(2));
+    fill(&mut world, writer, "order", 5, None);
+    let digest = |world: &World, node| world.node(node).space(space).map(|it| it.digest);
+    world.wait_until("the digest is current", secs(1), |world| digest(world, c) == digest(world, a));
+    assert!(!has_copied(&world, c));
+    [a, b].into_iter().for_each(|node| world.hold_jobs(node, None));
+    world.settle();
+}
+
+#[test]
+fn payloads_come_with_a_copy_and_those_that_do_not_are_fetched_after_it() {
+    let (mut world, _, [.., c], writer) = filled(Options::small(12));
+    let [usual, long] =
+        [300_000, 5_000_000].map(|bytes| world.try_create(writer, "order", Some(bytes)).unwrap().change);
+    world.settle();
+    let payloads = |world: &World| {
+        let files = world.disk(c).files();
+        files.iter().filter_map(|(path, _)| path.strip_prefix("payloads/")?.rsplit('-').next()?.parse().ok()).collect()
+    };
+    world.wipe(c);
+    world.hold_jobs(c, FINISHING);
+    world.start(c);
+    world.run_for(secs(2));
+    assert_eq!(BTreeSet::<u64>::from([40_000, 300_000]), payloads(&world));
+    world.hold_jobs(c, None);
+    wait_ready(&mut world, c);
+    assert!([usual, long].iter().all(|change| world.is_durable_on(*change, c)));
+}
+
+#[test]
+fn a_copy_brings_no_payloads_to_an_owner_that_has_kept_its_own() {
+    let (mut world, _, [a, b, c], writer) = filled(Options::small(13));
+    let photo = world.try_create(writer, "order", Some(3_000_000)).unwrap().change;
+    world.settle();
+    world.crash(c, Crash::PowerLoss);
+    let disk = world.disk(c).shared();
+    disk.remove_dir("store").and_then(|()| disk.remove("ledger-0")).and_then(|()| disk.remove("ledger-1")).unwrap();
+    let shipped = |world: &World| [a, b].map(|it| world.node(it).status().counters.shipped_bytes).iter().sum::<u64>();
+    let before = shipped(&world);
+    world.start(c);
+    wait_ready(&mut world, c);
+    assert!(has_copied(&world, c) && world.is_durable_on(photo, c) && shipped(&world) - before < 1_000_000);
+}
+
+#[test]
+fn a_copy_comes_with_the_index_of_its_long_histories() {
+    let (mut world, space, [.., c], writer) = filled(Options { nodes: 3, ..Options::small(14) });
+    let first = world.create(writer, "order");
+    (0..300).for_each(|_| _ = world.edit(writer, first.object));
+    world.settle();
+    world.wipe(c);
+    world.hold_jobs(c, FINISHING);
+    world.start(c);
+    // So that the copy does not lie at the start of its log.
+    world.run_for(secs(1));
+    world.create_space();
+    world.wait_until("it has logged that", secs(5), |world| world.node(c).status().log_bytes > 0);
+    world.hold_jobs(c, None);
+    world.wait_until("it has copied", secs(5), |world| has_copied(world, c));
+    let store = world.node(c).store();
+    let (ty, tree) = (&"order".parse().unwrap(), first.object);
+    let tip = store.stub(space, ty, tree).unwrap().unwrap().held;
+    assert!(store.is_indexed(&tip) && !store.is_indexing());
+    let ids: Vec<_> = store.history(space, ty, tree, &tip).map(|stored| stored.unwrap().change.id()).collect();
+    assert_eq!((ids.len(), store.missing(space, ty, tree, &tip, &ids).unwrap()), (301, Vec::new()));
+    world.reach_only(writer, c);
+    let fork = world.fork(writer, &first);
+    world.wait_saved(fork);
+    world.settle();
+    world.verify_disks();
 }
 
 #[test]

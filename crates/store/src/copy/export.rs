@@ -5,45 +5,36 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
-    ops::Range,
-    sync::{
-        Arc,
-        atomic::{AtomicI64, Ordering},
-    },
+    sync::Arc,
 };
 
 use bytes::Bytes;
 use instep_disk::{Job, Ticket};
-use instep_model::{
-    Prefix, SpaceId, TreeId, TypeName,
-    codec::{Malformed, Reader, put_varint},
-    limits,
-};
+use instep_model::{Prefix, SpaceId, TreeId, TypeName, codec::put_varint};
 
-use super::{CHANGED, ENTRIES, Item, RECORDS, SHOWN, SUMMARY};
-use crate::{
-    Error, Logged, Offset, Result, RootRange, Store, StubRange,
-    index::put_counted,
-    log::{HEADER_BYTES, Log, View},
-    record::{Address, CHANGE, Link, put_type},
+use super::{
+    CHANGED, Item, Mark, SHOWN, SUMMARY,
+    reading::{Pieces, Reading},
 };
+use crate::{Entry, Error, Logged, Offset, Result, Store, record::put_type};
 
-/// About how long a piece is.
-const PIECE_BYTES: usize = 256 << 10;
-/// How many jobs read at a time, and how many pieces may wait before no further one begins.
+/// How many jobs read at a time.
 const JOBS: usize = 4;
-const WAITING_PIECES: usize = 32;
-/// What one job reads: so many trees, of so many types; so much of the log; or so many single records.
-const JOB_TREES: u64 = 16 << 10;
+/// What one job reads: so many trees, of so many types; or about so many single records.
+const JOB_TREES: u64 = 32 << 10;
 const JOB_TYPES: usize = 64;
-const JOB_BYTES: u64 = 4 << 20;
-const JOB_RECORDS: usize = 4096;
+const JOB_RECORDS: usize = 8192;
 /// Reading one record by itself costs as much as reading this much of the log in order.
 const SEEK_BYTES: u64 = 8 << 10;
 /// The most records that are read one by one.
-const MOST_SEEKS: u64 = 1 << 18;
-/// How many summaries one call sends, unless a single space has more.
+const MOST_SEEKS: u64 = 1 << 22;
+/// The spaces' ends are fixed once no more than this much of the log is left to read.
+const LAST_BYTES: u64 = 4 << 20;
+/// How many summaries one call sends, unless a single space has more, and how much of the index may be waiting by then.
 const STEP_TYPES: usize = 256;
+const ROUND_BYTES: u64 = 8 << 20;
+/// How many large payloads may wait before no further records are read.
+const WAITING_PAYLOADS: usize = 1024;
 
 /// Some spaces on their way to another node. Call [`Export::note`] for each change that enters the index.
 #[derive(Debug)]
@@ -52,8 +43,10 @@ pub struct Export {
     stage: Stage,
     /// The parts of the index that no job has been given, each with about its number of trees.
     slices: VecDeque<(SpaceId, TypeName, (Prefix, Prefix), u64)>,
-    /// The records before `scanned` that no job has been given, while they are few enough to be listed.
-    listed: Vec<Offset>,
+    /// `None` once the records have turned out too many to be read one by one.
+    listing: Option<Listing>,
+    /// The listed records that no job has been given. All from `scanned` on are found by reading the log through.
+    listed: VecDeque<Offset>,
     scanned: Offset,
     /// The types whose summaries are to be sent, each with its entries that have changed.
     changed: BTreeMap<SpaceId, BTreeMap<TypeName, BTreeMap<TreeId, Item>>>,
@@ -61,203 +54,67 @@ pub struct Export {
     round: BTreeSet<SpaceId>,
     /// The spaces whose last round has been sent, each with the offset that it had reached.
     cuts: BTreeMap<SpaceId, Offset>,
-    jobs: VecDeque<Ticket<Result<Pieces>>>,
-    index: VecDeque<Bytes>,
-    content: VecDeque<Bytes>,
+    /// Each with whether it reads records from before the export began.
+    jobs: VecDeque<(Ticket<Result<Pieces>>, bool)>,
+    index: Queue,
+    content: Queue,
+    payloads: VecDeque<Entry>,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+/// From `Listing` on, rounds keep the index current.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Stage {
     Index,
-    /// Records are read up to where the spaces have got, and rounds keep the index current.
+    /// The histories of small spaces are walked, to find their records.
+    Listing,
+    Sorting,
+    /// Records are read up to where the spaces have got.
     Content,
     /// A last round fixes where each space ends, and then the rest of the records is read.
     Ending,
 }
 
-/// What all jobs of one export share.
-#[derive(Debug)]
-struct Reading {
-    mark: u8,
-    tag: u64,
-    /// Each space, and the offset up to which its records are dead.
-    floors: BTreeMap<SpaceId, Offset>,
-    shunned: Vec<Range<Offset>>,
-    /// How many more records may be listed. Once it is negative, the log is read through instead.
-    seeks_left: AtomicI64,
+#[derive(Debug, Default)]
+struct Listing {
+    most_changes: u64,
+    changes: u64,
+    /// The last records of the histories that no job has been given, and about how many records each of those has.
+    lasts: Vec<Offset>,
+    mean_length: usize,
+    found: Vec<Offset>,
 }
 
-/// What one job has read.
-struct Pieces {
-    mark: u8,
-    done: Vec<Bytes>,
-    open: Vec<u8>,
-    /// The records that the entries lead to.
-    listed: Vec<Offset>,
+/// Pieces that wait to be sent.
+#[derive(Debug, Default)]
+struct Queue {
+    pieces: VecDeque<Bytes>,
+    bytes: u64,
 }
 
-impl std::fmt::Debug for Pieces {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "{} pieces", self.done.len())
-    }
-}
-
-impl Pieces {
-    fn new(mark: u8) -> Self {
-        Self { mark, done: Vec::new(), open: Vec::new(), listed: Vec::new() }
+impl Queue {
+    fn extend(&mut self, pieces: impl Iterator<Item = Bytes>) {
+        self.pieces.extend(pieces.inspect(|piece| self.bytes += piece.len() as u64));
     }
 
-    /// The piece to which the next item goes. One that is new begins with `start`.
-    fn out(&mut self, start: &[u8]) -> &mut Vec<u8> {
-        if self.open.len() >= PIECE_BYTES {
-            self.done.push(std::mem::replace(&mut self.open, Vec::with_capacity(PIECE_BYTES + (32 << 10))).into());
-        }
-        if self.open.is_empty() {
-            self.open.push(self.mark);
-            self.open.extend_from_slice(start);
-        }
-        &mut self.open
-    }
-
-    fn put_entries(
-        &mut self,
-        kind: u8,
-        (space, ty): (SpaceId, &TypeName),
-        items: impl Iterator<Item = Result<Item>>,
-    ) -> Result<()> {
-        let (mut items, mut bytes) = (items.peekable(), Vec::new());
-        while let Some(item) = items.next() {
-            item?.encode(&mut bytes);
-            if bytes.len() >= PIECE_BYTES || items.peek().is_none() {
-                let out = self.out(&[]);
-                out.push(kind);
-                put_type(out, space, ty);
-                put_counted(out, &bytes);
-                bytes.clear();
-            }
-        }
-        Ok(())
-    }
-
-    fn finish(self) -> impl Iterator<Item = Bytes> {
-        self.done.into_iter().chain((!self.open.is_empty()).then(|| self.open.into()))
+    fn pop(&mut self) -> Option<Bytes> {
+        self.pieces.pop_front().inspect(|piece| self.bytes -= piece.len() as u64)
     }
 }
 
-/// A record of a change, cut at the fields that a copy replaces.
-struct Parts<'a> {
-    kind: u8,
-    address: &'a [u8],
-    previous: Option<Offset>,
-    change: &'a [u8],
-    has_large_payload: bool,
-}
-
-impl<'a> Parts<'a> {
-    /// `None` unless its address is `wanted`.
-    fn of(body: &'a [u8], origin: Offset, wanted: impl FnOnce(&Address) -> bool) -> Result<Option<Self>, Malformed> {
-        let (input, tagged) = (&mut Reader::new(body), &mut Reader::new(body));
-        let address = Address::read(input)?;
-        if !wanted(&address) {
-            return Ok(None);
-        }
-        let (kind, _tag, mut linked) = (tagged.byte()?, tagged.varint()?, input.clone());
-        let address = &tagged.rest()[..tagged.rest().len() - input.rest().len()];
-        let (_previous, link) = (linked.varint()?, Link::read(input, origin)?);
-        let (_time, len_and_kind) = (input.varint()?, input.varint()?);
-        let has_large_payload = len_and_kind >> 2 > limits::INLINE_PAYLOAD_BYTES as u64;
-        Ok(Some(Self { kind, address, previous: link.previous, change: linked.rest(), has_large_payload }))
-    }
-}
-
-/// Whether a record's `body` is that of a change, or of a repair's copy, whose payload is a file.
-pub fn has_large_payload(body: &[u8]) -> bool {
-    Parts::of(body, 0, |_| true).is_ok_and(|parts| parts.is_some_and(|parts| parts.has_large_payload))
-}
-
-impl Reading {
-    fn read_index(&self, log: &Log, slices: Vec<(SpaceId, TypeName, Prefix, StubRange, RootRange)>) -> Result<Pieces> {
-        let (mut pieces, mut listed) = (Pieces::new(self.mark), Vec::new());
-        for (space, ty, first, stubs, roots) in slices {
-            let mut roots = roots.seeker();
-            let items = stubs.scan(first).map(|stub| {
-                let stub = stub?;
-                let (root, last) =
-                    (roots.root(stub.id)?, stub.held.last.ok_or(Error::Damaged("a tree has no history"))?);
-                if self.list_history(log.view(), last, &mut listed).is_err() {
-                    self.seeks_left.store(-1, Ordering::Relaxed);
-                }
-                Ok(Item { id: stub.id, heads: stub.known, last, root: Some((root.author, root.nonce)) })
-            });
-            pieces.put_entries(ENTRIES, (space, &ty), items)?;
-        }
-        Ok(Pieces { listed, ..pieces })
-    }
-
-    fn is_listing(&self) -> bool {
-        self.seeks_left.load(Ordering::Relaxed) >= 0
-    }
-
-    fn list_history(&self, log: View<'_>, last: Offset, listed: &mut Vec<Offset>) -> Result<()> {
-        let mut next = Some(last);
-        while let Some(offset) =
-            next.filter(|_| self.is_listing() && self.seeks_left.fetch_sub(1, Ordering::Relaxed) > 0)
-        {
-            listed.push(offset);
-            let record = log.record(offset)?;
-            next = Parts::of(&record[HEADER_BYTES..], log.origin(offset), |_| true)?.and_then(|parts| parts.previous);
-        }
-        Ok(())
-    }
-
-    /// Adds a record, if it is part of the copy. A space with no cut goes on beyond it.
-    fn put_record(&self, pieces: &mut Pieces, cuts: &BTreeMap<SpaceId, Offset>, at: (Offset, Offset), body: &[u8]) {
-        let ((offset, origin), end) = (at, at.0 + (HEADER_BYTES + body.len()) as u64);
-        let is_wanted = |Address { kind, space, .. }: &Address| {
-            *kind == CHANGE
-                && self.floors.get(space).is_some_and(|floor| end > *floor)
-                && cuts.get(space).is_none_or(|cut| end <= *cut)
-        };
-        let Ok(Some(parts)) = Parts::of(body, origin, is_wanted) else { return };
-        if self.shunned.iter().any(|hole| hole.start < end && offset < hole.end) {
-            return;
-        }
-        let out = pieces.out(&[RECORDS]);
-        put_varint(out, offset);
-        put_varint(out, parts.previous.map_or(0, |previous| previous.saturating_add(1)));
-        let tag_bytes = (u64::BITS - (self.tag | 1).leading_zeros()).div_ceil(7) as usize;
-        put_varint(out, (1 + tag_bytes + parts.address.len()) as u64);
-        out.push(parts.kind);
-        put_varint(out, self.tag);
-        out.extend_from_slice(parts.address);
-        put_counted(out, parts.change);
-        out.push(parts.has_large_payload.into());
-    }
-
-    fn read_listed(&self, log: &Log, offsets: &[Offset]) -> Result<Pieces> {
-        let (mut pieces, log) = (Pieces::new(self.mark), log.view());
-        for &offset in offsets {
-            let record = log.record(offset)?;
-            self.put_record(&mut pieces, &BTreeMap::new(), (offset, log.origin(offset)), &record[HEADER_BYTES..]);
-        }
-        Ok(pieces)
-    }
-
-    /// Reads the records that start in `range`. The end of one that starts earlier looks like damage, and is passed over.
-    fn read_range(&self, log: &Log, range: Range<Offset>, cuts: &BTreeMap<SpaceId, Offset>) -> Result<Pieces> {
-        let (mut pieces, mut records) = (Pieces::new(self.mark), log.view().near(range.end).records(range.start));
-        while let Some(record) = records.next()?.filter(|record| record.offset < range.end) {
-            record.body.inspect(|body| self.put_record(&mut pieces, cuts, (record.offset, record.origin), body));
-        }
-        Ok(pieces)
-    }
+/// How far ahead of its link an export may read.
+#[derive(Debug, Clone, Copy)]
+pub struct Pace {
+    /// How much of the log one job reads. No further job begins while as many pieces wait as all of them would make.
+    pub job_bytes: u64,
+    /// If not, only the index is read, and kept current.
+    pub reads_records: bool,
 }
 
 impl Store {
     /// On a node: begins to read spaces, each given with the offset up to which its records are dead. The index has all
     /// their records before `visible`. Each piece begins with `mark`, and each copied record gets `tag`.
-    pub fn export(&self, floors: BTreeMap<SpaceId, Offset>, visible: Offset, mark: u8, tag: u64) -> Export {
-        let (mut slices, mut changed, mut all_trees) = (VecDeque::new(), BTreeMap::new(), 0);
+    pub fn export(&self, floors: BTreeMap<SpaceId, Offset>, visible: Offset, mark: Mark, tag: u64) -> Export {
+        let (mut slices, mut changed) = (VecDeque::new(), BTreeMap::new());
         for &space in floors.keys() {
             changed.insert(space, self.types(space).map(|(ty, _)| (ty.clone(), BTreeMap::new())).collect());
             for (ty, summary) in self.types(space) {
@@ -265,25 +122,24 @@ impl Store {
                 let bound = |slice: u64| (u128::from(slice) << 64) / u128::from(count);
                 let range = |slice| (Prefix(bound(slice) as u64), Prefix((bound(slice + 1) - 1) as u64));
                 slices.extend((0..count).map(|slice| (space, ty.clone(), range(slice), summary.trees / count)));
-                all_trees += summary.trees;
             }
         }
-        let seeks = MOST_SEEKS.min(visible / SEEK_BYTES);
-        let seeks_left = AtomicI64::new(if all_trees <= seeks { seeks as i64 } else { -1 });
-        let reader = Arc::new(Reading { mark, tag, floors, shunned: self.shunned.clone(), seeks_left });
-        let (listed, round, cuts, jobs, index, content) = Default::default();
+        let (shunned, long_history) = (self.shunned.clone(), self.index.folder.long_history());
+        let (listed, round, cuts, jobs, index, content, payloads) = Default::default();
         Export {
-            reader,
+            reader: Arc::new(Reading { mark, tag, floors, shunned, began: visible, long_history }),
             stage: Stage::Index,
             slices,
+            listing: Some(Listing { most_changes: MOST_SEEKS.min(visible / SEEK_BYTES), ..Listing::default() }),
             listed,
-            scanned: visible,
+            scanned: 0,
             changed,
             round,
             cuts,
             jobs,
             index,
             content,
+            payloads,
         }
     }
 }
@@ -305,52 +161,109 @@ impl Export {
 
     /// Has the entries that have changed sent, unless the last are still waiting.
     pub fn begin_round(&mut self) {
-        if self.stage == Stage::Content && self.round.is_empty() && self.index.is_empty() {
+        if !matches!(self.stage, Stage::Index | Stage::Ending) && self.round.is_empty() && self.index.bytes == 0 {
             self.round = self.changed.keys().copied().collect();
         }
     }
 
     /// Collects what jobs have read, and gives the next ones. The index has each space's records as far as `visible` says,
     /// and no others. Returns whether there is more to do at once.
-    pub fn advance(&mut self, store: &Store, visible: impl Fn(SpaceId) -> Offset, jobs: &mut Vec<Job>) -> Result<bool> {
-        while let Some(pieces) = self.jobs.front().and_then(Ticket::take) {
+    pub fn advance(
+        &mut self,
+        store: &Store,
+        visible: impl Fn(SpaceId) -> Offset,
+        pace: Pace,
+        jobs: &mut Vec<Job>,
+    ) -> Result<bool> {
+        while let Some(outcome) = self.jobs.front().and_then(|(job, _)| job.take()) {
             self.jobs.pop_front();
-            let mut pieces = pieces?;
-            self.listed.append(&mut pieces.listed);
-            if self.stage == Stage::Index { &mut self.index } else { &mut self.content }.extend(pieces.finish());
+            self.collect(outcome)?;
         }
-        if self.stage == Stage::Index && self.slices.is_empty() && self.jobs.is_empty() {
-            self.begin_content();
-        }
-        let spaces = || self.reader.floors.keys().copied();
-        let reached = spaces().map(&visible).fold(store.log_synced(), Offset::min);
-        if self.stage == Stage::Content && self.listed.is_empty() && reached <= self.scanned + JOB_BYTES {
-            (self.round, self.stage) = (spaces().collect(), Stage::Ending);
+        let reached = self.reader.floors.keys().copied().map(&visible).fold(store.log_synced(), Offset::min);
+        while let Some(next) = self.next_stage(reached, pace) {
+            self.enter(next, jobs);
         }
         self.send_round(store, visible)?;
         while self.jobs.len() < JOBS
-            && self.index.len() + self.content.len() < WAITING_PIECES
-            && let Some((job, ticket)) = self.next_job(store, reached)
+            && self.index.bytes + self.content.bytes < JOBS as u64 * pace.job_bytes
+            && self.payloads.len() < WAITING_PAYLOADS
+            && let is_early = (!self.listed.is_empty() || self.scanned < self.reader.began)
+            && let Some((job, ticket)) = self.next_job(store, reached, pace)
         {
-            self.jobs.push_back(ticket);
+            self.jobs.push_back((ticket, is_early));
             jobs.push(job);
         }
-        Ok(!self.round.is_empty() && self.index.len() < WAITING_PIECES)
+        Ok(!self.round.is_empty() && self.index.bytes < ROUND_BYTES)
     }
 
-    fn begin_content(&mut self) {
-        if !self.reader.is_listing() {
-            (self.listed, self.scanned) = (Vec::new(), 0);
+    fn collect(&mut self, outcome: Result<Pieces>) -> Result<()> {
+        let mut pieces = match outcome {
+            // Reading the log through passes over damage, and leaves it to the taker to miss what was there.
+            Err(Error::Damaged(_)) if self.stage == Stage::Listing => {
+                self.listing = None;
+                return Ok(());
+            }
+            outcome => outcome?,
+        };
+        let offsets = std::mem::take(&mut pieces.offsets);
+        match (self.stage, &mut self.listing) {
+            (Stage::Index, Some(listing)) => {
+                listing.changes = listing.changes.saturating_add(pieces.changes);
+                listing.lasts.extend(offsets);
+                listing.mean_length = listing.changes as usize / listing.lasts.len().max(1);
+                self.listing.take_if(|listing| listing.changes > listing.most_changes);
+            }
+            (Stage::Listing, Some(listing)) => listing.found.extend(offsets),
+            (Stage::Sorting, _) => (self.listed, self.scanned) = (offsets.into(), self.reader.began),
+            _ => {}
         }
-        self.listed.retain(|offset| *offset < self.scanned);
-        self.listed.sort_unstable();
-        (self.round, self.stage) = (self.changed.keys().copied().collect(), Stage::Content);
+        self.payloads.extend(pieces.payloads.drain(..));
+        if self.stage == Stage::Index { &mut self.index } else { &mut self.content }.extend(pieces.finish());
+        Ok(())
+    }
+
+    fn next_stage(&self, reached: Offset, pace: Pace) -> Option<Stage> {
+        match self.stage {
+            Stage::Content => {
+                // From the last round until the install, the taker's digest stands still. So little may be left by then.
+                let has_read = self.listed.is_empty()
+                    && self.scanned >= self.reader.began.max(reached.saturating_sub(LAST_BYTES))
+                    && self.jobs.iter().all(|(_, is_early)| !is_early);
+                let has_sent = self.payloads.is_empty() && self.content.bytes <= LAST_BYTES;
+                (pace.reads_records && has_read && has_sent).then_some(Stage::Ending)
+            }
+            _ if !self.jobs.is_empty() => None,
+            Stage::Index => self.slices.is_empty().then_some(Stage::Listing),
+            Stage::Listing => self.listing.as_ref().is_none_or(|it| it.lasts.is_empty()).then_some(Stage::Sorting),
+            Stage::Sorting => Some(Stage::Content),
+            Stage::Ending => None,
+        }
+    }
+
+    fn enter(&mut self, stage: Stage, jobs: &mut Vec<Job>) {
+        self.stage = stage;
+        match stage {
+            Stage::Listing => self.round = self.changed.keys().copied().collect(),
+            Stage::Sorting => {
+                let Some(listing) = self.listing.take() else { return };
+                let mut pieces = Pieces::new(self.reader.mark);
+                pieces.offsets = listing.found;
+                let (job, ticket) = Job::new("list records", move || {
+                    pieces.offsets.sort_unstable();
+                    Ok(pieces)
+                });
+                self.jobs.push_back((ticket, true));
+                jobs.push(job);
+            }
+            Stage::Ending => self.round = self.reader.floors.keys().copied().collect(),
+            Stage::Index | Stage::Content => {}
+        }
     }
 
     fn send_round(&mut self, store: &Store, visible: impl Fn(SpaceId) -> Offset) -> Result<()> {
         let (mut pieces, mut sent) = (Pieces::new(self.reader.mark), 0);
         while sent < STEP_TYPES
-            && self.index.len() < WAITING_PIECES
+            && self.index.bytes < ROUND_BYTES
             && let Some(space) = self.round.pop_first()
         {
             for (ty, entries) in self.changed.remove(&space).unwrap_or_default() {
@@ -374,38 +287,56 @@ impl Export {
         self.cuts.values().copied().max().filter(|_| self.round.is_empty())
     }
 
-    fn next_job(&mut self, store: &Store, reached: Offset) -> Option<(Job, Ticket<Result<Pieces>>)> {
+    fn next_job(&mut self, store: &Store, reached: Offset, pace: Pace) -> Option<(Job, Ticket<Result<Pieces>>)> {
         let (reader, log) = (self.reader.clone(), store.log.as_ref()?.log.durable_part());
-        if self.stage == Stage::Index {
-            let (mut slices, mut trees) = (Vec::new(), 0);
-            while let Some((space, ty, range, count)) =
-                self.slices.pop_front_if(|_| 2 * trees < JOB_TREES && slices.len() < JOB_TYPES)
-            {
-                let (stubs, roots) = (store.stub_range(space, &ty, range), store.root_range(space, &ty, range));
-                slices.push((space, ty, range.0, stubs, roots));
-                trees += count;
+        match self.stage {
+            Stage::Index => {
+                let (mut slices, mut trees) = (Vec::new(), 0);
+                while let Some((space, ty, range, count)) =
+                    self.slices.pop_front_if(|_| 2 * trees < JOB_TREES && slices.len() < JOB_TYPES)
+                {
+                    // Each root clones the name, and jobs that shared one would all count on the same cache line.
+                    let ty = TypeName::stored(ty.as_str()).unwrap_or(ty);
+                    let (stubs, roots) = (store.stub_range(space, &ty, range), store.root_range(space, &ty, range));
+                    slices.push((space, ty, range.0, stubs, roots));
+                    trees += count;
+                }
+                (!slices.is_empty()).then(|| Job::new("read an index", move || reader.read_index(slices)))
             }
-            return (!slices.is_empty()).then(|| Job::new("read an index", move || reader.read_index(&log, slices)));
+            Stage::Listing => {
+                let Listing { lasts, mean_length, .. } = self.listing.as_mut().filter(|it| !it.lasts.is_empty())?;
+                let lasts = lasts.split_off(lasts.len().saturating_sub(JOB_RECORDS.div_ceil(1.max(*mean_length))));
+                Some(Job::new("list records", move || reader.list_histories(&log, &lasts)))
+            }
+            Stage::Sorting => None,
+            _ if !pace.reads_records => None,
+            _ if !self.listed.is_empty() => {
+                let offsets: Vec<_> = self.listed.drain(..JOB_RECORDS.min(self.listed.len())).collect();
+                Some(Job::new("read records", move || reader.read_listed(&log, &offsets)))
+            }
+            stage => {
+                let limit = if stage == Stage::Ending { self.end()? } else { reached.max(reader.began) };
+                let range = Some(self.scanned..limit.min(self.scanned + pace.job_bytes)).filter(|it| !it.is_empty())?;
+                let cuts = self.cuts.clone();
+                self.scanned = range.end;
+                Some(Job::new("read records", move || reader.read_range(&log, range, &cuts)))
+            }
         }
-        if !self.listed.is_empty() {
-            let offsets: Vec<_> = self.listed.drain(..JOB_RECORDS.min(self.listed.len())).collect();
-            return Some(Job::new("read records", move || reader.read_listed(&log, &offsets)));
-        }
-        let limit = if self.stage == Stage::Ending { self.end()? } else { reached };
-        let range = Some(self.scanned..limit.min(self.scanned + JOB_BYTES)).filter(|range| !range.is_empty())?;
-        let cuts = self.cuts.clone();
-        self.scanned = range.end;
-        Some(Job::new("read records", move || reader.read_range(&log, range, &cuts)))
     }
 
     /// The next piece of the index, or else, if `records` may go, of those.
     pub fn next_piece(&mut self, records: bool) -> Option<Bytes> {
-        self.index.pop_front().or_else(|| self.content.pop_front_if(|_| records))
+        self.index.pop().or_else(|| records.then(|| self.content.pop()).flatten())
+    }
+
+    /// The next change that has a large payload, of those from before the export began. Reading waits while many do.
+    pub fn next_payload(&mut self) -> Option<Entry> {
+        self.payloads.pop_front()
     }
 
     /// Once every piece has been taken: for each space, the offset before which the copy has all its records.
     pub fn cuts(&self) -> Option<&BTreeMap<SpaceId, Offset>> {
         let is_read = self.end().is_some_and(|end| self.scanned >= end) && self.jobs.is_empty();
-        (is_read && self.index.is_empty() && self.content.is_empty()).then_some(&self.cuts)
+        (is_read && self.index.bytes + self.content.bytes == 0).then_some(&self.cuts)
     }
 }

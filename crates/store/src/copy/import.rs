@@ -1,4 +1,6 @@
 //! Taking in a copy's pieces: entries are set aside in one file, and records are sealed anew for another.
+//!
+//! Only giving each record its place, and finding that of the one before it, has to be done in order.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -6,20 +8,25 @@ use std::{
     sync::Arc,
 };
 
-use foldhash::HashMap;
-use instep_disk::{File, Job, Ticket};
+use bytes::Bytes;
+use instep_disk::File;
 use instep_model::{
-    Digest, SetHash, SpaceId, TypeName,
-    codec::{Reader, put_varint},
+    Digest, SetHash, SpaceId, TreeId, TypeName,
+    codec::{Malformed, Reader, put_varint},
 };
-use xxhash_rust::xxh3::xxh3_64;
 
-use super::{CHANGED, DRAFTS, ENTRIES, Item, RECORDS, SHOWN, SUMMARY};
+use super::{
+    CHANGED, DRAFTS, ENTRIES, Item, LONG, RECORDS, SHOWN, SUMMARY,
+    draft::{Draft, Span},
+    histories::{Histories, Moved},
+    long::{LongHistories, TypeKey},
+    varint_bytes,
+};
 use crate::{
     Error, Offset, Result, Store, Ties,
     folder::Folder,
     index::{TableId, counted},
-    log::put_record,
+    log::{HEADER_BYTES, put_record},
     plausible,
     record::read_type,
 };
@@ -36,50 +43,29 @@ pub struct Import {
     pub(super) dir: String,
     spaces: BTreeSet<SpaceId>,
     pub(super) types: BTreeMap<SpaceId, BTreeMap<TypeName, Staged>>,
-    entries: Draft,
+    type_count: usize,
+    pub(super) entries: Draft,
     pub(super) records: Draft,
     /// One for each table.
     pub(super) runs: Vec<Arc<dyn File>>,
-    /// Each history so far, by where its last record is in the exporter's log.
-    pub(super) histories: HashMap<Offset, Moved>,
+    pub(super) histories: Histories,
+    pub(super) long: LongHistories,
+    /// The next record starts no earlier than this in the exporter's log.
+    next_from: Offset,
     /// The records that have large payloads.
     pub(super) payloads: Vec<Offset>,
     /// See [`super::Installed::landmarks`].
     pub(super) landmarks: Vec<(Offset, Offset)>,
 }
 
-/// A file that grows.
-#[derive(Debug)]
-pub(super) struct Draft {
-    pub file: Arc<dyn File>,
-    pub len: u64,
-}
-
 /// What has come of one type.
 #[derive(Debug, Default)]
 pub(super) struct Staged {
+    pub key: TypeKey,
     pub entries: Vec<Span>,
     pub changed: Vec<Span>,
     pub trees: u64,
     pub hash: SetHash,
-}
-
-/// Some entries in their file.
-#[derive(Debug)]
-pub(super) struct Span {
-    offset: u64,
-    len: usize,
-    checksum: u64,
-}
-
-/// Where a history is in the file of records.
-#[derive(Debug, Clone, Copy)]
-pub(super) struct Moved {
-    /// The end of its first record.
-    pub created: Offset,
-    pub last: Offset,
-    pub last_bytes: u32,
-    pub length: u32,
 }
 
 /// A space whose heads have all arrived, as they were at one instant on the exporter.
@@ -93,13 +79,62 @@ pub struct Shown {
     pub objects: u64,
 }
 
-/// What some pieces came to.
-#[derive(Debug)]
+/// What a piece came to.
+#[derive(Debug, Default)]
 pub struct Taken {
     /// In order.
     pub shown: Vec<Shown>,
-    /// Writes the records. It may run beside later calls, and has to succeed before [`Store::build`].
-    pub write: Option<(Job, Ticket<io::Result<()>>)>,
+    /// They may be written beside later calls, and have to be before [`Store::build`].
+    pub records: Option<Records>,
+}
+
+/// The records of one piece, which have their places.
+#[derive(Debug)]
+pub struct Records {
+    file: Arc<dyn File>,
+    salt: u64,
+    range: std::ops::Range<Offset>,
+    sent: Bytes,
+    /// For each, where the one before it in its history starts, plus 1, or else 0.
+    links: Vec<u64>,
+}
+
+/// A record in a piece.
+struct Sent<'a> {
+    /// Where it starts in the exporter's log, and the one before it.
+    from: Offset,
+    previous: Option<Offset>,
+    address: &'a [u8],
+    change: &'a [u8],
+    has_large_payload: bool,
+}
+
+impl<'a> Sent<'a> {
+    fn read(input: &mut Reader<'a>) -> Result<Self, Malformed> {
+        let (from, previous) = (input.varint()?, input.varint()?.checked_sub(1));
+        let (address, change) = (counted(input)?, counted(input)?);
+        Ok(Self { from, previous, address, change, has_large_payload: input.byte()? != 0 })
+    }
+}
+
+impl Records {
+    /// Seals and writes them.
+    pub fn write(self) -> io::Result<()> {
+        let Self { file, salt, range, sent, links } = self;
+        let (input, mut out) = (&mut Reader::new(&sent), Vec::with_capacity((range.end - range.start) as usize));
+        for link in links {
+            let Sent { address, change, .. } = Sent::read(input).expect("it has been read before");
+            let offset = range.start + out.len() as u64;
+            put_record(&mut out, salt, offset, offset, |out| {
+                out.extend_from_slice(address);
+                put_varint(out, link);
+                out.extend_from_slice(change);
+            });
+        }
+        assert_eq!(range.start + out.len() as u64, range.end, "later records have been placed after these");
+        file.write_at(range.start, &out)?;
+        if range.end / SYNC_BYTES > range.start / SYNC_BYTES { file.sync() } else { Ok(()) }
+    }
 }
 
 impl Store {
@@ -109,8 +144,22 @@ impl Store {
         let draft = |name: &str| folder.disk.create(&format!("{dir}/{name}")).map(|file| Draft { file, len: 0 });
         let runs = TableId::ALL.iter().map(|table| Ok(draft(&format!("run-{}", *table as u8))?.file));
         let (runs, entries, records) = (runs.collect::<Result<_>>()?, draft("entries")?, draft("records")?);
-        let (types, histories, payloads, landmarks) = Default::default();
-        Ok(Import { folder, dir, spaces, types, entries, records, runs, histories, payloads, landmarks })
+        let (types, type_count, histories, long, next_from, payloads, landmarks) = Default::default();
+        Ok(Import {
+            folder,
+            dir,
+            spaces,
+            types,
+            type_count,
+            entries,
+            records,
+            runs,
+            histories,
+            long,
+            next_from,
+            payloads,
+            landmarks,
+        })
     }
 
     /// Deletes what is left of a copy. Its bytes are freed once no job has its files open.
@@ -121,31 +170,21 @@ impl Store {
 }
 
 impl Import {
-    /// Takes the next pieces, without their marks. After an error the copy is of no use.
-    pub fn take(&mut self, pieces: &[impl AsRef<[u8]>]) -> Result<Taken> {
-        let bytes: usize = pieces.iter().map(|piece| piece.as_ref().len()).sum();
-        let (mut shown, mut records) = (Vec::new(), Vec::with_capacity(bytes + bytes / 8));
-        for input in pieces.iter().map(|piece| Reader::new(piece.as_ref())) {
-            self.take_piece(input, &mut shown, &mut records)?;
-        }
-        let (file, start) = (self.records.file.clone(), self.records.len);
-        self.records.len += records.len() as u64;
-        let syncs = self.records.len / SYNC_BYTES > start / SYNC_BYTES;
-        let is_needed = !records.is_empty();
-        let write = move || file.write_at(start, &records).and_then(|()| if syncs { file.sync() } else { Ok(()) });
-        Ok(Taken { shown, write: is_needed.then(|| Job::new("write a copy", write)) })
-    }
-
-    fn take_piece(&mut self, mut input: Reader<'_>, shown: &mut Vec<Shown>, records: &mut Vec<u8>) -> Result<()> {
+    /// Takes the next piece, without its mark. After an error the copy is of no use.
+    pub fn take(&mut self, piece: &Bytes) -> Result<Taken> {
+        let (input, mut taken) = (&mut Reader::new(piece), Taken::default());
         while !input.is_empty() {
             match input.byte()? {
-                RECORDS => self.take_records(&mut input, records)?,
-                SHOWN => shown.push(self.shown(SpaceId(input.array()?))),
-                kind @ (ENTRIES | CHANGED | SUMMARY) => self.take_of_type(kind, &mut input)?,
+                RECORDS => {
+                    taken.records = Some(self.place_records(piece.slice_ref(input.rest()))?);
+                    break;
+                }
+                SHOWN => taken.shown.push(self.shown(SpaceId(input.array()?))),
+                kind @ (ENTRIES | CHANGED | SUMMARY | LONG) => self.take_of_type(kind, input)?,
                 _ => return Err(Error::Invalid("a copy has an item of an unknown kind")),
             }
         }
-        Ok(())
+        Ok(taken)
     }
 
     fn take_of_type(&mut self, kind: u8, input: &mut Reader<'_>) -> Result<()> {
@@ -153,47 +192,53 @@ impl Import {
         if !self.spaces.contains(&space) {
             return Err(Error::Invalid("a copy has a space that was not asked for"));
         }
-        let staged = self.types.entry(space).or_default().entry(ty).or_default();
-        if kind == SUMMARY {
-            (staged.trees, staged.hash) = (plausible(input.varint()?)?, SetHash::from_bytes(&input.array()?));
-            return Ok(());
+        let staged = self.types.entry(space).or_default().entry(ty).or_insert_with(|| {
+            self.type_count += 1;
+            Staged { key: self.type_count, ..Staged::default() }
+        });
+        match kind {
+            SUMMARY => {
+                (staged.trees, staged.hash) = (plausible(input.varint()?)?, SetHash::from_bytes(&input.array()?))
+            }
+            LONG => counted(input)?.as_chunks().0.iter().for_each(|id| self.long.expect(staged.key, TreeId(*id))),
+            ENTRIES => staged.entries.push(self.entries.append(counted(input)?)?),
+            _ => staged.changed.push(self.entries.append(counted(input)?)?),
         }
-        let bytes = counted(input)?;
-        self.entries.file.write_at(self.entries.len, bytes)?;
-        let span = Span { offset: self.entries.len, len: bytes.len(), checksum: xxh3_64(bytes) };
-        if kind == ENTRIES { &mut staged.entries } else { &mut staged.changed }.push(span);
-        self.entries.len += bytes.len() as u64;
         Ok(())
     }
 
-    fn take_records(&mut self, input: &mut Reader<'_>, out: &mut Vec<u8>) -> Result<()> {
-        if self.histories.is_empty() {
-            let entry_bytes = 2 * size_of::<Digest>() as u64;
-            let trees: u64 = self.types.values().flat_map(BTreeMap::values).map(|staged| staged.trees).sum();
-            self.histories.reserve(trees.min(self.entries.len / entry_bytes) as usize);
-        }
+    fn place_records(&mut self, sent: Bytes) -> Result<Records> {
+        let (input, start, mut links) = (&mut Reader::new(&sent), self.records.len, Vec::new());
         while !input.is_empty() {
-            let (from, previous) = (input.varint()?, input.varint()?.checked_sub(1));
-            let (address, change, has_large_payload) = (counted(input)?, counted(input)?, input.byte()? != 0);
-            let earlier = previous.map(|previous| self.histories.remove(&previous));
-            let earlier = earlier.map(|it| it.ok_or(Error::Damaged("a copied history has a gap"))).transpose()?;
-            let last = self.records.len + out.len() as u64;
-            put_record(out, self.folder.salt, last, last, |out| {
-                out.extend_from_slice(address);
-                put_varint(out, earlier.map_or(0, |earlier| earlier.last + 1));
-                out.extend_from_slice(change);
-            });
-            let end = self.records.len + out.len() as u64;
-            let (created, length) = earlier.map_or((end, 1), |it| (it.created, it.length.saturating_add(1)));
-            if self.histories.insert(from, Moved { created, last, last_bytes: (end - last) as u32, length }).is_some() {
-                return Err(Error::Invalid("a copy has a record twice"));
-            }
-            self.payloads.extend(has_large_payload.then_some(last));
-            let is_far = last >= self.landmarks.last().map_or(0, |(_, before)| *before) + LANDMARK_BYTES;
-            let starts_batch = || address.first().is_some_and(|kind| !Ties::split(*kind).1.to_previous);
-            self.landmarks.extend((is_far && starts_batch()).then_some((from, last)));
+            links.push(self.place(Sent::read(input)?)?);
         }
-        Ok(())
+        self.long.spill_if_full(&self.folder, &mut self.entries)?;
+        let (file, salt) = (self.records.file.clone(), self.folder.salt);
+        Ok(Records { file, salt, range: start..self.records.len, sent, links })
+    }
+
+    /// Gives a record the next place in the file, and returns its link.
+    fn place(&mut self, Sent { from, previous, address, change, has_large_payload }: Sent<'_>) -> Result<u64> {
+        if plausible(from)? < self.next_from {
+            return Err(Error::Invalid("a copy's records are out of order"));
+        }
+        self.next_from = from + 1;
+        let earlier = previous.map(|previous| self.histories.remove(previous));
+        let earlier = earlier.map(|it| it.ok_or(Error::Damaged("a copied history has a gap"))).transpose()?;
+        let (last, link) = (self.records.len, earlier.map_or(0, |earlier| earlier.last + 1));
+        let last_bytes = (HEADER_BYTES + address.len() + varint_bytes(link) + change.len()) as u32;
+        self.records.len += u64::from(last_bytes);
+        let (created, length) = earlier.map_or((self.records.len, 1), |it| (it.created, it.length.saturating_add(1)));
+        self.histories.insert(from, Moved { created, last, last_bytes, length });
+        if earlier.is_none() {
+            self.long.begin(&self.folder, created, address)?;
+        }
+        self.long.add(&self.folder, created, last, change)?;
+        self.payloads.extend(has_large_payload.then_some(last));
+        let is_far = last >= self.landmarks.last().map_or(0, |(_, before)| *before) + LANDMARK_BYTES;
+        let starts_batch = || address.first().is_some_and(|kind| !Ties::split(*kind).1.to_previous);
+        self.landmarks.extend((is_far && starts_batch()).then_some((from, last)));
+        Ok(link)
     }
 
     fn shown(&self, space: SpaceId) -> Shown {
@@ -224,11 +269,8 @@ impl Import {
     fn read_spans(&self, spans: &[Span], mut each: impl FnMut(Item) -> Result<()>) -> Result<()> {
         let mut bytes = Vec::new();
         for span in spans {
-            bytes.resize(span.len, 0);
-            self.entries.file.read_at(span.offset, &mut bytes)?;
-            if xxh3_64(&bytes) != span.checksum {
-                return Err(Error::Damaged("a copy's entries fail their checksum"));
-            }
+            bytes.clear();
+            self.entries.read(span, &mut bytes)?;
             let input = &mut Reader::new(&bytes);
             while !input.is_empty() {
                 each(Item::decode(input)?)?;

@@ -5,10 +5,7 @@ use std::{ops::Range, sync::Arc};
 use instep_disk::{Job, Ticket};
 use instep_model::{SpaceId, TreeId, TypeName};
 
-use super::{
-    Import,
-    import::{Moved, Staged},
-};
+use super::{Import, histories::Moved, import::Staged};
 use crate::{
     Error, Offset, Result, Store, Stub, Summary, Tip,
     index::{TableId, TypeState},
@@ -36,7 +33,8 @@ pub struct Built(Build);
 struct Written {
     changed: Offset,
     has_twins: bool,
-    has_long_history: bool,
+    /// The histories that have become long since the exporter looked at them.
+    unindexed: Vec<TreeId>,
 }
 
 /// A copy that is part of the store.
@@ -63,15 +61,19 @@ impl Import {
         for (number, (.., staged)) in (first_number..).zip(self.staged()) {
             let (mut written, mut trees, mut before) = (Written::default(), 0, None::<TreeId>);
             self.for_each_entry(staged, |item| {
-                let Moved { created, last, last_bytes, length } = *self.histories.get(&item.last).ok_or(MISMATCH)?;
+                let Moved { created, last, last_bytes, length } = self.histories.get(item.last).ok_or(MISMATCH)?;
                 if before.is_some_and(|before| before >= item.id) || item.heads.is_empty() {
                     return Err(MISMATCH);
                 }
-                let held = Tip { last: Some(last), heads: item.heads.clone(), length: length.into(), ..Tip::default() };
+                let mut held =
+                    Tip { last: Some(last), heads: item.heads.clone(), length: length.into(), ..Tip::default() };
                 let changed = last + u64::from(last_bytes);
                 written.changed = written.changed.max(changed);
                 written.has_twins |= before.replace(item.id).is_some_and(|before| before.prefix() == item.id.prefix());
-                written.has_long_history |= held.length >= self.folder.long_history();
+                if held.length >= self.folder.long_history() {
+                    held.edition = self.long.edition(created, staged.key, &item);
+                    written.unindexed.extend(held.edition.is_none().then_some(item.id));
+                }
                 trees += 1;
                 value.clear();
                 Stub { id: item.id, known: item.heads, held, pinned: false, created, changed }
@@ -84,7 +86,7 @@ impl Import {
             all_trees += trees;
             types.push(written);
         }
-        if all_trees == self.histories.len() as u64 { Ok(types) } else { Err(MISMATCH) }
+        if all_trees == self.histories.count() { Ok(types) } else { Err(MISMATCH) }
     }
 
     fn write_roots(&self, first_number: u64, run: &mut RunWriter) -> Result<()> {
@@ -104,7 +106,9 @@ impl Import {
             TableId::Stubs => types = self.write_stubs(first_number, &mut run)?,
             TableId::Roots => self.write_roots(first_number, &mut run)?,
             TableId::Meta => self.records.file.sync()?,
-            _ => {}
+            TableId::Changes => (first_number..)
+                .zip(self.staged())
+                .try_for_each(|(number, (.., staged))| self.long.write(&self.entries, staged.key, number, &mut run))?,
         }
         run.finish()?;
         Ok(types)
@@ -157,9 +161,7 @@ impl Store {
             (state.hash, state.has_twins) = (Some(staged.hash.clone().into()), written.has_twins);
             (state.content.start, state.content.end) = (extent.start, extent.end);
             self.index.add_ingested_type(number, state);
-            if written.has_long_history {
-                self.index_histories(space, ty);
-            }
+            self.backlog.trees.extend(written.unindexed.into_iter().map(|tree| (number, tree)));
         }
         self.commit_durably()?;
         let payloads = import.payloads.iter().map(|offset| extent.start + offset).collect();

@@ -7,19 +7,27 @@
 //! The exporter passes over whatever it cannot read. The importer accepts the copy only if the records are exactly the
 //! histories that the entries name.
 
+mod draft;
 mod export;
+mod histories;
 mod import;
 mod install;
+mod long;
+mod reading;
 
-pub use export::{Export, has_large_payload};
-pub use import::{Import, Shown, Taken};
+pub use export::{Export, Pace};
+pub use import::{Import, Records, Shown, Taken};
 pub use install::{Build, Built, Installed};
 use instep_model::{
     DeviceId, Heads, Nonce, TreeId,
     codec::{Malformed, Reader, put_varint},
 };
+pub use reading::has_large_payload;
 
 use crate::Offset;
+
+/// What each piece begins with, so that its frame can be told from others.
+pub type Mark = [u8; 2];
 
 /// The folder of the copies that are not yet installed. Opening a store deletes it.
 pub(crate) const DRAFTS: &str = "store/copying";
@@ -35,6 +43,13 @@ const CHANGED: u8 = 2;
 const SUMMARY: u8 = 3;
 /// A space, whose summaries now describe its entries.
 const SHOWN: u8 = 4;
+/// A type, and the ids of some trees whose histories are long. They come before any record.
+const LONG: u8 = 5;
+
+/// How many bytes a varint takes.
+fn varint_bytes(number: u64) -> usize {
+    (u64::BITS - (number | 1).leading_zeros()).div_ceil(7) as usize
+}
 
 /// A tree's entry, on its way.
 #[derive(Debug, Clone)]

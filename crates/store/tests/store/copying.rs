@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use instep_disk::SimDisk;
 use instep_model::{Change, Prefix, Root, SpaceId};
-use instep_store::{Built, Error, Export, Logged, Result, Store, verify};
+use instep_store::{Built, Error, Export, Logged, Pace, Records, Result, Store, verify};
 
 use crate::{node::catch_up, world::*};
 
@@ -34,17 +34,17 @@ fn filled(disk: &SimDisk, trees: u64, other_bytes: usize) -> Store {
 
 /// Copies the space as far as it can be installed. `meanwhile` is called between the steps.
 fn build(from: &mut Store, to: &mut Store, mut meanwhile: impl FnMut(&mut Store, &mut Export)) -> Result<Built> {
-    let mut export = from.export(BTreeMap::from([(SPACE, 0)]), from.log_end(), 0, 9);
+    let mut export = from.export(BTreeMap::from([(SPACE, 0)]), from.log_end(), [0; 2], 9);
     let (mut import, mut shown) = (to.import(1, [SPACE].into())?, None);
     while export.cuts().is_none() {
         let (mut jobs, end, digest) = (Vec::new(), from.log_end(), from.space_digest(SPACE));
         export.begin_round();
-        export.advance(from, |_| end, &mut jobs)?;
+        export.advance(from, |_| end, Pace { job_bytes: 4 << 20, reads_records: true }, &mut jobs)?;
         while let Some(piece) = export.next_piece(true) {
-            let taken = import.take(&[&piece[1..]])?;
+            let taken = import.take(&piece.slice(2..))?;
             shown = taken.shown.last().inspect(|shown| assert_eq!(shown.digest, digest)).copied().or(shown);
-            assert!(shown.is_some() || taken.write.is_none(), "the index comes first");
-            taken.write.map_or(Ok(()), |(job, ticket)| (job.run(), ticket.take().unwrap()).1)?;
+            assert!(shown.is_some() || taken.records.is_none(), "the index comes first");
+            taken.records.map_or(Ok(()), Records::write)?;
         }
         meanwhile(from, &mut export);
         jobs.into_iter().rev().for_each(|job| job.run());
@@ -114,6 +114,30 @@ fn a_copy_has_what_was_saved_while_it_was_made_and_can_be_copied_again() {
         assert_eq!(verify(disk.shared(), &mut |_, _, _| None).unwrap().problems, [""; 0]);
         assert_alike(&node(&disk, 16 << 10), &first);
     }
+}
+
+#[test]
+fn long_histories_are_indexed_as_they_come_unless_they_became_long_meanwhile() {
+    let (mut from, mut to) = (filled(&SimDisk::new(0), 10, 10), node(&SimDisk::new(1), 16 << 10));
+    let [first, second, late] = [("a", 50), ("b", 50), ("a", 51)].map(|(name, number)| root(&ty(name), number));
+    save(&mut to, &Root { space: OTHER, ..root(&ty("a"), 0) }, 100);
+    // Enough for their entries to be set aside in a file more than once.
+    (0..2500).for_each(|_| [&first, &second].into_iter().for_each(|root| _ = save(&mut from, root, 10)));
+    let built = build(&mut from, &mut to, |store, export| {
+        if store.stub(SPACE, &late.ty, late.id()).unwrap().is_none() {
+            (0..20).for_each(|_| [&first, &late].into_iter().for_each(|root| export.note(&save(store, root, 10).0)));
+        }
+    });
+    to.install(built.unwrap()).unwrap();
+    let tip = |store: &Store, root: &Root| store.stub(SPACE, &root.ty, root.id()).unwrap().unwrap().held;
+    assert_eq!([&first, &second, &late].map(|root| to.is_indexed(&tip(&to, root))), [true, true, false]);
+    scrub_all(&mut to);
+    for root in [&first, &second, &late] {
+        let (tip, ids) = (tip(&to, root), history(&from, root, &tip(&from, root)).unwrap());
+        let ids: Vec<_> = ids.iter().map(Change::id).collect();
+        assert!(to.is_indexed(&tip) && to.missing(SPACE, &root.ty, root.id(), &tip, &ids).unwrap().is_empty());
+    }
+    assert_alike(&to, &from);
 }
 
 #[test]

@@ -1,0 +1,220 @@
+//! What the jobs of an export do: they turn slices of the index, and parts of the log, into pieces.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use bytes::Bytes;
+use instep_model::{
+    Prefix, SpaceId, TypeName,
+    codec::{Malformed, Reader, put_varint},
+    limits,
+};
+
+use super::{ENTRIES, Item, LONG, Mark, RECORDS, varint_bytes};
+use crate::{
+    Entry, Error, Offset, Result, RootRange, StubRange,
+    index::put_counted,
+    log::{HEADER_BYTES, Log},
+    record::{Address, CHANGE, Link, put_type},
+};
+
+/// About how long a piece is. With its last item it mostly stays within what a link reserves for a frame.
+const PIECE_BYTES: usize = 224 << 10;
+
+/// What all jobs of one export share.
+#[derive(Debug)]
+pub(super) struct Reading {
+    pub mark: Mark,
+    pub tag: u64,
+    /// Each space, and the offset up to which its records are dead.
+    pub floors: BTreeMap<SpaceId, Offset>,
+    pub shunned: Vec<Range<Offset>>,
+    /// The index had all records before this when the export began.
+    pub began: Offset,
+    /// The length from which a history is indexed.
+    pub long_history: u64,
+}
+
+/// A part of one type's index, from this prefix on.
+pub(super) type Slice = (SpaceId, TypeName, Prefix, StubRange, RootRange);
+
+/// What one job has read.
+pub(super) struct Pieces {
+    mark: Mark,
+    done: Vec<Bytes>,
+    open: Vec<u8>,
+    /// The last records of the histories that the entries name, or all records of those that were walked.
+    pub offsets: Vec<Offset>,
+    /// How many changes those entries count.
+    pub changes: u64,
+    /// The changes that have large payloads.
+    pub payloads: Vec<Entry>,
+}
+
+impl std::fmt::Debug for Pieces {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{} pieces", self.done.len())
+    }
+}
+
+impl Pieces {
+    pub fn new(mark: Mark) -> Self {
+        Self { mark, done: Vec::new(), open: Vec::new(), offsets: Vec::new(), changes: 0, payloads: Vec::new() }
+    }
+
+    /// The piece to which the next item goes. One that is new begins with `start`.
+    pub fn out(&mut self, start: &[u8]) -> &mut Vec<u8> {
+        if self.open.len() >= PIECE_BYTES {
+            self.done.push(std::mem::replace(&mut self.open, Vec::with_capacity(PIECE_BYTES + (32 << 10))).into());
+        }
+        if self.open.is_empty() {
+            self.open.extend_from_slice(&self.mark);
+            self.open.extend_from_slice(start);
+        }
+        &mut self.open
+    }
+
+    pub fn put_entries(
+        &mut self,
+        kind: u8,
+        (space, ty): (SpaceId, &TypeName),
+        items: impl Iterator<Item = Result<Item>>,
+    ) -> Result<()> {
+        let (mut items, mut bytes) = (items.peekable(), Vec::new());
+        while let Some(item) = items.next() {
+            item?.encode(&mut bytes);
+            if bytes.len() >= PIECE_BYTES || items.peek().is_none() {
+                self.put_of_type(kind, (space, ty), &bytes);
+                bytes.clear();
+            }
+        }
+        Ok(())
+    }
+
+    fn put_of_type(&mut self, kind: u8, (space, ty): (SpaceId, &TypeName), bytes: &[u8]) {
+        let out = self.out(&[]);
+        out.push(kind);
+        put_type(out, space, ty);
+        put_counted(out, bytes);
+    }
+
+    pub fn finish(self) -> impl Iterator<Item = Bytes> {
+        self.done.into_iter().chain((!self.open.is_empty()).then(|| self.open.into()))
+    }
+}
+
+/// A record of a change, cut at the fields that a copy replaces.
+struct Parts<'a> {
+    kind: u8,
+    address: &'a [u8],
+    previous: Option<Offset>,
+    change: &'a [u8],
+    has_large_payload: bool,
+}
+
+impl<'a> Parts<'a> {
+    /// `None` unless its address is `wanted`.
+    fn of(body: &'a [u8], origin: Offset, wanted: impl FnOnce(&Address) -> bool) -> Result<Option<Self>, Malformed> {
+        let (input, tagged) = (&mut Reader::new(body), &mut Reader::new(body));
+        let address = Address::read(input)?;
+        if !wanted(&address) {
+            return Ok(None);
+        }
+        let (kind, _tag, mut linked) = (tagged.byte()?, tagged.varint()?, input.clone());
+        let address = &tagged.rest()[..tagged.rest().len() - input.rest().len()];
+        let (_previous, link) = (linked.varint()?, Link::read(input, origin)?);
+        let (_time, len_and_kind) = (input.varint()?, input.varint()?);
+        let has_large_payload = len_and_kind >> 2 > limits::INLINE_PAYLOAD_BYTES as u64;
+        Ok(Some(Self { kind, address, previous: link.previous, change: linked.rest(), has_large_payload }))
+    }
+}
+
+/// Whether a record's `body` is that of a change, or of a repair's copy, whose payload is a file.
+pub fn has_large_payload(body: &[u8]) -> bool {
+    Parts::of(body, 0, |_| true).is_ok_and(|parts| parts.is_some_and(|parts| parts.has_large_payload))
+}
+
+impl Reading {
+    pub fn read_index(&self, slices: Vec<Slice>) -> Result<Pieces> {
+        let (mut pieces, mut offsets, mut changes) = (Pieces::new(self.mark), Vec::new(), 0u64);
+        for (space, ty, first, stubs, roots) in slices {
+            let (mut roots, mut long) = (roots.seeker(), Vec::new());
+            let items = stubs.scan(first).map(|stub| {
+                let stub = stub?;
+                let (root, last) =
+                    (roots.root(stub.id)?, stub.held.last.ok_or(Error::Damaged("a tree has no history"))?);
+                offsets.push(last);
+                changes = changes.saturating_add(stub.held.length);
+                if stub.held.length >= self.long_history {
+                    long.extend_from_slice(&stub.id.0);
+                }
+                Ok(Item { id: stub.id, heads: stub.known, last, root: Some((root.author, root.nonce)) })
+            });
+            pieces.put_entries(ENTRIES, (space, &ty), items)?;
+            if !long.is_empty() {
+                pieces.put_of_type(LONG, (space, &ty), &long);
+            }
+        }
+        Ok(Pieces { offsets, changes, ..pieces })
+    }
+
+    /// Finds the records that the histories had when the export began. Each is given by its last.
+    pub fn list_histories(&self, log: &Log, lasts: &[Offset]) -> Result<Pieces> {
+        let (mut pieces, log) = (Pieces::new(self.mark), log.view());
+        for &last in lasts {
+            let mut next = Some(last);
+            while let Some(offset) = next {
+                pieces.offsets.extend((offset < self.began).then_some(offset));
+                let record = log.record(offset)?;
+                next = Parts::of(&record[HEADER_BYTES..], log.origin(offset), |_| true)?.and_then(|it| it.previous);
+                if next.is_some_and(|previous| previous >= offset) {
+                    return Err(Error::Damaged("a history leads forwards"));
+                }
+            }
+        }
+        Ok(pieces)
+    }
+
+    /// Adds a record, if it is part of the copy. A space with no cut goes on beyond it.
+    fn put_record(&self, pieces: &mut Pieces, cuts: &BTreeMap<SpaceId, Offset>, at: (Offset, Offset), body: &[u8]) {
+        let ((offset, origin), end) = (at, at.0 + (HEADER_BYTES + body.len()) as u64);
+        let is_wanted = |Address { kind, space, .. }: &Address| {
+            *kind == CHANGE
+                && self.floors.get(space).is_some_and(|floor| end > *floor)
+                && cuts.get(space).is_none_or(|cut| end <= *cut)
+        };
+        let Ok(Some(parts)) = Parts::of(body, origin, is_wanted) else { return };
+        if self.shunned.iter().any(|hole| hole.start < end && offset < hole.end) {
+            return;
+        }
+        if parts.has_large_payload && offset < self.began {
+            pieces.payloads.extend(Entry::decode(body, origin, offset, end));
+        }
+        let out = pieces.out(&[RECORDS]);
+        put_varint(out, offset);
+        put_varint(out, parts.previous.map_or(0, |previous| previous.saturating_add(1)));
+        put_varint(out, (1 + varint_bytes(self.tag) + parts.address.len()) as u64);
+        out.push(parts.kind);
+        put_varint(out, self.tag);
+        out.extend_from_slice(parts.address);
+        put_counted(out, parts.change);
+        out.push(parts.has_large_payload.into());
+    }
+
+    pub fn read_listed(&self, log: &Log, offsets: &[Offset]) -> Result<Pieces> {
+        let (mut pieces, log) = (Pieces::new(self.mark), log.view());
+        for &offset in offsets {
+            let record = log.record(offset)?;
+            self.put_record(&mut pieces, &BTreeMap::new(), (offset, log.origin(offset)), &record[HEADER_BYTES..]);
+        }
+        Ok(pieces)
+    }
+
+    /// Reads the records that start in `range`. The end of one that starts earlier looks like damage, and is passed over.
+    pub fn read_range(&self, log: &Log, range: Range<Offset>, cuts: &BTreeMap<SpaceId, Offset>) -> Result<Pieces> {
+        let (mut pieces, mut records) = (Pieces::new(self.mark), log.view().near(range.end).records(range.start));
+        while let Some(record) = records.next()?.filter(|record| record.offset < range.end) {
+            record.body.inspect(|body| self.put_record(&mut pieces, cuts, (record.offset, record.origin), body));
+        }
+        Ok(pieces)
+    }
+}
