@@ -32,6 +32,7 @@ pub struct Faults {
     latest: watch::Sender<ClusterMap>,
     /// The nodes that have lost their data and have not been started since.
     emptied: BTreeSet<usize>,
+    refilled: BTreeSet<usize>,
     refills: Vec<(usize, JoinHandle<()>)>,
     /// The map with which each node joined.
     joined_with: Vec<ClusterMap>,
@@ -47,7 +48,9 @@ pub struct Aftermath {
     pub map: ClusterMap,
     /// If that is not the first, the task that ends once the change to it is complete.
     pub transition: Option<JoinHandle<()>>,
-    /// Each node that had to be refilled, and the task that ends once it is whole.
+    /// The nodes that have started without data.
+    pub refilled: BTreeSet<usize>,
+    /// Each of those that this part runs, and the task that ends once it is whole.
     pub refills: Vec<(usize, JoinHandle<()>)>,
 }
 
@@ -60,6 +63,7 @@ impl Faults {
             struck: BTreeMap::new(),
             latest: watch::Sender::new(map.clone()),
             emptied: BTreeSet::new(),
+            refilled: BTreeSet::new(),
             refills: Vec::new(),
             map,
             joined_with,
@@ -104,10 +108,11 @@ impl Faults {
     }
 
     pub fn into_aftermath(self) -> Aftermath {
-        Aftermath { map: self.map, transition: self.transition, refills: self.refills }
+        Aftermath { map: self.map, transition: self.transition, refilled: self.refilled, refills: self.refills }
     }
 
     fn time_refill(&mut self, node: usize) {
+        self.refilled.insert(node);
         if self.stage.cluster.nodes[node].process.is_some() && !self.replaying {
             let timer = refills::time(self.stage.clone(), node as NodeIndex, self.latest.subscribe());
             self.refills.push((node, self.stage.runtime.spawn(timer)));

@@ -139,15 +139,20 @@ impl Cluster {
         statuses
     }
 
+    /// The spaces that each node has, if it answers.
+    pub async fn all_spaces(&self) -> BTreeMap<NodeIndex, BTreeMap<SpaceId, SpaceStatus>> {
+        let lists = self.ask_all(AdminRequest::Spaces).await.filter_map(|(node, reply)| match reply {
+            AdminReply::Spaces(list) => Some((node, list.into_iter().map(|space| (space.space, space)).collect())),
+            _ => None,
+        });
+        lists.collect()
+    }
+
     /// The spaces that each node serves.
     pub async fn spaces(&self) -> BTreeMap<(NodeIndex, SpaceId), SpaceStatus> {
-        let mut spaces = BTreeMap::new();
-        for (node, reply) in self.ask_all(AdminRequest::Spaces).await {
-            if let AdminReply::Spaces(list) = reply {
-                spaces.extend(list.into_iter().filter(|space| space.serving).map(|space| ((node, space.space), space)));
-            }
-        }
-        spaces
+        let lists = self.all_spaces().await.into_iter();
+        let all = lists.flat_map(|(node, list)| list.into_iter().map(move |(space, status)| ((node, space), status)));
+        all.filter(|(_, status)| status.serving).collect()
     }
 
     /// Waits until all nodes of the first map are ready.

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
-use instep_model::{Digest, NodeIndex};
+use instep_model::{Digest, NodeIndex, SpaceId};
+use instep_node::SpaceStatus;
 
 use super::{Fleet, Stage};
 use crate::check::SETTLE_LIMIT;
@@ -16,8 +17,23 @@ const POLL: Duration = Duration::from_millis(50);
 /// long. A device's longest back-off fits twice.
 const QUIET: Duration = Duration::from_secs(25);
 
+/// Stands for the digest of a space that its owner says it does not have.
+const NOTHING: Digest = Digest([0; 32]);
+
+/// What an owner's `answer` says of a space, as far as the promise of identical digests goes.
+///
+/// Content never counts against that promise, so an owner that `is_refilled` is taken at its word before it serves, also
+/// if it has lost a digest again. Any other has to serve the space.
+fn promised_digest(answer: &BTreeMap<SpaceId, SpaceStatus>, space: SpaceId, is_refilled: bool) -> Option<Digest> {
+    match answer.get(&space) {
+        Some(status) => (status.serving || is_refilled).then_some(status.digest),
+        None => is_refilled.then_some(NOTHING),
+    }
+}
+
 /// Waits for the end, or records what it waited for in vain. The owners are those of the last map.
-pub fn wait(stage: &Stage, fleet: &Fleet, Aftermath { map, mut transition, refills }: Aftermath) -> Result<()> {
+pub fn wait(stage: &Stage, fleet: &Fleet, aftermath: Aftermath) -> Result<()> {
+    let Aftermath { map, mut transition, refilled, refills } = aftermath;
     let (plan, recorder) = (&stage.plan, &stage.recorder);
     let devices: Vec<_> = fleet.real.iter().filter_map(|real| Some((real.index, real.space()?))).collect();
     let (spaces, began) = (stage.spaces(), recorder.now());
@@ -26,13 +42,16 @@ pub fn wait(stage: &Stage, fleet: &Fleet, Aftermath { map, mut transition, refil
     let (mut last_change, mut last_write, mut unsaved_before) = (began, began, 0);
     loop {
         let completed = transition.take_if(|transition| transition.is_finished()).is_some();
-        let served = stage.runtime.block_on(stage.cluster.spaces());
+        let answers = stage.runtime.block_on(stage.cluster.all_spaces());
+        let serves = |node: NodeIndex, space: usize| {
+            answers.get(&node).and_then(|answer| answer.get(&plan.spaces[space].id)).is_some_and(|it| it.serving)
+        };
         if completed {
             last_change = recorder.now();
             recorder.note(&Entry::MapComplete { at: last_change });
             // What an owner showed under an earlier map counts only if it still serves under the last.
             digests.retain(|&(space, replica), _| match replica {
-                Replica::Node(node) => served.contains_key(&(node as NodeIndex, plan.spaces[space].id)),
+                Replica::Node(node) => serves(node as NodeIndex, space),
                 Replica::Device(_) => true,
             });
         }
@@ -48,9 +67,14 @@ pub fn wait(stage: &Stage, fleet: &Fleet, Aftermath { map, mut transition, refil
         open.extend(refilling.map(|(node, _)| format!("node {node} is not refilled")));
         for &space in &spaces {
             for node in map.owners(&plan.spaces[space].id) {
-                match served.get(&(node, plan.spaces[space].id)) {
-                    Some(status) => see(space, Replica::Node(node.into()), status.digest),
-                    None => open.push(format!("node {node} does not serve {}", plan.spaces[space].name)),
+                let digest = |answer| promised_digest(answer, plan.spaces[space].id, refilled.contains(&node.into()));
+                answers
+                    .get(&node)
+                    .and_then(digest)
+                    .into_iter()
+                    .for_each(|it| see(space, Replica::Node(node.into()), it));
+                if !serves(node, space) {
+                    open.push(format!("node {node} does not serve {}", plan.spaces[space].name));
                 }
             }
         }
@@ -87,5 +111,23 @@ pub fn wait(stage: &Stage, fleet: &Fleet, Aftermath { map, mut transition, refil
             return Ok(());
         }
         std::thread::sleep(POLL * stage.part.count.min(40) as u32);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_refilled_owners_digest_counts_before_it_serves() {
+        let (space, digest) = (SpaceId([1; 32]), Digest([2; 32]));
+        let answer = |serving| {
+            let status = SpaceStatus { space, name: None, devices: 0, digest, objects: 1, serving, closed: false };
+            BTreeMap::from([(space, status)])
+        };
+        let answers = [answer(true), answer(false), BTreeMap::new()];
+        let counted = |is_refilled| answers.each_ref().map(|answer| promised_digest(answer, space, is_refilled));
+        assert_eq!(counted(false), [Some(digest), None, None]);
+        assert_eq!(counted(true), [Some(digest), Some(digest), Some(NOTHING)]);
     }
 }
