@@ -50,11 +50,11 @@ groups:
           summary: "{{ $labels.instance }} found damaged data. Peers mend it, but the disk may be failing."
 
       - alert: InstepCoreSaturated
-        expr: rate(instep_core_turn_seconds_sum[5m]) > 0.8
+        expr: rate(instep_core_turn_seconds_sum[5m]) > 0.8 or rate(instep_serving_turn_seconds_sum[5m]) > 0.8
         for: 15m
         labels: { severity: warning }
         annotations:
-          summary: "The core thread of {{ $labels.instance }} is nearly always busy. Add nodes."
+          summary: "The saving or serving thread of {{ $labels.instance }} is nearly always busy. Add nodes."
 
       - alert: InstepMapChangeStuck
         expr: instep_map_changing == 1

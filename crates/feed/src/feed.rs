@@ -388,6 +388,7 @@ impl Feed {
             }
             Err(Stop::NeedsNode) => {
                 connection.queued[class as usize] = true;
+                self.shared.totals.visiting_turns += 1;
                 self.visitors.push(class, conn);
                 return 0;
             }

@@ -140,6 +140,8 @@ pub struct Totals {
     pub runs_encoded: u64,
     /// Trees in pages and pulls.
     pub trees_served: u64,
+    /// Turns of connections that needed a visit.
+    pub visiting_turns: u64,
     /// Requests told to come back later.
     pub deferred: u64,
 }

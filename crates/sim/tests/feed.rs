@@ -53,6 +53,30 @@ fn a_tablet_whose_node_dies_half_way_goes_on_from_there_on_another() {
 }
 
 #[test]
+fn a_crowd_that_catches_up_needs_the_saving_side_for_few_of_its_frames() {
+    const TABLETS: usize = 12;
+    let mut options = Options::large(1);
+    options.feed.frame_bytes = 2 << 10;
+    let mut world = World::new(options);
+    let space = world.create_space();
+    let (writer, owner) = (world.join(space, &["order", "photo"]), world.owners(space)[0]);
+    let crowd = [(); TABLETS].map(|()| world.join(space, &["order"]));
+    let objects: Vec<_> = (0..2000).map(|at| world.create(writer, ["order", "photo"][at % 2]).object).collect();
+    world.settle();
+    crowd.into_iter().for_each(|tablet| world.isolate(tablet));
+    crowd.into_iter().for_each(|tablet| world.drop_connections(tablet, None));
+    objects.iter().for_each(|object| _ = world.edit(writer, *object));
+    world.sync(writer);
+    world.heal();
+    crowd.into_iter().for_each(|tablet| world.reach_only(tablet, owner));
+    let before = world.node(owner).feed_stats().totals;
+    crowd.into_iter().for_each(|tablet| _ = world.sync(tablet));
+    let after = world.node(owner).feed_stats().totals;
+    let (frames, visits) = ((after.sent_bytes - before.sent_bytes) >> 11, after.visiting_turns - before.visiting_turns);
+    assert!(frames > 50 * TABLETS as u64 && visits < frames / 4, "{visits} visits for about {frames} frames");
+}
+
+#[test]
 fn a_cursor_outlives_a_restart_of_every_node() {
     let usual = undisturbed_bytes();
     let (mut world, reader, owners) = reader_left_behind(1);

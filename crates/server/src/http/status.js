@@ -15,7 +15,7 @@ const plots = [
   { title: "Changes saved per second", total: (state) => state.node.counters.visible, format: count },
   { title: "Sent per second", total: (state) => state.sent_bytes, format: bytes },
   { title: "Connected devices", level: (state) => state.node.devices, format: count },
-  { title: "Core thread busy", total: (state) => state.core_busy_s, format: percent },
+  { title: "Saving thread busy", total: (state) => state.core_busy_s, format: percent },
 ].map((plot) => {
   const figure = document.querySelector("#plot").content.firstElementChild.cloneNode(true);
   figure.querySelector("figcaption span").textContent = figure.querySelector("svg").ariaLabel = plot.title;
