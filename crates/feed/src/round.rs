@@ -13,6 +13,10 @@ const PACED_BYTES: usize = 16 << 10;
 /// A paced round is spread over this many flushes at most. The oldest head in it waits for a beat and these.
 const PACED_FLUSHES: u32 = 6;
 
+/// A barrier that passes this soon after a round's first goal was taken moves the goal on. So a device that comes back with
+/// writes of its own needs no second round to see them.
+const YOUNG: Duration = Duration::from_secs(4);
+
 /// Going through the types in order.
 #[derive(Debug)]
 pub(crate) struct Walk {
@@ -43,6 +47,7 @@ pub(crate) struct Round {
     /// The token of the last barrier before its goal.
     pub token: u64,
     pub began: Now,
+    pub young_until: Now,
     /// Through the selected types for their content, and then through all for their heads.
     pub walk: Walk,
     /// Whether it is the rest of a round that an earlier session began.
@@ -62,8 +67,20 @@ pub(crate) struct Round {
 impl Round {
     pub fn new(token: u64, goal: Arc<Mark>, now: Now) -> Self {
         let (is_resumed, is_awaited, is_long, is_to_share, resumes_at, is_untold, pace) = Default::default();
-        let walk = Walk::new(goal, Aim::Content);
-        Self { token, began: now, walk, is_resumed, is_awaited, is_long, is_to_share, resumes_at, is_untold, pace }
+        let (young_until, walk) = (goal.taken_at + YOUNG, Walk::new(goal, Aim::Content));
+        Self {
+            token,
+            began: now,
+            young_until,
+            walk,
+            is_resumed,
+            is_awaited,
+            is_long,
+            is_to_share,
+            resumes_at,
+            is_untold,
+            pace,
+        }
     }
 
     /// Moves the goal on, and starts through the types again.

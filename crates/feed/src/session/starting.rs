@@ -1,7 +1,5 @@
 //! A session's barriers, and its start: finding the device's cursors, and the cut for its first round.
 
-use std::time::Duration;
-
 use instep_model::{DeviceId, TypeName};
 use instep_store::Offset;
 use instep_wire::{ConnId, Cut, End, Goal, Now, Sample, ToDevice};
@@ -21,9 +19,6 @@ use crate::{
 const RELAY_BACKLOG_BYTES: Offset = 12 << 20;
 /// How often a session waits for histories to be rebuilt. Once is not enough if a job had begun without its cursor.
 const MOST_REBUILD_WAITS: u8 = 4;
-/// A barrier that passes this soon after a round began moves its goal, if no heads have been sent. So a device that
-/// comes back with writes of its own needs no second round to see them.
-const YOUNG: Duration = Duration::from_secs(2);
 
 /// A device is asked for samples once.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -93,9 +88,9 @@ impl Session {
     fn hurry_round(&mut self, origin: &Origin<'_>, space: &mut Space, token: u64, now: Now) -> Result<(), End> {
         let Some(round) = &mut self.round else { return Ok(()) };
         round.hurry();
-        if round.walk.aim == Aim::Content && !round.is_resumed && now < round.began + YOUNG {
+        if now < round.young_until && (round.walk.aim == Aim::Content || self.behind) {
             round.aim_at(origin.take_cut(space, now)?, Aim::Content);
-            (round.token, round.is_awaited, round.is_untold) = (token, true, true);
+            (round.token, round.is_awaited, round.is_untold, round.is_resumed) = (token, true, true, false);
             (round.is_to_share, round.resumes_at) = (round.is_long, now);
         }
         Ok(())

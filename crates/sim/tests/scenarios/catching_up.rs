@@ -131,6 +131,30 @@ fn a_change_of_node_keeps_the_progress_and_about_the_cut_and_takes_nothing_backw
     }
 }
 
+/// A device asks for such a barrier once the writes that it came back with are saved.
+#[test]
+fn an_early_barrier_costs_no_second_round_even_among_the_heads_or_after_a_change_of_node() {
+    for (kill_at_bytes, barrier_at_bytes) in [(None, 30_000), (Some(5_000), 70_000)] {
+        let mut story = Story::new(9);
+        story.come_back(0.2);
+        let (began, mut killed, mut later) = (story.world.now(), None, None);
+        story.catch_up(30, |story, bytes| {
+            if kill_at_bytes.is_some_and(|at| bytes >= at) && killed.is_none() {
+                killed = story.node().inspect(|node| story.world.crash(*node, Crash::Kill));
+            }
+            if bytes >= barrier_at_bytes && later.is_none() {
+                later = story.world.start_sync(story.reader).ok();
+            }
+        });
+        assert_eq!(killed.is_some(), kill_at_bytes.is_some());
+        assert!(story.world.has_synced(story.reader, later.unwrap()));
+        // The space takes half of the link, so a second round would take half as long as the first.
+        let took = story.world.now() - began;
+        assert!(took.as_secs_f64() < 1.25 * MISSED_BYTES as f64 / 25_000.0, "{took:?}");
+        story.world.settle();
+    }
+}
+
 #[test]
 fn a_thin_link_that_flaps_keeps_its_cut_and_finishes() {
     let mut story = Story::new(4);
