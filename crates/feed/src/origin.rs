@@ -7,7 +7,7 @@ use instep_store::Offset;
 use instep_wire::{Cut, End, Now, Position, ToDevice};
 
 use crate::{
-    Source, Standing,
+    Config, Source, Standing,
     cuts::Mark,
     relay::Mirrors,
     request::{Failure, Stop},
@@ -44,6 +44,10 @@ impl Origin<'_> {
             .get(space)
             .map_or_else(|| self.node.role(space, device), |mirror| mirror.members.role(device))
             .is_some()
+    }
+
+    pub fn is_worth_sampling(&self, space: SpaceId, ty: &TypeName, config: &Config) -> bool {
+        self.node.store().summary(space, ty).trees >= config.sampled_trees
     }
 
     /// The answer to a member's question about `devices`. Only an owner has the membership's heads at hand.

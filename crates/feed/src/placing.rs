@@ -12,6 +12,7 @@ use instep_wire::{Channel, ConnId, End, Sample};
 use crate::{
     Feed, Source,
     jobs::{Ended, Work},
+    origin::Origin,
 };
 
 /// The cursor lies this many matching trees back. The device's last node had the latest changes in another order.
@@ -40,14 +41,19 @@ fn place(sample: &Sample, stubs: &StubRange) -> Option<Offset> {
 
 impl Feed {
     /// Gives sessions the cursors that jobs have found, and begins the next jobs.
-    pub(crate) fn tend_samples(&mut self, source: &impl Source) {
+    pub(crate) fn tend_samples(&mut self, source: &mut impl Source) {
         while let Some(Ended { key: (space, conn, channel), waiters, outcome }) =
             self.shared.placing.take_ended(self.now)
         {
             let session = self.connections.get_mut(&conn).and_then(|it| it.sessions.get_mut(&channel));
             match (session, outcome) {
                 (Some(session), Some(places)) if !waiters.is_empty() => {
-                    places.into_iter().for_each(|(ty, offset)| session.place(&ty, source.cut(space, offset)));
+                    let origin = Origin { node: source, mirrors: &mut self.mirrors };
+                    let known = self.shared.spaces.get(space).map(|known| &*known);
+                    let cut = |offset| {
+                        known.map_or_else(|| origin.node.cut(space, offset), |it| origin.cut_between(it, offset))
+                    };
+                    places.into_iter().for_each(|(ty, offset)| session.place(&ty, cut(offset)));
                     self.wake(conn, channel);
                 }
                 _ => self.end_session(conn, channel, End::Unavailable),

@@ -71,7 +71,7 @@ pub(crate) struct Track {
     pub heads: Offset,
     partial: Option<(Prefix, Offset)>,
     pub trailing: Option<Offset>,
-    cursor: Cursor,
+    pub cursor: Cursor,
     /// Where `heads` was at first.
     pub began: Offset,
     pub selected: bool,

@@ -91,20 +91,15 @@ impl Feed {
         let passed = waiting.map(|(channel, session)| {
             (*channel, session.pass_barriers(origin, &mut self.shared, (conn, device), self.now))
         });
-        for (channel, outcome) in
-            passed.filter_map(|(channel, outcome)| Some((channel, outcome.transpose()?))).collect::<Vec<_>>()
-        {
+        for (channel, outcome) in passed.collect::<Vec<_>>() {
             match outcome {
-                Ok(started) => {
+                Ok(messages) => {
                     // A device on a relay offers its writes to the owners, so it must know them.
-                    if connection
-                        .sessions
-                        .get(&channel)
-                        .is_some_and(|session| self.mirrors.get(session.space).is_some())
-                    {
+                    let session = connection.sessions.get(&channel).filter(|_| !messages.is_empty());
+                    if session.is_some_and(|session| self.mirrors.get(session.space).is_some()) {
                         connection.push(&ToDevice::Map(self.shared.map.clone()));
                     }
-                    connection.push(&started);
+                    messages.iter().for_each(|message| connection.push(message));
                 }
                 Err(why) => connection.end_session(&mut self.shared, channel, why),
             }
@@ -150,10 +145,13 @@ impl Feed {
                 return Ok(());
             }
             ToNode::Samples { samples, .. } if samples.len() > Sample::TYPES => return Err("too many samples"),
-            ToNode::Samples { channel, samples } => {
+            ToNode::Samples { channel, mut samples } => {
                 if let Some(session) = connection.sessions.get_mut(&channel)
                     && session.takes_samples()
                 {
+                    let is_member = session.admit(&mut origin, connection.device).is_ok();
+                    samples
+                        .retain(|it| is_member && origin.is_worth_sampling(session.space, &it.ty, &self.shared.config));
                     self.shared.placing.wait((session.space, conn, channel), samples);
                 }
                 return Ok(());

@@ -76,13 +76,13 @@ pub(crate) struct Syncs {
 impl Syncs {
     /// How to open a subscription. Its own barrier serves all that waits. Saved changes are offered again, and so come
     /// back here.
-    pub fn open(&mut self, goal: Option<Goal>) -> Opening {
+    pub fn open(&mut self, goal: Option<Goal>, has_samples: bool) -> Opening {
         self.token += 1;
         let token = self.token;
         self.waiters.values_mut().for_each(|it| (it.barrier, it.denied) = (it.barrier.or(Some(token)), false));
         self.saved.clear();
         (self.covering, self.is_hurried) = (None, false);
-        Opening { token, is_awaited: self.are_waiting(), goal }
+        Opening { token, is_awaited: self.are_waiting(), goal, has_samples }
     }
 
     pub fn are_waiting(&self) -> bool {

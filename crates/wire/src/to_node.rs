@@ -133,6 +133,8 @@ pub struct Opening {
     /// The last goal that the device was told, if it has had no `Beat` since, and no frame that was not for that goal. The
     /// node finishes that round first, if it can.
     pub goal: Option<Goal>,
+    /// Whether `Samples` follow unasked, since the device has trees and no cursor for them.
+    pub has_samples: bool,
 }
 
 /// The things a device can ask for. The node keeps nothing about them once it has answered.

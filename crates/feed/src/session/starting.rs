@@ -20,7 +20,7 @@ const RELAY_BACKLOG_BYTES: Offset = 12 << 20;
 /// How often a session waits for histories to be rebuilt. Once is not enough if a job had begun without its cursor.
 const MOST_REBUILD_WAITS: u8 = 4;
 
-/// A device is asked for samples once.
+/// A device is asked for samples once, unless it has said that they follow.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Sampling {
     NotAsked,
@@ -61,8 +61,8 @@ impl Session {
         shared: &mut Shared,
         (conn, device): (ConnId, Option<DeviceId>),
         now: Now,
-    ) -> Result<Option<ToDevice>, End> {
-        let mut started = None;
+    ) -> Result<Vec<ToDevice>, End> {
+        let mut started = Vec::new();
         while let Some(&(token, barrier)) = self.barriers.front() {
             match origin.standing(self.space, Some(barrier)) {
                 Standing::Waiting => break,
@@ -97,7 +97,7 @@ impl Session {
     }
 
     /// Checks that the device is a member. A relay, which is a node of the cluster, needs no role.
-    pub(super) fn admit(&self, origin: &mut Origin<'_>, device: Option<DeviceId>) -> Result<(), End> {
+    pub fn admit(&self, origin: &mut Origin<'_>, device: Option<DeviceId>) -> Result<(), End> {
         if device.is_none_or(|device| origin.is_member(self.space, &device)) { Ok(()) } else { Err(End::NotAMember) }
     }
 
@@ -108,7 +108,7 @@ impl Session {
         Shared { config, spaces, extending, .. }: &mut Shared,
         conn: ConnId,
         now: Now,
-    ) -> Result<Option<ToDevice>, End> {
+    ) -> Result<Vec<ToDevice>, End> {
         let space = spaces.follow(origin.node.store(), self.space, now);
         let cursors = self.opening.iter().flat_map(|(cursors, _)| cursors);
         let mut reaches = Vec::new();
@@ -127,11 +127,11 @@ impl Session {
             _ => {}
         }
         let unplaced = reaches.iter().filter(|(_, reach)| reach.is_none()).map(|(place, _)| &space.types[*place].ty);
-        let is_large = |ty: &&TypeName| origin.node.store().summary(self.space, ty).trees >= config.sampled_trees;
+        let is_large = |ty: &&TypeName| origin.is_worth_sampling(self.space, ty, config);
         let types: Vec<_> = unplaced.filter(is_large).take(Sample::TYPES).cloned().collect();
         if self.sampling == Sampling::NotAsked && !types.is_empty() {
             (self.sampling, self.preparing.0) = (Sampling::Asked, 1);
-            return Ok(Some(ToDevice::WantSamples { channel: self.channel, types }));
+            return Ok(vec![ToDevice::WantSamples { channel: self.channel, types }]);
         }
         // A relay checks devices' roles itself, so it needs the whole membership tree.
         reaches.extend(self.is_relay.then_some((MEMBERS, Some(Reach { cursor: 0, content: true }))));
@@ -146,13 +146,24 @@ impl Session {
         }
         if self.preparing.0 > 0 {
             self.preparing.1 += 1;
-            return Ok(None);
+            return Ok(Vec::new());
         }
         let newest = origin.take_cut(space, now)?;
         let goal = self.place_tracks(origin, space);
         self.round = goal.and_then(|goal| self.resumed_round(space, &goal, now));
         let trees = |history: &History| Some((history.ty.clone(), history.state_at(newest.offset)?.trees));
-        Ok(Some(ToDevice::Started { channel: self.channel, types: space.types.iter().filter_map(trees).collect() }))
+        let started =
+            ToDevice::Started { channel: self.channel, types: space.types.iter().filter_map(trees).collect() };
+        Ok(std::iter::once(started).chain(self.found_cursors(space)).collect())
+    }
+
+    /// Frames that give a device the cursors which its samples have led to, so that the next node need not ask again.
+    fn found_cursors(&self, space: &Space) -> impl Iterator<Item = ToDevice> {
+        let found = self.tracks.iter().zip(&space.types).skip(MEMBERS + 1);
+        found.filter(|(track, _)| track.shared && self.sampling == Sampling::Answered).map(|(track, history)| {
+            let (channel, ty, cursor) = (self.channel, history.ty.clone(), track.cursor.clone());
+            ToDevice::Feed { channel, ty, batch: Default::default(), cursor, behind: 0, state: None, is_for_goal: true }
+        })
     }
 
     /// Starts each type at the device's cursor, or without one at its end. Gives the goal that the device came with.

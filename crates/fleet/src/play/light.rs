@@ -260,7 +260,12 @@ impl Actor {
             selection: self.station.stage.plan.selection(self.station.types()),
             beat_ms: DEFAULT_BEAT.as_millis() as u32,
             cursors: self.cursors.clone().into_iter().collect(),
-            opening: Opening { token: self.token, is_awaited: self.catching_up, goal: self.goal.clone() },
+            opening: Opening {
+                token: self.token,
+                is_awaited: self.catching_up,
+                goal: self.goal.clone(),
+                has_samples: false,
+            },
         });
         self.connection = Some(Connection { session, started: false, covered: false });
         self.dial_at = (self.host != Some(owners[self.home])).then(end_of_visit);

@@ -240,7 +240,9 @@ impl Space {
         for (ty, _) in core.store.types(self.id).filter(|_| self.joined.index_complete) {
             cursors.entry(ty.clone()).or_default();
         }
-        let opening = self.syncs.open(self.goal.clone());
+        let unplaced =
+            Vec::from_iter(cursors.keys().filter(|ty| !self.cursors.contains_key(ty) && !ty.is_members()).cloned());
+        let opening = self.syncs.open(self.goal.clone(), !unplaced.is_empty());
         (session.first_token, session.token) = (opening.token, opening.token);
         let subscribe = ToNode::Subscribe {
             channel: session.channel,
@@ -251,7 +253,12 @@ impl Space {
             opening,
         };
         self.meter.sent += core.send(session.conn, &subscribe);
-        session.subscribed_place = core.links.open.get(&session.conn).map_or(0, |link| link.place());
+        let conn = session.conn;
+        if !unplaced.is_empty() {
+            self.send_samples(core, unplaced);
+        }
+        let place = core.links.open.get(&conn).map_or(0, |link| link.place());
+        self.session.iter_mut().for_each(|session| session.subscribed_place = place);
         self.offers.restart();
     }
 

@@ -47,6 +47,20 @@ impl Story {
         Self { world, owners, writer, reader, photos, orders, edits: 0 }
     }
 
+    /// The same, but only a third of the photos were edited.
+    fn a_third_behind(seed: u64, has_cursors: bool) -> Self {
+        let mut story = Self::new(seed);
+        story.come_back(10.0);
+        story.world.sync(story.reader);
+        story.world.isolate(story.reader);
+        story.world.drop_connections(story.reader, None);
+        if !has_cursors {
+            story.world.call(story.reader, |replica, now| replica.forget_cursors(now)).unwrap();
+        }
+        (0..20).for_each(|_| story.write(50));
+        story
+    }
+
     fn come_back(&mut self, megabits: f64) {
         self.world.set_link(self.reader, link(megabits, 60));
         for owner in self.owners {
@@ -255,12 +269,7 @@ fn a_pending_tree_gets_its_heads_from_changes_whose_parents_are_only_hinted_at()
 
 #[test]
 fn a_device_without_cursors_is_placed_by_samples_and_takes_little_more_than_with_them() {
-    let mut story = Story::new(10);
-    story.come_back(10.0);
-    story.world.sync(story.reader);
-    story.world.isolate(story.reader);
-    story.world.call(story.reader, |replica, now| replica.forget_cursors(now)).unwrap();
-    (0..20).for_each(|_| story.write(50));
+    let mut story = Story::a_third_behind(10, false);
     let requests = story.requests();
     story.come_back(10.0);
     let (_, bytes) = story.catch_up(0, |_, _| ());
@@ -269,6 +278,28 @@ fn a_device_without_cursors_is_placed_by_samples_and_takes_little_more_than_with
 }
 
 /// The history's heads then go further back than its content, whose first run is too long to be made on the spot.
+#[test]
+fn a_device_without_cursors_sends_its_samples_unasked_and_to_one_node_only() {
+    let time_to_start = |has_cursors: bool| {
+        let mut story = Story::a_third_behind(11, has_cursors);
+        story.come_back(10.0);
+        story.world.set_link(story.reader, link(10.0, 180));
+        let (began, before) = (story.world.now(), story.world.traffic(story.reader));
+        let reader = story.reader;
+        let has_started = |world: &mut World| matches!(world.status(reader).link, instep_replica::Link::Connected(_));
+        story.world.wait_until("the stream starts", secs(5), has_started);
+        let (took, sent) = (story.world.now() - began, story.world.traffic(reader).bytes_up);
+        story.world.run_for(ms(5));
+        story.world.crash(story.node().unwrap(), Crash::Kill);
+        story.catch_up(0, |_, _| ());
+        let sent_since = story.world.traffic(reader).bytes_up - sent;
+        assert!(sent_since < 2000 && story.requests() == before.comparisons + before.pulls, "{sent_since} bytes");
+        took
+    };
+    let (with, without) = (time_to_start(true), time_to_start(false));
+    assert!(without < with + ms(90), "{without:?} against {with:?}");
+}
+
 #[test]
 fn content_follows_heads_that_were_rebuilt_for_another_device() {
     let (mut world, space, owners) = cluster(Options::large(1));
