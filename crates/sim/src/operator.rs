@@ -26,6 +26,8 @@ pub(crate) struct Operator {
     accepts_loss: bool,
     /// The nodes that have yet to say that they are open.
     unopened: Vec<NodeIndex>,
+    /// All edits of memberships so far.
+    edits: Vec<(SpaceId, Record)>,
     /// Counts attempts, and names the connection of the current one.
     attempt: u64,
     next_attempt_at: Now,
@@ -123,8 +125,16 @@ impl World {
         self.trace(OPERATOR, format_args!("EDIT {id:?} in {space:?}: {edit:?}"));
         self.record.add(Tablet { host: OPERATOR, space }, &ty, (tree, id, parents), None).required = true;
         let record = Record { ty, nonce: last.is_none().then(Nonce::default), change };
-        self.instruct_operator(|operator| operator.unsaved.push((space, record)));
+        self.instruct_operator(|operator| {
+            operator.edits.push((space, record.clone()));
+            operator.unsaved.push((space, record));
+        });
         id
+    }
+
+    /// Offers all edits of memberships again, since a restored cluster may lack some.
+    pub fn repeat_member_edits(&mut self) {
+        self.instruct_operator(|operator| operator.unsaved.clone_from(&operator.edits));
     }
 
     /// Starts to give tablets of one space a role, or to revoke them. Returns the membership change.

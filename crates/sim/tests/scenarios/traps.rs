@@ -227,9 +227,14 @@ fn a_restored_cluster_lets_no_revoked_tablet_in_before_it_is_opened() {
     world.reconnect(lost);
     assert_eq!(world.try_sync(lost, secs(30)), None);
     assert!(!world.is_saved(edit));
+    // The backups lack the revocation, so the operator makes it again first.
+    world.repeat_member_edits();
+    world.run_for(secs(1));
     world.open_cluster();
     world.reconnect(office);
     world.sync(office);
+    world.run_for(secs(30));
+    assert!(!world.is_saved(edit) && matches!(world.status(lost).link, instep_replica::Link::Denied(_)));
 }
 
 #[test]
