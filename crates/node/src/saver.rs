@@ -100,7 +100,7 @@ impl Saver {
         self.shared.now = now;
         match Dial::of(dial) {
             Some(Dial::Stream(lane)) => self.peers.dial_failed(&self.shared, lane),
-            Some(Dial::Copy(number)) => self.taking.lost(&mut self.shared, number),
+            Some(Dial::Copy(number)) => self.taking.lost(&mut self.shared, &mut self.peers, number),
             None => {}
         }
     }
@@ -257,7 +257,10 @@ impl Saver {
         self.stirred = true;
         self.peers.closed(&self.shared, conn);
         self.giving.closed(conn);
-        self.taking.number_of(conn).into_iter().for_each(|number| self.taking.lost(&mut self.shared, number));
+        self.taking
+            .number_of(conn)
+            .into_iter()
+            .for_each(|number| self.taking.lost(&mut self.shared, &mut self.peers, number));
         self.forget_device(conn);
     }
 

@@ -2,10 +2,11 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use bytes::Bytes;
 use instep_model::{NodeIndex, SpaceId};
 use instep_payload::Files;
 use instep_store::{Export, Logged, Pace, Result};
-use instep_wire::{ConnId, Now};
+use instep_wire::{BootId, ConnId, Now};
 
 use super::{Note, OF_STORE, Want, parcels::Parcels, window::Window};
 use crate::{
@@ -18,15 +19,20 @@ use crate::{
 /// One job reads this part of the window, and at least so much.
 const JOBS_IN_WINDOW: u64 = 16;
 const LEAST_JOB_BYTES: u64 = 4 << 20;
+/// How long after its last word a taker may still ask for the rest.
+const PATIENCE: Duration = SILENCE.saturating_mul(3);
 
 pub(crate) struct Giving {
     files: Files,
-    gifts: BTreeMap<ConnId, Gift>,
+    gifts: BTreeMap<(NodeIndex, (BootId, u64)), Gift>,
 }
 
 struct Gift {
-    /// `None` once all has been sent.
+    /// `None` while the taker may come back.
+    conn: Option<ConnId>,
+    /// `None` once all has been sent, and then the last word.
     export: Option<Export>,
+    done: Option<Bytes>,
     parcels: Parcels,
     heard: Now,
     window: Window,
@@ -42,6 +48,9 @@ impl Giving {
 
     /// Takes a peer's [`Note::Want`].
     pub fn begin(&mut self, shared: &mut Shared, conn: ConnId, peer: NodeIndex, want: &Want) {
+        if want.received_bytes > 0 {
+            return self.resume(shared, conn, peer, want);
+        }
         let (me, ledger) = (shared.me(), &shared.ledger);
         let spaces = || want.spaces.iter().map(|(space, _)| *space);
         let can_give =
@@ -54,6 +63,8 @@ impl Giving {
         let visible = spaces().map(|space| shared.log.visible_to(space)).fold(shared.log.synced(), u64::min);
         let with_payloads = want.spaces.iter().filter_map(|(space, is_wanted)| is_wanted.then_some(*space));
         let gift = Gift {
+            conn: Some(conn),
+            done: None,
             export: Some(shared.log.store.export(floors, visible, OF_STORE, shared.boot().0)),
             parcels: Parcels::new(self.files.clone(), with_payloads.collect()),
             heard: shared.now,
@@ -61,22 +72,35 @@ impl Giving {
             may_proceed: false,
             paced_until: (!shared.peek_place(first).is_owner(peer)).then_some(shared.now),
         };
-        self.gifts.insert(conn, gift);
+        self.gifts.insert((peer, want.name), gift);
+    }
+
+    fn resume(&mut self, shared: &mut Shared, conn: ConnId, peer: NodeIndex, want: &Want) {
+        if let Some(gift) = self.gifts.get_mut(&(peer, want.name))
+            && let Some(pieces) = gift.window.after(want.received_bytes)
+        {
+            shared.outputs.extend(gift.conn.replace(conn).map(|conn| Output::Close { conn }));
+            gift.heard = shared.now;
+            pieces.chain(gift.done.clone()).for_each(|frame| shared.send_frame(conn, frame));
+        } else {
+            shared.outputs.push_back(Output::Close { conn });
+        }
     }
 
     pub fn has(&self, conn: ConnId) -> bool {
-        self.gifts.contains_key(&conn)
+        self.gifts.values().any(|gift| gift.conn == Some(conn))
     }
 
     /// Takes a taker's further notes, which are also its heartbeat. Returns false if it is none of those.
     pub fn hear(&mut self, conn: ConnId, note: &Note, now: Now) -> bool {
-        let Some(gift) = self.gifts.get_mut(&conn) else { return true };
+        let Some((&name, gift)) = self.gifts.iter_mut().find(|(_, gift)| gift.conn == Some(conn)) else { return true };
+        gift.heard = now;
         match note {
             Note::Proceed => gift.may_proceed = true,
             Note::Written(bytes) => gift.window.written(*bytes),
+            Note::Ended => drop(self.gifts.remove(&name)),
             _ => return false,
         }
-        gift.heard = now;
         true
     }
 
@@ -86,21 +110,21 @@ impl Giving {
     }
 
     pub fn closed(&mut self, conn: ConnId) {
-        self.gifts.remove(&conn);
+        self.gifts.values_mut().for_each(|gift| _ = gift.conn.take_if(|it| *it == conn));
     }
 
     /// Ends all copies, since the index or the map is no longer what they have been read from.
     pub fn close_all(&mut self, shared: &mut Shared) {
-        shared.outputs.extend(std::mem::take(&mut self.gifts).into_keys().map(|conn| Output::Close { conn }));
+        let conns = std::mem::take(&mut self.gifts).into_values().filter_map(|gift| gift.conn);
+        shared.outputs.extend(conns.map(|conn| Output::Close { conn }));
     }
 
     /// Sends what has been read. On the `beat` the takers' indexes are brought up to date.
     pub fn advance(&mut self, shared: &mut Shared, peers: &Peers, beat: bool) {
-        self.gifts.retain(|&conn, gift| {
-            if shared.now >= gift.heard + SILENCE {
-                shared.outputs.push_back(Output::Close { conn });
-                return false;
-            }
+        self.gifts.retain(|_, gift| {
+            let is_silent = shared.now >= gift.heard + SILENCE;
+            shared.outputs.extend(gift.conn.take_if(|_| is_silent).map(|conn| Output::Close { conn }));
+            let Some(conn) = gift.conn else { return shared.now < gift.heard + PATIENCE };
             let outcome = gift.advance(shared, peers, conn, beat).inspect_err(|error| {
                 tracing::warn!(%error, "cannot read a space for a peer's copy");
                 fail(shared, conn);
@@ -139,7 +163,7 @@ impl Gift {
             {
                 let takes = Duration::from_secs_f64(piece.len() as f64 / shared.config.copy_bytes_per_s.max(1) as f64);
                 self.paced_until = self.paced_until.map(|at| at.max(shared.now.saturating_sub(HEARTBEAT)) + takes);
-                self.window.sent(piece.len());
+                self.window.sent(piece.clone());
                 shared.counters.shipped_bytes += piece.len() as u64;
                 shared.send_frame(conn, piece);
             }
@@ -147,8 +171,9 @@ impl Gift {
         shared.outputs.extend(jobs.into_iter().map(Output::Job));
         if let Some(cuts) = export.cuts().filter(|_| self.parcels.is_idle()) {
             let covers = cuts.iter().map(|(space, cut)| (*space, peers.covered_by_copy(shared, *space, *cut)));
-            shared.send(conn, &Message::Copy(Note::Done(covers.collect())));
-            self.export = None;
+            let done = Message::Copy(Note::Done(covers.collect())).frame();
+            shared.send_frame(conn, done.clone());
+            (self.export, self.done) = (None, Some(done));
         }
         Ok(())
     }

@@ -24,7 +24,7 @@ mod window;
 pub(crate) use giving::Giving;
 use instep_model::SpaceId;
 use instep_store::Mark;
-use instep_wire::Position;
+use instep_wire::{BootId, Position};
 use serde::{Deserialize, Serialize};
 pub(crate) use taking::Taking;
 
@@ -43,6 +43,8 @@ pub(crate) enum Note {
     Proceed,
     /// Taker: it has written this many bytes of pieces.
     Written(u64),
+    /// Taker, last: it will not ask for the rest of this copy.
+    Ended,
     /// Giver, last: for each space, how far the copy covers the log of each owner. The giver's own comes first.
     Done(Vec<(SpaceId, Vec<Position>)>),
     /// Giver, last: it cannot read them.
@@ -51,6 +53,10 @@ pub(crate) enum Note {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Want {
+    /// The taker's boot, and its number for the copy.
+    name: (BootId, u64),
+    /// How many bytes of pieces have come on earlier connections. Unless it is 0, the copy goes on from there.
+    received_bytes: u64,
     /// The giver has to be at this stage of the map.
     stage: (u64, u8),
     /// Each with whether its large payloads are wanted too.

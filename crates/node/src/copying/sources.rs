@@ -10,7 +10,7 @@ use crate::{
     shared::Shared,
 };
 
-/// A copy starts again if its link ends, and a stream does not. So after this many attempts a space is streamed.
+/// A copy starts again if its giver is lost, and a stream does not. So after this many attempts a space is streamed.
 const ATTEMPTS: u32 = 4;
 /// The pause between them.
 const RETRY: Duration = Duration::from_millis(100);

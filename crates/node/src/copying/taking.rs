@@ -1,6 +1,9 @@
 //! The taker's side of all copies: which spaces it wants, their connections, and installing what has come.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use instep_disk::Job;
 use instep_model::{DeviceId, NodeIndex, SpaceId};
@@ -24,6 +27,8 @@ use crate::{
 
 /// How many copies of one class bring records at a time. Dozens would leave the others' indexes too little of the link.
 const PROCEEDING: usize = 3;
+/// After this long a copy no longer counts among those, so that slow givers hold up no others.
+const PLACE_HELD: Duration = Duration::from_secs(2);
 
 pub(crate) struct Taking {
     files: Files,
@@ -85,7 +90,12 @@ impl Taking {
         };
         (transfer.conn, transfer.heard) = (Some(conn), shared.now);
         let spaces = transfer.spaces.iter().map(|space| (*space, !self.with_payloads.contains(space))).collect();
-        shared.send(conn, &Message::Copy(Note::Want(Want { stage: shared.ledger.layout.stage(), spaces })));
+        let (name, stage) = ((shared.boot(), number), shared.ledger.layout.stage());
+        let want = Want { name, received_bytes: transfer.received_bytes, stage, spaces };
+        shared.send(conn, &Message::Copy(Note::Want(want)));
+        if transfer.proceeds_since.is_some() {
+            shared.send(conn, &Message::Copy(Note::Proceed));
+        }
         self.let_proceed(shared);
     }
 
@@ -102,16 +112,26 @@ impl Taking {
             Frame::Piece(piece) => _ = (!transfer.arrived(&piece)).then(|| self.fail(shared, number, Failure::Refused)),
             Frame::Peer(Message::Copy(Note::Done(covers)), _) => {
                 transfer.covers = Some(covers);
-                shared.outputs.extend(transfer.conn.take().map(|conn| Output::Close { conn }));
+                transfer.hang_up(shared);
             }
             _ => self.fail(shared, number, Failure::Refused),
         }
     }
 
-    /// A copy's dial has failed, or its connection has ended.
-    pub fn lost(&mut self, shared: &mut Shared, number: u64) {
-        self.transfers.entry(number).and_modify(|transfer| transfer.conn = None);
-        self.fail(shared, number, Failure::Broken);
+    /// A copy's dial has failed, or its connection has ended. If that brought anything, it asks for the rest.
+    pub fn lost(&mut self, shared: &mut Shared, peers: &mut Peers, number: u64) {
+        let Some(transfer) = self.transfers.get_mut(&number) else { return };
+        transfer.conn = None;
+        if transfer.received_bytes == transfer.dialled_at_bytes {
+            return self.fail(shared, number, Failure::Broken);
+        }
+        tracing::info!(
+            source = transfer.source,
+            bytes = transfer.received_bytes,
+            "a copy was cut off; going on with it"
+        );
+        (transfer.dialled_at_bytes, transfer.heard) = (transfer.received_bytes, shared.now);
+        peers.dial_for(shared, transfer.source, Dial::Copy(number));
     }
 
     fn fail(&mut self, shared: &mut Shared, number: u64, failure: Failure) {
@@ -124,10 +144,10 @@ impl Taking {
     }
 
     fn end(&mut self, shared: &mut Shared, number: u64) {
-        let Some(transfer) = self.transfers.remove(&number) else { return };
+        let Some(mut transfer) = self.transfers.remove(&number) else { return };
         transfer.spaces.iter().for_each(|space| _ = self.shown.remove(space));
         shared.log.store.forget_import(number);
-        shared.outputs.extend(transfer.conn.map(|conn| Output::Close { conn }));
+        transfer.hang_up(shared);
         shared.outputs.push_back(Output::Job(Job::new("clean up", move || drop(transfer)).0));
     }
 
@@ -141,18 +161,22 @@ impl Taking {
 
     /// Moves every copy on, and begins those that are due.
     pub fn advance(&mut self, shared: &mut Shared, peers: &mut Peers, beat: bool) {
-        let mut failed = Vec::new();
+        let (mut failed, mut silent) = (Vec::new(), Vec::new());
         for (&number, transfer) in &mut self.transfers {
             let outcome =
                 transfer.advance(shared, &self.files, beat, &mut |shown| _ = self.shown.insert(shown.space, shown));
             let is_silent = transfer.covers.is_none() && shared.now >= transfer.heard + SILENCE;
             match outcome.inspect_err(|error| tracing::warn!(%error, "cannot take a copy")) {
                 Err(Error::Damaged(_) | Error::Invalid(_)) => failed.push((number, Failure::Refused)),
-                Ok(()) if !is_silent => {}
-                _ => failed.push((number, Failure::Broken)),
+                Err(_) => failed.push((number, Failure::Broken)),
+                Ok(()) => silent.extend(is_silent.then_some((number, transfer.conn))),
             }
         }
         failed.into_iter().for_each(|(number, failure)| self.fail(shared, number, failure));
+        for (number, conn) in silent {
+            shared.outputs.extend(conn.map(|conn| Output::Close { conn }));
+            self.lost(shared, peers, number);
+        }
         self.let_proceed(shared);
         if !std::mem::take(&mut self.has_news) && !beat {
             return;
@@ -170,13 +194,14 @@ impl Taking {
     /// Lets the earliest copies of each class bring their records.
     fn let_proceed(&mut self, shared: &mut Shared) {
         let mut counts = BTreeMap::<Class, usize>::new();
-        for transfer in self.transfers.values().filter(|it| it.proceeds && it.covers.is_none()) {
+        let holds_place = |it: &&Transfer| it.proceeds_since.is_some_and(|since| shared.now < since + PLACE_HELD);
+        for transfer in self.transfers.values().filter(holds_place).filter(|it| it.covers.is_none()) {
             *counts.entry(transfer.class).or_default() += 1;
         }
-        for transfer in self.transfers.values_mut().filter(|it| !it.proceeds) {
+        for transfer in self.transfers.values_mut().filter(|it| it.proceeds_since.is_none()) {
             let count = counts.entry(transfer.class).or_default();
             if let Some(conn) = transfer.conn.filter(|_| *count < PROCEEDING) {
-                (transfer.proceeds, *count) = (true, *count + 1);
+                (transfer.proceeds_since, *count) = (Some(shared.now), *count + 1);
                 shared.send(conn, &Message::Copy(Note::Proceed));
             }
         }

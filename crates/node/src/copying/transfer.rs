@@ -25,15 +25,17 @@ pub(super) struct Transfer {
     /// From the answer to the dial until the giver's last word.
     pub conn: Option<ConnId>,
     pub heard: Now,
-    /// Whether the giver has been told to send the records.
-    pub proceeds: bool,
     /// That last word.
     pub covers: Option<Vec<(SpaceId, Vec<Position>)>>,
+    /// When the giver was told to send the records.
+    pub proceeds_since: Option<Now>,
     pub work: Work,
     pieces: Queue<Bytes>,
     records: Writes<Records>,
     payloads: Writes<Bytes>,
-    received_bytes: u64,
+    pub received_bytes: u64,
+    /// What had been received at the last dial.
+    pub dialled_at_bytes: u64,
     pub written_bytes: u64,
 }
 
@@ -104,14 +106,23 @@ impl Transfer {
             spaces,
             conn: None,
             heard: now,
-            proceeds: false,
+            proceeds_since: None,
             covers: None,
             work: Work::Waiting(import.into()),
             pieces: Queue(VecDeque::new()),
             records: Writes::new(),
             payloads: Writes::new(),
             received_bytes: 0,
+            dialled_at_bytes: 0,
             written_bytes: 0,
+        }
+    }
+
+    /// Lets the giver forget the copy.
+    pub fn hang_up(&mut self, shared: &mut Shared) {
+        if let Some(conn) = self.conn.take() {
+            shared.send(conn, &Message::Copy(Note::Ended));
+            shared.outputs.push_back(Output::Close { conn });
         }
     }
 

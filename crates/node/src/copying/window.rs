@@ -1,7 +1,11 @@
-//! How many bytes of pieces a giver may have sent that are not yet written.
+//! The pieces that a giver has sent and that are not yet written, which it sends again if the connection ends.
 //!
-//! That is what was written in about the last half second. So a copy speeds up for as long as pieces are answered sooner
+//! They may be what was written in about the last half second. So a copy speeds up for as long as pieces are answered sooner
 //! than that, and the entries that keep the taker's digest current wait behind no more.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
 
 /// The window at first, and its limit.
 const LEAST_BYTES: u64 = 16 << 20;
@@ -9,6 +13,9 @@ pub(super) const MOST_BYTES: u64 = 128 << 20;
 
 #[derive(Default)]
 pub(super) struct Window {
+    /// The last that were sent, and how many bytes came before them.
+    kept: VecDeque<Bytes>,
+    kept_from: u64,
     sent_bytes: u64,
     written_bytes: u64,
     /// What had been written at the last beat, and at the one before.
@@ -24,12 +31,27 @@ impl Window {
         self.sent_bytes - self.written_bytes < self.bytes()
     }
 
-    pub fn sent(&mut self, bytes: usize) {
-        self.sent_bytes += bytes as u64;
+    pub fn sent(&mut self, piece: Bytes) {
+        self.sent_bytes += piece.len() as u64;
+        self.kept.push_back(piece);
     }
 
+    /// The taker writes pieces in any order, but has received at least as many bytes.
     pub fn written(&mut self, total_bytes: u64) {
         self.written_bytes = total_bytes.clamp(self.written_bytes, self.sent_bytes);
+        self.forget_before(self.written_bytes);
+    }
+
+    fn forget_before(&mut self, bytes: u64) {
+        while let Some(piece) = self.kept.pop_front_if(|piece| self.kept_from + piece.len() as u64 <= bytes) {
+            self.kept_from += piece.len() as u64;
+        }
+    }
+
+    /// The pieces that follow so many bytes. `None` if no piece that is still kept begins or ends there.
+    pub fn after(&mut self, received_bytes: u64) -> Option<impl Iterator<Item = Bytes>> {
+        self.forget_before(received_bytes);
+        (self.kept_from == received_bytes).then(|| self.kept.iter().cloned())
     }
 
     pub fn beat(&mut self) {

@@ -116,8 +116,10 @@ fn copies_from_many_givers_all_show_their_digests_and_bring_their_records_a_few_
     cluster.run(seconds(1));
     assert!(spaces.iter().all(|(space, digest)| cluster.node(0).space(*space).map(|it| it.digest) == *digest));
     let drafts = cluster.machines[0].disk.files().iter().filter(|(path, _)| path.ends_with("/records")).count();
-    let reading: usize = cluster.machines.iter().map(|machine| machine.held_jobs()).sum();
-    assert!(drafts > 3 && reading == 3, "{reading} of {drafts} copies");
+    let reading = |it: &Cluster| it.machines.iter().map(|machine| machine.held_jobs()).sum::<usize>();
+    assert!(drafts > 3 && reading(&cluster) == 3, "{} of {drafts} copies", reading(&cluster));
+    // Givers whose disks hang hold the others up only for a while.
+    cluster.until("all are reading", seconds(6), |it| reading(it) == drafts);
     cluster.machines.iter_mut().for_each(|machine| machine.held_label = None);
     cluster.until_ready();
     assert!(spaces.iter().all(|(space, _)| cluster.read(0, *space) == Ok(3)));

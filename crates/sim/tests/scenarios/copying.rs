@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use instep_model::{ChangeId, SpaceId};
-use instep_sim::{Crash, Host, Options, Tablet, World, ms, secs};
+use instep_sim::{Crash, Host, Link, Options, Tablet, World, ms, secs};
 
 use crate::{cluster, fill, spread_cluster};
 
@@ -277,6 +277,26 @@ fn a_copy_whose_giver_dies_is_made_from_the_other_owner() {
     world.wait_until("it has copied b", secs(10), |world| has_copied(world, c));
     world.hold_jobs(a, None);
     world.settle();
+}
+
+#[test]
+fn a_copy_goes_on_where_its_connection_was_cut() {
+    let (mut world, _, [a, b, c], writer) = filled(Options::small(15));
+    fill(&mut world, writer, "order", 300, Some(10_000));
+    world.settle();
+    world.wipe(c);
+    world.set_link(c, Link { bits_per_second: 4_000_000, ..Link::LAN });
+    world.start(c);
+    let mut cuts = 0;
+    while world.run_until(secs(1), |world| has_copied(world, c)).is_none() {
+        fill(&mut world, writer, "order", 1, None);
+        [a, b].into_iter().for_each(|node| world.drop_connections(c, Some(node)));
+        cuts += 1;
+        assert!(cuts < 12, "the copy needs 7 s of the link");
+    }
+    assert!(cuts > 4, "no more than the attempts that a space has");
+    world.settle();
+    world.verify_disks();
 }
 
 #[test]
