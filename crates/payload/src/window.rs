@@ -85,6 +85,11 @@ impl Window {
         ((self.rate() * span.as_secs_f64()) as u64).max(FLOOR_BYTES).min(self.max_bytes)
     }
 
+    /// How many are.
+    pub fn expected_bytes(&self) -> u64 {
+        self.expected_bytes
+    }
+
     /// Whether another request may be sent.
     pub fn has_room(&self) -> bool {
         if self.probed_at.is_none() {

@@ -82,7 +82,8 @@ impl Downlink {
             .clamp(LEAST_FRAME_BYTES, MOST_WINDOW_BYTES)
     }
 
-    fn window_bytes(&self, round_trip: Duration) -> usize {
+    /// What a node may have on its way.
+    pub fn window_bytes(&self, round_trip: Duration) -> usize {
         let measured = self.bytes_per_s.map(|rate| (rate * window_span(round_trip)) as usize);
         measured.unwrap_or(self.first_window_bytes()).clamp(3 * LEAST_FRAME_BYTES, MOST_WINDOW_BYTES)
     }

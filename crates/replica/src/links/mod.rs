@@ -194,7 +194,12 @@ impl Links {
         self.downlink.bytes_per_s().filter(|rate| *rate < 64e3).map(|rate| rate as usize)
     }
 
-    /// The same for a comparison, which on any thin or long link must be able to go on after a cut.
+    /// How much may be asked for at a time on such a link. The requests for more would only delay the first answer.
+    pub fn most_asked_bytes(&self) -> Option<usize> {
+        self.most_answer_bytes().map(|answer_bytes| self.downlink.window_bytes(self.round_trip) + 2 * answer_bytes)
+    }
+
+    /// The longest answer in a comparison, which on any thin or long link must be able to go on after a cut.
     pub fn most_compared_bytes(&self) -> Option<usize> {
         self.downlink.bytes_per_s().filter(|_| self.is_thin()).map(|rate| rate as usize)
     }

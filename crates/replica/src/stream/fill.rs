@@ -237,15 +237,16 @@ impl Space {
                 filler.sweep = None;
                 continue;
             }
-            while self.may_ask(ty, core.clock.now) && self.ask_next(core, ty, &mut scanned)? {}
+            while self.may_ask(core, ty) && self.ask_next(core, ty, &mut scanned)? {}
         }
         Ok(())
     }
 
-    fn may_ask(&self, ty: &TypeName, now: Now) -> bool {
+    fn may_ask(&self, core: &Core, ty: &TypeName) -> bool {
         let Some(session) = &self.session else { return false };
-        (now >= session.fill_at || session.freed > 0)
+        (core.clock.now >= session.fill_at || session.freed > 0)
             && session.window.has_room()
+            && core.links.most_asked_bytes().is_none_or(|most| session.window.expected_bytes() < most as u64)
             && session.inbox.bytes < INBOX_BYTES
             && self.stash.has_room_for_downloads(ty)
     }

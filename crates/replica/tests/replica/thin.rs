@@ -96,6 +96,18 @@ fn a_join_and_a_catch_up_end_although_the_link_is_cut_every_ten_seconds() {
 }
 
 #[test]
+fn each_connection_asks_for_little_more_content_than_a_thin_link_can_bring() {
+    let mut edge = Edge::new((20, 1500));
+    let (crew, count) = (edge.depot.crew, 400);
+    edge.depot.publish("order", count, 250);
+    let before = edge.start().traffic(crew).bytes_up;
+    edge.cut_until(|world| world.status(crew).counts.present == count as u64);
+    // A pull names a tree in about 40 bytes.
+    let sent = edge.depot.world.traffic(crew).bytes_up - before;
+    assert!(sent < 3 * 40 * count, "{sent} bytes");
+}
+
+#[test]
 fn a_download_goes_on_from_the_byte_after_each_cut() {
     for mut edge in [(20, 40), (64, 1500), (1000, 600)].map(Edge::new) {
         let (crew, bytes) = (edge.depot.crew, edge.bytes_in(90.0));
