@@ -1,12 +1,20 @@
 //! A run of bytes that is compressed if that pays. It states its full length first, so none can inflate past the limit.
 
+use std::cell::RefCell;
+
 use bytes::Bytes;
 use instep_model::codec::{Malformed, Reader, put_varint};
+use zstd::bulk::Decompressor;
 
 use crate::limits::FRAME_BYTES;
 
 /// Fewer bytes than this are not worth an attempt.
 const LEAST_BYTES: usize = 128;
+
+thread_local! {
+    /// Making one takes longer than inflating a short section: it asks the processor what it can do, which a hypervisor traps.
+    static INFLATER: RefCell<Decompressor<'static>> = RefCell::default();
+}
 
 /// How hard a batch is compressed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -61,7 +69,8 @@ impl Section {
     #[inline]
     pub fn take<T>(&mut self, read: impl FnOnce(&mut Reader<'_>) -> Result<T, Malformed>) -> Result<T, Malformed> {
         if let Some(len) = self.full_len {
-            let full = zstd::bulk::decompress(&self.bytes, len).ok().filter(|full| full.len() == len);
+            let full = INFLATER.with_borrow_mut(|inflater| inflater.decompress(&self.bytes, len));
+            let full = full.ok().filter(|full| full.len() == len);
             (self.bytes, self.full_len) = (full.ok_or(Malformed("a section does not inflate as stated"))?.into(), None);
         }
         let input = &mut Reader::sharing(&self.bytes);
