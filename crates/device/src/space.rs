@@ -223,6 +223,12 @@ impl Space {
         Ok(entries)
     }
 
+    /// For checkers: a type's heads as they are now, to be read later without holding up the device.
+    #[doc(hidden)]
+    pub fn snapshot(&self, ty: &TypeName) -> Result<instep_replica::Snapshot> {
+        self.driver.read(|replica| replica.snapshot(self.id, ty))
+    }
+
     /// The one object whose id starts with these hex digits.
     pub fn resolve(&self, id_prefix: &str) -> Result<TreeId> {
         let prefix = id_prefix.to_ascii_lowercase();

@@ -137,6 +137,8 @@ fn entries_read_together_are_those_listed_also_before_they_are_saved() {
     let ids: Vec<_> = listed.iter().map(|entry| entry.id).chain([Default::default()]).collect();
     assert_eq!(space.entries(&"task".parse().unwrap(), &ids[..1]).unwrap(), [None]);
     let together = space.entries(&listed[0].ty, &ids).unwrap();
+    let heads = space.snapshot(&listed[0].ty).unwrap().heads(&ids[..300]).unwrap();
+    assert!(heads.iter().map(|(heads, _)| heads).eq(listed.iter().map(|entry| &entry.heads)));
     assert_eq!(together, Vec::from_iter(listed.into_iter().map(Some).chain([None])));
 }
 

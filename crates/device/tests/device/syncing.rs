@@ -46,6 +46,15 @@ fn a_selective_tablet_agrees_with_the_nodes_on_what_it_skips() {
     assert_eq!(tablet.list(&Query { state: Some(State::Skipped), ..Query::default() }).unwrap().items.len(), 30);
     let together = tablet.entries(&photo.ty, &[orders[7].id, photos[0].id, Default::default()]).unwrap();
     assert_eq!(together, [None, Some(photo), None]);
+
+    // A snapshot has the heads of saved and of unsaved changes, and none of later ones.
+    tablet.change(orders[3].id, numbered(1)).unwrap();
+    let listed = tablet.list(&Query { ty: Some("work_order".parse().unwrap()), ..Query::default() }).unwrap().items;
+    let snapshot = tablet.snapshot(&listed[0].ty).unwrap();
+    tablet.change(orders[4].id, numbered(1)).unwrap();
+    let ids: Vec<_> = [Default::default()].into_iter().chain(listed.iter().map(|entry| entry.id)).collect();
+    let expected = [Default::default()].into_iter().chain(listed.into_iter().map(|it| (it.heads, it.held_heads)));
+    assert_eq!(snapshot.heads(&ids).unwrap(), Vec::from_iter(expected));
 }
 
 #[test]

@@ -7,8 +7,10 @@ use std::time::Duration;
 
 use foldhash::HashSet;
 use instep_device::{Error, Space};
-use instep_model::TreeId;
+use instep_model::{Heads, TreeId};
 use rand::seq::IndexedRandom;
+use rustix::process::setpriority_process;
+use rustix::thread::gettid;
 
 use super::Stage;
 use super::station::starts_in_step;
@@ -19,7 +21,7 @@ use crate::record::{Entry, Mark, Probe, Sighting, Time};
 
 /// How many of the most recently saved trees are read before all others, and again after a crash.
 const LATEST_TREES: usize = 2_000;
-/// Where one tree in this many has changed, a probe reads them together, without their roots.
+/// Where one tree in this many has changed, a probe reads them from a snapshot, without their roots.
 const DENSE_ONE_IN: usize = 40;
 /// How many preloaded trees of each type a probe reads besides those that changed, for joins and widenings.
 const PRELOADED_PER_TYPE: usize = 50;
@@ -28,6 +30,8 @@ const MARGIN: Duration = Duration::from_secs(5);
 /// How far past the claim a probe starts, since an author hears of a save some time after it happened.
 const LEAD: Duration = Duration::from_secs(1);
 const TREES_PER_ENTRY: usize = 512;
+const TREES_PER_SCAN: usize = 4_096;
+const SNAPSHOT_NICENESS: i32 = 19;
 const TOUCHES_PER_LOCK: usize = 512;
 
 /// The trees of one space that this part knows to have changed, in order of time.
@@ -157,20 +161,41 @@ impl Reader {
         // Prefixes order as the ids do, and compare faster.
         rest.sort_unstable_by(|a, b| (a.0, a.1.prefix()).cmp(&(b.0, b.1.prefix())).then_with(|| a.1.cmp(&b.1)));
         rest.dedup();
-        rest.chunk_by(|a, b| a.0 == b.0).try_for_each(|trees| {
-            let kind = trees[0].0;
-            if trees.len() * DENSE_ONE_IN <= plan.preloaded(space, kind).len() {
-                return read_each(trees);
+        let is_dense =
+            |trees: &&[(usize, TreeId)]| trees.len() * DENSE_ONE_IN > plan.preloaded(space, trees[0].0).len();
+        let (dense, sparse): (Vec<_>, Vec<_>) = rest.chunk_by(|a, b| a.0 == b.0).partition(is_dense);
+        let take = |trees: &&[(usize, TreeId)]| self.unless_stopped(self.space.snapshot(&plan.types[trees[0].0]));
+        let snapshots: Vec<_> = dense.iter().map(take).collect::<Option<_>>()?;
+        sparse.into_iter().try_for_each(read_each)?;
+
+        // Snapshots can wait, so they are read with the time that the devices which are still catching up leave.
+        // That thread must hold no lock of theirs, and so records nothing itself.
+        let (send, read) = mpsc::channel();
+        let read_snapshots = move || {
+            setpriority_process(Some(gettid()), SNAPSHOT_NICENESS).ok();
+            for (snapshot, trees) in snapshots.into_iter().zip(dense) {
+                trees.chunks(TREES_PER_SCAN).try_for_each(|some| {
+                    let heads = snapshot.heads(&Vec::from_iter(some.iter().map(|(_, tree)| *tree)));
+                    let sight = |(&(kind, tree), (known, held)): (_, _)| sighting(kind, tree, Some((&known, &held)));
+                    send.send(heads.map(|heads| some.iter().zip(heads).map(sight).collect())).ok()
+                })?;
             }
-            let trees: Vec<_> = trees.iter().map(|(_, tree)| *tree).collect();
-            trees.chunks(TREES_PER_ENTRY).try_for_each(|some| note(self.read_together(kind, some)?))
+            Some(())
+        };
+        std::thread::scope(|scope| {
+            scope.spawn(read_snapshots);
+            read.into_iter().try_for_each(|sightings| match sightings {
+                Ok(sightings) => note(sightings),
+                // A device that has died since may have deleted the files.
+                Err(error) => note(Vec::new()).and_then(|()| self.unless_stopped(Err(error.into()))),
+            })
         })
     }
 
     /// What the device shows of some trees of one type; `None` if it has stopped.
     fn read_together(&self, kind: usize, trees: &[TreeId]) -> Option<Vec<Sighting>> {
         let entries = self.unless_stopped(self.space.entries(&self.stage.plan.types[kind], trees))?;
-        Some(trees.iter().zip(&entries).map(|(tree, entry)| sighting(kind, *tree, entry.as_ref())).collect())
+        Some(trees.iter().zip(&entries).map(|(tree, entry)| sighting(kind, *tree, entry.as_ref().map(heads))).collect())
     }
 
     /// What the device shows of a tree; `None` if it has stopped.
@@ -179,7 +204,7 @@ impl Reader {
             Err(Error::NotFound(_) | Error::NotHeld(_)) => None,
             entry => Some(self.unless_stopped(entry)?),
         };
-        Some(sighting(kind, tree, entry.as_ref()))
+        Some(sighting(kind, tree, entry.as_ref().map(heads)))
     }
 
     fn unless_stopped<T>(&self, read: Result<T, Error>) -> Option<T> {
@@ -190,8 +215,12 @@ impl Reader {
     }
 }
 
-fn sighting(kind: usize, tree: TreeId, entry: Option<&instep_device::Entry>) -> Sighting {
-    let (known, held) = entry.map(|entry| (Mark::all(&entry.heads), Mark::all(&entry.held_heads))).unwrap_or_default();
+fn heads(entry: &instep_device::Entry) -> (&Heads, &Heads) {
+    (&entry.heads, &entry.held_heads)
+}
+
+fn sighting(kind: usize, tree: TreeId, heads: Option<(&Heads, &Heads)>) -> Sighting {
+    let (known, held) = heads.map(|(known, held)| (Mark::all(known), Mark::all(held))).unwrap_or_default();
     Sighting { kind: kind as u8, tree: tree.prefix(), known, held }
 }
 

@@ -103,22 +103,36 @@ impl StubRange {
         stubs.into_iter().flatten().take_while(|stub| !stub.as_ref().is_ok_and(|stub| stub.id.prefix() > self.last))
     }
 
-    /// The trees whose prefixes are in the `wanted` parts of the range, which ascend: each one's prefix, and its stub
-    /// for [`Store::prime`]. A failure to read ends them.
-    pub fn find(&self, wanted: impl Iterator<Item = RangeInclusive<Prefix>>) -> (Vec<Prefix>, Vec<Option<Foreseen>>) {
-        let Some(&(ref excerpt, number, _)) = self.entries.as_ref() else { return Default::default() };
+    /// Shows `visit` the stubs whose prefixes are in the `wanted` parts of the range, which ascend.
+    pub fn visit(
+        &self,
+        wanted: impl Iterator<Item = RangeInclusive<Prefix>>,
+        mut visit: impl FnMut(Stub),
+    ) -> Result<()> {
+        let Some(&(ref excerpt, number, _)) = self.entries.as_ref() else { return Ok(()) };
         let rank = |prefix: &Prefix| u128::from_be_bytes(prefix_key(number, *prefix));
         let ranks: Vec<_> = wanted.map(|part| rank(part.start())..=rank(part.end())).collect();
-        let Some(first) = ranks.first() else { return Default::default() };
-        // A few parts have more than one tree.
-        let room = ranks.len() + ranks.len() / 32;
-        let (mut prefixes, mut found) = (Vec::with_capacity(room), Vec::with_capacity(room));
+        let Some(first) = ranks.first() else { return Ok(()) };
         let mut entries = excerpt.scan(&number.to_be_bytes(), &first.start().to_be_bytes()).only(&ranks);
-        while entries.advance().unwrap_or(false) {
-            let Some(stub) = entries.value().and_then(|value| self.decode(entries.key(), value)) else { continue };
+        while entries.advance()? {
+            entries.value().and_then(|value| self.decode(entries.key(), value)).into_iter().for_each(&mut visit);
+        }
+        Ok(())
+    }
+
+    /// [`StubRange::visit`], which gives each tree's prefix, and its stub for [`Store::prime`]. A failure ends them.
+    pub fn find(&self, wanted: impl Iterator<Item = RangeInclusive<Prefix>>) -> (Vec<Prefix>, Vec<Option<Foreseen>>) {
+        let Some(&(_, number, _)) = self.entries.as_ref() else { return Default::default() };
+        // A few parts have more than one tree.
+        let room = wanted.size_hint().0 * 33 / 32;
+        let (mut prefixes, mut found) = (Vec::with_capacity(room), Vec::with_capacity(room));
+        let read = self.visit(wanted, |stub| {
             let prefix = stub.id.prefix();
             prefixes.push(prefix);
             found.push(self.era.map(|era| Foreseen { era, number, prefix, stub: Some(stub) }));
+        });
+        if let Err(error) = read {
+            tracing::debug!(%error, "cannot look ahead in the index");
         }
         (prefixes, found)
     }
