@@ -150,7 +150,10 @@ impl Reader {
             trees.chunks(TREES_PER_ENTRY).try_for_each(|some| note(read(some)?))
         };
         let latest = changed.by_ref().filter(|(_, tree)| seen.insert(*tree)).take(LATEST_TREES);
-        read_each(&latest.collect::<Vec<_>>())?;
+        let mut latest: Vec<_> = latest.collect();
+        // A device finds a tree soonest if it has the type of the last one.
+        latest.sort_by_key(|(kind, _)| *kind);
+        read_each(&latest)?;
 
         let mut rest: Vec<_> =
             changed.take_while(|_| !claim.latest_only).filter(|(_, tree)| !seen.contains(tree)).collect();
