@@ -108,14 +108,15 @@ fn trial(site: &Site, job: Job, ((kbit_s, rtt_ms), is_cut): ((u32, u64), bool), 
     let (rate, round_trip) = (f64::from(kbit_s) * 125.0, Duration::from_millis(rtt_ms));
     let bytes = (rate * seconds) as usize;
     let shape = Shape { one_way: round_trip / 2, bytes_per_s: Some(rate) };
-    let (took, moved) = run(site, &name, job, bytes, shape, is_cut).context(name.clone())?;
+    let (took, [moved, back]) = run(site, &name, job, bytes, shape, is_cut).context(name.clone())?;
     let target = Duration::from_secs_f64(1.3 * seconds) + 8 * round_trip;
     let target = if is_cut { String::new() } else { format!(" of {target:.1?}") };
-    Ok(format!("{name}: {took:.1?}{target}, {:.2} times the bytes", moved as f64 / bytes as f64))
+    let [moved, back] = [moved, back].map(|passed| passed as f64 / bytes as f64);
+    Ok(format!("{name}: {took:.1?}{target}, {moved:.2} times the bytes, and {back:.2} the other way"))
 }
 
-/// Does a job in a new space, with a device that knows nothing of its link. Gives the time, and the bytes in the job's direction.
-fn run(site: &Site, name: &str, job: Job, bytes: usize, shape: Shape, is_cut: bool) -> Result<(Duration, u64)> {
+/// Does a job in a new space, with a device that knows nothing of its link. Gives the time, and the bytes with and against the job.
+fn run(site: &Site, name: &str, job: Job, bytes: usize, shape: Shape, is_cut: bool) -> Result<(Duration, [u64; 2])> {
     let (admin, folder) = (&site.cluster.admin, site.folder.path().join(name.replace('/', " per ")));
     let folders = ["tablet", "office"].map(|device| folder.join(device));
     let init = |folder| Device::init_with(folder, &site.cluster.map_in_force(), &instep_net::generate_key());
@@ -140,5 +141,6 @@ fn run(site: &Site, name: &str, job: Job, bytes: usize, shape: Shape, is_cut: bo
     let (took, status) = (began.elapsed(), tablet.status()?);
     office.sync(PATIENCE)?;
     ensure!(status.present > 0 && status.digest == office.digest()?, "the tablet's digest is not the office's");
-    Ok((took, if job.is_upward() { status.bytes_sent } else { status.bytes_received }))
+    let (up, down) = (status.bytes_sent, status.bytes_received);
+    Ok((took, if job.is_upward() { [up, down] } else { [down, up] }))
 }

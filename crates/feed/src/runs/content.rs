@@ -14,7 +14,7 @@ use crate::history::{Entry, Excerpt, copy_out};
 const MOST_SHRINKING: usize = 4;
 /// The author of one part in this many of a run's content is not sent its own.
 const WRITER_SHARE: usize = 6;
-/// Less than this is not worth a second run.
+/// Less than this is not worth a second run, unless the link is so thin that it is a quarter of a piece.
 const LEAST_WRITTEN_BYTES: usize = 4 << 10;
 
 /// An entry, and its change unless that cannot be read.
@@ -36,7 +36,7 @@ pub(super) fn encode(
     let whole = batch(key.from, &loaded, Effort::Quick);
     let content_bytes: usize = entries.iter().map(Entry::content_bytes).sum();
     let count = whole.len().max(content_bytes / MOST_SHRINKING).div_ceil(key.piece_bytes);
-    let mut run = Run { pieces: Vec::new(), writers: writers(&loaded, content_bytes) };
+    let mut run = Run { pieces: Vec::new(), writers: writers(&loaded, content_bytes, key.piece_bytes) };
     if loaded.is_empty() || count <= 1 && effort == Effort::Quick {
         run.pieces.push(Piece::new(whole, key.to));
         return run;
@@ -52,12 +52,12 @@ pub(super) fn encode(
     run
 }
 
-fn writers(loaded: &[Loaded<'_>], content_bytes: usize) -> Vec<DeviceId> {
+fn writers(loaded: &[Loaded<'_>], content_bytes: usize, piece_bytes: usize) -> Vec<DeviceId> {
     let mut written = BTreeMap::<_, usize>::new();
     for (entry, change) in loaded {
         change.iter().for_each(|change| *written.entry(change.author).or_default() += entry.content_bytes());
     }
-    let least_bytes = (content_bytes / WRITER_SHARE).max(LEAST_WRITTEN_BYTES);
+    let least_bytes = (content_bytes / WRITER_SHARE).max(LEAST_WRITTEN_BYTES.min(piece_bytes / 4));
     written.into_iter().filter(|(_, bytes)| *bytes >= least_bytes).map(|(author, _)| author).collect()
 }
 

@@ -82,6 +82,24 @@ fn nor_does_it_on_a_link_that_falls_silent_first() {
 }
 
 #[test]
+fn a_writer_on_a_thin_link_is_not_sent_its_backlog_back() {
+    for kbit_s in [20, 64, 250] {
+        let mut depot = Depot::new(kbit_s);
+        let (crew, count) = (depot.crew, kbit_s as usize * 20);
+        depot.world.crash(crew, instep_sim::Crash::Kill);
+        depot.world.isolate(crew);
+        depot.world.set_link(crew, Link { delay: ms(50), jitter: ms(0), bits_per_second: kbit_s * 1000 });
+        depot.world.start(crew);
+        (0..count).for_each(|_| _ = depot.world.try_create(crew, "order", Some(1000)).unwrap());
+        let received = depot.downloaded(|depot| {
+            depot.come_back();
+            depot.world.try_sync(crew, secs(400)).unwrap();
+        });
+        assert!(received < count * 1000 / 3, "{received} bytes for {count} changes at {kbit_s} kbit/s");
+    }
+}
+
+#[test]
 fn draining_one_objects_long_queue_does_not_walk_it_at_every_commit() {
     for selection in [&["order"][..], &[]] {
         let mut depot = Depot::new(0);
