@@ -141,10 +141,13 @@ fn disk(space: &Space, folder: &Path) -> Result<()> {
 fn idle(device: &Device) -> Result<()> {
     let space = quiet(device)?;
     let traffic = || space.status().map(|status| status.bytes_received + status.bytes_sent);
-    let (before, seconds) = (traffic()?, 20);
-    thread::sleep(Duration::from_secs(seconds));
-    ensure!(space.status()?.in_step, "the idle device is not in step");
-    println!("idle: {} B/s, both ways, TLS included", (traffic()? - before) / seconds);
+    // The second connection of a catch-up stays for 30 s.
+    for (when, seconds) in [("at first", 32), ("after that", 20)] {
+        let before = traffic()?;
+        thread::sleep(Duration::from_secs(seconds));
+        ensure!(space.status()?.in_step, "the idle device is not in step");
+        println!("idle, {when}: {} B/s, both ways, TLS included", (traffic()? - before) / seconds);
+    }
     Ok(())
 }
 
