@@ -208,8 +208,11 @@ fn a_sync_ends_although_something_is_always_pending() {
     world.set_link(office, Link { bits_per_second: 60_000_000, ..Link::LAN });
     shoot(&mut world, 100);
     assert!(world.sync(crew) < secs(3));
+    let present = world.status(crew).counts.present;
+    // A sync ends with nothing pending, and holds the feed back for a moment.
+    world.run_for(instep_sim::ms(100));
     let counts = world.status(crew).counts;
-    assert!(counts.present >= 6 && counts.pending > 5, "the first six are here, and later ones are not: {counts:?}");
+    assert!(present >= 6 && counts.pending > 5, "the first six are here, and later ones are not: {counts:?}");
 }
 
 #[test]
