@@ -30,6 +30,10 @@ const TIDY: Duration = Duration::from_secs(1);
 const MOST_MESSAGE_BYTES: usize = 32 << 20;
 /// A device that asks for shorter frames gets these.
 const LEAST_FRAME_BYTES: usize = 1 << 10;
+/// A device in step gets all of a flush in one turn, up to this many frames, so that they share a write to its socket.
+const LIVE_FRAMES: usize = 16;
+/// With this many connections of one class waiting for a visit, the others wait in line. They mostly need the same run.
+const MOST_VISITORS: usize = 8;
 /// A device counts as widening for this long after a page.
 const WIDENING: Duration = Duration::from_secs(3);
 
@@ -329,7 +333,7 @@ impl Feed {
         }
     }
 
-    /// The next thing to do, short of a [visit](Feed::wants_visit). Each call makes at most one frame.
+    /// The next thing to do, short of a [visit](Feed::wants_visit). Each call takes at most one turn that makes frames.
     pub fn poll(&mut self, now: Now) -> Option<Output> {
         self.now = now;
         if std::mem::take(&mut self.is_flush_due) {
@@ -356,7 +360,9 @@ impl Feed {
                 self.brake.has_held = true;
                 self.flush_by(now);
             }
-            let (class, conn) = self.scheduler.pop(self.lowest_class())?;
+            let lowest = self.lowest_class();
+            let (class, conn) =
+                self.scheduler.pop(|class| class <= lowest && self.visitors.len(class) < MOST_VISITORS)?;
             let bytes = self.serve(class, conn, None);
             self.scheduler.charge(class, bytes);
         }
@@ -375,41 +381,46 @@ impl Feed {
     /// Gives a connection its turn, or passes that on to a visit. Returns the bytes that it has come to.
     pub(crate) fn serve(&mut self, class: Class, conn: ConnId, node: Option<&mut dyn Source>) -> usize {
         let (now, Some(connection)) = (self.now, self.connections.get_mut(&conn)) else { return 0 };
-        connection.queued[class as usize] = false;
-        if connection.class(&self.shared.config, now) != Some(class) {
-            self.schedule(conn);
-            return 0;
-        }
-        let visit = &mut Visit(node.map(|node| Origin { node, mirrors: &mut self.mirrors }));
-        let bytes = match connection.next_frame(conn, visit, &mut self.shared, class, now) {
-            Err(Stop::Protocol(reason)) => {
-                self.disconnect(conn, reason);
-                return 0;
+        let (visit, mut bytes) = (&mut Visit(node.map(|node| Origin { node, mirrors: &mut self.mirrors })), 0);
+        let (mut for_relay, mut stop) = (Vec::new(), None);
+        for _ in 0..if class == Class::Live { LIVE_FRAMES } else { 1 } {
+            if connection.class(&self.shared.config, now) != Some(class) {
+                break;
             }
-            Err(Stop::NeedsNode) => {
-                connection.queued[class as usize] = true;
+            let frame = match connection.next_frame(conn, visit, &mut self.shared, class, now) {
+                Ok(Some(frame)) => frame,
+                Ok(None) => continue,
+                Err(why) => {
+                    stop = Some(why);
+                    break;
+                }
+            };
+            bytes += frame.len();
+            connection.link_bytes += frame.len();
+            connection.sent_bytes += frame.len() as u64;
+            connection.sent_at = now;
+            match relay::node_of(conn) {
+                Some(node) => for_relay.push((node, Note::Down(frame.joined()))),
+                None => self.outputs.push_back(Output::Send(conn, frame)),
+            }
+        }
+        self.mirrors.outbox.extend(for_relay);
+        self.all_links_bytes += bytes;
+        self.shared.totals.sent_bytes += bytes as u64;
+        self.brake.charge(bytes, now);
+        let made_bytes = bytes + connection.message_bytes;
+        match stop {
+            Some(Stop::Protocol(reason)) => self.disconnect(conn, reason),
+            Some(Stop::NeedsNode) => {
                 self.shared.totals.visiting_turns += 1;
                 self.visitors.push(class, conn);
-                return 0;
             }
-            Ok(None) => connection.message_bytes,
-            Ok(Some(frame)) => {
-                let bytes = frame.len();
-                connection.link_bytes += bytes;
-                connection.sent_bytes += bytes as u64;
-                connection.sent_at = now;
-                self.all_links_bytes += bytes;
-                self.shared.totals.sent_bytes += bytes as u64;
-                self.brake.charge(bytes, now);
-                match relay::node_of(conn) {
-                    Some(node) => self.mirrors.outbox.push_back((node, Note::Down(frame.joined()))),
-                    None => self.outputs.push_back(Output::Send(conn, frame)),
-                }
-                bytes
+            None => {
+                connection.queued[class as usize] = false;
+                self.after_turn(conn);
             }
-        };
-        self.after_turn(conn);
-        bytes
+        }
+        made_bytes
     }
 
     fn after_turn(&mut self, conn: ConnId) {

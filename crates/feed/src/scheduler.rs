@@ -28,6 +28,7 @@ pub(crate) enum Class {
 }
 
 impl Class {
+    pub const ALL: [Self; 4] = [Self::Urgent, Self::Live, Self::CatchUp, Self::Bulk];
     const SHARING: [Self; 3] = [Self::Live, Self::CatchUp, Self::Bulk];
 
     /// When all three have work, they get bytes in the ratio 16 : 4 : 1.
@@ -56,18 +57,18 @@ impl Scheduler {
         }
     }
 
-    /// The next connection among the classes up to `lowest`.
-    pub fn pop(&mut self, lowest: Class) -> Option<(Class, ConnId)> {
+    /// The next connection among the classes that `may_go`. What is urgent always may.
+    pub fn pop(&mut self, may_go: impl Fn(Class) -> bool) -> Option<(Class, ConnId)> {
         if let Some(conn) = self.queues[Class::Urgent as usize].pop_front() {
             return Some((Class::Urgent, conn));
         }
-        if let Some((conn, class, _)) = self.turn.filter(|(_, class, _)| *class <= lowest)
+        if let Some((conn, class, _)) = self.turn.filter(|(_, class, _)| may_go(*class))
             && self.queues[class as usize].pop_front_if(|first| *first == conn).is_some()
         {
             return Some((class, conn));
         }
         let waiting =
-            Class::SHARING.into_iter().filter(|class| *class <= lowest && !self.queues[*class as usize].is_empty());
+            Class::SHARING.into_iter().filter(|class| may_go(*class) && !self.queues[*class as usize].is_empty());
         let class = waiting.min_by_key(|class| self.used[*class as usize].max(self.floor))?;
         self.floor = self.floor.max(self.used[class as usize]);
         let conn = self.queues[class as usize].pop_front()?;
@@ -75,9 +76,8 @@ impl Scheduler {
         Some((class, conn))
     }
 
-    /// Whether [`Scheduler::pop`] would give one.
-    pub fn has_any(&self, lowest: Class) -> bool {
-        self.queues[..=lowest as usize].iter().any(|queue| !queue.is_empty())
+    pub fn len(&self, class: Class) -> usize {
+        self.queues[class as usize].len()
     }
 
     /// Notes what the last [`Scheduler::pop`] has led to, even if that was nothing.
@@ -126,8 +126,8 @@ mod tests {
         let mut scheduler = Scheduler::default();
         scheduler.push(Class::Live, ConnId(0));
         scheduler.push(Class::Urgent, ConnId(1));
-        assert_eq!(scheduler.pop(Class::Urgent), Some((Class::Urgent, ConnId(1))));
-        assert_eq!(scheduler.pop(Class::Urgent), None);
+        assert_eq!(scheduler.pop(|_| false), Some((Class::Urgent, ConnId(1))));
+        assert_eq!(scheduler.pop(|_| false), None);
     }
 
     #[test]
@@ -136,7 +136,7 @@ mod tests {
         (0..100).for_each(|conn| scheduler.push(Class::CatchUp, ConnId(conn)));
         let mut frames = [0; 100];
         for _ in 0..10 * (99 + 16) {
-            let (class, conn) = scheduler.pop(Class::Bulk).unwrap();
+            let (class, conn) = scheduler.pop(|_| true).unwrap();
             scheduler.charge(class, if conn.0 == 7 { 2048 } else { 64 << 10 });
             scheduler.push(class, conn);
             frames[conn.0 as usize] += 1;
@@ -163,7 +163,7 @@ mod tests {
         Class::SHARING.into_iter().for_each(|class| scheduler.push(class, ConnId(0)));
         let mut frames = [0; 4];
         for _ in 0..2100 {
-            let (class, conn) = scheduler.pop(Class::Bulk).unwrap();
+            let (class, conn) = scheduler.pop(|_| true).unwrap();
             scheduler.charge(class, 50_000);
             scheduler.push(class, conn);
             frames[class as usize] += 1;

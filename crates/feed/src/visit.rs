@@ -16,6 +16,7 @@ use crate::{
     Feed, Source, Standing,
     origin::Origin,
     request::{Request, Want, later},
+    scheduler::Class,
     session::{Session, Subscription},
 };
 
@@ -34,10 +35,10 @@ impl Feed {
             || self.waiting.has_more
             || !self.errands.is_empty()
             || !self.mirrors.outbox.is_empty()
-            || self.visitors.has_any(self.lowest_class())
+            || Class::ALL.into_iter().any(|class| class <= self.lowest_class() && self.visitors.len(class) > 0)
     }
 
-    /// Does all that is short, and makes at most one frame. Give it every notice first, and call [`Feed::poll_relay`] and
+    /// Does all that is short, and gives one connection its turn. Give it every notice first, and call [`Feed::poll_relay`] and
     /// [`Feed::poll`] after it.
     pub fn visit(&mut self, source: &mut impl Source, now: Now) {
         self.now = now;
@@ -53,7 +54,8 @@ impl Feed {
             self.look_in(source);
         }
         self.collect_answers();
-        if let Some((class, conn)) = self.visitors.pop(self.lowest_class()) {
+        let lowest = self.lowest_class();
+        if let Some((class, conn)) = self.visitors.pop(|class| class <= lowest) {
             let bytes = self.serve(class, conn, Some(source));
             self.visitors.charge(class, bytes);
         }

@@ -77,6 +77,29 @@ fn a_crowd_that_catches_up_needs_the_saving_side_for_few_of_its_frames() {
 }
 
 #[test]
+fn of_a_crowd_in_step_only_the_first_few_need_the_saving_side_for_a_flush() {
+    const TABLETS: u64 = 48;
+    let mut world = World::new(Options::large(1));
+    let space = world.create_space();
+    let (types, owner) = (["order", "checklist", "sign_off"], world.owners(space)[0]);
+    let writer = world.join(space, &types);
+    for _ in 0..TABLETS {
+        let tablet = world.join(space, &types);
+        world.reach_only(tablet, owner);
+        world.drop_connections(tablet, None);
+    }
+    let objects = types.map(|ty| world.create(writer, ty).object);
+    world.run_for(secs(10));
+    let before = world.node(owner).feed_stats();
+    for _ in 0..20 {
+        objects.iter().for_each(|object| _ = world.edit(writer, *object));
+        world.run_for(ms(100));
+    }
+    let visits = world.node(owner).feed_stats().totals.visiting_turns - before.totals.visiting_turns;
+    assert!(before.subscriptions as u64 >= TABLETS && visits < 20 * TABLETS / 2, "{visits}");
+}
+
+#[test]
 fn a_cursor_outlives_a_restart_of_every_node() {
     let usual = undisturbed_bytes();
     let (mut world, reader, owners) = reader_left_behind(1);
