@@ -44,10 +44,10 @@ groups:
           summary: "{{ $labels.instance }} stays behind the log of node {{ $labels.peer }}. Check its disk and network."
 
       - alert: InstepDiskDamage
-        expr: instep_damaged_trees > 0 or increase(instep_repaired_trees_total[1h]) > 0
+        expr: max_over_time(instep_set_apart_bytes[1h]) > 0 or increase(instep_mended_blocks_total[1h]) > 0 or increase(instep_repaired_trees_total[1h]) > 0
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} found damaged data. Peers mend it, but the disk may be failing."
+          summary: "{{ $labels.instance }} found damaged data. Parity or peers mend it, but the disk may be failing."
 
       - alert: InstepCoreSaturated
         expr: rate(instep_core_turn_seconds_sum[5m]) > 0.8 or rate(instep_serving_turn_seconds_sum[5m]) > 0.8

@@ -210,6 +210,35 @@ fn beside_a_dead_node_the_others_are_killed_singly_and_together_and_save_again_u
 }
 
 #[test]
+fn a_node_whose_log_is_damaged_beyond_parity_copies_it_afresh_unattended() {
+    let shell = Shell::new();
+    let (start, _ports) = three_nodes(&shell);
+    let mut nodes = [0, 1, 2].map(&start);
+    shell.run("cluster status c --wait 30");
+    shell.run(&format!("space create north {ACCESS}"));
+    // Each round has the log's end made durable, so that the damage cannot pass for a torn write.
+    (0..3).for_each(|_| drop(shell.run(&format!("space grant north {} --role reader {ACCESS}", generate_key().id()))));
+    shell.run("cluster status c --wait 30");
+    nodes[0].end_with("TERM");
+    let log = shell.path("d0/store/log/00000000");
+    let mut bytes = fs::read(&log).unwrap();
+    bytes[100] ^= 1;
+    fs::write(&log, bytes).unwrap();
+    _ = fs::remove_dir_all(shell.path("d0/store/parity"));
+    nodes[0] = start(0);
+    let names = |folder| {
+        Vec::from_iter(fs::read_dir(shell.path(folder)).into_iter().flatten().flatten().map(|it| it.file_name()))
+    };
+    wait_for("a copy", || {
+        names("d0/store/log").iter().any(|it| it.as_encoded_bytes().starts_with(b"extent")).then_some(())
+    });
+    wait_for("the old log to go", || (!shell.path("d0/store/set-apart-1").exists()).then_some(()));
+    shell.run("cluster status c --wait 30");
+    assert_eq!(nodes[0].end_with("TERM"), Some(0));
+    shell.run("verify d0");
+}
+
+#[test]
 fn a_node_that_the_others_wait_for_is_named_and_is_replaced_only_if_the_loss_is_accepted() {
     let shell = Shell::new();
     let (start, _ports) = three_nodes(&shell);

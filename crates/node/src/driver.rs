@@ -105,6 +105,9 @@ pub enum Error {
     /// The node's record of itself cannot be read or written.
     #[error("cannot use the node's ledger: {0}")]
     Ledger(io::Error),
+    /// The log was damaged beyond its parity, and has been set apart. Open the node again, and it copies its spaces afresh.
+    #[error("the node's log is damaged, and has been set apart; start it again, and it recovers from its peers")]
+    Damaged,
     /// The store failed.
     #[error(transparent)]
     Store(#[from] instep_store::Error),

@@ -25,7 +25,7 @@ use crate::{
     foresight::Foresight,
     incoming::{Offer, Part},
     log::{BATCH_BYTES, Plan},
-    message::{Batch, Message, TreeName},
+    message::{Batch, Message},
     payloads::Payloads,
     peers::{Peers, Round},
     share::fair_share,
@@ -294,9 +294,7 @@ impl Intake {
         if !shared.log.has_room_for(space, records().filter(|it| it.nonce.is_some()).map(|record| &record.ty)) {
             return refuse(Refusal::TooManyTypes);
         }
-        let tree = |record: &Record| TreeName { space, ty: record.ty.clone(), id: record.change.tree() };
-        let is_unmended = !shared.unmended.is_empty() && records().any(|it| shared.unmended.contains(&tree(it)));
-        if self.paused || is_unmended {
+        if self.paused {
             return Ok(Outcome::Now(Verdict::Unavailable));
         } else if shared.has_too_much_unsaved() {
             return Ok(Outcome::Now(Verdict::Crowded));

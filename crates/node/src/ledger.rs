@@ -18,13 +18,12 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     agreement::Agreement,
-    holes::Holes,
     layout::{Lane, Layout, Placements},
     peers::{Floors, Pledges, Restore},
 };
 
 pub(crate) const COPIES: [&str; 2] = ["ledger-0", "ledger-1"];
-/// The first format has holes of another kind, and the second ends before the pledges.
+/// The first two formats end before the pledges.
 const FIRST_FORMAT: u8 = 1;
 const SECOND_FORMAT: u8 = 2;
 const FORMAT: u8 = 3;
@@ -61,7 +60,8 @@ pub(crate) struct Ledger {
     pub lossy: bool,
     /// Own boots that this disk may lack all or part of, and that `owed` has already been raised for. Newest last.
     pub lost_boots: Vec<BootId>,
-    pub holes: Holes,
+    /// Up to 0.5.0: the parts of the log that streams had passed over. A log that has any is set apart at the start.
+    pub old_holes: BTreeMap<Offset, u8>,
     /// Spaces given up, and the log's length at the time. Their earlier records are dead.
     pub dropped: BTreeMap<SpaceId, Offset>,
     /// For each node copied from, how far the copy covers the logs of the old owners.
@@ -97,7 +97,7 @@ impl Ledger {
             owed: BTreeSet::new(),
             lossy: false,
             lost_boots: Vec::new(),
-            holes: Holes::default(),
+            old_holes: BTreeMap::new(),
             dropped: BTreeMap::new(),
             copied: BTreeMap::new(),
             sealed_at: 0,
@@ -202,6 +202,14 @@ impl Boots {
         self.begin(xxh3_64(&self.current().0.to_le_bytes()), log_end);
     }
 
+    /// Forgets the earlier boots if none of their log is left. Their cursors would have devices sent all from its start,
+    /// and a device with no cursor compares instead.
+    pub fn forget_emptied(&mut self) {
+        if self.0.last().is_some_and(|(_, log_end)| *log_end == 0) {
+            self.0.drain(..self.0.len() - 1);
+        }
+    }
+
     pub fn current(&self) -> BootId {
         self.0.last().map(|(boot, _)| *boot).unwrap_or_default()
     }
@@ -300,9 +308,7 @@ fn parse(bytes: &[u8]) -> io::Result<Option<(u64, Ledger)>> {
     let Some(body) = body.filter(|body| xxh3_64(body) == u64::from_le_bytes(checksum)) else { return Ok(None) };
     let earlier = || instep_wire::decode::<(u8, u64, Ledger)>(body).ok();
     let found = match body.first() {
-        Some(&FIRST_FORMAT) => earlier()
-            .map(|(_, generation, ledger)| (generation, Ledger { holes: Holes::of_offsets(&ledger.holes), ..ledger })),
-        Some(&SECOND_FORMAT) => earlier().map(|(_, generation, ledger)| (generation, ledger)),
+        Some(&FIRST_FORMAT | &SECOND_FORMAT) => earlier().map(|(_, generation, ledger)| (generation, ledger)),
         Some(&FORMAT) => (instep_wire::decode::<(u8, u64, Ledger, _, _, _)>(body).ok()).map(
             |(_, generation, ledger, pledges, restore, floors)| {
                 (generation, Ledger { pledges, restore, floors, ..ledger })
@@ -337,16 +343,16 @@ fn failed_fsyncs_in_two_lives_and_a_power_cut_leave_a_sound_copy() {
 }
 
 #[test]
-fn the_holes_of_the_first_format_are_sought_again() {
+fn the_first_format_is_read_with_its_holes() {
     let ledger = parse(include_bytes!("../tests/fixtures/ledger-format-1")).unwrap().unwrap().1;
-    assert!(ledger.holes.any_open() && ledger.holes.ranges().count() == 3 && ledger.cursors.len() == 2);
+    assert!(ledger.old_holes.len() == 3 && ledger.cursors.len() == 2);
     assert_eq!(parse(&frame(1, &ledger)).unwrap(), Some((1, ledger)));
 }
 
 #[test]
-fn the_second_format_keeps_its_holes_as_they_are_and_has_no_pledges() {
+fn the_second_format_is_read_with_its_holes_and_has_no_pledges() {
     let ledger = parse(include_bytes!("../tests/fixtures/ledger-format-2")).unwrap().unwrap().1;
-    assert!(!ledger.holes.any_open() && ledger.holes.ranges().count() == 1 && ledger.cursors.len() == 2);
+    assert!(ledger.old_holes.len() == 2 && ledger.cursors.len() == 2);
     assert_eq!((&ledger.pledges, &ledger.restore), (&Pledges::default(), &Restore::default()));
     assert_eq!(parse(&frame(1, &ledger)).unwrap(), Some((1, ledger)));
 }

@@ -65,8 +65,6 @@ pub(crate) enum Message {
     Inventory(Inventory),
     /// Both, on the connection of a copy.
     Copy(copying::Note),
-    /// Shipper: the stream is about to pass a part of the log that cannot be read.
-    Gap,
     /// Shipper: the next bytes of a frame that is too long to go in one.
     Fragment { bytes: Bytes, is_last: bool },
 }
@@ -116,8 +114,8 @@ pub(crate) struct View {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Pong {
     pub number: u64,
-    /// As it was when the `Ping` arrived. `None` if the stream may lack a change that the shipper has vouched for.
-    pub standing: Option<Standing>,
+    /// As it was when the `Ping` arrived.
+    pub standing: Standing,
     /// The shipper's last [`Word`] at that time.
     pub after: Stamp,
     /// On [`Lane::Copy`]: how far the stream covers the other owners' logs.
@@ -127,12 +125,12 @@ pub(crate) struct Pong {
 impl Pong {
     /// Whether it is a vote of `sender` on the space.
     pub fn counts(&self, sender: NodeIndex, place: &Placement) -> bool {
-        self.standing.as_ref().is_some_and(|standing| standing.is_clear(sender, place))
+        self.standing.is_clear(sender, place)
     }
 
-    /// Whether the stream lacks nothing, and its sender has read `follower`.
+    /// Whether its sender has read `follower`.
     pub fn is_whole_for(&self, follower: NodeIndex) -> bool {
-        self.standing.as_ref().is_some_and(|standing| !standing.awaited.contains(&follower))
+        !self.standing.awaited.contains(&follower)
     }
 }
 
@@ -146,7 +144,7 @@ pub(crate) struct Batch {
     pub records: Bytes,
     /// Whether they are one batch of a device, to be logged whole. If not, each stands alone.
     pub is_whole: bool,
-    /// Whether they may be a remnant of a saved batch: what a hole has left of one, or a repair's copies.
+    /// Whether they may be a remnant of a saved batch: changes that were fetched tree by tree.
     pub is_remnant: bool,
 }
 

@@ -85,16 +85,19 @@ impl Lacking<'_> {
     }
 }
 
-/// The name of a logged change's payload, if it is large. A repair's copy may be all that still tells of it.
+/// The name of a logged change's payload, if it is large.
 pub(crate) fn large_payload(entry: &Entry) -> Option<(PayloadKey, Offset)> {
-    let (Entry::Change(logged, body) | Entry::Copy(logged, body)) = entry else { return None };
+    let Entry::Change(logged, body) = entry else { return None };
     let Payload::Large { len, hash } = body.payload else { return None };
     Some((PayloadKey { space: logged.space, ty: logged.ty.clone(), tree: logged.tree, hash, len }, start_of(logged)))
 }
 
 /// The large payload of the record at `start`, if that is sound and its space has not been given up.
-pub(crate) fn payload_at(shared: &Shared, start: Offset) -> Result<Option<PayloadKey>> {
+pub(crate) fn payload_at(shared: &mut Shared, start: Offset) -> Result<Option<PayloadKey>> {
     let record = shared.log.store.read_log(start).next().transpose()?;
+    if record.as_ref().is_some_and(|record| record.entry == Entry::Damaged) {
+        shared.note_damage_at_once();
+    }
     let key = record.and_then(|record| large_payload(&record.entry)).map(|(key, _)| key);
     Ok(key.filter(|key| !shared.ledger.is_dropped(key.space, start + 1)))
 }
@@ -226,7 +229,9 @@ impl Payloads {
         for key in self.files.take_damaged() {
             self.need(shared, peers, key, 0);
         }
-        shared.mended_from.take().into_iter().for_each(|start| self.scan_from(start));
+        if std::mem::take(&mut shared.doubts_payloads) {
+            self.scan_from(0);
+        }
         for _ in 0..QUEUED_RECORDS {
             let Some(start) = self.queued.pop_front_if(|_| self.missing.len() < MISSING / 2) else { break };
             match payload_at(shared, start) {
@@ -237,6 +242,9 @@ impl Payloads {
         }
         let Some(from) = self.unscanned.take_if(|_| self.missing.len() < MISSING / 2) else { return };
         let records: Vec<_> = shared.log.store.read_log(from).take(SCAN_RECORDS).map_while(Result::ok).collect();
+        if records.iter().any(|record| record.entry == Entry::Damaged) {
+            shared.note_damage_at_once();
+        }
         let next = records.last().map_or(from, |record| record.end);
         self.unscanned = Some(next).filter(|next| *next < shared.log.end());
         self.has_unlisted_unsaved &= self.unscanned.is_some();

@@ -53,7 +53,7 @@ impl Report<'_> {
                 && serves_all
                 && hears_voter
                 && !self.saver.intake.paused,
-            recovering: !ledger.owed.is_empty() || ledger.lossy,
+            recovering: !ledger.owed.is_empty() || ledger.lossy || shared.set_apart_by.is_some(),
             awaited: self.saver.peers.standing.awaited.clone(),
             waits: self.saver.peers.waits(shared),
             can_restart_without: self.saver.peers.noted_absentees(shared),
@@ -71,7 +71,8 @@ impl Report<'_> {
             disk_bytes: shared.disk_bytes,
             unsaved: shared.log.unsaved_count(),
             missing_payloads: self.saver.payloads.missing_count(),
-            damaged_trees: self.saver.repairs.count(),
+            damaged_trees: self.saver.salvage.stranded_trees(),
+            set_apart_bytes: self.saver.salvage.log_bytes(),
             peers: kept().map(peer).collect(),
             counters: Counters {
                 device_bytes: feed.totals.sent_bytes,

@@ -15,10 +15,10 @@ use crate::{
     incoming::Frame,
     intake::{self, Intake},
     layout::Lane,
-    message::{Batch, Follow, Inventory, Message},
+    message::{Follow, Inventory, Message},
     payloads::Payloads,
     peers::{Dial, LaneOf, Peers, STALL_REQUEST},
-    repairs::Repairs,
+    salvage::Salvage,
     serving::Serving,
     sessions::Barriers,
     shared::Shared,
@@ -35,7 +35,7 @@ pub struct Saver {
     pub(crate) barriers: Barriers,
     pub(crate) serving: Serving,
     pub(crate) payloads: Payloads,
-    pub(crate) repairs: Repairs,
+    pub(crate) salvage: Salvage,
     pub(crate) giving: Giving,
     pub(crate) taking: Taking,
     pub(crate) scrub: Scrub,
@@ -52,7 +52,7 @@ impl Saver {
     /// Opens or makes the node's data. `seed` must be fresh randomness at each start.
     pub fn open(disk: Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result<(Self, Feed), Error> {
         let disk = ForgivingDisk::shared(disk);
-        let shared = start::open(&disk, config, seed, now)?;
+        let mut shared = start::open(&disk, config, seed, now)?;
         let files = Files::open(disk).map_err(instep_store::Error::from)?;
         let feed = Feed::new(shared.config.feed.clone(), shared.ledger.layout.map.clone());
         let saver = Self {
@@ -61,7 +61,7 @@ impl Saver {
             barriers: Barriers::default(),
             serving: Serving::default(),
             payloads: Payloads::new(files.clone(), shared.ledger.payloads_held),
-            repairs: Repairs::default(),
+            salvage: Salvage::new(&mut shared)?,
             giving: Giving::new(files.clone()),
             taking: Taking::new(files),
             scrub: Scrub::new(&shared),
@@ -215,7 +215,6 @@ impl Saver {
             }
             Message::History { request: audit::REQUEST, .. } => self.audit.history(shared, peers, conn, records.pop()),
             Message::Audit(note) => self.audit.hear(shared, conn, lane.0, note),
-            Message::History { request, more, .. } => self.repairs.answered(shared, request, records.pop(), more),
             Message::Relay(note) => self.tell(Notice::FromNode(lane.0, note)),
             message => return follower.arrived(message, records),
         }
@@ -239,10 +238,7 @@ impl Saver {
                 peers.shippers.entry(lane).and_modify(|shipper| shipper.parts.want(request, key, part));
             }
             Message::WantHistory { request, tree, held } => {
-                // A stream would wait for ever for what no holder has.
-                let nothing = || (Batch::loose(tree.space, Default::default()), false);
-                let history = shared.log.history(&tree, &held).ok();
-                let (batch, more) = history.or_else(|| self.repairs.is_hopeless(&tree).then(nothing)).unzip();
+                let (batch, more) = shared.log.history(&tree, &held).ok().unzip();
                 shared.send(conn, &Message::History { request, batch, more: more == Some(true) });
             }
             Message::Audit(note) => return self.audit.answer(shared, conn, note),

@@ -91,6 +91,5 @@ impl Saver {
         self.tell(Notice::Left(left.collect()));
         self.tell(Notice::Visit);
         self.payloads.relink(&mut self.shared, &self.peers);
-        self.repairs.retain_held(&mut self.shared);
     }
 }

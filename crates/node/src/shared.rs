@@ -1,9 +1,6 @@
 //! The state that all parts of a node work on.
 
-use std::{
-    collections::{BTreeSet, VecDeque},
-    ops::Range,
-};
+use std::collections::VecDeque;
 
 use bytes::Bytes;
 use instep_model::{DeviceId, NodeIndex, SpaceId};
@@ -13,11 +10,11 @@ use instep_wire::{BootId, ConnId, Now, Position, ToDevice};
 use crate::{
     Config, Counters, Error, Output,
     foresight::Scouts,
-    holes::Holes,
     layout::{Placement, Placements},
     ledger::{Ledger, LedgerFile},
     log::Log,
-    message::{Message, TreeName, View},
+    message::{Message, View},
+    salvage::Salvaged,
 };
 
 /// With this much unsaved, a node takes in nothing that no peer is there to acknowledge.
@@ -38,12 +35,11 @@ pub(crate) struct Shared {
     pub to_devices: Vec<(ConnId, ToDevice)>,
     /// Some part stopped short so as not to hold up the others, and wants another turn at once.
     pub busy: bool,
-    /// A hole may have held a change that is not yet saved. An acknowledgement past it must not make it so.
-    pub unsaved_is_damaged: bool,
-    /// The damaged trees that the peers have failed to mend. They may lack the history, and so pass over a change to one.
-    pub unmended: BTreeSet<TreeName>,
-    /// Where the copies of the last repairs begin. Their payloads have yet to be looked for.
-    pub mended_from: Option<Offset>,
+    /// Set once the log is known to be damaged: when to set it apart at the latest.
+    pub set_apart_by: Option<Now>,
+    pub salvaged: Salvaged,
+    /// Any of the log's payloads may be missing, whatever the ledger says.
+    pub doubts_payloads: bool,
     /// How many changes this turn may take from devices, and from the peers together.
     pub allowance: usize,
     /// Why the node has to stop. Nothing is sent once this is set.
@@ -66,12 +62,6 @@ impl Shared {
     /// The offset in the log as it is now that a position of any boot stands for.
     pub fn resolve(&self, position: &Position) -> Option<Offset> {
         self.ledger.boots.resolve(position, self.log.end()).filter(|_| position.node == self.me())
-    }
-
-    /// The same for what a peer has read. That counts for nothing if it was before a loss: the peer may have passed a hole
-    /// which a restored disk neither has nor remembers.
-    pub fn resolve_read(&self, position: &Position) -> Option<Offset> {
-        self.resolve(position).filter(|_| !self.ledger.lost_boots.contains(&position.boot))
     }
 
     pub fn place(&mut self, space: SpaceId) -> Placement {
@@ -102,22 +92,6 @@ impl Shared {
 
     pub fn send_frame(&mut self, conn: ConnId, frame: Bytes) {
         self.outputs.push_back(Output::Send { conn, frame: frame.into() });
-    }
-
-    /// The only way to change the ledger's holes, since the store has to know them too.
-    pub fn change_holes<T>(&mut self, change: impl FnOnce(&mut Holes) -> T) -> T {
-        let outcome = change(&mut self.ledger.holes);
-        self.log.store.shun(self.ledger.holes.ranges());
-        outcome
-    }
-
-    /// Notes, before a stream passes it, a part of the log that cannot be read.
-    pub fn note_hole(&mut self, hole: Range<Offset>) {
-        if self.change_holes(|holes| holes.open(hole.clone())) {
-            tracing::warn!(?hole, "a peer needs a part of the log that cannot be read; looking for what it held");
-            self.unsaved_is_damaged |= hole.end > self.log.all_visible_to();
-            self.save_ledger();
-        }
     }
 
     /// Makes the ledger durable now, for a fact that the node is about to act on. If that fails, the node stops.

@@ -63,7 +63,8 @@ pub(crate) enum Vote {
     /// It reads the logs of both, or of its `partner` alone, which holds its note. It serves nobody, and so may index
     /// on any acknowledgement.
     Reading { partner: Option<NodeIndex> },
-    /// It fetches the large payloads of its log before this offset.
+    /// It fetches the large payloads of its log before this offset. Beside a peer that has lost data it also
+    /// salvages what fits that much of it.
     Fetching(Offset),
     /// It waits for an acknowledgement that counts, of all that it may have indexed on others.
     Confirming(Offset),

@@ -7,16 +7,24 @@ use instep_store::{Damage, Store};
 use instep_wire::Now;
 
 use crate::{
-    Config, Counters, Error,
+    Config, Counters, Error, damage,
     layout::{Layout, Placements},
     ledger::{Ledger, LedgerFile},
     log::Log,
     peers::{Restore, Source},
+    salvage::Salvaged,
     shared::Shared,
 };
 
-/// Opens the store and the ledger, and begins a new boot.
+/// Opens the store and the ledger, and begins a new boot. If the log turns out to be damaged, it begins without that.
 pub(crate) fn open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result<Shared, Error> {
+    match try_open(disk, config.clone(), seed, now) {
+        Err(Error::Damaged) => try_open(disk, config, seed, now),
+        other => other,
+    }
+}
+
+fn try_open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result<Shared, Error> {
     let mut settings = instep_store::Config::node(seed);
     settings.overlay_bytes = config.overlay_bytes.unwrap_or(settings.overlay_bytes);
     settings.recent_bytes = config.recent_bytes.unwrap_or(settings.recent_bytes);
@@ -30,6 +38,11 @@ pub(crate) fn open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) ->
         (None, Some(node)) => Ledger::new(config.id, node.index, Layout::steady(config.map.clone(), false)),
         (None, None) => return Err(Error::NotInMap),
     };
+    let has_old_holes = !std::mem::take(&mut ledger.old_holes).is_empty() && store.log_end() > 0;
+    if has_old_holes || store.has_old_repairs() {
+        damage::set_apart(&store, &ledger)?;
+        return Err(Error::Damaged);
+    }
     source.into_iter().for_each(|source| ledger.restore = Restore::from(source));
     if store.log_end() < ledger.synced {
         tracing::warn!(expected = ledger.synced, found = store.log_end(), "the log has lost its end");
@@ -47,6 +60,7 @@ pub(crate) fn open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) ->
     ledger.boots.begin(xxhash_rust::xxh3::xxh3_64_with_seed(&config.id.0, seed), store.log_end());
     if lost {
         ledger.doubt_earlier_boots();
+        ledger.boots.forget_emptied();
     }
 
     let mut shared = Shared {
@@ -62,31 +76,33 @@ pub(crate) fn open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) ->
         outputs: Default::default(),
         to_devices: Vec::new(),
         busy: true,
-        unsaved_is_damaged: false,
-        mended_from: None,
-        unmended: Default::default(),
+        set_apart_by: None,
+        salvaged: Salvaged::All,
+        doubts_payloads: false,
         allowance: 0,
         fatal: None,
     };
-    let log_end = shared.log.end();
-    shared.change_holes(|holes| holes.cut_off(log_end, lost));
     let damaged = shared.log.store.take_damage().contains(&Damage::Index);
     catch_up_index(&mut shared, damaged)?;
     shared.ledger_file.save(&shared.ledger).map_err(Error::Ledger)?;
     Ok(shared)
 }
 
-/// Indexes what the index lacks of the log, or all of it anew. If that part has holes, the ledger then asks for
-/// everything from the peers again.
+/// Indexes what the index lacks of the log, or all of it anew. If that cannot be read, the log is set apart.
 pub(crate) fn catch_up_index(shared: &mut Shared, anew: bool) -> Result<(), Error> {
-    match replay(shared, anew) {
+    let outcome = match replay(shared, anew) {
         Err(Error::Store(instep_store::Error::Damaged(_))) if !anew => replay(shared, true),
         other => other,
+    };
+    if matches!(outcome, Err(Error::Damaged)) {
+        tracing::warn!("cannot read the log to index it");
+        damage::set_apart(&shared.log.store, &shared.ledger)?;
     }
+    outcome
 }
 
 fn replay(shared: &mut Shared, anew: bool) -> Result<(), Error> {
-    let Shared { log, ledger, .. } = shared;
+    let Shared { log, ledger, places, .. } = shared;
     if anew {
         tracing::warn!("the index is damaged; building it again from the log");
         log.store.rollback();
@@ -98,24 +114,9 @@ fn replay(shared: &mut Shared, anew: bool) -> Result<(), Error> {
             log.store.commit()?;
         }
     }
-    let mut replay = log.begin_replay(ledger.saved, &ledger.holes)?;
-    let (mut holes, mut has_started_over) = (ledger.holes.clone(), false);
-    while let Shared { log, ledger, places, .. } = shared
-        && log.read_part(&mut replay, &mut holes, |space, end| ledger.is_live(places, space, end))?
-    {
-        let starts_over = replay.has_met_hole && !has_started_over;
-        if starts_over {
-            tracing::warn!("part of the log is unreadable; reading the peers' logs again from their starts");
-            ledger.start_over();
-            ledger.boots.renew(log.end());
-            (ledger.lossy, has_started_over) = (true, true);
-        }
-        // Once the index is past a hole, no later start meets it.
-        if starts_over || holes != ledger.holes {
-            shared.change_holes(|known| known.clone_from(&holes));
-            shared.ledger_file.save(&shared.ledger).map_err(Error::Ledger)?;
-        }
-        shared.log.index_part(&replay);
+    let mut replay = log.begin_replay(ledger.saved)?;
+    while log.read_part(&mut replay, |space, end| ledger.is_live(places, space, end))? {
+        log.index_part(&replay);
     }
     Ok(())
 }

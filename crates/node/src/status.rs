@@ -46,8 +46,10 @@ pub struct Status {
     pub unsaved: u64,
     /// Large payloads of logged changes that it has yet to fetch from a peer.
     pub missing_payloads: u64,
-    /// Trees whose stored history it has yet to mend from a peer.
+    /// Trees with saved changes that only a log which it has set apart still has, since no owner has their parents.
     pub damaged_trees: u64,
+    /// The length of the damaged logs that it has set apart, and still keeps.
+    pub set_apart_bytes: u64,
     /// Every other node.
     pub peers: Vec<PeerStatus>,
     /// Totals since it started.
@@ -107,8 +109,10 @@ pub struct Counters {
     pub shipped_bytes: u64,
     /// Group commits.
     pub log_syncs: u64,
-    /// Trees mended from a peer.
+    /// Trees that a comparison of digests found short of a change, and fetched from a peer.
     pub repaired_trees: u64,
+    /// Changes taken back from a damaged log that was set apart, because the peers had not brought them.
+    pub salvaged: u64,
     /// Blocks of the log mended from its parity.
     pub mended_blocks: u64,
     /// Full passes of the scrub.

@@ -1,6 +1,6 @@
 //! Reading the log in order, in jobs: its end to give it parity, and all of it, once in each cycle, to find damage early.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 use instep_disk::Ticket;
 use instep_store::{Offset, Result, Swept};
@@ -30,17 +30,6 @@ pub(crate) struct Sweeps {
     /// How far this pass has reported what it found.
     reported: Offset,
     scrub_at: Now,
-    /// Where damage has been reported. A repair leaves it as it is.
-    known_damage: BTreeSet<Offset>,
-}
-
-/// What a step of the scrub has found.
-#[derive(Default)]
-pub(crate) struct Findings {
-    /// Parity could not mend a part of the log that was not known to be damaged.
-    pub has_damage: bool,
-    /// The records that have large payloads.
-    pub payloads: Vec<Offset>,
 }
 
 impl Sweeps {
@@ -49,35 +38,26 @@ impl Sweeps {
         let stored = store.meta(SCRUBBED).ok().flatten().and_then(|bytes| bytes.try_into().ok());
         let scrub_from = stored.map(u64::from_le_bytes).filter(|from| *from < store.log_synced()).unwrap_or(0);
         let (covered, cover_from) = store.parity_at_opening();
-        let (job, known_damage) = Default::default();
-        Self {
-            job,
-            covered,
-            cover_from,
-            cover_at: first,
-            scrub_from,
-            reported: scrub_from,
-            scrub_at: first,
-            known_damage,
-        }
+        Self { job: None, covered, cover_from, cover_at: first, scrub_from, reported: scrub_from, scrub_at: first }
     }
 
     /// Takes in the last job, and starts the next if it is due. The scrub goes on only if it `may_scrub`.
-    pub fn step(&mut self, shared: &mut Shared, may_scrub: bool) -> Findings {
-        let mut findings = Findings::default();
+    /// Returns the records with large payloads that the scrub has come to.
+    pub fn step(&mut self, shared: &mut Shared, may_scrub: bool) -> Vec<Offset> {
+        let mut payloads = Vec::new();
         if let Some((outcome, is_scrub)) = self.job.as_ref().and_then(|(job, is_scrub)| Some((job.take()?, *is_scrub)))
         {
             self.job = None;
             match outcome {
-                Ok(swept) if is_scrub => findings = self.scrubbed(shared, swept),
+                Ok(swept) if is_scrub => payloads = self.scrubbed(shared, swept),
                 Ok(swept) => (self.covered, self.cover_from) = (swept.covered, swept.resume),
                 Err(error) => tracing::debug!(%error, "the sweep of the log has to wait"),
             }
         }
         if self.job.is_none() {
-            self.begin(shared, may_scrub && findings.payloads.is_empty());
+            self.begin(shared, may_scrub && payloads.is_empty());
         }
-        findings
+        payloads
     }
 
     fn begin(&mut self, shared: &mut Shared, may_scrub: bool) {
@@ -102,10 +82,12 @@ impl Sweeps {
         shared.outputs.push_back(Output::Job(job));
     }
 
-    fn scrubbed(&mut self, shared: &mut Shared, swept: Swept) -> Findings {
+    fn scrubbed(&mut self, shared: &mut Shared, swept: Swept) -> Vec<Offset> {
         let Swept { next, resume, damaged, mut payloads, is_at_end, .. } = swept;
         payloads.retain(|offset| *offset >= self.reported);
-        let has_damage = damaged.iter().filter(|part| self.known_damage.insert(part.start)).count() > 0;
+        if !damaged.is_empty() {
+            shared.note_damage();
+        }
         let before = self.scrub_from / NOTED_BYTES;
         (self.scrub_from, self.reported) = (resume, next);
         if is_at_end {
@@ -116,6 +98,6 @@ impl Sweeps {
             let stored = store.put_meta(SCRUBBED, &self.scrub_from.to_le_bytes()).and_then(|()| store.commit());
             stored.unwrap_or_else(|_| store.rollback());
         }
-        Findings { has_damage, payloads }
+        payloads
     }
 }

@@ -5,19 +5,11 @@ use std::{collections::BTreeSet, io, time::Duration};
 use instep_disk::Ticket;
 use instep_feed::Notice;
 use instep_payload::{Output as Fetch, Setback};
-use instep_store::Damage;
 use instep_wire::{ConnId, Now, PayloadKey, ToDevice};
 
 use crate::{
-    Error, Output, Saver, audit,
-    layout::Lane,
-    ledger::Ledger,
-    log::Revealed,
-    message::{Message, TreeName},
-    peers::HEARTBEAT,
-    share,
-    shared::Shared,
-    start,
+    Error, Output, Saver, audit, layout::Lane, ledger::Ledger, log::Revealed, message::Message, peers::HEARTBEAT,
+    share, shared::Shared, start,
 };
 
 /// How often the index and the ledger are made durable. Both can be made again from the log and the peers.
@@ -90,6 +82,7 @@ impl Saver {
         }
 
         self.peers.take_in(&mut self.shared);
+        self.salvage.advance(&mut self.shared, &mut self.peers);
         self.audit.advance(&mut self.shared, &mut self.peers);
         self.stop_serving_remnants();
         self.intake.admit(&mut self.shared, &self.peers, &mut self.payloads);
@@ -258,6 +251,7 @@ impl Saver {
 
     fn on_beat(&mut self) {
         let Self { shared, peers, intake, timers, .. } = self;
+        shared.leave_damaged_log(peers);
         intake.keep_time(shared, peers, &self.payloads);
         // A device should not wait here for what this node cannot finish. A repeat elsewhere does no harm.
         let paused = intake.paused;
@@ -294,33 +288,20 @@ impl Saver {
     /// Scrubs, and acts on whatever damage that or any read has met.
     fn look_after_store(&mut self) {
         self.scrub.step(&mut self.shared, &self.peers, &mut self.payloads);
-        let mut index_damaged = false;
-        for damage in self.shared.log.store.take_damage() {
-            match damage {
-                Damage::History { space, ty, tree } => self.repairs.add(TreeName { space, ty, id: tree }),
-                Damage::Index | Damage::Entries { .. } | Damage::Metadata => index_damaged = true,
-            }
+        if self.shared.take_damage() {
+            self.rebuild_index();
         }
-        if std::mem::take(&mut self.shared.unsaved_is_damaged) || index_damaged {
-            self.replay_log(index_damaged);
-        }
-        self.repairs.ask(&mut self.shared, &self.peers);
-        self.scrub.mend_holes(&mut self.shared, &mut self.peers, &mut self.repairs);
     }
 
-    /// Reads what the index lacks from the log again, as a start does, or builds all of it `anew`.
-    fn replay_log(&mut self, anew: bool) {
+    /// Builds all of the index anew from the log.
+    fn rebuild_index(&mut self) {
         self.close_links();
         self.turn_devices_away();
-        let boot = self.shared.boot();
         self.shared.ledger.saved = self.shared.ledger.saved.max(self.shared.log.all_visible_to());
-        if let Err(error) = start::catch_up_index(&mut self.shared, anew) {
+        if let Err(error) = start::catch_up_index(&mut self.shared, true) {
             self.shared.fatal = Some(error);
         }
-        match self.shared.boot() == boot {
-            true => self.peers.restart(&self.shared),
-            false => self.peers.await_again(&self.shared),
-        }
+        self.peers.restart(&self.shared);
     }
 
     /// Ends every session, and takes back every verdict that waits.

@@ -1,4 +1,4 @@
-//! Finding damage, by a paced scrub of the index, the log and the payloads, and telling when a hole is mended.
+//! Finding damage, by a paced scrub of the index, the log and the payloads.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -9,10 +9,8 @@ use instep_wire::{Now, PayloadKey};
 
 use crate::{
     Output,
-    holes::Holes,
     payloads::{Payloads, payload_at},
     peers::Peers,
-    repairs::Repairs,
     shared::Shared,
     sweep::Sweeps,
 };
@@ -20,7 +18,7 @@ use crate::{
 /// The pause between steps of the scrub, and between its passes.
 const STEP: Duration = Duration::from_millis(250);
 const REST: Duration = Duration::from_secs(30);
-/// How many trees a step checks when damage is known to be there.
+/// How many trees a step checks when the store has work that cannot wait.
 const HURRIED_TREES: usize = 512;
 /// How many chunks of large payloads one step checks, and how many of their records it reads.
 const STEP_CHUNKS: u64 = 16;
@@ -29,12 +27,6 @@ const STEP_RECORDS: usize = 256;
 /// The paced check of all that is stored.
 pub(crate) struct Scrub {
     store_at: Now,
-    /// How many passes are to end before the pace slows again.
-    hurried_passes: u8,
-    /// The log's holes when the last hurry began.
-    holes_sought: Holes,
-    /// Where the log ended once the repairs for them were in it.
-    mended_at: Option<Offset>,
     /// The last step failed, so the next one waits even in a hurry.
     failed: bool,
     payloads_at: Now,
@@ -50,9 +42,6 @@ impl Scrub {
         let first = shared.now + STEP;
         Self {
             store_at: first,
-            hurried_passes: 0,
-            holes_sought: Holes::default(),
-            mended_at: None,
             failed: false,
             payloads_at: first,
             sweeps: Sweeps::new(shared),
@@ -62,45 +51,16 @@ impl Scrub {
         }
     }
 
-    /// Mends the log's open holes. A hole does not say whose change it held, so that takes a whole pass over the trees,
-    /// and the repair of all that it finds. Call it after the store's damage has been passed to `repairs`.
-    pub fn mend_holes(&mut self, shared: &mut Shared, peers: &mut Peers, repairs: &mut Repairs) {
-        if !shared.ledger.holes.any_open() {
-            return;
-        }
-        let is_done = self.hurried_passes == 0 && repairs.has_done_what_it_can();
-        if self.holes_sought != shared.ledger.holes || is_done && repairs.take_unlisted() {
-            // The pass under way may be past the tree already.
-            (self.holes_sought, self.hurried_passes, self.mended_at) = (shared.ledger.holes.clone(), 2, None);
-            shared.busy = true;
-        } else if is_done
-            && let mended_at = *self.mended_at.get_or_insert(shared.log.end())
-            && mended_at <= shared.log.visible_to_among(|space| !is_leaving(shared, space))
-        {
-            // What a node logged of a space just before leaving it never becomes visible there, and so is never checked.
-            if mended_at > shared.log.all_visible_to() {
-                shared.ledger.lossy = true;
-                peers.update_standing(shared);
-            }
-            shared.change_holes(Holes::mark_mended);
-            peers.shippers.values_mut().for_each(|shipper| shipper.forget_pings());
-        }
-    }
-
     /// Checks more, if it is time. What it finds comes out of the store and the payload files as damage.
     pub fn step(&mut self, shared: &mut Shared, peers: &Peers, payloads: &mut Payloads) {
         let pace = shared.config.scrub_trees_per_s.div_ceil(Duration::from_secs(1).div_duration_f32(STEP) as usize);
-        let hurried = self.hurried_passes > 0 || shared.log.store.needs_scrub();
+        let hurried = shared.log.store.needs_scrub();
         if hurried && !self.failed || (hurried || pace > 0) && shared.now >= self.store_at {
             let ended = shared.log.store.scrub(if hurried { HURRIED_TREES } else { pace });
             self.failed = ended.is_err();
             self.store_at = shared.now + if matches!(ended, Ok(true)) && !hurried { REST } else { STEP };
             match ended {
-                Ok(true) => {
-                    shared.counters.scrub_passes += 1;
-                    self.hurried_passes = self.hurried_passes.saturating_sub(1);
-                }
-                Ok(false) => {}
+                Ok(has_ended) => shared.counters.scrub_passes += u64::from(has_ended),
                 Err(error) => {
                     tracing::debug!(%error, "the scrub has to wait");
                     shared.log.store.rollback();
@@ -108,10 +68,8 @@ impl Scrub {
             }
             shared.busy |= hurried && !self.failed;
         }
-        let findings = self.sweeps.step(shared, self.unchecked.is_empty());
-        self.unchecked.extend(findings.payloads);
-        // Only the trees' histories tell whose changes the damage has taken.
-        self.hurried_passes = self.hurried_passes.max(2 * u8::from(findings.has_damage));
+        let payloads_found = self.sweeps.step(shared, self.unchecked.is_empty());
+        self.unchecked.extend(payloads_found);
         self.checking.take_if(|ticket| ticket.take().is_some());
         if shared.now >= self.payloads_at && self.checking.is_none() && !self.unchecked.is_empty() {
             self.check_payloads(shared, peers, payloads);
@@ -142,9 +100,4 @@ impl Scrub {
             shared.outputs.push_back(Output::Job(job));
         }
     }
-}
-
-/// Whether the seal has taken a space away from this node.
-fn is_leaving(shared: &Shared, space: instep_model::SpaceId) -> bool {
-    shared.ledger.layout.is_sealed() && !shared.peek_place(space).is_owner(shared.me())
 }

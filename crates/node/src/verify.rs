@@ -7,10 +7,9 @@ use instep_payload::Files;
 use instep_store::{Entry, Record, Report, Store};
 
 use crate::{
-    Error,
+    Error, damage,
     layout::Placements,
     ledger::{self, LedgerFile},
-    log::replay,
     payloads::large_payload,
 };
 
@@ -25,7 +24,8 @@ pub fn stored_address(disk: &dyn Disk) -> Option<String> {
     ledger.layout.nodes().find(|node| node.id == ledger.id).map(|node| node.address.clone())
 }
 
-/// Checks a stopped node's folder in full, large payloads included. The node's next start fetches what is wrong again.
+/// Checks a stopped node's folder in full, large payloads included. The node's next start fetches what is wrong again,
+/// which for a damaged log is all of it.
 pub fn verify(disk: Arc<dyn Disk>) -> Result<Report, Error> {
     let disk = ForgivingDisk::shared(disk);
     let mut report = instep_store::verify(disk.clone(), &mut |_, _, _| None)?;
@@ -38,15 +38,16 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Report, Error> {
     if store.log_end() < ledger.synced {
         report.add("the log has lost its end; the node will recover from its peers".into());
     }
-    let indexed = replay::indexed(&store)?;
+    if !ledger.old_holes.is_empty() || store.has_old_repairs() {
+        report.add("an earlier version has mended the log; the node will copy it afresh from its peers".into());
+    }
     let files = Files::open(disk).map_err(instep_store::Error::from)?;
-    let (mut places, mut first_unsound) = (Placements::default(), None);
+    let (mut places, mut first_unsound, mut is_damaged) = (Placements::default(), None, false);
     for record in store.read_log(0) {
         let Record { offset, end, entry } = record?;
-        // What the index covers has been checked by way of the histories that lead through it.
-        let unindexed = offset.max(indexed)..end;
-        if entry == Entry::Damaged && !unindexed.is_empty() && !ledger.holes.cover(unindexed) {
+        if entry == Entry::Damaged {
             report.add(format!("bytes {offset} to {end} of the log fail their checksum"));
+            is_damaged = true;
         }
         let live = large_payload(&entry).filter(|(key, _)| ledger.is_live(&mut places, key.space, end));
         let Some((key, Err(error))) = live.map(|(key, _)| (key.clone(), files.verify(&key))) else { continue };
@@ -60,6 +61,9 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Report, Error> {
     if let Some(offset) = first_unsound {
         ledger.payloads_held = ledger.payloads_held.min(offset);
         file.save(&ledger).map_err(Error::Ledger)?;
+    }
+    if is_damaged {
+        damage::set_apart(&store, &ledger)?;
     }
     Ok(report)
 }

@@ -99,7 +99,8 @@ fn gauges(status: &Status) -> Vec<Figure<u64>> {
         ("log_bytes", "The length of the node's log.", status.log_bytes),
         ("unsaved_changes", "Changes logged here and not yet known to be on a second owner.", status.unsaved),
         ("missing_payloads", "Large payloads still to be fetched from a peer.", status.missing_payloads),
-        ("damaged_trees", "Trees still to be mended from a peer.", status.damaged_trees),
+        ("set_apart_bytes", "Damaged logs that are set apart and still kept.", status.set_apart_bytes),
+        ("damaged_trees", "Trees that follow from a change which no owner has.", status.damaged_trees),
     ]
 }
 
@@ -117,7 +118,8 @@ fn counters(status: &Status, traffic: &Traffic) -> Vec<Figure<u64>> {
         ("deferred_fetches_total", "Fetches told to come back later.", counters.fetches_deferred),
         ("shipped_bytes_total", "Bytes of changes sent to peers.", counters.shipped_bytes),
         ("log_syncs_total", "Group commits.", counters.log_syncs),
-        ("repaired_trees_total", "Trees mended from a peer.", counters.repaired_trees),
+        ("repaired_trees_total", "Trees found short by a comparison of digests.", counters.repaired_trees),
+        ("salvaged_total", "Changes taken back from a log that was set apart.", counters.salvaged),
         ("mended_blocks_total", "Blocks of the log mended from its parity.", counters.mended_blocks),
         ("scrub_passes_total", "Full passes of the background scrub.", counters.scrub_passes),
         ("sent_bytes_total", "Bytes sent to devices and peers, TLS included.", traffic.bytes_sent()),

@@ -84,7 +84,7 @@ fn log_differences(old: &Status, new: &Status) {
         _ => {}
     }
     if new.damaged_trees > old.damaged_trees {
-        warn!(trees = new.damaged_trees, "found damage on the disk; mending it from peers");
+        warn!(trees = new.damaged_trees, "saved changes follow from one that no owner has; their log is kept");
     }
     if let (None, Some(transition)) = (&old.transition, &new.transition) {
         info!(version = transition.target.version, "moving to a new map");

@@ -54,18 +54,23 @@ impl World {
 
     /// Checks that a tablet's heads cover all of each batch or none.
     pub fn check_batches_on(&self, tablet: Tablet) {
-        self.check_batches(tablet.host, tablet.space, |tree| self.heads(tablet, tree));
+        if !self.machines[tablet.host.0].corrupted {
+            self.check_batches(tablet.host, tablet.space, |tree| self.heads(tablet, tree));
+        }
     }
 
     /// Checks the same of a node's index.
     pub fn check_batches_at(&self, node: Host, space: SpaceId) {
         let stub = |tree| self.node(node).store().stub(space, &self.record.trees[&tree].ty, tree);
+        if self.machines[node.0].corrupted && self.record.trees.keys().any(|tree| stub(*tree).is_err()) {
+            return;
+        }
         self.check_batches(node, space, |tree| stub(tree).expect("it is sound").unwrap_or_default().known);
     }
 
     fn check_batches(&self, host: Host, space: SpaceId, heads: impl Fn(TreeId) -> Heads) {
         // Devices bring back what they hold of a restored cluster's changes, which may be a part.
-        if self.record.cluster_restored || self.machines[host.0].corrupted {
+        if self.record.cluster_restored {
             return;
         }
         let mut histories = BTreeMap::new();

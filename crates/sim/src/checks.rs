@@ -10,7 +10,15 @@ use memchr::memmem;
 
 use crate::{Host, Tablet, World};
 
+/// How the files of a log that a node has set apart are named.
+pub(crate) const SET_APART: &str = "store/set-apart-";
+
 impl World {
+    /// Whether a node has the files of a damaged log that it has given up.
+    pub fn has_set_apart(&self, node: Host) -> bool {
+        self.disk(node).files().iter().any(|(path, _)| path.starts_with(SET_APART))
+    }
+
     /// Whether a change, payload and all, would be on a disk after the worst power cut. It looks at the bytes alone.
     pub fn is_durable_on(&self, change: ChangeId, host: impl Into<Host> + Copy) -> bool {
         self.has_record(change, host.into()) && self.has_large_payload(change, host.into())
@@ -18,8 +26,8 @@ impl World {
 
     fn has_record(&self, change: ChangeId, host: Host) -> bool {
         let Some(signature) = self.record.changes[&change].signature else { return false };
-        let holds =
-            |path: &str, bytes: &[u8]| !path.starts_with("payloads/") && memmem::find(bytes, &signature.0).is_some();
+        let is_in_use = |path: &str| !path.starts_with("payloads/") && !path.starts_with(SET_APART);
+        let holds = |path: &str, bytes: &[u8]| is_in_use(path) && memmem::find(bytes, &signature.0).is_some();
         self.disk(host).any_durable(holds)
     }
 
@@ -86,9 +94,8 @@ impl World {
         for (_, stub) in index.iter().flatten() {
             stub.known.iter().for_each(|head| self.note_saved(*head, node));
         }
-        // A stream past a hole, or the fetch of a parent after a loss, can bring part of a saved batch. The node serves
-        // nobody before the rest is there too, which the devices' checks show, and so does the end of the run.
-        if self.record.lossy_node.is_none() {
+        // The fetch of a parent after a loss can bring part of a saved batch, and the node does not serve before the rest.
+        if index.is_ok() && self.node(node).space(space).is_some_and(|status| status.serving) {
             self.check_batches_at(node, space);
         }
         index

@@ -1,6 +1,6 @@
 //! What can be done to machines, disks and the network.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use instep_disk::{Disk, SimDisk};
 use instep_model::{ChangeId, NodeInfo, TreeId};
@@ -9,6 +9,9 @@ use instep_store::{Half, Harm, Store};
 use rand::{Rng, seq::IndexedRandom};
 
 use crate::{Host, Link, Tablet, World, machine::Kind, ms, process::Process, secs, world::Event};
+
+/// No seed's log outgrows its first file, but copies have files of their own.
+pub(crate) const LOG: &str = "store/log/00000000";
 
 /// How a machine goes down.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -284,6 +287,20 @@ impl World {
         self.trace(node, format_args!("FLIP bytes {start} to {end} of {len} in {path}"));
         self.note_corruption(node);
         (start..end).for_each(|offset| self.disk(node).flip_byte(&path, offset));
+    }
+
+    /// Has reads of these bytes of a node's log fail. Unlike other harm, that is allowed beside another node's loss.
+    pub fn fail_log_reads(&mut self, node: Host, bytes: Range<u64>) {
+        self.machines[node.0].has_bad_sectors = true;
+        self.disk(node).fail_reads(LOG, bytes);
+    }
+
+    /// The same, for a flipped byte in one change's record.
+    pub fn spoil_record(&mut self, node: Host, change: ChangeId) {
+        self.machines[node.0].has_bad_sectors = true;
+        let signature = self.record.changes[&change].signature.expect("it has been offered");
+        let log = self.disk(node).read(LOG).ok().flatten().unwrap_or_default();
+        self.disk(node).flip_byte(LOG, memchr::memmem::find(&log, &signature.0).expect("the log has it") as u64);
     }
 
     /// Corrupts a byte near the end of a stopped node's log, where that looks like a torn write.

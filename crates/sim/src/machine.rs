@@ -75,6 +75,8 @@ pub(crate) struct Machine {
     pub(crate) planned_crash: (Crash, Duration),
     /// Its disk was harmed, so reads may fail and unsaved writes may be lost.
     pub(crate) corrupted: bool,
+    /// Its log was harmed, perhaps while another node had lost data too.
+    pub(crate) has_bad_sectors: bool,
     /// Its disk has failed fsyncs, after which the system may drop what was written.
     pub(crate) fails_syncs: bool,
     /// It has left the cluster for good.
@@ -108,6 +110,7 @@ impl World {
             held_jobs: Vec::new(),
             planned_crash: (Crash::PowerLoss, secs(1)),
             corrupted: false,
+            has_bad_sectors: false,
             fails_syncs: false,
             retired: false,
             last_error: None,
@@ -174,6 +177,9 @@ impl World {
             return;
         }
         let opened = self.open(host);
+        let Machine { corrupted, has_bad_sectors, .. } = self.machines[host.0];
+        let is_excused = corrupted || has_bad_sectors || !self.has_set_apart(host);
+        assert!(is_excused, "{} has set apart a log that nobody harmed", self.name(host));
         self.trace(host, format_args!("START {:?}", opened.as_ref().err()));
         let machine = &mut self.machines[host.0];
         (machine.started_at, machine.wake_at, machine.tick_due) = (self.now, None, false);
@@ -301,6 +307,7 @@ impl World {
             Action::Job(job) => self.start_job(host, job),
             Action::Tell(event) => self.tell_app(host, event),
             Action::Exit(error) => self.exit(host, error),
+            Action::Reopen => self.crash_for(host, Crash::Kill, ms(10)),
         }
     }
 

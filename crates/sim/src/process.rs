@@ -23,6 +23,8 @@ pub(crate) enum Action {
     Job(Job),
     Tell(instep_replica::Event),
     Exit(String),
+    /// A node has set its log apart.
+    Reopen,
 }
 
 /// What a machine tells its process.
@@ -76,6 +78,7 @@ impl Process {
                 instep_node::Output::Close { conn } => Action::Close(conn),
                 instep_node::Output::Dial { dial, node } => Action::Dial(dial.0, node.index),
                 instep_node::Output::Job(job) => Action::Job(job),
+                instep_node::Output::Fatal(instep_node::Error::Damaged) => Action::Reopen,
                 instep_node::Output::Fatal(error) => Action::Exit(error.to_string()),
             },
             Self::Device(replica) => match replica.poll(now)? {

@@ -118,6 +118,7 @@ impl World {
             self.try_node(node).map(|node| node.status()).is_some_and(|status| {
                 status.ready
                     && !status.recovering
+                    && !self.has_set_apart(node)
                     && status.unsaved + status.missing_payloads + status.damaged_trees == 0
             })
         };

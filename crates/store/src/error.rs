@@ -56,7 +56,7 @@ pub enum Damage {
         ty: TypeName,
     },
     /// A tree's history cannot be read. On a device the next scrub step empties its held heads, so pull it again.
-    /// On a node, get its whole history from a peer and pass that to [`crate::Store::repair_history`].
+    /// On a node, the log has to be [set apart](crate::Store::set_apart).
     History {
         /// The space.
         space: SpaceId,

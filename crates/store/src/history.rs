@@ -15,7 +15,7 @@ use crate::{
 pub struct StoredChange {
     /// Where its record starts.
     pub offset: Offset,
-    /// Where its record ends. For a copy made by a repair, just after the start of the record that was damaged.
+    /// Where its record ends.
     pub end: Offset,
     /// The change.
     pub change: Change,
@@ -33,7 +33,7 @@ pub(crate) struct Visited {
 
 /// A history, from its last change to its first. It ends at its first error.
 pub(crate) struct Walk<'a> {
-    /// `None` on another thread, where damage is neither noted nor got round.
+    /// `None` on another thread, where damage is not noted.
     store: Option<&'a Store>,
     view: Option<View<'a>>,
     space: SpaceId,
@@ -41,15 +41,13 @@ pub(crate) struct Walk<'a> {
     tree: TreeId,
     /// The next record, or after an error the one that could not be read.
     pub next: Option<Offset>,
-    /// The damaged record from which the walk went on in a repair's copies.
-    patched: Option<Offset>,
     failed: bool,
 }
 
 impl<'a> Walk<'a> {
     /// A walk in a node's log, or in a part of it.
     pub fn apart(view: Option<View<'a>>, space: SpaceId, ty: &TypeName, tree: TreeId, last: Option<Offset>) -> Self {
-        Self { store: None, view, space, ty: ty.clone(), tree, next: last, patched: None, failed: false }
+        Self { store: None, view, space, ty: ty.clone(), tree, next: last, failed: false }
     }
 
     /// Loads each change in turn.
@@ -72,7 +70,7 @@ impl<'a> Walk<'a> {
         if link.previous.is_some_and(|previous| previous >= offset) {
             return Err(Error::Damaged("a history leads forwards"));
         }
-        let end = self.patched.map_or(offset + bytes.len() as u64, |damaged| damaged + 1);
+        let end = offset + bytes.len() as u64;
         Ok(Visited { offset, end, link, rest: bytes.len() - input.rest().len(), bytes })
     }
 
@@ -94,11 +92,7 @@ impl Iterator for Walk<'_> {
     type Item = Result<Visited>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let named = self.next.filter(|_| !self.failed)?;
-        let offset = self.store.map_or(named, |store| store.stand_in(named));
-        if offset != named {
-            self.patched.get_or_insert(named);
-        }
+        let offset = self.next.filter(|_| !self.failed)?;
         let visited = self.note(self.read(offset));
         self.failed = visited.is_err();
         self.next = visited.as_ref().map_or(Some(offset), |visited| visited.link.previous);
@@ -155,8 +149,8 @@ impl HistoryCheck {
         let mut walk = tree.walk(self.next);
         for _ in 0..most {
             let Some(visited) = walk.next() else { break };
-            let StoredChange { offset, change, .. } = walk.load(&visited?)?;
-            if !self.open.remove(&change.id()) || tree.store.is_shunned(offset) {
+            let change = walk.load(&visited?)?.change;
+            if !self.open.remove(&change.id()) {
                 return tree.damaged(MISFIT);
             }
             self.open.extend(change.parents.iter());
@@ -182,14 +176,6 @@ impl Store {
 
     pub(crate) fn walk<'a>(&'a self, space: SpaceId, ty: &TypeName, tree: TreeId, last: Option<Offset>) -> Walk<'a> {
         Walk { store: Some(self), ..Walk::apart(self.changes(space, ty), space, ty, tree, last) }
-    }
-
-    /// Where a history goes on that leads to `offset`: there, unless a repair has put a copy in its place.
-    pub(crate) fn stand_in(&self, mut offset: Offset) -> Offset {
-        while let Some(copy) = self.log.as_ref().and_then(|log| log.patch(offset)) {
-            offset = copy;
-        }
-        offset
     }
 
     pub(crate) fn tree<'a>(&'a self, space: SpaceId, ty: &'a TypeName, id: TreeId) -> Tree<'a> {

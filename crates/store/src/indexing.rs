@@ -21,18 +21,9 @@ pub(crate) struct Backlog {
     types: BTreeMap<u64, Vec<u8>>,
     pub trees: BTreeSet<(u64, TreeId)>,
     begun: Option<Indexing>,
-    /// On a node, nothing is indexed until the log is durable up to here.
-    not_before: Offset,
 }
 
 impl Backlog {
-    /// Starts again on a history that a repair has patched with copies, which end at `copies_end`.
-    pub fn patched(&mut self, number: u64, tree: TreeId, copies_end: Offset) {
-        self.begun.take_if(|begun| begun.tree == tree);
-        self.trees.insert((number, tree));
-        self.not_before = copies_end;
-    }
-
     /// Follows a rollback, which may have undone the last step.
     pub fn restart(&mut self) {
         self.trees.extend(self.begun.take().map(|begun| (begun.number, begun.tree)));
@@ -75,7 +66,7 @@ impl Indexing {
         if tip.last.is_none() || self.offsets.first().or(self.done.last.as_ref()).is_some_and(|it| *it < start) {
             return Ok(false);
         }
-        while self.done.last != tip.last.map(|last| store.stand_in(last)) {
+        while self.done.last != tip.last {
             let Some(left) = budget.checked_sub(1) else { return Ok(true) };
             *budget = left;
             if self.next.is_none()
@@ -94,7 +85,7 @@ impl Indexing {
                 tip.has_tombstone |= walk.load(&visited)?.change.kind == Kind::Tombstone;
             }
             self.offsets.push(visited.offset);
-            self.next = walk.next.filter(|next| Some(store.stand_in(*next)) != self.done.last);
+            self.next = walk.next.filter(|next| Some(*next) != self.done.last);
             let is_short = (self.offsets.len() as u64) < store.index.folder.long_history();
             if walk.next.is_none() && (is_short || self.done.last.is_some()) {
                 return Ok(false);
@@ -109,8 +100,7 @@ impl Store {
     /// Indexes a history that has just become long. One that turns out to have been so for a while is left for later.
     pub(crate) fn index_history(&mut self, number: u64, tree: TreeId, tip: &mut Tip) -> Result<()> {
         let (long, mut indexing) = (self.index.folder.long_history(), Indexing::new(self, number, tree));
-        let is_quick = tip.length == long && self.backlog.not_before <= self.log_synced();
-        if !is_quick || indexing.go_on(self, tip, &mut (4 * long as usize))? {
+        if tip.length != long || indexing.go_on(self, tip, &mut (4 * long as usize))? {
             self.backlog.trees.insert((number, tree));
         }
         Ok(())
@@ -118,8 +108,8 @@ impl Store {
 
     /// Whether [`Store::scrub`] has histories to index.
     pub fn is_indexing(&self) -> bool {
-        let Backlog { types, trees, begun, not_before } = &self.backlog;
-        (begun.is_some() || !trees.is_empty() || !types.is_empty()) && *not_before <= self.log_synced()
+        let Backlog { types, trees, begun } = &self.backlog;
+        begun.is_some() || !trees.is_empty() || !types.is_empty()
     }
 
     /// Whether a history is long and has no index. Until an upgrade is done, any may be longer than its stub says.

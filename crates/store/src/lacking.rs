@@ -122,14 +122,14 @@ fn within(ordinals: &Range<u64>, tip: &Tip) -> Range<u64> {
 }
 
 impl Store {
-    /// On a node: the changes with these ordinals, unless the history has no index or a repair may have patched it.
+    /// On a node: the changes with these ordinals, unless the history has no index.
     pub fn stretch(
         &self,
         (space, ty, tree): (SpaceId, &TypeName, TreeId),
         tip: &Tip,
         ordinals: &Range<u64>,
     ) -> Result<Option<Stretch>> {
-        let log = self.log.as_ref().filter(|log| log.patches.is_empty());
+        let log = self.log.as_ref();
         let Some((log, places)) = log.zip(Places::of(self.tree(space, ty, tree), tip)) else { return Ok(None) };
         let (ordinals, mut ends) = (within(ordinals, tip), Vec::<Place>::new());
         for end in places.ends(ordinals.start).take(STRETCH_MILESTONES) {
@@ -282,9 +282,7 @@ impl Tree<'_> {
             let mut walk = self.walk(Some(end));
             let stretch = walk.by_ref().take(count).collect::<Result<_>>()?;
             match before.replace(end) {
-                Some(before) if walk.next.map(|next| self.store.stand_in(next)) != Some(before) => {
-                    self.damaged("a history does not fit its index")
-                }
+                Some(before) if walk.next != Some(before) => self.damaged("a history does not fit its index"),
                 _ => Ok(stretch),
             }
         })

@@ -1,9 +1,9 @@
 //! A node's one log of changes: appending, reading and indexing.
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use instep_disk::Job;
-use instep_model::{Change, Prefix, Root, SpaceId, TreeId, TypeName, codec::Reader};
+use instep_model::{Change, Prefix, Root, SpaceId, TreeId, TypeName};
 use smallvec::SmallVec;
 
 use crate::{
@@ -11,9 +11,9 @@ use crate::{
     copy::DRAFTS,
     folder::Folder,
     history::Walk,
-    index::{Index, Section, SyncJob, TableId, last_number, sync_job},
+    index::{Index, Section, SyncJob, TableId, sync_job},
     log::{HEADER_BYTES, Log, Parity, Segments, View},
-    record::{Address, CHANGE, COPY, Link, NOTE},
+    record::{Address, COPY, Link, NOTE, Repairs},
     stub::prefix_key,
     table::WARMED_KEYS,
 };
@@ -29,9 +29,9 @@ const NODES_ONLY: Error = Error::Invalid("a device has no log");
 #[derive(Debug)]
 pub struct NodeLog {
     pub log: Log,
-    /// For each damaged record that has been repaired, the last of the copies that stand in for it and all before it.
-    pub patches: BTreeMap<Offset, Offset>,
-    /// The index knows that the log is durable up to here, and has the patches before it.
+    /// Whether an earlier version has repaired a history in it.
+    has_repairs: bool,
+    /// The index knows that the log is durable up to here.
     pub marked: Offset,
     /// How far the log had parity when it was opened.
     pub covered_at_opening: Offset,
@@ -47,10 +47,10 @@ pub struct DurableLog(Option<Log>);
 impl DurableLog {
     /// [`Store::read_log`].
     pub fn read(&self, from: Offset) -> impl Iterator<Item = Result<Record>> {
-        read_records(self.0.as_ref().map(Log::view), from)
+        read_records(self.0.as_ref().map(Log::view), from, Repairs::AreDamage)
     }
 
-    /// [`Store::history`], except that it fails at damage which has been repaired, and reports none to the store.
+    /// [`Store::history`], except that it reports no damage to the store.
     pub fn history<'a>(
         &'a self,
         space: SpaceId,
@@ -62,11 +62,12 @@ impl DurableLog {
     }
 }
 
-fn read_records(log: Option<View<'_>>, from: Offset) -> impl Iterator<Item = Result<Record>> {
+pub fn read_records(log: Option<View<'_>>, from: Offset, repairs: Repairs) -> impl Iterator<Item = Result<Record>> {
     let mut records = log.map(|log| log.records(from));
     std::iter::from_fn(move || match records.as_mut()?.next() {
         Ok(record) => record.map(|record| {
-            let entry = record.body.and_then(|body| Entry::decode(body, record.origin, record.offset, record.end).ok());
+            let body = record.body.filter(|body| body[0] != COPY || repairs == Repairs::AreChanges);
+            let entry = body.and_then(|body| Entry::decode(body, record.origin, record.offset, record.end).ok());
             Ok(Record { offset: record.offset, end: record.end, entry: entry.unwrap_or(Entry::Damaged) })
         }),
         Err(error) => {
@@ -76,59 +77,48 @@ fn read_records(log: Option<View<'_>>, from: Offset) -> impl Iterator<Item = Res
     })
 }
 
+/// The files of the log that is under `dir`.
+pub fn log_files(folder: &Folder, dir: &str) -> Result<Arc<Segments>> {
+    let files = Segments::new(folder.disk.clone(), format!("{dir}/log"), SEGMENT_BYTES);
+    files.open_for_node(Parity::new(folder.disk.clone(), &format!("{dir}/parity"), folder.salt))?;
+    Ok(files)
+}
+
 /// Opens the log that goes with an index, and replaces an index that cannot be trusted. Also says whether it did.
 pub fn open(folder: &Folder, index: Result<(Index, bool)>) -> Result<(Index, NodeLog, bool)> {
-    let files = Segments::new(folder.disk.clone(), "store/log".into(), SEGMENT_BYTES);
-    files.open_for_node(Parity::new(folder.disk.clone(), "store/parity", folder.salt))?;
+    let files = log_files(folder, "store")?;
     folder.disk.remove_dir(DRAFTS)?;
     let stored_end = files.stored_end()?;
     let trusted = index.and_then(|(index, lost)| {
         let marked = index.number(Section::LogMark, 0)?.unwrap_or(0);
-        let patches = index.table(TableId::Meta).scan(&[Section::Patch as u8], &[]);
-        let patches = patches.map(|key, value| Some((last_number(key), last_number(value)))).collect::<Result<_>>()?;
+        let has_repairs = index.table(TableId::Meta).scan(&[Section::Repair as u8], &[]).advance()?;
         match () {
             () if lost || index.holes() > 0 => Err(Error::Damaged("part of the index is lost")),
             () if marked > stored_end => Err(Error::Damaged("the log is shorter than the index says")),
-            () => Ok((index, marked, patches, false)),
+            () => Ok((index, marked, has_repairs, false)),
         }
     });
-    let (mut index, marked, mut patches, reset) = match trusted {
+    let (index, marked, mut has_repairs, reset) = match trusted {
         Err(error @ Error::Damaged(_)) => {
             tracing::warn!(%error, "starting the index afresh, to be built from the log");
-            (Index::create(folder, 0)?, 0, BTreeMap::new(), true)
+            (Index::create(folder, 0)?, 0, false, true)
         }
         other => other?,
     };
-    let mut copies = Vec::new();
-    let log = Log::open(files, folder.salt, marked, folder.recent_bytes, |offset, body| {
-        if body[0] == COPY
-            && let Ok(Address { tag: tag @ 1.., .. }) = Address::read(&mut Reader::new(body))
-        {
-            copies.push((tag - 1, offset));
-        }
+    let log = Log::open(files, folder.salt, marked, folder.recent_bytes, |_, body| {
+        has_repairs |= body[0] == COPY;
         !Ties::split(body[0]).1.to_next
     })?;
-    // The commit that gave up the index of a patched history may have been lost.
-    index.doubts_places = !copies.is_empty() && !reset;
-    patches.extend(copies.into_iter().filter(|&(_, copy)| copy < log.end()));
     let covered_at_opening = log.segments().parity().map_or(Ok(0), |parity| parity.cut_off(log.end()))?;
-    Ok((index, NodeLog { log, patches, marked, covered_at_opening, syncing: None, error: None }, reset))
+    Ok((index, NodeLog { log, has_repairs, marked, covered_at_opening, syncing: None, error: None }, reset))
 }
 
 impl NodeLog {
-    /// Where a history goes on instead of at `offset`. Always further on, so that no walk loops.
-    pub fn patch(&self, offset: Offset) -> Option<Offset> {
-        self.patches.get(&offset).copied().filter(|&copy| copy > offset)
-    }
-
     /// Adds to the commit being made how far the log is durable, and returns that.
     pub fn put_mark(&self, index: &mut Index) -> Offset {
         let synced = self.log.synced();
         if synced > self.marked {
             index.put_number(Section::LogMark, 0, synced);
-            for (&damaged, &copy) in self.patches.iter().filter(|(_, copy)| (self.marked..synced).contains(copy)) {
-                index.put_number(Section::Patch, damaged, copy);
-            }
         }
         synced
     }
@@ -157,7 +147,7 @@ impl NodeLog {
     /// Appends `change` after `tip`. `place` is its space and type.
     pub fn append_change(
         &mut self,
-        (kind, tag, ties): (u8, u64, Ties),
+        (tag, ties): (u64, Ties),
         place: (SpaceId, &TypeName),
         root: Option<&Root>,
         tip: &Tip,
@@ -183,7 +173,7 @@ impl NodeLog {
         };
         logged.tip.heads.advance(change);
         logged.end = self.append(ties, |out| {
-            Address::put(out, kind, &logged);
+            Address::put(out, &logged);
             Link::put(out, tip.last, change);
         })?;
         Ok(logged)
@@ -218,7 +208,7 @@ impl Store {
         change: &Change,
         (tag, ties): (u64, Ties),
     ) -> Result<Logged> {
-        self.node_log()?.append_change((CHANGE, tag, ties), (space, ty), root, tip, change)
+        self.node_log()?.append_change((tag, ties), (space, ty), root, tip, change)
     }
 
     /// On a node: logs the caller's own bytes, and returns where they end.
@@ -227,6 +217,11 @@ impl Store {
             return Err(Error::Invalid("a note is limited to 16 MiB"));
         }
         self.node_log()?.append(Ties::default(), |out| out.extend([NOTE].iter().chain(note)))
+    }
+
+    /// Whether the log has histories that 0.5.0 or earlier repaired. They cannot be read, so it has to be set apart.
+    pub fn has_old_repairs(&self) -> bool {
+        self.log.as_ref().is_some_and(|log| log.has_repairs)
     }
 
     /// Where the log ends. 0 if it is empty.
@@ -249,7 +244,7 @@ impl Store {
 
     /// The log's records from `from`, where one starts, to the end, durable or not.
     pub fn read_log(&self, from: Offset) -> impl Iterator<Item = Result<Record>> {
-        read_records(self.log.as_ref().map(|log| log.log.view()), from)
+        read_records(self.log.as_ref().map(|log| log.log.view()), from, Repairs::AreDamage)
     }
 
     /// On a node: the part of the log that is durable now, to be read on any thread.
@@ -310,17 +305,12 @@ impl Store {
         let (created, pinned) = old.as_ref().map_or((first.end, false), |old| (old.created, old.pinned));
         let (mut held, changed) = old.as_ref().map(|old| (old.held.clone(), old.changed)).unwrap_or_default();
         for next in run.filter(|next| next.end > changed) {
-            // If not, the record between them is damaged, and is missing from the history's index.
-            held.edition = held.edition.filter(|_| held.last == next.previous);
             (held.last, held.heads) = (next.tip.last, next.tip.heads.clone());
             self.note_place(number, id, &mut held, next.id)?;
         }
         let new = Stub { id, known: held.heads.clone(), held, pinned, created, changed: logged.end };
-        match (&first.root, &old) {
-            (Some(root), _) => self.put_root(number, id, root, old.is_some())?,
-            // The first change was not indexed, so its record is damaged or has been patched.
-            (None, None) => self.restore_root(number, &new)?,
-            (None, Some(_)) => {}
+        if let Some(root) = &first.root {
+            self.put_root(number, id, root, old.is_some())?;
         }
         self.index.put_stub(number, id, old.as_ref(), Some(new))
     }
@@ -332,12 +322,12 @@ impl Store {
             return Ok(None);
         };
         Ok(match Entry::decode(&first.bytes[HEADER_BYTES..], 0, 0, 0)? {
-            Entry::Change(logged, _) | Entry::Copy(logged, _) => logged.root.filter(|root| root.id() == stub.id),
+            Entry::Change(logged, _) => logged.root.filter(|root| root.id() == stub.id),
             Entry::Note(_) | Entry::Damaged => None,
         })
     }
 
-    /// Stores a skip record again from the log. If the history is damaged, its repair will.
+    /// Stores a skip record again from the log, unless the history is damaged too.
     pub(crate) fn restore_root(&mut self, number: u64, stub: &Stub) -> Result<()> {
         match self.logged_root(number, stub) {
             Ok(Some(root)) => self.put_root(number, stub.id, &root, false),

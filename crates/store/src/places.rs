@@ -117,7 +117,7 @@ impl<'a> Places<'a> {
     pub fn of(tree: Tree<'a>, tip: &Tip) -> Option<Self> {
         let (edition, offset) = tip.edition.zip(tip.last).filter(|_| tree.store.trusts_places())?;
         let (number, state) = tree.store.index.catalog.find(tree.space, tree.ty)?;
-        let last = Place { ordinal: tip.length, offset: tree.store.stand_in(offset) };
+        let last = Place { ordinal: tip.length, offset };
         Some(Self { tree, number, edition, content_start: state.content.start, last })
     }
 

@@ -10,7 +10,16 @@ use crate::{Error, Offset, Result, Tip, folder::FEW_HEADS};
 /// The first byte of a record in a node's log.
 pub const NOTE: u8 = 0;
 pub const CHANGE: u8 = 1;
+/// Up to 0.5.0 a damaged history was repaired by appending copies of its changes.
 pub const COPY: u8 = 2;
+
+/// What a reader makes of a [`COPY`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Repairs {
+    /// No history leads through it any more.
+    AreDamage,
+    AreChanges,
+}
 
 /// The flags of an [`Address`].
 const HAS_NONCE: u8 = 1;
@@ -98,8 +107,6 @@ pub enum Entry {
     Change(Logged, Body),
     /// Bytes given to [`Store::log_note`].
     Note(bytes::Bytes),
-    /// Part of a repair: a copy of an earlier change, which is not to be indexed.
-    Copy(Logged, Body),
     /// Bytes that failed their check. Whatever they held has to come from a peer.
     Damaged,
 }
@@ -138,8 +145,8 @@ pub struct Address<'a> {
 }
 
 impl<'a> Address<'a> {
-    pub fn put(out: &mut Vec<u8>, kind: u8, logged: &Logged) {
-        out.push(kind | logged.ties.bits());
+    pub fn put(out: &mut Vec<u8>, logged: &Logged) {
+        out.push(CHANGE | logged.ties.bits());
         put_varint(out, logged.tag);
         put_type(out, logged.space, &logged.ty);
         out.extend_from_slice(&logged.tree.0);
@@ -210,13 +217,13 @@ impl Entry {
             return Ok(Self::Note(bytes::Bytes::copy_from_slice(note)));
         }
         let input = &mut Reader::new(body);
-        let Address { kind, ties, tag, space, ty, tree, nonce, heads } = Address::read(input)?;
+        let Address { ties, tag, space, ty, tree, nonce, heads, .. } = Address::read(input)?;
         let (ty, Link { previous, id, author, parents }) = (type_name(ty)?, Link::read(input, origin)?);
         let root = nonce.map(|nonce| Root { space, ty: ty.clone(), author, nonce });
         let heads = heads.map(|heads| if heads.is_empty() { Heads::one(id) } else { heads }).unwrap_or_default();
         let tip = Tip { last: Some(offset), heads, ..Tip::default() };
         let logged = Logged { space, ty, tree, id, root, tip, previous, end, tag, ties };
         let body = Body::decode_tail(input, author, parents)?;
-        Ok(if kind == CHANGE { Self::Change(logged, body) } else { Self::Copy(logged, body) })
+        Ok(Self::Change(logged, body))
     }
 }

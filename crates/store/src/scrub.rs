@@ -153,10 +153,6 @@ impl Store {
         }
     }
 
-    pub(crate) fn acquit_history(&self, space: SpaceId, ty: &TypeName, tree: TreeId) {
-        locked(&self.suspects).damage.remove(&Damage::History { space, ty: ty.clone(), tree });
-    }
-
     /// After the loss of a block or a commit, which may have belonged to any type.
     pub(crate) fn suspect_everything(&mut self, metadata: bool) {
         self.index.forget_recent();
@@ -396,7 +392,7 @@ impl Store {
         Ok(())
     }
 
-    /// Makes a device's tree pending. A node's has been reported, and waits for a repair.
+    /// Makes a device's tree pending. A node's has been reported.
     pub(crate) fn drop_history(&mut self, number: u64, stub: &Stub) -> Result<()> {
         if self.log.is_none() {
             locked(&self.suspects).histories.remove(&(number, stub.id));

@@ -1,19 +1,17 @@
 //! Opening a store, committing to it, and running its jobs.
 
-use std::{
-    ops::Range,
-    sync::{Arc, Mutex},
-};
+use std::sync::{Arc, Mutex};
 
 use instep_disk::{Disk, Job};
 
 use crate::{
-    Config, Error, Offset, Result,
+    Config, Error, Result,
     folder::{Folder, Upgrade},
     index::{Index, Reach},
     indexing::Backlog,
     node_log::{self, NodeLog},
     scrub::{Scrub, Suspects},
+    set_apart,
 };
 
 /// The store in one folder. It is `Send` and `Sync`.
@@ -25,8 +23,6 @@ pub struct Store {
     pub(crate) backlog: Backlog,
     pub(crate) suspects: Mutex<Suspects>,
     pub(crate) scrub: Scrub,
-    /// See [`Store::shun`].
-    pub(crate) shunned: Vec<Range<Offset>>,
     /// Whether opening found damage.
     pub(crate) opened_damaged: bool,
     is_new: bool,
@@ -37,6 +33,9 @@ impl Store {
     /// A node's index that is unreadable, or ahead of its log, starts empty, metadata included.
     pub fn open(disk: Arc<dyn Disk>, config: Config) -> Result<Self> {
         let (folder, is_new) = Folder::lock(disk, &config)?;
+        if folder.is_node() {
+            set_apart::tidy(&*folder.disk)?;
+        }
         let opened = if is_new {
             folder.disk.remove_dir("store/index-1")?;
             Index::create(&folder, 0).and_then(|index| folder.write_format(Upgrade::Done).map(|()| (index, false)))
@@ -47,9 +46,9 @@ impl Store {
             true => node_log::open(&folder, opened).map(|(index, log, reset)| (index, Some(log), reset))?,
             false => opened.map(|(index, lost)| (index, None, lost))?,
         };
-        let (backlog, suspects, shunned) = Default::default();
+        let (backlog, suspects) = Default::default();
         let scrub = Scrub::resume(&index);
-        let mut store = Self { index, log, backlog, suspects, scrub, shunned, opened_damaged: damaged, is_new };
+        let mut store = Self { index, log, backlog, suspects, scrub, opened_damaged: damaged, is_new };
         if damaged && !folder.is_node() {
             store.suspect_everything(true);
             store.scrub.lost_commit = true;

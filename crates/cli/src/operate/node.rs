@@ -74,21 +74,27 @@ fn parse_route(text: &str) -> Result<(String, String)> {
     Ok((advertised.into(), address.into()))
 }
 
-pub async fn run(Command::Run(run): Command) -> Result<()> {
+pub async fn run(Command::Run(mut run): Command) -> Result<()> {
     crate::allocator::become_node();
     let mut signals = StopSignals::catch()?;
     // Each device takes a file descriptor, and the usual soft limit is 1,024.
     if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
-    let server =
-        Server::start(options(&run)?).with_context(|| format!("cannot run a node in {}", run.data.display()))?;
-    tokio::select! {
-        _ = signals.arrived() => {}
-        () = end_of_stdin(), if run.stop_with_stdin => {}
-        () = server.stopped() => {}
+    let mut stdin_ended = std::pin::pin!(end_of_stdin());
+    loop {
+        let server =
+            Server::start(options(&run)?).with_context(|| format!("cannot run a node in {}", run.data.display()))?;
+        let is_asked_to_stop = tokio::select! {
+            _ = signals.arrived() => true,
+            () = &mut stdin_ended, if run.stop_with_stdin => true,
+            () = server.stopped() => false,
+        };
+        match server.stop() {
+            Err(instep_server::Error::Node(instep_node::Error::Damaged)) if !is_asked_to_stop => run.recover = false,
+            outcome => break outcome?,
+        }
     }
-    server.stop()?;
     tracing::info!("stopped");
     Ok(())
 }

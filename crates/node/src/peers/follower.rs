@@ -22,12 +22,13 @@ use crate::{
     log::{Placed, Plan},
     message::{Batch, Message, Pong, TreeName},
     shared::Shared,
+    standing::Past,
 };
 
 /// The most frames that wait to be taken in. A shipper that keeps to its window stays well below.
 const INBOX_FRAMES: usize = 4 * WINDOW_FRAMES;
 const INBOX_BYTES: usize = 4 * WINDOW_BYTES + limits::BATCH_BYTES;
-/// The number of every request for history that a stalled stream makes. Repairs use others.
+/// The number of every request for history that a stalled stream makes.
 pub(crate) const STALL_REQUEST: u64 = 0;
 /// This many repeats that had to be looked up count as one change in a turn. So a stream that is far behind another
 /// gains on it, until its repeats are recent enough to be known by their ids.
@@ -47,15 +48,12 @@ pub(crate) struct Follower {
     pub away_since: Now,
     /// The latest answer. It stays true when the link ends.
     pub pong: Option<Pong>,
-    /// The peer's records before each position are in the own log by then, if it could read them. Cuts are made from these.
+    /// The peer's records before each position are in the own log by then. Cuts are made from these.
     pub marks: Marks,
-    /// The latest of those that is known to have passed no unreadable record. Only this excuses others from shipping.
+    /// The latest of those from a stream that left nothing out. Only this excuses others from shipping.
     pub whole: Option<Position>,
     /// All that the own log had by then from this lane and the position's boot lies before each position.
     pub bounds: Marks,
-    /// A stream has passed a hole, and no `Pong` that counts has followed. The cursor stays behind, since the peer may
-    /// come back on an old disk that has forgotten the hole.
-    pub has_gap: bool,
     /// The length of the peer's log, as last heard.
     pub peer_end: Offset,
     /// Somebody is waiting for a `Pong` to a new `Ping`.
@@ -74,7 +72,7 @@ pub(crate) struct Link {
     pub boot: Option<BootId>,
     /// Whether a `Pong` on this link has been taken in.
     answered: bool,
-    /// Whether the last one showed that the stream lacks nothing. The shipper ends such a link before it passes a hole.
+    /// Whether the last one showed that the stream lacks nothing.
     is_whole: bool,
     inbox: VecDeque<Arrival>,
     inbox_bytes: usize,
@@ -88,8 +86,6 @@ pub(crate) struct Link {
     /// What the last `Ack` said.
     acked: Option<(Offset, Vec<NodeIndex>)>,
     stall: Option<Stall>,
-    /// The peer has sent all that it has of this tree. If the next change still lacks a parent, it is passed over.
-    lost: Option<TreeName>,
     retry_at: Now,
 }
 
@@ -158,7 +154,6 @@ impl Follower {
             marks,
             whole: None,
             bounds: Marks::default(),
-            has_gap: false,
             peer_end: 0,
             wants_ping: false,
             pongs: Stopwatch::default(),
@@ -182,7 +177,6 @@ impl Follower {
             due: VecDeque::new(),
             acked: None,
             stall: None,
-            lost: None,
             retry_at: now,
         });
     }
@@ -218,6 +212,11 @@ impl Follower {
         self.is_lively(now) && !self.is_catching_up() && is_clear
     }
 
+    /// Whether the peer has said, since it last started, that it knows of no loss of its own data.
+    pub fn has_kept_its_data(&self) -> bool {
+        self.conn().is_some() && self.pong.as_ref().is_some_and(|pong| pong.standing.seal.past != Past::Lost)
+    }
+
     /// How much of the peer's log is still to be taken in, as last heard.
     pub fn behind_bytes(&self) -> u64 {
         self.peer_end.saturating_sub(self.marks.latest().map_or(0, |position| position.offset))
@@ -231,6 +230,8 @@ impl Follower {
     pub fn welcomed(&mut self, boot: BootId, start: Offset) {
         let Some(link) = &mut self.link else { return };
         link.boot = Some(boot);
+        // A peer that has started again may not answer for a long time.
+        self.pong.take_if(|_| self.marks.latest().is_some_and(|latest| latest.boot != boot));
         link.inbox.push_back(Arrival::Ship(Ship { runs: VecDeque::new(), upto: start, log_end: None }));
         (self.peer_end, self.wants_ping) = (start, true);
     }
@@ -254,7 +255,6 @@ impl Follower {
                 link.inbox.pop_back_if(|last| matches!(last, Arrival::Pong(_)));
                 link.inbox.push_back(Arrival::Pong(pong));
             }
-            Message::Gap => self.has_gap = true,
             Message::Fragment { bytes, is_last } => {
                 link.fragments.extend_from_slice(&bytes);
                 if !is_last {
@@ -289,7 +289,7 @@ impl Follower {
         if !stall.backfill.take(shared, answer, done) {
             link.retry_at = shared.now + RETRY;
         } else if !more {
-            link.lost = link.stall.take().map(|stall| stall.backfill.tree);
+            link.stall = None;
         }
     }
 
@@ -387,14 +387,11 @@ impl Follower {
         while let Some((_, due)) = link.due.pop_front_if(|(end, _)| *end <= synced) {
             match due {
                 Due::Ack(position) => durable = Some(position),
-                Due::Read(pong) => {
-                    self.has_gap &= pong.standing.is_none();
-                    done.reads.push((self.peer, self.lane, pong));
-                }
+                Due::Read(pong) => done.reads.push((self.peer, self.lane, pong)),
             }
         }
         durable
-            .filter(|_| !self.has_gap && self.withheld.is_empty())
+            .filter(|_| self.withheld.is_empty())
             .into_iter()
             .for_each(|it| shared.ledger.advance_cursor(self.lane, it));
         let again = link.acked.as_ref().filter(|(_, told)| told != barred).map(|(upto, _)| *upto);
@@ -432,7 +429,7 @@ impl Link {
     fn log_batch(&mut self, shared: &mut Shared, run: &mut Run, via: BootId, done: &mut Absorbed) -> Result<()> {
         let (space, log, Run { records, foresight, .. }) = (run.batch.space, &mut shared.log, &mut *run);
         // A batch that has come from the other co-owner is known by its ids.
-        if self.lost.is_some() || !records.iter().all(|record| log.is_repeat(record)) {
+        if !records.iter().all(|record| log.is_repeat(record)) {
             match log.plan(space, records, |at| foresight.prepare(&log.store, space, at, records[at..].iter()))? {
                 Plan::Fits(new) => {
                     log.append_batch(space, &new, Some(via), |record, start| {
@@ -443,11 +440,6 @@ impl Link {
                 Plan::Orphan(orphan) => {
                     let tree = TreeName { space, ty: orphan.ty.clone(), id: orphan.change.tree() };
                     *foresight = Foresight::Nothing;
-                    if self.lost.take().as_ref() == Some(&tree) {
-                        // No owner can have all of it any more.
-                        (run.batch.is_whole, run.batch.is_remnant) = (false, true);
-                        return self.log_records(shared, run, via, done);
-                    }
                     let is_waiting =
                         |it: &&Record| it.change.tree() == tree.id && !matches!(log.place(space, it), Ok(Placed::Held));
                     let until = records.iter().find(is_waiting).unwrap_or(orphan).change.id();
@@ -456,7 +448,6 @@ impl Link {
                 }
             }
         }
-        self.lost = None;
         self.inbox_changes -= std::mem::take(records).len();
         Ok(())
     }
@@ -464,8 +455,7 @@ impl Link {
     /// Logs a run's records, and takes out those that it gets past.
     fn log_records(&mut self, shared: &mut Shared, run: &mut Run, via: BootId, done: &mut Absorbed) -> Result<()> {
         let (space, Run { records, foresight, .. }) = (run.batch.space, run);
-        // `lost` is about the first record, so that has to be placed.
-        let is_new: Vec<_> = records.iter().map(|it| self.lost.is_some() || !shared.log.is_repeat(it)).collect();
+        let is_new: Vec<_> = records.iter().map(|it| !shared.log.is_repeat(it)).collect();
         foresight.retain(&is_new);
         let new: Vec<_> = (0..records.len()).filter(|at| is_new[*at]).collect();
         let stop = new.iter().enumerate().find_map(|(step, &at)| {
@@ -490,17 +480,12 @@ impl Link {
         via: BootId,
         done: &mut Absorbed,
     ) -> Result<bool> {
-        let lost = self.lost.take();
-        if !log_record(shared, space, record, Some(via), done)? {
-            let tree = TreeName { space, ty: record.ty.clone(), id: record.change.tree() };
-            if lost.as_ref() != Some(&tree) {
-                let (backfill, until) = (Backfill::new(shared, tree)?, record.change.id());
-                self.stall = Some(Stall { backfill, until, asked: false });
-                return Ok(false);
-            }
-            tracing::warn!(%space, tree = %tree.id, "passed over a change whose parents its sender has lost");
+        let is_here = log_record(shared, space, record, Some(via), done)?;
+        if !is_here {
+            let backfill = Backfill::new(shared, TreeName { space, ty: record.ty.clone(), id: record.change.tree() })?;
+            self.stall = Some(Stall { backfill, until: record.change.id(), asked: false });
         }
-        Ok(true)
+        Ok(is_here)
     }
 }
 

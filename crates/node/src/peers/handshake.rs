@@ -146,8 +146,6 @@ impl Peers {
                 shared.ledger.note_lost(position.boot);
             }
         }
-        let resumes = |position: &Position| position.boot != shared.boot() && shared.resolve_read(position).is_some();
-        self.has_resumed_stream |= follow.cursor.iter().any(resumes);
         self.shippers.insert(lane, Shipper::start(shared, conn, lane.0, follow));
         self.conns.insert(conn, (lane, false));
         self.pledging.has_news = true;

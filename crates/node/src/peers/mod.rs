@@ -39,8 +39,10 @@ pub(crate) use withholding::{Floors, Spliced};
 
 use crate::{
     Output,
+    damage::is_damage,
     layout::{Lane, Placement},
     message::{Batch, Message, Pong},
+    salvage::Salvaged,
     share::{STARTING_TURN_CHANGES, TURN_CHANGES, fair_share},
     shared::Shared,
     standing::{Past, QUORUM, Standing},
@@ -82,8 +84,6 @@ pub(crate) struct Peers {
     pub read: BTreeSet<LaneOf>,
     /// Whether a loss has been suspected since the start. Recovering from it makes up for every earlier boot.
     suspects_loss: bool,
-    /// Whether a stream of this boot has gone on from where a peer stood in an earlier one.
-    has_resumed_stream: bool,
     /// Peers that have the same guess at the layout, and nothing better.
     guessing: BTreeSet<NodeIndex>,
     /// The peers seen at a stage without this node.
@@ -110,7 +110,6 @@ impl Peers {
             pledging: Pledging::default(),
             withheld: BTreeSet::new(),
             suspects_loss: false,
-            has_resumed_stream: false,
             departure_known_to: BTreeSet::new(),
             guessing: BTreeSet::new(),
             stage_began: shared.now,
@@ -147,13 +146,8 @@ impl Peers {
             tracing::warn!(awaited = ?unread, "changes may be missing here; recovering them from the peers");
         }
         shared.ledger.owed.extend(unread);
-        // That peer may have passed a hole which this disk does not remember, so its cursor in this boot is no better.
-        if std::mem::take(&mut self.has_resumed_stream) {
-            self.close_all(shared);
-            shared.ledger.boots.renew(shared.log.end());
-        }
         // A backup taken file by file may lack payloads that its ledger counts on.
-        shared.mended_from = Some(0);
+        shared.doubts_payloads = true;
         shared.ledger.doubt_earlier_boots();
         (shared.ledger.lossy, self.suspects_loss) = (true, true);
         shared.ledger.review_loss();
@@ -195,6 +189,11 @@ impl Peers {
     /// Whether those are all that there are to ask.
     pub fn reaches_all_holders(&self, shared: &Shared, place: &Placement) -> bool {
         place.holders().all(|node| node == shared.me() || self.is_linked(node) || self.is_gone(shared, node))
+    }
+
+    /// Whether a peer that is in reach has lost data, or has yet to say that it has not.
+    pub fn may_have_lost_data(&self) -> bool {
+        self.followers.values().any(|follower| follower.conn().is_some() && !follower.has_kept_its_data())
     }
 
     /// When the `Ping` that somebody is waiting for may go.
@@ -287,7 +286,7 @@ impl Peers {
     /// How far the log before `offset` covers each peer's.
     fn covers(&self, offset: Offset) -> impl Iterator<Item = Position> {
         let kept = self.followers.values().filter(|it| it.lane == Lane::Kept && it.withheld.is_empty());
-        kept.filter(|follower| !follower.has_gap).filter_map(move |follower| follower.marks.at(offset))
+        kept.filter_map(move |follower| follower.marks.at(offset))
     }
 
     /// How far this node has each peer's log, with nothing missing.
@@ -309,6 +308,10 @@ impl Peers {
     /// Takes a `Ping` from the follower on `lane`.
     pub fn pinged(&mut self, shared: &Shared, lane: LaneOf, number: u64, absorbed: Vec<Position>) {
         self.pace.peer_began_round(shared.now);
+        // What such a peer has lost may be in a log that was set apart, and nowhere else.
+        if shared.salvaged == Salvaged::NotYet && !self.followers.get(&lane).is_some_and(Follower::has_kept_its_data) {
+            return;
+        }
         let Some(after) = self.shippers.get(&lane).map(|shipper| shipper.limit(shared)) else { return };
         let covers = match lane.1 {
             Lane::Copy => self.covers(after).chain([shared.position(after)]).collect(),
@@ -317,7 +320,7 @@ impl Peers {
         };
         let (abstains, lacks) = (self.votes.pongs_barred(lane.0).to_vec(), self.votes.lacked_beside(lane.0).to_vec());
         let standing = Standing { abstains, lacks, ..self.standing.clone() };
-        let pong = Pong { number, standing: Some(standing), after: self.pledging.stamp(lane.0), covers };
+        let pong = Pong { number, standing, after: self.pledging.stamp(lane.0), covers };
         self.shippers.entry(lane).and_modify(|shipper| shipper.pinged(after, pong, absorbed));
     }
 
@@ -353,13 +356,13 @@ impl Peers {
 
     fn note_read(&mut self, shared: &mut Shared, lane: LaneOf, pong: Pong) {
         if let Some(withheld) = self.followers.get(&lane).map(|it| &it.withheld).filter(|it| !it.is_empty()) {
-            if lane.1 == Lane::Kept && pong.standing.is_some() && withheld.len() <= NAMED_SPACES {
+            if lane.1 == Lane::Kept && withheld.len() <= NAMED_SPACES {
                 self.pledging.has_news |= self.votes.note_read(lane.0, withheld);
             }
             return;
         }
         self.pledging.note_read(shared, lane, &pong);
-        let Some(theirs) = pong.standing else { return };
+        let theirs = pong.standing;
         let (layout, peer, seal) = (&shared.ledger.layout, lane.0, &mut self.standing.seal);
         let is_old = |node: &NodeIndex| layout.origin().node(*node).is_some();
         if theirs.seal.is_firm && !theirs.awaited.iter().any(is_old) && !seal.reads.contains(&lane) {
@@ -380,7 +383,11 @@ impl Peers {
     pub fn send_out(&mut self, shared: &mut Shared, hurry: bool) {
         let (spared, mut failed) = (self.watch_rounds(shared), Vec::new());
         for shipper in self.shippers.values_mut() {
-            if let Err(error) = shipper.pump(shared, &self.followers, &spared, hurry) {
+            let outcome = shipper.pump(shared, &self.followers, &spared, hurry);
+            if is_damage(&outcome) {
+                shared.note_damage_at_once();
+            }
+            if let Err(error) = outcome {
                 tracing::error!(peer = shipper.need.follower, %error, "cannot read the log to ship it");
                 failed.push(shipper.conn);
             }

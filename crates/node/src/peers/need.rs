@@ -34,8 +34,8 @@ pub(crate) struct Need {
 
 impl Need {
     pub fn new(shared: &Shared, follower: NodeIndex, follow: &Follow) -> Self {
-        let copied = follow.copied.iter().filter_map(|(source, upto)| Some((*source, shared.resolve_read(upto)?)));
-        let resolve = |upto: &Option<Position>| upto.and_then(|upto| shared.resolve_read(&upto)).unwrap_or(0);
+        let copied = follow.copied.iter().filter_map(|(source, upto)| Some((*source, shared.resolve(upto)?)));
+        let resolve = |upto: &Option<Position>| upto.and_then(|upto| shared.resolve(&upto)).unwrap_or(0);
         let floors = follow.floors.spaces.iter().map(|(space, upto)| (*space, resolve(upto))).collect();
         let (withheld, floors) = (follow.withheld.clone().into(), (Arc::new(floors), resolve(&follow.floors.others)));
         Self {

@@ -75,7 +75,6 @@ struct Heard {
 /// The last `Pong` of a lane behind which all is durable.
 struct Read {
     after: Stamp,
-    counts: bool,
     log_end: Offset,
 }
 
@@ -144,7 +143,7 @@ impl Pledging {
     }
 
     pub fn note_read(&mut self, shared: &Shared, lane: LaneOf, pong: &Pong) {
-        let read = Read { after: pong.after, counts: pong.standing.is_some(), log_end: shared.log.end() };
+        let read = Read { after: pong.after, log_end: shared.log.end() };
         let is_first = self.reads.insert(lane, read).is_none();
         self.has_news |= is_first || self.noting.keys().any(|(pledger, _)| *pledger == lane.0);
     }
@@ -259,7 +258,7 @@ impl Peers {
             }
             let mut step = earlier.remove(&note).unwrap_or(Noting::Reading(stamp));
             if let Noting::Reading(since) = step {
-                let is_later = |it: &Read| it.counts && it.after.boot == since.boot && it.after.serial >= since.serial;
+                let is_later = |it: &Read| it.after.boot == since.boot && it.after.serial >= since.serial;
                 step = self.pledging.read_to(shared, note.0, is_later).map_or(step, Noting::Fetching);
             }
             match step {

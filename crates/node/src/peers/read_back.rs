@@ -11,7 +11,6 @@ use instep_store::{Entry, Error, Logged, Offset, Record, Result, Ties};
 use super::{backfill::BACKFILLED, need::Need};
 use crate::{
     Output,
-    holes::Holes,
     layout::Placements,
     log::{BATCH_BYTES, record_of},
     message::{Batch, Message},
@@ -31,17 +30,12 @@ pub(super) struct Part {
     pub covers: Range<Offset>,
     /// The size of its records.
     pub bytes: usize,
-    /// What could not be read of that part.
-    pub holes: Vec<Range<Offset>>,
 }
 
 #[derive(Default)]
 pub(super) struct ReadBack {
     ready: VecDeque<Part>,
     job: Option<Ticket<(Result<VecDeque<Part>>, Placements)>>,
-    /// The end of the last part in which a job met damage. That is read again on the spot, since memory may still have
-    /// what the disk has lost.
-    doubted_to: Offset,
     /// Goes from each job to the next. The layout stays the same as long as a link lasts.
     places: Placements,
 }
@@ -60,16 +54,16 @@ impl ReadBack {
     pub fn begin(&mut self, shared: &mut Shared, need: &Need, range: Range<Offset>) -> Result<()> {
         let (Shared { log, ledger, places, .. }, from) = (&mut *shared, range.start);
         let (durable_end, log_end) = (range.end.min(log.synced()), log.end());
-        if durable_end <= from + QUICK_BYTES || from < self.doubted_to {
+        if durable_end <= from + QUICK_BYTES {
             let (records, range) = (log.store.read_log(from), from..range.end.min(from + QUICK_BYTES));
-            self.ready = frame(records, &ledger.holes, range, log_end, |logged| need.includes(ledger, places, logged))?;
+            self.ready = frame(records, range, log_end, |logged| need.includes(ledger, places, logged))?;
             return Ok(());
         }
         let (durable, range) = (log.store.durable_log(), from..durable_end.min(from + JOB_BYTES));
         let (need, ledger, mut places) = (need.clone(), ledger.clone(), std::mem::take(&mut self.places));
         let (job, ticket) = Job::new("read the log back", move || {
             let is_needed = |logged: &Logged| need.includes(&ledger, &mut places, logged);
-            (frame(durable.read(from), &ledger.holes, range, log_end, is_needed), places)
+            (frame(durable.read(from), range, log_end, is_needed), places)
         });
         self.job = Some(ticket);
         shared.outputs.push_back(Output::Job(job));
@@ -81,48 +75,38 @@ impl ReadBack {
         if let Some((parts, places)) = self.job.as_ref().and_then(Ticket::take) {
             (self.job, self.places) = (None, places);
             self.ready = parts?;
-            if let Some(first) = self.ready.iter().position(|part| !part.holes.is_empty()) {
-                self.doubted_to = self.ready[first].covers.end;
-                self.ready.truncate(first);
-            }
         }
         Ok(self.ready.pop_front())
     }
 }
 
 /// Frames what the follower needs of the records that start in `range`, and of the rest of a batch that does.
+/// It fails if any of them cannot be read.
 fn frame(
     mut records: impl Iterator<Item = Result<Record>>,
-    known_holes: &Holes,
     range: Range<Offset>,
     log_end: Offset,
     mut is_needed: impl FnMut(&Logged) -> bool,
 ) -> Result<VecDeque<Part>> {
     let (mut parts, mut next) = (VecDeque::new(), range.start);
     while next < range.end {
-        let (start, mut batches, mut holes) = (next, Batches::default(), Vec::new());
+        let (start, mut batches) = (next, Batches::default());
         let mut is_in_batch = false;
         while is_in_batch || next < range.end && batches.bytes < BATCH_BYTES {
-            let Record { offset, end, entry } =
-                known_holes.mask(records.next().ok_or(Error::Damaged("the log has no record where a peer left off"))??);
+            let Record { end, entry, .. } =
+                records.next().ok_or(Error::Invalid("the log has no record where a peer left off"))??;
             (next, is_in_batch) = (end, matches!(&entry, Entry::Change(logged, _) if logged.ties.to_next));
-            let is_copy = matches!(entry, Entry::Copy(..));
             match entry {
-                Entry::Change(logged, body) | Entry::Copy(logged, body) => {
-                    if is_needed(&logged) {
-                        match record_of(&logged, body) {
-                            Ok(record) => batches.push(&logged, &record, is_copy || logged.tag == BACKFILLED.0),
-                            Err(_) => holes.push(offset..end),
-                        }
-                    }
+                Entry::Change(logged, body) if is_needed(&logged) => {
+                    batches.push(&logged, &record_of(&logged, body)?, logged.tag == BACKFILLED.0);
                 }
-                Entry::Note(_) => {}
-                Entry::Damaged => holes.push(offset..end),
+                Entry::Change(..) | Entry::Note(_) => {}
+                Entry::Damaged => return Err(Error::Damaged("a record fails its checksum")),
             }
         }
         let bytes = batches.bytes;
-        let frame = Message::Ship { batches: batches.finish(!holes.is_empty()), upto: next, log_end }.frame();
-        parts.push_back(Part { frame, covers: start..next, bytes, holes });
+        let frame = Message::Ship { batches: batches.finish(), upto: next, log_end }.frame();
+        parts.push_back(Part { frame, covers: start..next, bytes });
     }
     Ok(parts)
 }
@@ -162,10 +146,10 @@ impl Batches {
         self.bytes += records.len() - before;
     }
 
-    fn finish(self, has_holes: bool) -> Vec<Batch> {
+    fn finish(self) -> Vec<Batch> {
         let batch = |Run { space, is_whole, is_remnant, records, .. }| Batch {
             is_whole,
-            is_remnant: is_remnant || is_whole && has_holes,
+            is_remnant,
             ..Batch::loose(space, records.into())
         };
         self.runs.into_iter().map(batch).collect()
@@ -184,7 +168,7 @@ fn a_backfilled_change_is_shipped_apart_as_a_remnant() {
         let logged = Logged { space, ty, tree, id: change.id(), root, tip, previous, end, tag, ties };
         Ok(Record { offset, end, entry: Entry::Change(logged, change.into_body()) })
     };
-    let parts = frame((0..).zip([0, BACKFILLED.0, 0]).map(record), &Holes::default(), 0..3, 3, |_| true).unwrap();
+    let parts = frame((0..).zip([0, BACKFILLED.0, 0]).map(record), 0..3, 3, |_| true).unwrap();
     let Ok(Message::Ship { batches, .. }) = instep_wire::decode(&parts[0].frame[1..]) else { panic!("no `Ship`") };
     assert_eq!(Vec::from_iter(batches.iter().map(|batch| batch.is_remnant)), [false, true, false]);
 }

@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use instep_model::{NodeIndex, SpaceId};
-use instep_store::{Error, Offset, Result};
+use instep_store::{Offset, Result};
 use instep_wire::{ConnId, Now, Position};
 
 use super::{
@@ -64,8 +64,6 @@ pub(crate) struct Shipper {
     in_flight_bytes: usize,
     /// Each goes out once the stream has passed its offset.
     pongs: VecDeque<(Offset, Pong)>,
-    /// Whether one has gone out. The follower then takes each position to be whole, and tells the third owner so.
-    has_answered: bool,
     /// How far the follower has other logs.
     absorbed: Vec<Position>,
     /// The log from `next` on, where memory does not have it.
@@ -110,13 +108,12 @@ impl Shipper {
             in_flight: VecDeque::new(),
             in_flight_bytes: 0,
             pongs: VecDeque::new(),
-            has_answered: false,
             absorbed: follow.absorbed.clone(),
             read_back: ReadBack::default(),
             load: Load::default(),
             paced_until: shared.now,
         };
-        let cursor = follow.cursor.iter().filter_map(|position| shared.resolve_read(position)).max().unwrap_or(0);
+        let cursor = follow.cursor.iter().filter_map(|position| shared.resolve(position)).max().unwrap_or(0);
         let first_needed = shared.log.spaces().into_iter().filter_map(|space| shipper.floor(shared, space)).min();
         let start = cursor.max(first_needed.unwrap_or(shared.log.end()));
         (shipper.next, shipper.told) = (start, start);
@@ -157,11 +154,6 @@ impl Shipper {
         self.pongs.push_back((after, pong));
     }
 
-    /// Drops the waiting answers, which lie ahead of what has just been mended. The next heartbeat asks again.
-    pub fn forget_pings(&mut self) {
-        self.pongs.clear();
-    }
-
     /// How much of the log is not yet looked at, or sent and not yet acknowledged.
     pub fn unacknowledged_bytes(&self, shared: &Shared) -> u64 {
         shared.log.end() - self.next + (self.load.bytes + self.in_flight_bytes) as u64
@@ -194,7 +186,7 @@ impl Shipper {
         let mut may_read = !(self.need.lane == Lane::Copy && shared.busy && shared.now < self.shipped_at + YIELD);
         while self.has_room() && self.paced_until <= shared.now {
             if let Some(part) = self.read_back.take()? {
-                self.ship_part(shared, part)?;
+                self.ship_part(shared, part);
                 // A follower that has been behind is waiting for the rest.
                 hurry = true;
             } else if self.read_back.is_under_way() || self.next >= limit {
@@ -223,8 +215,7 @@ impl Shipper {
         if self.load.due.is_some_and(|due| hurry || due <= shared.now) && self.has_room() {
             self.ship(shared);
         }
-        if let Some((_, mut pong)) =
-            std::iter::from_fn(|| self.pongs.pop_front_if(|(after, _)| *after <= self.next)).last()
+        if let Some((_, pong)) = std::iter::from_fn(|| self.pongs.pop_front_if(|(after, _)| *after <= self.next)).last()
         {
             // A load that would leave soon anyway shares the write, and spares both nodes a wake-up. One that has passed only other
             // nodes' spaces just moves the cursor, which a busy link does soon enough.
@@ -232,13 +223,8 @@ impl Shipper {
             if self.told < self.next && (self.load.due.is_some() || !is_busy) {
                 self.ship(shared);
             }
-            if shared.ledger.holes.any_open() {
-                // The stream may lack a change that this node has vouched for, so the answer must not count as a vote.
-                pong.standing = None;
-                pong.covers.clear();
-            }
             shared.send(self.conn, &Message::Pong(pong));
-            (self.spoke, self.has_answered) = (shared.now, true);
+            self.spoke = shared.now;
         } else if shared.now >= self.spoke + 2 * HEARTBEAT {
             shared.send_frame(self.conn, Bytes::new());
             self.spoke = shared.now;
@@ -293,17 +279,7 @@ impl Shipper {
         self.send(shared, ship.frame(), bytes);
     }
 
-    fn ship_part(&mut self, shared: &mut Shared, Part { frame, covers, bytes, holes }: Part) -> Result<()> {
-        if !holes.is_empty() {
-            holes.into_iter().for_each(|hole| shared.note_hole(hole));
-            // The copies that mended it may lie further on than the waiting answers.
-            self.forget_pings();
-            // The replay that follows leaves out the rest of an unsaved batch, so that must not get out first.
-            if self.has_answered || shared.unsaved_is_damaged {
-                return Err(Error::Damaged("a record is unreadable, and only a new link may pass it"));
-            }
-            shared.send(self.conn, &Message::Gap);
-        }
+    fn ship_part(&mut self, shared: &mut Shared, Part { frame, covers, bytes }: Part) {
         if !self.load.batches.is_empty() {
             self.ship(shared);
         }
@@ -313,7 +289,6 @@ impl Shipper {
         if bytes as u64 <= read / 4 && read >= BATCH_BYTES as u64 {
             self.pace(shared.now, read, SKIP_BYTES_PER_S);
         }
-        Ok(())
     }
 
     /// Sends a `Ship` that reaches `next`, with this many bytes of records.

@@ -10,6 +10,7 @@ use crate::{
     Wait, WaitCause,
     layout::{Lane, Layout, Placement},
     payloads::{Lacking, Payloads},
+    salvage::Salvaged,
     shared::Shared,
     standing::{Pair, Past, Vote},
 };
@@ -261,6 +262,7 @@ impl Peers {
                 let has_read = self.unread(pair, partner).next().is_none();
                 (has_read && self.settle_doubted_notes(shared, pair)).then(|| Vote::Fetching(shared.log.end()))
             }
+            Vote::Fetching(end) if shared.salvaged < Salvaged::AsOf(end) && self.may_have_lost_data() => None,
             Vote::Fetching(end) => lacking.has_all(shared, pair, end).then_some(Vote::Confirming(end)),
             Vote::Confirming(end) => self.is_confirmed(shared, pair, end).then_some(Vote::Whole),
             Vote::Whole => None,
@@ -334,8 +336,9 @@ impl Peers {
                 waits.entry(partner).or_insert(WaitCause::Payloads);
             }
         }
+        let is_salvaging = shared.salvaged == Salvaged::NotYet && self.may_have_lost_data();
         let late = self.votes.late.values().map(|(pair, vote)| (pair, vote));
-        for (pair, vote) in self.votes.waiting.iter().chain(late).filter(|(_, vote)| vote.has_read()) {
+        for (pair, vote) in self.votes.waiting.iter().chain(late).filter(|(_, vote)| vote.has_read() && !is_salvaging) {
             let cause =
                 if matches!(vote, Vote::Fetching(_)) { WaitCause::Payloads } else { WaitCause::Acknowledgement };
             let partner = shared.ledger.pledges.given.get(pair);

@@ -4,7 +4,7 @@ use instep_model::SpaceId;
 
 use crate::{
     client::writer,
-    damage::damage,
+    damage::{damage, is_mended},
     holes::{damage_for_a_while, reading_from_disk},
     network::{Cluster, seconds},
 };
@@ -66,9 +66,8 @@ fn a_space_that_an_owner_never_heard_of_is_found_by_the_next_link() {
     assert_eq!(cluster.node(2).short_trees(), 6);
 }
 
-/// The repair of a long history takes more round trips than both peers' inquiries.
 #[test]
-fn a_short_tree_whose_history_is_damaged_is_fetched_once_that_is_repaired() {
+fn a_short_tree_whose_history_is_damaged_is_fetched_all_the_same() {
     let mut cluster = Cluster::new(3);
     let space = cluster.create_space("depot");
     let mut history = cluster.write(0, space, 1, 100);
@@ -89,8 +88,9 @@ fn a_short_tree_whose_history_is_damaged_is_fetched_once_that_is_repaired() {
     cluster.create_space("yard");
     damage(&cluster, 2, &history[590]);
     assert!(digests_differ(&cluster, space));
-    cluster.until("mended", seconds(20), |it| it.status(2).counters.repaired_trees > 0);
-    cluster.until("the owners agree", seconds(60), |it| !digests_differ(it, space));
+    cluster.until("the owners agree", seconds(20), |it| !digests_differ(it, space));
+    cluster.until("mended", seconds(20), |it| it.shows(2, space, &history[0]) && is_mended(it, 2));
+    assert!(history.iter().step_by(59).chain([&fork]).all(|record| cluster.shows(2, space, record)));
 }
 
 #[test]
@@ -101,29 +101,23 @@ fn a_short_tree_that_the_peer_could_not_read_is_asked_for_again() {
     cluster.stop(1);
     let undo = damage_for_a_while(&cluster, 0, &missed);
     cluster.run(seconds(10));
-    assert!(digests_differ(&cluster, space) && cluster.status(0).damaged_trees == 1);
+    assert!(digests_differ(&cluster, space));
     undo();
     cluster.until("the owners agree", seconds(30), |it| !digests_differ(it, space));
 }
 
-/// Node 0 cannot vote, since it cannot mend a hole. So each inquiry with it waits for a round in vain, and is made again.
+/// Node 0 cannot vote, since it has started and cannot read node 1. So each inquiry with it waits for a round in vain, and is made again.
 #[test]
 fn inquiries_that_cannot_end_leave_room_for_those_with_the_other_owner() {
-    let (mut cluster, depot) = reading_from_disk();
+    let (mut cluster, _) = reading_from_disk();
     let spaces: Vec<_> = (0..4).map(|number| cluster.create_space(&format!("s{number}"))).collect();
     saved_past_node_2(&mut cluster, |it| spaces.iter().for_each(|space| drop(it.write(0, *space, 1, 3000))));
     cluster.create_space("yard");
     cluster.run(seconds(1));
-    cluster.freeze(2);
-    let lost = cluster.write(0, depot, 1, 3000).remove(0);
-    cluster.write(0, depot, 1, 3000);
-    cluster.run(seconds(2));
     cluster.cut(0, 1);
-    damage(&cluster, 0, &lost);
-    cluster.loses_shipments = Some(2);
-    cluster.thaw(2);
+    cluster.stop(0);
+    cluster.start(0);
     cluster.run(seconds(1));
-    cluster.loses_shipments = None;
     assert!(spaces.iter().all(|space| digests_differ(&cluster, *space)));
     cluster.until("the owners agree", seconds(90), |it| spaces.iter().all(|space| !digests_differ(it, *space)));
 }

@@ -211,9 +211,8 @@ fn a_power_cut_at_any_moment_leaves_all_of_a_batch_or_none() {
 }
 
 #[test]
-fn an_owner_that_gets_a_batch_in_pieces_past_a_hole_serves_nobody_until_it_has_all() {
-    // Without a first change, the stream would wait for it.
-    for harmed in [2, 3] {
+fn an_owner_that_reads_a_log_with_a_damaged_batch_gets_no_piece_of_it() {
+    for harmed in 0..4 {
         let mut cluster = Cluster::cold(3, 0);
         (cluster.machines[0].config.shipment_bytes, cluster.machines[0].config.recent_bytes) = (Some(0), Some(0));
         (0..3).for_each(|node| cluster.start(node));
@@ -236,11 +235,12 @@ fn an_owner_that_gets_a_batch_in_pieces_past_a_hole_serves_nobody_until_it_has_a
         assert!(cluster.client.streams[&reader].is_ok());
 
         let shown = |it: &Cluster| batch.iter().filter(|record| it.shows(2, space, record)).count();
-        cluster.until("node 2 has a piece", seconds(4), |it| shown(it) > 0);
-        cluster.run(Duration::from_millis(5));
-        assert!(shown(&cluster) < 4 && cluster.client.streams[&reader].is_err());
+        assert_eq!(cluster.within(seconds(10), |it| shown(it) > 0), None);
         assert!(cluster.read(2, space).is_err());
         cluster.blocked.clear();
+        cluster.until("node 2 shows any of it", seconds(5), |it| shown(it) > 0);
+        assert_eq!(shown(&cluster), 4);
+        cluster.until_ready();
         assert_eq!(cluster.agree(space), 413);
         assert_eq!((cluster.read(2, space), shown(&cluster)), (Ok(413), 4));
     }

@@ -1,19 +1,32 @@
 //! Flipped bytes, full disks and failed fsyncs.
 
 use instep_disk::Disk;
+use instep_store::Entry;
 use instep_wire::{Record, Verdict};
 
 use crate::{
     client::writer,
+    holes::{find, reading_from_disk},
     network::{Cluster, seconds},
 };
 
 /// Flips a byte of a change in a node's log.
 pub fn damage(cluster: &Cluster, node: usize, record: &Record) {
-    let disk = &cluster.machines[node].disk;
-    let (path, _) = disk.files().into_iter().find(|(path, _)| path.starts_with("store/log/")).unwrap();
-    let at = disk.read(&path).unwrap().unwrap().windows(64).position(|bytes| bytes == record.change.signature.0);
-    disk.flip_byte(&path, at.unwrap() as u64);
+    let (path, at) = find(cluster, node, record);
+    cluster.machines[node].disk.flip_byte(&path, at);
+}
+
+pub fn has_set_apart(cluster: &Cluster, node: usize) -> bool {
+    cluster.machines[node].disk.files().iter().any(|(path, _)| path.starts_with("store/set-apart-"))
+}
+
+/// Whether a node is ready, with a log that its disk can read from end to end, and no other.
+pub fn is_mended(cluster: &Cluster, node: usize) -> bool {
+    let is_sound = || {
+        let log = cluster.node(node).store().durable_log();
+        log.read(0).all(|record| record.is_ok_and(|record| record.entry != Entry::Damaged))
+    };
+    cluster.status(node).ready && !has_set_apart(cluster, node) && is_sound()
 }
 
 /// A cluster with 20 objects, one of which has a history of 40 changes, and that history.
@@ -51,6 +64,21 @@ fn the_scrub_finds_a_damaged_change_and_a_peer_mends_it() {
         assert_eq!(cluster.agree(space), 20);
         assert_verifies(&mut cluster, 1);
     }
+}
+
+#[test]
+fn a_long_history_is_damaged_in_the_middle_and_comes_back_whole() {
+    let (mut cluster, space) = reading_from_disk();
+    let mut history = cluster.write(0, space, 1, 10);
+    (0..4000).for_each(|at| history.push(cluster.client.edit(&history[at].clone(), 10)));
+    cluster.save(0, space, &history);
+    cluster.run(seconds(2));
+    damage(&cluster, 0, &history[2500]);
+    assert!(!cluster.shows(0, space, &history[0]));
+    cluster.until("mended", seconds(10), |it| is_mended(it, 0));
+    assert!(cluster.shows(0, space, &history[0]) && !cluster.node(0).store().is_indexing());
+    let fork = cluster.client.edit(&history[2500], 11);
+    cluster.save(0, space, &[fork]);
 }
 
 #[test]

@@ -1,15 +1,16 @@
-//! Streams that meet a part of the log that cannot be read.
+//! Streams that come to a hole: a part of the log that cannot be read.
 
 use instep_disk::{Disk, SimDisk};
+use instep_store::Entry;
 use instep_wire::{Record, Verdict};
 
 use crate::{
     client::writer,
-    damage::damage,
+    damage::{damage, has_set_apart, is_mended},
     network::{Cluster, seconds},
 };
 
-/// Node 2 catches up from node 0, whose log has a hole, before it reaches node 1, which has the change.
+/// Node 2 catches up from node 0, whose log has a hole and is set apart, before it reaches node 1, which has the change.
 /// Also gives a backup of it from before the damage.
 fn read_past_a_hole() -> (Cluster, instep_model::SpaceId, Record, SimDisk) {
     let mut cluster = Cluster::new(3);
@@ -25,8 +26,9 @@ fn read_past_a_hole() -> (Cluster, instep_model::SpaceId, Record, SimDisk) {
     damage(&cluster, 0, &lost);
     cluster.isolate(1);
     cluster.thaw(2);
-    cluster.until("it has read node 0", seconds(10), |it| it.status(2).counters.visible > 10_000);
+    cluster.until("it has read node 0", seconds(10), |it| it.status(2).log_bytes > 40_000_000);
     cluster.run(seconds(2));
+    assert!(has_set_apart(&cluster, 0) && cluster.read(2, space).is_err());
     (cluster, space, lost, backup)
 }
 
@@ -96,11 +98,19 @@ fn what_lay_in_a_hole_comes_from_the_backup_that_its_node_is_restored_from() {
 }
 
 /// The log's file, and where a change's signature is in it.
-fn find(cluster: &Cluster, node: usize, record: &Record) -> (String, u64) {
+pub fn find(cluster: &Cluster, node: usize, record: &Record) -> (String, u64) {
     let disk = &cluster.machines[node].disk;
-    let (path, _) = disk.files().into_iter().find(|(path, _)| path.starts_with("store/log/")).unwrap();
-    let at = disk.read(&path).unwrap().unwrap().windows(64).position(|it| it == record.change.signature.0);
-    (path, at.unwrap() as u64)
+    let mut logs = disk.files().into_iter().map(|(path, _)| path).filter(|path| path.starts_with("store/log/"));
+    let place = |path: String| {
+        let at = disk.read(&path).unwrap().unwrap().windows(64).position(|it| it == record.change.signature.0)?;
+        Some((path, at as u64))
+    };
+    logs.find_map(place).expect("the log has it")
+}
+
+fn has_logged(cluster: &Cluster, node: usize, record: &Record) -> bool {
+    let is_it = |entry| matches!(entry, Entry::Change(logged, _) if logged.id == record.change.id());
+    cluster.node(node).store().read_log(0).any(|logged| is_it(logged.unwrap().entry))
 }
 
 /// Damages a change, and returns what makes the disk read it rightly again.
@@ -108,7 +118,8 @@ pub fn damage_for_a_while(cluster: &Cluster, node: usize, record: &Record) -> im
     let ((path, at), disk) = (find(cluster, node, record), cluster.machines[node].disk.clone());
     let signature = record.change.signature.0;
     disk.flip_byte(&path, at);
-    move || disk.open(&path).and_then(|file| file.write_at(at, &signature).and_then(|()| file.sync())).unwrap()
+    let file = disk.open(&path).unwrap();
+    move || file.write_at(at, &signature).and_then(|()| file.sync()).unwrap()
 }
 
 /// Flips every byte from one change's signature to another's, as a bad sector would. That takes in record headers.
@@ -128,12 +139,11 @@ fn with_old_changes(count: usize, absent: &[usize]) -> (Cluster, instep_model::S
     (cluster, space, records)
 }
 
-/// One bad sector takes three records from node 0, and reads have the `mended` ones repaired. Then node 2 catches up.
-fn bad_sector(mended: &[usize]) {
+/// One bad sector takes three records from node 0, and reads come to those that are `met`. Then node 2 catches up.
+fn bad_sector(met: &[usize]) {
     let (mut cluster, space, records) = with_old_changes(3, &[2]);
     damage_between(&cluster, 0, &records[0], &records[2]);
-    mended.iter().for_each(|at| assert!(!cluster.shows(0, space, &records[*at])));
-    cluster.until("mended", seconds(5), |it| it.status(0).counters.repaired_trees == mended.len() as u64);
+    met.iter().for_each(|at| assert!(!cluster.shows(0, space, &records[*at])));
     cluster.run(seconds(2));
     cluster.isolate(1);
     cluster.thaw(2);
@@ -147,12 +157,12 @@ fn bad_sector(mended: &[usize]) {
 }
 
 #[test]
-fn a_hole_of_several_records_is_not_mended_until_all_are() {
+fn a_hole_of_several_records_hides_none_of_them() {
     [&[][..], &[0, 1]].into_iter().for_each(bad_sector);
 }
 
 #[test]
-fn what_the_disk_has_lost_and_memory_still_has_is_shipped() {
+fn what_the_disk_has_lost_and_memory_still_has_reaches_the_late_owner() {
     let mut cluster = Cluster::new(3);
     let space = cluster.create_space("depot");
     cluster.machines[0].config.shipment_bytes = Some(0);
@@ -163,62 +173,54 @@ fn what_the_disk_has_lost_and_memory_still_has_is_shipped() {
     let lost = cluster.write(0, space, 4, 10_000).remove(1);
     cluster.run(seconds(1));
     damage(&cluster, 0, &lost);
+    assert!(cluster.shows(0, space, &lost), "memory has it");
     cluster.isolate(1);
     cluster.thaw(2);
     cluster.run(seconds(10));
-    assert!(cluster.shows(0, space, &lost), "memory has it");
-    assert_eq!(cluster.read(2, space), Ok(4));
+    assert!(matches!(cluster.read(2, space), Ok(4) | Err(_)));
+    cluster.blocked.clear();
+    cluster.until("mended", seconds(10), |it| is_mended(it, 0));
+    assert_eq!([0, 1, 2].map(|node| cluster.read(node, space)), [(); 3].map(|()| Ok(4)));
 }
 
-/// Two known holes grow into one, which has no new end.
+/// Each time the wiped node has no other owner to copy from, so it reads the damaged log.
 #[test]
-fn two_mended_holes_that_join_are_sought_again() {
+fn a_log_that_was_made_afresh_can_be_damaged_again() {
     let (mut cluster, space, records) = with_old_changes(8, &[]);
-    damage_between(&cluster, 0, &records[0], &records[1]);
-    damage_between(&cluster, 0, &records[5], &records[6]);
-    cluster.wipe(2);
-    cluster.start(2);
-    // With no other owner to copy from, it reads the damaged log.
-    cluster.cut(1, 2);
-    cluster.run(seconds(4));
-    cluster.blocked.clear();
-    cluster.until_ready();
-    cluster.run(seconds(10));
-    assert_eq!(cluster.status(0).counters.repaired_trees, 4);
-    let (disk, path) = (cluster.machines[0].disk.clone(), find(&cluster, 0, &records[2]).0);
-    let [second, third, fourth] = [2, 3, 4].map(|at| find(&cluster, 0, &records[at]).1);
-    let step = third - second;
-    (second - step + 1..fourth + step).for_each(|at| disk.flip_byte(&path, at));
-    cluster.wipe(2);
-    cluster.start(2);
-    cluster.cut(1, 2);
-    cluster.run(seconds(20));
-    cluster.blocked.clear();
-    cluster.run(seconds(30));
-    assert_eq!(cluster.read(2, space), Ok(10_008));
-    assert_eq!(cluster.status(0).counters.repaired_trees, 7);
+    for holes in [&[(0, 1), (5, 6)][..], &[(2, 4)]] {
+        holes.iter().for_each(|(first, last)| damage_between(&cluster, 0, &records[*first], &records[*last]));
+        cluster.wipe(2);
+        cluster.start(2);
+        cluster.cut(1, 2);
+        cluster.run(seconds(20));
+        cluster.blocked.clear();
+        cluster.until_ready();
+        cluster.until("mended", seconds(5), |it| is_mended(it, 0));
+        assert_eq!(cluster.read(2, space), Ok(10_008));
+        assert!((0..3).all(|node| records.iter().all(|record| cluster.shows(node, space, record))));
+    }
 }
 
 #[test]
-fn a_change_that_could_not_be_read_once_reaches_the_peer_that_passed_it() {
+fn a_change_that_could_not_be_read_once_reaches_the_peer_that_waited_for_it() {
     let (mut cluster, space, records) = with_old_changes(50, &[2]);
-    // The scrub gets to it last, and by then it is readable.
     let lost = records.iter().max_by_key(|record| record.change.tree()).unwrap();
     let undo = damage_for_a_while(&cluster, 0, lost);
     cluster.isolate(1);
     cluster.thaw(2);
-    while cluster.status(2).peers[0].behind_bytes == 0 {
-        cluster.step();
-    }
+    cluster.until("node 0 has given up its log", seconds(5), |it| has_set_apart(it, 0));
+    cluster.until("node 2 has the rest", seconds(10), |it| it.status(2).log_bytes > 40_000_000);
+    assert!(cluster.read(2, space).is_err());
     undo();
-    cluster.until("it serves", seconds(10), |it| it.status(2).ready);
+    cluster.until("node 2 has it, with no other peer", seconds(5), |it| has_logged(it, 2, lost));
+    cluster.blocked.clear();
+    cluster.until_ready();
     assert_eq!(cluster.read(2, space), Ok(10_050));
-    assert_eq!(cluster.status(0).counters.repaired_trees, 0, "no peer was there to mend it");
 }
 
-/// Node 2 has begun to follow the restored node from beyond the hole before node 1 tells of the loss.
+/// The restored node is not told that it is, and node 2 has read a log of its that the backup does not know.
 #[test]
-fn what_lay_in_a_hole_comes_from_a_backup_that_is_noticed_late() {
+fn what_lay_in_a_hole_comes_from_a_backup_that_is_put_back_without_the_flag() {
     let (mut cluster, space, lost, backup) = read_past_a_hole();
     cluster.stop(2);
     cluster.blocked.clear();
@@ -228,7 +230,6 @@ fn what_lay_in_a_hole_comes_from_a_backup_that_is_noticed_late() {
     cluster.start(2);
     cluster.start(0);
     cluster.run(seconds(1));
-    assert!(!cluster.status(0).recovering);
     cluster.blocked.retain(|pair| pair.0 == 2 || pair.1 == 2);
     cluster.until("it has noticed", seconds(2), |it| it.status(0).recovering);
     cluster.until("node 2 has it", seconds(3), |it| it.shows(2, space, &lost));
@@ -291,7 +292,7 @@ fn a_history_of_which_each_peer_has_a_part_is_mended_from_both() {
     damage(&cluster, 0, &forks[0]);
     cluster.thaw(2);
     cluster.run(seconds(4));
-    assert!(cluster.shows(2, space, &forks[1]) && cluster.status(0).unsaved == 0);
+    assert!(has_logged(&cluster, 2, &forks[1]) && !has_logged(&cluster, 2, &forks[0]));
     damage(&cluster, 0, &forks[1]);
     cluster.cut(1, 2);
     cluster.start(1);
@@ -316,13 +317,19 @@ fn lost_for_good() -> (Cluster, instep_model::SpaceId, [Record; 2]) {
 }
 
 #[test]
-fn a_change_that_streams_would_pass_over_is_not_called_saved() {
+fn a_change_whose_ancestor_no_owner_has_is_not_called_saved() {
     let (mut cluster, space, [lost, child]) = lost_for_good();
     let next = cluster.client.edit(&child, 100);
-    assert_eq!(cluster.decide(0, space, std::slice::from_ref(&next)), [Verdict::Unavailable]);
-    // Its device turns to another owner, which asks for the parents.
-    cluster.save(1, space, &[lost, child, next.clone()]);
-    cluster.until("it is mended", seconds(15), |it| it.status(0).damaged_trees == 0);
+    for _ in 0..2 {
+        assert_eq!(cluster.decide(0, space, std::slice::from_ref(&next)), [Verdict::ParentMissing]);
+        cluster.stop(0);
+        cluster.start(0);
+        cluster.until_ready();
+    }
+    // A device brings the lost change alone. Its child comes from the log that was set apart.
+    cluster.save(1, space, &[lost]);
+    cluster.until("it is mended", seconds(15), |it| it.status(0).damaged_trees == 0 && is_mended(it, 0));
+    cluster.save(0, space, std::slice::from_ref(&next));
     let last = cluster.client.edit(&next, 100);
     cluster.save(0, space, std::slice::from_ref(&last));
     cluster.agree(space);
@@ -334,7 +341,18 @@ fn a_change_that_no_owner_has_any_more_does_not_stop_the_streams_at_its_child() 
     let (mut cluster, space, _) = lost_for_good();
     cluster.write(1, space, 1, 100);
     assert_eq!([0, 1, 2].map(|node| cluster.read(node, space)), [(); 3].map(|()| Ok(7)));
-    assert_eq!(cluster.status(0).damaged_trees, 1);
+    assert!(cluster.status(0).damaged_trees == 1 && has_set_apart(&cluster, 0));
+}
+
+#[test]
+fn a_fork_from_before_a_change_that_no_owner_has_reaches_the_owner_of_its_child() {
+    let (mut cluster, space, [lost, _]) = lost_for_good();
+    let first = cluster.node(1).store().stub(space, &lost.ty, lost.change.tree()).unwrap().unwrap().held;
+    let first = cluster.node(1).store().history(space, &lost.ty, lost.change.tree(), &first).last().unwrap().unwrap();
+    let fork = cluster.client.edit(&Record { change: first.change, ..lost }, 100);
+    cluster.save(1, space, std::slice::from_ref(&fork));
+    assert_eq!(cluster.read(0, space), Ok(6));
+    assert!(cluster.shows(0, space, &fork));
 }
 
 #[test]
@@ -348,17 +366,16 @@ fn a_damaged_tree_that_was_never_saved_and_is_dropped_no_longer_counts_as_damage
     damage(&cluster, 0, &first);
     cluster.offer(0, space, &[fork]);
     cluster.run(seconds(1) / 10);
-    assert_eq!((cluster.status(0).damaged_trees, cluster.status(0).unsaved), (1, 3));
+    assert_eq!(cluster.status(0).unsaved, 3);
     cluster.stop(1);
     cluster.loses_shipments = None;
     (1..3).for_each(|node| cluster.start(node));
-    cluster.until("nothing is damaged", seconds(30), |it| it.status(0).damaged_trees == 0);
+    cluster.until("nothing is damaged", seconds(30), |it| it.status(0).damaged_trees == 0 && is_mended(it, 0));
     assert_eq!(cluster.agree(space), 1);
 }
 
-/// A node lists 100,000 damaged trees at a time.
 #[test]
-fn a_hole_of_more_trees_than_are_listed_is_not_mended_until_all_are() {
+fn a_hole_of_very_many_trees_hides_none_of_them() {
     let (mut cluster, space) = reading_from_disk();
     cluster.freeze(2);
     let records: Vec<_> = (0..22).flat_map(|_| cluster.write(0, space, 5000, 1)).collect();
@@ -374,7 +391,7 @@ fn a_hole_of_more_trees_than_are_listed_is_not_mended_until_all_are() {
 }
 
 #[test]
-fn every_damaged_tree_gets_its_turn_however_many_are_tried_in_vain() {
+fn a_hole_that_no_owner_can_fill_is_given_up_in_the_end() {
     let (mut cluster, space) = reading_from_disk();
     let records = cluster.write(0, space, 2000, 1);
     cluster.write(0, space, 1, 1);
@@ -386,6 +403,6 @@ fn every_damaged_tree_gets_its_turn_however_many_are_tried_in_vain() {
     cluster.machines[0].turn_gap = seconds(1) / 10;
     (1..3).for_each(|node| cluster.start(node));
     cluster.run(seconds(5));
-    assert!(cluster.status(1).awaited.contains(&0), "an answer from beside an open hole ends no recovery");
+    assert!(cluster.status(1).awaited.contains(&0), "the disk may yet give what no other owner has");
     cluster.until("the hole is given up", seconds(1200), |it| it.status(1).ready);
 }

@@ -13,6 +13,7 @@ mod pledges;
 mod recovery;
 mod refill;
 mod replays;
+mod salvage;
 mod saving;
 mod shuffled;
 mod streams;

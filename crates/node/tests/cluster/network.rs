@@ -8,7 +8,7 @@ use std::{
 use bytes::Bytes;
 use instep_disk::{Job, SimDisk};
 use instep_model::{ClusterMap, DeviceId, NodeInfo, SecretKey, SpaceId};
-use instep_node::{Config, DialId, Node, Output, Status};
+use instep_node::{Config, DialId, Error, Node, Output, Status};
 use instep_wire::{ConnId, Now};
 
 use crate::client::Client;
@@ -331,6 +331,12 @@ impl Cluster {
                 Output::Close { conn } => self.close(conn),
                 Output::Dial { dial, node } => self.dials.push((index, dial, node.index.into())),
                 Output::Job(job) => self.machines[index].jobs.push(job),
+                Output::Fatal(Error::Damaged) => {
+                    self.machines[index].jobs.clear();
+                    self.reset_links(index);
+                    drop(node);
+                    return self.start(index);
+                }
                 Output::Fatal(error) => panic!("node {index} has stopped: {error}"),
             }
         }

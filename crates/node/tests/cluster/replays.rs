@@ -5,7 +5,7 @@ use instep_wire::{Record, Verdict};
 
 use crate::{
     client::writer,
-    damage::damage,
+    damage::{damage, has_set_apart, is_mended},
     holes::{damage_between, damage_for_a_while},
     network::{Cluster, seconds},
 };
@@ -167,18 +167,18 @@ fn left_out_at_a_start(saved: bool) {
     cluster.until_ready();
     cluster.run(seconds(1));
     let shown = [0, 1, 2].map(|node| records.each_ref().map(|record| cluster.shows(node, space, record)));
-    assert_eq!(shown, [[saved, false]; 3]);
+    assert_eq!(shown, [[true; 2]; 3]);
     cluster.save(0, space, &records);
     assert_eq!(cluster.agree(space), 1);
 }
 
 #[test]
-fn a_child_that_a_start_left_out_is_not_saved_by_peers_that_have_its_parent() {
+fn a_child_that_a_start_left_out_reaches_all_once_a_peer_has_brought_its_parent() {
     left_out_at_a_start(true);
 }
 
 #[test]
-fn what_a_start_could_not_read_is_not_saved_by_the_peers_alone() {
+fn what_a_start_could_not_read_reaches_all_once_the_disk_gives_it() {
     left_out_at_a_start(false);
 }
 
@@ -218,9 +218,8 @@ fn the_unsaved_child_of_a_fork_in_a_hole_is_dropped() {
     assert_eq!(cluster.decide(0, space, &records), [Verdict::Saved; 2]);
 }
 
-/// A rebuild does not index a repair's copy, but the copy is shipped, and its taker never sends it back.
 #[test]
-fn a_change_that_a_rebuilt_log_has_only_as_a_copy_comes_back() {
+fn a_node_that_loses_its_index_while_its_log_is_set_apart_gets_all_back() {
     let mut cluster = Cluster::new(3);
     let space = cluster.create_space("depot");
     cluster.run(seconds(2));
@@ -231,7 +230,7 @@ fn a_change_that_a_rebuilt_log_has_only_as_a_copy_comes_back() {
     cluster.stop(0);
     damage(&cluster, 0, &lost);
     cluster.start(0);
-    cluster.until("mended", seconds(10), |it| it.status(0).counters.repaired_trees == 1);
+    cluster.until("it has it again", seconds(10), |it| has_set_apart(it, 0) && it.shows(0, space, &lost));
     cluster.run(seconds(2));
     cluster.stop(0);
     remove_index(&cluster, 0);
@@ -243,9 +242,9 @@ fn a_change_that_a_rebuilt_log_has_only_as_a_copy_comes_back() {
     assert_eq!([0, 1, 2].map(|node| cluster.read(node, space)), [(); 3].map(|()| Ok(4)));
 }
 
-/// Node 2 gives the copy from its memory, and then loses power. So the change was never saved.
+/// Node 2 has the change in its memory, and then loses power. So it was never saved.
 #[test]
-fn the_copy_of_an_unsaved_change_that_a_start_left_out_is_not_shipped() {
+fn a_damaged_change_that_a_peer_had_only_in_memory_is_shown_nowhere() {
     let mut cluster = Cluster::new(3);
     let space = cluster.create_space("depot");
     cluster.machines[0].config.recent_bytes = Some(0);
@@ -264,8 +263,7 @@ fn the_copy_of_an_unsaved_change_that_a_start_left_out_is_not_shipped() {
     }
     damage(&cluster, 0, &lost);
     cluster.offer(0, space, &[sibling]);
-    cluster.until("mended", seconds(2), |it| it.status(0).counters.repaired_trees == 1);
-    cluster.run(seconds(1) / 10);
+    cluster.run(seconds(1) / 2);
     [2, 0].into_iter().for_each(|node| cluster.stop(node));
     (0..3).for_each(|node| cluster.start(node));
     cluster.until_ready();
@@ -326,7 +324,7 @@ fn killed_after_saved_hole(lost: Lost, lagging: bool, repaired: bool) {
         cluster.stop(0);
         damage(&cluster, 0, &parent);
         cluster.start(0);
-        cluster.until("mended", seconds(60), |it| it.status(0).counters.repaired_trees == 1);
+        cluster.until("mended", seconds(60), |it| is_mended(it, 0));
         cluster.run(seconds(3));
     }
     let child = cluster.client.edit(&parent, 100);

@@ -7,10 +7,8 @@ use instep_model::ChangeId;
 use instep_store::{Config, Entry, Record, Store};
 use rand::{Rng, seq::IndexedRandom};
 
-use crate::{Host, World, random::Run};
+use crate::{Host, World, checks::SET_APART, faults::LOG, random::Run};
 
-/// No seed's log outgrows its first file, but copies have files of their own.
-const LOG: &str = "store/log/00000000";
 const EXTENT: &str = "store/log/extent-";
 const INDEX: &str = "store/index-";
 const HEADER_BYTES: u64 = 16;
@@ -26,7 +24,8 @@ pub(super) enum Aim {
     Unsaved,
     /// The parent of one that a co-owner has yet to get.
     Parent,
-    RepairCopy,
+    /// Any, in a log that is being made afresh while the last is still set apart.
+    Refilled,
     /// One that has been hit before, or a later record of the same change.
     SameAgain,
     BesideHole,
@@ -38,7 +37,7 @@ pub(super) const AIMS: [Aim; 8] = [
     Aim::Lacked,
     Aim::Unsaved,
     Aim::Parent,
-    Aim::RepairCopy,
+    Aim::Refilled,
     Aim::SameAgain,
     Aim::BesideHole,
 ];
@@ -54,7 +53,7 @@ enum Extent {
 
 fn change_in(record: &Record) -> Option<ChangeId> {
     match &record.entry {
-        Entry::Change(logged, _) | Entry::Copy(logged, _) => Some(logged.id),
+        Entry::Change(logged, _) => Some(logged.id),
         Entry::Note(_) | Entry::Damaged => None,
     }
 }
@@ -80,7 +79,7 @@ impl World {
         (LOG.into(), 0, u64::MAX)
     }
 
-    fn is_aimed_at(&self, aim: Aim, records: &[Record], at: usize) -> bool {
+    fn is_aimed_at(&self, node: Host, aim: Aim, records: &[Record], at: usize) -> bool {
         let is_hole = |at: usize| records.get(at).is_some_and(|record| record.entry == Entry::Damaged);
         let is_lacked = |change: ChangeId| {
             let owners = self.owners(self.record.changes[&change].author.space);
@@ -96,10 +95,10 @@ impl World {
                 let mut later = records[at..].iter().filter_map(change_in);
                 later.any(|child| self.record.changes[&child].parents.contains(&parent) && is_lacked(child))
             }),
-            Aim::RepairCopy => matches!(records[at].entry, Entry::Copy(..)),
+            Aim::Refilled => self.has_set_apart(node),
             Aim::SameAgain => {
                 let mut harmed = self.tally.iter().flat_map(|tally| &tally.harmed);
-                is_hole(at) || harmed.any(|(_, harmed)| Some(*harmed) == change)
+                is_hole(at) || harmed.any(|harmed| Some(*harmed) == change)
             }
             Aim::BesideHole => !is_hole(at) && (is_hole(at.wrapping_sub(1)) || is_hole(at + 1)),
         }
@@ -121,7 +120,8 @@ impl Run {
     /// Harms a node's log before `end`, unless it has no such record. `passing_percent` is the chance that the harm passes.
     pub(super) fn harm_log(&mut self, node: Host, end: u64, aim: Aim, passing_percent: u32) -> bool {
         let records = self.world.log_records(node, end);
-        let targets: Vec<_> = (0..records.len()).filter(|at| self.world.is_aimed_at(aim, &records, *at)).collect();
+        let targets: Vec<_> =
+            (0..records.len()).filter(|at| self.world.is_aimed_at(node, aim, &records, *at)).collect();
         let Some(&first) = targets.choose(&mut self.world.random) else { return false };
         let extent = self.pick(&[Extent::Header, Extent::Body, Extent::Body, Extent::Run]);
         let more = if matches!(extent, Extent::Run) { self.pick(&[0, 1, 1, 2, 5]) } else { 0 };
@@ -135,7 +135,7 @@ impl Run {
         let bytes = if fails { page..page + PAGE_BYTES } else { bytes.start..bytes.end.min(limit) };
 
         let hit = records.iter().filter(|record| record.offset < bytes.end && bytes.start < record.end);
-        let harmed: Vec<_> = hit.filter_map(|it| Some((it.offset..it.end, change_in(it)?))).collect();
+        let harmed: Vec<_> = hit.filter_map(change_in).collect();
         self.world.trace(
             node,
             format_args!("HARM bytes {bytes:?} of the log, {aim:?}, {misread:?}, fails {fails}: {harmed:?}"),
@@ -157,10 +157,11 @@ impl Run {
     }
 
     /// Flips a byte in each of some files of a node's index, which it then rebuilds while it runs or at its next start.
+    /// The same goes for those of a log that it has set apart.
     pub(super) fn harm_index(&mut self, node: Host) {
         self.world.note_corruption(node);
         for (path, len) in self.world.disk(node).files() {
-            if path.starts_with(INDEX) && len > 0 && self.chance(50) {
+            if (path.starts_with(INDEX) || path.starts_with(SET_APART)) && len > 0 && self.chance(50) {
                 let offset = self.world.random.random_range(0..len);
                 self.world.trace(node, format_args!("FLIP byte {offset} of {len} in {path}"));
                 self.world.disk(node).flip_byte(&path, offset);

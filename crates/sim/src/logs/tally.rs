@@ -4,7 +4,6 @@ use std::{
     cell::RefCell,
     fmt::{self, Write},
     iter::Sum,
-    ops::Range,
     sync::Once,
 };
 
@@ -17,19 +16,19 @@ use tracing::{
 
 use crate::{World, world::OPERATOR};
 
-const STREAM_WARNING: &str = "a peer needs a part of the log that cannot be read";
-const REPLAY_WARNING: &str = "part of the log is unreadable";
+const STREAM_WARNING: &str = "cannot read the log to ship it";
+const REPLAY_WARNING: &str = "cannot read the log to index it";
 
-/// How often a hole was met. It is unsaved if it held a change that was not saved at that instant.
+/// How often a hole was met. It is unsaved if that log has a harmed change that was not saved at that instant.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Holes {
-    /// By a stream, for the first time.
+    /// By a stream.
     pub saved_in_streams: u64,
     /// The same.
     pub unsaved_in_streams: u64,
-    /// By a replay: at a start, in a rebuild of the index, or after a stream.
+    /// By a replay: at a start, or in a rebuild of the index.
     pub saved_in_replays: u64,
-    /// The same. A replay does not say which hole it met, so any unsaved one in that log counts.
+    /// The same.
     pub unsaved_in_replays: u64,
 }
 
@@ -46,8 +45,8 @@ impl Sum for Holes {
 
 pub(crate) struct Tally {
     pub(crate) holes: Holes,
-    /// The records that have been harmed in the log of the node that is losing data.
-    pub(super) harmed: Vec<(Range<u64>, ChangeId)>,
+    /// The changes that have been harmed in the log of the node that is losing data.
+    pub(super) harmed: Vec<ChangeId>,
 }
 
 thread_local! {
@@ -74,26 +73,17 @@ impl World {
     pub(crate) fn count_holes(&mut self) {
         let Some(tally) = &mut self.tally else { return };
         let lines = LINES.replace(Some(Vec::new())).unwrap_or_default();
-        let is_unsaved = |hole: Range<u64>| {
-            let mut within = tally.harmed.iter().filter(|(at, _)| at.start < hole.end && hole.start < at.end);
-            within.any(|(_, change)| self.record.changes[change].saved.is_none())
-        };
+        let is_unsaved = || tally.harmed.iter().any(|change| self.record.changes[change].saved.is_none());
         for line in &lines {
             let holes = &mut tally.holes;
             if line.contains(STREAM_WARNING) {
-                let hole = hole_in(line).expect("the warning says where the hole is");
-                *if is_unsaved(hole) { &mut holes.unsaved_in_streams } else { &mut holes.saved_in_streams } += 1;
+                *if is_unsaved() { &mut holes.unsaved_in_streams } else { &mut holes.saved_in_streams } += 1;
             } else if line.contains(REPLAY_WARNING) {
-                *if is_unsaved(0..u64::MAX) { &mut holes.unsaved_in_replays } else { &mut holes.saved_in_replays } += 1;
+                *if is_unsaved() { &mut holes.unsaved_in_replays } else { &mut holes.saved_in_replays } += 1;
             }
         }
         lines.iter().for_each(|line| self.trace(OPERATOR, format_args!("READS in a log:{line}")));
     }
-}
-
-fn hole_in(line: &str) -> Option<Range<u64>> {
-    let (start, end) = line.split_once(" hole=")?.1.split(' ').next()?.split_once("..")?;
-    Some(start.parse().ok()?..end.parse().ok()?)
 }
 
 struct Listener;

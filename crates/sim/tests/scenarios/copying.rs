@@ -338,7 +338,7 @@ fn two_owners_with_a_bad_sector_each_refill_the_third_by_a_copy() {
     wait_ready(&mut world, c);
     assert!(has_copied(&world, c) && is_serving(&world, c, space));
     let mended = [a, b].map(|node| world.node(node).status().counters);
-    assert!(mended.iter().any(|it| it.mended_blocks == 1) && mended.iter().all(|it| it.repaired_trees == 0));
+    assert!(mended.iter().any(|it| it.mended_blocks == 1) && !world.has_set_apart(a) && !world.has_set_apart(b));
     world.settle();
 }
 
@@ -348,13 +348,13 @@ fn a_sector_that_cannot_be_read_stops_no_refill_no_change_of_map_and_no_scrub() 
         let (mut world, space, [a, b, c], _) = filled(Options { scrub_trees_per_s: None, ..on_disk(10, has_parity) });
         world.run_for(secs(5));
         world.wipe(c);
-        world.disk(a).fail_reads("store/log/00000000", 8192..8704);
+        world.fail_log_reads(a, 8192..8704);
         world.separate(c, &[b]);
         world.start(c);
         world.run_for(secs(10));
         world.heal();
         wait_ready(&mut world, c);
-        world.disk(a).fail_reads("store/log/00000000", 20_480..20_992);
+        world.fail_log_reads(a, 20_480..20_992);
         let passes = world.node(a).status().counters.scrub_passes;
         let d = world.change_map(true, Some(b)).unwrap();
         world.wait_until("the map has changed", secs(60), World::is_map_in_force);

@@ -11,6 +11,7 @@ mod field_cases;
 mod maps;
 mod rebuilding;
 mod recovery;
+mod salvage;
 mod seeds;
 mod stalls;
 mod syncing;

@@ -16,7 +16,7 @@ fn the_first_seeds_that_damage_logs_meet_holes_and_keep_every_promise() {
         println!("to replay: cargo run --release -p instep-sim -- --logs --first {seed} --trace");
         run_log_seed(seed, false).holes
     };
-    let holes: Holes = (0..80).map(run).sum();
+    let holes: Holes = (0..160).map(run).sum();
     assert!(holes.saved_in_streams >= 50 && holes.unsaved_in_streams > 0, "streams miss the damage: {holes:?}");
     assert!(holes.saved_in_replays >= 10 && holes.unsaved_in_replays >= 5, "replays miss the damage: {holes:?}");
 }

@@ -124,10 +124,10 @@ impl Store {
                 slices.extend((0..count).map(|slice| (space, ty.clone(), range(slice), summary.trees / count)));
             }
         }
-        let (shunned, long_history) = (self.shunned.clone(), self.index.folder.long_history());
+        let long_history = self.index.folder.long_history();
         let (listed, round, cuts, jobs, index, content, payloads) = Default::default();
         Export {
-            reader: Arc::new(Reading { mark, tag, floors, shunned, began: visible, long_history }),
+            reader: Arc::new(Reading { mark, tag, floors, began: visible, long_history }),
             stage: Stage::Index,
             slices,
             listing: Some(Listing { most_changes: MOST_SEEKS.min(visible / SEEK_BYTES), ..Listing::default() }),

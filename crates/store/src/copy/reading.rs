@@ -27,7 +27,6 @@ pub(super) struct Reading {
     pub tag: u64,
     /// Each space, and the offset up to which its records are dead.
     pub floors: BTreeMap<SpaceId, Offset>,
-    pub shunned: Vec<Range<Offset>>,
     /// The index had all records before this when the export began.
     pub began: Offset,
     /// The length from which a history is indexed.
@@ -128,7 +127,7 @@ impl<'a> Parts<'a> {
     }
 }
 
-/// Whether a record's `body` is that of a change, or of a repair's copy, whose payload is a file.
+/// Whether a record's `body` is that of a change whose payload is a file.
 pub fn has_large_payload(body: &[u8]) -> bool {
     Parts::of(body, 0, |_| true).is_ok_and(|parts| parts.is_some_and(|parts| parts.has_large_payload))
 }
@@ -183,9 +182,6 @@ impl Reading {
                 && cuts.get(space).is_none_or(|cut| end <= *cut)
         };
         let Ok(Some(parts)) = Parts::of(body, origin, is_wanted) else { return };
-        if self.shunned.iter().any(|hole| hole.start < end && offset < hole.end) {
-            return;
-        }
         if parts.has_large_payload && offset < self.began {
             pieces.payloads.extend(Entry::decode(body, origin, offset, end));
         }

@@ -73,7 +73,8 @@ pub enum Section {
     Type = 1,
     Hash = 2,
     LogMark = 3,
-    Patch = 4,
+    /// Only up to 0.5.0.
+    Repair = 4,
     ScrubMark = 5,
     Caller = 6,
     Loss = 7,

@@ -50,7 +50,7 @@ impl RootSeeker<'_> {
         root.ok_or(Error::Damaged("a stub has no sound skip record"))
     }
 
-    /// [`Store::root`]. A tree whose first change awaits repair may have none.
+    /// [`Store::root`].
     pub fn find(&mut self, tree: TreeId) -> Result<Option<Root>> {
         let RootRange { space, ty, entries: Some((excerpt, number)) } = self.range else { return Ok(None) };
         let (key, is_new) = (tree_key(*number, tree), self.cursor.is_none());

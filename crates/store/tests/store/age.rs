@@ -236,32 +236,3 @@ fn each_of_many_heads_takes_a_few_hundred_bytes_and_all_outlast_a_power_cut() {
         assert!(pull_all(&store, &root, &tip, half, 64 << 10).ends_with(&changes[1500..]));
     }
 }
-
-#[test]
-fn a_repaired_long_history_is_indexed_again_and_served_whole() {
-    let (disk, root, changes) = long(true, 4000);
-    assert_eq!(flip(&disk, "store/log", b"step 2500."), 1);
-    let mut store = open(&disk, true);
-    store.repair_history(&root, &stub(&store, &root).held, &changes).unwrap();
-    store.commit().unwrap();
-    sync_log(&mut store);
-    while store.needs_scrub() {
-        store.scrub(100).unwrap();
-    }
-    assert_quick_to_search(&disk, &store, &root, &changes);
-    assert!(pull_all(&store, &root, &stub(&store, &root).held, Heads::default(), 64 << 10) == changes);
-}
-
-#[test]
-#[ignore = "takes 2 GB of memory"]
-fn a_history_that_is_larger_than_the_log_takes_at_once_is_repaired() {
-    let (disk, root) = (SimDisk::new(0), root(&ty("board"), 0));
-    let (mut store, mut changes) = (open(&disk, true), changes(&root, 1, true));
-    for number in 0..17_000 {
-        changes.push(change(root.id(), &[changes[number].id()], &format!("{:16300}", format!("step {number}."))));
-    }
-    add_all(&mut store, true, &root, &changes, 200);
-    assert_eq!(flip(&disk, "store/log", b"step 16900."), 1);
-    store.repair_history(&root, &stub(&store, &root).held, &changes).unwrap();
-    assert_eq!(store.history(SPACE, &root.ty, root.id(), &stub(&store, &root).held).flatten().count(), changes.len());
-}

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use instep_disk::SimDisk;
 use instep_model::{Change, Prefix, Root, TreeId};
-use instep_store::{Config, Damage, Entry, Error, Found, Half, Harm, Result, Store, Tip, verify};
+use instep_store::{Config, Damage, Entry, Error, Found, Half, Harm, Limits, Result, Store, Tip, verify};
 
 use crate::world::*;
 
@@ -218,11 +218,11 @@ fn a_failed_sync_of_the_log_is_tried_again_in_full() {
 }
 
 #[test]
-fn a_damaged_change_is_skipped_never_served_and_repaired_for_good() {
+fn a_damaged_change_is_never_served_and_the_rest_can_be_read_once_the_log_is_set_apart() {
     for step in 0..3 {
         let disk = SimDisk::new(0);
         let trees = fill(&mut node(&disk, 1 << 20), 5, 3);
-        let (root, tip, changes) = &trees[2];
+        let (root, tip, _) = &trees[2];
         assert_eq!(flip(&disk, "store/log", format!("<tree 2 step {step}>").as_bytes()), 1);
         assert_eq!(problems(&disk), 1);
 
@@ -233,27 +233,60 @@ fn a_damaged_change_is_skipped_never_served_and_repaired_for_good() {
         assert_eq!(store.take_damage(), [Damage::History { space: SPACE, ty: root.ty.clone(), tree: root.id() }]);
         assert_eq!(history(&store, &trees[3].0, &trees[3].1).unwrap(), trees[3].2);
 
-        let end = store.log_end();
-        assert!(store.repair_history(root, tip, &changes[1..]).is_err() && store.log_end() == end);
-        store.repair_history(root, tip, changes).unwrap();
-        assert_eq!(history(&store, root, tip).unwrap(), *changes);
-        let (next, change) = log(&mut store, root, tip, "after the repair");
-        let changes = [&changes[..], &[change]].concat();
-        sync_log(&mut store);
-        // With the patch in the log alone, in the index too, and with the index made again.
-        for lose_index in [false, false, true] {
-            disk.lose_unsynced();
-            if lose_index {
-                disk.shared().remove_dir("store/index-1").unwrap();
-            }
-            store = node(&disk, 1 << 20);
-            catch_up(&mut store).unwrap();
-            store.sync().unwrap();
-            assert_eq!(history(&store, root, &next.tip).unwrap(), changes);
-            assert_eq!(Model::read(&store).trees.len(), 5);
-        }
+        let records: Vec<_> = store.read_log(0).map(Result::unwrap).collect();
+        store.set_apart(&Limits::default()).unwrap();
         drop(store);
+        let mut store = node(&disk, 1 << 20);
+        assert_eq!((Model::read(&store), store.log_end()), (Model::default(), 0));
+        fill(&mut store, 2, 2);
+        let old = store.logs_set_apart().unwrap().remove(0);
+        assert!(old.read(0).map(Result::unwrap).eq(records));
+        old.discard().unwrap();
+        assert!(store.logs_set_apart().unwrap().is_empty());
+        drop((store, old));
         assert_eq!(problems(&disk), 0);
+    }
+}
+
+#[test]
+fn a_crash_leaves_a_log_in_use_or_set_apart_and_never_a_part_of_each() {
+    let limits = Limits { saved: 700, dropped: [(SPACE, 300)].into() };
+    for (seed, is_kill) in (0..20).flat_map(|seed| [(seed, false), (seed, true)]) {
+        for writes in 0.. {
+            let disk = SimDisk::new(seed);
+            let mut store = node(&disk, 1 << 10);
+            fill(&mut store, 5, 3);
+            store.sweep_job(0..store.log_end(), true).unwrap().0.run();
+            let (model, records) = (Model::read(&store), Vec::from_iter(store.read_log(0).map(Result::unwrap)));
+            disk.crash_after(writes);
+            let is_decided = store.set_apart(&limits).is_ok();
+            drop(store);
+            let is_done = Store::open(disk.shared(), Config::node(1)).is_ok() && !disk.has_crashed();
+            if is_kill {
+                disk.kill()
+            } else {
+                disk.power_loss()
+            }
+
+            let mut store = node(&disk, 1 << 10);
+            if store.log_end() > 0 {
+                assert!(!is_decided && Model::read(&store) == model && store.logs_set_apart().unwrap().is_empty());
+                continue;
+            }
+            assert_eq!(Model::read(&store), Model::default());
+            fill(&mut store, 1, 1);
+            disk.power_loss();
+            drop(store);
+            // Only the parity that has moved with the log can mend this.
+            assert_eq!(flip(&disk, "store/set-apart-1/log", b"<tree 2 step 1>"), 1);
+            let store = node(&disk, 1 << 10);
+            let [old] = &store.logs_set_apart().unwrap()[..] else { panic!("after {writes} writes") };
+            assert!(old.limits == limits && old.read(0).map(Result::unwrap).eq(records));
+            assert_eq!(logged_changes(&store).len(), 1);
+            if is_done {
+                break;
+            }
+        }
     }
 }
 

@@ -173,7 +173,12 @@ impl NodeRow {
         if status.ready && !status.can_restart_without.is_empty() {
             state += &format!(", can restart without nodes {:?}", status.can_restart_without);
         }
-        for (count, what) in [(status.missing_payloads, "payloads to fetch"), (status.damaged_trees, "trees to mend")] {
+        if status.set_apart_bytes > 0 {
+            state += &format!(", keeps a damaged log of {}", HumanBytes(status.set_apart_bytes));
+        }
+        for (count, what) in
+            [(status.missing_payloads, "payloads to fetch"), (status.damaged_trees, "trees that lack a change")]
+        {
             if count > 0 {
                 state += &format!(", {count} {what}");
             }

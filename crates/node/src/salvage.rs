@@ -1,0 +1,335 @@
+//! Taking back, from a log that was set apart, every readable change that the node has not got from its peers.
+//!
+//! If no other owner has lost data, that is at most a few unsaved changes, and nothing waits for it. Otherwise it may be
+//! the only copy of saved ones. So such an owner cannot read this node before the first pass is over, and this node is
+//! not whole before it has made one with all that its peers had. Each further pass tries what did not fit, since a peer
+//! or a device may have brought its parents, and until the node is whole also what could not be read.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    ops::Range,
+    sync::Arc,
+    time::Duration,
+};
+
+use instep_disk::{Job, Ticket};
+use instep_model::{SpaceId, TreeId};
+use instep_store::{Entry, Logged, Offset, Result, SetApart, Ties};
+use instep_wire::{Now, Record};
+
+use crate::{
+    Output,
+    layout::Lane,
+    log::{Plan, record_of},
+    peers::{LINKS_UP, Peers},
+    share::{STARTING_TURN_CHANGES, TURN_CHANGES},
+    shared::Shared,
+};
+
+/// About how much one job reads.
+const JOB_BYTES: u64 = 1 << 20;
+/// The pause between passes, and how fast what is left is read again at most.
+const REST: Duration = Duration::from_millis(200);
+const RETRY_BYTES_PER_S: f64 = 16e6;
+/// For how long the disk is asked again before a peer that has lost data too may go on without what is unreadable.
+const PATIENCE: Duration = Duration::from_secs(7);
+
+/// How far a node has got with the logs that it has set apart.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Salvaged {
+    /// Its first pass is not over, or could not read what a peer may need.
+    NotYet,
+    /// It has all that fitted its log when that was this long.
+    AsOf(Offset),
+    /// Nothing is left, or nothing was set apart.
+    All,
+}
+
+pub(crate) struct Salvage {
+    logs: Vec<Arc<SetApart>>,
+    /// What the next pass has to read.
+    left: Leftovers,
+    pass: Option<Pass>,
+    opened_at: Now,
+    /// When the first pass ended, and when the next may begin.
+    retries: Option<(Now, Now)>,
+    /// Where the node's log ended when the last pass did.
+    logged_to: Offset,
+    stranded_trees: u64,
+}
+
+/// Some whole records of an old log.
+struct Span {
+    log: Arc<SetApart>,
+    range: Range<Offset>,
+}
+
+#[derive(Default)]
+struct Leftovers {
+    spans: VecDeque<Span>,
+    bytes: u64,
+    unreadable_bytes: u64,
+    /// The trees of the saved changes among them whose parents no owner has.
+    stranded: BTreeSet<TreeId>,
+}
+
+struct Pass {
+    /// Where the node's log ended when it began.
+    began_at: Offset,
+    reading: Reading,
+    ready: VecDeque<Unit>,
+}
+
+enum Reading {
+    Idle(VecDeque<Span>),
+    /// The job gives back the spans that it has not read.
+    Job(Ticket<(Vec<Unit>, VecDeque<Span>)>),
+}
+
+struct Unit {
+    span: Span,
+    /// `None` for bytes that cannot be read.
+    changes: Option<Changes>,
+}
+
+/// One change, or what is readable in a row of a batch.
+struct Changes {
+    space: SpaceId,
+    records: Vec<Record>,
+    /// Whether the batch goes on, in records that are damaged.
+    cut: Ties,
+}
+
+impl Salvage {
+    pub fn new(shared: &mut Shared) -> Result<Self> {
+        let logs: Vec<_> = shared.log.store.logs_set_apart()?.into_iter().map(Arc::new).collect();
+        let spans = logs.iter().map(|log| Span { log: log.clone(), range: 0..log.end }).collect();
+        for log in &logs {
+            tracing::error!(log.dir, "a log was damaged beyond its parity and is set apart; recovering from the peers");
+        }
+        shared.salvaged = if logs.is_empty() { Salvaged::All } else { Salvaged::NotYet };
+        let left = Leftovers { spans, ..Leftovers::default() };
+        Ok(Self { logs, left, pass: None, opened_at: shared.now, retries: None, logged_to: 0, stranded_trees: 0 })
+    }
+
+    /// How many trees have saved changes that only an old log has, since no owner has their parents.
+    pub fn stranded_trees(&self) -> u64 {
+        self.stranded_trees
+    }
+
+    /// The length of the logs that are set apart.
+    pub fn log_bytes(&self) -> u64 {
+        self.logs.iter().map(|log| log.end).sum()
+    }
+
+    /// Takes a turn's share of the work. Call it between the peers' changes and the fsync.
+    pub fn advance(&mut self, shared: &mut Shared, peers: &mut Peers) {
+        // A copy is the quicker way, and needs the node to have nothing of its space.
+        if self.logs.is_empty() || peers.is_withholding() {
+            return;
+        }
+        if self.pass.is_none() {
+            self.discard_spent_logs(shared, peers);
+            self.pass = self.is_due(shared, peers).then(|| Pass {
+                began_at: shared.log.end(),
+                reading: Reading::Idle(std::mem::take(&mut self.left).spans),
+                ready: VecDeque::new(),
+            });
+        }
+        let Some(pass) = self.pass.take_if(|pass| pass.advance(shared, peers, &mut self.left)) else { return };
+        let Leftovers { bytes: left_bytes, unreadable_bytes, .. } = self.left;
+        let since = self.retries.map_or(shared.now, |(since, _)| since);
+        self.retries =
+            Some((since, shared.now + REST + Duration::from_secs_f64(left_bytes as f64 / RETRY_BYTES_PER_S)));
+        (self.logged_to, self.stranded_trees) = (shared.log.end(), self.left.stranded.len() as u64);
+        if shared.salvaged == Salvaged::NotYet {
+            if unreadable_bytes > 0 && peers.may_have_lost_data() {
+                if shared.now < since + PATIENCE {
+                    return;
+                }
+                tracing::error!(unreadable_bytes, "a peer may have lost data too; what only these two had is gone");
+            }
+            tracing::info!(changes = shared.counters.salvaged, left_bytes, "salvaged from the log that was set apart");
+        }
+        shared.salvaged = if self.left.spans.is_empty() { Salvaged::All } else { Salvaged::AsOf(pass.began_at) };
+    }
+
+    /// The first pass waits for the peers to say what can be copied: for all of them a moment, and for one without end.
+    fn is_due(&self, shared: &Shared, peers: &Peers) -> bool {
+        let mut links = peers.followers.values().map(|follower| follower.conn().is_some());
+        match self.retries {
+            None if shared.now < self.opened_at + LINKS_UP => links.all(|is_up| is_up),
+            None => links.any(|is_up| is_up),
+            Some((_, due)) => shared.now >= due && !self.left.spans.is_empty(),
+        }
+    }
+
+    fn discard_spent_logs(&mut self, shared: &mut Shared, peers: &Peers) {
+        if !peers.is_all_whole() || shared.log.synced() < self.logged_to {
+            return;
+        }
+        let is_spent = |log: &mut Arc<SetApart>| !self.left.spans.iter().any(|span| Arc::ptr_eq(&span.log, log));
+        for log in self.logs.extract_if(.., is_spent) {
+            let discard = move || match log.discard() {
+                Ok(()) => tracing::info!(log.dir, "the log that was set apart is no longer needed, and is deleted"),
+                Err(error) => tracing::warn!(log.dir, %error, "cannot delete the log that was set apart"),
+            };
+            shared.outputs.push_back(Output::Job(Job::new("delete an old log", discard).0));
+        }
+    }
+}
+
+impl Pass {
+    /// Returns whether the pass is over.
+    fn advance(&mut self, shared: &mut Shared, peers: &mut Peers, left: &mut Leftovers) -> bool {
+        if self.ready.is_empty()
+            && let Reading::Job(ticket) = &self.reading
+            && let Some((units, unread)) = ticket.take()
+        {
+            (self.ready, self.reading) = (units.into(), Reading::Idle(unread));
+        }
+        if let Reading::Idle(unread) = &mut self.reading
+            && !unread.is_empty()
+        {
+            let mut unread = std::mem::take(unread);
+            let (job, ticket) = Job::new("read an old log", move || (read(&mut unread), unread));
+            self.reading = Reading::Job(ticket);
+            shared.outputs.push_back(Output::Job(job));
+        }
+        let mut budget = if peers.is_all_whole() { TURN_CHANGES } else { STARTING_TURN_CHANGES };
+        while budget > 0
+            && let Some(unit) = self.ready.front()
+        {
+            if shared.has_too_much_unsaved() || shared.log.store.is_backlogged() {
+                break;
+            }
+            let is_of_use = match &unit.changes {
+                Some(changes) => changes.take(shared, peers, &unit.span, &mut left.stranded),
+                None => Ok(!peers.is_all_whole()),
+            };
+            match is_of_use {
+                Ok(true) => left.keep(unit),
+                Ok(false) => {}
+                Err(error) => {
+                    tracing::debug!(%error, "the salvage has to wait");
+                    break;
+                }
+            }
+            budget = budget.saturating_sub(unit.changes.as_ref().map_or(1, |changes| changes.records.len()));
+            self.ready.pop_front();
+            shared.busy = true;
+        }
+        self.ready.is_empty() && matches!(self.reading, Reading::Idle(_))
+    }
+}
+
+impl Changes {
+    /// Logs those that the node lacks, if they fit. Returns whether any has to be tried again.
+    fn take(
+        &self,
+        shared: &mut Shared,
+        peers: &mut Peers,
+        span: &Span,
+        stranded: &mut BTreeSet<TreeId>,
+    ) -> Result<bool> {
+        let (place, me) = (shared.place(self.space), shared.me());
+        let was_saved = span.range.end <= span.log.limits.saved;
+        if !place.is_holder(me) || shared.ledger.is_dropped(self.space, 1) {
+            return Ok(false);
+        }
+        // Only an owner's changes are acknowledged.
+        if !place.is_owner(me) {
+            return Ok(true);
+        }
+        if log_all(shared, peers, self.space, &self.records, self.cut != Ties::default())? {
+            return Ok(false);
+        }
+        // A node that is whole has all that was saved. The rest is still in its devices' outboxes.
+        if !was_saved {
+            return Ok(!peers.is_whole(me, &place));
+        }
+        let has_read_all = shared.ledger.layout.extra_lane().is_none()
+            && place.co_owners(me).all(|peer| peers.read.contains(&(peer, Lane::Kept)));
+        if !has_read_all {
+            return Ok(true);
+        }
+        // No owner has all of this saved batch. Its pieces are better than nothing, and the peers may have the others.
+        let mut is_stranded = false;
+        for record in &self.records {
+            if !log_all(shared, peers, self.space, std::slice::from_ref(record), false)? {
+                stranded.insert(record.change.tree());
+                is_stranded = true;
+            }
+        }
+        Ok(is_stranded)
+    }
+}
+
+/// Logs those of `records` that are new as one batch, unless a parent is missing or they `are_cut` from a longer one.
+/// Returns whether the node now has them all.
+fn log_all(shared: &mut Shared, peers: &mut Peers, space: SpaceId, records: &[Record], are_cut: bool) -> Result<bool> {
+    let Plan::Fits(new) = shared.log.plan(space, records, drop)? else { return Ok(false) };
+    if are_cut {
+        return Ok(new.is_empty());
+    }
+    shared.log.append_batch(space, &new, None, |record, start| {
+        peers.absorbed.payloads.extend(record.large_payload(space).map(|key| (key, start)));
+    })?;
+    shared.counters.salvaged += new.len() as u64;
+    Ok(true)
+}
+
+impl Leftovers {
+    fn keep(&mut self, Unit { span, changes }: &Unit) {
+        let bytes = span.range.end - span.range.start;
+        self.bytes += bytes;
+        self.unreadable_bytes += if changes.is_none() { bytes } else { 0 };
+        match self.spans.back_mut() {
+            Some(last) if Arc::ptr_eq(&last.log, &span.log) && last.range.end == span.range.start => {
+                last.range.end = span.range.end;
+            }
+            _ => self.spans.push_back(Span { log: span.log.clone(), range: span.range.clone() }),
+        }
+    }
+}
+
+/// Takes one job's share off the front of `spans`, and reads it.
+fn read(spans: &mut VecDeque<Span>) -> Vec<Unit> {
+    let (mut units, mut bytes) = (Vec::<Unit>::new(), 0);
+    while bytes < JOB_BYTES
+        && let Some(Span { log, mut range }) = spans.pop_front()
+    {
+        let (mut records, mut is_in_batch) = (log.read(range.start), false);
+        while !range.is_empty() && (bytes < JOB_BYTES || is_in_batch) {
+            let record = records.next().and_then(Result::ok);
+            let (offset, end) = (range.start, record.as_ref().map_or(range.end, |record| record.end.min(range.end)));
+            let (span, follows) = (Span { log: log.clone(), range: offset..end }, std::mem::take(&mut is_in_batch));
+            (range.start, bytes) = (end, bytes + end - offset);
+            let change = match record.map(|record| record.entry) {
+                Some(Entry::Change(logged, body)) => record_of(&logged, body).ok().map(|record| (logged, record)),
+                Some(Entry::Note(_)) => continue,
+                Some(Entry::Damaged) | None => None,
+            };
+            let Some((Logged { space, ties, .. }, record)) = change else {
+                units.push(Unit { span, changes: None });
+                continue;
+            };
+            if log.limits.dropped.get(&space).is_some_and(|dropped| end <= *dropped) {
+                continue;
+            }
+            is_in_batch = ties.to_next;
+            match units.last_mut().filter(|_| follows && ties.to_previous) {
+                Some(Unit { span, changes: Some(batch) }) if batch.space == space => {
+                    (span.range.end, batch.cut.to_next) = (end, is_in_batch);
+                    batch.records.push(record);
+                }
+                _ => units.push(Unit { span, changes: Some(Changes { space, records: vec![record], cut: ties }) }),
+            }
+        }
+        drop(records);
+        if !range.is_empty() {
+            spans.push_front(Span { log, range });
+        }
+    }
+    units
+}

@@ -1,0 +1,137 @@
+//! Logs that are damaged beyond parity, on more owners than the promises allow. What any disk can read must survive.
+
+use instep_model::{ChangeId, SpaceId};
+use instep_replica::Target;
+use instep_sim::{Crash, Host, Options, Tablet, World, ms, secs};
+
+use crate::cluster;
+
+/// Nodes without parity that read their logs from the disk alone, and a writer.
+fn fragile(seed: u64) -> (World, SpaceId, [Host; 3], Tablet) {
+    let options = Options { has_parity: false, shipment_bytes: Some(0), recent_bytes: Some(0), ..Options::large(seed) };
+    let (mut world, space, owners) = cluster(Options { scrub_trees_per_s: Some(0), ..options });
+    let writer = world.join(space, &["order"]);
+    (world, space, owners, writer)
+}
+
+/// Six changes in a row of one object, and then a batch of four new objects. No device keeps a copy.
+fn saved_changes(world: &mut World, writer: Tablet) -> Vec<ChangeId> {
+    let first = world.create(writer, "order");
+    let mut changes = vec![first.change];
+    for _ in 0..5 {
+        world.sync(writer);
+        changes.push(world.edit(writer, first.object));
+    }
+    changes.extend(write_batch(world, writer));
+    world.sync(writer);
+    world.try_create(writer, "order", Some(40_000)).unwrap();
+    world.sync(writer);
+    world.select(writer, &[]);
+    world.run_for(secs(3));
+    changes
+}
+
+fn write_batch(world: &mut World, writer: Tablet) -> Vec<ChangeId> {
+    let writes = (0..4).map(|_| (Target::Create("order".parse().unwrap()), None)).collect();
+    world.write_batch(writer, writes).unwrap().into_iter().map(|written| written.change).collect()
+}
+
+/// Each owner lacks every other change of the history, so they have to take turns. Both have a part of the batch.
+fn two_damaged_beside_a_wiped_one(seed: u64) -> (World, [Host; 3]) {
+    let (mut world, _, [a, b, c], writer) = fragile(seed);
+    let changes = saved_changes(&mut world, writer);
+    [0, 2, 4, 7].into_iter().for_each(|at| world.spoil_record(a, changes[at]));
+    [1, 3, 8].into_iter().for_each(|at| world.spoil_record(b, changes[at]));
+    world.wipe(c);
+    (world, [a, b, c])
+}
+
+#[test]
+fn two_owners_with_damage_in_different_places_lose_nothing_while_the_third_refills() {
+    let (mut world, [a, b, c]) = two_damaged_beside_a_wiped_one(0);
+    world.start(c);
+    world.wait_until("both set their logs apart", secs(10), |world| world.has_set_apart(a) && world.has_set_apart(b));
+    world.settle();
+    world.verify_disks();
+}
+
+#[test]
+fn an_owner_may_crash_at_any_write_of_setting_apart_and_of_the_salvage() {
+    let crashes = |writes| [Crash::Kill, Crash::PowerLoss, Crash::WorstPowerLoss].map(|how| (writes, how));
+    for (writes, how) in (0..90).flat_map(crashes) {
+        println!("{how:?} after {writes} writes");
+        let (mut world, [a, _, c]) = two_damaged_beside_a_wiped_one(writes);
+        world.crash_after_writes(a, writes, how, ms(100));
+        world.start(c);
+        // Opening the node again takes the planned crash away.
+        let starts = world.starts(a);
+        if world.run_until(secs(5), |world| world.starts(a) == starts && !world.is_up(a)).is_some() {
+            world.crash_after_writes(a, writes, how, ms(100));
+        }
+        world.run_for(secs(12));
+        world.settle();
+    }
+}
+
+#[test]
+fn a_log_is_kept_while_it_has_the_only_copy_of_changes_whose_parent_is_gone() {
+    let (mut world, space, [a, b, c], writer) = fragile(3);
+    let changes = saved_changes(&mut world, writer);
+    [a, b].into_iter().for_each(|node| world.spoil_record(node, changes[2]));
+    world.wipe(c);
+    world.start(c);
+    world.run_for(secs(60));
+    for node in [a, b, c] {
+        let (status, objects) = (world.node(node).status(), world.node(node).space(space).unwrap().objects);
+        assert_eq!((status.ready, objects), (true, 6));
+        assert_eq!((world.has_set_apart(node), status.damaged_trees), (node != c, u64::from(node != c)));
+    }
+}
+
+/// The damaged owner has the only copy of all but one change, which the third has alone.
+#[test]
+fn no_owner_serves_before_the_log_that_was_set_apart_has_been_read() {
+    let (mut world, space, [a, b, c], writer) = fragile(1);
+    let reader = world.join(space, &["order"]);
+    world.isolate(reader);
+    let damaged = world.create(writer, "order").change;
+    world.sync(writer);
+    world.run_for(secs(1));
+    world.isolate(c);
+    saved_changes(&mut world, writer);
+    world.spoil_record(a, damaged);
+    world.hold_jobs(a, Some("read an old log"));
+    world.wipe(b);
+    world.start(b);
+    world.wait_until("it sets its log apart", secs(10), |world| world.has_set_apart(a));
+    world.crash_for(c, Crash::Kill, ms(100));
+    world.heal();
+    assert_eq!(world.try_sync(reader, secs(20)), None);
+    world.hold_jobs(a, None);
+    world.sync(reader);
+    world.settle();
+}
+
+#[test]
+fn nothing_is_salvaged_of_an_unsaved_batch_that_is_damaged_anywhere() {
+    for harmed in 0..4 {
+        let (mut world, space, [a, b, c], writer) = fragile(2);
+        world.reach_only(writer, a);
+        world.sync(writer);
+        [b, c].into_iter().for_each(|node| world.set_disk_stalled(node, true));
+        let batch = write_batch(&mut world, writer);
+        world.run_for(ms(300));
+        world.create(writer, "order");
+        world.run_for(ms(300));
+        world.isolate(writer);
+        for node in [b, c] {
+            world.crash_for(node, Crash::WorstPowerLoss, ms(500));
+            world.set_disk_stalled(node, false);
+        }
+        world.spoil_record(a, batch[harmed]);
+        world.wait_until("it sets its log apart", secs(10), |world| world.has_set_apart(a));
+        world.wait_until("it deletes that", secs(20), |world| !world.has_set_apart(a));
+        assert_eq!([a, b, c].map(|node| world.node(node).space(space).unwrap().objects), [1; 3]);
+        world.settle();
+    }
+}
