@@ -48,5 +48,4 @@ its history of a million changes got its index on the node's own thread.
 
 ## What it did not replace
 
-[Parity](../docs/disk-format.md#parity) mends a bad sector beneath the protocol, but damage past it still makes a [hole](holes.md), which is repaired record by record.
-Copying the space instead needs a way to drop a space's records, so it waits for a log that can be compacted. An owner that has some of a space is still streamed the rest.
+Damage past [parity](../docs/disk-format.md#parity) was still repaired record by record, until logs were [set apart](setting-apart.md). An owner that has some of a space is still streamed the rest.

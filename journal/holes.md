@@ -1,5 +1,7 @@
 # Streams that pass a damaged record
 
+All of this but the backstop has been replaced by [setting the log apart](setting-apart.md).
+
 **Problem.** A shipper that cannot read a record passes over it, notes the hole, and lets none of its `Pong`s count until the
 hole is mended. That kept the damaged node from vouching wrongly. But the follower's position in that log went on, and three
 savings took a position to mean "has all before it": a shipper leaves out what the follower has from its origin, a follower

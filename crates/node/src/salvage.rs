@@ -147,7 +147,7 @@ impl Salvage {
                 if shared.now < since + PATIENCE {
                     return;
                 }
-                tracing::error!(unreadable_bytes, "a peer may have lost data too; what only these two had is gone");
+                tracing::error!(unreadable_bytes, "a peer may have lost data too; what only these two had may be gone");
             }
             tracing::info!(changes = shared.counters.salvaged, left_bytes, "salvaged from the log that was set apart");
         }
@@ -200,7 +200,11 @@ impl Pass {
         while budget > 0
             && let Some(unit) = self.ready.front()
         {
-            if shared.has_too_much_unsaved() || shared.log.store.is_backlogged() {
+            // Only while the node reads does any acknowledgement count. Later the peers may be waiting for this pass.
+            let is_reading = |changes: &Changes| peers.is_reading(shared.me(), &shared.peek_place(changes.space));
+            if shared.has_too_much_unsaved() && unit.changes.as_ref().is_some_and(is_reading)
+                || shared.log.store.is_backlogged()
+            {
                 break;
             }
             let is_of_use = match &unit.changes {

@@ -137,7 +137,9 @@ impl Peers {
 
     /// Whether the node has yet to read the space's co-owners.
     pub fn is_reading(&self, me: NodeIndex, place: &Placement) -> bool {
-        !self.is_all_whole() && Pair::among(place.owners(), me).is_some_and(|pair| !self.votes.of(pair).has_read())
+        let is_late = || self.votes.late.get(&place.space).is_some_and(|(_, vote)| !vote.has_read());
+        let is_unread = |pair| !self.votes.of(pair).has_read() || is_late();
+        !self.is_all_whole() && Pair::among(place.owners(), me).is_some_and(is_unread)
     }
 
     /// Whether the node may count on `peer` in the space, and confirm anything to it.
@@ -238,7 +240,10 @@ impl Peers {
         for (space, (pair, vote)) in &mut late {
             let is_unread = |peer| self.votes.read_without.get(peer).is_some_and(|unread| unread.contains(space));
             if !vote.has_read()
-                && (self.withheld.contains(space) || !self.votes.of(*pair).has_read() || pair.0.iter().any(is_unread))
+                && (self.withheld.contains(space)
+                    || self.awaits_salvage(shared)
+                    || !self.votes.of(*pair).has_read()
+                    || pair.0.iter().any(is_unread))
             {
                 continue;
             }
@@ -259,7 +264,7 @@ impl Peers {
         match vote {
             Vote::Asking => self.learn_pledge(shared, pair).map(|partner| Vote::Reading { partner }),
             Vote::Reading { partner } => {
-                let has_read = self.unread(pair, partner).next().is_none();
+                let has_read = self.unread(pair, partner).next().is_none() && !self.awaits_salvage(shared);
                 (has_read && self.settle_doubted_notes(shared, pair)).then(|| Vote::Fetching(shared.log.end()))
             }
             Vote::Fetching(end) if shared.salvaged < Salvaged::AsOf(end) && self.may_have_lost_data() => None,
@@ -267,6 +272,11 @@ impl Peers {
             Vote::Confirming(end) => self.is_confirmed(shared, pair, end).then_some(Vote::Whole),
             Vote::Whole => None,
         }
+    }
+
+    /// Beside a peer that has lost data, the node has to read its own old log too.
+    fn awaits_salvage(&self, shared: &Shared) -> bool {
+        shared.salvaged == Salvaged::NotYet && self.may_have_lost_data()
     }
 
     fn unread(&self, pair: Pair, partner: Option<NodeIndex>) -> impl Iterator<Item = NodeIndex> {
@@ -336,9 +346,8 @@ impl Peers {
                 waits.entry(partner).or_insert(WaitCause::Payloads);
             }
         }
-        let is_salvaging = shared.salvaged == Salvaged::NotYet && self.may_have_lost_data();
         let late = self.votes.late.values().map(|(pair, vote)| (pair, vote));
-        for (pair, vote) in self.votes.waiting.iter().chain(late).filter(|(_, vote)| vote.has_read() && !is_salvaging) {
+        for (pair, vote) in self.votes.waiting.iter().chain(late).filter(|(_, vote)| vote.has_read()) {
             let cause =
                 if matches!(vote, Vote::Fetching(_)) { WaitCause::Payloads } else { WaitCause::Acknowledgement };
             let partner = shared.ledger.pledges.given.get(pair);

@@ -74,6 +74,27 @@ fn a_space_that_was_once_dropped_is_salvaged_too() {
     assert_eq!(cluster.read(1, space), Ok(3));
 }
 
+/// Its peers' acknowledgements do not count until they have read it, and they cannot before its salvage has ended.
+#[test]
+fn a_node_that_salvages_beside_pledged_peers_does_not_keep_it_all_in_memory() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    let records = cluster.write(0, space, 300, 100);
+    cluster.write(0, space, 1, 100);
+    cluster.run(seconds(2));
+    cluster.stop_for_long(0);
+    cluster.stop(1);
+    cluster.wipe(2);
+    [(0, 100), (1, 200)].into_iter().for_each(|(node, at)| damage(&cluster, node, &records[at]));
+    (cluster.machines[1].config.recent_bytes, cluster.machines[1].config.scrub_trees_per_s) = (Some(0), 0);
+    (0..3).for_each(|node| cluster.start(node));
+    cluster.until("node 0 salvages", seconds(10), |it| it.status(0).counters.salvaged > 0);
+    cluster.run(seconds(1));
+    assert_eq!(cluster.status(0).unsaved, 0);
+    cluster.until("mended", seconds(30), |it| (0..3).all(|node| is_mended(it, node)));
+    assert_eq!(cluster.agree(space), 301);
+}
+
 /// A start before the pledges would wait for the dead owner.
 #[test]
 fn damage_just_after_an_owners_death_does_not_stop_the_space() {
