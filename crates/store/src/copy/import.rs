@@ -16,14 +16,14 @@ use instep_model::{
 };
 
 use super::{
-    CHANGED, DRAFTS, ENTRIES, Item, LONG, RECORDS, SHOWN, SUMMARY,
+    CHANGED, DRAFTS, ENTRIES, Item, LONG, Label, RECORDS, SHOWN, SUMMARY,
     draft::{Draft, Span},
     histories::{Histories, Moved},
     long::{LongHistories, TypeKey},
     varint_bytes,
 };
 use crate::{
-    Error, Offset, Result, Store, Ties,
+    Error, Offset, Result, Store,
     folder::Folder,
     index::{TableId, counted},
     log::{HEADER_BYTES, put_record},
@@ -99,31 +99,29 @@ pub struct Records {
     links: Vec<u64>,
 }
 
-/// A record in a piece.
-struct Sent<'a> {
-    /// Where it starts in the exporter's log, and the one before it.
-    from: Offset,
-    previous: Option<Offset>,
-    address: &'a [u8],
-    change: &'a [u8],
-    has_large_payload: bool,
-}
+/// A record's label, and its bytes before and after the pointer to the one before it.
+type Sent<'a> = (Label, &'a [u8], &'a [u8]);
 
-impl<'a> Sent<'a> {
-    fn read(input: &mut Reader<'a>) -> Result<Self, Malformed> {
-        let (from, previous) = (input.varint()?, input.varint()?.checked_sub(1));
-        let (address, change) = (counted(input)?, counted(input)?);
-        Ok(Self { from, previous, address, change, has_large_payload: input.byte()? != 0 })
-    }
+fn records_in(piece: &[u8]) -> Result<impl Iterator<Item = Result<Sent<'_>, Malformed>>, Malformed> {
+    let parts = piece.split_last_chunk().and_then(|(rest, len)| {
+        rest.len().checked_sub(u32::from_le_bytes(*len) as usize).map(|bodies_bytes| rest.split_at(bodies_bytes))
+    });
+    let (bodies, labels) = parts.ok_or(Malformed("a piece is shorter than its labels"))?;
+    let (mut bodies, mut labels) = (Reader::new(bodies), Reader::new(labels));
+    Ok(std::iter::from_fn(move || {
+        (!labels.is_empty()).then(|| {
+            let label = Label::decode(&mut labels)?;
+            Ok((label, bodies.slice(label.address_bytes)?, bodies.slice(label.change_bytes)?))
+        })
+    }))
 }
 
 impl Records {
     /// Seals and writes them.
     pub fn write(self) -> io::Result<()> {
         let Self { file, salt, range, sent, links } = self;
-        let (input, mut out) = (&mut Reader::new(&sent), Vec::with_capacity((range.end - range.start) as usize));
-        for link in links {
-            let Sent { address, change, .. } = Sent::read(input).expect("it has been read before");
+        let mut out = Vec::with_capacity((range.end - range.start) as usize);
+        for ((_, address, change), link) in records_in(&sent).into_iter().flatten().flatten().zip(links) {
             let offset = range.start + out.len() as u64;
             put_record(&mut out, salt, offset, offset, |out| {
                 out.extend_from_slice(address);
@@ -208,17 +206,16 @@ impl Import {
     }
 
     fn place_records(&mut self, sent: Bytes) -> Result<Records> {
-        let (input, start, mut links) = (&mut Reader::new(&sent), self.records.len, Vec::new());
-        while !input.is_empty() {
-            links.push(self.place(Sent::read(input)?)?);
-        }
+        let start = self.records.len;
+        let links = records_in(&sent)?.map(|record| self.place(record?)).collect::<Result<_>>()?;
         self.long.spill_if_full(&self.folder, &mut self.entries)?;
         let (file, salt) = (self.records.file.clone(), self.folder.salt);
         Ok(Records { file, salt, range: start..self.records.len, sent, links })
     }
 
     /// Gives a record the next place in the file, and returns its link.
-    fn place(&mut self, Sent { from, previous, address, change, has_large_payload }: Sent<'_>) -> Result<u64> {
+    fn place(&mut self, (label, address, change): Sent<'_>) -> Result<u64> {
+        let Label { from, previous, starts_batch, has_large_payload, .. } = label;
         if plausible(from)? < self.next_from {
             return Err(Error::Invalid("a copy's records are out of order"));
         }
@@ -236,8 +233,7 @@ impl Import {
         self.long.add(&self.folder, created, last, change)?;
         self.payloads.extend(has_large_payload.then_some(last));
         let is_far = last >= self.landmarks.last().map_or(0, |(_, before)| *before) + LANDMARK_BYTES;
-        let starts_batch = || address.first().is_some_and(|kind| !Ties::split(*kind).1.to_previous);
-        self.landmarks.extend((is_far && starts_batch()).then_some((from, last)));
+        self.landmarks.extend((is_far && starts_batch).then_some((from, last)));
         Ok(link)
     }
 

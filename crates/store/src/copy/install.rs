@@ -5,7 +5,7 @@ use std::{ops::Range, sync::Arc};
 use instep_disk::{Job, Ticket};
 use instep_model::{SpaceId, TreeId, TypeName};
 
-use super::{Import, histories::Moved, import::Staged};
+use super::{Import, Item, histories::Moved, import::Staged};
 use crate::{
     Error, Offset, Result, Store, Stub, Summary, Tip,
     index::{TableId, TypeState},
@@ -14,6 +14,8 @@ use crate::{
 };
 
 const MISMATCH: Error = Error::Damaged("a copy's records are not the histories that its entries name");
+/// How many histories are looked up together, so that the processor waits for their memory at the same time.
+const LOOKUPS: usize = 128;
 
 /// A copy whose runs are being written.
 #[derive(Debug)]
@@ -55,13 +57,26 @@ impl Import {
         self.types.iter().flat_map(|(space, types)| types.iter().map(|(ty, staged)| (*space, ty, staged)))
     }
 
+    /// [`Import::for_each_entry`], with the history that each names.
+    fn for_each_history(&self, staged: &Staged, mut each: impl FnMut(Item, Moved) -> Result<()>) -> Result<()> {
+        let mut pass_on = |items: &mut Vec<Item>| {
+            let found: Vec<_> = items.iter().map(|item| self.histories.get(item.last)).collect();
+            items.drain(..).zip(found).try_for_each(|(item, moved)| each(item, moved.ok_or(MISMATCH)?))
+        };
+        let mut items = Vec::with_capacity(LOOKUPS);
+        self.for_each_entry(staged, |item| {
+            items.push(item);
+            if items.len() == LOOKUPS { pass_on(&mut items) } else { Ok(()) }
+        })?;
+        pass_on(&mut items)
+    }
+
     /// The stubs' offsets count from the start of the records, whose place in the log is not yet known.
     fn write_stubs(&self, first_number: u64, run: &mut RunWriter) -> Result<Vec<Written>> {
         let (mut types, mut all_trees, mut value) = (Vec::new(), 0, Vec::new());
         for (number, (.., staged)) in (first_number..).zip(self.staged()) {
             let (mut written, mut trees, mut before) = (Written::default(), 0, None::<TreeId>);
-            self.for_each_entry(staged, |item| {
-                let Moved { created, last, last_bytes, length } = self.histories.get(item.last).ok_or(MISMATCH)?;
+            self.for_each_history(staged, |item, Moved { created, last, last_bytes, length }| {
                 if before.is_some_and(|before| before >= item.id) || item.heads.is_empty() {
                     return Err(MISMATCH);
                 }

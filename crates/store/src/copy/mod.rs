@@ -32,8 +32,8 @@ pub type Mark = [u8; 2];
 /// The folder of the copies that are not yet installed. Opening a store deletes it.
 pub(crate) const DRAFTS: &str = "store/copying";
 
-/// What the items of a piece start with. Records follow: each is its offset, that of the one before it plus 1, the
-/// bytes before that pointer, the bytes after it, and whether its payload is large.
+/// What the items of a piece start with. Records fill the rest of it: their bytes, their [`Label`]s, and the length of
+/// those in four bytes.
 const RECORDS: u8 = 0;
 /// A type, and some of its entries in order of id. They follow those of the last such item.
 const ENTRIES: u8 = 1;
@@ -49,6 +49,35 @@ const LONG: u8 = 5;
 /// How many bytes a varint takes.
 fn varint_bytes(number: u64) -> usize {
     (u64::BITS - (number | 1).leading_zeros()).div_ceil(7) as usize
+}
+
+/// All that the importer needs of a record to give it its place. Labels lie together, so that this reads little memory.
+#[derive(Debug, Clone, Copy)]
+struct Label {
+    /// Where it starts in the exporter's log, and the one before it in its history.
+    from: Offset,
+    previous: Option<Offset>,
+    /// Its bytes before that pointer, and after it.
+    address_bytes: usize,
+    change_bytes: usize,
+    starts_batch: bool,
+    has_large_payload: bool,
+}
+
+impl Label {
+    fn encode(&self, out: &mut Vec<u8>) {
+        let previous = self.previous.map_or(0, |previous| previous.saturating_add(1));
+        let address = (self.address_bytes as u64) << 1 | u64::from(self.starts_batch);
+        let change = (self.change_bytes as u64) << 1 | u64::from(self.has_large_payload);
+        [self.from, previous, address, change].into_iter().for_each(|number| put_varint(out, number));
+    }
+
+    fn decode(input: &mut Reader<'_>) -> Result<Self, Malformed> {
+        let (from, previous) = (input.varint()?, input.varint()?.checked_sub(1));
+        let mut flagged = || input.varint().map(|number| ((number >> 1) as usize, number & 1 == 1));
+        let ((address_bytes, starts_batch), (change_bytes, has_large_payload)) = (flagged()?, flagged()?);
+        Ok(Self { from, previous, address_bytes, change_bytes, starts_batch, has_large_payload })
+    }
 }
 
 /// A tree's entry, on its way.

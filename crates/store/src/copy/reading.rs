@@ -9,9 +9,9 @@ use instep_model::{
     limits,
 };
 
-use super::{ENTRIES, Item, LONG, Mark, RECORDS, varint_bytes};
+use super::{ENTRIES, Item, LONG, Label, Mark, RECORDS, varint_bytes};
 use crate::{
-    Entry, Error, Offset, Result, RootRange, StubRange,
+    Entry, Error, Offset, Result, RootRange, StubRange, Ties,
     index::put_counted,
     log::{HEADER_BYTES, Log},
     record::{Address, CHANGE, Link, put_type},
@@ -41,6 +41,8 @@ pub(super) struct Pieces {
     mark: Mark,
     done: Vec<Bytes>,
     open: Vec<u8>,
+    /// Those of the records in `open`.
+    labels: Vec<u8>,
     /// The last records of the histories that the entries name, or all records of those that were walked.
     pub offsets: Vec<Offset>,
     /// How many changes those entries count.
@@ -57,13 +59,15 @@ impl std::fmt::Debug for Pieces {
 
 impl Pieces {
     pub fn new(mark: Mark) -> Self {
-        Self { mark, done: Vec::new(), open: Vec::new(), offsets: Vec::new(), changes: 0, payloads: Vec::new() }
+        let (done, open, labels, offsets, payloads) = Default::default();
+        Self { mark, done, open, labels, offsets, changes: 0, payloads }
     }
 
     /// The piece to which the next item goes. One that is new begins with `start`.
     pub fn out(&mut self, start: &[u8]) -> &mut Vec<u8> {
-        if self.open.len() >= PIECE_BYTES {
-            self.done.push(std::mem::replace(&mut self.open, Vec::with_capacity(PIECE_BYTES + (32 << 10))).into());
+        if self.open.len() + self.labels.len() >= PIECE_BYTES {
+            self.close();
+            self.open.reserve_exact(PIECE_BYTES + (32 << 10));
         }
         if self.open.is_empty() {
             self.open.extend_from_slice(&self.mark);
@@ -96,8 +100,18 @@ impl Pieces {
         put_counted(out, bytes);
     }
 
-    pub fn finish(self) -> impl Iterator<Item = Bytes> {
-        self.done.into_iter().chain((!self.open.is_empty()).then(|| self.open.into()))
+    fn close(&mut self) {
+        if !self.labels.is_empty() {
+            let len = self.labels.len() as u32;
+            self.open.append(&mut self.labels);
+            self.open.extend_from_slice(&len.to_le_bytes());
+        }
+        self.done.extend((!self.open.is_empty()).then(|| std::mem::take(&mut self.open).into()));
+    }
+
+    pub fn finish(mut self) -> impl Iterator<Item = Bytes> {
+        self.close();
+        self.done.into_iter()
     }
 }
 
@@ -186,14 +200,19 @@ impl Reading {
             pieces.payloads.extend(Entry::decode(body, origin, offset, end));
         }
         let out = pieces.out(&[RECORDS]);
-        put_varint(out, offset);
-        put_varint(out, parts.previous.map_or(0, |previous| previous.saturating_add(1)));
-        put_varint(out, (1 + varint_bytes(self.tag) + parts.address.len()) as u64);
         out.push(parts.kind);
         put_varint(out, self.tag);
         out.extend_from_slice(parts.address);
-        put_counted(out, parts.change);
-        out.push(parts.has_large_payload.into());
+        out.extend_from_slice(parts.change);
+        let label = Label {
+            from: offset,
+            previous: parts.previous,
+            address_bytes: 1 + varint_bytes(self.tag) + parts.address.len(),
+            change_bytes: parts.change.len(),
+            starts_batch: !Ties::split(parts.kind).1.to_previous,
+            has_large_payload: parts.has_large_payload,
+        };
+        label.encode(&mut pieces.labels);
     }
 
     pub fn read_listed(&self, log: &Log, offsets: &[Offset]) -> Result<Pieces> {
