@@ -1,10 +1,11 @@
 //! The types that have trees, each under a number that is never used again, with its summary and digest.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, OnceLock},
 };
 
+use foldhash::HashMap;
 use instep_model::{
     Digest, SpaceId, TreeId, TypeName,
     codec::{Reader, put_varint},
@@ -17,6 +18,9 @@ use crate::{
     plausible,
     record::{put_type, read_type},
 };
+
+/// Every commit goes through the table of its edited types, so that keeps no room for more than these.
+const USUAL_EDITS: usize = 256;
 
 /// What the store keeps up to date about a type. Always in memory.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -149,19 +153,25 @@ impl TypeState {
     }
 }
 
+/// Every change looks its type up several times, so that is done in hash tables. Whatever is listed comes in order.
 #[derive(Debug, Default)]
 pub struct Catalog {
-    numbers: BTreeMap<SpaceId, BTreeMap<TypeName, u64>>,
-    states: BTreeMap<u64, Box<TypeState>>,
+    numbers: HashMap<SpaceId, HashMap<TypeName, u64>>,
+    states: HashMap<u64, Box<TypeState>>,
+    /// The same numbers, by name and by themselves.
+    by_name: BTreeMap<SpaceId, BTreeMap<TypeName, u64>>,
+    by_number: BTreeSet<u64>,
     /// How each type that has uncommitted changes was before them.
-    undo: BTreeMap<u64, Option<Box<TypeState>>>,
+    undo: HashMap<u64, Option<Box<TypeState>>>,
 }
 
 impl Catalog {
+    #[inline]
     pub fn number(&self, space: SpaceId, ty: &TypeName) -> Option<u64> {
         self.numbers.get(&space)?.get(ty).copied()
     }
 
+    #[inline]
     pub fn get(&self, number: u64) -> Option<&TypeState> {
         self.states.get(&number).map(|state| &**state)
     }
@@ -185,40 +195,45 @@ impl Catalog {
 
     fn replace(&mut self, number: u64, state: Option<Box<TypeState>>) -> Option<Box<TypeState>> {
         let before = self.states.remove(&number);
+        self.by_number.remove(&number);
         if let Some(before) = &before
             && let Some(types) = self.numbers.get_mut(&before.space)
             && types.get(&before.ty) == Some(&number)
         {
             types.remove(&before.ty);
+            self.by_name.entry(before.space).and_modify(|types| _ = types.remove(&before.ty));
             if types.is_empty() {
                 self.numbers.remove(&before.space);
+                self.by_name.remove(&before.space);
             }
         }
         if let Some(state) = state {
             self.numbers.entry(state.space).or_default().insert(state.ty.clone(), number);
+            self.by_name.entry(state.space).or_default().insert(state.ty.clone(), number);
+            self.by_number.insert(number);
             self.states.insert(number, state);
         }
         before
     }
 
     pub fn spaces(&self) -> impl Iterator<Item = SpaceId> {
-        self.numbers.keys().copied()
+        self.by_name.keys().copied()
     }
 
     /// A space's types, by name.
     pub fn types(&self, space: SpaceId) -> impl Iterator<Item = (u64, &TypeState)> {
-        let numbers = self.numbers.get(&space).into_iter().flat_map(BTreeMap::values);
+        let numbers = self.by_name.get(&space).into_iter().flat_map(BTreeMap::values);
         numbers.filter_map(|&number| Some((number, self.get(number)?)))
     }
 
     /// The types from number `first` on.
     pub fn from(&self, first: u64) -> impl DoubleEndedIterator<Item = (u64, &TypeState)> {
-        self.states.range(first..).map(|(&number, state)| (number, &**state))
+        self.by_number.range(first..).filter_map(|&number| Some((number, self.get(number)?)))
     }
 
-    /// The types that have uncommitted changes.
+    /// The types that have uncommitted changes, in order.
     pub fn edited(&self) -> Vec<u64> {
-        self.undo.keys().copied().collect()
+        in_order(self.undo.keys())
     }
 
     /// A hash that is in memory, for work that leaves its value as it is.
@@ -236,11 +251,19 @@ impl Catalog {
 
     pub fn commit(&mut self) {
         self.undo.clear();
+        self.undo.shrink_to(USUAL_EDITS);
     }
 
     pub fn rollback(&mut self) {
-        while let Some((number, before)) = self.undo.pop_last() {
+        for number in self.edited().into_iter().rev() {
+            let before = self.undo.remove(&number).flatten();
             self.replace(number, before);
         }
     }
+}
+
+pub fn in_order<'a>(numbers: impl Iterator<Item = &'a u64>) -> Vec<u64> {
+    let mut numbers = Vec::from_iter(numbers.copied());
+    numbers.sort_unstable();
+    numbers
 }

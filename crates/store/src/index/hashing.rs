@@ -50,7 +50,8 @@ impl Lot {
 /// The sum of its parts.
 #[derive(Debug, Clone, Default)]
 pub struct LazyHash {
-    known: SetHash,
+    /// Shared with the copy that a rollback would bring back.
+    known: Arc<SetHash>,
     lots: Vec<Arc<Lot>>,
     loose: Vec<Term>,
     /// The loose terms of trees that enter with many heads. Such a tree is hashed once, however often it changes.
@@ -59,13 +60,16 @@ pub struct LazyHash {
 
 impl From<SetHash> for LazyHash {
     fn from(known: SetHash) -> Self {
-        Self { known, ..Self::default() }
+        Self { known: known.into(), lots: Vec::new(), loose: Vec::new(), crowded: BTreeMap::new() }
     }
 }
 
 impl LazyHash {
     /// Notes the replacement of a stub.
     pub fn replace_later(&mut self, old: Option<&Stub>, new: Option<&Stub>) {
+        if self.loose.capacity() == 0 {
+            self.loose.reserve(self.lots.last().map_or(0, |last| 2 * last.terms.len()));
+        }
         self.note(old, new, |hash, stub, enters| {
             hash.loose.push(Term { tree: stub.id, heads: stub.known.clone(), enters });
         });
@@ -77,7 +81,8 @@ impl LazyHash {
             old,
             new,
             |hash, Stub { id, known, .. }, enters| {
-                if enters { hash.known.insert(id, known) } else { hash.known.remove(id, known) }
+                let sum = Arc::make_mut(&mut hash.known);
+ if enters { sum.insert(id, known) } else { sum.remove(id, known) }
             },
         );
     }
@@ -106,7 +111,7 @@ impl LazyHash {
 
     /// Makes a lot of the loose terms, for a job, and takes in the lots that have been worked out.
     pub fn hand_out(&mut self) -> Option<Arc<Lot>> {
-        self.lots.retain(|lot| lot.sum.get().inspect(|sum| self.known.add(sum)).is_none());
+        self.lots.retain(|lot| lot.sum.get().inspect(|sum| Arc::make_mut(&mut self.known).add(sum)).is_none());
         let terms = Some(self.take_loose()).filter(|terms| !terms.is_empty())?;
         self.lots.push(Arc::new(Lot { terms, sum: OnceLock::new() }));
         self.lots.last().cloned()
@@ -115,18 +120,19 @@ impl LazyHash {
     /// Works out the loose terms here.
     pub fn add_loose(&mut self) {
         let terms = self.take_loose();
-        add_terms(&mut self.known, &terms);
+        add_terms(Arc::make_mut(&mut self.known), &terms);
     }
 
     /// Works out all that is missing.
     pub fn finish(&mut self) -> &mut SetHash {
         self.add_loose();
-        self.lots.drain(..).for_each(|lot| self.known.add(lot.sum()));
-        &mut self.known
+        let known = Arc::make_mut(&mut self.known);
+        self.lots.drain(..).for_each(|lot| known.add(lot.sum()));
+        known
     }
 
     pub fn value(&self) -> SetHash {
-        let mut sum = self.known.clone();
+        let mut sum = SetHash::clone(&self.known);
         self.lots.iter().for_each(|lot| sum.add(lot.sum()));
         add_terms(&mut sum, &self.loose);
         self.crowded.iter().for_each(|(tree, heads)| sum.insert(tree, heads));

@@ -16,14 +16,12 @@ mod recent;
 mod root_range;
 mod roots;
 
-use std::{
-    collections::BTreeSet,
-    sync::{Arc, Mutex, OnceLock, atomic::AtomicBool},
-};
+use std::sync::{Arc, Mutex, OnceLock, atomic::AtomicBool};
 
-use catalog::{Catalog, moves_digest};
+use catalog::{Catalog, in_order, moves_digest};
 pub use catalog::{Recount, Summary, Tally, TypeState};
 use crowded::Crowded;
+use foldhash::HashSet;
 use hashing::LazyHash;
 use instep_model::{Prefix, SetHash, SpaceId, TreeId, TypeName};
 use jobs::{Cleanup, Jobs};
@@ -130,7 +128,7 @@ pub struct Index {
     draft: Draft,
     uncommitted: Uncommitted,
     /// The types whose stored state is out of date, and the stubs written since it was not.
-    unsettled: BTreeSet<u64>,
+    unsettled: HashSet<u64>,
     unsettled_stubs: usize,
     jobs: Jobs,
     /// Raised when a damaged block or hash is first met.
@@ -413,7 +411,7 @@ impl Index {
     }
 
     fn store_catalog(&mut self) {
-        for number in self.unsettled.clone() {
+        for number in in_order(self.unsettled.iter()) {
             let hash = self.catalog.hash_mut(number).map(|hash| hash.finish().to_bytes());
             let Some(encoded) = self.catalog.get(number).map(TypeState::encode) else { continue };
             self.put(TableId::Meta, &Section::Type.key(number), Some(&encoded));
