@@ -17,14 +17,14 @@ use std::{
 
 use gathering::{Gathered, Gathering};
 use instep_model::{ChangeId, DeviceId, Payload, SpaceId, TypeName};
-use instep_store::{Found, Offset, Result, Tip};
+use instep_store::{Found, Offset, Result};
 use instep_wire::{ConnId, Now, Offered, PayloadKey, Record, Refusal, RequestId, ShortName, ToDevice, Verdict};
 use uploads::{Parked, Uploads};
 
 use crate::{
-    foresight::Foresight,
+    foresight::{Foresight, TURNS_AHEAD},
     incoming::{Offer, Part},
-    log::{BATCH_BYTES, Plan},
+    log::{BATCH_BYTES, Basis, News, Plan},
     message::{Batch, Message},
     payloads::Payloads,
     peers::{Peers, Round},
@@ -37,6 +37,8 @@ const WAITING_BYTES: usize = 128 << 20;
 const CONN_WAITING_BYTES: usize = 32 << 20;
 /// What a waiting change takes in memory, apart from its record.
 const WAITING_OVERHEAD_BYTES: usize = 400;
+/// The fewest offers of a space that are looked up ahead, however long they are.
+const OFFERS_AHEAD: usize = 2;
 /// How long an offer waits with no second owner in sight.
 const QUORUM_WAIT: Duration = Duration::from_secs(1);
 /// How long it waits behind a backlog.
@@ -83,7 +85,7 @@ struct Load {
 
 enum Outcome<'a> {
     /// These of its changes are new, and may be logged once two owners hold their payloads.
-    Log(Vec<(&'a Record, Tip)>),
+    Log(News<'a>),
     /// To be said once the log as it is now is saved.
     Then(Verdict),
     /// To be said at once.
@@ -163,7 +165,7 @@ impl Intake {
             peers.pace.offers_overlap(shared.now, offered.records.len(), self.waiting.is_empty());
         }
         let round = peers.begin_saving_round(space);
-        let foresight = shared.scouts.send(&shared.log.store, space, offered.records.iter());
+        let foresight = Foresight::default();
         let waiting = Waiting { conn, offered, foresight, cost, round, since: shared.now };
         self.waiting.entry(space).or_default().push_back(waiting);
     }
@@ -201,6 +203,7 @@ impl Intake {
                     false => answer_all(shared, conn, space, &offered, Verdict::Unavailable),
                 }
             }
+            look_ahead(shared, space, &mut queue, share);
             if !queue.is_empty() {
                 shared.busy |= budget == 0;
                 self.waiting.insert(space, queue);
@@ -218,14 +221,14 @@ impl Intake {
         payloads: &mut Payloads,
         conn: ConnId,
         space: SpaceId,
-        (offered, mut foresight): (&Offered, Foresight),
+        (offered, foresight): (&Offered, Foresight),
         are_payloads_held: bool,
     ) {
         let (mut later, mut at_once, mut done) = (Vec::new(), Vec::new(), 0);
         let mut run = Run { space, start: shared.log.end(), records: Vec::new() };
         for batch in offered.batches() {
-            let (store, coming) = (&shared.log.store, |at: usize| offered.records[done + at..].iter());
-            let plan = shared.log.plan(space, batch, |at| foresight.prepare(store, space, done + at, coming(at)));
+            shared.log.warm(space, done, offered.records[done..].iter());
+            let plan = shared.log.plan(space, batch, foresight.from(done));
             done += batch.len();
             let outcome = plan.and_then(|plan| self.decide(shared, conn, space, plan));
             match outcome.unwrap_or(Outcome::Now(Verdict::Unavailable)) {
@@ -257,7 +260,7 @@ impl Intake {
             // A repeat is answered as the first offer was, even if its author has been revoked since.
             Plan::Fits(new) if new.is_empty() => return Ok(Outcome::Then(Verdict::Saved)),
             Plan::Fits(new) => (new, None),
-            Plan::Orphan(record) => (Vec::new(), Some(record)),
+            Plan::Orphan(record) => (News::new(), Some(record)),
         };
         let records = || new.iter().map(|(record, _)| *record).chain(orphan);
         let admin = shared.ledger.layout.map.admin;
@@ -333,7 +336,7 @@ impl Intake {
         for Parked { conn, space, records, .. } in self.uploads.held(&mut payloads.fetcher, key, link, is_current) {
             let mut batch = Offered::default();
             batch.push(records);
-            self.log(shared, payloads, conn, space, (&batch, Foresight::Nothing), true);
+            self.log(shared, payloads, conn, space, (&batch, Foresight::default()), true);
         }
     }
 
@@ -396,6 +399,20 @@ impl Intake {
     }
 }
 
+/// Has jobs look up the trees of the offers that the next turns will take, which each take about `share` changes, or one offer.
+fn look_ahead(shared: &mut Shared, space: SpaceId, queue: &mut VecDeque<Waiting>, share: usize) {
+    let mut left = TURNS_AHEAD * share;
+    for (at, Waiting { offered, foresight, .. }) in queue.iter_mut().enumerate() {
+        if left == 0 && at >= OFFERS_AHEAD {
+            break;
+        }
+        left = left.saturating_sub(offered.records.len());
+        if foresight.is_wanting(&shared.log.store) {
+            *foresight = shared.scouts.send(&shared.log.store, space, &offered.records);
+        }
+    }
+}
+
 /// Tells a device which of some changes are heads in the index, and so saved. It needs no round: the device offers the
 /// others, and then gets the full answer.
 pub(crate) fn recall(
@@ -426,7 +443,7 @@ struct Run {
 
 impl Run {
     /// Logs the new changes of a batch. Several are shipped as a run of their own.
-    fn log(&mut self, shared: &mut Shared, new: &[(&Record, Tip)]) -> Result<()> {
+    fn log(&mut self, shared: &mut Shared, new: &[(&Record, Basis)]) -> Result<()> {
         let is_whole = new.len() > 1;
         if is_whole {
             self.end(shared, false);

@@ -4,11 +4,13 @@ use std::collections::{BTreeSet, VecDeque};
 
 use foldhash::HashMap;
 use instep_model::{Change, ChangeId, TreeId, TypeName};
-use instep_store::{Logged, Offset};
+use instep_store::{Logged, Offset, Prior};
 
 #[derive(Default)]
 pub(crate) struct Unsaved {
     changes: VecDeque<Logged>,
+    /// For each change, what the index had of its tree when it was logged, unless it followed an unsaved one.
+    priors: VecDeque<Option<Prior>>,
     /// How many changes have left. The change at `changes[at]` has the number `left + at`.
     left: usize,
     /// The number of each tree's last change. Trees whose changes have all left are swept out in bulk, which is
@@ -23,7 +25,7 @@ pub(crate) struct Unsaved {
 }
 
 impl Unsaved {
-    pub fn push(&mut self, logged: Logged, change: &Change) {
+    pub fn push(&mut self, logged: Logged, prior: Option<&Prior>, change: &Change) {
         if logged.ty.is_members() {
             self.of_members.push_back(change.clone());
         }
@@ -33,15 +35,15 @@ impl Unsaved {
             self.earlier.insert(earlier.id, number);
         }
         self.changes.push_back(logged);
+        self.priors.push_back(prior.cloned());
     }
 
     /// Forgets the first `count` changes. `of_members` is given those among them that change the members.
-    pub fn drop_first(&mut self, count: usize, mut of_members: impl FnMut(Change)) {
-        for logged in self.changes.drain(..count) {
-            if logged.ty.is_members() {
-                self.of_members.pop_front().into_iter().for_each(&mut of_members);
-            }
-        }
+    pub fn drop_first(&mut self, count: usize, of_members: impl FnMut(Change)) {
+        let members = self.changes.range(..count).filter(|logged| logged.ty.is_members());
+        self.of_members.drain(..members.take(self.of_members.len()).count()).for_each(of_members);
+        self.changes.drain(..count);
+        self.priors.drain(..count);
         self.left += count;
         if self.newest.len() > 2 * self.changes.len() {
             self.newest.retain(|_, number| *number >= self.left);
@@ -53,6 +55,10 @@ impl Unsaved {
 
     pub fn changes(&self) -> &VecDeque<Logged> {
         &self.changes
+    }
+
+    pub fn prior(&self, at: usize) -> Option<&Prior> {
+        self.priors.get(at)?.as_ref()
     }
 
     pub fn of_members(&self) -> impl Iterator<Item = &Change> {
@@ -89,6 +95,7 @@ impl Unsaved {
     /// Frees the memory that a burst has left unused.
     pub fn shrink(&mut self) {
         self.changes.shrink_to(2 * self.changes.len());
+        self.priors.shrink_to(2 * self.priors.len());
         self.newest.shrink_to(2 * self.newest.len());
         self.earlier.shrink_to(2 * self.earlier.len());
     }

@@ -8,24 +8,18 @@
 
 mod writers;
 
-use std::{
-    collections::BTreeMap,
-    fs,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 use instep_model::Role;
 use instep_net::{Client, ClusterFolder, read_cluster, read_key};
 use instep_server::testing::{TestCluster, block_on};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use writers::{Writer, each, summary};
+use writers::{Writer, each, summary, thread_times_s};
 
 /// There is a writer for each space, and at least this many.
 const FEWEST_WRITERS: usize = 24;
 /// The k-th object is edited in proportion to 1 / k to this power.
 const SKEW: f64 = 0.6;
-/// The unit of a thread's times in `/proc`.
-const TICK_S: f64 = 0.01;
 
 /// As in `instep`.
 #[global_allocator]
@@ -82,17 +76,4 @@ fn start_cluster() -> TestCluster {
     (0..3).for_each(|node| cluster.restart_with(node, |options| options.threads = 8.try_into().expect("not zero")));
     cluster.wait_ready();
     cluster
-}
-
-/// How long the nodes' living threads have run, by their names, where the system tells.
-fn thread_times_s() -> BTreeMap<String, f64> {
-    let mut times = BTreeMap::new();
-    for task in fs::read_dir("/proc/self/task").into_iter().flatten().flatten() {
-        let stat = fs::read_to_string(task.path().join("stat")).unwrap_or_default();
-        if let Some((name, fields)) = stat.split_once("(instep-").and_then(|(_, rest)| rest.split_once(") ")) {
-            let ticks: f64 = fields.split(' ').skip(11).take(2).filter_map(|ticks| ticks.parse::<f64>().ok()).sum();
-            *times.entry(name.to_owned()).or_default() += ticks * TICK_S;
-        }
-    }
-    times
 }

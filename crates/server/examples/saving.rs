@@ -10,7 +10,6 @@
 mod writers;
 
 use std::{
-    fs,
     sync::atomic::{AtomicBool, Ordering},
     thread,
     time::{Duration, Instant},
@@ -18,7 +17,7 @@ use std::{
 
 use instep_model::{Role, SpaceId};
 use instep_server::testing::{TestCluster, block_on, wait_for};
-use writers::{Writer, each, summary};
+use writers::{Writer, each, summary, thread_times_s};
 
 const WRITERS: usize = 12;
 const CHANGES_PER_OBJECT: usize = 3;
@@ -85,15 +84,13 @@ fn main() {
 
     let digest = cluster.agreed_digest(space);
     cluster.wipe(wiped);
-    let peers_time_s = |cluster: &TestCluster| core_time_s(cluster, first) + core_time_s(cluster, restarted);
-    let (began, peers_before) = (Instant::now(), peers_time_s(&cluster));
+    let (began, before) = (Instant::now(), saving_time_s());
     start(&mut cluster, wiped);
     while !cluster.status(wiped).ready || cluster.space(wiped, space).is_none_or(|it| it.digest != digest) {
         thread::sleep(Duration::from_millis(10));
     }
     let took = began.elapsed().as_secs_f64();
-    let (own, peers) = (core_time_s(&cluster, wiped), peers_time_s(&cluster) - peers_before);
-    println!("refill of an empty node: {took:.1} s; {own:.2} s of its core thread, {peers:.2} s of its peers'");
+    println!("refill of an empty node: {took:.1} s; {:.2} s of the saving threads", saving_time_s() - before);
 
     thread::scope(|scope| {
         let load = scope.spawn(|| play(3, &[first, restarted], steady));
@@ -120,11 +117,11 @@ fn measure(name: &str, cluster: &TestCluster, space: SpaceId, play: impl FnOnce(
     let totals = || {
         let of_node = |node| {
             let counters = cluster.status(node).counters;
-            let counts = [counters.saved, counters.shipped_bytes, counters.log_syncs];
-            [counts[0] as f64, counts[1] as f64, counts[2] as f64, core_time_s(cluster, node)]
+            [counters.saved, counters.shipped_bytes, counters.log_syncs]
         };
         let nodes = cluster.map().owners(&space).map(usize::from).map(of_node);
-        [0, 1, 2, 3].map(|figure| nodes.iter().map(|node| node[figure]).sum::<f64>())
+        let [saved, shipped, syncs] = [0, 1, 2].map(|figure| nodes.iter().map(|node| node[figure] as f64).sum());
+        [saved, shipped, syncs, saving_time_s()]
     };
     let (before, began) = (totals(), Instant::now());
     let waits = play();
@@ -134,15 +131,14 @@ fn measure(name: &str, cluster: &TestCluster, space: SpaceId, play: impl FnOnce(
     let [saved, shipped, syncs, core_s] = [0, 1, 2, 3].map(|figure| after[figure] - before[figure]);
     println!("saved {saved} changes {name}: {:.0}/s; {}", saved / took, summary(waits));
     println!(
-        "  each change: {:.0} bytes shipped, {:.1} µs of each core thread; each node: {:.0} fsyncs/s",
+        "  each change: {:.0} bytes shipped, {:.1} µs of each saving thread; each node: {:.0} fsyncs/s",
         shipped / saved,
         1e6 * core_s / 3.0 / saved,
         syncs / 3.0 / took
     );
 }
 
-/// How long a node's core thread has run, where the system tells.
-fn core_time_s(cluster: &TestCluster, node: usize) -> f64 {
-    let stats = cluster.server(node).inspect(|_| fs::read_to_string("/proc/thread-self/schedstat").ok()).flatten();
-    stats.and_then(|stats| stats.split(' ').next()?.parse().ok()).unwrap_or(f64::NAN) / 1e9
+/// How long the running nodes' saving threads have run, together.
+fn saving_time_s() -> f64 {
+    thread_times_s().remove("saving").unwrap_or(f64::NAN)
 }

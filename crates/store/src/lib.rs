@@ -38,7 +38,7 @@ pub use error::{Damage, Error, Result};
 pub use folder::{Config, Layout};
 pub use harm::{Half, Harm};
 pub use history::StoredChange;
-pub use index::{FSYNC_JOB, Foreseen, LookAhead, RootRange, RootSeeker, StubRange, Summary, TreesAhead};
+pub use index::{FSYNC_JOB, Foreseen, LookAhead, Prior, RootRange, RootSeeker, StubRange, Summary, TreesAhead};
 pub use lacking::{Lacking, Stretch};
 pub use node_log::{DurableLog, WARMED_TREES};
 pub use places::Fit;

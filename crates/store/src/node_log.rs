@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use instep_disk::Job;
-use instep_model::{Change, Prefix, Root, SpaceId, TreeId, TypeName};
+use instep_model::{Change, Root, SpaceId, TreeId, TypeName};
 use smallvec::SmallVec;
 
 use crate::{
@@ -254,20 +254,15 @@ impl Store {
 
     /// Speeds up looking up these trees next. It changes nothing, and is worth it for up to [`WARMED_TREES`].
     pub fn warm_lookups<'a>(&self, space: SpaceId, trees: impl Iterator<Item = (&'a TypeName, TreeId)>) {
-        self.warm_stubs(&self.ranks(space, trees), false);
+        self.index.table(TableId::Stubs).warm(&self.ranks(space, trees), false);
     }
 
     /// The same, for [`Store::index_change`] of changes of one space.
     pub fn warm_indexing<'a>(&self, space: SpaceId, changes: impl Iterator<Item = &'a Logged> + Clone) {
         let name = |logged: &'a Logged| (&logged.ty, logged.tree);
-        self.warm_stubs(&self.ranks(space, changes.clone().map(name)), true);
+        self.index.table(TableId::Stubs).warm(&self.ranks(space, changes.clone().map(name)), true);
         let firsts = changes.filter(|logged| logged.root.is_some());
         self.index.table(TableId::Roots).warm(&self.ranks(space, firsts.map(name)), true);
-    }
-
-    fn warm_stubs(&self, ranks: &[u128], inserting: bool) {
-        self.index.warm_recent(ranks.iter().map(|rank| Prefix(*rank as u64)));
-        self.index.table(TableId::Stubs).warm(ranks, inserting);
     }
 
     /// The first 16 bytes of the keys of those trees whose types exist.
@@ -312,7 +307,7 @@ impl Store {
         if let Some(root) = &first.root {
             self.put_root(number, id, root, old.is_some())?;
         }
-        self.index.put_stub(number, id, old.as_ref(), Some(new))
+        self.index.advance_stub(number, id, old.as_ref(), Some(new))
     }
 
     /// The root that a node logged with a tree's first change.
@@ -339,9 +334,10 @@ impl Store {
     /// On a node: empties the index and the metadata, and keeps the log.
     pub fn reset_index(&mut self) -> Result<()> {
         self.node_log()?;
-        let era = self.index.era;
+        let (era, revision) = (self.index.era, self.index.revision);
         self.index = Index::create(&self.index.folder, self.index.commits.end())?;
         self.index.era += era + 1;
+        self.index.revision += revision + 1;
         self.node_log()?.marked = 0;
         (self.backlog, self.suspects, self.scrub) = Default::default();
         Ok(())

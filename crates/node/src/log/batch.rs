@@ -4,39 +4,44 @@
 
 use foldhash::HashSet;
 use instep_model::{ChangeId, SpaceId, TreeId, TypeName};
-use instep_store::{Error, Offset, Result, Ties, Tip};
+use instep_store::{Error, Foreseen, Offset, Result, Ties, Tip};
 use instep_wire::{BootId, Record};
 
-use super::{Log, Placed};
+use smallvec::SmallVec;
+
+use super::{Basis, Log, Placed};
+use crate::foresight::name;
 
 /// How a batch relates to the log.
 pub(crate) enum Plan<'a> {
-    /// The changes that are not held, each with its tree's tip from before the batch.
-    Fits(Vec<(&'a Record, Tip)>),
+    /// The changes that are not held, each with what it could follow before the batch.
+    Fits(News<'a>),
     /// This change lacks a parent.
     Orphan(&'a Record),
 }
 
+/// Most batches are one change.
+pub(crate) type News<'a> = SmallVec<[(&'a Record, Basis); 1]>;
+
 type Name<'a> = (&'a TypeName, TreeId);
 
-fn name(record: &Record) -> Name<'_> {
-    (&record.ty, record.change.tree())
-}
-
 impl Log {
-    /// Places a batch, parents first, and changes nothing. `before_each` is told the index of the change that is next.
-    pub fn plan<'a>(
-        &self,
-        space: SpaceId,
-        batch: &'a [Record],
-        mut before_each: impl FnMut(usize),
-    ) -> Result<Plan<'a>> {
-        let (mut new, mut ids) = (Vec::new(), HashSet::<(Name<'_>, ChangeId)>::default());
+    /// Places a batch, parents first, and changes nothing. The trees of its changes may have been `foreseen`.
+    pub fn plan<'a>(&self, space: SpaceId, batch: &'a [Record], foreseen: &[Option<Foreseen>]) -> Result<Plan<'a>> {
+        let foreseen = |at: usize| foreseen.get(at).and_then(Option::as_ref);
+        if let [record] = batch {
+            return Ok(match self.place(space, record, foreseen(0))? {
+                Placed::Held => Plan::Fits(News::new()),
+                Placed::New(basis) => Plan::Fits([(record, basis)].into()),
+                Placed::Orphan => Plan::Orphan(record),
+            });
+        }
+        let (mut new, mut ids) = (News::new(), HashSet::<(Name<'_>, ChangeId)>::default());
         for (at, record) in batch.iter().enumerate() {
-            before_each(at);
+            self.warm(space, at, batch[at..].iter());
             let ((ty, tree), parents) = (name(record), &record.change.parents);
             let is_new = |id: &ChangeId| ids.contains(&((ty, tree), *id));
-            let tip = if is_new(&record.change.id()) {
+            let basis = if is_new(&record.change.id()) {
                 continue;
             } else if parents.iter().any(is_new) {
                 let older: Vec<_> = parents.iter().filter(|id| !is_new(id)).copied().collect();
@@ -45,18 +50,16 @@ impl Log {
                 {
                     return Ok(Plan::Orphan(record));
                 }
-                Tip::default()
+                Basis::Unsaved(Tip::default())
             } else {
-                match self.place(space, record)? {
+                match self.place(space, record, foreseen(at))? {
                     Placed::Held => continue,
-                    Placed::New(tip) => tip,
+                    Placed::New(basis) => basis,
                     Placed::Orphan => return Ok(Plan::Orphan(record)),
                 }
             };
-            if at + 1 < batch.len() {
-                ids.insert(((ty, tree), record.change.id()));
-            }
-            new.push((record, tip));
+            ids.insert(((ty, tree), record.change.id()));
+            new.push((record, basis));
         }
         Ok(Plan::Fits(new))
     }
@@ -66,14 +69,15 @@ impl Log {
     pub fn append_batch(
         &mut self,
         space: SpaceId,
-        new: &[(&Record, Tip)],
+        new: &[(&Record, Basis)],
         via: Option<BootId>,
         mut logged: impl FnMut(&Record, Offset),
     ) -> Result<()> {
         let batch_start = self.end();
         for (at, (record, planned)) in new.iter().enumerate() {
-            let newest = self.unsaved.get(&space).filter(|_| at > 0).and_then(|it| it.newest(&record.change.tree()));
-            let moved = newest.filter(|it| it.end > batch_start && it.ty == record.ty).map(|it| it.tip.clone());
+            let newest = (at > 0).then(|| self.unsaved.get(&space)?.newest(&record.change.tree())).flatten();
+            let moved =
+                newest.filter(|it| it.end > batch_start && it.ty == record.ty).map(|it| Basis::Unsaved(it.tip.clone()));
             let (start, ties) = (self.end(), Ties::within(at, new.len()));
             match self.append_tied(space, record, moved.as_ref().unwrap_or(planned), via, ties) {
                 Ok(()) => logged(record, start),

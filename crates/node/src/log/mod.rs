@@ -9,13 +9,17 @@ pub(crate) mod replay;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map};
 
-pub(crate) use batch::Plan;
+pub(crate) use batch::{News, Plan};
+use foldhash::HashMap;
 use instep_model::{Body, Change, ChangeId, DeviceId, Heads, Members, SpaceId, TreeId, TypeName, limits};
-use instep_store::{self as store, Built, Fit, Installed, Logged, Offset, Result, Store, Ties, Tip, WARMED_TREES};
+use instep_store::{
+    self as store, Built, Fit, Foreseen, Installed, Logged, Offset, Prior, Result, Store, Ties, Tip, WARMED_TREES,
+};
 use instep_wire::{BootId, Position, Record};
 use lately::Lately;
 
 use crate::{
+    foresight,
     message::{Batch, TreeName},
     peers::Spliced,
     share::fair_share,
@@ -33,15 +37,29 @@ pub(crate) const BATCH_BYTES: usize = 256 << 10;
 /// The fewest of a space's saved changes that one commit takes, however many spaces there are.
 const LEAST_SHARE: usize = 64;
 /// What an unsaved change takes in memory at most, with spare capacity.
-const UNSAVED_OVERHEAD_BYTES: u64 = 700;
+const UNSAVED_OVERHEAD_BYTES: u64 = 1100;
 
 /// How a change relates to the log.
 pub(crate) enum Placed {
     Held,
-    /// It can follow this tip.
-    New(Tip),
+    New(Basis),
     /// A parent is missing.
     Orphan,
+}
+
+/// What a new change can follow.
+pub(crate) enum Basis {
+    Saved(Prior),
+    Unsaved(Tip),
+}
+
+impl Basis {
+    fn tip(&self) -> &Tip {
+        match self {
+            Self::Saved(prior) => prior.tip(),
+            Self::Unsaved(tip) => tip,
+        }
+    }
 }
 
 /// A run of the log that holds one space's changes, as it is shipped.
@@ -74,7 +92,10 @@ pub(crate) struct Membership {
 pub(crate) struct Log {
     pub store: Store,
     admin: DeviceId,
-    unsaved: BTreeMap<SpaceId, Unsaved>,
+    /// Whatever depends on their order sorts them.
+    unsaved: HashMap<SpaceId, Unsaved>,
+    /// Emptied ones. A busy space would grow its own anew for every round.
+    spare: Vec<Unsaved>,
     unsaved_bytes: u64,
     /// How many changes have been logged since the last call of [`Log::reveal`].
     /// A turn takes whole batches, which can be large, and the index must not fall behind.
@@ -111,7 +132,8 @@ impl Log {
         Self {
             store,
             admin,
-            unsaved: BTreeMap::new(),
+            unsaved: HashMap::default(),
+            spare: Vec::new(),
             unsaved_bytes: 0,
             fresh_changes: 0,
             lately: Lately::default(),
@@ -161,29 +183,38 @@ impl Log {
             || self.store.missing(space, ty, tree, &self.saved_tip(space, ty, tree)?, &older)?.is_empty())
     }
 
-    pub fn place(&self, space: SpaceId, Record { ty, change, .. }: &Record) -> Result<Placed> {
+    /// Finds how a change relates to the log. Its tree may have been `foreseen`.
+    pub fn place(&self, space: SpaceId, record: &Record, foreseen: Option<&Foreseen>) -> Result<Placed> {
+        let Record { ty, change, .. } = record;
         let (tree, parents) = (change.tree(), &change.parents);
-        let placed = |fit, tip| match fit {
+        let placed = |fit, basis| match fit {
             Fit::Held => Placed::Held,
-            Fit::New => Placed::New(tip),
+            Fit::New => Placed::New(basis),
             Fit::MissingParents(_) => Placed::Orphan,
         };
         let Some((unsaved, Logged { tip, .. })) = self.unsaved_of(space, ty, tree) else {
-            let tip = self.saved_tip(space, ty, tree)?;
-            return Ok(placed(self.store.fit(space, ty, &tip, change)?, tip));
+            let prior = self.store.prior(space, ty, tree, foreseen)?;
+            return Ok(placed(self.store.fit(space, ty, prior.tip(), change)?, Basis::Saved(prior)));
         };
-        if !self.store.is_long(tip) {
-            return Ok(placed(self.store.fit(space, ty, tip, change)?, tip.clone()));
-        }
+        let basis = Basis::Unsaved(tip.clone());
         // A held change has no parent that is a head, and a saved one has none that is unsaved.
         let follows_a_head = parents.iter().any(|id| tip.heads.has(id));
         Ok(if !follows_a_head && unsaved.has(&tree, &change.id()) {
             Placed::Held
+        } else if !self.store.is_long(tip) {
+            placed(self.store.fit(space, ty, tip, change)?, basis)
         } else if follows_a_head || parents.iter().any(|id| unsaved.has(&tree, id)) {
-            if self.has_all(space, ty, tree, parents)? { Placed::New(tip.clone()) } else { Placed::Orphan }
+            if self.has_all(space, ty, tree, parents)? { Placed::New(basis) } else { Placed::Orphan }
         } else {
-            placed(self.store.fit(space, ty, &self.saved_tip(space, ty, tree)?, change)?, tip.clone())
+            placed(self.store.fit(space, ty, &self.saved_tip(space, ty, tree)?, change)?, basis)
         })
+    }
+
+    /// Speeds up placing the records that are `coming`, once in every so many that are `done`.
+    pub fn warm<'a>(&self, space: SpaceId, done: usize, coming: impl Iterator<Item = &'a Record>) {
+        if done.is_multiple_of(WARMED_TREES) {
+            self.store.warm_lookups(space, coming.take(WARMED_TREES).map(foresight::name));
+        }
     }
 
     /// Whether a change is one of the last that came from peers. If not, it may be held all the same.
@@ -192,38 +223,44 @@ impl Log {
     }
 
     /// Logs a change that is [`Placed::New`]. Follow a run of these with [`Log::keep_for_shipping`].
-    pub fn append(&mut self, space: SpaceId, record: &Record, tip: &Tip, via: Option<BootId>) -> Result<()> {
-        self.append_tied(space, record, tip, via, Ties::default())
+    pub fn append(&mut self, space: SpaceId, record: &Record, basis: &Basis, via: Option<BootId>) -> Result<()> {
+        self.append_tied(space, record, basis, via, Ties::default())
     }
 
     fn append_tied(
         &mut self,
         space: SpaceId,
         record: &Record,
-        tip: &Tip,
+        basis: &Basis,
         via: Option<BootId>,
         ties: Ties,
     ) -> Result<()> {
         let (root, tag) = (record.root(space), via.map_or(0, |boot| boot.0));
-        let logged = self.store.log_tied_change(space, &record.ty, root.as_ref(), tip, &record.change, (tag, ties))?;
+        let logged =
+            self.store.log_tied_change(space, &record.ty, root.as_ref(), basis.tip(), &record.change, (tag, ties))?;
         if record.ty.is_members()
             && let Some(members) = self.members.get_mut(&space)
         {
             members.logged.apply(&record.change);
         }
         via.inspect(|_| self.lately.add(logged.id));
-        self.track(logged, &record.change);
+        self.track_with(logged, if let Basis::Saved(prior) = basis { Some(prior) } else { None }, &record.change);
         Ok(())
     }
 
     fn track(&mut self, logged: Logged, change: &Change) {
-        let unsaved = self.unsaved.entry(logged.space).or_default();
+        self.track_with(logged, None, change);
+    }
+
+    #[inline]
+    fn track_with(&mut self, logged: Logged, prior: Option<&Prior>, change: &Change) {
+        let unsaved = self.unsaved.entry(logged.space).or_insert_with(|| self.spare.pop().unwrap_or_default());
         if logged.root.is_some() && self.store.summary(logged.space, &logged.ty).trees == 0 {
             unsaved.new_types.insert(logged.ty.clone());
         }
         self.unsaved_bytes += weight(&logged);
         self.fresh_changes += 1;
-        unsaved.push(logged, change);
+        unsaved.push(logged, prior, change);
     }
 
     /// Remembers that the records of `run` include all that was logged since `start`, to ship that without reading it back.
@@ -286,13 +323,16 @@ impl Log {
         if counts.is_empty() {
             return Ok(Revealed { count: 0, more: false });
         }
+        counts.sort_unstable();
         let more = saved.iter().any(|count| *count > share);
         let index = |&(space, count): &(SpaceId, usize)| {
-            let (changes, mut first) = (self.unsaved[&space].changes(), 0);
+            let unsaved = &self.unsaved[&space];
+            let (changes, mut first) = (unsaved.changes(), 0);
             changes.range(..count).enumerate().try_for_each(|(at, logged)| {
                 if at % WARMED_TREES == 0 {
                     self.store.warm_indexing(space, changes.range(at..count).take(WARMED_TREES));
                 }
+                unsaved.prior(at).into_iter().for_each(|prior| self.store.recall(logged, prior));
                 let is_continued = at + 1 < count && changes[at + 1].continues(logged);
                 if !showing(&self.store, logged) && is_continued {
                     return Ok(());
@@ -312,7 +352,8 @@ impl Log {
             });
             unsaved.new_types.retain(|ty| self.store.summary(space, ty).trees == 0);
             if unsaved.changes().is_empty() {
-                self.unsaved.remove(&space);
+                unsaved.new_types.clear();
+                self.spare.extend(self.unsaved.remove(&space));
             }
         }
         Ok(Revealed { count: counts.iter().map(|(_, count)| count).sum(), more })
@@ -418,6 +459,8 @@ impl Log {
             busy(space) || members.saved.named() > MANY_MEMBERS || self.unsaved.contains_key(space)
         });
         self.unsaved.values_mut().for_each(Unsaved::shrink);
+        self.unsaved.shrink_to(2 * self.unsaved.len());
+        self.spare = Vec::new();
     }
 
     /// The oldest logged changes of a tree that `held` does not cover, and whether there are more.

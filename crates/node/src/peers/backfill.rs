@@ -33,7 +33,7 @@ impl Backfill {
     pub fn take(&mut self, shared: &mut Shared, part: Option<Vec<Record>>, done: &mut Absorbed) -> bool {
         let start = shared.log.end();
         let log = |record: &Record| {
-            let is_here = log_record(shared, self.tree.space, record, Some(BACKFILLED), done).unwrap_or(false);
+            let is_here = log_record(shared, self.tree.space, record, None, Some(BACKFILLED), done).unwrap_or(false);
             is_here.then(|| self.held.advance(&record.change)).is_some()
         };
         let is_all_here = part.is_some_and(|records| records.iter().all(log));

@@ -6,7 +6,7 @@ use std::{
 };
 
 use instep_model::{ChangeId, NodeIndex, SpaceId};
-use instep_store::{Offset, Result};
+use instep_store::{Foreseen, Offset, Result};
 use instep_wire::{BootId, ConnId, Now, PayloadKey, Position, Record, limits};
 
 use super::{
@@ -16,7 +16,7 @@ use super::{
     standby::Stopwatch,
 };
 use crate::{
-    foresight::Foresight,
+    foresight::{Foresight, TURNS_AHEAD},
     incoming::{Frame, Incoming, decode},
     layout::{Lane, Placement},
     log::{Placed, Plan},
@@ -79,8 +79,6 @@ pub(crate) struct Link {
     inbox_changes: usize,
     /// The start of a frame that comes in fragments.
     fragments: Vec<u8>,
-    /// The store's era when the inbox was last looked ahead for.
-    foreseen_era: u64,
     /// What takes effect once the own log is durable this far.
     due: VecDeque<(Offset, Due)>,
     /// What the last `Ack` said.
@@ -173,7 +171,6 @@ impl Follower {
             inbox_bytes: 0,
             inbox_changes: 0,
             fragments: Vec::new(),
-            foreseen_era: 0,
             due: VecDeque::new(),
             acked: None,
             stall: None,
@@ -364,19 +361,21 @@ impl Follower {
         }
     }
 
-    /// Has jobs look up the trees of the changes that have arrived and are left for later turns.
-    pub fn look_ahead(&mut self, shared: &mut Shared, covered: &dyn Fn(&Shared, &Batch) -> bool) {
-        let (Some(link), era) = (&mut self.link, shared.log.store.look_ahead_era()) else { return };
-        let is_all_void = std::mem::replace(&mut link.foreseen_era, era) != era;
-        let arrivals = link.inbox.iter_mut();
+    /// Has jobs look up the trees of the changes that are left for the next turns, which each take about `share`.
+    pub fn look_ahead(&mut self, shared: &mut Shared, share: usize, covered: &dyn Fn(&Shared, &Batch) -> bool) {
+        let arrivals = self.link.iter_mut().flat_map(|link| &mut link.inbox);
         let ships = arrivals.filter_map(|arrival| if let Arrival::Ship(ship) = arrival { Some(ship) } else { None });
-        let newest_first = ships.flat_map(|ship| &mut ship.runs).rev();
-        let new: Vec<_> = newest_first.take_while(|run| is_all_void || run.foresight.is_unconsidered()).collect();
-        for Run { batch, records, foresight } in new.into_iter().rev() {
-            *foresight = match covered(shared, batch) {
-                true => Foresight::Nothing,
-                false => shared.scouts.send(&shared.log.store, batch.space, records.iter()),
-            };
+        let mut left = TURNS_AHEAD * share;
+        for Run { batch, records, foresight } in ships.flat_map(|ship| &mut ship.runs) {
+            if left == 0 {
+                break;
+            }
+            if !covered(shared, batch) {
+                left = left.saturating_sub(records.len());
+                if foresight.is_wanting(&shared.log.store) {
+                    *foresight = shared.scouts.send(&shared.log.store, batch.space, records);
+                }
+            }
         }
     }
 
@@ -430,7 +429,7 @@ impl Link {
         let (space, log, Run { records, foresight, .. }) = (run.batch.space, &mut shared.log, &mut *run);
         // A batch that has come from the other co-owner is known by its ids.
         if !records.iter().all(|record| log.is_repeat(record)) {
-            match log.plan(space, records, |at| foresight.prepare(&log.store, space, at, records[at..].iter()))? {
+            match log.plan(space, records, foresight.from(0))? {
                 Plan::Fits(new) => {
                     log.append_batch(space, &new, Some(via), |record, start| {
                         done.payloads.extend(record.large_payload(space).map(|key| (key, start)));
@@ -439,9 +438,9 @@ impl Link {
                 }
                 Plan::Orphan(orphan) => {
                     let tree = TreeName { space, ty: orphan.ty.clone(), id: orphan.change.tree() };
-                    *foresight = Foresight::Nothing;
-                    let is_waiting =
-                        |it: &&Record| it.change.tree() == tree.id && !matches!(log.place(space, it), Ok(Placed::Held));
+                    let is_waiting = |it: &&Record| {
+                        it.change.tree() == tree.id && !matches!(log.place(space, it, None), Ok(Placed::Held))
+                    };
                     let until = records.iter().find(is_waiting).unwrap_or(orphan).change.id();
                     self.stall = Some(Stall { backfill: Backfill::new(shared, tree)?, until, asked: false });
                     return Ok(());
@@ -456,17 +455,18 @@ impl Link {
     fn log_records(&mut self, shared: &mut Shared, run: &mut Run, via: BootId, done: &mut Absorbed) -> Result<()> {
         let (space, Run { records, foresight, .. }) = (run.batch.space, run);
         let is_new: Vec<_> = records.iter().map(|it| !shared.log.is_repeat(it)).collect();
-        foresight.retain(&is_new);
         let new: Vec<_> = (0..records.len()).filter(|at| is_new[*at]).collect();
+        let foreseen = foresight.from(0);
         let stop = new.iter().enumerate().find_map(|(step, &at)| {
-            foresight.prepare(&shared.log.store, space, step, new[step..].iter().map(|at| &records[*at]));
-            match self.pass(shared, space, &records[at], via, done) {
+            shared.log.warm(space, step, new[step..].iter().map(|at| &records[*at]));
+            match self.pass(shared, space, (&records[at], foreseen.get(at).and_then(Option::as_ref)), via, done) {
                 Ok(true) => None,
                 outcome => Some((at, outcome.map(drop))),
             }
         });
         let (passed, outcome) = stop.unwrap_or((records.len(), Ok(())));
         records.drain(..passed);
+        *foresight = Foresight::default();
         self.inbox_changes -= passed;
         outcome
     }
@@ -476,11 +476,11 @@ impl Link {
         &mut self,
         shared: &mut Shared,
         space: SpaceId,
-        record: &Record,
+        (record, foreseen): (&Record, Option<&Foreseen>),
         via: BootId,
         done: &mut Absorbed,
     ) -> Result<bool> {
-        let is_here = log_record(shared, space, record, Some(via), done)?;
+        let is_here = log_record(shared, space, record, foreseen, Some(via), done)?;
         if !is_here {
             let backfill = Backfill::new(shared, TreeName { space, ty: record.ty.clone(), id: record.change.tree() })?;
             self.stall = Some(Stall { backfill, until: record.change.id(), asked: false });
@@ -494,14 +494,15 @@ pub(super) fn log_record(
     shared: &mut Shared,
     space: SpaceId,
     record: &Record,
+    foreseen: Option<&Foreseen>,
     via: Option<BootId>,
     done: &mut Absorbed,
 ) -> Result<bool> {
-    let placed = shared.log.place(space, record)?;
+    let placed = shared.log.place(space, record, foreseen)?;
     done.old_repeats += u64::from(matches!(placed, Placed::Held));
-    if let Placed::New(tip) = &placed {
+    if let Placed::New(basis) = &placed {
         let start = shared.log.end();
-        shared.log.append(space, record, tip, via)?;
+        shared.log.append(space, record, basis, via)?;
         done.payloads.extend(record.large_payload(space).map(|key| (key, start)));
     }
     Ok(!matches!(placed, Placed::Orphan))

@@ -342,7 +342,7 @@ impl Peers {
             if !crowded && !shared.log.store.is_backlogged() {
                 follower.absorb(shared, share, &covered, &mut self.absorbed);
             }
-            follower.look_ahead(shared, &covered);
+            follower.look_ahead(shared, share, &covered);
             follower.acknowledge(shared, self.votes.acks_barred(lane.0), &mut self.absorbed);
         }
         for (third, source) in self.absorbed.news.drain(..) {

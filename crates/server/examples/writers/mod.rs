@@ -1,8 +1,8 @@
-//! Writers whose changes are signed beforehand, so that offering them takes next to no time.
+//! Writers whose changes are signed beforehand, so that offering them takes next to no time, and ways to sum up a run.
 
 use std::{
-    collections::VecDeque,
-    thread,
+    collections::{BTreeMap, VecDeque},
+    fs, thread,
     time::{Duration, Instant},
 };
 
@@ -15,12 +15,27 @@ use instep_wire::{Record, ToDevice, ToNode, Verdict};
 
 /// How many changes all writers together have on their way.
 const WINDOW: usize = 12 * 1024;
+/// The unit of a thread's times in `/proc`.
+const TICK_S: f64 = 0.01;
 
 pub fn summary(mut waits: Vec<f64>) -> String {
     waits.sort_by(f64::total_cmp);
     let at = |percent: usize| 1000.0 * waits.get(waits.len().saturating_sub(1) * percent / 100).unwrap_or(&f64::NAN);
     let [median, p99, worst] = [50, 99, 100].map(at);
     format!("wait {median:.1} ms, p99 {p99:.1}, worst {worst:.1}")
+}
+
+/// How long the nodes' living threads have run, by their names, where the system tells.
+pub fn thread_times_s() -> BTreeMap<String, f64> {
+    let mut times = BTreeMap::new();
+    for task in fs::read_dir("/proc/self/task").into_iter().flatten().flatten() {
+        let stat = fs::read_to_string(task.path().join("stat")).unwrap_or_default();
+        if let Some((name, fields)) = stat.split_once("(instep-").and_then(|(_, rest)| rest.split_once(") ")) {
+            let ticks: f64 = fields.split(' ').skip(11).take(2).filter_map(|ticks| ticks.parse::<f64>().ok()).sum();
+            *times.entry(name.to_owned()).or_default() += ticks * TICK_S;
+        }
+    }
+    times
 }
 
 /// Works on all items at once.

@@ -77,14 +77,10 @@ impl LazyHash {
 
     /// Follows the replacement of a stub at once, unless it has many heads.
     pub fn replace(&mut self, old: Option<&Stub>, new: Option<&Stub>) {
-        self.note(
-            old,
-            new,
-            |hash, Stub { id, known, .. }, enters| {
-                let sum = Arc::make_mut(&mut hash.known);
- if enters { sum.insert(id, known) } else { sum.remove(id, known) }
-            },
-        );
+        self.note(old, new, |hash, Stub { id, known, .. }, enters| {
+            let sum = Arc::make_mut(&mut hash.known);
+            if enters { sum.insert(id, known) } else { sum.remove(id, known) }
+        });
     }
 
     fn note(&mut self, old: Option<&Stub>, new: Option<&Stub>, add: impl Fn(&mut Self, &Stub, bool)) {

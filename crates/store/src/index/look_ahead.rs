@@ -4,7 +4,7 @@ use std::{ops::RangeInclusive, sync::atomic::Ordering};
 
 use instep_model::{Prefix, SpaceId, TreeId, TypeName};
 
-use super::{TableId, crowded::Crowded};
+use super::{Index, TableId, crowded::Crowded};
 use crate::{
     Offset, Result, Store, Stub, locked,
     stub::{prefix_key, tree_of},
@@ -34,6 +34,15 @@ impl Foreseen {
     pub fn stub(&self) -> Option<&Stub> {
         self.stub.as_ref()
     }
+
+    pub(super) fn key(&self) -> (u64, Prefix) {
+        (self.number, self.prefix)
+    }
+
+    /// Whether it is still what the runs would say.
+    pub(super) fn is_current(&self, index: &Index) -> bool {
+        self.era == index.era && !index.alarm.load(Ordering::Acquire)
+    }
 }
 
 impl LookAhead {
@@ -43,16 +52,42 @@ impl LookAhead {
     }
 }
 
-/// Some of a node's trees, and the part of its index that is on the disk, as at [`Store::look_ahead_for`].
+/// Some of a node's trees, and the part of its index that is on the disk, as at [`Store::trees_ahead`].
 #[derive(Debug)]
 pub struct TreesAhead {
     runs: Snapshot,
     era: u64,
-    /// Each tree's type, prefix and start of content, unless the type is unknown or has twins.
+    /// Each tree's type, prefix and start of content, unless the disk has no answer that would be used.
     sought: Vec<Option<(u64, Prefix, Offset)>>,
+    lookups: usize,
 }
 
 impl TreesAhead {
+    /// Adds trees of one space, and says how many came before them.
+    pub fn add<'a>(
+        &mut self,
+        store: &Store,
+        space: SpaceId,
+        trees: impl Iterator<Item = (&'a TypeName, TreeId)>,
+    ) -> usize {
+        let (before, index) = (self.sought.len(), &store.index);
+        let sought = |(ty, tree): (&TypeName, TreeId)| {
+            let (number, state) = index.catalog.find(space, ty).filter(|(_, state)| !state.has_twins)?;
+            let is_in_memory = index.table(TableId::Stubs).overlays_may_have(&prefix_key(number, tree.prefix()));
+            (!is_in_memory).then_some((number, tree.prefix(), state.content.start))
+        };
+        if !self.runs.is_empty() {
+            self.sought.extend(trees.map(sought));
+            self.lookups += self.sought[before..].iter().flatten().count();
+        }
+        before
+    }
+
+    /// For how many it has to ask the disk.
+    pub fn lookups(&self) -> usize {
+        self.lookups
+    }
+
     /// [`LookAhead::find`], for these trees.
     pub fn find(self) -> Vec<Option<Foreseen>> {
         foresee(&self.runs, self.era, self.sought.into_iter())
@@ -168,19 +203,10 @@ impl Store {
         Some(LookAhead { runs, era: self.index.era, number, content_start: state.content.start })
     }
 
-    /// On a node: [`Store::look_ahead`], for trees of any of a space's types.
-    pub fn look_ahead_for<'a>(
-        &self,
-        space: SpaceId,
-        trees: impl Iterator<Item = (&'a TypeName, TreeId)>,
-    ) -> Option<TreesAhead> {
-        let runs = Some(self.index.table(TableId::Stubs).snapshot()).filter(|runs| !runs.is_empty());
-        let sought = |(ty, tree): (&TypeName, TreeId)| {
-            let (number, state) = self.index.catalog.find(space, ty).filter(|(_, state)| !state.has_twins)?;
-            Some((number, tree.prefix(), state.content.start))
-        };
-        let runs = runs.filter(|_| self.log.is_some())?;
-        Some(TreesAhead { runs, era: self.index.era, sought: trees.map(sought).collect() })
+    /// [`Store::look_ahead`] for trees of any types, with [`Store::prior`] to use what it finds.
+    pub fn trees_ahead(&self) -> TreesAhead {
+        let runs = self.index.table(TableId::Stubs).snapshot();
+        TreesAhead { runs, era: self.index.era, sought: Vec::new(), lookups: 0 }
     }
 
     /// A number that changes whenever all that has been foreseen so far stops being of use.
@@ -190,12 +216,9 @@ impl Store {
 
     /// Makes the next lookup of a prefix cheap, if what was foreseen still holds. It changes no answer.
     pub fn prime(&self, foreseen: Foreseen) {
-        let (index, Foreseen { era, number, prefix, stub }) = (&self.index, foreseen);
-        if era == index.era
-            && !index.alarm.load(Ordering::Acquire)
-            && !index.table(TableId::Stubs).overlays_have(&prefix_key(number, prefix))
-        {
-            locked(&index.recent).set(number, prefix, stub);
+        let (index, (number, prefix)) = (&self.index, foreseen.key());
+        if foreseen.is_current(index) && !index.table(TableId::Stubs).overlays_have(&prefix_key(number, prefix)) {
+            locked(&index.recent).set(number, prefix, foreseen.stub);
         }
     }
 }

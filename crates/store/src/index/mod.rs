@@ -12,11 +12,12 @@ mod jobs;
 mod look_ahead;
 mod open;
 mod operation;
+mod prior;
 mod recent;
 mod root_range;
 mod roots;
 
-use std::sync::{Arc, Mutex, OnceLock, atomic::AtomicBool};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError, atomic::AtomicBool};
 
 use catalog::{Catalog, in_order, moves_digest};
 pub use catalog::{Recount, Summary, Tally, TypeState};
@@ -29,6 +30,8 @@ pub use jobs::{FSYNC_JOB, SyncJob, sync_job};
 pub use look_ahead::{Foreseen, LookAhead, StubRange, TreesAhead};
 use operation::{Draft, Operation};
 pub use operation::{counted, put_counted};
+use prior::AtHand;
+pub use prior::Prior;
 use recent::Recent;
 pub use root_range::{RootRange, RootSeeker};
 
@@ -134,6 +137,9 @@ pub struct Index {
     /// Raised when a damaged block or hash is first met.
     pub alarm: Arc<AtomicBool>,
     recent: Mutex<Recent>,
+    at_hand: Option<AtHand>,
+    /// Grows whenever a stub may have changed other than by the indexing of a node's change.
+    pub revision: u64,
     /// Grows whenever what was read from the runs, and is not in an overlay, may have stopped being true.
     pub era: u64,
     authors: Mutex<authors::Cache>,
@@ -161,25 +167,30 @@ impl Index {
         self.table(TableId::Meta).get(&section.key(number), last_number)
     }
 
-    pub fn warm_recent(&self, prefixes: impl Iterator<Item = Prefix> + Clone) {
-        locked(&self.recent).warm(prefixes);
-    }
-
     pub fn forget_recent(&mut self) {
         locked(&self.recent).clear();
         locked(&self.authors).clear();
-        self.era += 1;
+        (self.at_hand, self.era, self.revision) = (None, self.era + 1, self.revision + 1);
     }
 
     /// The stub with this prefix, in a type that has no twins. One that does not decode is absent.
     pub fn sole_stub(&self, number: u64, state: &TypeState, prefix: Prefix) -> Result<Option<Stub>> {
+        if let Some(at_hand) = self.at_hand.as_ref().filter(|it| it.key == (number, prefix)) {
+            return Ok(at_hand.stub.clone());
+        }
         if let Some(stub) = locked(&self.recent).get(number, prefix) {
             return Ok(stub.clone());
         }
-        let decode = |key: &[u8], bytes: &[u8]| self.crowded.decode(number, tree_of(key), bytes, state.content.start);
-        let stub = self.table(TableId::Stubs).sole(&prefix_key(number, prefix), decode)?.flatten();
+        let stub = self.stored_sole_stub(number, state, prefix)?;
         locked(&self.recent).set(number, prefix, stub.clone());
         Ok(stub)
+    }
+
+    /// [`Index::sole_stub`], past the caches.
+    #[inline]
+    fn stored_sole_stub(&self, number: u64, state: &TypeState, prefix: Prefix) -> Result<Option<Stub>> {
+        let decode = |key: &[u8], bytes: &[u8]| self.crowded.decode(number, tree_of(key), bytes, state.content.start);
+        Ok(self.table(TableId::Stubs).sole(&prefix_key(number, prefix), decode)?.flatten())
     }
 
     /// A tree's stub. One that does not decode is absent.
@@ -194,6 +205,12 @@ impl Index {
 
     /// Replaces `old`, the stored stub of `id`, and keeps the catalog true.
     pub fn put_stub(&mut self, number: u64, id: TreeId, old: Option<&Stub>, new: Option<Stub>) -> Result<()> {
+        self.revision += 1;
+        self.advance_stub(number, id, old, new)
+    }
+
+    /// [`Index::put_stub`], for a node's change that has become the tree's last.
+    pub fn advance_stub(&mut self, number: u64, id: TreeId, old: Option<&Stub>, new: Option<Stub>) -> Result<()> {
         let lone = self.catalog.get(number).filter(|state| old.is_none() && !state.has_twins);
         let twin = lone.map_or(Ok(None), |state| self.sole_stub(number, state, id.prefix()))?.is_some();
         if twin && new.is_some() {
@@ -210,8 +227,14 @@ impl Index {
             self.put(TableId::Stubs, &tree_key(number, id), new.as_ref().map(|_| &bytes[..]));
             self.scratch = bytes;
         }
-        if !twin {
-            locked(&self.recent).set(number, id.prefix(), new);
+        let recent = self.recent.get_mut().unwrap_or_else(PoisonError::into_inner);
+        match self.at_hand.as_mut().filter(|it| it.key == (number, id.prefix())) {
+            _ if twin => {}
+            Some(at_hand) => {
+                recent.forget(number, id.prefix());
+                at_hand.stub = new;
+            }
+            None => recent.set(number, id.prefix(), new),
         }
         Ok(())
     }

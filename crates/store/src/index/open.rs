@@ -106,6 +106,7 @@ impl Index {
         let mut index = Self {
             folder, edition, tables, commits, catalog, draft, uncommitted, unsettled, unsettled_stubs: 0, jobs, alarm,
             recent, era: 0, authors, scratch, written: false, first_of_changes, doubts_places: false, crowded,
+            at_hand: None, revision: 0,
         };
         let lost = index.replay(flushed, last_settled)?;
         if !index.folder.is_node() {

@@ -3,7 +3,7 @@
 //! Stubs go round a ring, and a small table of marks finds them. So a miss reads only that table, and a write goes to
 //! the memory next to the last one.
 
-use std::{collections::VecDeque, hint::black_box};
+use std::collections::VecDeque;
 
 use instep_model::Prefix;
 
@@ -60,13 +60,6 @@ impl Recent {
         self.marked(prefix).find(|(_, line)| line.key == (self.era, number, prefix)).map(|(at, _)| at)
     }
 
-    /// Brings the marks of these prefixes into the processor's cache, and then the lines that they point to.
-    pub fn warm(&self, prefixes: impl Iterator<Item = Prefix> + Clone) {
-        black_box(prefixes.clone().fold(0, |all, prefix| all ^ self.marks[self.mark(prefix).0][0].1));
-        let lines = prefixes.filter_map(|prefix| self.marked(prefix).next());
-        black_box(lines.fold(0, |all, (_, line)| all ^ line.key.0 ^ line.stub.as_ref().map_or(0, |stub| stub.changed)));
-    }
-
     /// The one stub with this prefix or the lack of one, if that is known.
     pub fn get(&self, number: u64, prefix: Prefix) -> Option<&Option<Stub>> {
         self.line(number, prefix).map(|line| &self.lines[line].stub)
@@ -90,6 +83,10 @@ impl Recent {
             }
         }
         self.lines[line] = Line { key: (self.era, number, prefix), stub };
+    }
+
+    pub fn forget(&mut self, number: u64, prefix: Prefix) {
+        self.line(number, prefix).into_iter().for_each(|line| self.lines[line] = Line::default());
     }
 
     pub fn clear(&mut self) {

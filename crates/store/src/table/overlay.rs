@@ -187,6 +187,12 @@ impl Overlay {
         part
     }
 
+    /// False only if no key has this rank.
+    #[inline]
+    pub fn may_have(&self, rank: u128) -> bool {
+        self.sieve.may_have(rank)
+    }
+
     /// The first entry whose key starts with `start`.
     pub fn first(&self, start: &[u8]) -> Option<(&[u8], Option<&[u8]>)> {
         if start.len() >= 16 && !self.sieve.may_have(rank(start)) {

@@ -57,6 +57,12 @@ impl Table {
     pub fn overlays_have(&self, start: &[u8]) -> bool {
         self.overlays().any(|overlay| overlay.first(start).is_some())
     }
+
+    /// [`Table::overlays_have`] at a fraction of the cost. It says yes to a few in a hundred of the others.
+    #[inline]
+    pub fn overlays_may_have(&self, start: &[u8; 16]) -> bool {
+        self.overlays().any(|overlay| overlay.may_have(u128::from_be_bytes(*start)))
+    }
 }
 
 impl Snapshot {

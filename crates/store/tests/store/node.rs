@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 
 use instep_disk::SimDisk;
-use instep_model::{Change, Prefix, Root, TreeId};
-use instep_store::{Config, Damage, Entry, Error, Found, Half, Harm, Limits, Result, Store, Tip, verify};
+use instep_model::{Change, Heads, Prefix, Root, TreeId};
+use instep_store::{
+    Config, Damage, Entry, Error, Foreseen, Found, Half, Harm, Limits, Logged, Result, Store, Stub, Tip, verify,
+};
 
 use crate::world::*;
 
@@ -86,30 +88,88 @@ fn what_was_looked_up_ahead_gives_way_to_any_later_change_of_the_index() {
     let trees = fill(&mut node(&disk, 1 << 10), 100, 2);
     let (root, tip, _) = &trees[50];
     let foresee = |store: &Store| {
-        let ahead = store.look_ahead_for(SPACE, [(&ty("unknown"), root.id()), (&root.ty, root.id())].into_iter());
-        let [None, Some(foreseen)] = <[_; 2]>::try_from(ahead.unwrap().find()).unwrap() else { panic!() };
+        let mut ahead = store.trees_ahead();
+        ahead.add(store, SPACE, [(&ty("unknown"), root.id()), (&root.ty, root.id())].into_iter());
+        let [None, Some(foreseen)] = <[_; 2]>::try_from(ahead.find()).unwrap() else { panic!() };
         foreseen
     };
-    let held = |store: &Store| store.stub(SPACE, &root.ty, root.id()).unwrap().unwrap().held;
+    let held = |store: &Store, foreseen: Foreseen| {
+        let prior = store.prior(SPACE, &root.ty, root.id(), Some(&foreseen)).unwrap();
+        store.prime(foreseen);
+        assert_eq!(store.stub(SPACE, &root.ty, root.id()).unwrap().unwrap().held, *prior.tip());
+        prior.tip().clone()
+    };
 
     let mut store = node(&disk, 1 << 10);
     let [fresh, before_the_change, before_the_flush, before_the_reset] = [(); 4].map(|()| foresee(&store));
-    store.prime(fresh);
-    assert_eq!(held(&store), *tip);
+    let (other, other_tip, _) = &trees[51];
+    assert_eq!(store.prior(SPACE, &other.ty, other.id(), Some(&fresh)).unwrap().tip(), other_tip);
+    assert_eq!(held(&store, fresh), *tip);
     let (logged, _) = log(&mut store, root, tip, "newer");
     sync_log(&mut store);
     store.index_change(&logged).unwrap();
-    store.prime(before_the_change);
-    assert_eq!(held(&store), logged.tip);
+    assert_eq!(held(&store, before_the_change), logged.tip);
     store.put_meta(b"enough for a flush", &[0; 2 << 10]).unwrap();
     store.commit().unwrap();
     store.run_jobs();
-    store.prime(before_the_flush);
-    assert_eq!(held(&store), logged.tip);
+    assert_eq!(held(&store, before_the_flush), logged.tip);
     store.reset_index().unwrap();
     catch_up(&mut store).unwrap();
-    store.prime(before_the_reset);
-    assert_eq!(held(&store), logged.tip);
+    assert_eq!(held(&store, before_the_reset), logged.tip);
+}
+
+#[test]
+fn the_stub_that_a_change_was_placed_by_gives_way_to_any_other_write_of_it() {
+    type Meanwhile = fn(&mut Store, &Root, &Logged);
+    let cases: [Meanwhile; 5] = [
+        |_, _, _| {},
+        |store, _, earlier| store.index_change(earlier).unwrap(),
+        |store, root, _| {
+            let stub = store.stub(SPACE, &root.ty, root.id()).unwrap().unwrap();
+            store.update(SPACE, &root.ty, &Stub { pinned: true, ..stub }).unwrap();
+        },
+        |store, root, _| store.remove(SPACE, &root.ty, root.id()).unwrap(),
+        |store, root, _| {
+            store.reset_index().unwrap();
+            store.insert(root, Heads::one(root.id().as_change())).unwrap();
+        },
+    ];
+    for (case, meanwhile) in cases.into_iter().enumerate() {
+        let mut store = node(&SimDisk::new(0), 1 << 10);
+        let (root, tip, _) = &fill(&mut store, 20, 2)[7];
+        let prior = store.prior(SPACE, &root.ty, root.id(), None).unwrap();
+        let (next, _) = log(&mut store, root, tip, "next");
+        let (after, _) = log(&mut store, root, &next.tip, "after");
+        sync_log(&mut store);
+        meanwhile(&mut store, root, &next);
+        let stub = |store: &Store| store.stub(SPACE, &root.ty, root.id()).unwrap();
+        let (expected, logged) = (stub(&store), if case == 1 { &after } else { &next });
+        store.recall(logged, &prior);
+        assert_eq!(stub(&store), expected, "case {case}");
+        store.index_change(logged).unwrap();
+        assert_eq!(stub(&store).unwrap().held.heads, logged.tip.heads, "case {case}");
+    }
+}
+
+#[test]
+fn a_tree_that_was_placed_as_new_meets_a_twin_that_has_been_indexed_since() {
+    for is_flushed in [false, true] {
+        let mut store = node(&SimDisk::new(0), 1 << 10);
+        fill(&mut store, 3, 1);
+        let root = root(&ty("order"), 99);
+        let prior = store.prior(SPACE, &root.ty, root.id(), None).unwrap();
+        let (logged, _) = log(&mut store, &root, prior.tip(), "first");
+        sync_log(&mut store);
+        let mut twin = logged.clone();
+        twin.tree.0[31] ^= 1;
+        store.index_change(&twin).unwrap();
+        store.put_meta(b"padding", &vec![0; usize::from(is_flushed) << 11]).unwrap();
+        store.commit().unwrap();
+        store.run_jobs();
+        store.recall(&logged, &prior);
+        store.index_change(&logged).unwrap();
+        assert_eq!(store.find_prefix(SPACE, &root.ty, root.id().prefix()).unwrap(), Found::Many);
+    }
 }
 
 #[test]
