@@ -15,6 +15,7 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use gathering::{Gathered, Gathering};
 use instep_model::{ChangeId, DeviceId, Payload, SpaceId, TypeName};
 use instep_store::{Found, Offset, Result};
@@ -28,7 +29,7 @@ use crate::{
     message::{Batch, Message},
     payloads::Payloads,
     peers::{Peers, Round},
-    share::fair_share,
+    share::{fair_share, turn_limit},
     shared::Shared,
 };
 
@@ -101,6 +102,12 @@ pub(crate) struct Intake {
     loads: BTreeMap<ConnId, Load>,
     total: Load,
     offered: BTreeSet<SpaceId>,
+    /// The space that was last given its share.
+    last_served: SpaceId,
+    /// Kept for the next [`Run`], which would have to grow its own.
+    run_buffer: Vec<u8>,
+    /// How many changes the last turn took.
+    pub admitted: usize,
     /// The disk is full or failing, so nothing new is logged.
     pub paused: bool,
 }
@@ -177,25 +184,25 @@ impl Intake {
             let place = shared.place(*space);
             if is_backlogged { 0 } else { peers.passed_round(shared, &place) }
         };
+        self.admitted = 0;
         let rounds: Vec<_> = self.waiting.keys().map(passed_round).collect();
         let ready_changes = |(queue, passed): (&VecDeque<Waiting>, &Round)| {
             queue.iter().take(allowance).take_while(|it| it.round <= *passed).map(|it| it.offered.records.len()).sum()
         };
         let share = fair_share(allowance, self.waiting.values().zip(&rounds).map(ready_changes));
-        for ((space, mut queue), passed) in std::mem::take(&mut self.waiting).into_iter().zip(rounds) {
-            let place = shared.place(space);
-            let patience = match peers.has_quorum(shared, &place) {
-                _ if self.paused => Duration::ZERO,
-                true => LONGEST_WAIT,
-                false if peers.awaits_co_owner(shared, &place) || peers.is_cut_off(shared, &place) => Duration::ZERO,
-                false => QUORUM_WAIT,
-            };
-            let (now, mut budget) = (shared.now, share);
-            let is_due = |it: &mut Waiting| it.round <= passed || now >= it.since + patience;
+        // A share is at least one offer. So if many spaces wait, they take turns, or the turn would be long.
+        let (mut waiting, most) = (std::mem::take(&mut self.waiting), turn_limit(allowance, rounds.len()));
+        let mut queues: Vec<_> = waiting.iter_mut().zip(rounds).collect();
+        let first = queues.partition_point(|((space, _), _)| **space <= self.last_served);
+        queues.rotate_left(first);
+        for ((&space, queue), passed) in queues {
+            let mut budget = if self.admitted < most { share } else { 0 };
             while budget > 0
-                && let Some(Waiting { conn, offered, foresight, cost, round, .. }) = queue.pop_front_if(is_due)
+                && let Some(Waiting { conn, offered, foresight, cost, round, .. }) = queue
+                    .pop_front_if(|it| it.round <= passed || self.has_waited_in_vain(shared, peers, space, it.since))
             {
                 budget = budget.saturating_sub(offered.records.len());
+                (self.admitted, self.last_served) = (self.admitted + offered.records.len(), space);
                 self.total.waiting_bytes -= cost;
                 self.loads.entry(conn).and_modify(|load| load.waiting_bytes -= cost);
                 match round <= passed {
@@ -203,15 +210,25 @@ impl Intake {
                     false => answer_all(shared, conn, space, &offered, Verdict::Unavailable),
                 }
             }
-            look_ahead(shared, space, &mut queue, share);
-            if !queue.is_empty() {
-                shared.busy |= budget == 0;
-                self.waiting.insert(space, queue);
-            }
+            look_ahead(shared, space, queue, share);
+            shared.busy |= budget == 0 && !queue.is_empty();
         }
+        waiting.retain(|_, queue| !queue.is_empty());
+        self.waiting = waiting;
         turn_away(shared, std::mem::take(&mut self.uploads.failed));
         let dropped = std::mem::take(&mut self.uploads.dropped);
         dropped.iter().filter(|key| !self.uploads.has(key)).for_each(|key| payloads.release(key));
+    }
+
+    fn has_waited_in_vain(&self, shared: &mut Shared, peers: &Peers, space: SpaceId, since: Now) -> bool {
+        let place = shared.place(space);
+        let patience = match peers.has_quorum(shared, &place) {
+            _ if self.paused => Duration::ZERO,
+            true => LONGEST_WAIT,
+            false if peers.awaits_co_owner(shared, &place) || peers.is_cut_off(shared, &place) => Duration::ZERO,
+            false => QUORUM_WAIT,
+        };
+        shared.now >= since + patience
     }
 
     /// Decides on batches that have had their round, and perhaps their large payloads.
@@ -224,8 +241,8 @@ impl Intake {
         (offered, foresight): (&Offered, Foresight),
         are_payloads_held: bool,
     ) {
-        let (mut later, mut at_once, mut done) = (Vec::new(), Vec::new(), 0);
-        let mut run = Run { space, start: shared.log.end(), records: Vec::new() };
+        let (mut later, mut at_once, mut done) = (Vec::with_capacity(offered.batches().count()), Vec::new(), 0);
+        let mut run = Run { space, start: shared.log.end(), records: std::mem::take(&mut self.run_buffer) };
         for batch in offered.batches() {
             shared.log.warm(space, done, offered.records[done..].iter());
             let plan = shared.log.plan(space, batch, foresight.from(done));
@@ -247,6 +264,8 @@ impl Intake {
             }
         }
         run.end(shared, false);
+        run.records.shrink_to(2 * BATCH_BYTES);
+        self.run_buffer = run.records;
         answer(shared, conn, space, at_once);
         if !later.is_empty() {
             let decided = Decided { conn, after: shared.log.end(), rulings: later };
@@ -456,7 +475,8 @@ impl Run {
     }
 
     fn end(&mut self, shared: &mut Shared, is_whole: bool) {
-        let run = Batch { is_whole, ..Batch::loose(self.space, std::mem::take(&mut self.records).into()) };
+        let run = Batch { is_whole, ..Batch::loose(self.space, Bytes::copy_from_slice(&self.records)) };
+        self.records.clear();
         shared.log.keep_for_shipping(std::mem::replace(&mut self.start, shared.log.end()), run, None);
     }
 }

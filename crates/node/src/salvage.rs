@@ -272,7 +272,7 @@ impl Changes {
 /// Logs those of `records` that are new as one batch, unless a parent is missing or they `are_cut` from a longer one.
 /// Returns whether the node now has them all.
 fn log_all(shared: &mut Shared, peers: &mut Peers, space: SpaceId, records: &[Record], are_cut: bool) -> Result<bool> {
-    let Plan::Fits(new) = shared.log.plan(space, records, drop)? else { return Ok(false) };
+    let Plan::Fits(new) = shared.log.plan(space, records, &[])? else { return Ok(false) };
     if are_cut {
         return Ok(new.is_empty());
     }

@@ -14,11 +14,25 @@ pub(crate) const STARTING_TURN_CHANGES: usize = 512;
 /// The rate that devices, and the peers together, get however rare turns are. Logging it must take well under all of
 /// the time, or each turn would be longer than the last.
 const CHANGES_PER_MS: u128 = 20;
+const CHANGES_PER_SPACE: usize = 4;
 const MOST_TURN_CHANGES: u128 = 8192;
 
 /// How many changes a turn may take from one kind of source, `elapsed` after the last turn began.
 pub(crate) fn allowance(elapsed: Duration) -> usize {
     TURN_CHANGES.max((elapsed.as_millis() * CHANGES_PER_MS).min(MOST_TURN_CHANGES) as usize)
+}
+
+/// After how many changes from devices a turn takes no further offer, if so many `spaces` have offers waiting. Each of
+/// those costs the turn something, whether it is served or not.
+pub(crate) fn turn_limit(allowance: usize, spaces: usize) -> usize {
+    allowance + CHANGES_PER_SPACE * spaces
+}
+
+/// How many changes a turn may take from each peer, if the last took `admitted` from devices. Offers are taken whole, so
+/// that can be far more than the allowance. What the peers have logged is nearer to being saved than any offer, and must not
+/// be left to pile up.
+pub(crate) fn keeping_up(admitted: usize) -> usize {
+    TURN_CHANGES.max(2 * admitted).min(MOST_TURN_CHANGES as usize)
 }
 
 /// The most that each may have of `total`. What the modest leave goes to the others.

@@ -81,7 +81,7 @@ impl Saver {
             }
         }
 
-        self.peers.take_in(&mut self.shared);
+        self.peers.take_in(&mut self.shared, self.intake.admitted);
         self.salvage.advance(&mut self.shared, &mut self.peers);
         self.audit.advance(&mut self.shared, &mut self.peers);
         self.stop_serving_remnants();

@@ -85,7 +85,8 @@ impl Unsaved {
         if self.changes.front().is_none_or(|first| first.end > frontier) {
             return 0;
         }
-        let count = self.changes.partition_point(|logged| logged.end <= frontier);
+        let is_all = self.changes.back().is_some_and(|last| last.end <= frontier);
+        let count = if is_all { self.changes.len() } else { self.changes.partition_point(|it| it.end <= frontier) };
         let is_inside = |count: usize| {
             self.changes[count - 1].ties.to_next && self.changes.get(count).is_some_and(|next| next.ties.to_previous)
         };

@@ -271,9 +271,9 @@ impl Store {
         space: SpaceId,
         trees: impl Iterator<Item = (&'a TypeName, TreeId)>,
     ) -> SmallVec<[u128; WARMED_TREES]> {
-        let rank = |(ty, tree): (&TypeName, TreeId)| {
-            Some(u128::from_be_bytes(prefix_key(self.index.catalog.number(space, ty)?, tree.prefix())))
-        };
+        let mut number = self.index.catalog.numbers(space);
+        let rank =
+            |(ty, tree): (&'a TypeName, TreeId)| Some(u128::from_be_bytes(prefix_key(number(ty)?, tree.prefix())));
         let mut last = None;
         trees.filter(|(_, tree)| last.replace(*tree) != Some(*tree)).filter_map(rank).collect()
     }

@@ -43,7 +43,7 @@ use crate::{
     layout::{Lane, Placement},
     message::{Batch, Message, Pong},
     salvage::Salvaged,
-    share::{STARTING_TURN_CHANGES, TURN_CHANGES, fair_share},
+    share::{STARTING_TURN_CHANGES, fair_share, keeping_up},
     shared::Shared,
     standing::{Past, QUORUM, Standing},
 };
@@ -324,8 +324,9 @@ impl Peers {
         self.shippers.entry(lane).and_modify(|shipper| shipper.pinged(after, pong, absorbed));
     }
 
-    /// Logs what the peers have shipped, and acknowledges what has become durable.
-    pub fn take_in(&mut self, shared: &mut Shared) {
+    /// Logs what the peers have shipped, and acknowledges what has become durable. The last turn `admitted` so many
+    /// changes from devices.
+    pub fn take_in(&mut self, shared: &mut Shared, admitted: usize) {
         let latest = self.whole_positions();
         let covered = |shared: &Shared, batch: &Batch| {
             batch.origin.is_some_and(|origin| {
@@ -335,7 +336,7 @@ impl Peers {
         };
         let waiting = self.followers.values().map(Follower::waiting_changes);
         let least = if self.standing.awaited.is_empty() { 0 } else { STARTING_TURN_CHANGES };
-        let share = fair_share(shared.allowance.max(least), waiting).max(TURN_CHANGES);
+        let share = fair_share(shared.allowance.max(least), waiting).max(keeping_up(admitted));
         for (lane, follower) in &mut self.followers {
             // Holding back only a peer that is not there to acknowledge bounds memory, and cannot deadlock.
             let crowded = shared.has_too_much_unsaved() && !self.shippers.contains_key(lane);

@@ -171,6 +171,16 @@ impl Catalog {
         self.numbers.get(&space)?.get(ty).copied()
     }
 
+    /// [`Catalog::number`] for many types of one space.
+    #[inline]
+    pub fn numbers<'a>(&self, space: SpaceId) -> impl FnMut(&'a TypeName) -> Option<u64> {
+        let (numbers, mut last) = (self.numbers.get(&space), None);
+        move |ty| match last {
+            Some((known, number)) if known == ty => number,
+            _ => last.insert((ty, numbers?.get(ty).copied())).1,
+        }
+    }
+
     #[inline]
     pub fn get(&self, number: u64) -> Option<&TypeState> {
         self.states.get(&number).map(|state| &**state)

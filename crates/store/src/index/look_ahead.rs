@@ -71,8 +71,10 @@ impl TreesAhead {
         trees: impl Iterator<Item = (&'a TypeName, TreeId)>,
     ) -> usize {
         let (before, index) = (self.sought.len(), &store.index);
-        let sought = |(ty, tree): (&TypeName, TreeId)| {
-            let (number, state) = index.catalog.find(space, ty).filter(|(_, state)| !state.has_twins)?;
+        let mut number = index.catalog.numbers(space);
+        let sought = |(ty, tree): (&'a TypeName, TreeId)| {
+            let number = number(ty)?;
+            let state = index.catalog.get(number).filter(|state| !state.has_twins)?;
             let is_in_memory = index.table(TableId::Stubs).overlays_may_have(&prefix_key(number, tree.prefix()));
             (!is_in_memory).then_some((number, tree.prefix(), state.content.start))
         };

@@ -181,16 +181,10 @@ impl Index {
         if let Some(stub) = locked(&self.recent).get(number, prefix) {
             return Ok(stub.clone());
         }
-        let stub = self.stored_sole_stub(number, state, prefix)?;
+        let decode = |key: &[u8], bytes: &[u8]| self.crowded.decode(number, tree_of(key), bytes, state.content.start);
+        let stub = self.table(TableId::Stubs).sole(&prefix_key(number, prefix), decode)?.flatten();
         locked(&self.recent).set(number, prefix, stub.clone());
         Ok(stub)
-    }
-
-    /// [`Index::sole_stub`], past the caches.
-    #[inline]
-    fn stored_sole_stub(&self, number: u64, state: &TypeState, prefix: Prefix) -> Result<Option<Stub>> {
-        let decode = |key: &[u8], bytes: &[u8]| self.crowded.decode(number, tree_of(key), bytes, state.content.start);
-        Ok(self.table(TableId::Stubs).sole(&prefix_key(number, prefix), decode)?.flatten())
     }
 
     /// A tree's stub. One that does not decode is absent.

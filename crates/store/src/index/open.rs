@@ -100,7 +100,7 @@ impl Index {
         })?;
         let last_settled = settled.into_iter().rfind(|&offset| offset < commits.end());
         let (catalog, draft, uncommitted, unsettled, authors, scratch, crowded) = Default::default();
-        let recent = Recent::new(folder.overlay_bytes).into();
+        let recent = Recent::new(folder).into();
         let (folder, jobs) = (folder.clone(), Jobs::new(generation, flushed));
         #[rustfmt::skip]
         let mut index = Self {

@@ -49,7 +49,7 @@ impl Store {
         let is_on_disk = |_: &&Foreseen| !index.table(TableId::Stubs).overlays_may_have(&prefix_key(number, prefix));
         let stub = match foreseen.filter(is_on_disk).filter(|it| it.is_current(index) && it.key() == (number, prefix)) {
             Some(foreseen) => foreseen.stub().cloned(),
-            None => index.stored_sole_stub(number, state, prefix)?,
+            None => index.sole_stub(number, state, prefix)?,
         };
         Ok(match stub {
             Some(other) if other.id != tree => Prior { stub: None, seen_at: None },

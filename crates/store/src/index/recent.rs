@@ -7,10 +7,12 @@ use std::collections::VecDeque;
 
 use instep_model::Prefix;
 
-use crate::Stub;
+use crate::{Stub, folder::Folder};
 
 /// The cache takes about this share of an overlay's memory.
 const OVERLAY_SHARE: usize = 32;
+/// A node's changes carry their stubs along. More lines would only push other things out of the processor's cache.
+const NODE_LINES: usize = 64;
 const MARKS_PER_SET: usize = 4;
 /// Stubs with more heads than this must not pin much memory, so only the last few of them are kept.
 const MOST_HEADS: usize = 8;
@@ -39,8 +41,9 @@ pub struct Recent {
 }
 
 impl Recent {
-    pub fn new(overlay_bytes: usize) -> Self {
-        let lines = (overlay_bytes / OVERLAY_SHARE / size_of::<Line>()).clamp(4, 1 << 14).next_power_of_two();
+    pub fn new(folder: &Folder) -> Self {
+        let most = if folder.is_node() { NODE_LINES } else { 1 << 14 };
+        let lines = (folder.overlay_bytes / OVERLAY_SHARE / size_of::<Line>()).clamp(4, most).next_power_of_two();
         Self { lines: Vec::new(), next_line: 0, marks: vec![Default::default(); lines], large: VecDeque::new(), era: 1 }
     }
 

@@ -3,7 +3,10 @@
 //! A lookup here is bound by cache misses. Most keys are hashes, so it guesses the slot from the page's range, and
 //! reads only the slots around that guess and then one place in the arena. A sieve turns most absent keys away first.
 
-use std::hint::black_box;
+use std::{
+    hint::black_box,
+    sync::atomic::{AtomicU32, Ordering::Relaxed},
+};
 
 use smallvec::SmallVec;
 
@@ -12,7 +15,7 @@ use super::{WARMED_KEYS, key::rank, sieve::Sieve};
 const PAGE_SLOTS: usize = 48;
 /// An arena that outgrows the first size reserves the second at once, which takes no memory until it is written.
 /// Doubling would leave a trail of freed buffers, and glibc keeps those unless they are over 32 MiB.
-const ARENA_BYTES: [usize; 2] = [128 << 10, 33 << 20];
+const ARENA_BYTES: [usize; 2] = [128 << 10, 96 << 20];
 /// How far off a guess at a slot mostly is.
 const GUESS_ERROR_SLOTS: usize = 4;
 const REMOVED: u32 = u32::MAX;
@@ -48,12 +51,30 @@ impl Slot {
 /// A page, and a slot in it or just after its last.
 pub type Place = (usize, usize);
 
+/// What the searches of the last warmed ranks came to, by their low bits. Any may be wrong.
+#[derive(Debug)]
+struct Hints([AtomicU32; 4 * WARMED_KEYS]);
+
+impl Default for Hints {
+    fn default() -> Self {
+        Self(std::array::from_fn(|_| AtomicU32::new(0)))
+    }
+}
+
+impl Hints {
+    #[inline]
+    fn of(&self, rank: u128) -> &AtomicU32 {
+        &self.0[rank as usize % self.0.len()]
+    }
+}
+
 #[derive(Debug, Default)]
 pub struct Overlay {
     /// None is empty.
     pages: Vec<Vec<Slot>>,
     /// The rank of each page's first key.
     firsts: Vec<u128>,
+    hints: Hints,
     /// Has the rank of every slot.
     sieve: Sieve,
     /// Only grows, so an old slot is all it takes to undo a write.
@@ -79,10 +100,17 @@ impl Overlay {
     /// Where `key` is or would go.
     pub fn seek(&self, key: &[u8]) -> Place {
         let own = rank(key);
-        let mut after = 0;
-        self.pages_before(&[own], std::slice::from_mut(&mut after));
+        // A page may have been split since the hint.
+        let hint = self.hints.of(own).load(Relaxed) as usize;
+        let mut after = hint + usize::from(self.firsts.get(hint).is_some_and(|first| *first < own));
+        let is_reached = after.checked_sub(1).is_none_or(|at| self.firsts.get(at).is_some_and(|first| *first < own));
+        if !is_reached || self.firsts.get(after).is_some_and(|first| *first < own) {
+            after = 0;
+            self.pages_before(&[own], std::slice::from_mut(&mut after));
+        }
         if self.firsts.get(after) == Some(&own) {
-            after += self.pages[after..].partition_point(|page| self.read(&page[0]).0 <= key);
+            let alike = self.firsts[after..].partition_point(|first| *first == own);
+            after += self.pages[after..][..alike].partition_point(|page| self.read(&page[0]).0 <= key);
         }
         let at = after.saturating_sub(1);
         let Some(page) = self.pages.get(at) else { return (0, 0) };
@@ -120,6 +148,7 @@ impl Overlay {
         let (ranks, likely): (Warmed<u128>, Warmed<bool>) = sought.unzip();
         let mut pages = Warmed::from_elem(0, ranks.len());
         self.pages_before(&ranks, &mut pages);
+        ranks.iter().zip(&pages).for_each(|(own, after)| self.hints.of(*own).store(*after as u32, Relaxed));
         let near = |((&after, &own), &is_likely): ((&usize, &u128), &bool)| {
             let at = after.saturating_sub(1);
             let Some(page) = self.pages.get(at) else { return &[][..] };
