@@ -8,7 +8,10 @@
 
 mod writers;
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::{Duration, Instant},
+};
 
 use instep_model::Role;
 use instep_net::{Client, ClusterFolder, read_cluster, read_key};
@@ -18,6 +21,8 @@ use writers::{Writer, each, summary, thread_times_s};
 
 /// There is a writer for each space, and at least this many.
 const FEWEST_WRITERS: usize = 24;
+/// How many changes they have on their way, together.
+const WINDOW: usize = 32 << 10;
 /// The k-th object is edited in proportion to 1 / k to this power.
 const SKEW: f64 = 0.6;
 
@@ -49,13 +54,21 @@ fn main() {
         [writer.sign(0..objects, per_offer), writer.sign(skewed, per_offer)]
     });
 
-    for (phase, (name, changes)) in [("made", objects * count), ("edited", edits * count)].into_iter().enumerate() {
-        let (before, began) = (thread_times_s(), Instant::now());
-        let waits = each(&writers, |writer| {
-            let owners = map.owners(&space_of(writer.number));
-            let (node, offers) = (owners[writer.number % owners.len()].into(), loads[writer.number][phase].iter());
-            block_on(writer.save(&map, node, offers, Duration::ZERO))
+    for (phase, name) in ["made", "edited"].into_iter().enumerate() {
+        let (before, began, has_ended) = (thread_times_s(), Instant::now(), AtomicBool::new(false));
+        let outcomes = each(&writers, |writer| {
+            let mut owners = map.owners(&space_of(writer.number));
+            owners.sort_unstable();
+            let (node, mut changes) = (owners[writer.number % owners.len()].into(), 0);
+            // The edits end with the first writer's. The last few writers could not fill the nodes.
+            let offers = loads[writer.number][phase].iter().take_while(|_| phase == 0 || !has_ended.load(Relaxed));
+            let offers = offers.inspect(|(_, count)| changes += count);
+            let waits = block_on(writer.save(&map, node, offers, Duration::ZERO, WINDOW / count));
+            has_ended.store(true, Relaxed);
+            (changes, waits)
         });
+        let (changes, waits): (Vec<usize>, Vec<_>) = outcomes.into_iter().unzip();
+        let changes: usize = changes.into_iter().sum();
         let rate = changes as f64 / began.elapsed().as_secs_f64();
         println!("{name} {changes}: {rate:.0}/s; {}", summary(waits.concat()));
         if let Some(cluster) = &own {

@@ -20,6 +20,8 @@ use instep_server::testing::{TestCluster, block_on, wait_for};
 use writers::{Writer, each, summary, thread_times_s};
 
 const WRITERS: usize = 12;
+/// How many changes each writer has on their way.
+const WINDOW: usize = 1024;
 const CHANGES_PER_OBJECT: usize = 3;
 const STEADY_CHANGES_PER_S: usize = 5000;
 const STEADY_PER_OFFER: usize = 5;
@@ -63,7 +65,7 @@ fn main() {
         let waits = each(&writers, |writer| {
             let node = nodes[writer.number % nodes.len()];
             let offers = loads[writer.number][phase].iter().take_while(|_| !ended.load(Ordering::Relaxed));
-            block_on(writer.save(&map, node, offers, every))
+            block_on(writer.save(&map, node, offers, every, WINDOW))
         });
         waits.concat()
     };

@@ -13,8 +13,6 @@ use instep_model::{
 use instep_net::Client;
 use instep_wire::{Record, ToDevice, ToNode, Verdict};
 
-/// How many changes all writers together have on their way.
-const WINDOW: usize = 12 * 1024;
 /// The unit of a thread's times in `/proc`.
 const TICK_S: f64 = 0.01;
 
@@ -90,20 +88,21 @@ impl Writer {
         Vec::from_iter(objects).chunks(per_offer).map(offer).collect()
     }
 
-    /// Makes one offer to `node` in `every` period, and returns how many seconds each waited.
+    /// Makes one offer to `node` in `every` period, with up to `window` changes on their way, and returns how many seconds each waited.
     pub async fn save(
         &self,
         map: &ClusterMap,
         node: usize,
         offers: impl Iterator<Item = &Offer>,
         every: Duration,
+        window: usize,
     ) -> Vec<f64> {
         let mut session = Client::new(self.key.clone(), map.clone()).session(&map.nodes[node]);
         let (mut offers, mut due) =
             (offers.peekable(), Instant::now() + every * self.number as u32 / self.writers as u32);
         let (mut sent, mut saved, mut open, mut waits) = (0, 0, VecDeque::new(), Vec::new());
         while saved < sent || offers.peek().is_some() {
-            while sent - saved < WINDOW / self.writers
+            while sent - saved < window
                 && due <= Instant::now()
                 && let Some((records, count)) = offers.next()
             {
@@ -113,7 +112,7 @@ impl Writer {
             }
             let message = tokio::select! {
                 message = session.receive() => message.expect("the node answers"),
-                () = tokio::time::sleep_until(due.into()), if sent - saved < WINDOW / self.writers && offers.peek().is_some() => continue,
+                () = tokio::time::sleep_until(due.into()), if sent - saved < window && offers.peek().is_some() => continue,
             };
             if let ToDevice::Verdicts { verdicts, .. } = message {
                 assert_eq!(verdicts.iter().find(|(_, verdict)| *verdict != Verdict::Saved), None);

@@ -9,7 +9,10 @@ mod parts;
 mod verdicts;
 mod window;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use confirming::Confirmed;
 use hedging::Hedging;
@@ -30,6 +33,12 @@ const WINDOW_UPLOADS: usize = 64;
 const UNPARTED_BYTES: usize = 2 << 10;
 /// How many changes one turn looks at for a frame.
 const LOOKS: usize = 4096;
+/// With this many batches waiting for verdicts, later ones are gathered into fewer offers. A node checks one signature in
+/// five times the time that it takes among thirty, and has more to do for each offer besides.
+const BUSY_BATCHES: usize = 32;
+/// They are gathered for this part of the time that the oldest has waited, and at most for so long.
+const GATHERING_SHARE: u32 = 8;
+const LONGEST_GATHERING: Duration = Duration::from_millis(16);
 
 #[derive(Debug)]
 enum Stage {
@@ -93,6 +102,8 @@ pub(crate) struct Offers {
     sent_bytes: usize,
     uploads: usize,
     window: Window,
+    /// No offer goes before this.
+    gathered_at: Now,
     /// How many payloads the node may be asking for at a time.
     payloads: usize,
     /// Those that have parts left to send.
@@ -210,6 +221,13 @@ impl Offers {
         [&self.again, &self.large, &self.unfinished].iter().any(|lasts| !lasts.is_empty())
             || outbox.unsaved.range(self.fresh..).next().is_some()
             || (may_doubt || self.has_seen_loss) && self.doubted.range(self.next_doubted..).next().is_some()
+    }
+
+    /// How long to gather batches after an offer that has taken all there were.
+    fn gathering(&self, now: Now) -> Duration {
+        let oldest = self.sent.values().find(|sent| !sent.is_upload());
+        let oldest = oldest.filter(|_| self.sent.len() - self.uploads >= BUSY_BATCHES);
+        oldest.map_or(Duration::ZERO, |oldest| LONGEST_GATHERING.min(now.saturating_sub(oldest.at) / GATHERING_SHARE))
     }
 
     fn may_upload(&self, round: &Round) -> bool {
@@ -361,6 +379,9 @@ impl Space {
 
     /// Fills a frame with whole batches, or begins a long one. Says whether there was any.
     fn send_batches(&mut self, core: &mut Core, round: &mut Round) -> Result<bool> {
+        if !core.clock.due(self.offers.gathered_at) {
+            return Ok(false);
+        }
         let (frame_bytes, mut records, mut lasts, mut long) = (core.links.frame_bytes(), Vec::new(), Vec::new(), None);
         while records.len() < frame_bytes
             && let Some(last) = self.offers.next_batch(&self.outbox, round)
@@ -381,6 +402,9 @@ impl Space {
         }
         let is_any = !lasts.is_empty() || long.is_some();
         if !lasts.is_empty() {
+            if records.len() < frame_bytes && long.is_none() {
+                self.offers.gathered_at = round.now + self.offers.gathering(round.now);
+            }
             self.send_for(core, round.conn, &ToNode::Offer { space: self.id, records: records.into() }, lasts);
         }
         long.into_iter().for_each(|last| self.begin_parts(core, round, last));
