@@ -1,6 +1,6 @@
 //! What the saving side tells the feed, in order, and the part of the feed that runs there to note saved changes.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use instep_model::{ClusterMap, NodeIndex, SpaceId, TypeName};
@@ -61,7 +61,7 @@ pub struct Shown {
 #[derive(Debug, Default)]
 pub struct Recorder {
     /// It changes only in visits. The feed may have forgotten some since.
-    pub(crate) spaces: BTreeSet<SpaceId>,
+    pub(crate) spaces: Arc<BTreeSet<SpaceId>>,
     /// Whether the changes being shown are so old that no device's cursor is likely to lie before them. While they are, only
     /// a device starts a space's history.
     pub is_far_behind: bool,
@@ -79,6 +79,17 @@ impl Recorder {
             self.shown.large.insert(logged.space);
         }
         is_recorded
+    }
+
+    /// One for another thread, to be shown the changes of some types and then [joined](Recorder::join).
+    pub fn fork(&self) -> Self {
+        Self { spaces: self.spaces.clone(), is_far_behind: self.is_far_behind, shown: Shown::default() }
+    }
+
+    /// Takes in what a fork has been shown. Only each type's changes stay in log order.
+    pub fn join(&mut self, mut fork: Self) {
+        self.shown.entries.append(&mut fork.shown.entries);
+        self.shown.large.append(&mut fork.shown.large);
     }
 
     /// What it has been shown since the last call. The feed must hear of it before its next visit.

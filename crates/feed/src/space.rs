@@ -169,7 +169,8 @@ impl Spaces {
     /// Has the node record the changes of exactly the spaces that are here. A visit ends with this.
     pub fn tell(&mut self, recorder: &mut Recorder) {
         for id in std::mem::take(&mut self.untold) {
-            _ = if self.spaces.contains_key(&id) { recorder.spaces.insert(id) } else { recorder.spaces.remove(&id) };
+            let recorded = std::sync::Arc::make_mut(&mut recorder.spaces);
+            _ = if self.spaces.contains_key(&id) { recorded.insert(id) } else { recorded.remove(&id) };
         }
     }
 

@@ -10,6 +10,7 @@
 mod agreement;
 mod audit;
 mod copying;
+mod crew;
 mod damage;
 mod driver;
 mod foresight;

@@ -1,6 +1,10 @@
 //! One turn of the node: all that follows from the inputs since the last, in the order of a change's path.
 
-use std::{collections::BTreeSet, io, time::Duration};
+use std::{
+    collections::{BTreeSet, vec_deque},
+    io,
+    time::Duration,
+};
 
 use instep_disk::Ticket;
 use instep_feed::Notice;
@@ -156,11 +160,11 @@ impl Saver {
         let (synced, end, mut shown) = (log.synced(), log.end(), BTreeSet::new());
         let frontier = |space| self.peers.frontier(ledger.index, synced, &places.of(&ledger.layout, space));
         self.serving.recorder.is_far_behind = self.peers.is_far_behind();
-        let revealed = log.reveal(frontier, end, 2 * *allowance, |store, logged| {
-            shown.insert(logged.space);
-            self.giving.note(logged);
-            self.serving.recorder.showing(store, logged)
-        });
+        let announced = |space, changes: vec_deque::Iter<'_, _>| {
+            shown.insert(space);
+            self.giving.note(changes);
+        };
+        let revealed = log.reveal(frontier, (end, 2 * *allowance), announced, &mut self.serving.recorder);
         match revealed {
             Ok(Revealed { count, more }) => {
                 self.shared.counters.visible += count as u64;

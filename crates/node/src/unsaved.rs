@@ -11,6 +11,8 @@ pub(crate) struct Unsaved {
     changes: VecDeque<Logged>,
     /// For each change, what the index had of its tree when it was logged, unless it followed an unsaved one.
     priors: VecDeque<Option<Prior>>,
+    /// For each change, the shard of the index that has its type, unless that was new.
+    shards: VecDeque<Option<u8>>,
     /// How many changes have left. The change at `changes[at]` has the number `left + at`.
     left: usize,
     /// The number of each tree's last change. Trees whose changes have all left are swept out in bulk, which is
@@ -25,7 +27,7 @@ pub(crate) struct Unsaved {
 }
 
 impl Unsaved {
-    pub fn push(&mut self, logged: Logged, prior: Option<&Prior>, change: &Change) {
+    pub fn push(&mut self, shard: Option<u8>, logged: Logged, prior: Option<&Prior>, change: &Change) {
         if logged.ty.is_members() {
             self.of_members.push_back(change.clone());
         }
@@ -36,6 +38,7 @@ impl Unsaved {
         }
         self.changes.push_back(logged);
         self.priors.push_back(prior.cloned());
+        self.shards.push_back(shard);
     }
 
     /// Forgets the first `count` changes. `of_members` is given those among them that change the members.
@@ -44,6 +47,7 @@ impl Unsaved {
         self.of_members.drain(..members.take(self.of_members.len()).count()).for_each(of_members);
         self.changes.drain(..count);
         self.priors.drain(..count);
+        self.shards.drain(..count);
         self.left += count;
         if self.newest.len() > 2 * self.changes.len() {
             self.newest.retain(|_, number| *number >= self.left);
@@ -59,6 +63,10 @@ impl Unsaved {
 
     pub fn prior(&self, at: usize) -> Option<&Prior> {
         self.priors.get(at)?.as_ref()
+    }
+
+    pub fn shards(&self) -> impl Iterator<Item = Option<u8>> {
+        self.shards.iter().copied()
     }
 
     pub fn of_members(&self) -> impl Iterator<Item = &Change> {
@@ -97,6 +105,7 @@ impl Unsaved {
     pub fn shrink(&mut self) {
         self.changes.shrink_to(2 * self.changes.len());
         self.priors.shrink_to(2 * self.priors.len());
+        self.shards.shrink_to(2 * self.shards.len());
         self.newest.shrink_to(2 * self.newest.len());
         self.earlier.shrink_to(2 * self.earlier.len());
     }

@@ -147,12 +147,14 @@ impl Server {
         let measuring = disk_use::watch(disk, move |bytes| told.post(Lane::Devices, saving::Input::DiskUsed(bytes)))?;
         let (alive, running) = watch::channel(());
         let (saver, runtime) = (Arc::new(saver.into()), for_peers[0].handle().clone());
+        let crew_size = threads.get().div_ceil(2);
         let threads = Threads { saver, saving, serving, started: Instant::now(), runtime, timings };
         let core = thread::Builder::new().name("instep-saving".into()).spawn(move || {
             let _in_span = span.enter();
             tracing::info!(%address, http = http_address.map(tracing::field::display), "listening");
             // The runtimes go before the node does: that waits for running jobs, which still use the node's folder.
             let (_alive, threads, _runtimes) = (alive, threads, (for_devices, for_peers, measuring));
+            let _crew = crew(crew_size)?;
             thread::scope(|scope| {
                 let serve = || span.in_scope(|| threads.guard(|| Serving::new(threads.clone(), feed, to_serve).run()));
                 thread::Builder::new().name("instep-serving".into()).spawn_scoped(scope, serve)?;
@@ -205,6 +207,12 @@ impl Drop for Server {
             tracing::error!(%error, "the node had failed");
         }
     }
+}
+
+/// A pool of this thread and further ones, among which the saver shares large commits. They sleep otherwise.
+fn crew(size: usize) -> io::Result<rayon_core::ThreadPool> {
+    let pool = rayon_core::ThreadPoolBuilder::new().num_threads(size).use_current_thread();
+    pool.thread_name(|_| "instep-indexing".into()).build().map_err(io::Error::other)
 }
 
 fn runtime(name: &str, threads: usize) -> io::Result<Runtime> {

@@ -38,7 +38,7 @@ pub use error::{Damage, Error, Result};
 pub use folder::{Config, Layout};
 pub use harm::{Half, Harm};
 pub use history::StoredChange;
-pub use index::{FSYNC_JOB, Foreseen, LookAhead, Prior, RootRange, RootSeeker, StubRange, Summary, TreesAhead};
+pub use index::{FSYNC_JOB, Foreseen, LookAhead, Prior, RootRange, RootSeeker, Shard, StubRange, Summary, TreesAhead};
 pub use lacking::{Lacking, Stretch};
 pub use node_log::{DurableLog, WARMED_TREES};
 pub use places::Fit;
@@ -47,6 +47,7 @@ pub use set_apart::{Limits, SetApart};
 pub use store::Store;
 pub use stub::{Stub, Tip};
 pub use sweep::Swept;
+pub use table::SHARDS;
 pub use verify::{Report, verify};
 
 /// A position in a node's log, or in the content of one of a device's types, in bytes.

@@ -123,6 +123,11 @@ impl NodeLog {
         synced
     }
 
+    /// A copy for reading the histories of durable changes.
+    pub fn durable_part(&self) -> Self {
+        Self { log: self.log.durable_part(), syncing: None, error: None, ..*self }
+    }
+
     fn collect(&mut self) {
         if let Some(result) = self.syncing.as_ref().and_then(|ticket| ticket.take()) {
             self.syncing = None;
@@ -254,28 +259,27 @@ impl Store {
 
     /// Speeds up looking up these trees next. It changes nothing, and is worth it for up to [`WARMED_TREES`].
     pub fn warm_lookups<'a>(&self, space: SpaceId, trees: impl Iterator<Item = (&'a TypeName, TreeId)>) {
-        self.index.table(TableId::Stubs).warm(&self.ranks(space, trees), false);
+        self.index.table(TableId::Stubs).warm(&mut self.ranks(trees.map(|(ty, tree)| (space, ty, tree))), false);
     }
 
-    /// The same, for [`Store::index_change`] of changes of one space.
-    pub fn warm_indexing<'a>(&self, space: SpaceId, changes: impl Iterator<Item = &'a Logged> + Clone) {
-        let name = |logged: &'a Logged| (&logged.ty, logged.tree);
-        self.index.table(TableId::Stubs).warm(&self.ranks(space, changes.clone().map(name)), true);
+    /// The same, for [`Store::index_change`].
+    pub fn warm_indexing<'a>(&self, changes: impl Iterator<Item = &'a Logged> + Clone) {
+        let name = |logged: &'a Logged| (logged.space, &logged.ty, logged.tree);
+        self.index.table(TableId::Stubs).warm(&mut self.ranks(changes.clone().map(name)), true);
         let firsts = changes.filter(|logged| logged.root.is_some());
-        self.index.table(TableId::Roots).warm(&self.ranks(space, firsts.map(name)), true);
+        self.index.table(TableId::Roots).warm(&mut self.ranks(firsts.map(name)), true);
     }
 
     /// The first 16 bytes of the keys of those trees whose types exist.
     fn ranks<'a>(
         &self,
-        space: SpaceId,
-        trees: impl Iterator<Item = (&'a TypeName, TreeId)>,
+        trees: impl Iterator<Item = (SpaceId, &'a TypeName, TreeId)>,
     ) -> SmallVec<[u128; WARMED_TREES]> {
-        let mut number = self.index.catalog.numbers(space);
-        let rank =
-            |(ty, tree): (&'a TypeName, TreeId)| Some(u128::from_be_bytes(prefix_key(number(ty)?, tree.prefix())));
-        let mut last = None;
-        trees.filter(|(_, tree)| last.replace(*tree) != Some(*tree)).filter_map(rank).collect()
+        let (mut number, mut last) = (self.index.catalog.numbers(), None);
+        let rank = |(space, ty, tree): (_, _, TreeId)| {
+            Some(u128::from_be_bytes(prefix_key(number(space, ty)?, tree.prefix())))
+        };
+        trees.filter(|(_, _, tree)| last.replace(*tree) != Some(*tree)).filter_map(rank).collect()
     }
 
     /// On a node: makes a logged, durable change visible in the index, as part of the next commit.

@@ -112,6 +112,14 @@ struct Inspected {
     ended: bool,
 }
 
+impl Suspects {
+    pub fn append(&mut self, other: &mut Self) {
+        self.types.append(&mut other.types);
+        self.histories.append(&mut other.histories);
+        self.damage.append(&mut other.damage);
+    }
+}
+
 /// Sees what a check of a type finds.
 pub(crate) trait Witness {
     /// Whether histories are read too.

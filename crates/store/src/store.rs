@@ -46,9 +46,8 @@ impl Store {
             true => node_log::open(&folder, opened).map(|(index, log, reset)| (index, Some(log), reset))?,
             false => opened.map(|(index, lost)| (index, None, lost))?,
         };
-        let (backlog, suspects) = Default::default();
-        let scrub = Scrub::resume(&index);
-        let mut store = Self { index, log, backlog, suspects, scrub, opened_damaged: damaged, is_new };
+        let mut store = Self::around(index, log);
+        (store.scrub, store.opened_damaged, store.is_new) = (Scrub::resume(&store.index), damaged, is_new);
         if damaged && !folder.is_node() {
             store.suspect_everything(true);
             store.scrub.lost_commit = true;
@@ -63,6 +62,11 @@ impl Store {
             store.rollback();
         }
         Ok(store)
+    }
+
+    pub(crate) fn around(index: Index, log: Option<NodeLog>) -> Self {
+        let (backlog, suspects, scrub) = Default::default();
+        Self { index, log, backlog, suspects, scrub, opened_damaged: false, is_new: false }
     }
 
     /// Whether `open` made the store.

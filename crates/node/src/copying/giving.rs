@@ -105,8 +105,10 @@ impl Giving {
     }
 
     /// Sees each change that enters the index.
-    pub fn note(&mut self, logged: &Logged) {
-        self.gifts.values_mut().filter_map(|gift| gift.export.as_mut()).for_each(|export| export.note(logged));
+    pub fn note<'a>(&mut self, changes: impl Iterator<Item = &'a Logged> + Clone) {
+        for export in self.gifts.values_mut().filter_map(|gift| gift.export.as_mut()) {
+            changes.clone().for_each(|logged| export.note(logged));
+        }
     }
 
     pub fn closed(&mut self, conn: ConnId) {

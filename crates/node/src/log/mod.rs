@@ -6,6 +6,7 @@
 mod batch;
 mod lately;
 pub(crate) mod replay;
+mod reveal;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map};
 
@@ -17,12 +18,12 @@ use instep_store::{
 };
 use instep_wire::{BootId, Position, Record};
 use lately::Lately;
+pub(crate) use reveal::Revealed;
 
 use crate::{
     foresight,
     message::{Batch, TreeName},
     peers::Spliced,
-    share::fair_share,
     unsaved::Unsaved,
 };
 
@@ -34,8 +35,6 @@ const TAIL_BYTES: usize = 32 << 20;
 const NEWEST_SHIPMENTS: usize = 32;
 /// About how many bytes of changes go in one batch.
 pub(crate) const BATCH_BYTES: usize = 256 << 10;
-/// The fewest of a space's saved changes that one commit takes, however many spaces there are.
-const LEAST_SHARE: usize = 64;
 /// What an unsaved change takes in memory at most, with spare capacity.
 const UNSAVED_OVERHEAD_BYTES: u64 = 1100;
 
@@ -69,13 +68,6 @@ pub(crate) struct Shipment {
     pub batch: Batch,
     /// The boot of the peer that it came from, which therefore has it.
     pub via: Option<BootId>,
-}
-
-/// What one commit made visible.
-pub(crate) struct Revealed {
-    pub count: usize,
-    /// Whether there may be more to do at once.
-    pub more: bool,
 }
 
 /// More members than this stay in memory, since reading them again would hold up saves.
@@ -260,7 +252,7 @@ impl Log {
         }
         self.unsaved_bytes += weight(&logged);
         self.fresh_changes += 1;
-        unsaved.push(logged, prior, change);
+        unsaved.push(self.store.shard_of(logged.space, &logged.ty), logged, prior, change);
     }
 
     /// Remembers that the records of `run` include all that was logged since `start`, to ship that without reading it back.
@@ -297,66 +289,6 @@ impl Log {
     /// Where the first kept shipment after `offset` starts, or else where the log ends.
     pub fn next_shipment(&self, offset: Offset) -> Offset {
         self.tail.get(self.tail.partition_point(|kept| kept.start <= offset)).map_or(self.end(), |kept| kept.start)
-    }
-
-    /// Moves changes into the index, each space as far as its `frontier`, and counts them: about `extra` more than
-    /// have been logged since the last call, and never a part of a batch.
-    /// All of the log before `tracked` has been through [`Log::track`]. `showing` sees each change just before the
-    /// index does, and says whether it has to be indexed by itself. On an error nothing has changed, whatever it saw.
-    pub fn reveal(
-        &mut self,
-        mut frontier: impl FnMut(SpaceId) -> Offset,
-        tracked: Offset,
-        extra: usize,
-        mut showing: impl FnMut(&Store, &Logged) -> bool,
-    ) -> Result<Revealed> {
-        let (mut counts, mut indexed) = (Vec::new(), tracked.min(self.synced()));
-        let saved: Vec<_> = self.unsaved.iter().map(|(space, unsaved)| unsaved.count_to(frontier(*space))).collect();
-        let most = extra + std::mem::take(&mut self.fresh_changes);
-        let share = fair_share(most, saved.iter().copied()).max(LEAST_SHARE);
-        for ((space, unsaved), count) in self.unsaved.iter().zip(&saved) {
-            let is_batch_end = |count: &usize| !unsaved.changes()[count - 1].ties.to_next;
-            let count = (share..*count).find(is_batch_end).unwrap_or(*count);
-            indexed = unsaved.changes().get(count).map_or(indexed, |logged| indexed.min(start_of(logged)));
-            counts.extend((count > 0).then_some((*space, count)));
-        }
-        if counts.is_empty() {
-            return Ok(Revealed { count: 0, more: false });
-        }
-        counts.sort_unstable();
-        let more = saved.iter().any(|count| *count > share);
-        let index = |&(space, count): &(SpaceId, usize)| {
-            let unsaved = &self.unsaved[&space];
-            let (changes, mut first) = (unsaved.changes(), 0);
-            changes.range(..count).enumerate().try_for_each(|(at, logged)| {
-                if at % WARMED_TREES == 0 {
-                    self.store.warm_indexing(space, changes.range(at..count).take(WARMED_TREES));
-                }
-                unsaved.prior(at).into_iter().for_each(|prior| self.store.recall(logged, prior));
-                let is_continued = at + 1 < count && changes[at + 1].continues(logged);
-                if !showing(&self.store, logged) && is_continued {
-                    return Ok(());
-                }
-                self.store.index_changes(changes.range(std::mem::replace(&mut first, at + 1)..=at))
-            })
-        };
-        (counts.iter().try_for_each(index))
-            .and_then(|()| self.store.put_meta(INDEXED, &indexed.to_le_bytes()))
-            .and_then(|()| self.store.commit())
-            .inspect_err(|_| self.store.rollback())?;
-        for &(space, count) in &counts {
-            let Some(unsaved) = self.unsaved.get_mut(&space) else { continue };
-            self.unsaved_bytes -= unsaved.changes().range(..count).map(weight).sum::<u64>();
-            unsaved.drop_first(count, |change| {
-                self.members.entry(space).and_modify(|members| members.saved.apply(&change));
-            });
-            unsaved.new_types.retain(|ty| self.store.summary(space, ty).trees == 0);
-            if unsaved.changes().is_empty() {
-                unsaved.new_types.clear();
-                self.spare.extend(self.unsaved.remove(&space));
-            }
-        }
-        Ok(Revealed { count: counts.iter().map(|(_, count)| count).sum(), more })
     }
 
     /// Makes a copy of spaces that the node has nothing of part of the log and the index. After an error, stop.

@@ -79,7 +79,9 @@ impl Log {
     /// Indexes the saved changes that have been read. On a full disk they just stay in memory, as unsaved ones do.
     pub fn index_part(&mut self, Replay { next, saved, copied }: &Replay) {
         let frontier = |space| copied.get(&space).map_or(*saved, |end| *end.max(saved));
-        while self.reveal(frontier, *next, REPLAY_CHANGES, |_, _| false).is_ok_and(|revealed| revealed.count > 0) {
+        let nobody = &mut Default::default();
+        while self.reveal(frontier, (*next, REPLAY_CHANGES), |_, _| {}, nobody).is_ok_and(|revealed| revealed.count > 0)
+        {
             self.store.run_jobs();
         }
     }

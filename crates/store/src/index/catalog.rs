@@ -171,13 +171,13 @@ impl Catalog {
         self.numbers.get(&space)?.get(ty).copied()
     }
 
-    /// [`Catalog::number`] for many types of one space.
+    /// [`Catalog::number`] for many changes, of which most have the type of the one before.
     #[inline]
-    pub fn numbers<'a>(&self, space: SpaceId) -> impl FnMut(&'a TypeName) -> Option<u64> {
-        let (numbers, mut last) = (self.numbers.get(&space), None);
-        move |ty| match last {
-            Some((known, number)) if known == ty => number,
-            _ => last.insert((ty, numbers?.get(ty).copied())).1,
+    pub fn numbers<'a>(&self) -> impl FnMut(SpaceId, &'a TypeName) -> Option<u64> {
+        let mut last = None;
+        move |space, ty| match last {
+            Some((name, number)) if name == (space, ty) => number,
+            _ => last.insert(((space, ty), self.number(space, ty))).1,
         }
     }
 
@@ -195,6 +195,13 @@ impl Catalog {
         let state = self.states.get_mut(&number)?;
         self.undo.entry(number).or_insert_with(|| Some(state.clone()));
         Some(state)
+    }
+
+    /// Edits a type to what it has become in a shard's catalog, which is of no further use.
+    pub fn take_from(&mut self, shard: &mut Self, number: u64) {
+        if let Some((state, new)) = self.states.get_mut(&number).zip(shard.states.remove(&number)) {
+            self.undo.entry(number).or_insert(Some(std::mem::replace(state, new)));
+        }
     }
 
     /// Adds a type, or removes it.

@@ -45,11 +45,33 @@ impl Crowded {
 
     /// A copy of one type's stubs in a range of prefixes.
     pub fn part(&self, number: u64, first: Prefix, last: Prefix) -> Self {
+        Self {
+            stubs: self.within(number, first, last).map(|(key, stub)| (*key, stub.clone())).collect(),
+            ..Self::default()
+        }
+    }
+
+    fn within(&self, number: u64, first: Prefix, last: Prefix) -> impl Iterator<Item = (&Key, &Stub)> {
         let mut from = TreeId::default();
         from.0[..8].copy_from_slice(&first.0.to_be_bytes());
-        let within =
-            self.stubs.range((number, from)..).take_while(|((of, id), _)| *of == number && id.prefix() <= last);
-        Self { stubs: within.map(|(key, stub)| (*key, stub.clone())).collect(), ..Self::default() }
+        self.stubs.range((number, from)..).take_while(move |((of, id), _)| *of == number && id.prefix() <= last)
+    }
+
+    /// Gives a shard the stubs with a prefix, before it has amended any.
+    pub fn copy_from(&mut self, lender: &Self, number: u64, prefix: Prefix) {
+        lender.within(number, prefix, prefix).for_each(|(key, stub)| _ = self.set(*key, Some(stub.clone())));
+    }
+
+    /// Makes the amendments that a shard has made.
+    pub fn take_from(&mut self, shard: &mut Self) {
+        for key in std::mem::take(&mut shard.undo).into_keys() {
+            self.set_uncommitted(key, shard.set(key, None));
+        }
+    }
+
+    fn set_uncommitted(&mut self, key: Key, stub: Option<Stub>) {
+        let before = self.set(key, stub);
+        self.undo.entry(key).or_insert(before);
     }
 
     fn set(&mut self, key: Key, stub: Option<Stub>) -> Option<Stub> {
@@ -128,8 +150,7 @@ impl Index {
         }
         let key = (number, stub.id);
         self.tables[TableId::Stubs as usize].put(&tree_key(number, stub.id), Some(MARK));
-        let before = self.crowded.set(key, Some(stub));
-        self.crowded.undo.entry(key).or_insert(before);
+        self.crowded.set_uncommitted(key, Some(stub));
     }
 
     /// Puts the stubs in place of their marks, for a flush. Nothing may be uncommitted.

@@ -71,9 +71,9 @@ impl TreesAhead {
         trees: impl Iterator<Item = (&'a TypeName, TreeId)>,
     ) -> usize {
         let (before, index) = (self.sought.len(), &store.index);
-        let mut number = index.catalog.numbers(space);
+        let mut number = index.catalog.numbers();
         let sought = |(ty, tree): (&'a TypeName, TreeId)| {
-            let number = number(ty)?;
+            let number = number(space, ty)?;
             let state = index.catalog.get(number).filter(|state| !state.has_twins)?;
             let is_in_memory = index.table(TableId::Stubs).overlays_may_have(&prefix_key(number, tree.prefix()));
             (!is_in_memory).then_some((number, tree.prefix(), state.content.start))

@@ -76,6 +76,7 @@ impl Index {
                 most_runs,
                 first_generation: if is_changes { first_of_changes } else { 1 },
                 points_into_content: is_changes,
+                is_split: folder.is_node() && name != "meta",
                 strict: folder.is_node(),
                 alarm,
             };

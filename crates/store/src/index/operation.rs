@@ -60,6 +60,12 @@ impl Draft {
         bytes.inspect(|bytes| put_counted(out, bytes));
     }
 
+    /// Takes over the operations of another, whose first key depends on none before it.
+    pub fn append(&mut self, other: &mut Self) {
+        self.bytes.append(&mut other.bytes);
+        self.last_key.clear();
+    }
+
     pub fn clear(&mut self) {
         self.bytes.clear();
         self.bytes.shrink_to(256 << 10);

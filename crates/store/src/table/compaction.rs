@@ -11,8 +11,8 @@ use instep_disk::File;
 
 use super::{
     Cursor, Shape, Table,
-    overlay::Overlay,
     run::{Run, RunFile},
+    shards::Shards,
     writer::RunWriter,
 };
 use crate::{Error, Result};
@@ -30,14 +30,14 @@ pub type LiveTypes = Option<Arc<BTreeMap<u64, u64>>>;
 #[derive(Debug)]
 pub struct Remains {
     _runs: Vec<Arc<Run>>,
-    _overlay: Option<Arc<Overlay>>,
+    _overlay: Option<Arc<Shards>>,
 }
 
 /// The writing of one run, which any thread can do.
 #[derive(Debug, Clone)]
 pub struct Rewrite {
     shape: Arc<Shape>,
-    overlay: Option<Arc<Overlay>>,
+    overlay: Option<Arc<Shards>>,
     /// Newest first.
     runs: Vec<((u64, u64), Arc<RunFile>)>,
     generations: (u64, u64),
@@ -68,7 +68,7 @@ impl Rewrite {
         let mut writer = RunWriter::new(self.shape.disk.create(path)?, self.shape.clone(), filtered);
         let runs: Vec<_> = self.runs.iter().map(|(generations, file)| Run::new(*generations, file.clone())).collect();
         let mut entries = Cursor::new(&[], self.shape.strict);
-        self.overlay.iter().for_each(|overlay| entries.add_overlay(overlay, &[]));
+        self.overlay.iter().flat_map(|shards| shards.within(&[])).for_each(|overlay| entries.add_overlay(overlay, &[]));
         runs.iter().for_each(|run| entries.add_run(run, &[]));
         let mut last_type = None;
         while entries.advance_to_any()? {
@@ -104,7 +104,7 @@ impl Rewrite {
 impl Table {
     /// Sets the overlay aside, to become the run of `generation`. Nothing may be uncommitted or set aside already.
     pub fn freeze(&mut self, generation: u64, live: LiveTypes) -> Rewrite {
-        self.frozen = Some(Arc::new(std::mem::take(&mut self.overlay)));
+        self.frozen = Some(Arc::new(self.overlay.take()));
 
         self.runs.iter_mut().filter_map(Arc::get_mut).for_each(Run::evict);
         let (shape, overlay) = (self.shape.clone(), self.frozen.clone());

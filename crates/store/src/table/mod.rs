@@ -10,6 +10,7 @@ mod key;
 mod overlay;
 mod run;
 mod run_cursor;
+mod shards;
 mod sieve;
 mod snapshot;
 mod writer;
@@ -28,6 +29,8 @@ pub use key::shared_len;
 use overlay::Overlay;
 pub use run::Run;
 use run::{Probe, RunFile};
+use shards::Shards;
+pub use shards::{SHARDS, shard_of};
 pub use snapshot::{Excerpt, Snapshot};
 pub use writer::RunWriter;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -54,6 +57,8 @@ pub struct Shape {
     pub first_generation: u64,
     /// Whether each value starts with an offset in its type's content, and is of no use once that is narrowed away.
     pub points_into_content: bool,
+    /// Whether its overlay is in shards. Each key then starts with the number of a type.
+    pub is_split: bool,
     /// Whether reading a damaged block is an error. Otherwise its keys are absent.
     pub strict: bool,
     /// Raised when a damaged block is first met, on any thread.
@@ -73,9 +78,9 @@ impl Shape {
 #[derive(Debug)]
 pub struct Table {
     shape: Arc<Shape>,
-    overlay: Overlay,
+    overlay: Shards,
     /// The previous overlay, while a job writes it out.
-    frozen: Option<Arc<Overlay>>,
+    frozen: Option<Arc<Shards>>,
     /// Newest first.
     runs: Vec<Arc<Run>>,
 }
@@ -118,12 +123,12 @@ impl Table {
             disk.sync_dir(&shape.dir)?;
             stale.iter().try_for_each(|path| disk.remove(path))?;
         }
-        Ok(Self { shape: Arc::new(shape), overlay: Overlay::default(), frozen: None, runs })
+        Ok(Self { overlay: Shards::new(shape.is_split), shape: Arc::new(shape), frozen: None, runs })
     }
 
     /// The memory that the overlay takes, without one that is set aside.
     pub fn overlay_bytes(&self) -> usize {
-        self.overlay.bytes()
+        self.overlay.within(&[]).iter().map(Overlay::bytes).sum()
     }
 
     /// How many damaged blocks have been met in the present runs.
@@ -131,7 +136,7 @@ impl Table {
         self.runs.iter().map(|run| run.file.holes()).sum()
     }
 
-    fn overlays(&self) -> impl Iterator<Item = &Overlay> {
+    fn overlays(&self) -> impl Iterator<Item = &Shards> {
         std::iter::once(&self.overlay).chain(self.frozen.as_deref())
     }
 
@@ -141,17 +146,22 @@ impl Table {
     }
 
     fn scan_below<'a>(&'a self, skip: usize, within: &[u8], from: &[u8]) -> Cursor<'a> {
-        Cursor::over(self.overlays().skip(skip), &self.runs, (within, from), self.shape.strict)
+        Cursor::over(
+            self.overlays().skip(skip).flat_map(|shards| shards.within(within)),
+            &self.runs,
+            (within, from),
+            self.shape.strict,
+        )
     }
 
     /// Speeds up the coming lookups, or the `inserting`, of keys whose first 16 bytes are these numbers.
-    pub fn warm(&self, ranks: &[u128], inserting: bool) {
+    pub fn warm(&self, ranks: &mut [u128], inserting: bool) {
         self.overlays().take(if inserting { 1 } else { 2 }).for_each(|overlay| overlay.warm(ranks, inserting));
     }
 
     /// The value of `key`, if it has been set since the overlay was last set aside.
     pub fn newest(&self, key: &[u8]) -> Option<&[u8]> {
-        self.overlay.first(key).filter(|(found, _)| *found == key)?.1
+        self.overlay.of(key).first(key).filter(|(found, _)| *found == key)?.1
     }
 
     /// Reads the value of `key`.
@@ -168,7 +178,7 @@ impl Table {
     #[inline]
     fn find<T>(&self, skip: usize, start: &[u8], whole: bool, read: impl Fn(&[u8], &[u8]) -> T) -> Result<Option<T>> {
         let fits = |len: usize| !whole || len == start.len();
-        let mut newest = self.overlays().skip(skip).filter_map(|overlay| overlay.first(start));
+        let mut newest = self.overlays().skip(skip).filter_map(|overlay| overlay.of(start).first(start));
         let mut found = match newest.find(|(key, _)| fits(key.len())) {
             Some((key, value)) => Probe::Found(value.map(|value| read(key, value))),
             None => Probe::Absent,
@@ -202,18 +212,18 @@ impl Table {
     pub fn put(&mut self, key: &[u8], value: Option<&[u8]>) {
         // A key that no older layer has leaves no removal behind, so scans of a queue do not wade through its past.
         if value.is_none() && matches!(self.find(1, key, true, |_, _| ()), Ok(None)) {
-            self.overlay.erase(key);
+            self.overlay.of_mut(key).erase(key);
         } else {
-            self.overlay.put(key, value);
+            self.overlay.of_mut(key).put(key, value);
         }
     }
 
     /// Keeps the writes so far, whatever is rolled back later.
     pub fn commit(&mut self) {
-        self.overlay.commit();
+        self.overlay.iter_mut().for_each(Overlay::commit);
     }
 
     pub fn rollback(&mut self) {
-        self.overlay.rollback();
+        self.overlay.iter_mut().for_each(Overlay::rollback);
     }
 }

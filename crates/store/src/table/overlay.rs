@@ -15,7 +15,7 @@ use super::{WARMED_KEYS, key::rank, sieve::Sieve};
 const PAGE_SLOTS: usize = 48;
 /// An arena that outgrows the first size reserves the second at once, which takes no memory until it is written.
 /// Doubling would leave a trail of freed buffers, and glibc keeps those unless they are over 32 MiB.
-const ARENA_BYTES: [usize; 2] = [128 << 10, 96 << 20];
+const ARENA_BYTES: [usize; 2] = [128 << 10, 33 << 20];
 /// How far off a guess at a slot mostly is.
 const GUESS_ERROR_SLOTS: usize = 4;
 const REMOVED: u32 = u32::MAX;

@@ -13,6 +13,7 @@ use super::{
     key::Key,
     overlay::Overlay,
     run::{Probe, Run},
+    shards::Shards,
 };
 
 #[derive(Debug)]
@@ -26,14 +27,15 @@ pub struct Snapshot {
 #[derive(Debug)]
 pub struct Excerpt {
     overlay: Overlay,
-    frozen: Option<Arc<Overlay>>,
+    frozen: Option<Arc<Shards>>,
     snapshot: Snapshot,
 }
 
 impl Excerpt {
     /// [`Table::scan`]. Entries beyond the range may be out of date.
     pub fn scan<'a>(&'a self, within: &[u8], from: &[u8]) -> Cursor<'a> {
-        let overlays = std::iter::once(&self.overlay).chain(self.frozen.as_deref());
+        let overlays =
+            std::iter::once(&self.overlay).chain(self.frozen.iter().flat_map(|shards| shards.within(within)));
         Cursor::over(overlays, &self.snapshot.runs, (within, from), self.snapshot.shape.strict)
     }
 
@@ -44,9 +46,13 @@ impl Excerpt {
 }
 
 impl Table {
-    /// The keys whose starts are from `first` to `last`. It takes time for those in the overlay alone.
+    /// One type's keys whose starts are from `first` to `last`. It takes time for those in the overlay alone.
     pub fn excerpt(&self, first: &[u8], last: &[u8]) -> Excerpt {
-        Excerpt { overlay: self.overlay.part(first, last), frozen: self.frozen.clone(), snapshot: self.snapshot() }
+        Excerpt {
+            overlay: self.overlay.of(first).part(first, last),
+            frozen: self.frozen.clone(),
+            snapshot: self.snapshot(),
+        }
     }
 
     pub fn snapshot(&self) -> Snapshot {
@@ -55,13 +61,13 @@ impl Table {
 
     /// Whether some key with this start has been written or removed since the runs were made.
     pub fn overlays_have(&self, start: &[u8]) -> bool {
-        self.overlays().any(|overlay| overlay.first(start).is_some())
+        self.overlays().any(|overlay| overlay.of(start).first(start).is_some())
     }
 
     /// [`Table::overlays_have`] at a fraction of the cost. It says yes to a few in a hundred of the others.
     #[inline]
     pub fn overlays_may_have(&self, start: &[u8; 16]) -> bool {
-        self.overlays().any(|overlay| overlay.may_have(u128::from_be_bytes(*start)))
+        self.overlays().any(|overlay| overlay.of(start).may_have(u128::from_be_bytes(*start)))
     }
 }
 

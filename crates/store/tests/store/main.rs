@@ -10,4 +10,5 @@ mod format;
 mod history;
 mod node;
 mod parity;
+mod shards;
 mod world;
