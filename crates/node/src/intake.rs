@@ -84,6 +84,7 @@ struct Load {
     waiting_bytes: usize,
 }
 
+#[allow(clippy::large_enum_variant, reason = "nearly all are the first, and a box would be made for each change")]
 enum Outcome<'a> {
     /// These of its changes are new, and may be logged once two owners hold their payloads.
     Log(News<'a>),

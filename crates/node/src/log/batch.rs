@@ -13,6 +13,7 @@ use super::{Basis, Log, Placed};
 use crate::foresight::name;
 
 /// How a batch relates to the log.
+#[allow(clippy::large_enum_variant, reason = "nearly all are the first, and a box would be made for each change")]
 pub(crate) enum Plan<'a> {
     /// The changes that are not held, each with what it could follow before the batch.
     Fits(News<'a>),

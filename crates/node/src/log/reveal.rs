@@ -108,11 +108,13 @@ fn index_in_shards(store: &mut Store, shards: &[u8], chosen: &[Chosen<'_>], reco
         let own = shard.store_for(store, steps.iter().map(|(logged, _)| *logged));
         *outcome = own.and_then(|own| index(own, &steps, recorder));
     });
-    tasks.into_iter().fold(Ok(()), |all, (_, shard, fork, outcome)| {
+    let mut all = Ok(());
+    for (_, shard, fork, outcome) in tasks {
         store.take_back(shard);
         recorder.join(fork);
-        all.and(outcome)
-    })
+        all = all.and(outcome);
+    }
+    all
 }
 
 fn index(store: &mut Store, steps: &[Step<'_>], recorder: &mut Recorder) -> Result<()> {
