@@ -77,11 +77,16 @@ impl<W: Work> Jobs<W> {
         self.waiting >= MOST_WAITING
     }
 
-    /// Has `waiter` wait for a piece of work, which gets in line unless it is there or running.
-    pub fn wait(&mut self, key: W::Key, waiter: W::Waiter) {
+    /// Puts a piece of work in line, unless it is there or running. Gives those who wait for it.
+    pub fn want(&mut self, key: W::Key) -> &mut Vec<W::Waiter> {
         let is_running = self.running.iter().any(|job| job.key.as_ref() == Some(&key));
         self.line.extend((!is_running && !self.waiters.contains_key(&key)).then(|| key.clone()));
-        self.waiters.entry(key).or_default().push(waiter);
+        self.waiters.entry(key).or_default()
+    }
+
+    /// Has `waiter` wait for a piece of work.
+    pub fn wait(&mut self, key: W::Key, waiter: W::Waiter) {
+        self.want(key).push(waiter);
         self.waiting += 1;
     }
 

@@ -224,8 +224,11 @@ impl Track {
             (from, to, history.count(from, to))
         });
         let next = self.partial.map_or(Prefix::MIN, |(prefix, _)| prefix);
-        let form = Form::Heads(Slice::of(next, entries));
-        let run = self.run(turn, &Key { space: turn.space.id, place, form, from, to, piece_bytes })?;
+        let slice = Slice::of(next, entries);
+        let key = Key { space: turn.space.id, place, form: Form::Heads(slice), from, to, piece_bytes };
+        let run = self.run(turn, &key)?;
+        // The link would run dry while a job made the next.
+        slice.next().into_iter().for_each(|next| turn.runs.foresee(Key { form: Form::Heads(next), ..key }));
         let Piece { batch, through, .. } = next.0.checked_sub(1).map_or(&run.pieces[0], |had| piece_after(&run, had));
         let next = through.checked_add(1).map(Prefix);
         match (next.filter(|next| resumed.is_none_or(|(end, is_second)| !is_second || *next < end)), resumed) {

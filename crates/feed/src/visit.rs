@@ -34,6 +34,7 @@ impl Feed {
         self.is_stirred
             || self.waiting.has_more
             || !self.errands.is_empty()
+            || self.shared.runs.jobs.has_line() && !self.shared.runs.jobs.is_full()
             || !self.mirrors.outbox.is_empty()
             || Class::ALL.into_iter().any(|class| class <= self.lowest_class() && self.visitors.len(class) > 0)
     }

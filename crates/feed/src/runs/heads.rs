@@ -27,6 +27,11 @@ impl Slice {
         Self { first: Prefix(prefix.0 & !(u64::MAX >> depth)), depth }
     }
 
+    /// The slice after this one.
+    pub fn next(self) -> Option<Self> {
+        Some(Self { first: Prefix(self.last().0.checked_add(1)?), ..self })
+    }
+
     fn last(self) -> Prefix {
         Prefix(self.first.0 | u64::MAX >> self.depth)
     }

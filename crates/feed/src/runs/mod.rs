@@ -20,7 +20,7 @@ use instep_wire::{Channel, ConnId, Cut, End, Now};
 
 use crate::{
     Feed, Source,
-    history::{Detail, Entry, Excerpt, History},
+    history::{Detail, Entry, History},
     jobs::{Ended, Jobs, Work},
     origin::Visit,
     request::Failure,
@@ -117,7 +117,14 @@ pub(crate) struct Runs {
 }
 
 impl Runs {
-    /// The run for `key`, unless it takes a job. Only a visit starts one.
+    /// Has a job make a long run that is about to be needed.
+    pub fn foresee(&mut self, key: Key) {
+        if !self.kept.contains_key(&key) {
+            self.jobs.want(key);
+        }
+    }
+
+    /// The run for `key`, unless it takes a job.
     pub fn get(
         &mut self,
         key: &Key,
@@ -128,18 +135,20 @@ impl Runs {
         if let Some(run) = self.kept.get(key) {
             return Ok(Some(run.clone()));
         }
-        let entries = (history.count(key.from, key.to) <= FEW_ENTRIES).then(|| history.excerpt(key.from, key.to));
-        let run = if let (Form::Heads(slice), Some(entries)) = (key.form, &entries) {
-            heads::encode(entries, slice, history.state_at(key.to), key.piece_bytes)
-        } else {
-            let store = visit.origin()?.node.store();
-            let is_short =
-                |entries: &Excerpt| entries.iter().map(Entry::content_bytes).sum::<usize>() <= FEW_CONTENT_BYTES;
-            let Some(entries) = entries.filter(is_short) else { return Ok(None) };
-            // A read here gets round damage that has been repaired, and tells the store of any other.
-            content::encode(&entries, key, instep_wire::Effort::Quick, |entry, start| {
-                store.read_change(history.space, &history.ty, entry.tree, start).ok()
-            })
+        if history.count(key.from, key.to) > FEW_ENTRIES {
+            return Ok(None);
+        }
+        let entries = history.excerpt(key.from, key.to);
+        let run = match key.form {
+            Form::Heads(slice) => heads::encode(&entries, slice, history.state_at(key.to), key.piece_bytes),
+            _ if entries.iter().map(Entry::content_bytes).sum::<usize>() > FEW_CONTENT_BYTES => return Ok(None),
+            _ => {
+                // A read here gets round damage that has been repaired, and tells the store of any other.
+                let store = visit.origin()?.node.store();
+                content::encode(&entries, key, instep_wire::Effort::Quick, |entry, start| {
+                    store.read_change(history.space, &history.ty, entry.tree, start).ok()
+                })
+            }
         };
         Ok(Some(self.keep(key.clone(), run, 0, now)))
     }
