@@ -9,7 +9,7 @@ use instep_store::Offset;
 use instep_wire::{Cut, Now};
 
 /// Long rounds end only at the last cut in each span of time this long, so that a crowd shares their frames.
-const SLOT: Duration = Duration::from_millis(250);
+const SLOT: Duration = Duration::from_millis(500);
 /// How long a cut is kept after its last use, for a device that comes back to finish its round.
 const LINGER: Duration = Duration::from_secs(120);
 /// A round that outlasts this many cuts is given up.

@@ -23,7 +23,7 @@ use rebuilding::Refusal;
 pub(crate) use rebuilding::{Older, Reach};
 
 /// A span of heads may start this share earlier than it has to, so that a crowd shares it.
-const SPARE_SHARE: u64 = 256;
+const SPARE_SHARE: u64 = 64;
 
 /// What a reader wants of each entry.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
