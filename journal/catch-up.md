@@ -36,8 +36,16 @@ The starting design named a tree by the shortest prefix that is unique at the cu
 a random read for each stub, and a record of creations. A fixed width needs only the type's count. Now and then two of the device's trees fit one name, and the checksum says which.
 The device finds them in one scan of its index, which only pays where many have changed, so sparse runs keep full prefixes.
 
-Order of id has a cost: a run depends on both its ends. So long rounds move their goal to a grid of 250 ms, and cursors come from beats in four phases.
-A grid of 1 s would share more but add up to 0.75 s of changes to each catch-up. That was reasoned, not built.
+Order of id has a cost: a run depends on both its ends. So long rounds move their goal to a grid, and cursors come from beats in four phases.
+Two grids were built. Each row is one crowd of the main job with JSON, on family 26, with the figures of each of the two nodes that were left.
+
+| goals every | a span may start early by | jobs | their time | time to step, median |
+|---|---|---|---|---|
+| 250 ms (89852f2) | 1/256 | 3,870; 4,027 | 6.9; 7.0 s | 5.50 s |
+| **500 ms** (6ee62ed) | 1/64 | 1,719; 1,681 | 4.0; 4.0 s | 5.54 s |
+
+The coarser one stayed. Three core-seconds in a crowd are half a core of a small node, and on a full machine they cost more than 40 ms.
+Touching a slice's entries first, so that their cache misses overlap, gained nothing: 1.87 s of jobs in the feed's benchmark against 1.81.
 
 ## Compression
 
