@@ -60,11 +60,16 @@ impl Summary<'_> {
     fn costs(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (report, seconds) = (self.0, &self.0.timeline);
         let most = |of: fn(&Second) -> f64| seconds.iter().map(of).fold(0.0, f64::max);
-        let busiest = most(|second| second.node_core_busy.iter().copied().fold(0.0, f64::max));
+        let busy = |second: &Second| 100.0 * second.node_core_busy.iter().copied().fold(0.0, f64::max);
+        let is_in_crowd = |second: &&Second| {
+            let at_s = second.second as f64;
+            report.measures.steps.iter().any(|step| step.at_s < at_s + 1.0 && at_s < step.at_s + step.ms / 1000.0)
+        };
+        let (busiest, in_crowd) = (most(busy), seconds.iter().filter(is_in_crowd).map(busy).fold(0.0, f64::max));
         let rss_mb = report.node_peak_rss_mb.iter().copied().fold(0.0, f64::max);
         let (cpu_s, cores) = (report.node_cpu_s.iter().sum::<f64>(), most(node_cores));
         writeln!(f, "nodes: {cpu_s:.0} core-s, at most {cores:.1} cores together and {rss_mb:.0} MB each")?;
-        writeln!(f, "a saving thread's busiest second: {:.0}%", 100.0 * busiest)?;
+        writeln!(f, "a saving thread's busiest second: {busiest:.0}%, and {in_crowd:.0}% while devices return")?;
         let devices = report.devices + report.light_devices;
         let is_calm = |second: &Second| second.in_step + second.light_in_step == devices && second.saved > 0;
         let calm = seconds.windows(3).filter(|three| three.iter().all(is_calm));
