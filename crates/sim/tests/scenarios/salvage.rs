@@ -3,6 +3,11 @@
 use instep_model::{ChangeId, SpaceId};
 use instep_replica::Target;
 use instep_sim::{Crash, Host, Options, Tablet, World, ms, secs};
+use rand::{
+    Rng, SeedableRng,
+    rngs::StdRng,
+    seq::{IndexedRandom, SliceRandom},
+};
 
 use crate::cluster;
 
@@ -133,5 +138,55 @@ fn nothing_is_salvaged_of_an_unsaved_batch_that_is_damaged_anywhere() {
         world.wait_until("it deletes that", secs(20), |world| !world.has_set_apart(a));
         assert_eq!([a, b, c].map(|node| world.node(node).space(space).unwrap().objects), [1; 3]);
         world.settle();
+    }
+}
+
+/// Two or three owners are damaged, never all in one change, while nodes stop, crash and are cut off.
+fn shuffled(seed: u64) {
+    let mut random = StdRng::seed_from_u64(seed);
+    let (mut world, _, mut owners, writer) = fragile(seed);
+    owners.shuffle(&mut random);
+    let changes: Vec<_> =
+        (0..2).flat_map(|_| (world.select(writer, &["order"]), saved_changes(&mut world, writer)).1).collect();
+    let is_third_wiped = random.random();
+    let holders = &owners[..if is_third_wiped { 2 } else { 3 }];
+    for node in owners {
+        if random.random_ratio(1, 3) {
+            world.stop_cleanly(node);
+        }
+    }
+    for change in changes {
+        let count = if random.random() { 0 } else { random.random_range(1..holders.len()) };
+        holders.choose_multiple(&mut random, count).for_each(|node| world.spoil_record(*node, change));
+    }
+    if is_third_wiped {
+        world.wipe(owners[2]);
+    }
+    for _ in 0..random.random_range(0..12) {
+        let [node, other] = [(); 2].map(|()| *owners.choose(&mut random).unwrap());
+        let how = *[Crash::Kill, Crash::PowerLoss, Crash::WorstPowerLoss].choose(&mut random).unwrap();
+        match random.random_range(0..8) {
+            0 => world.crash_for(node, how, ms(random.random_range(0..3000))),
+            1 if world.is_up(node) => world.crash_after_writes(node, random.random_range(0..40), how, ms(100)),
+            2 => world.separate(node, &[other]),
+            3 => world.heal(),
+            4 => world.stop_cleanly(node),
+            _ => world.start(node),
+        }
+        world.run_for(ms(*[5, 50, 300, 3000, 9000].choose(&mut random).unwrap()));
+    }
+    world.end_faults();
+    // Its fetch comes to any damage that no stream has.
+    let reader = world.join(writer.space, &["order"]);
+    world.settle();
+    world.sync(reader);
+}
+
+#[test]
+fn what_any_owner_can_read_outlasts_random_faults() {
+    let seeds = std::env::var("SALVAGE_SEEDS").map_or(30, |count| count.parse().unwrap());
+    for seed in 0..seeds {
+        println!("seed {seed}");
+        shuffled(seed);
     }
 }
