@@ -4,7 +4,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser, Subcommand};
@@ -12,7 +12,7 @@ use instep_fleet::check::{Merged, check};
 use instep_fleet::cluster::{Placement, write_files};
 use instep_fleet::plan::workload::Workload;
 use instep_fleet::plan::{Part, Plan};
-use instep_fleet::play::{Cache, Role, Scratch, play};
+use instep_fleet::play::{Cache, Role, Scratch, Start, play};
 use instep_fleet::report::{Report, Summary, plot, pool};
 use instep_net::ClusterFolder;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -118,8 +118,11 @@ struct PartArgs {
     #[arg(long, required_unless_present = "host")]
     index: Option<usize>,
     /// When play begins, in seconds since 1970: the same for all parts, and late enough for loading
-    #[arg(long, value_name = "SECONDS")]
-    start_at: u64,
+    #[arg(long, value_name = "SECONDS", required_unless_present = "start_file")]
+    start_at: Option<u64>,
+    /// Load first, and then wait for this file to hold that time
+    #[arg(long, value_name = "FILE", conflicts_with = "start_at")]
+    start_file: Option<PathBuf>,
     /// The address of every node, in order, those that the workload adds included
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]
     nodes: Vec<String>,
@@ -205,7 +208,7 @@ fn run(plan: Arc<Plan>, scratch: &ScratchArgs, cache: Option<&Path>) -> Result<R
         scratch.open(&format!("instep-fleet-{}-{:04x}", std::process::id(), rand::random::<u16>()))?;
     let record = scratch.path().join("record");
     play(
-        Role { plan: plan.clone(), part: Part::WHOLE, placement, start: None, record: &record, cache },
+        Role { plan: plan.clone(), part: Part::WHOLE, placement, start: Start::WhenLoaded, record: &record, cache },
         &scratch,
         runtime,
     )?;
@@ -258,11 +261,10 @@ impl PartArgs {
         let part = Part { index: self.index.unwrap_or_else(|| count.saturating_add(self.host[0])), count };
         let program = if self.host.is_empty() { PathBuf::new() } else { self.scratch.program()? };
         let placement = Placement { addresses: self.nodes, hosted: self.host, program };
-        let start = SystemTime::UNIX_EPOCH
-            .checked_add(Duration::from_secs(self.start_at))
-            .context("--start-at is too large")?;
-        let (runtime, scratch) = self.scratch.open(&format!("instep-fleet-{}-part-{}", self.start_at, part.index))?;
-        play(Role { plan, part, placement, start: Some(start), record: &self.record, cache: None }, &scratch, runtime)
+        let start_at = self.start_at.unwrap_or_default();
+        let start = self.start_file.map_or(Start::At(start_at), Start::InFile);
+        let (runtime, scratch) = self.scratch.open(&format!("instep-fleet-{start_at}-part-{}", part.index))?;
+        play(Role { plan, part, placement, start, record: &self.record, cache: None }, &scratch, runtime)
     }
 }
 

@@ -13,6 +13,7 @@ mod real;
 mod runtimes;
 mod scratch;
 mod settle;
+mod start;
 mod station;
 mod writes;
 
@@ -20,7 +21,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, mpsc};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use foldhash::{HashMap, HashSet};
@@ -30,7 +31,7 @@ use tokio::sync::watch;
 
 use self::station::{Cue, Station};
 use self::{audit::Audit, light::Light, reads::Trail, real::Real, runtimes::Runtimes, writes::Job, writes::Writes};
-pub use self::{cache::Cache, scratch::Scratch};
+pub use self::{cache::Cache, scratch::Scratch, start::Start};
 use crate::cluster::{Cluster, Faults, Placement};
 use crate::plan::event::{NodePick, Verb};
 use crate::plan::schedule::{self, Action, Condition, DeviceAction, Moment};
@@ -53,8 +54,8 @@ pub struct Role<'a> {
     pub part: Part,
     /// The nodes.
     pub placement: Placement,
-    /// When play begins in a split run. A run in one process begins once it has loaded.
-    pub start: Option<SystemTime>,
+    /// When play begins.
+    pub start: Start,
     /// Where its record goes. If that holds the start of a record, the part died, and goes on from there.
     pub record: &'a Path,
     /// Where a run in one process finds its spaces loaded, or else leaves them.
@@ -189,7 +190,7 @@ pub fn play(role: Role<'_>, scratch: &Scratch, runtime: &tokio::runtime::Handle)
         blocks: ratio::Blocks::new(&role.plan),
         plan: role.plan,
         part: role.part,
-        alone: role.start.is_none(),
+        alone: role.start == Start::WhenLoaded,
         cluster,
         recorder,
         runtime: runtime.clone(),
@@ -197,8 +198,9 @@ pub fn play(role: Role<'_>, scratch: &Scratch, runtime: &tokio::runtime::Handle)
         playing: AtomicBool::new(false),
         failure: watch::Sender::default(),
     });
-    let start = role.start.map(instant_of).transpose()?;
-    start.inspect(|&start| stage.recorder.begin_play(start));
+    if past.is_some() {
+        stage.recorder.begin_play(role.start.known()?.context("a part that died needs its start time to go on")?);
+    }
     gauges::watch_processes(&stage);
     // Worked out once, ahead of the threads that need it.
     for space in stage.spaces() {
@@ -210,7 +212,7 @@ pub fn play(role: Role<'_>, scratch: &Scratch, runtime: &tokio::runtime::Handle)
     let mut moments = &moments[..];
     let fleet = match &past {
         Some(past) => resume(&stage, past, &mut moments, &mut faults, &mut writes)?,
-        None => load(&stage, &faults, start, role.cache.as_ref())?,
+        None => load(&stage, &faults, &role.start, role.cache.as_ref())?,
     };
     for runtime in fleet.light_runtimes.handles().chain([runtime]) {
         runtime.spawn(gauges::watch_timers(stage.recorder.clone()));
@@ -256,17 +258,9 @@ fn open_record(role: &Role<'_>) -> Result<(Arc<Recorder>, Option<Past>)> {
     Ok((recorder, past.begun.then_some(past)))
 }
 
-fn instant_of(time: SystemTime) -> Result<Instant> {
-    let instant = match time.duration_since(SystemTime::now()) {
-        Ok(ahead) => Instant::now().checked_add(ahead),
-        Err(behind) => Instant::now().checked_sub(behind.duration()),
-    };
-    instant.context("the start time is too far from now")
-}
-
 /// Starts the nodes, fills the spaces, brings devices into step, and begins play at `start`.
-fn load(stage: &Arc<Stage>, faults: &Faults, start: Option<Instant>, cache: Option<&Cache>) -> Result<Fleet> {
-    let (plan, deadline) = (&stage.plan, start.unwrap_or(Instant::now() + LOAD_LIMIT));
+fn load(stage: &Arc<Stage>, faults: &Faults, start: &Start, cache: Option<&Cache>) -> Result<Fleet> {
+    let (plan, deadline) = (&stage.plan, start.known()?.unwrap_or(Instant::now() + LOAD_LIMIT));
     ensure!(deadline > Instant::now(), "the start time has passed");
     load::prepare(stage, faults, cache, deadline)?;
     let rewinds: Vec<_> = plan.workload.events.iter().filter(|event| event.verb == Verb::RewindNode).collect();
@@ -287,10 +281,11 @@ fn load(stage: &Arc<Stage>, faults: &Faults, start: Option<Instant>, cache: Opti
         }
         Ok(())
     })?;
-    start.inspect(|start| std::thread::sleep(start.saturating_duration_since(Instant::now() + Duration::from_secs(1))));
+    let start = start.learn(deadline)?;
+    std::thread::sleep(start.saturating_duration_since(Instant::now() + Duration::from_secs(1)));
     stage.cluster.processes().for_each(|(_, process)| process.reset_usage());
-    start.inspect(|start| std::thread::sleep(start.saturating_duration_since(Instant::now())));
-    stage.recorder.begin_play(Instant::now());
+    std::thread::sleep(start.saturating_duration_since(Instant::now()));
+    stage.recorder.begin_play(if stage.alone { Instant::now() } else { start });
     stage.recorder.note(&Entry::Begin { workload: plan.workload.to_json(), part: stage.part });
     stage.playing.store(true, SeqCst);
     fleet.cue_all(Cue::Play);
