@@ -73,14 +73,15 @@ fn a_wiped_owners_digest_follows_the_space_before_it_has_any_record() {
 #[test]
 fn a_wiped_owners_digest_follows_the_space_while_its_payloads_come() {
     let (mut world, space, [a, b, c], writer) = filled(Options::small(11));
-    fill(&mut world, writer, "order", 4, Some(3_000_000));
+    fill(&mut world, writer, "order", 6, Some(3_000_000));
     world.settle();
     [a, b].into_iter().for_each(|node| world.hold_jobs(node, Some("read payloads")));
     world.wipe(c);
     world.start(c);
     world.run_for(secs(2));
     fill(&mut world, writer, "order", 5, None);
-    let digest = |world: &World, node| world.node(node).space(space).map(|it| it.digest);
+    let digest = |world: &World, node| world.node(node).space(space).map(|it| (it.digest, it.objects));
+    world.wait_until("they are saved", secs(1), |world| digest(world, a).is_some_and(|(_, objects)| objects == 42));
     world.wait_until("the digest is current", secs(1), |world| digest(world, c) == digest(world, a));
     assert!(!has_copied(&world, c));
     [a, b].into_iter().for_each(|node| world.hold_jobs(node, None));

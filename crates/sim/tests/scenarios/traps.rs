@@ -195,20 +195,23 @@ fn a_pledge_holds_for_as_long_as_its_note_may() {
 
 #[test]
 fn a_wiped_node_is_not_ready_while_a_payload_has_one_copy() {
-    let (mut world, space, [a, b, c]) = cluster(Options::small(1));
-    let writer = world.join(space, &["order"]);
-    world.isolate(c);
-    let change = world.try_create(writer, "order", Some(300_000)).unwrap().change;
-    world.wait_saved(change);
-    world.hold_jobs(b, Some("read payloads"));
-    world.wipe(a);
-    world.heal();
-    world.start(a);
-    assert_eq!(world.run_until(secs(30), |world| world.node(a).status().ready), None);
-    assert!(!world.is_durable_on(change, a));
-    world.hold_jobs(b, None);
-    wait_recovered(&mut world, a);
-    assert!(world.is_durable_on(change, a));
+    // The shorter one comes with the copy of the log, and the longer is fetched after that.
+    for bytes in [300_000, 5_000_000] {
+        let (mut world, space, [a, b, c]) = cluster(Options::small(1));
+        let writer = world.join(space, &["order"]);
+        world.isolate(c);
+        let change = world.try_create(writer, "order", Some(bytes)).unwrap().change;
+        world.wait_saved(change);
+        world.hold_jobs(b, Some("read payloads"));
+        world.wipe(a);
+        world.heal();
+        world.start(a);
+        assert_eq!(world.run_until(secs(30), |world| world.node(a).status().ready), None);
+        assert!(!world.is_durable_on(change, a));
+        world.hold_jobs(b, None);
+        wait_recovered(&mut world, a);
+        assert!(world.is_durable_on(change, a));
+    }
 }
 
 #[test]
