@@ -37,6 +37,7 @@ The sources of the node and the store lost 1,031 lines and gained 884. Seeds 0 t
   `Reading` until then, where any acknowledgement lets it index. So does a space whose copy failed and is streamed.
 - **That the node should pledge at once before it starts again,** as at a clean stop. If it then died, its partner was bound to it although the third had been away for seconds.
   It waits for the usual pledge instead, and serves the rest meanwhile.
+- **That only a peer in reach can be a second loss.** A review killed the wiped owner once it had been read, and the node served before its salvage. It now remembers that it heard of a loss.
 - **That a node need not say that it knows of damage.** One seed in 21,000 took it for whole in the quarter second before it set its log apart.
 
 ## What stayed

@@ -95,7 +95,8 @@ impl World {
             stub.known.iter().for_each(|head| self.note_saved(*head, node));
         }
         // The fetch of a parent after a loss can bring part of a saved batch, and the node does not serve before the rest.
-        if index.is_ok() && self.node(node).space(space).is_some_and(|status| status.serving) {
+        let serves = || self.node(node).space(space).is_some_and(|status| status.serving);
+        if index.is_ok() && (self.record.lossy_node.is_none() || serves()) {
             self.check_batches_at(node, space);
         }
         index

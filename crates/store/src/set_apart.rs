@@ -123,7 +123,9 @@ impl Store {
     /// On a node: durably gives up the log and the index. Drop the store then. It opens empty the next time.
     pub fn set_apart(&self, limits: &Limits) -> Result<()> {
         let disk = &*self.index.folder.disk;
-        let next = numbers(disk)?.last().map_or(1, |last| last.saturating_add(1));
+        // A try that has failed leaves a folder, which the next one uses.
+        let last = numbers(disk)?.pop().unwrap_or(1);
+        let next = last.saturating_add(disk.list(&dir(last))?.iter().any(|name| name == LIMITS).into());
         write_numbers(disk, &format!("{}/{MOVING}", dir(next)), &limits.to_numbers())
     }
 

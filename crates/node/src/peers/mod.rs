@@ -84,6 +84,8 @@ pub(crate) struct Peers {
     pub read: BTreeSet<LaneOf>,
     /// Whether a loss has been suspected since the start. Recovering from it makes up for every earlier boot.
     suspects_loss: bool,
+    /// Whether a peer has said, since this node started, that it has lost data.
+    has_heard_of_loss: bool,
     /// Peers that have the same guess at the layout, and nothing better.
     guessing: BTreeSet<NodeIndex>,
     /// The peers seen at a stage without this node.
@@ -110,6 +112,7 @@ impl Peers {
             pledging: Pledging::default(),
             withheld: BTreeSet::new(),
             suspects_loss: false,
+            has_heard_of_loss: false,
             departure_known_to: BTreeSet::new(),
             guessing: BTreeSet::new(),
             stage_began: shared.now,
@@ -191,9 +194,10 @@ impl Peers {
         place.holders().all(|node| node == shared.me() || self.is_linked(node) || self.is_gone(shared, node))
     }
 
-    /// Whether a peer that is in reach has lost data, or has yet to say that it has not.
+    /// Whether a peer has lost data, or is in reach and has yet to say that it has not.
     pub fn may_have_lost_data(&self) -> bool {
-        self.followers.values().any(|follower| follower.conn().is_some() && !follower.has_kept_its_data())
+        let is_in_doubt = |follower: &Follower| follower.conn().is_some() && !follower.has_kept_its_data();
+        self.has_heard_of_loss || self.followers.values().any(is_in_doubt)
     }
 
     /// When the `Ping` that somebody is waiting for may go.
@@ -356,6 +360,7 @@ impl Peers {
     }
 
     fn note_read(&mut self, shared: &mut Shared, lane: LaneOf, pong: Pong) {
+        self.has_heard_of_loss |= pong.standing.seal.past == Past::Lost;
         if let Some(withheld) = self.followers.get(&lane).map(|it| &it.withheld).filter(|it| !it.is_empty()) {
             if lane.1 == Lane::Kept && withheld.len() <= NAMED_SPACES {
                 self.pledging.has_news |= self.votes.note_read(lane.0, withheld);

@@ -96,6 +96,11 @@ fn a_log_is_kept_while_it_has_the_only_copy_of_changes_whose_parent_is_gone() {
 /// The damaged owner has the only copy of all but one change, which the third has alone.
 #[test]
 fn no_owner_serves_before_the_log_that_was_set_apart_has_been_read() {
+    [false, true].into_iter().for_each(salvage_is_held_up);
+}
+
+/// The wiped owner may die again once it has been read.
+fn salvage_is_held_up(wiped_one_dies: bool) {
     let (mut world, space, [a, b, c], writer) = fragile(1);
     let reader = world.join(space, &["order"]);
     world.isolate(reader);
@@ -111,6 +116,10 @@ fn no_owner_serves_before_the_log_that_was_set_apart_has_been_read() {
     world.wait_until("it sets its log apart", secs(10), |world| world.has_set_apart(a));
     world.crash_for(c, Crash::Kill, ms(100));
     world.heal();
+    if wiped_one_dies {
+        world.run_for(secs(5));
+        world.crash(b, Crash::Kill);
+    }
     assert_eq!(world.try_sync(reader, secs(20)), None);
     world.hold_jobs(a, None);
     world.sync(reader);

@@ -309,6 +309,22 @@ fn a_damaged_change_is_never_served_and_the_rest_can_be_read_once_the_log_is_set
 }
 
 #[test]
+fn tries_to_set_a_log_apart_on_a_full_disk_do_not_pile_up() {
+    let disk = SimDisk::new(0);
+    for count in 1..=2 {
+        let mut store = node(&disk, 1 << 20);
+        fill(&mut store, 2, 2);
+        disk.set_capacity(Some(disk.used_bytes()));
+        (0..5).for_each(|_| assert!(store.set_apart(&Limits::default()).is_err()));
+        disk.set_capacity(None);
+        store.set_apart(&Limits::default()).unwrap();
+        let folders = disk.shared().list("store").unwrap().into_iter().filter(|name| name.starts_with("set-apart"));
+        assert_eq!(folders.count(), count);
+    }
+    assert_eq!(node(&disk, 1 << 20).logs_set_apart().unwrap().len(), 2);
+}
+
+#[test]
 fn a_crash_leaves_a_log_in_use_or_set_apart_and_never_a_part_of_each() {
     let limits = Limits { saved: 700, dropped: [(SPACE, 300)].into() };
     for (seed, is_kill) in (0..20).flat_map(|seed| [(seed, false), (seed, true)]) {
