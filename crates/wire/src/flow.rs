@@ -4,6 +4,8 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
+
 use crate::{
     Malformed, Now, ToDevice, ToNode,
     limits::{FRAME_BYTES, FRAMING_BYTES, LEAST_BYTES_PER_S, PACKET_BYTES},
@@ -125,8 +127,8 @@ pub struct Fragments(Vec<u8>);
 
 impl Fragments {
     /// The message in a frame that is not empty, and that message's length, unless more of it is to come.
-    pub fn read(&mut self, frame: &[u8]) -> Result<Option<(ToDevice, usize)>, Malformed> {
-        let (bytes, is_last) = match crate::decode(frame)? {
+    pub fn read(&mut self, frame: &Bytes) -> Result<Option<(ToDevice, usize)>, Malformed> {
+        let (bytes, is_last) = match crate::frame::read(frame)? {
             ToDevice::Fragment { bytes, is_last } => (bytes, is_last),
             message => return Ok(Some((message, frame.len()))),
         };

@@ -1,12 +1,28 @@
-//! An encoded message on its way out, whose bulk is not copied: a crowd's frames all point at the same batch.
+//! An encoded message whose bulk is not copied. On the way out a crowd's frames all point at the same batch, and on the
+//! way in a batch points at its frame.
+
+use std::ops::Range;
 
 use bytes::Bytes;
 use postcard::ser_flavors::Flavor;
+use serde::Deserialize;
 
-use crate::{PayloadMessage, ToDevice};
+use crate::{Malformed, PayloadMessage, ToDevice};
 
 /// A shorter batch is cheaper to copy than to keep apart.
 const LEAST_SHARED_BYTES: usize = 1 << 10;
+
+/// A message's one long field, borrowed as the message is.
+macro_rules! bulk {
+    ($message:expr) => {
+        match $message {
+            ToDevice::Feed { batch, .. } | ToDevice::Page { batch, .. } | ToDevice::Pulled { batch, .. } => Some(batch),
+            ToDevice::Compared { answer, .. } => Some(answer),
+            ToDevice::Payload(PayloadMessage::Part { bytes, .. } | PayloadMessage::Piece { bytes, .. }) => Some(bytes),
+            _ => None,
+        }
+    };
+}
 
 /// The bytes of one frame.
 #[derive(Debug, Clone, Default)]
@@ -21,15 +37,9 @@ pub struct Frame {
 impl Frame {
     /// The same bytes as [`crate::encode`] gives.
     pub fn of(message: &ToDevice) -> Self {
-        let bulk = match message {
-            ToDevice::Feed { batch, .. } | ToDevice::Page { batch, .. } | ToDevice::Pulled { batch, .. } => batch,
-            ToDevice::Compared { answer, .. } => answer,
-            ToDevice::Payload(PayloadMessage::Part { bytes, .. } | PayloadMessage::Piece { bytes, .. }) => bytes,
-            _ => &Bytes::new(),
-        };
-        if bulk.len() < LEAST_SHARED_BYTES {
+        let Some(bulk) = bulk!(message).filter(|bulk| bulk.len() >= LEAST_SHARED_BYTES) else {
             return crate::encode(message).into();
-        }
+        };
         let around = Around { bulk, own: Vec::with_capacity(192), shared: Default::default() };
         postcard::serialize_with_flavor(message, around).expect("a vector grows")
     }
@@ -90,6 +100,57 @@ impl Flavor for Around<'_> {
     }
 }
 
+/// The same message as [`crate::decode`] gives.
+pub(crate) fn read(frame: &Bytes) -> Result<ToDevice, Malformed> {
+    let mut input = postcard::Deserializer::from_flavor(Past { frame, at: 0, passed: None });
+    let read = ToDevice::deserialize(&mut input).and_then(|message| Ok((message, input.finalize()?)));
+    match read {
+        Ok((message, None)) => return Ok(message),
+        Ok((mut message, Some(passed))) => {
+            if let Some(bulk) = bulk!(&mut message).filter(|bulk| bulk.is_empty()) {
+                *bulk = frame.slice(passed);
+                return Ok(message);
+            }
+        }
+        Err(_) => {}
+    }
+    crate::decode(frame)
+}
+
+/// Gives out all of a frame but its first long run of bytes, and notes where that is.
+struct Past<'a> {
+    frame: &'a [u8],
+    at: usize,
+    passed: Option<Range<usize>>,
+}
+
+impl<'a> postcard::de_flavors::Flavor<'a> for Past<'a> {
+    type Remainder = Option<Range<usize>>;
+    type Source = &'a [u8];
+
+    fn pop(&mut self) -> postcard::Result<u8> {
+        self.try_take_n(1).map(|byte| byte[0])
+    }
+
+    fn size_hint(&self) -> Option<usize> {
+        Some(self.frame.len() - self.at)
+    }
+
+    fn try_take_n(&mut self, len: usize) -> postcard::Result<&'a [u8]> {
+        let bytes = self.frame[self.at..].get(..len).ok_or(postcard::Error::DeserializeUnexpectedEnd)?;
+        self.at += len;
+        if len < LEAST_SHARED_BYTES || self.passed.is_some() {
+            return Ok(bytes);
+        }
+        self.passed = Some(self.at - len..self.at);
+        Ok(&[])
+    }
+
+    fn finalize(self) -> postcard::Result<Self::Remainder> {
+        if self.at == self.frame.len() { Ok(self.passed) } else { Err(postcard::Error::DeserializeBadEncoding) }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use instep_model::Prefix;
@@ -105,6 +166,25 @@ mod tests {
             assert_eq!(frame.len(), crate::encode(&page).len());
             assert_eq!(bytes > 0 && std::ptr::eq(frame.parts()[1], &batch[..]), bytes >= LEAST_SHARED_BYTES);
             assert_eq!(frame.joined(), crate::encode(&page));
+        }
+    }
+
+    #[test]
+    fn a_long_batch_that_is_read_points_at_its_frame() {
+        for bytes in [0, 10, LEAST_SHARED_BYTES, 100_000] {
+            let batch = Bytes::from_iter((0..bytes).map(|at| at as u8));
+            let page = ToDevice::Page { request: 300, batch: batch.clone(), rest: Some(Prefix(7)) };
+            for message in [page, ToDevice::Admin(batch)] {
+                let frame = crate::encode(&message);
+                let copy = read(&frame).unwrap();
+                assert_eq!(crate::encode(&copy), frame);
+                let is_shared = |bulk: &Bytes| frame.as_ptr_range().contains(&bulk.as_ptr());
+                assert!(bulk!(&copy).is_none_or(|bulk| is_shared(bulk) == (bytes >= LEAST_SHARED_BYTES)));
+                assert!(
+                    read(&frame.slice(..frame.len() - 1)).is_err()
+                        && read(&[&frame[..], &[0]].concat().into()).is_err()
+                );
+            }
         }
     }
 }

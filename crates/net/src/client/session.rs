@@ -184,7 +184,7 @@ impl Session {
     }
 
     /// The message in a frame, if it is one for the caller.
-    fn read(&mut self, frame: &[u8]) -> Result<Option<ToDevice>, ClientError> {
+    fn read(&mut self, frame: &Bytes) -> Result<Option<ToDevice>, ClientError> {
         if frame.is_empty() {
             return Ok(None);
         }
