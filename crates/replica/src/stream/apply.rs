@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use instep_model::{Change, Heads, Root, TypeName};
-use instep_store::{Found, Stub};
+use instep_store::{Foreseen, Found, Stub};
 use instep_wire::{Item, ToDevice, Told, TreeRef};
 
 use super::{
@@ -119,14 +119,34 @@ impl Space {
                 (*steps, *foreseen) = (named.0.into_iter(), named.1.into_iter());
                 continue;
             };
-            if let Some(Some(foreseen)) = foreseen.next() {
-                core.store.prime(foreseen);
-            }
-            let stale = self.outbox.stale.len();
-            slice.spent += self.apply_step(core, &ty, step, Batch { source, cover, rest: steps.as_slice() })?;
+            let (foreseen, stale) = (foreseen.next().flatten(), self.outbox.stale.len());
+            slice.spent += if source == Source::Feed && self.move_skipped(core, &ty, &step, foreseen.as_ref())? {
+                1
+            } else {
+                foreseen.into_iter().for_each(|foreseen| core.store.prime(foreseen));
+                self.apply_step(core, &ty, step, Batch { source, cover, rest: steps.as_slice() })?
+            };
             slice.spent += RETIRING_COST * self.outbox.stale.len().saturating_sub(stale);
         }
         Ok(steps.len() == 0 && named.is_none())
+    }
+
+    /// The short way for most of the feed: new heads for a skipped tree that a job has found. Says whether it served.
+    fn move_skipped(
+        &mut self,
+        core: &mut Core,
+        ty: &TypeName,
+        step: &Step,
+        foreseen: Option<&Foreseen>,
+    ) -> Result<bool> {
+        if let Step::Ready { tree: TreeRef::Prefix(_), root: None, change: None, told: Told::Heads(heads), .. } = step
+            && let Some(foreseen) = foreseen.filter(|it| it.stub().is_some_and(|stub| !self.wants(ty, stub.id)))
+            && let Some(stub) = core.store.set_known(foreseen, heads)?
+        {
+            self.uncommitted.is_received = true;
+            return self.note_entry(core, ty, stub.id, Some(&stub)).map(|()| true);
+        }
+        Ok(false)
     }
 
     /// Applies one step, and gives its cost. Trees that the feed leaves pending are noted for pulling.

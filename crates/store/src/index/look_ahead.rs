@@ -2,11 +2,11 @@
 
 use std::{ops::RangeInclusive, sync::atomic::Ordering};
 
-use instep_model::{Prefix, SpaceId, TreeId, TypeName};
+use instep_model::{Heads, Prefix, SpaceId, TreeId, TypeName};
 
 use super::{Index, TableId, crowded::Crowded};
 use crate::{
-    Offset, Result, Store, Stub, locked,
+    Offset, Result, Store, Stub, Tip, locked,
     stub::{prefix_key, tree_of},
     table::{Excerpt, Snapshot},
 };
@@ -218,9 +218,23 @@ impl Store {
 
     /// Makes the next lookup of a prefix cheap, if what was foreseen still holds. It changes no answer.
     pub fn prime(&self, foreseen: Foreseen) {
-        let (index, (number, prefix)) = (&self.index, foreseen.key());
-        if foreseen.is_current(index) && !index.table(TableId::Stubs).overlays_have(&prefix_key(number, prefix)) {
-            locked(&index.recent).set(number, prefix, foreseen.stub);
+        if self.still_holds(&foreseen) {
+            locked(&self.index.recent).set(foreseen.number, foreseen.prefix, foreseen.stub);
         }
+    }
+
+    /// Gives a foreseen tree new known heads without a lookup, and returns its stub. It does nothing if the tree has
+    /// them already, has content, or may have changed since.
+    pub fn set_known(&mut self, foreseen: &Foreseen, known: &Heads) -> Result<Option<Stub>> {
+        let is_due = |old: &&Stub| old.known != *known && old.held.last.is_none() && self.still_holds(foreseen);
+        let Some(old) = foreseen.stub().filter(is_due) else { return Ok(None) };
+        self.index.check_room()?;
+        let new = || Some(Stub { known: known.clone(), held: Tip::default(), ..*old });
+        self.index.put_stub(foreseen.number, old.id, Some(old), new()).map(|()| new())
+    }
+
+    fn still_holds(&self, foreseen: &Foreseen) -> bool {
+        let start = prefix_key(foreseen.number, foreseen.prefix);
+        foreseen.is_current(&self.index) && !self.index.table(TableId::Stubs).overlays_have(&start)
     }
 }

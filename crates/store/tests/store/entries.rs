@@ -1,7 +1,7 @@
 //! Entries, metadata, commits and jobs on a sound disk.
 
 use instep_disk::{Job, SimDisk};
-use instep_model::{Prefix, SetHash};
+use instep_model::{ChangeId, Heads, Prefix, SetHash};
 use instep_store::{Error, Found, Half, Harm, Result, Store, Stub, Summary, Tip};
 use rand::Rng;
 
@@ -213,6 +213,28 @@ fn looking_ahead_changes_no_answer_whatever_happens_before_it_is_used() {
         }
     }
     assert!(found > 10_000, "{found}");
+}
+
+#[test]
+fn heads_are_set_from_what_was_foreseen_only_while_that_holds() {
+    let (photo, heads) = (ty("photo"), |byte| Heads::one(ChangeId([byte; 32])));
+    for is_flushed_between in [false, true] {
+        let mut store = device(&SimDisk::new(0), 1);
+        let id = store.insert(&root(&photo, 0), heads(1)).unwrap();
+        store.commit().unwrap();
+        store.run_jobs();
+        let foreseen = store.look_ahead(SPACE, &photo).unwrap().find([id.prefix()].into_iter()).remove(0).unwrap();
+        assert_eq!(store.set_known(&foreseen, &heads(1)).unwrap(), None);
+        let stub = store.set_known(&foreseen, &heads(2)).unwrap().unwrap();
+        if is_flushed_between {
+            store.commit().unwrap();
+            store.run_jobs();
+        }
+        assert_eq!(store.set_known(&foreseen, &heads(3)).unwrap(), None);
+        let mut hash = SetHash::default();
+        hash.insert(&id, &heads(2));
+        assert_eq!((store.stub(SPACE, &photo, id).unwrap(), store.digest(SPACE, &photo)), (Some(stub), hash.digest()));
+    }
 }
 
 #[test]
