@@ -26,7 +26,7 @@ with their links 20%, probes and watching 10%, and the real devices' links 7%.
 
 Light devices looked like the thing to cut, and their profile is flat: a third is TLS and framing, a quarter the kernel, and
 no function has more than copying's 12%. Pieces of 25 ms in place of 10, together with reusing each link's buffers, gave
-42.6 core-seconds against 42.1 in two runs side by side. Neither was kept.
+42.6 core-seconds against 42.1 in two runs side by side. Neither was kept, until [a later look at the crowd alone](crowd-cpu.md).
 
 ## Time until live
 
