@@ -28,7 +28,10 @@ pub struct Swept {
 }
 
 fn sweep(log: &Log, range: Range<Offset>, covers: bool) -> Result<Swept> {
-    let (mut swept, mut bytes) = (Swept { resume: range.start, ..Swept::default() }, Vec::new());
+    let mut swept = Swept { resume: range.start, ..Swept::default() };
+    // The last record mostly reaches a little beyond the range.
+    let mut bytes =
+        Vec::with_capacity((range.end.min(log.end()).saturating_sub(range.start) + STRIPE_BYTES / 16) as usize);
     let mut records = log.view().near(range.end).records(range.start);
     while range.start + (bytes.len() as u64) < range.end
         && let Some(record) = records.next()?

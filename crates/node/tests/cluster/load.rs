@@ -47,6 +47,23 @@ fn a_busy_space_among_many_keeps_up_although_turns_are_rare() {
 }
 
 #[test]
+fn spaces_take_turns_when_more_wait_than_a_turn_serves() {
+    let mut cluster = Cluster::new(3);
+    let spaces = spaces(&mut cluster, 30);
+    cluster.machines.iter_mut().for_each(|machine| machine.turn_gap = 2 * STEP);
+    let offer = |(_, space): (u8, &SpaceId)| {
+        let mut records: Vec<_> = (0..32).map(|_| cluster.client.create(&writer(), *space, 10)).collect();
+        (cluster.offer(0, *space, &records), records.remove(0))
+    };
+    let offers: Vec<_> = (0..6).flat_map(|nth| spaces.iter().map(move |space| (nth, space))).map(offer).collect();
+    let is_saved = |cluster: &Cluster, (conn, record): &(_, _)| cluster.verdict(*conn, record) == Some(Verdict::Saved);
+    let (firsts, lasts) = (&offers[..30], &offers[150..]);
+    cluster.until("a last offer is saved", seconds(5), |cluster| lasts.iter().any(|it| is_saved(cluster, it)));
+    assert!(firsts.iter().all(|it| is_saved(&cluster, it)));
+    spaces.iter().for_each(|space| assert_eq!(cluster.agree(*space), 6 * 32));
+}
+
+#[test]
 fn owners_that_all_take_writes_pass_few_of_each_others_changes_on() {
     let mut cluster = Cluster::new(6);
     let spaces = spaces(&mut cluster, 12);

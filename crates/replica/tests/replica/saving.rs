@@ -233,3 +233,27 @@ fn only_a_crowded_node_narrows_the_window_and_only_until_the_next_subscription()
     assert!(backlog_after(Verdict::Crowded, true) < usual * 3 / 2);
     assert!(backlog_after(Verdict::Unavailable, false) < usual * 3 / 2);
 }
+
+/// How many offers a writer makes of 400 changes that are `apart`, and how long the last then takes to be saved.
+fn offers_of_changes(apart: std::time::Duration) -> (usize, std::time::Duration) {
+    let (mut depot, answers) = (Depot::new(0), std::rc::Rc::new(std::cell::Cell::new(0)));
+    let (crew, counted) = (depot.crew, answers.clone());
+    depot.world.set_link(crew, Link { bits_per_second: 100_000_000, ..FIELD });
+    depot
+        .world
+        .intercept(crew, move |it| counted.update(|sum| sum + usize::from(matches!(it, ToDevice::Verdicts { .. }))));
+    let write = |_| {
+        depot.world.run_for(apart);
+        depot.world.try_create(crew, "order", Some(50)).unwrap().change
+    };
+    let last = Vec::from_iter((0..400).map(write))[399];
+    let wait = depot.save(last);
+    (answers.get(), wait)
+}
+
+#[test]
+fn a_busy_writer_gathers_its_changes_at_little_cost_in_time_and_a_calm_one_does_not() {
+    let ((calm, _), (busy, wait)) = (offers_of_changes(ms(10)), offers_of_changes(ms(1)));
+    assert!(calm >= 400 && busy < 150, "{calm} and {busy} offers");
+    assert!(wait < ROUND_TRIP + ms(35), "{wait:?}");
+}
