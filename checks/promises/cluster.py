@@ -31,7 +31,9 @@ class Node(Process):
         cluster = self.rig.folder / "cluster"
         self.spawn(
             *("node", "run", "--cluster", cluster / "cluster.toml", "--key", cluster / f"{self.name}.key"),
-            *("--data", self.data, "--listen", self.listen, "--http", self.http, "--threads", 1, *flags),
+            *("--data", self.data, "--listen", self.listen, "--http", self.http, *flags),
+            # With more than two, a large commit is indexed on several.
+            f"--threads={1 + self.number % 2 * 3}",
             *self.flags,
             *(f"--route={peer.front.port}={proxy.port}" for peer, proxy in self.routes.items()),
         )

@@ -10,6 +10,7 @@ from cluster import OLD_COPY, Cluster
 from device import Client
 from faults import Faults
 from moves import Cast, Moves
+from refills import Refills
 from starts import Starts
 from writes import Writes
 
@@ -24,6 +25,8 @@ class Deck(Moves):
         self.faults = faults = Faults(cluster, cast, self.random)
         self.starts = starts = Starts(cluster, cast, self.random)
         self.writes = writes = Writes(cluster, cast, self.random)
+        self.refills = refills = Refills(cluster, cast, self.random)
+        self.scarred_before_upgrade = (0, 1, 3)[seed % 3]
         # Every run plays these, so that every promise is put to the test.
         self.opening: list[Fault] = [faults.revoke, faults.lose_quorum, faults.lose_machine, faults.kill_watcher]
         self.opening += [starts.flip_last_record, writes.interrupt_batch, writes.retry_refused]
@@ -33,8 +36,10 @@ class Deck(Moves):
         self.usual += [starts.hide_saved_change] * 2 + [starts.hide_revocation, starts.wipe_in_turn]
         self.usual += [starts.stop_beside_dead_node, writes.sync_beside_batches, writes.join_many_heads]
         self.usual += [writes.flap_thin_link, starts.ravage_node]
+        self.usual += [refills.scar_beside_dead_node, refills.scar_while_resizing, refills.salvage_only_copy]
+        self.usual += [refills.cut_copy, writes.write_many_types]
         # Each with the seconds that must be left for it.
-        self.slow: dict[Fault, int] = {faults.replace: 60, starts.outlive_dead_node: 240}
+        self.slow: dict[Fault, int] = {faults.replace: 60, refills.scar_running_node: 60, starts.outlive_dead_node: 240}
 
     def named(self, names: list[str]) -> list[Fault]:
         known = {fault.__name__: fault for fault in [*self.opening, *self.usual, *self.slow]}
@@ -49,6 +54,7 @@ class Deck(Moves):
         self.cluster.back_up()
         if upgrade_to:
             self._play_until(end - seconds * 2 / 3, lambda: self.gentle)
+            self.refills.scar_before_upgrade(self.scarred_before_upgrade)
             with self.writes.many_heads():
                 self._upgrade(upgrade_to)
         prober = self.cast.prober.client

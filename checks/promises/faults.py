@@ -1,6 +1,7 @@
 """Failures of processes and links, revocations, and changes of map."""
 
 import signal
+from collections.abc import Callable
 
 from cluster import OLD_COPY, Node
 from load import RECEIPT
@@ -124,18 +125,20 @@ class Faults(Moves):
 
     def resize(self) -> None:
         """Adds or removes a node, and kills another while the spaces move."""
+        self._resize(self._node(), self._bounce)
+
+    def _resize(self, harmed: Node, harm: Callable[[Node], None]) -> None:
         if len(self.cluster.nodes) > self.cluster.least:
             leaving = self._node()
             self.cluster.operate("remove-node", leaving.number, "--no-wait")
-            self._bounce(self._node())
+            harm(harmed)
             self.cluster.operate("remove-node", leaving.number)
             leaving.stop()
             self.cluster.nodes.remove(leaving)
         elif self.cluster.has_spare():
-            bouncing = self._node()
             self.cluster.operate("add-node", self.cluster.spare[0].front.port, "--no-wait")
             self.cluster.admit()
-            self._bounce(bouncing)
+            harm(harmed)
         self.cluster.finish_moving()
 
     def replace(self) -> None:

@@ -15,6 +15,8 @@ from record import OK, Entry
 
 # For waits on which the manual sets no limit: long enough that only a hang exceeds it.
 PATIENCE = 120.0
+# What a node logs at each start while it has a log that it has given up.
+SET_APART = "is set apart; recovering from the peers"
 
 
 class Stalled(Exception):
@@ -128,11 +130,16 @@ class Process:
         wait_for(f"{self.name} to stop", lambda: child.poll() is not None)
         self._child = None
 
+    def times_logged(self, words: str) -> int:
+        log = self.rig.folder / f"{self.name}.log"
+        return log.read_bytes().count(words.encode()) if log.exists() else 0
+
     def check_log(self) -> None:
         """Owners that compare digests mend what their streams left out, which would hide such a fault."""
-        log = self.rig.folder / f"{self.name}.log"
-        if log.exists() and b"a saved change was missing here" in log.read_bytes():
+        if self.times_logged("a saved change was missing here"):
             self.rig.note(self.name, "failure", why="it lacked a saved change until it compared digests")
+        if self.times_logged(SET_APART) and not any(e.who == self.name and e.op == "damage" for e in self.rig.entries):
+            self.rig.note(self.name, "failure", why="it gave up a log that nobody had harmed")
 
     def damage(self, pattern: str, chance: Random) -> None:
         """Flips one byte in each of up to three files of the stopped process."""

@@ -117,15 +117,12 @@ class Starts(Moves):
         client.refused()
         device.verify()
 
-    def ravage_node(self) -> None:
-        """More than parity mends. A new device then gets all through that node alone. A wipe ends whatever is left."""
-        guest = self._welcome()
+    def _stopped_guest(self, space: str | None = None) -> User:
+        guest = self.cast.welcome(space) if space else self._welcome()
         guest.client.device.stop()
-        node = self._owners(guest)[0]
-        node.stop(self.random.choice([signal.SIGTERM, signal.SIGKILL]))
-        node.ravage(self.random)
-        node.start()
-        node.wait_until_whole()
+        return guest
+
+    def _read_through(self, node: Node, guest: User) -> None:
         for other in self.cluster.owners(guest.client.space_id):
             other.front.link = Link.OPEN if other is node else Link.RESETTING
         guest.client.device.start()
@@ -135,6 +132,16 @@ class Starts(Moves):
             guest.client.read(item["id"])
         self.cluster.network.heal()
         self._dismiss(guest.client)
+
+    def ravage_node(self) -> None:
+        """More than parity mends. A new device then gets all through that node alone. A wipe ends whatever is left."""
+        guest = self._stopped_guest()
+        node = self._owners(guest)[0]
+        node.stop(self.random.choice([signal.SIGTERM, signal.SIGKILL]))
+        node.ravage(self.random)
+        node.start()
+        node.wait_until_whole()
+        self._read_through(node, guest)
         node.wipe()
         node.start()
 

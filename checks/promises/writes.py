@@ -79,6 +79,22 @@ class Writes(Moves):
         self.rig.note(clerk.device.name, "dismiss", clerk.space)
         self._dismiss(guest.client)
 
+    def write_many_types(self) -> None:
+        """Batches so long and so mixed that a node indexes each on several threads. One node is killed meanwhile."""
+        guest = self._welcome()
+        kinds = [f"{JOURNAL}-{number}" for number in range(6)]
+        guest.client.select(kinds)
+        guest.client.catch_up()
+        created = guest.client.batch([guest.patch()[1] | {"type": kind} for kind in kinds * 8])
+        guest.client.catch_up()
+        targets = [{"object": entry.answer["id"], "type": entry.asked["type"]} for entry in created]
+        node = self._node()
+        for then in (node.stop, node.start, guest.client.catch_up):
+            guest.client.batch([guest.patch()[1] | target for target in self.random.choices(targets, k=600)])
+            self._linger(0.1)
+            then()
+        self._dismiss(guest.client)
+
     def flap_thin_link(self) -> None:
         """A device catches up in many short spells, each on another node, while the objects go on changing."""
         guest, targets = self._guest(800)
