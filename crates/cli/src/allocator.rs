@@ -19,6 +19,9 @@ struct Allocator;
 
 /// Takes all further memory from mimalloc.
 pub fn become_node() {
+    // Huge pages would save a node under a tenth of its processor time, for a third more memory.
+    #[cfg(target_os = "linux")]
+    let _ = rustix::thread::disable_transparent_huge_pages(true);
     IS_NODE.store(true, Relaxed);
 }
 

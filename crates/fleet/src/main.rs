@@ -144,7 +144,7 @@ struct PoolArgs {
     group: Option<String>,
 }
 
-/// As in `instep`.
+/// With huge pages, which spare a crowd about a sixth of its processor time.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 

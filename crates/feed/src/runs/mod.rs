@@ -143,7 +143,7 @@ impl Runs {
             Form::Heads(slice) => heads::encode(&entries, slice, history.state_at(key.to), key.piece_bytes),
             _ if entries.iter().map(Entry::content_bytes).sum::<usize>() > FEW_CONTENT_BYTES => return Ok(None),
             _ => {
-                // A read here gets round damage that has been repaired, and tells the store of any other.
+                // A read here tells the store of any damage.
                 let store = visit.origin()?.node.store();
                 content::encode(&entries, key, instep_wire::Effort::Quick, |entry, start| {
                     store.read_change(history.space, &history.ty, entry.tree, start).ok()
