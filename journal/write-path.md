@@ -10,6 +10,8 @@ Figures are from `cargo run --release -p instep-server --example saving -- 90000
 32-core AMD EPYC virtual machine. **Other work kept its load average between 15 and 125**, so only figures in one row or
 table compare. [docs/performance.md](../docs/performance.md) has the final ones.
 
+[Saving on more than one core](saving-on-cores.md) goes on from here.
+
 ## The cost of a round
 
 In the steady profile 36% of the core thread was going to sleep and waking. Counted from the protocol, one offer caused
