@@ -31,7 +31,7 @@ were on a loop device that gave 265, with long stalls.
 
 With changes signed beforehand they were not: 186,000 against 185,000 a second, on the large machine. The difference came from the fleet's writers.
 
-1. **A writer sent each change as soon as it was durable,** so a hundred writers made a hundred thousand tiny offers a second. Their signatures took the threads that read the sockets.
+1. **A writer sent each change as soon as it was durable,** so its offers were tiny. Their signatures took the threads that read the sockets.
 2. **Verdicts then came late, and writers turned to other owners.** The nodes were offered 4.7 changes for each that they saved, and checked them all.
 3. **A turn took a whole offer from every space, but only 128 changes from each peer.**
 4. **Under a backlog, a stub had left the cache before its change was indexed.** Placing, the feed and indexing each read it from the index's files. Offers of under 32 changes had no look-ahead.
@@ -42,10 +42,10 @@ With changes signed beforehand they were not: 186,000 against 185,000 a second, 
 |---|---|---|
 | a writer with 32 batches unanswered gathers the next for an eighth of the oldest's wait | fleet, same nodes: 84,000 to 133,000 a second, and then the writers' machines were full. Offered for each saved: 4.7 to 1.0. CPU of a node: 53 to 24 µs | kept |
 | types found by hashing; a commit's undo shares the type's hash | 4.65 to 4.01 µs of the saving thread, in one pair of runs at a load of 90, in which other threads' times moved by up to a tenth | kept |
-| one lookup, kept with the change until it is indexed; look-ahead shared by all spaces, shortly before the turn, and not for trees in the overlay | with 12,288 changes on their way, no gain showed. It is for backlogs, where the three lookups were a fifth of the thread | kept |
+| one lookup, kept with the change until it is indexed; look-ahead shared by all spaces, shortly before the turn, and not for trees in the overlay | with 12,288 changes on their way, no gain showed. It is for backlogs, where the three lookups were a sixth of the thread | kept |
 | peers get twice what devices got | with the two rows above and serving on its own thread, fleet: about 105,000 to 120,000 | kept |
 | spaces take turns; an overlay remembers where a search ended; a cache of 64 stubs, not 16,384 | not timed apart. The cache's marks had been 0.11 µs | kept |
-| **types are indexed in eight shards, on four threads** | 134,000 and 138,000 to 159,000 and 160,000 a second. The saving thread went from 6.4 to 5.0 µs, and the others took 1.6 | kept |
+| **types are indexed in eight shards, on four threads** | 134,000 and 138,000 to 159,000 and 160,000 a second. The saving thread went from 6.4 to 5.0 µs, and the others took 1.6. The first figures are with the shards on one thread | kept |
 | transparent huge pages | 176,000 and 160,000 against 159,000 and 160,000; in one space 127,000 against 141,000 | dropped, [again](write-path.md#the-cost-of-a-change) |
 | turns three times as long | 163,000 and 153,000 against 159,000 and 160,000 | dropped |
 

@@ -28,6 +28,9 @@ fn contents(store: &Store) -> Contents {
 
 fn index_in_shards(store: &mut Store, changes: &[Logged]) {
     let numbers: Vec<_> = changes.iter().map(|logged| store.shard_of(SPACE, &logged.ty).unwrap()).collect();
+    let last = changes.last().unwrap();
+    let changed = |store: &Store| store.stub(SPACE, &last.ty, last.tree).unwrap().map(|stub| stub.changed);
+    assert!(changed(store) < Some(last.end));
     let mut shards: Vec<_> = (0..SHARDS as u8).map(|number| store.lend(number)).collect();
     thread::scope(|scope| {
         for (number, shard) in (0..).zip(&mut shards) {
@@ -40,6 +43,7 @@ fn index_in_shards(store: &mut Store, changes: &[Logged]) {
         }
     });
     shards.into_iter().for_each(|shard| store.take_back(shard));
+    assert_eq!(changed(store), Some(last.end), "the stub from before is still cached");
 }
 
 /// The trees are new, cold, long and crowded, and there are flushes, merges, rollbacks and restarts in between.
