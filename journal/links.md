@@ -36,7 +36,46 @@ renames and removals several times over.
 - Giving turns only to spaces with input missed one that waited for the fsync at the end of a `sync`. Whatever waits for
   something shared now takes part in every turn.
 
+## The worst link: 20 kbit/s, 1.5 s, and a cut every 10 s
+
+Each figure is one run of `--example thin`, with jobs that the steady link takes 60 s for.
+
+A trace of one connection shows where its 10 s go. The dial ends at 3.2 s, and the subscription, or the node's request for a payload, at 5 s. A download's first request
+then takes until 6.5 s. So 9 KB come down, or 12 KB go up, for 0.7 KB of handshake each way. The last 0.75 s of an upload is lost whatever the window, and so is half a frame.
+That puts the floor at about 1.4 times the bytes for an upload and 1.3 for a backlog, which needs no request.
+
+| change, by itself | catch-up | download | upload | backlog | |
+|---|---|---|---|---|---|
+| before | 2.02× in 719 s | 1.38× in 258 s | 1.62× in 175 s | 1.62× in 135 s | |
+| **pulls limited to what the link can bring** | 1.34× in 250 s | 1.39× in 258 s | 1.62× in 170 s | 1.77× in 135 s | kept; it does not touch the last three |
+| then a window of 5/8 of a round trip after a cut | 1.31× in 247 s | 1.38× in 258 s | 1.44× in 198 s | 1.41× in 145 s | dropped: it still misses, and uploads at 64 kbit/s and 1 Mbit/s took 17 to 28% longer |
+| or frames of half the least size | not done in 7 minutes | 1.26× in 229 s | 1.61× in 175 s | 1.83× in 145 s | dropped |
+
+Each connection had begun with 32 pulls, since the window of requests starts at 64 KiB. They left in one TLS record, which took 2.3 s to go up, so one or two were answered before the cut.
+The simulator has no TLS records, and showed only the wasted requests.
+
+Not tried: sending requests with the subscription, which would give a download 5 s of each 10 in place of 3.5.
+
+**A writer got its own backlog back,** 0.84 to 0.97 times at 20 and 64 kbit/s, against 0.15 at 1 Mbit/s. An author gets a run of its own from 4 KiB on, and a thin link brings a kilobyte at a time.
+The limit now follows the size of its frames.
+
+## Failover on good links, against 0.5.0
+
+The stories of `stalls.rs` were played in both versions, in simulated time, with a round trip of 60 ms and each owner as the victim. A reader at 20 Mbit/s was added, with four phases of the fault.
+Each cell has the longest time in 0.5.0, and then now, in ms.
+
+| the node is | small save | photo | save after a restart | a live change is read | added to a catch-up |
+|---|---|---|---|---|---|
+| killed | 130; 130 | 450; 460 | 430; 430 | 288; 305 | 498; 404 |
+| wiped | 130; 130 | 450; 450 | 430; 490 | 288; 305 | 498; 404 |
+| frozen | 360; 350 | 1,830; 1,810 | 600; 600 | 4,447; 4,447 | 4,563; 4,332 |
+| without power | 360; 350 | 1,750; 1,810 | 430; 430 | 4,447; 4,447 | 4,634; 4,332 |
+| cut off from its peers | 510; 580 | 1,830; 1,740 | 710; 770 | 6,592; 6,595 | 0; 0 |
+| cut off from the device | 360; 350 | 1,740; 1,770 | 600; 600 | 4,447; 4,447 | 4,563; 4,563 |
+
+No cell is worse by more than about a round trip. Where a node is cut off from its peers, the likely cause is that the hedge now allows two round trips from the first save on.
+In 0.5.0 it allowed twice a mean that began at zero, and these writers have saved only three changes.
+
 ## Limits
 
-At 1.5 s, dialling and asking take half of every 10 s between cuts, and what is in flight is lost. Uploads then send about 1.3
-to 1.4 times their bytes. One change of 16 KiB, and one step of a comparison, still cannot be split.
+One change of 16 KiB, and one step of a comparison, still cannot be split.

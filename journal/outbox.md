@@ -64,6 +64,26 @@ Each commit placed all the queued changes of every tree that it touched. With ed
 300,000 edits took 128 s. While a tree's entry only moves forward, the new overlay follows from the old one and an index of children, and what retires is
 the ancestors of what was shown. Anything else, such as narrowing, damage or a refusal, still places the tree anew.
 
+What is left is the device's one thread, at about 20 µs an edit. The nodes have saved all after half the time. In a profile of 300,000 edits, a third was applying the feed, a third
+retiring, and a sixth offering and verdicts; a fifth, spread over those, was finding each record in the store three times. Two things were needless: the overlay was worked out twice where known and held heads
+are the same (9% for both), and the list of saved changes was searched whole every 300 ms (4%).
+
+## The verdict on a long batch
+
+One verdict saves up to 32,768 changes, and marking them was one step under the device's lock. Each hold of the lock was timed in the thread's own CPU time, during three batches of 20,000 new objects.
+
+| hold | before | after |
+|---|---|---|
+| the verdict | 11 to 15 ms | slices of 256 changes |
+| looking for the batch's parents before offering it | 4 to 5 ms | none: a batch knows whether it has any |
+| holds over 1 ms; the longest | 13; 15 ms | 3; 1.3 ms |
+
+Sets of ranges would make the verdict one cheap step, but the app is told of each change, so that would need slices anyway. Offers wait while slices are left, so a batch that is half marked is never sent again.
+
+## The window
+
+Any `Unavailable` narrowed it at first, and it grew back only by what was saved. A node that was starting thus cost the next backlog over twice its time. A node that has no room now says `Crowded`.
+
 ## Not solved
 
 The outbox's order and heads are in memory, and opening reads every record: 1.2 s for 200,000 unsaved changes.

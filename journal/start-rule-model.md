@@ -24,7 +24,7 @@ other scopes also limit how many nodes start at once.
 |---|---|
 | `Pledges` | 277,000 |
 | `LateMessages` | 1,159,000 |
-| `Payload` | 185,000 |
+| `Payload` | 499,000 |
 | `NewOwner` | 782,000 |
 | `DeadOwner`, `DeadOwnerReplaced` | 1,200 and 345,000 |
 
@@ -40,6 +40,7 @@ made to match it. Between them the two versions found these.
   and so passes nothing on. H is wiped and is whole by P's note. N returns, and the change is saved with its payload on N alone.
   Copying such payloads too closes this in one step, but nothing lists them. So a note needs a pledge in return, a pledged owner calls
   no change saved without its payload, and neither is released until both have read the third.
+- **A record without its payload.** The first model stepped around two orders of events that left a saved payload with one copy. [They are closed](start-rule.md#a-payload-with-one-copy).
 - **A seal is a confirmation too.** A is pledged to C, seals with B, and saves with B under the new map. Rewound to before the seal, it
   reads C by its note, and the two serve the old map. So two old owners confirm a seal, and pledges bind them as they do for a change.
 - **One seal can be forgotten,** even without pledges. A new owner reads A's sealed log, A is rewound and saves once more under the old
@@ -52,9 +53,3 @@ together fails along a chain of two pledges.
 
 A second change, and so anything about order within a log. Time. Two late messages at once. Pledges among the new owners while the old
 ones' still stand. Two changes of owners in a row.
-
-Two gaps are known, and the `Payload` scope steps around both. In each, a change is saved while its payload has one copy and the other owners
-are fetching it, so it takes the loss of a further disk within that transfer to do harm. Copying payloads that have no record would close both.
-
-- H is wiped as above, and before it has written its own note again, P is rewound to before its pledge. Then N returns.
-- A pledged owner's new record reaches the returning third but not its partner, and the owner is wiped at that moment.

@@ -25,6 +25,27 @@ because it always passed `--recover`, and harmed only records older than 1.5 s.
 - **Notes are mutual.** The first plan had a pledger remember each payload that it had promised to the third owner, across restarts. If both
   are pledged, neither can save the third's late record before it has the payload, and nothing has to be remembered.
 
+## A payload with one copy
+
+A node's word that it holds a payload is the one thing that no note covers, since the payload has no record yet. A and B are pledged, and A logs a change whose payload B holds.
+The record reaches the returning C alone, and A is wiped and is whole by B's note. The record is now on C and the payload on B, and there were two ways to call that saved.
+Both were reproduced with real nodes before the fix (`pledges` in `crates/node/tests`).
+
+| order | fix |
+|---|---|
+| A gets the record from C and acknowledges it. B has the payload, and counts that | a pledged owner that lacks the payload of an unsaved record gives and counts no acknowledgement beside that pair |
+| B goes back to a disk from before its pledge, before A has its note again, and saves with C | a starter that nobody holds a note for works with an owner that is pledged to it alone, until that pledge is withdrawn |
+
+| not taken | why |
+|---|---|
+| copy payloads that have no record | Nothing lists them, and abandoned uploads would be copied for ever. |
+| always save a change only once both of its two owners have the payload | The third owner would hold up the space for each transfer. |
+| for the second order, only have B withhold acknowledgements while it lacks the payload | The first guess. The model broke it in 13 steps: B has the payload, and it is C that counts without it. |
+| have B write the pledge again | Its old disk may be pledged to C. Waiting to learn which holds can deadlock three starters. |
+
+The first fix stops all spaces of those three owners for the transfer, where one space was held back before. While a pledge stands, both partners have each payload before its record, so
+it takes a lost disk or a partner that is far behind to get there. An acknowledgement already names the pairs that it does not count for, so no message changed.
+
 ## What failed
 
 With the flag and the 1.5 s taken out of the simulator, 8,000 ordinary seeds passed, but 4 of 2,000 seeds that damage logs did not. A follower had passed a

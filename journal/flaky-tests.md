@@ -1,0 +1,11 @@
+# Tests that fail on a loaded machine
+
+**Problem.** The test of a cluster restored from backups failed in 3 of 85 runs. Alone, it passed 320 times at a load of 30 to 40.
+
+It failed only beside the other tests of its file, which start programs. A child has a copy of all its parent's descriptors until its `exec`, and on a loaded
+machine that takes long enough for another thread to stop a node and start it again. The old listener was then still open, in the child, and the new one found
+its address in use. Any program that embeds a node and starts children would see the same.
+
+A node now shuts its listeners down as well as closing them, which acts on every copy. The folder's lock had met the same fault before, and is unlocked for that reason.
+
+To look for such faults, repeat whole test programs and not single tests, several at a time on a few cores.
