@@ -224,7 +224,8 @@ fn part_record_from_payload(cluster: &mut Cluster, space: SpaceId, photo: &Recor
 fn assert_saved_only_with_its_second_copy(cluster: &mut Cluster, space: SpaceId, photo: &Record) {
     cluster.blocked.clear();
     cluster.run(seconds(5));
-    let is_shown = |node| cluster.status(node).ready && cluster.shows(node, space, photo);
+    // A node that is still starting indexes on any acknowledgement, and shows nobody.
+    let is_shown = |node| cluster.shows(node, space, photo) && (node != 1 || cluster.status(node).ready);
     assert_eq!([0, 1, 2].map(is_shown), [false; 3]);
     withhold_payloads(cluster, false);
     cluster.until_ready();
@@ -247,7 +248,9 @@ fn a_node_that_has_lost_its_pledge_still_heeds_its_partners() {
     let given_up = cluster.offer(1, space, std::slice::from_ref(&photo));
     cluster.until("it is uploaded", seconds(1), |it| it.payload_file(1, &photo).is_some());
     cluster.close(given_up);
-    restart(&mut cluster, &[1]);
+    // A pledge of node 2's own would make it wait for the payload too.
+    cluster.machines[2].config.pledge_after = seconds(3600);
+    restart(&mut cluster, &[1, 2]);
     cluster.until_ready();
     withhold_payloads(&mut cluster, false);
     let unpledged = cluster.machines[1].disk.snapshot();
