@@ -24,6 +24,8 @@ const NODE_QUEUE_BYTES: f64 = 300e3;
 /// single packets matter little on a thin link.
 const SHORT_SPAN: Duration = Duration::from_millis(20);
 const LONG_SPAN: Duration = Duration::from_secs(2);
+/// Frames that are this close may have come in one TLS record, which none of them could leave before its end.
+const TOGETHER: Duration = Duration::from_millis(2);
 /// The rate is lowered once frames have been arriving for this long, and then by this factor at most: it may be a hiccup.
 const SLOW_SPAN: Duration = Duration::from_millis(400);
 const STEEPEST_FALL: f64 = 8.0;
@@ -42,11 +44,20 @@ pub struct Downlink {
     /// Half of the quickest dial.
     handshake: Option<Duration>,
     bytes_per_s: Option<f64>,
-    /// When the short and the long span began, and what has arrived since.
-    spans: [(Now, usize); 2],
+    /// The short one and the long one.
+    spans: [Span; 2],
+    arrived_at: Now,
     /// What has arrived within frames, and how long that took.
     slow: (usize, Duration),
     busy_at: Option<Now>,
+}
+
+#[derive(Debug, Clone, Default)]
+struct Span {
+    since: Now,
+    total: usize,
+    /// When it had become long enough. It still takes what comes together with that arrival.
+    ended_at: Option<Now>,
 }
 
 impl Downlink {
@@ -92,7 +103,12 @@ impl Downlink {
 
     fn arrived(&mut self, bytes: usize, round_trip: Duration, now: Now) {
         let (first_bytes, window_span) = (self.first_window_bytes(), window_span(round_trip));
-        for ((since, total), span) in self.spans.iter_mut().zip([SHORT_SPAN.max(round_trip / 16), LONG_SPAN]) {
+        let before = std::mem::replace(&mut self.arrived_at, now);
+        let lengths = [SHORT_SPAN.max(round_trip / 16), LONG_SPAN];
+        for (Span { since, total, ended_at }, span) in self.spans.iter_mut().zip(lengths) {
+            if ended_at.take_if(|at| now > *at + TOGETHER).is_some() {
+                (*since, *total) = (before, 0);
+            }
             *total += bytes;
             let took = now.saturating_sub(*since);
             // One packet may have been on its way before the span began.
@@ -104,7 +120,7 @@ impl Downlink {
                 self.bytes_per_s = Some(least.max(LEAST_BYTES_PER_S));
             }
             if took >= span {
-                (*since, *total) = (now, 0);
+                ended_at.get_or_insert(now);
             }
         }
     }
@@ -248,6 +264,20 @@ mod tests {
             match frames(packet) > frames(packet - 1) {
                 true => credit.received(&mut downlink, LEAST_FRAME_BYTES, round_trip, now),
                 false => credit.arriving(&mut downlink, PACKET_BYTES, round_trip, now),
+            }
+        }
+        assert_eq!(downlink.bytes_per_s(), Some(LEAST_BYTES_PER_S));
+    }
+
+    #[test]
+    fn frames_that_come_out_of_one_record_do_not_pass_for_a_fast_link() {
+        let (mut downlink, mut credit, round_trip) =
+            (Downlink::default(), Credit::default(), Duration::from_millis(100));
+        downlink.dialled(round_trip);
+        credit.renewal(&downlink, round_trip, 2 << 20);
+        for second in 1..20 {
+            for (bytes, after_us) in [(5, 0), (2495, 100)] {
+                credit.received(&mut downlink, bytes, round_trip, Now::from_micros(second * 1_000_000 + after_us));
             }
         }
         assert_eq!(downlink.bytes_per_s(), Some(LEAST_BYTES_PER_S));
