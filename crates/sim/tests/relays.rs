@@ -175,16 +175,17 @@ fn devices_outlive_their_relay_and_its_owner_without_comparing() {
 
 #[test]
 fn a_space_far_below_the_limit_is_shared_with_idle_nodes_and_so_are_a_dead_owners_devices() {
-    let mut hot = HotSpace::quiet(6, 240, FeedConfig { spread_bytes_per_s: 10_000, ..FeedConfig::default() });
+    // Devices choose their owners at random, and one with under 64 of them invites no relay.
+    let mut hot = HotSpace::quiet(6, 300, FeedConfig { spread_bytes_per_s: 10_000, ..FeedConfig::default() });
     hot.write_for(6);
     let spread = hot.spread();
-    assert!(spread.len() == 6 && spread.values().all(|readers| *readers <= 65), "{spread:?}");
+    assert!(spread.len() == 6 && spread.values().all(|readers| *readers <= 81), "{spread:?}");
 
     let owners = hot.world.owners(hot.space);
     hot.world.crash(owners[0], Crash::Kill);
     hot.write_for(2);
     let on_owners = hot.readers.len() - hot.relayed().len();
-    assert!(hot.spread().values().sum::<usize>() == 240 && on_owners <= 90, "{:?}", hot.spread());
+    assert!(hot.spread().values().sum::<usize>() == 300 && on_owners <= 112, "{:?}", hot.spread());
 }
 
 #[test]
