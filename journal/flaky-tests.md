@@ -8,4 +8,6 @@ its address in use. Any program that embeds a node and starts children would see
 
 A node now shuts its listeners down as well as closing them, which acts on every copy. The folder's lock had met the same fault before, and is unlocked for that reason.
 
+A simulated test can be marginal too. One about relays needed each of three owners to draw 64 of 240 devices, and any change to the traffic before it draws them anew. It now has 300.
+
 To look for such faults, repeat whole test programs and not single tests, several at a time on a few cores.

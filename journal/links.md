@@ -48,16 +48,20 @@ That puts the floor at about 1.4 times the bytes for an upload and 1.3 for a bac
 |---|---|---|---|---|---|
 | before | 2.02× in 719 s | 1.38× in 258 s | 1.62× in 175 s | 1.62× in 135 s | |
 | **pulls limited to what the link can bring** | 1.34× in 250 s | 1.39× in 258 s | 1.62× in 170 s | 1.77× in 135 s | kept; it does not touch the last three |
-| then a window of 5/8 of a round trip after a cut | 1.31× in 247 s | 1.38× in 258 s | 1.44× in 198 s | 1.41× in 145 s | dropped: it still misses, and uploads at 64 kbit/s and 1 Mbit/s took 17 to 28% longer |
+| **and frames of one TLS record measured together** | 1.36× in 259 s | 1.37× in 249 s | 1.60× in 169 s | 1.46× in 130 s | kept; see below. The backlog also has the next change |
+| in place of that, a window of 5/8 of a round trip after a cut | 1.31× in 247 s | 1.38× in 258 s | 1.44× in 198 s | 1.41× in 145 s | dropped: it still misses, and uploads at 64 kbit/s and 1 Mbit/s took 17 to 28% longer |
 | or frames of half the least size | not done in 7 minutes | 1.26× in 229 s | 1.61× in 175 s | 1.83× in 145 s | dropped |
 
 Each connection had begun with 32 pulls, since the window of requests starts at 64 KiB. They left in one TLS record, which took 2.3 s to go up, so one or two were answered before the cut.
 The simulator has no TLS records, and showed only the wasted requests.
 
+Limiting the pulls made the catch-up at 20 kbit/s and 0.1 s worse, from 1.16× to 1.42 and 1.63×. That uncovered a fault in measuring: a beat and an answer came out of one TLS record, the beat ended the
+span, and the answer seemed to have taken 20 ms. The device then believed in 240 kbit/s, and asked for answers that no connection lived to bring. With that fixed it takes 1.15× and 84 s, where it took 98.
+
 Not tried: sending requests with the subscription, which would give a download 5 s of each 10 in place of 3.5.
 
 **A writer got its own backlog back,** 0.84 to 0.97 times at 20 and 64 kbit/s, against 0.15 at 1 Mbit/s. An author gets a run of its own from 4 KiB on, and a thin link brings a kilobyte at a time.
-The limit now follows the size of its frames.
+The limit now follows the size of its frames, which gives 0.30 to 0.34. What is left is a verdict, an echo and a frame with a cursor for every three changes.
 
 ## Failover on good links, against 0.5.0
 
