@@ -82,4 +82,5 @@ In 0.5.0 it allowed twice a mean that began at zero, and these writers have save
 
 ## Limits
 
-One change of 16 KiB, and one step of a comparison, still cannot be split.
+One change of 16 KiB, and one step of a comparison, still cannot be split. On the worst link, with 3.5 s of each connection left for it,
+the one change of 15 KB in `--seconds 6` had not come down after 15 minutes. Fragments would have to outlive their connection.
