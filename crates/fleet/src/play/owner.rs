@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, bail};
 use instep_model::{NodeInfo, Selection, SpaceId, TypeName};
+use instep_net::ClientError::{Link, Silent};
 use instep_net::{Client, Session};
 use instep_wire::{Channel, ToDevice, ToNode};
 use tokio::time::Instant;
@@ -15,7 +16,7 @@ const CHANNEL: Channel = 1;
 const PATIENCE: Duration = Duration::from_secs(60);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
-/// A subscription to a space on one node, which is made again whenever the node ends it.
+/// A subscription to a space on one node, which is made again whenever the node ends it or the link is lost.
 pub struct Owner<'a> {
     client: &'a Client,
     node: &'a NodeInfo,
@@ -41,12 +42,12 @@ impl<'a> Owner<'a> {
                 cursors: Vec::new(),
                 opening: Default::default(),
             });
-            match session.receive_by(deadline).await? {
-                ToDevice::Started { types, .. } => return Ok(Self { client, node, space, session, types }),
-                ToDevice::Ended { .. } if Instant::now() + RETRY_PAUSE < deadline => {
+            match session.receive_by(deadline).await {
+                Ok(ToDevice::Started { types, .. }) => return Ok(Self { client, node, space, session, types }),
+                Ok(ToDevice::Ended { .. }) | Err(Silent | Link(_)) if Instant::now() + RETRY_PAUSE < deadline => {
                     tokio::time::sleep(RETRY_PAUSE).await
                 }
-                other => return Err(anyhow!("it does not serve the space: {other:?}")),
+                other => bail!("it does not serve the space: {other:?}"),
             }
         }
     }
@@ -62,12 +63,13 @@ impl<'a> Owner<'a> {
                 message = self.session.receive_by(deadline) => message,
                 () = until(downloads.paused_until) => continue,
             };
-            match message.map_err(|error| anyhow!("it stopped giving what was asked for: {error}"))? {
-                ToDevice::Ended { .. } => {
+            match message.inspect_err(|error| eprintln!("reading node {}: {error}", self.node.index)) {
+                Ok(ToDevice::Ended { .. }) | Err(Silent | Link(_)) => {
                     downloads.lost();
                     *self = Self::subscribe_by(self.client, self.node, self.space, deadline).await?;
                 }
-                answer => {
+                Err(error) => bail!("it stopped giving what was asked for: {error}"),
+                Ok(answer) => {
                     if let Some(got) = downloads.answered(answer)? {
                         return Ok(Some(got));
                     }
@@ -87,17 +89,19 @@ mod tests {
 
     use super::*;
 
-    /// Turns away the first subscription, ends the second at its first request, and serves an empty page on the third.
-    async fn redirect_twice(listener: TcpListener, endpoint: Endpoint) -> Result<()> {
+    /// Turns away the first subscription, ends the second at its first request, hangs up on the third there, and serves
+    /// an empty page on the fourth.
+    async fn serve_at_last(listener: TcpListener, endpoint: Endpoint) -> Result<()> {
         let (channel, mut open) = (CHANNEL, Vec::new());
         let redirect = ToDevice::Ended { channel, why: End::Redirect(vec![1]) };
-        for attempt in 0..3 {
+        for attempt in 0..4 {
             let mut connection = endpoint.accept(Box::new(listener.accept().await?.0)).await?;
             let mut is_over = false;
             while !is_over {
                 let reply = match decode(&connection.receive().await?) {
                     Ok(ToNode::Subscribe { .. }) if attempt > 0 => ToDevice::Started { channel, types: Vec::new() },
-                    Ok(ToNode::Fetch { request, .. }) if attempt == 2 => {
+                    Ok(ToNode::Fetch { .. }) if attempt == 2 => break,
+                    Ok(ToNode::Fetch { request, .. }) if attempt == 3 => {
                         ToDevice::Page { request, batch: Default::default(), rest: None }
                     }
                     Ok(ToNode::Subscribe { .. } | ToNode::Fetch { .. }) => redirect.clone(),
@@ -106,19 +110,19 @@ mod tests {
                 is_over = !matches!(reply, ToDevice::Started { .. });
                 connection.send(&[encode(&reply)]).await?;
             }
-            open.push(connection);
+            open.extend(is_over.then_some(connection));
         }
         std::future::pending().await
     }
 
     #[tokio::test]
-    async fn an_owner_that_points_to_a_relay_is_asked_again() {
+    async fn an_owner_that_points_to_a_relay_or_hangs_up_is_asked_again() {
         let (listener, key, admin) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), generate_key(), generate_key());
         let info = |index, id, address| NodeInfo { index, id, address, zone: String::new() };
         let node = info(0, key.id(), listener.local_addr().unwrap().to_string());
         let others = [1, 2].map(|index| info(index, generate_key().id(), format!("unused-{index}.invalid:1")));
         let map = ClusterMap::new(&admin, [node.clone()].into_iter().chain(others).collect()).unwrap();
-        tokio::spawn(redirect_twice(listener, Endpoint::new(&key)));
+        tokio::spawn(serve_at_last(listener, Endpoint::new(&key)));
         let (space, client) = (SpaceId::named(&admin.id(), "yard"), Client::new(admin, map));
 
         let mut owner = Owner::subscribe(&client, &node, space).await.unwrap();
