@@ -156,6 +156,15 @@ fn an_unsaved_payload_that_is_damaged_is_listed_as_refused_and_blocks_nothing() 
 
 #[test]
 fn a_change_whose_parent_the_cluster_lost_is_set_aside_until_the_parent_comes_back() {
+    lose_a_parent(None);
+}
+
+#[test]
+fn a_change_whose_parent_is_lost_is_set_aside_however_often_the_device_changes_node() {
+    lose_a_parent(Some(secs(7)));
+}
+
+fn lose_a_parent(cut_every: Option<std::time::Duration>) {
     let mut depot = Depot::new(6);
     let order = depot.publish("order", 1, 10)[0];
     let Depot { mut world, crew, office, space } = depot;
@@ -169,7 +178,14 @@ fn a_change_whose_parent_the_cluster_lost_is_set_aside_until_the_parent_comes_ba
     world.set_paused(office, true);
     world.restore_cluster(&backups);
     world.heal();
-    world.wait_until("the child is set aside", secs(60), |world| world.status(crew).refused == 1);
+    let mut cut_at = world.now();
+    world.wait_until("the child is set aside", secs(60), |world| {
+        if cut_every.is_some_and(|period| world.now() >= cut_at + period) {
+            cut_at = world.now();
+            world.drop_connections(crew, None);
+        }
+        world.status(crew).refused == 1
+    });
     world.sync(crew);
 
     world.set_paused(office, false);

@@ -24,7 +24,7 @@ fn the_first_seeds_that_damage_logs_meet_holes_and_keep_every_promise() {
 /// A change to the protocol may alter a seed's course, so these guard their faults only until then.
 #[test]
 fn seeds_that_once_failed_keep_every_promise() {
-    for seed in [30_209, 45_614, 61_397, 77_749, 95_999] {
+    for seed in [30_209, 45_614, 61_397, 74_078, 77_749, 95_999] {
         run_seed(seed, false);
     }
     run_log_seed(36_978, false);

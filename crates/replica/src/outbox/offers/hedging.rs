@@ -215,9 +215,7 @@ impl Offers {
         self.take_back_from_silent(core);
         if self.sent.is_empty() {
             self.hedging.conns.clear();
-            if self.resting.is_empty() && self.again.is_empty() {
-                self.orphaned.clear();
-            }
+            self.orphaned.retain(|_, (_, latest)| core.clock.now <= *latest + super::verdicts::ORPHANED_AFTER);
         } else if core.clock.due(self.hedging.audited_at + FORGOTTEN_AFTER / 3) {
             let (now, patience) = (core.clock.now, FORGOTTEN_AFTER + 4 * core.links.lag());
             let uploaded =

@@ -90,7 +90,8 @@ pub(crate) struct Offers {
     /// Batches that wait for `rest`.
     resting: Vec<Seq>,
     rest: Backoff,
-    /// When the node first and last lacked a parent of each batch that this device cannot give it.
+    /// When the node first and last lacked a parent of each batch that this device cannot give it. This outlasts
+    /// connections, which may all be shorter than the wait.
     orphaned: BTreeMap<Seq, (Now, Now)>,
     /// Batches that wait for room among the uploads.
     large: BTreeSet<Seq>,
@@ -136,7 +137,6 @@ impl Offers {
         self.doubted.append(&mut self.saved);
         self.again.clear();
         self.resting.clear();
-        self.orphaned.clear();
         self.large.clear();
         self.blocked.clear();
     }

@@ -9,7 +9,7 @@ use super::{Offers, Seq, Stage};
 use crate::{Result, core::Core, outbox::Reason, route::Backoff, space::Space};
 
 /// How long other devices get to bring back a parent that the cluster lost, before its child is set aside.
-const ORPHANED_AFTER: Duration = Duration::from_secs(20);
+pub(super) const ORPHANED_AFTER: Duration = Duration::from_secs(20);
 
 impl Offers {
     /// Takes in that the node has named all that it has saved of a recall, and offers the rest.
