@@ -241,11 +241,25 @@ fn fit(mut histories: Vec<&mut History>, budget_bytes: usize) -> usize {
     let mut memory_bytes = histories.iter().map(|history| history.memory_bytes()).sum();
     while memory_bytes > budget_bytes {
         let Some(largest) = histories.iter_mut().max_by_key(|history| history.memory_bytes()) else { break };
-        memory_bytes -= largest.memory_bytes();
-        largest.shrink();
-        memory_bytes += largest.memory_bytes();
+        if largest.is_copy && !largest.ty.is_members() {
+            let space = largest.space;
+            shrink_by_age(histories.iter_mut().filter(|it| it.space == space && !it.ty.is_members()).collect());
+        } else {
+            largest.shrink();
+        }
+        memory_bytes = histories.iter().map(|history| history.memory_bytes()).sum();
     }
     memory_bytes
+}
+
+/// Drops the oldest eighth of a relay's copy of a space. A relay cannot build history again, so a device that lacks one
+/// type there has to go to an owner, however far back the others reach.
+fn shrink_by_age(histories: Vec<&mut &mut History>) {
+    let spans = histories.iter().filter_map(|history| history.span());
+    let (oldest, newest) =
+        spans.fold((Offset::MAX, 0), |(oldest, newest), (from, to)| (oldest.min(from), newest.max(to)));
+    let through = oldest.saturating_add(newest.saturating_sub(oldest) / 8);
+    histories.into_iter().for_each(|history| history.drop_through(through));
 }
 
 #[cfg(test)]
@@ -254,7 +268,11 @@ mod tests {
     use instep_store::{Config, Logged, Tip};
 
     use super::*;
-    use crate::{Notice, notice::LARGE_TYPE_TREES};
+    use crate::{
+        Notice,
+        history::{Detail, Tips},
+        notice::LARGE_TYPE_TREES,
+    };
 
     /// Passes a change through the recorder, and makes a visit.
     fn show(spaces: &mut Spaces, recorder: &mut Recorder, store: &Store, logged: &Logged) {
@@ -302,6 +320,22 @@ mod tests {
             (1..10_000).for_each(|end| show(&mut spaces, recorder, &store, &Logged { end, ..logged.clone() }));
             spaces.tidy(budget_bytes, LINGER / 2);
             assert!(expected.contains(&spaces.memory_bytes), "{}", spaces.memory_bytes);
+        }
+    }
+
+    #[test]
+    fn a_relay_that_is_short_of_memory_reaches_equally_far_back_in_its_busy_and_its_quiet_types() {
+        let (mut spaces, id) = (Spaces::default(), SpaceId::default());
+        let types = ["busy", "quiet"].map(|name| TypeName::new(name).unwrap());
+        for end in 1..=10_000 {
+            let entry = Entry::new(Default::default(), (None, end), Tips::One(ChangeId::default()), false);
+            spaces.follow_copy(id, Now::ZERO).copy_of(&types[usize::from(end % 4 == 0)], 0).push(entry);
+        }
+        spaces.tidy(usize::MAX, Now::ZERO);
+        spaces.tidy(spaces.memory_bytes / 2, Now::ZERO);
+        for ty in &types {
+            let history = spaces.history(id, ty).unwrap();
+            assert!(history.reaches(5_700, Detail::Copy) && !history.reaches(4_900, Detail::Heads), "{ty}");
         }
     }
 

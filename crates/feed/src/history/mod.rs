@@ -151,7 +151,21 @@ impl History {
     /// Drops the oldest eighth of the entries.
     pub fn shrink(&mut self) {
         let serials = self.entries.serials();
-        let Some(end) = self.entries.end_before(serials.start + (serials.end - serials.start + 7) / 8) else { return };
+        self.drop_before(serials.start + (serials.end - serials.start + 7) / 8);
+    }
+
+    /// Drops the entries that end at or before `offset`.
+    pub fn drop_through(&mut self, offset: Offset) {
+        self.drop_before(self.entries.after(offset));
+    }
+
+    /// Where its first and its last entry end, if it has any.
+    pub fn span(&self) -> Option<(Offset, Offset)> {
+        Some((self.entries.end_before(self.entries.serials().start + 1)?, self.changed))
+    }
+
+    fn drop_before(&mut self, serial: chunks::Serial) {
+        let Some(end) = self.entries.end_before(serial) else { return };
         self.entries.drop_through(end);
         (self.from, self.content_from, self.is_extending) = (end, self.content_from.max(end), false);
     }
