@@ -91,6 +91,43 @@ which is about what the virtual machines of the time gave. The collapse was gone
 
 The saves of 13.8 s were all of the one device that writes most, and their cause was not found. The last row led to [copying](copying.md).
 
+## Larkspur in full
+
+At e926db3, after serving had left the saving thread. [docs/scale.md](../docs/scale.md#larkspur) has the figures. The run before, of 240 s with half the real tablets on the busy space, had crowds of up to 19.8 s and saves of up
+to 7.5 s, and its wiped owner served the busy space 92 s after the last write. The two do not compare well: that run had 26 fleet machines that received all they could, and
+wiped an owner of the busy space. Seeds 1 and 2 wiped other nodes.
+
+**The first crowds are near their links' time, and the later ones are not.** The first guess was the change of map at 276 s, and the second the widening. It goes with the age of the relays instead.
+These are the most streams that were catching up at once on each owner, in seed 1. Node 13 was dead from 94 to 134 s, so its relays are younger.
+
+| crowd at | node 14 | node 28 | node 13 | age of node 13's relays |
+|---|---|---|---|---|
+| 190 s | 115 | 52 | 5 | 55 s |
+| 290 s | 286 | 375 | 4 | 155 s |
+| 390 s | 311 | 422 | 299 | 255 s |
+| 490 s | 319 | 54 | 312 | 355 s |
+
+At 490 s a single relay took 325 tablets. It was the wiped node, and had begun again less than a minute before.
+The explanation below was written down before seed 2 reached its third crowd, which then went the same way: 352 and 375 on the owners with old relays and 9 on the other, and at least 251 on each at 390 s.
+
+The cause, from the code and arithmetic, with no experiment: a relay has no store, so its history holds whole changes, about 3.1 MB a second here. That fills the 512 MB in about 170 s.
+`fit` in `feed/src/space.rs` then shrinks the largest history, which is that of the type with half the writes. It is left about 50 s at 290 s, while quiet types keep everything. A tablet that was
+away for 60 s falls short in that one type, and is sent back to the owner, where it stays for 15 s at least. Trimming a space's types to the same age would keep about 165 s of each. That change was made after these runs, with a unit test,
+and has not been measured on machines. A run of 240 s could not have shown the fault.
+
+Also seen, and left:
+
+- When an owner dies, its nine relays stand idle, since each of the others may invite only a third of the nodes. The other 18 carried half as much again, the busiest with a full serving thread.
+  The longest lags, 10.9 and 20.3 s, came then.
+- In the crowd at 190 s, with all relays young, single tablets still took 15 to 19 s. The serving thread of one or two owners was full. There is no profile of that.
+- Every real tablet that took over 38 s was widening at the time. Light tablets' records were not examined for this.
+- These machines of 4 cores seem full at about 3.1 by their own count: measured from outside, an owner was then at 99%. A relay's profile in a crowd had 45% in the node, 26% in the tunnel and its driver, and 27% idle.
+- 200 real tablets took up to 228 s to join the busy space before play, with the owners' processors full. Half of one owner's time was on its `instep-peers` threads.
+- Five minutes of checking run mostly on one thread.
+
+**The rehearsal** had the whole busy space with a thirtieth of the fleet, on three machines. It failed its check: one of twelve readers that shared a slow tunnel took the node for silent, and
+left a type unread on one owner. The reader now dials again, as a device would, and says so. Neither large run needed that. Loading took 5.5 minutes, which nobody could have told beforehand, so parts can now take their start time from a file.
+
 ## Writers that offer too much
 
 `machines/saves.toml` offers about five times what three nodes can save. Its first run, at 9d0c36b, saved over 100,000 changes/s for a few seconds and then 33,000 for
