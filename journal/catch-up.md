@@ -85,7 +85,7 @@ The link needs 5.33 s for 13.3 MB, and the fastest tablet took 5.42 s. In the se
 and the runner takes 24 of the 32 cores. A tablet whose node dies has the next owner connected already, but pays for a barrier and for what was in flight.
 
 That run had one return of the crowd. With three, at 83a052d, each seed's slowest took 7.2 to 7.8 s. Whether the later returns are the slow ones was not examined. A node that has been
-killed has to build its history again, which makes that likely. The host was also noisier. So one cycle flatters the result, and should not be used to judge 6 s.
+killed has to build its history again, which made that seem likely; [it was the full machine](figures-0.6.0.md). The host was also noisier. So one cycle flatters the result, and should not be used to judge 6 s.
 
 More than half of the bytes are heads, which are hashes and stay whole.
 
