@@ -64,7 +64,14 @@ Touching a slice's entries first, so that their cache misses overlap, gained not
 Dictionaries save 0.05 MB of 13.3, or 20 ms, and would have to be trained, named and kept alike on three owners. Primed pieces cannot be resumed after any frame. Plain frames stayed.
 On JSON that nobody here wrote (14,824 lines of crate index metadata), a return, a join and a widening went from 0.68, 3.01 and 3.18 MB to 0.26, 1.29 and 0.98.
 
-End to end, a return takes 18.0 MB with random payloads and 13.3 MB with JSON. The fixed cut and the brief names were built together, and have no separate figures of that kind.
+Each step by itself, in one crowd of the main job on family 25. The second row is 7949f52 with full prefixes and parents, but with its shared authors and time deltas.
+
+| step | a return | time to step, median |
+|---|---|---|
+| 0.5.0 | 23.5 MB | 9.6 s |
+| a fixed cut | 19.9 MB | 8.2 s |
+| and brief names, with random payloads (four seeds, on family 26) | 18.0 MB | 7.4 s |
+| and compression, with JSON | 13.4 MB | 5.6 s |
 
 ## Then the processor was the limit
 

@@ -35,6 +35,8 @@ change, before the tablets leave. They were slower only while the machine was fu
 - About one return in a hundred takes 0.6 to 1 s longer, without having lost its node. That is the length of a second round, or of a comparison. None occurred in the traced runs, so the cause is not known.
 - On family 25 the crowd fills the machine. The largest item is expanding digests' terms, at 27 of 230 core-seconds, since without AVX-512 that takes six times as long.
   AES would be several times faster, but would change every digest that users have seen.
+- With two busy loops on every core, the office's writes wait in front of the library (`submit_ms` is 98% of `save_ms`). Its one writing thread is the busiest of the run, and gets under a third of a core.
+  Nothing has been tried. A batch's edits could be signed on several threads.
 - A tablet whose node is killed hears of it about 0.13 s late, and then needs a round trip.
 - **Tablets for each node core** are 430 to 520, against 800. Of 2.7 cores for 1,100 tablets, 1.1 go to saving the same 5,000 changes three times, 1.1 to TLS and sockets,
   and 0.5 to frames. The profile is flat, and made of cache misses and wake-ups for 17 flushes a second to each tablet. One write for each flush gave about a tenth, and huge pages
