@@ -9,8 +9,8 @@ use tokio::io::{AsyncWrite, AsyncWriteExt};
 
 use crate::LinkError;
 
-/// The versions that this program speaks, to devices and nodes alike. Version 1 was that of 0.5.0 and earlier.
-pub const VERSIONS: RangeInclusive<u16> = 2..=2;
+/// The versions that this program speaks, to devices and nodes alike. Version 2 was that of 0.6.0.
+pub const VERSIONS: RangeInclusive<u16> = 3..=3;
 const PREFIX: &str = "instep/";
 
 /// The other end has no version of the protocol in common with this one.
