@@ -324,7 +324,7 @@ pub struct Status {
     /// How many changes are known to be missing here, counting one for each pending object.
     #[uniffi(default = 0)]
     pub changes_behind: u64,
-    /// How long ago the index last had all that was saved: 0 in step, and null if it has not since opening.
+    /// The age of the heads: how long ago they were all that was saved. In step that is up to a beat. Null if unknown.
     #[uniffi(default = None)]
     pub seconds_behind: Option<f64>,
 }

@@ -138,7 +138,7 @@ impl Space {
             progress: self.progress(core, &by_type, now),
             problem,
             changes_behind: if in_step { 0 } else { self.changes_behind(core) },
-            time_behind: if in_step { Some(Duration::ZERO) } else { self.meter.lag.time(now) },
+            time_behind: self.meter.lag.time(now),
             by_type: by_type.into_iter().collect(),
         })
     }

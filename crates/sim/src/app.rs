@@ -98,6 +98,13 @@ impl World {
         Tablet { host, space }
     }
 
+    /// Sets the beat that the device asks for from its next start on.
+    pub fn set_beat(&mut self, host: impl Into<Host>, new_beat: std::time::Duration) {
+        if let Kind::Device { beat, .. } = &mut self.machines[host.into().0].kind {
+            *beat = new_beat;
+        }
+    }
+
     /// Joins the tablet's space, or changes its selection.
     #[track_caller]
     pub fn select(&mut self, tablet: Tablet, types: &[&str]) {

@@ -64,15 +64,24 @@ fn why_offline(status: &Status) -> String {
     status.problem.as_deref().map_or("not connected".into(), |problem| format!("not connected: {}", plain(problem)))
 }
 
+/// Heads in step are this old only if the beat is slower than usual.
+const NOTABLE_AGE: Duration = Duration::from_secs(6);
+
+fn heads_age(status: &Status) -> Option<Duration> {
+    status.seconds_behind.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok())
+}
+
 fn how_far_behind(status: &Status) -> String {
-    let time = status.seconds_behind.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
-    let time = time.map_or(String::new(), |time| format!(", last current {} ago", HumanDuration(time)));
+    let time = heads_age(status).map_or(String::new(), |time| format!(", last current {} ago", HumanDuration(time)));
     format!("{} known to be missing{time}", count(status.changes_behind, "change"))
 }
 
 fn describe(status: &Status) -> String {
     let state = match status {
-        Status { in_step: true, .. } => "in step".into(),
+        Status { in_step: true, .. } => match heads_age(status).filter(|age| *age >= NOTABLE_AGE) {
+            Some(age) => format!("in step as of {} ago", HumanDuration(age)),
+            None => "in step".into(),
+        },
         Status { connected: false, .. } => why_offline(status),
         Status { problem: Some(problem), .. } => format!("held up: {}", plain(problem)),
         _ => "catching up".into(),

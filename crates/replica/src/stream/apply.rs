@@ -282,7 +282,7 @@ impl Space {
             }
             ToDevice::Beat { token, age_ms, is_level, .. } if session.started => {
                 let covered = session.beat.map_or(0, |(covered, _)| covered).max(token.min(session.token));
-                let at = core.clock.now.saturating_sub(Duration::from_millis(age_ms.into()));
+                let at = arrival.at.saturating_sub(Duration::from_millis(age_ms.into()));
                 (session.beat, session.is_level, self.goal) = (Some((covered, at)), is_level, None);
             }
             ToDevice::Ended { why, .. } => self.ended(core, why)?,

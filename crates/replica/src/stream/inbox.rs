@@ -33,6 +33,8 @@ pub(super) const SIGNATURE_COST: usize = 10;
 #[derive(Debug)]
 pub(super) struct Arrival {
     pub message: ToDevice,
+    /// When it came, which may be long before its turn.
+    pub at: Now,
     bytes: usize,
     pub steps: Steps,
 }
@@ -188,7 +190,7 @@ impl Session {
         }
         let bytes = bytes + size_of::<Arrival>();
         self.inbox.bytes += bytes;
-        self.inbox.arrivals.push_back(Arrival { message, bytes, steps });
+        self.inbox.arrivals.push_back(Arrival { message, at: now, bytes, steps });
         is_content
     }
 }

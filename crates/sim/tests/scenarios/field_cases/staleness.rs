@@ -1,0 +1,60 @@
+//! A status never makes its heads out to be newer than they are.
+
+use std::time::Duration;
+
+use instep_replica::PREPARE_JOB;
+use instep_sim::{Crash, Options, Tablet, World, ms, secs};
+
+use crate::{cluster, fill};
+
+/// What the link and a flush may add to an age unseen.
+const UNSEEN: Duration = Duration::from_millis(200);
+
+fn age(world: &World, tablet: Tablet) -> Duration {
+    world.status(tablet).time_behind.expect("the tablet has been in step")
+}
+
+#[test]
+fn a_device_in_step_says_how_old_its_heads_are_at_any_beat() {
+    for beat in [secs(1), secs(7), secs(3600)] {
+        let (mut world, space, _) = cluster(Options::small(1));
+        let (writer, reader) = (world.join(space, &["log"]), world.join(space, &["order"]));
+        world.sync(reader);
+        world.set_beat(reader, beat);
+        world.crash(reader, Crash::Kill);
+        world.start(reader);
+        world.sync(reader);
+
+        let mut saved_at = Vec::new();
+        for _ in 0..80 {
+            fill(&mut world, writer, "log", 1, None);
+            saved_at.push(world.now());
+            world.run_for(ms(250));
+            let status = world.status(reader);
+            let lacked_for = saved_at.get(status.counts.skipped as usize).map_or(ms(0), |at| world.now() - *at);
+            assert!(age(&world, reader) + UNSEEN >= lacked_for, "{lacked_for:?} at a beat of {beat:?}: {status:?}");
+            assert!(age(&world, reader) <= beat + secs(1));
+        }
+        world.sync(reader);
+        assert!(age(&world, reader) < UNSEEN);
+    }
+}
+
+#[test]
+fn a_beat_that_has_waited_on_a_slow_device_is_as_old_as_its_arrival() {
+    let (mut world, space, _) = cluster(Options::large(2));
+    let (writer, reader) = (world.join(space, &["order", "log"]), world.join(space, &["order"]));
+    world.sync(reader);
+    world.hold_jobs(reader.host, Some(PREPARE_JOB));
+    fill(&mut world, writer, "order", 200, Some(500));
+    world.run_for(secs(3));
+    assert_eq!(world.status(reader).counts.present, 0, "the device was not held up");
+
+    world.isolate(reader);
+    let cut_off = world.now();
+    world.run_for(secs(2));
+    world.hold_jobs(reader.host, None);
+    world.wait_until("the orders are stored", secs(1), |world| world.status(reader).counts.present == 200);
+    world.run_for(ms(100));
+    assert!(age(&world, reader) + UNSEEN >= world.now() - cut_off, "{:?}", world.status(reader));
+}
