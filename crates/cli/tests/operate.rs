@@ -341,6 +341,11 @@ fn devices_are_enrolled_from_a_file_or_not_at_all() {
     shell.run(&format!("space create {} {ACCESS}", &id[..8]));
     assert_eq!(shell.run(&format!("space members {} {ACCESS}", &id[..8])), "");
     shell.run(&format!("space revoke north {a} {ACCESS}"));
+    let mistyped = format!("{}3", &b[..63]);
+    for whom in [mistyped.clone(), format!("{b} {mistyped}")] {
+        shell.fails(3, &format!("space revoke north {whom} {ACCESS}"), &format!("never had {mistyped};"));
+    }
+    assert_eq!(members(), format!("{b} writer\n"));
     shell.fails(3, &format!("space members nroth {ACCESS}"), "`instep space list`");
     shell.fails(2, "space create south --cluster c/cluster.toml --admin c/node-0.key", "not this cluster's admin key");
     let writer = generate_key();
@@ -412,7 +417,11 @@ fn a_cluster_restored_from_backups_gets_later_work_and_revocations_back_from_a_d
     }
     cluster.revoke(space, &[lost]);
     write_and_sync();
-    let digest = cluster.agreed_digest(space);
+    let late = shell.run("device init late --cluster c/cluster.toml").trim().parse().unwrap();
+    cluster.grant(space, &[late], instep_model::Role::Writer);
+    shell.run("select --all --space north --device late");
+    shell.run("sync --device late");
+    cluster.revoke(space, &[late]);
 
     (0..3).for_each(|node| cluster.wipe(node));
     let _restored = [0, 1, 2].map(|node| {
@@ -424,8 +433,12 @@ fn a_cluster_restored_from_backups_gets_later_work_and_revocations_back_from_a_d
     assert!(shell.run("cluster status c").contains("`instep cluster open`"));
     let sync = shell.command("sync --timeout 2 --device office").output().unwrap();
     assert!(!sync.status.success() && sync.status.code() != Some(2), "no device gets in before it is opened");
+    shell.run(&format!("space revoke north {late} {ACCESS}"));
     assert!(shell.run("cluster open c").ends_with("spaces that were closed: 1\n"));
     shell.run("sync --device office");
+    shell.fails(5, "sync --device late", "instep space grant");
+    shell.run("sync --device office");
+    let digest = shell.json("status --device office")["digest"].clone();
     shell.run("select --all --space north --device new");
     shell.run("sync --device new");
     let status = shell.json("status --device new");

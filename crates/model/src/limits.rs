@@ -14,8 +14,6 @@ pub const PAYLOAD_BYTES: u64 = 8 << 30;
 pub const PATCH_BYTES: u64 = 4 << 20;
 /// The most arrays and objects that lie within each other in a patch.
 pub const JSON_DEPTH: usize = 127;
-/// The most devices that one membership change names, so that it stays inline.
-pub const DEVICES_PER_EDIT: usize = 500;
 /// The most types in a space. Applied at intake only.
 pub const TYPES_PER_SPACE: usize = 4096;
 /// The most nodes in a cluster.

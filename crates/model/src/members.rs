@@ -1,10 +1,24 @@
 //! Who may read, write and administer a space: the state of its membership tree.
+//!
+//! An edit replaces only the edits that its author has seen, and names them. Of those that nothing replaces, the least
+//! role counts. So a revocation outranks even a grant that a restored cluster has lost, and gets back later.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Body, DeviceId, Kind, Payload, Root, SpaceId, TreeId, TypeName};
+use crate::{Body, Change, DeviceId, Kind, Payload, Root, SpaceId, TreeId, TypeName, limits::INLINE_PAYLOAD_BYTES};
+
+/// The room for an edit's groups, so that it stays inline.
+const GROUPS_BYTES: usize = INLINE_PAYLOAD_BYTES - 16;
+/// The most edits that are replaced at once for a device. Only edits that did not see each other add up.
+const REPLACED: usize = 1024;
+
+/// The start of the id of an edit's change.
+type EditTag = [u8; 8];
 
 /// What a member may do. Each role includes those before it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -33,14 +47,21 @@ pub enum MemberEdit {
         /// The space's name.
         name: String,
     },
-    /// Gives devices a role, or takes it away.
+    /// What releases up to 0.6.0 stored for [`MemberEdit::Assign`]. It counts only for devices that none of those names.
     Set {
-        /// [`Members::next_generation`] as the author saw it. The highest decides, and on a tie the lesser role.
+        /// The highest decides, and on a tie the lesser role.
         generation: u64,
         /// The new role; `None` revokes.
         role: Option<Role>,
-        /// At most [`crate::limits::DEVICES_PER_EDIT`].
+        /// Those who get it.
         devices: Vec<DeviceId>,
+    },
+    /// Gives devices a role, or takes it away. [`Members::edits`] makes it.
+    Assign {
+        /// The new role; `None` revokes.
+        role: Option<Role>,
+        /// Groups of devices, each after the edits that this one replaces for them.
+        groups: Vec<(Vec<EditTag>, Vec<DeviceId>)>,
     },
 }
 
@@ -59,11 +80,29 @@ impl MemberEdit {
     }
 }
 
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Member {
-    generation: u64,
-    role: Option<Role>,
+    /// The edits that nothing replaces, in order of tag.
+    standing: Vec<(EditTag, Option<Role>)>,
+    /// Edits may be applied after those that replace them, or twice.
+    replaced: BTreeSet<EditTag>,
+    /// The generation and the role of the [`MemberEdit::Set`] that ranks highest.
+    set: (u64, Option<Role>),
     highest_ever: Option<Role>,
+}
+
+impl Member {
+    fn role(&self) -> Option<Role> {
+        self.standing.iter().map(|(_, role)| *role).min().unwrap_or(self.set.1)
+    }
+
+    fn assign(&mut self, tag: EditTag, role: Option<Role>, replaces: &[EditTag]) {
+        self.replaced.extend(replaces);
+        if let Err(at) = self.standing.binary_search(&(tag, role)) {
+            self.standing.insert(at, (tag, role));
+        }
+        self.standing.retain(|(tag, _)| !self.replaced.contains(tag));
+    }
 }
 
 /// A space's members. Applying the same changes in any order, or twice, gives the same state.
@@ -72,14 +111,13 @@ pub struct Members {
     space: SpaceId,
     admin: DeviceId,
     name: Option<String>,
-    generation: u64,
     members: BTreeMap<DeviceId, Member>,
 }
 
 impl Members {
     /// The state before any change. `admin` is the cluster's admin key, which always has every right.
     pub fn new(space: SpaceId, admin: DeviceId) -> Self {
-        Self { space, admin, name: None, generation: 0, members: BTreeMap::new() }
+        Self { space, admin, name: None, members: BTreeMap::new() }
     }
 
     /// The id of the membership tree. No other tree may have the reserved type.
@@ -88,34 +126,71 @@ impl Members {
     }
 
     /// Takes in a valid change to the membership tree. One that holds no edit changes nothing.
-    pub fn apply(&mut self, change: &Body) {
+    pub fn apply(&mut self, change: &Change) {
         match MemberEdit::of(change) {
             Some(MemberEdit::Create { name }) if SpaceId::named(&self.admin, &name) == self.space => {
                 self.name = Some(name);
             }
             Some(MemberEdit::Set { generation, role, devices }) => {
-                self.generation = self.generation.max(generation);
                 for device in devices {
-                    let member = self.members.entry(device).or_default();
-                    member.highest_ever = member.highest_ever.max(role);
-                    if (generation, Reverse(role)) > (member.generation, Reverse(member.role)) {
-                        (member.generation, member.role) = (generation, role);
+                    let member = self.name_member(device, role);
+                    if (generation, Reverse(role)) > (member.set.0, Reverse(member.set.1)) {
+                        member.set = (generation, role);
                     }
+                }
+            }
+            Some(MemberEdit::Assign { role, groups }) => {
+                let tag = change.id().0.as_chunks().0[0];
+                for (replaces, devices) in groups {
+                    devices.into_iter().for_each(|device| self.name_member(device, role).assign(tag, role, &replaces));
                 }
             }
             _ => {}
         }
     }
 
-    /// The state of these devices alone, which is enough to grant or revoke them.
+    fn name_member(&mut self, device: DeviceId, role: Option<Role>) -> &mut Member {
+        let member = self.members.entry(device).or_default();
+        member.highest_ever = member.highest_ever.max(role);
+        member
+    }
+
+    /// The edits that give `devices` a role, or revoke them with `None`, in place of all edits seen here.
+    pub fn edits(&self, devices: &[DeviceId], role: Option<Role>) -> Vec<MemberEdit> {
+        let replaces = |device| -> Vec<_> {
+            let standing = self.members.get(device).into_iter().flat_map(|member| &member.standing);
+            standing.map(|(tag, _)| *tag).take(REPLACED).collect()
+        };
+        let (mut edits, mut room) = (Vec::<Vec<(Vec<EditTag>, Vec<DeviceId>)>>::new(), 0);
+        for (tags, device) in BTreeSet::from_iter(devices.iter().map(|device| (replaces(device), *device))) {
+            // Each of a group's two lists begins with its length.
+            let (device_bytes, group_bytes) = (size_of::<DeviceId>(), size_of_val(&*tags) + 4);
+            match edits.last_mut().and_then(|groups| groups.last_mut()) {
+                Some((last, devices)) if *last == tags && room >= device_bytes => devices.push(device),
+                _ => {
+                    if room < group_bytes + device_bytes {
+                        edits.push(Vec::new());
+                        room = GROUPS_BYTES;
+                    }
+                    edits.last_mut().into_iter().for_each(|groups| groups.push((tags.clone(), vec![device])));
+                    room -= group_bytes;
+                }
+            }
+            room -= device_bytes;
+        }
+        edits.into_iter().map(|groups| MemberEdit::Assign { role, groups }).collect()
+    }
+
+    /// The state of these devices alone, which is enough to grant or revoke them, but takes no more changes.
     pub fn excerpt(&self, devices: &[DeviceId]) -> Self {
-        let members = devices.iter().filter_map(|device| Some((*device, *self.members.get(device)?))).collect();
+        let brief = |it: &Member| Member { standing: it.standing.clone(), replaced: BTreeSet::new(), ..*it };
+        let members = devices.iter().filter_map(|device| Some((*device, brief(self.members.get(device)?)))).collect();
         Self { name: self.name.clone(), members, ..*self }
     }
 
     /// Adds an excerpt that is no older than this state.
     pub fn extend(&mut self, excerpt: Self) {
-        (self.name, self.generation) = (excerpt.name, self.generation.max(excerpt.generation));
+        self.name = excerpt.name;
         self.members.extend(excerpt.members);
     }
 
@@ -129,14 +204,9 @@ impl Members {
         self.name.as_deref()
     }
 
-    /// The generation with which a new edit overrides all those seen here.
-    pub fn next_generation(&self) -> u64 {
-        self.generation.saturating_add(1)
-    }
-
     /// The role that `device` has now. It decides sessions and intake.
     pub fn role(&self, device: &DeviceId) -> Option<Role> {
-        if *device == self.admin { Some(Role::Admin) } else { self.members.get(device)?.role }
+        if *device == self.admin { Some(Role::Admin) } else { self.members.get(device)?.role() }
     }
 
     /// Whether any grant or revocation has named `device`.
@@ -156,6 +226,6 @@ impl Members {
 
     /// The current members in order of id, without the cluster's admin.
     pub fn iter(&self) -> impl Iterator<Item = (DeviceId, Role)> + '_ {
-        self.members.iter().filter_map(|(device, member)| Some((*device, member.role?)))
+        self.members.iter().filter_map(|(device, member)| Some((*device, member.role()?)))
     }
 }

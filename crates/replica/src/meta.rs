@@ -1,6 +1,6 @@
 //! The replica's records in the store's metadata. A key is one letter, then mostly a space id, then a name in that space.
 
-use instep_model::{Selection, SpaceId};
+use instep_model::{DeviceId, Selection, SpaceId};
 use instep_store::Store;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -9,6 +9,8 @@ use crate::{Error, Result};
 /// The version of these records. Those of earlier versions are among them.
 const FORMAT: u32 = 3;
 pub(crate) const FORMAT_KEY: &[u8] = b"f";
+/// The id of the device whose store this is.
+pub(crate) const OWNER_KEY: &[u8] = b"k";
 /// The newest cluster map learnt from a node.
 pub(crate) const MAP_KEY: &[u8] = b"m";
 
@@ -84,8 +86,34 @@ impl Table {
     }
 }
 
+/// Notes whose store this is, and in which format.
+pub(crate) fn put_identity(store: &mut Store, device: DeviceId) -> Result<()> {
+    store.put_meta(OWNER_KEY, &device.0)?;
+    put_format(store)
+}
+
 pub(crate) fn put_format(store: &mut Store) -> Result<()> {
     Ok(store.put_meta(FORMAT_KEY, &instep_wire::encode(&FORMAT))?)
+}
+
+/// Fails if the store is another device's, and adopts one that is in use and names no owner.
+pub(crate) fn claim(store: &mut Store, device: DeviceId) -> Result<()> {
+    match undamaged(store.meta(OWNER_KEY))?.flatten().and_then(|id| id.try_into().ok()).map(DeviceId) {
+        Some(owner) if owner == device => {}
+        Some(owner) => {
+            return Err(Error::Invalid(format!(
+                "this folder belongs to the device {owner}, but has the key of {device}: put its own device.key back, \
+                 or make a new folder"
+            )));
+        }
+        None if undamaged(store.meta(FORMAT_KEY))?.is_none_or(|format| format.is_some()) => {
+            // A full disk must still open. The outbox keeps other authors' writes back even without the mark.
+            let marked = put_identity(store, device).and_then(|()| Ok(store.commit_durably()?));
+            marked.unwrap_or_else(|_| store.rollback());
+        }
+        None => {}
+    }
+    Ok(())
 }
 
 pub(crate) fn is_known_format(stored: &[u8]) -> bool {

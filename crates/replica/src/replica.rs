@@ -39,7 +39,7 @@ impl Replica {
         let mut rng = StdRng::seed_from_u64(seed);
         let mut store_config = instep_store::Config::device(rng.random());
         store_config.overlay_bytes = config.overlay_bytes.unwrap_or(store_config.overlay_bytes);
-        let store = Store::open(disk.clone(), store_config).map_err(|error| match error {
+        let mut store = Store::open(disk.clone(), store_config).map_err(|error| match error {
             instep_store::Error::Damaged(_) => Error::Storage(io::Error::other(error)),
             _ => error.into(),
         })?;
@@ -53,6 +53,7 @@ impl Replica {
         {
             config.map = map;
         }
+        meta::claim(&mut store, config.key.id())?;
         let files = Files::open(disk)?;
         let scrub = Scrub::new(now, config.scrub_pause);
         let nonces = Arc::new(StdRng::from_rng(&mut rng).into());
@@ -120,7 +121,7 @@ impl Replica {
         }
         let joined = Joined { selection, index_complete: false };
         let (commit, ()) = self.core.transact(|core| {
-            meta::put_format(&mut core.store)?;
+            meta::put_identity(&mut core.store, core.config.key.id())?;
             Table::Spaces.put(&mut core.store, space, &[], &joined)
         })?;
         let mut joined = Space::new(&self.core, space, joined);

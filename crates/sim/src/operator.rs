@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use instep_model::{
-    Change, ChangeId, ClusterMap, Heads, Kind, MemberEdit, NodeIndex, Nonce, Role, Root, SpaceId, TypeName,
+    Change, ChangeId, ClusterMap, Heads, Kind, MemberEdit, Members, NodeIndex, Nonce, Role, Root, SpaceId, TypeName,
 };
 use instep_node::{AdminReply, AdminRequest};
 use instep_wire::{ConnId, Now, Record, ToDevice, ToNode, Verdict, decode, encode};
@@ -117,7 +117,7 @@ impl World {
 
     pub(crate) fn edit_members(&mut self, space: SpaceId, edit: MemberEdit) -> ChangeId {
         let (tree, ty) = (Root::members(space, self.admin.id()).id(), TypeName::members());
-        let last = self.record.trees.get(&tree).and_then(|tree| tree.changes.last().copied());
+        let last = self.member_edits(space).last().map(Change::id);
         let parents = Heads::one(last.unwrap_or(tree.as_change()));
         let change = Change::sign(&self.admin, tree, parents.clone(), 0, Kind::Opaque, edit.payload());
         let change = change.expect("a membership edit is well-formed");
@@ -132,6 +132,21 @@ impl World {
         id
     }
 
+    /// The edits of a space's membership that the operator knows of, in order.
+    fn member_edits(&self, space: SpaceId) -> impl Iterator<Item = &Change> {
+        let Some(Process::Operator(operator)) = &self.machines[OPERATOR.0].process else {
+            panic!("the operator never stops")
+        };
+        operator.edits.iter().filter(move |(of, _)| *of == space).map(|(_, record)| &record.change)
+    }
+
+    /// Has the operator go by the memberships as they were after the edit `last`, as a restored cluster shows them.
+    pub fn forget_member_edits_after(&mut self, last: ChangeId) {
+        self.instruct_operator(|Operator { edits, .. }| {
+            edits.truncate(edits.iter().position(|(_, record)| record.change.id() == last).expect("a known edit") + 1)
+        });
+    }
+
     /// Offers all edits of memberships again, since a restored cluster may lack some.
     pub fn repeat_member_edits(&mut self) {
         self.instruct_operator(|operator| operator.unsaved.clone_from(&operator.edits));
@@ -139,9 +154,11 @@ impl World {
 
     /// Starts to give tablets of one space a role, or to revoke them. Returns the membership change.
     pub fn grant(&mut self, tablets: &[Tablet], role: Option<Role>) -> ChangeId {
-        let devices = tablets.iter().map(|tablet| self.machines[tablet.host.0].key.id()).collect();
-        let generation = self.record.changes.len() as u64;
-        let change = self.edit_members(tablets[0].space, MemberEdit::Set { generation, role, devices });
+        let devices = Vec::from_iter(tablets.iter().map(|tablet| self.machines[tablet.host.0].key.id()));
+        let (space, mut members) = (tablets[0].space, Members::new(tablets[0].space, self.admin.id()));
+        self.member_edits(space).for_each(|change| members.apply(change));
+        let changes = members.edits(&devices, role).into_iter().map(|edit| self.edit_members(space, edit));
+        let change = changes.reduce(|_, later| later).expect("an edit");
         tablets.iter().for_each(|tablet| self.record.roles.entry(*tablet).or_default().push((change, role)));
         change
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand, ValueEnum};
 use instep_api::Code;
-use instep_model::{OWNERS, Role, SECRET_MARK, SpaceId};
+use instep_model::{DeviceId, Members, OWNERS, Role, SECRET_MARK, SpaceId};
 use instep_net::{Client, ClientError, read_cluster, read_key};
 use serde_json::json;
 
@@ -18,6 +18,7 @@ use crate::exit::{bad_input, failure};
 use crate::output::{Format, note, plain};
 
 const NAME_BYTES_MAX: usize = 200;
+const STRANGERS_NAMED: usize = 10;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -185,11 +186,33 @@ async fn set_role(client: &Client, whom: Whom, role: Option<Role>) -> Result<()>
     let members =
         client.members_among(space, &device_list::to_look_up(&devices)).await.map_err(in_space(&whom.space))?;
     device_list::ensure_public(&devices, &map, &members)?;
+    if role.is_none() {
+        ensure_known(client, space, &devices, &members).await?;
+    }
     let before = client.set_role(space, &devices, role).await.map_err(in_space(&whom.space))?;
     let unchanged = devices.iter().filter(|device| before.role(device) == role).count();
     let (done, already) =
         if role.is_some() { ("granted", "already had that role") } else { ("revoked", "were not members") };
     note(format_args!("{done}: {}; {already}: {unchanged}", devices.len() - unchanged));
+    Ok(())
+}
+
+/// Fails if the space has never heard of one of `devices`, since revoking a mistyped id would leave the real device in.
+/// A restored space may have lost the grant, so until it is opened, a note has to do.
+async fn ensure_known(client: &Client, space: SpaceId, devices: &[DeviceId], members: &Members) -> Result<()> {
+    let strangers = Vec::from_iter(devices.iter().filter(|device| !members.has_named(device)));
+    if strangers.is_empty() {
+        return Ok(());
+    }
+    let mut named = Vec::from_iter(strangers.iter().take(STRANGERS_NAMED).map(ToString::to_string)).join(", ");
+    if strangers.len() > STRANGERS_NAMED {
+        named += &format!(" and {} more", strangers.len() - STRANGERS_NAMED);
+    }
+    let is_closed = client.id() == client.map().admin
+        && Survey::take(client, Depth::Spaces).await.spaces().iter().any(|it| it.id == space && it.closed);
+    let cause = format!("nothing was changed: the space has never had {named}; `instep space members` shows the ids");
+    ensure!(is_closed, failure(Code::NotFound, cause));
+    note(format_args!("the backup has no grant for {named}; check that no id is mistyped"));
     Ok(())
 }
 

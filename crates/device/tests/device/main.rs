@@ -3,6 +3,7 @@
 mod content;
 mod deleted;
 mod folder;
+mod keys;
 mod lifecycle;
 mod local;
 mod site;

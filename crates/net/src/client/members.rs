@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
-use instep_model::limits::{DEVICES_PER_EDIT, PARENTS};
+use instep_model::limits::PARENTS;
 use instep_model::{
     Change, DeviceId, Heads, Kind, MemberEdit, Members, Role, Root, Selection, Since, SpaceId, TypeName,
 };
@@ -51,8 +51,7 @@ impl Client {
         let time_ms = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64);
         let mut parents: Heads = heads.iter().copied().take(PARENTS).collect();
         let mut records = Vec::new();
-        for devices in devices.chunks(DEVICES_PER_EDIT) {
-            let edit = MemberEdit::Set { generation: members.next_generation(), role, devices: devices.to_vec() };
+        for edit in members.edits(devices, role) {
             let change = self.sign_edit(&root, parents, time_ms, edit)?;
             parents = Heads::one(change.id());
             records.push(Record { ty: root.ty.clone(), nonce: None, change });
@@ -65,11 +64,7 @@ impl Client {
         Ok(Change::sign(&self.key, root.id(), parents, time_ms, Kind::Opaque, edit.payload())?)
     }
 
-    async fn membership(
-        &self,
-        space: SpaceId,
-        mut among: Option<&[DeviceId]>,
-    ) -> Result<(Members, Heads), ClientError> {
+    async fn membership(&self, space: SpaceId, among: Option<&[DeviceId]>) -> Result<(Members, Heads), ClientError> {
         let mut attempts = Attempts::new(self, space);
         loop {
             let node = attempts.node();
@@ -79,8 +74,6 @@ impl Client {
                 None => pull_membership(session, space, admin).await,
             };
             match membership {
-                // An edit with the last generation could never be overridden, so only signed changes may lead near it.
-                Ok((members, _)) if among.is_some() && members.next_generation() > u64::from(u32::MAX) => among = None,
                 Ok(membership) => return Ok(membership),
                 Err(error) => attempts.failed(node, error).await?,
             }

@@ -7,7 +7,7 @@ mod session;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
-use instep_model::{ChangeId, ClusterMap, InvalidChange, NodeInfo, OWNERS, SecretKey, SpaceId};
+use instep_model::{ChangeId, ClusterMap, DeviceId, InvalidChange, NodeInfo, OWNERS, SecretKey, SpaceId};
 use instep_wire::{Malformed, Refusal};
 pub use session::Session;
 use tokio::time::Instant;
@@ -89,6 +89,11 @@ impl Client {
             dialer: Arc::new(TcpDialer),
             patience: PATIENCE,
         }
+    }
+
+    /// The id of the client's key.
+    pub fn id(&self) -> DeviceId {
+        self.key.id()
     }
 
     /// The newest map that the client has seen.

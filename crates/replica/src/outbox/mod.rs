@@ -19,7 +19,7 @@ use std::{
 
 use batches::{Batches, Size};
 use foldhash::HashMap;
-use instep_model::{ChangeId, Heads, Kind, SetHash, SpaceId, TreeId, TypeName, codec::Reader};
+use instep_model::{ChangeId, DeviceId, Heads, Kind, SetHash, SpaceId, TreeId, TypeName, codec::Reader};
 use instep_store::{Offset, Store, Stub};
 use instep_wire::{PayloadKey, Record};
 pub use long_write::{LongWrite, Stored};
@@ -203,6 +203,9 @@ pub(crate) struct Outbox {
     batches: Batches,
     /// Batches that damage has taken changes from. The rest are about to be refused.
     broken: Vec<Seq>,
+    /// Local writes that another key has signed, which are about to be refused. A node would take them from this device
+    /// even if their author is revoked, as it takes the saved changes that it has lost.
+    foreign: Vec<Seq>,
     /// The changes with large payloads, by the start of the payload's hash.
     payloads: BTreeSet<(u64, Seq)>,
     /// The changes by the start of each parent's id, unless that is the root.
@@ -219,7 +222,7 @@ impl Outbox {
     const CAPACITY: usize = 4_000_000;
 
     /// Reads a space's outbox, whose overlays are then all stale. Numbers that `earlier` gave out are not used again.
-    fn load(store: &Store, space: SpaceId, earlier: &Self, marks: &mut Marks) -> Result<Self> {
+    fn load(store: &Store, (space, me): (SpaceId, DeviceId), earlier: &Self, marks: &mut Marks) -> Result<Self> {
         let mut outbox = Self { taken: earlier.taken, ..Self::default() };
         for entry in Table::Outbox.scan(store, space) {
             let (name, value) = entry?;
@@ -232,6 +235,7 @@ impl Outbox {
             }
             outbox.note_taken(seq);
             outbox.upset(record.change.tree());
+            outbox.foreign.extend((Lane::of(seq) == Lane::Local && record.change.author != me).then_some(seq));
             let bytes = marks::split_tag(&value).1.len();
             outbox.insert(seq, &record.ty, Queued::new(space, &record, bytes, store.committed()));
         }
@@ -263,6 +267,7 @@ impl Outbox {
     fn absorb(&mut self, mut other: Self) {
         if other.changes.len() > self.changes.len() {
             (other.taken, other.batches, other.broken) = (self.taken, take(&mut self.batches), take(&mut self.broken));
+            other.foreign = take(&mut self.foreign);
             std::mem::swap(self, &mut other);
         }
         let Self {
@@ -276,6 +281,7 @@ impl Outbox {
             stale,
             batches: _,
             broken: _,
+            foreign: _,
             taken: _,
             work: _,
         } = other;
@@ -452,8 +458,9 @@ impl Space {
     /// Reads the outbox and the refused list, with nothing on its way.
     pub fn load_outbox(&mut self, core: &Core) -> Result<()> {
         self.marks = Marks::load(&core.store, self.id, &self.marks)?;
-        self.outbox = Outbox::load(&core.store, self.id, &self.outbox, &mut self.marks)?;
-        self.refused = RefusedList::load(&core.store, self.id, &mut self.outbox)?;
+        let place = (self.id, core.config.key.id());
+        self.outbox = Outbox::load(&core.store, place, &self.outbox, &mut self.marks)?;
+        self.refused = RefusedList::load(&core.store, place, &mut self.outbox)?;
         self.offers = Offers::default();
         Ok(())
     }

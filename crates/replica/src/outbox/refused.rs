@@ -6,7 +6,7 @@ use std::{
     ops::Bound,
 };
 
-use instep_model::{ChangeId, SpaceId, TreeId, parents_first};
+use instep_model::{ChangeId, DeviceId, SpaceId, TreeId, parents_first};
 use instep_store::Store;
 use instep_wire::{PayloadKey, Record, Refusal};
 
@@ -34,9 +34,11 @@ pub(crate) enum Reason {
     BatchInDoubt = 6,
     Batch = 7,
     BatchDamaged = 8,
+    /// For good: no retry offers it.
+    Foreign = 9,
 }
 
-const REASONS: [(Reason, &str); 9] = [
+const REASONS: [(Reason, &str); 10] = [
     (Reason::NotPermitted, "its author is not permitted to write in this space"),
     (Reason::Invalid, "its signature or form is wrong"),
     (Reason::TooManyTypes, "the space has too many types"),
@@ -46,6 +48,7 @@ const REASONS: [(Reason, &str); 9] = [
     (Reason::BatchInDoubt, "damage on this device has left it unknown whether its batch was finished"),
     (Reason::Batch, "another change of its batch was refused"),
     (Reason::BatchDamaged, "damage on this device has taken other changes of its batch"),
+    (Reason::Foreign, "it was written in this folder with another device's key, and only that device can offer it"),
 ];
 
 impl Reason {
@@ -92,10 +95,15 @@ pub(crate) struct RefusedList {
 
 impl RefusedList {
     /// Reads a space's list, and keeps the `outbox` from giving out its numbers again.
-    pub(super) fn load(store: &Store, space: SpaceId, outbox: &mut Outbox) -> Result<Self> {
+    pub(super) fn load(store: &Store, (space, me): (SpaceId, DeviceId), outbox: &mut Outbox) -> Result<Self> {
+        // Only what has come back from the held content is known to have been saved.
+        let or_foreign = |(reason, record, place): (Reason, Record, Option<Place>)| {
+            let is_foreign = record.change.author != me && place.is_none_or(|(seq, _)| Lane::of(seq) == Lane::Local);
+            (if is_foreign { Reason::Foreign } else { reason }, record, place)
+        };
         let (mut list, mut unnumbered) = (Self::default(), Vec::new());
         for entry in Table::Refused.scan(store, space) {
-            match Self::decode(&entry?.1, space) {
+            match Self::decode(&entry?.1, space).map(or_foreign) {
                 Ok((reason, record, Some(place))) => {
                     outbox.note_taken(place.1);
                     list.add(space, &record, reason, place);
@@ -215,13 +223,15 @@ impl Space {
         doomed.into_keys().try_for_each(|seq| self.outbox.take_back(&mut core.store, self.id, seq))
     }
 
-    /// Refuses what damage has left of batches, since the cluster must not save a part of one.
-    pub(super) fn refuse_broken(&mut self, core: &mut Core) -> Result<()> {
-        if self.outbox.broken.is_empty() {
+    /// Refuses other keys' writes, and what damage has left of batches, since the cluster must not save a part of one.
+    pub(super) fn refuse_unfit(&mut self, core: &mut Core) -> Result<()> {
+        if self.outbox.broken.is_empty() && self.outbox.foreign.is_empty() {
             return Ok(());
         }
         // A batch of which the index shows anything was saved.
         self.refresh_overlays(core, true)?;
+        let foreign = std::mem::take(&mut self.outbox.foreign);
+        self.refuse(core, foreign, Reason::Foreign)?;
         for last in std::mem::take(&mut self.outbox.broken) {
             if self.outbox.batches.get(last).is_some() {
                 self.refuse(core, Vec::from_iter(self.outbox.members(last)), Reason::BatchDamaged)?;
@@ -233,7 +243,8 @@ impl Space {
 
     /// Lists a change that is not queued because its batch is in doubt, and the queued changes that follow it.
     pub(super) fn set_aside(&mut self, core: &mut Core, seq: Seq, record: &Record) -> Result<()> {
-        self.list_refused(core, record, Reason::BatchInDoubt, (seq, seq))?;
+        let reason = if record.change.author == core.config.key.id() { Reason::BatchInDoubt } else { Reason::Foreign };
+        self.list_refused(core, record, reason, (seq, seq))?;
         let children = Vec::from_iter(self.outbox.children_of(&record.change.id()).map(|(seq, _)| seq));
         self.refuse(core, children, Reason::Ancestor)
     }
@@ -279,7 +290,8 @@ impl Space {
     /// Puts all refused changes back in the outbox, in one commit.
     pub fn retry_refused(&mut self, core: &mut Core) -> Result<Commit> {
         self.check_outbox(core, self.refused.changes.len())?;
-        let ids = self.refused.changes.keys().copied().collect();
+        let ids =
+            self.refused.changes.iter().filter(|(_, it)| it.reason != Reason::Foreign).map(|(id, _)| *id).collect();
         let taken_up = self.take_up(core, ids).and_then(|()| self.commit(core));
         if taken_up.is_err() {
             core.store.rollback();

@@ -469,3 +469,42 @@ fn an_owner_that_missed_a_grant_refuses_nothing() {
     world.settle();
     assert!(world.is_saved(change));
 }
+
+/// The trap: a revocation outranks only the grants that the cluster knows.
+#[test]
+fn a_repeated_revocation_or_demotion_outranks_the_grants_that_a_restore_has_lost() {
+    for (role, lost_grants) in [(None, 1), (None, 4), (Some(Role::Reader), 4)] {
+        let (mut world, space, _) = cluster(Options::small(12));
+        let [writer, tablet, other] = [(); 3].map(|()| world.add_device(space));
+        let backed_up = world.grant(&[writer], Some(Role::Writer));
+        world.wait_saved(backed_up);
+        world.settle();
+        let backup = world.back_up_cluster();
+        // The second restore loses what was done after the first, too.
+        for _ in 0..2 {
+            world.grant(&[other], Some(Role::Reader));
+            let grants = Vec::from_iter((0..lost_grants).map(|_| world.grant(&[tablet], Some(Role::Writer))));
+            world.wait_saved(grants[lost_grants - 1]);
+            world.select(tablet, &["order"]);
+            world.settle();
+            world.isolate(tablet);
+            let limit = world.grant(&[tablet], role);
+            world.wait_saved(limit);
+
+            world.restore_closed_cluster(&backup);
+            world.forget_member_edits_after(backed_up);
+            // The simulator's edits have no time in them, and this keeps the two rounds' apart.
+            let newcomer = world.add_device(space);
+            let repeated = world.grant(&[tablet, newcomer], role);
+            world.wait_saved(repeated);
+            world.open_cluster();
+            let change = world.create(tablet, "order").change;
+            world.heal();
+            world.run_for(secs(60));
+            assert_eq!(world.status(tablet).role, role);
+            assert!(matches!(world.replica(tablet).save_state(space, change), Ok(SaveState::Refused(_))));
+            world.wipe(tablet);
+            world.start(tablet);
+        }
+    }
+}

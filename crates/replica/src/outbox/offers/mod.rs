@@ -310,7 +310,7 @@ impl Space {
         if !self.offers.confirmed.is_empty() {
             return Ok(());
         }
-        self.refuse_broken(core)?;
+        self.refuse_unfit(core)?;
         self.offers.take_back_overdue(core, &self.route);
         if !self.offers.resting.is_empty() && core.clock.due(self.offers.rest.until) {
             self.offers.again.extend(self.offers.resting.drain(..));

@@ -1,0 +1,56 @@
+//! A folder with another device's key in it.
+
+use std::{fs, path::Path};
+
+use instep_device::{Device, Error, Write};
+use instep_disk::RealDisk;
+use instep_store::{Config, Store};
+
+use crate::site::*;
+
+/// Has a device write twice after its revocation, once in time to be refused. Gives its folder the key of a writer.
+fn revoked_folder_with_a_granted_key(site: &Site) {
+    let (device, space) = site.open("revoked", only(["note"]));
+    space.sync(WAIT).unwrap();
+    device.close().unwrap();
+    site.cluster.revoke(site.space, &[device.id()]);
+    for is_refused in [true, false] {
+        let (device, space) = site.open_with("revoked", only(["note"]), offline());
+        space.batch([Write::create("note".parse().unwrap(), numbered(0))]).unwrap();
+        device.close().unwrap();
+        if is_refused {
+            let (device, space) = site.open("revoked", only(["note"]));
+            instep_server::testing::wait_for("the refusal", || (space.status().unwrap().refused == 1).then_some(()));
+            device.close().unwrap();
+        }
+    }
+    fs::copy(site.folder("granted").join("device.key"), site.folder("revoked").join("device.key")).unwrap();
+}
+
+/// Makes a folder as releases up to 0.6.0 left it.
+fn forget_owner(folder: &Path) {
+    let mut store = Store::open(std::sync::Arc::new(RealDisk::open(folder).unwrap()), Config::device(0)).unwrap();
+    store.remove_meta(b"k").unwrap();
+    store.commit_durably().unwrap();
+}
+
+#[test]
+fn a_folder_says_whose_it_is_and_an_older_one_offers_no_other_keys_writes() {
+    let site = Site::start();
+    revoked_folder_with_a_granted_key(&site);
+    let opened = Device::open(site.folder("revoked"));
+    assert!(matches!(&opened, Err(Error::Invalid(text)) if text.contains("belongs to the device")), "{opened:?}");
+
+    forget_owner(&site.folder("revoked"));
+    for _ in 0..2 {
+        let (device, space) = site.open("revoked", only(["note"]));
+        // It fails if it sees a write refused.
+        let _ = space.sync(WAIT);
+        space.retry_refused().unwrap();
+        space.sync(WAIT).unwrap();
+        assert_eq!(space.status().unwrap().refused, 2);
+        device.close().unwrap();
+    }
+    site.cluster.agreed_digest(site.space);
+    assert_eq!(site.cluster.space(0, site.space).unwrap().objects, 0);
+}
