@@ -9,7 +9,8 @@
 //! - A rename within a folder is atomic.
 //! - After a failed sync the writes before it may be lost, even if a later sync succeeds.
 //!
-//! A full disk is [`io::ErrorKind::StorageFull`].
+//! A full disk is [`io::ErrorKind::StorageFull`]. A sync fails with [`GONE`] if somebody else has taken the file's name,
+//! and so does every call by path once a locked directory is no longer where it was.
 
 pub mod durable;
 mod forgiving;
@@ -26,6 +27,9 @@ pub use job::{Job, Ticket};
 pub use real::RealDisk;
 pub use shadow::ShadowDisk;
 pub use simulated::{Misread, SimDisk};
+
+/// The kind of error for a file or folder that was removed, moved or replaced while it was in use.
+pub const GONE: io::ErrorKind = io::ErrorKind::StaleNetworkFileHandle;
 
 /// One data directory.
 pub trait Disk: Debug + Send + Sync {

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, io::ErrorKind};
 
-use instep_disk::{Disk, ForgivingDisk, Job, Misread, RealDisk, ShadowDisk, SimDisk};
+use instep_disk::{Disk, ForgivingDisk, GONE, Job, Misread, RealDisk, ShadowDisk, SimDisk};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 fn keeps_the_contract(disk: &dyn Disk) {
@@ -174,4 +174,40 @@ fn a_bad_sector_fails_reads_until_it_is_written_and_can_be_taken_for_zeros() {
     assert!(read == [&[7; 4096][..], &[0; 4096], &[7; 1808]].concat());
     file.write_at(4096, &[7; 4096]).unwrap();
     assert!(disk.read("a").unwrap().unwrap() == [7; 10_000]);
+}
+
+#[test]
+fn nothing_is_called_durable_once_somebody_else_has_taken_its_name() {
+    use std::{fs, path::Path};
+
+    let replace_folder = |root: &Path| {
+        fs::rename(root, root.with_extension("old"))?;
+        fs::create_dir_all(root.join("store/log"))?;
+        [".lock", "store/log/0"].iter().try_for_each(|name| fs::write(root.join(name), "another's"))
+    };
+    let replace_file = |root: &Path| {
+        fs::copy(root.join("store/log/0"), root.join("copy"))?;
+        fs::rename(root.join("copy"), root.join("store/log/0"))
+    };
+    type Theft<'a> = &'a dyn Fn(&Path) -> std::io::Result<()>;
+    let thefts: [(Theft, bool); 6] = [
+        (&|root| fs::remove_dir_all(root), true),
+        (&|root| fs::rename(root, root.with_extension("old")), true),
+        (&replace_folder, true),
+        (&|root| fs::remove_dir_all(root.join("store")), true),
+        (&|root| fs::remove_file(root.join("store/log/0")), false),
+        (&replace_file, false),
+    ];
+    for (case, (steal, takes_folder)) in thefts.into_iter().enumerate() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = RealDisk::open(folder.path().join("data")).unwrap();
+        let (_lock, file) = (disk.lock().unwrap(), disk.create("store/log/0").unwrap());
+        file.sync().unwrap();
+        steal(disk.root()).unwrap();
+        file.write_at(0, b"lost").unwrap();
+        assert_eq!(file.sync().map_err(|error| error.kind()), Err(GONE), "case {case}");
+        let next = disk.create("store/log/1").map(drop).map_err(|error| error.kind());
+        assert_eq!(next, if takes_folder { Err(GONE) } else { Ok(()) }, "case {case}");
+        file.read_at(0, &mut [0; 4]).unwrap();
+    }
 }

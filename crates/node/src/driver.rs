@@ -108,6 +108,9 @@ pub enum Error {
     /// The log was damaged beyond its parity, and has been set apart. Open the node again, and it copies its spaces afresh.
     #[error("the node's log is damaged, and has been set apart; start it again, and it recovers from its peers")]
     Damaged,
+    /// The data folder, or a part of it, was taken away from the running node.
+    #[error("{0}; start the node again, and it recovers from its peers")]
+    Gone(io::Error),
     /// The store failed.
     #[error(transparent)]
     Store(#[from] instep_store::Error),

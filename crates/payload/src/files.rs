@@ -148,6 +148,11 @@ impl Files {
         durable || self.sync_folder(folder).is_ok()
     }
 
+    /// Whether the payload is known not to be here. A disk that cannot answer may still have it.
+    pub fn lacks(&self, key: &PayloadKey) -> bool {
+        self.disk.open(&path(key)).is_err_and(|error| error.kind() == ErrorKind::NotFound)
+    }
+
     fn sync_folder(&self, folder: &str) -> io::Result<()> {
         let result = self.disk.sync_dir(folder);
         match result {

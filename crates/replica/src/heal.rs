@@ -214,7 +214,7 @@ impl Space {
     ///
     /// If a node has `asked` for it, the cluster lacks its change, even one that was once saved.
     pub fn payload_lost(&mut self, core: &mut Core, key: &PayloadKey, asked: bool) -> Result<()> {
-        if core.files.has(key) {
+        if !core.files.lacks(key) {
             return Ok(());
         }
         let seqs: Vec<_> = self.outbox.with_payload(key).collect();

@@ -100,6 +100,12 @@ impl TestCluster {
         }
     }
 
+    /// Waits until a node has stopped by itself, and says why.
+    pub fn failure(&mut self, node: usize) -> String {
+        wait_for("the node to stop", || self.server(node).running.has_changed().err());
+        self.nodes[node].server.take().map(Server::stop).expect("it ran").expect_err("it has failed").to_string()
+    }
+
     /// Stops a node and empties its disk.
     pub fn wipe(&mut self, node: usize) {
         self.stop(node);

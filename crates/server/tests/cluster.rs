@@ -164,3 +164,28 @@ fn an_error_that_tells_its_cause_does_not_give_it_as_a_source_too() {
     ];
     errors.iter().for_each(|error| assert!(error.source().is_none(), "{error}"));
 }
+
+#[test]
+fn a_node_whose_folder_is_removed_is_no_second_copy() {
+    let mut cluster = TestCluster::start(3);
+    let space = cluster.create_space("north");
+    cluster.stop(2);
+    std::fs::remove_dir_all(cluster.data(1)).unwrap();
+    let mut client = cluster.client();
+    client.patience = Duration::from_secs(2);
+    assert!(block_on(client.offer(space, &chain(cluster.admin(), space, 1))).is_err());
+    assert!(cluster.failure(1).contains("was removed, moved or replaced"));
+    assert!(!cluster.data(1).exists());
+}
+
+#[test]
+fn an_idle_node_finds_out_that_its_store_is_gone_and_recovers_at_its_next_start() {
+    let mut cluster = TestCluster::start(3);
+    let space = cluster.create_space("north");
+    let digest = cluster.agreed_digest(space);
+    std::fs::rename(cluster.data(0), cluster.data(0).with_extension("old")).unwrap();
+    assert!(cluster.failure(0).contains("was removed, moved or replaced"));
+    cluster.restart(0);
+    cluster.wait_ready();
+    assert_eq!(cluster.agreed_digest(space), digest);
+}

@@ -9,7 +9,8 @@ use crate::{
     table::{seal, unseal},
 };
 
-const FORMAT_PATH: &str = "store/format";
+/// The file without which the folder holds no store.
+pub const FORMAT_PATH: &str = "store/format";
 const MAGIC: u64 = u64::from_le_bytes(*b"instep\0\0");
 const VERSION: u64 = 3;
 /// A history of this many changes is long, and a tree with more than this many heads is crowded.

@@ -35,7 +35,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 pub use copy::{Build, Built, Export, Import, Installed, Mark, Pace, Records, Shown, Taken};
 pub use entries::Found;
 pub use error::{Damage, Error, Result};
-pub use folder::{Config, Layout};
+pub use folder::{Config, FORMAT_PATH, Layout};
 pub use harm::{Half, Harm};
 pub use history::StoredChange;
 pub use index::{FSYNC_JOB, Foreseen, LookAhead, Prior, RootRange, RootSeeker, Shard, StubRange, Summary, TreesAhead};

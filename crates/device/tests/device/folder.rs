@@ -3,6 +3,7 @@
 use std::fs;
 
 use instep_device::{Device, Error, SecretKey, verify};
+use instep_server::testing::wait_for;
 use tempfile::TempDir;
 
 use crate::site::*;
@@ -58,4 +59,23 @@ fn the_folder_is_locked_until_the_last_handle_is_dropped() {
     assert!(matches!(verify(&folder), Err(Error::Locked(_))));
     drop(space);
     assert_eq!(verify(&folder).unwrap().problems, [""; 0]);
+}
+
+#[test]
+fn a_device_whose_folder_is_gone_takes_no_writes_and_still_has_its_outbox_saved() {
+    let mut site = Site::start();
+    let (_device, space) = site.open("tablet", only(["note"]));
+    space.sync(WAIT).unwrap();
+    (0..3).for_each(|node| site.cluster.stop(node));
+    let written: Vec<_> = (0..20).flat_map(|_| create_many(&space, "note", 500)).collect();
+    let folder = site.folder("tablet");
+    fs::remove_dir_all(&folder).unwrap();
+    for _ in 0..2 {
+        let error = space.create("note", numbered(0)).unwrap_err().to_string();
+        assert!(error.contains("was removed, moved or replaced"), "{error}");
+    }
+    (0..3).for_each(|node| site.cluster.restart(node));
+    let objects = || site.cluster.space(0, site.space).map(|space| space.objects);
+    wait_for("the outbox to be saved", || (objects() == Some(written.len() as u64)).then_some(()));
+    assert!(space.status().unwrap().problem.is_some() && !folder.exists());
 }

@@ -1,18 +1,20 @@
 //! Any number of files on a few descriptors: those that were not used lately are closed, and opened again on demand.
 //!
-//! A file that is removed or replaced keeps its descriptor for as long as somebody has it. An fsync covers all that was
-//! written to a file, through whichever descriptor.
+//! The system may forget a failed write-back once a file's last descriptor is closed. So a file with unsynced writes
+//! stays open even if nobody has it, and is fsynced before it gives up its descriptor. If that fails, so does its next
+//! sync. A file that is removed or replaced keeps its descriptor for as long as somebody has it.
 
 use std::{
     collections::{BTreeMap, VecDeque},
     fs,
     io::{self, ErrorKind},
-    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    sync::{Arc, Mutex, MutexGuard, PoisonError, Weak},
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
 
 use rustix::io::Errno;
+
+use super::identity::Identity;
 
 /// Half of the lowest limit that systems set, which leaves the rest to sockets and the app.
 pub(crate) const USUAL_OPEN_FILES: usize = 128;
@@ -28,28 +30,39 @@ pub(crate) struct Descriptors {
 
 #[derive(Debug, Default)]
 struct State {
-    /// The files that can be opened again, by path and number, and the path of each.
-    named: BTreeMap<(PathBuf, u64), Weak<Handle>>,
-    paths: BTreeMap<u64, PathBuf>,
+    /// The files that somebody has, or whose writes no sync has answered for.
+    named: BTreeMap<PathBuf, Arc<Entry>>,
     /// Those of them that are open, in the order in which they are considered for closing.
-    open: VecDeque<(u64, Arc<Mutex<Slot>>)>,
-    last: u64,
+    open: VecDeque<Arc<Entry>>,
+}
+
+/// One file, which all its handles share.
+#[derive(Debug)]
+struct Entry {
+    identity: Identity,
+    slot: Mutex<Slot>,
+    /// Held for an fsync, so that none succeeds while another has yet to note its failure.
+    syncing: Mutex<()>,
 }
 
 #[derive(Debug, Default)]
 struct Slot {
+    /// `None` once this disk has removed or replaced the file.
+    path: Option<PathBuf>,
+    /// It is not closed while a call has a clone.
     file: Option<Arc<fs::File>>,
+    handles: usize,
     is_used: bool,
-    /// The inode that it had when it was closed.
-    inode: u64,
+    is_dirty: bool,
+    /// Of an fsync that no caller has been told of.
+    failure: Option<io::Error>,
 }
 
 /// One file, open or not.
 #[derive(Debug)]
 pub(crate) struct Handle {
     descriptors: Arc<Descriptors>,
-    number: u64,
-    slot: Arc<Mutex<Slot>>,
+    entry: Arc<Entry>,
 }
 
 pub(crate) fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -65,8 +78,9 @@ impl Descriptors {
     /// Runs `open`, which needs a descriptor. If the process has none left, it tries again with fewer files open.
     pub fn making_room<T>(&self, open: impl Fn() -> io::Result<T>) -> io::Result<T> {
         match open() {
-            Err(error) if is_out_of_descriptors(&error) => {
-                locked(&self.state).close_half();
+            Err(error) if matches!(Errno::from_io_error(&error), Some(Errno::MFILE | Errno::NFILE)) => {
+                let half = locked(&self.state).open.len() / 2;
+                self.close_down_to(half);
                 open()
             }
             other => other,
@@ -74,26 +88,40 @@ impl Descriptors {
     }
 
     pub fn open(self: &Arc<Self>, path: PathBuf, options: &fs::OpenOptions) -> io::Result<Arc<Handle>> {
-        let file = Some(self.making_room(|| options.open(&path))?.into());
+        let file = self.making_room(|| options.open(&path))?;
+        let identity = Identity::of(&file)?;
+        self.close_down_to(self.most - 1);
         let mut state = locked(&self.state);
-        state.close_down_to(self.most - 1);
-        state.last += 1;
-        let (number, slot) = (state.last, Arc::new(Mutex::new(Slot { file, ..Slot::default() })));
-        state.open.push_back((number, slot.clone()));
-        let handle = Arc::new(Handle { descriptors: self.clone(), number, slot });
-        state.named.insert((path.clone(), number), Arc::downgrade(&handle));
-        state.paths.insert(number, path);
-        Ok(handle)
+        let entry = match state.named.get(&path).cloned() {
+            Some(entry) if entry.identity == identity => entry,
+            // Another thread has replaced it since it was opened.
+            Some(_) if identity.confirm_at(&path).is_err() => Entry::new(identity, None),
+            other => {
+                other.inspect(|replaced| state.forget(&path, replaced));
+                state.named.entry(path.clone()).or_insert(Entry::new(identity, Some(path))).clone()
+            }
+        };
+        let mut slot = locked(&entry.slot);
+        slot.handles += 1;
+        if slot.file.is_none() {
+            slot.file = Some(file.into());
+            state.open.extend(slot.path.is_some().then(|| entry.clone()));
+        }
+        drop(slot);
+        Ok(Arc::new(Handle { descriptors: self.clone(), entry }))
     }
 
-    /// Keeps the files at or below `path` open for good, because they are about to lose their names.
+    /// Keeps the files at or below `path` open for their users, because they are about to lose their names.
     pub fn pin(&self, path: &Path) {
-        let handles: Vec<_> = locked(&self.state).below(path).filter_map(|(_, handle)| handle.upgrade()).collect();
-        for handle in &handles {
+        let entries = locked(&self.state).below(path);
+        for (path, entry) in entries {
             let mut state = locked(&self.state);
-            // One that cannot be opened fails when it is next used.
-            let _ = handle.reopen(&mut state);
-            state.forget(handle.number);
+            if locked(&entry.slot).handles > 0 {
+                // One that cannot be opened fails when it is next used.
+                let _ = self.reopen(&mut state, &entry);
+            }
+            state.forget(&path, &entry);
+            locked(&entry.slot).path = None;
         }
     }
 
@@ -102,83 +130,147 @@ impl Descriptors {
         self.pin(to);
         let mut state = locked(&self.state);
         fs::rename(from, to)?;
-        for (path, number) in Vec::from_iter(state.below(from).map(|(key, _)| key.clone())) {
+        for (path, entry) in state.below(from) {
             let moved: PathBuf = to.components().chain(path.components().skip(from.components().count())).collect();
-            let handle = state.named.remove(&(path, number)).unwrap_or_default();
-            state.named.insert((moved.clone(), number), handle);
-            state.paths.insert(number, moved);
+            locked(&entry.slot).path = Some(moved.clone());
+            state.named.remove(&path);
+            state.named.insert(moved, entry);
         }
         Ok(())
     }
-}
 
-fn is_out_of_descriptors(error: &io::Error) -> bool {
-    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE))
-}
-
-impl State {
-    fn below<'a>(&'a self, path: &'a Path) -> impl Iterator<Item = (&'a (PathBuf, u64), &'a Weak<Handle>)> {
-        self.named.range((path.to_owned(), 0)..).take_while(move |((other, _), _)| other.starts_with(path))
+    /// Whether somebody has a file below `folder`.
+    pub fn is_in_use(&self, folder: &Path) -> bool {
+        locked(&self.state).below(folder).iter().any(|(_, entry)| locked(&entry.slot).handles > 0)
     }
 
-    fn forget(&mut self, number: u64) {
-        if let Some(path) = self.paths.remove(&number) {
-            self.named.remove(&(path, number));
-            // A file that is opened for one call is at the back.
-            self.open.iter().rposition(|(other, _)| *other == number).map(|place| self.open.remove(place));
+    fn close_down_to(&self, most: usize) {
+        // One that is written again while it is fsynced stays open, so the tries need a bound.
+        for _ in 0..=self.most {
+            let Some((entry, file)) = locked(&self.state).close_clean_down_to(most) else { return };
+            entry.flush(&file);
         }
     }
 
-    fn close_half(&mut self) {
-        self.close_down_to(self.open.len() / 2);
+    fn reopen(&self, state: &mut State, entry: &Arc<Entry>) -> io::Result<Arc<fs::File>> {
+        let mut slot = locked(&entry.slot);
+        if let Some(file) = &slot.file {
+            return Ok(file.clone());
+        }
+        let path = slot.path.as_ref().ok_or(ErrorKind::NotFound)?;
+        let opened = self.options.open(path);
+        entry.identity.confirm_at(path)?;
+        let file = Arc::new(opened?);
+        slot.file = Some(file.clone());
+        state.open.push_back(entry.clone());
+        Ok(file)
+    }
+}
+
+impl State {
+    fn below(&self, path: &Path) -> Vec<(PathBuf, Arc<Entry>)> {
+        let entries = self.named.range(path.to_owned()..).take_while(|(other, _)| other.starts_with(path));
+        entries.map(|(path, entry)| (path.clone(), entry.clone())).collect()
     }
 
-    /// A file that was used since it was last considered gets another turn.
-    fn close_down_to(&mut self, most: usize) {
-        let mut turns = self.open.len();
-        while self.open.len() > most
-            && let Some((number, shared)) = self.open.pop_front()
-        {
-            let mut slot = locked(&shared);
-            if std::mem::take(&mut slot.is_used) && turns > 0 {
-                turns -= 1;
-                self.open.push_back((number, shared.clone()));
-            } else if let Some(file) = slot.file.take() {
-                slot.inode = file.metadata().map_or(0, |metadata| metadata.ino());
+    fn forget(&mut self, path: &Path, entry: &Arc<Entry>) {
+        if self.named.get(path).is_some_and(|named| Arc::ptr_eq(named, entry)) {
+            self.named.remove(path);
+        }
+        // A file that is opened for one call is at the back.
+        self.open.iter().rposition(|other| Arc::ptr_eq(other, entry)).map(|place| self.open.remove(place));
+    }
+
+    /// Stops at a file that has to be fsynced first, and returns it. One that was used since it was last considered gets
+    /// another turn.
+    fn close_clean_down_to(&mut self, most: usize) -> Option<(Arc<Entry>, Arc<fs::File>)> {
+        for _ in 0..2 * self.open.len() {
+            if self.open.len() <= most {
+                break;
             }
+            let entry = self.open.pop_front()?;
+            let mut slot = locked(&entry.slot);
+            if std::mem::take(&mut slot.is_used) || slot.file.as_ref().is_some_and(|it| Arc::strong_count(it) > 1) {
+                self.open.push_back(entry.clone());
+            } else if slot.is_dirty {
+                self.open.push_front(entry.clone());
+                return Some((entry.clone(), slot.file.clone()?));
+            } else {
+                slot.file = None;
+                slot.path.iter().filter(|_| slot.is_done()).for_each(|path| self.forget(path, &entry));
+            }
+        }
+        None
+    }
+}
+
+impl Slot {
+    fn is_done(&self) -> bool {
+        let is_in_call = self.file.as_ref().is_some_and(|file| Arc::strong_count(file) > 1);
+        self.handles == 0 && !self.is_dirty && !is_in_call && self.failure.is_none()
+    }
+}
+
+impl Entry {
+    fn new(identity: Identity, path: Option<PathBuf>) -> Arc<Self> {
+        Arc::new(Self { identity, slot: Slot { path, ..Slot::default() }.into(), syncing: Mutex::default() })
+    }
+
+    /// Fsyncs, and keeps any failure for the next caller.
+    fn flush(&self, file: &fs::File) {
+        let _syncing = locked(&self.syncing);
+        locked(&self.slot).is_dirty = false;
+        if let Err(error) = file.sync_data() {
+            locked(&self.slot).failure = Some(error);
         }
     }
 }
 
 impl Handle {
+    /// The descriptor, for one call that changes nothing.
     pub fn file(&self) -> io::Result<Arc<fs::File>> {
-        let open = {
-            let mut slot = locked(&self.slot);
-            slot.is_used = true;
-            slot.file.clone()
-        };
-        open.map_or_else(|| self.descriptors.making_room(|| self.reopen(&mut locked(&self.descriptors.state))), Ok)
+        let Self { descriptors, entry } = self;
+        let mut slot = locked(&entry.slot);
+        slot.is_used = true;
+        if let Some(file) = &slot.file {
+            return Ok(file.clone());
+        }
+        drop(slot);
+        descriptors.close_down_to(descriptors.most - 1);
+        descriptors.making_room(|| descriptors.reopen(&mut locked(&descriptors.state), entry))
     }
 
-    fn reopen(&self, state: &mut State) -> io::Result<Arc<fs::File>> {
-        if let Some(file) = locked(&self.slot).file.clone() {
-            return Ok(file);
-        }
-        state.close_down_to(self.descriptors.most - 1);
-        let path = state.paths.get(&self.number).ok_or(ErrorKind::NotFound)?;
-        let (file, mut slot) = (Arc::new(self.descriptors.options.open(path)?), locked(&self.slot));
-        if file.metadata()?.ino() != slot.inode {
-            return Err(io::Error::other(format!("{} was replaced while it was in use", path.display())));
-        }
-        slot.file = Some(file.clone());
-        state.open.push_back((self.number, self.slot.clone()));
-        Ok(file)
+    /// Runs one call that changes the file.
+    pub fn change(&self, call: impl FnOnce(&fs::File) -> io::Result<()>) -> io::Result<()> {
+        let file = self.file()?;
+        let outcome = call(&file);
+        locked(&self.entry.slot).is_dirty = true;
+        outcome
+    }
+
+    /// Fsyncs all that was written through any handle, and confirms that the file still has its name.
+    pub fn sync(&self) -> io::Result<()> {
+        let (file, _syncing) = (self.file()?, locked(&self.entry.syncing));
+        let earlier = {
+            let mut slot = locked(&self.entry.slot);
+            slot.is_dirty = false;
+            slot.failure.take()
+        };
+        earlier.map_or_else(|| file.sync_data(), Err)?;
+        let confirm = || {
+            let path = locked(&self.entry.slot).path.clone();
+            path.map_or(Ok(()), |path| self.entry.identity.confirm_at(&path))
+        };
+        // The second look cannot fall in the middle of a rename.
+        confirm().or_else(|_| (locked(&self.descriptors.state), confirm()).1)
     }
 }
 
 impl Drop for Handle {
     fn drop(&mut self) {
-        locked(&self.descriptors.state).forget(self.number);
+        let (mut state, mut slot) = (locked(&self.descriptors.state), locked(&self.entry.slot));
+        slot.handles -= 1;
+        slot.path.iter().filter(|_| slot.is_done()).for_each(|path| state.forget(path, &self.entry));
     }
 }
 
@@ -200,7 +292,7 @@ mod tests {
         (0..).zip(&files).for_each(|(number, file)| file.write_at(0, &[number as u8]).unwrap());
         assert_eq!(open_now(&disk), 8);
         disk.remove("0/0").unwrap();
-        disk.create("0/0").unwrap();
+        disk.create("0/0").unwrap().sync().unwrap();
         disk.rename("1/1", "2/2").unwrap();
         disk.rename("3", "elsewhere/3").unwrap();
         disk.remove_dir("4").unwrap();
@@ -211,5 +303,30 @@ mod tests {
         }
         drop(files);
         assert!(open_now(&disk) == 0 && locked(&disk.descriptors.state).named.is_empty());
+    }
+
+    /// Leaves a failed write-back with the descriptor that is open now: its fsync fails, and that of a new one succeeds.
+    fn fail_write_back(disk: &RealDisk, path: &str) {
+        if let Some(entry) = locked(&disk.descriptors.state).named.get(&disk.root().join(path)) {
+            locked(&entry.slot).file = Some(fs::File::from(std::os::fd::OwnedFd::from(io::pipe().unwrap().0)).into());
+        }
+    }
+
+    #[test]
+    fn a_failed_write_back_outlasts_the_descriptor_and_the_handle() {
+        for (is_dropped, is_crowded_out) in [(false, true), (true, false), (true, true)] {
+            let folder = tempfile::tempdir().unwrap();
+            let disk = RealDisk::open(folder.path()).unwrap().keeping_open(4);
+            let file = disk.create("written").unwrap();
+            file.write_at(0, b"data").unwrap();
+            let kept = (!is_dropped).then_some(file);
+            fail_write_back(&disk, "written");
+            let others = (0..20).filter(|_| is_crowded_out).map(|number| disk.create(&number.to_string()).unwrap());
+            let _others = Vec::from_iter(others);
+            assert!(open_now(&disk) <= 4);
+            disk.rename("written", "moved").unwrap();
+            let file = kept.unwrap_or_else(|| disk.open("moved").unwrap());
+            assert!(file.sync().is_err(), "dropped: {is_dropped}, crowded out: {is_crowded_out}");
+        }
     }
 }

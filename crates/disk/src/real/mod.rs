@@ -1,6 +1,7 @@
 //! A directory of the operating system's file system.
 
 pub(crate) mod descriptors;
+mod identity;
 
 use std::{
     collections::BTreeSet,
@@ -8,10 +9,13 @@ use std::{
     io::{self, ErrorKind},
     os::unix::fs::{FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{Arc, Mutex, MutexGuard, Weak},
 };
 
-use self::descriptors::{Descriptors, Handle, USUAL_OPEN_FILES, locked};
+use self::{
+    descriptors::{Descriptors, Handle, USUAL_OPEN_FILES, locked},
+    identity::{Identity, gone},
+};
 use crate::{
     Disk, File, Lock, durable, folder_of,
     lock::{self, Access},
@@ -24,6 +28,24 @@ pub struct RealDisk {
     /// Folders whose own names are known to be durable, so that `sync_dir` walks up only once for each.
     anchored: Mutex<BTreeSet<String>>,
     descriptors: Arc<Descriptors>,
+    claim: Arc<Claim>,
+}
+
+/// The lock's file, while the lock is held. If its path leads elsewhere, the directory is gone or is another's.
+#[derive(Debug)]
+struct Claim {
+    path: PathBuf,
+    held: Mutex<Weak<Identity>>,
+}
+
+impl Claim {
+    fn confirm(&self) -> io::Result<()> {
+        let held = locked(&self.held).upgrade();
+        held.map_or(Ok(()), |identity| identity.confirm_at(&self.path)).map_err(|error| match error.kind() {
+            crate::GONE => gone(durable::parent_of(&self.path)),
+            _ => error,
+        })
+    }
 }
 
 impl RealDisk {
@@ -31,7 +53,8 @@ impl RealDisk {
     pub fn open(root: impl AsRef<Path>) -> io::Result<RealDisk> {
         let root = std::path::absolute(root)?;
         durable::make_folder(&root).map_err(|error| naming(&root, error))?;
-        Ok(RealDisk { root, anchored: Mutex::default(), descriptors: Descriptors::new(true, USUAL_OPEN_FILES) })
+        let claim = Arc::new(Claim { path: root.join(lock::FILE), held: Mutex::default() });
+        Ok(RealDisk { root, anchored: Mutex::default(), descriptors: Descriptors::new(true, USUAL_OPEN_FILES), claim })
     }
 
     /// Keeps up to this many files open, in place of 128. Others are opened again when they are used.
@@ -44,19 +67,37 @@ impl RealDisk {
         &self.root
     }
 
-    fn open_file(&self, path: &str, create: bool) -> io::Result<Arc<Handle>> {
-        self.descriptors.open(self.root.join(path), &options(create))
+    /// Where `path` is, if the directory is still this disk's.
+    fn place(&self, path: &str) -> io::Result<PathBuf> {
+        self.claim.confirm().map(|()| self.root.join(path))
+    }
+
+    fn open_file(&self, place: &Path, create: bool) -> io::Result<Arc<dyn File>> {
+        let handle = self.descriptors.open(place.to_owned(), &options(create))?;
+        if create {
+            handle.change(|_| Ok(()))?;
+        }
+        Ok(Arc::new(RealFile { handle, claim: self.claim.clone() }))
+    }
+
+    /// A folder is not made again if files that are in use went with it: what is written there would be of no use alone.
+    fn make_folder(&self, folder: &Path) -> io::Result<()> {
+        match folder.ancestors().take_while(|folder| !folder.exists()).last() {
+            Some(missing) if self.descriptors.is_in_use(missing) => Err(gone(missing)),
+            _ => self.claim.confirm().and_then(|()| fs::create_dir_all(folder)),
+        }
     }
 
     /// Runs `action`, making the folder of `path` first if the action finds it missing.
-    fn in_folder<T>(&self, path: &str, action: impl Fn() -> io::Result<T>) -> io::Result<T> {
-        match action() {
+    fn in_folder<T>(&self, path: &str, action: impl Fn(&Path) -> io::Result<T>) -> io::Result<T> {
+        let place = self.place(path)?;
+        match action(&place) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
-                fs::create_dir_all(self.root.join(folder_of(path))).and_then(|()| action())
+                self.make_folder(&self.root.join(folder_of(path))).and_then(|()| action(&place))
             }
             other => other,
         }
-        .map_err(|error| naming(&self.root.join(path), error))
+        .map_err(|error| naming(&place, error))
     }
 
     fn anchored(&self) -> MutexGuard<'_, BTreeSet<String>> {
@@ -98,31 +139,34 @@ pub(crate) fn missing_is_fine<T: Default>(result: io::Result<T>) -> io::Result<T
 
 impl Disk for RealDisk {
     fn open(&self, path: &str) -> io::Result<Arc<dyn File>> {
-        let file = self.open_file(path, false).map_err(|error| naming(&self.root.join(path), error))?;
-        Ok(Arc::new(RealFile(file)))
+        let place = self.place(path)?;
+        self.open_file(&place, false).map_err(|error| naming(&place, error))
     }
 
     fn create(&self, path: &str) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(RealFile(self.in_folder(path, || self.open_file(path, true))?)))
+        self.in_folder(path, |place| self.open_file(place, true))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        self.in_folder(to, || self.descriptors.rename(&self.root.join(from), &self.root.join(to)))
+        self.in_folder(to, |place| self.descriptors.rename(&self.root.join(from), place))
     }
 
     fn remove(&self, path: &str) -> io::Result<()> {
-        self.descriptors.pin(&self.root.join(path));
-        missing_is_fine(fs::remove_file(self.root.join(path)))
+        let place = self.place(path)?;
+        self.descriptors.pin(&place);
+        missing_is_fine(fs::remove_file(place))
     }
 
     fn remove_dir(&self, dir: &str) -> io::Result<()> {
         self.anchored().retain(|folder| !folder.starts_with(dir));
-        self.descriptors.pin(&self.root.join(dir));
-        missing_is_fine(fs::remove_dir_all(self.root.join(dir)))
+        let place = self.place(dir)?;
+        self.descriptors.pin(&place);
+        missing_is_fine(self.descriptors.making_room(|| fs::remove_dir_all(&place)))
     }
 
     fn list(&self, dir: &str) -> io::Result<Vec<String>> {
-        names_in(&self.root.join(dir))
+        let place = self.place(dir)?;
+        self.descriptors.making_room(|| names_in(&place))
     }
 
     fn sync_dir(&self, dir: &str) -> io::Result<()> {
@@ -138,39 +182,44 @@ impl Disk for RealDisk {
         if self.root.join(dir).is_dir() {
             self.anchored().insert(dir.to_owned());
         }
-        Ok(())
+        self.claim.confirm()
     }
 
     fn lock(&self) -> io::Result<Lock> {
         let file = options(true).open(self.root.join(lock::FILE)).map_err(|error| naming(&self.root, error))?;
-        lock::take(file, &self.root, Access::Exclusive)
+        let identity = Arc::new(Identity::of(&file)?);
+        let lock = lock::take(file, &self.root, Access::Exclusive)?;
+        *locked(&self.claim.held) = Arc::downgrade(&identity);
+        Ok(Lock { _guard: Box::new((identity, lock)) })
     }
 }
 
 #[derive(Debug)]
-struct RealFile(Arc<Handle>);
+struct RealFile {
+    handle: Arc<Handle>,
+    claim: Arc<Claim>,
+}
 
 impl File for RealFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.0.file()?.read_exact_at(buffer, offset)
+        self.handle.file()?.read_exact_at(buffer, offset)
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.0
-            .file()?
-            .write_all_at(bytes, offset)
+        self.handle
+            .change(|file| file.write_all_at(bytes, offset))
             .map_err(|error| io::Error::new(full_if_over_quota(error.kind()), error))
     }
 
     fn len(&self) -> io::Result<u64> {
-        Ok(self.0.file()?.metadata()?.len())
+        Ok(self.handle.file()?.metadata()?.len())
     }
 
     fn truncate(&self, len: u64) -> io::Result<()> {
-        self.0.file()?.set_len(len)
+        self.handle.change(|file| file.set_len(len))
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.0.file()?.sync_data()
+        self.handle.sync().and_then(|()| self.claim.confirm())
     }
 }

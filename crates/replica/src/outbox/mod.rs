@@ -237,7 +237,9 @@ impl Outbox {
             outbox.upset(record.change.tree());
             outbox.foreign.extend((Lane::of(seq) == Lane::Local && record.change.author != me).then_some(seq));
             let bytes = marks::split_tag(&value).1.len();
-            outbox.insert(seq, &record.ty, Queued::new(space, &record, bytes, store.committed()));
+            // What was durable is still offered if later commits never are.
+            let commit = earlier.changes.get(&seq).map_or(store.committed(), |queued| queued.commit);
+            outbox.insert(seq, &record.ty, Queued::new(space, &record, bytes, commit));
         }
         (outbox.batches, outbox.broken) = Batches::load(store, space, &earlier.batches, &outbox.changes)?;
         outbox.batches.lasts().collect::<Vec<_>>().into_iter().for_each(|last| outbox.note_taken(last));
