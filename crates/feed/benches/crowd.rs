@@ -15,7 +15,7 @@ use instep_model::{
     TreeId, TypeName,
 };
 use instep_store::{Offset, Store, Tip};
-use instep_wire::{BootId, ConnId, Cut, Now, PayloadKey, PayloadPart, Position, ToDevice, ToNode, decode};
+use instep_wire::{BootId, ConnId, Cut, End, Now, PayloadKey, PayloadPart, Position, ToDevice, ToNode, decode};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 const SPACE: SpaceId = SpaceId([1; 32]);
@@ -68,8 +68,12 @@ impl Node {
 }
 
 impl Source for Node {
-    fn store(&self) -> &Store {
-        &self.store
+    fn store(&self, _: SpaceId) -> Result<&Store, End> {
+        Ok(&self.store)
+    }
+
+    fn last_changes(&self, space: SpaceId) -> Vec<(TypeName, Offset)> {
+        instep_feed::last_changes(&self.store, space)
     }
 
     fn me(&self) -> instep_model::NodeIndex {
@@ -92,8 +96,8 @@ impl Source for Node {
         Standing::Ready
     }
 
-    fn role(&mut self, _: SpaceId, _: &DeviceId) -> Option<Role> {
-        Some(Role::Reader)
+    fn role(&mut self, _: SpaceId, _: &DeviceId) -> Result<Option<Role>, End> {
+        Ok(Some(Role::Reader))
     }
 
     fn frontier(&self, _: SpaceId) -> Offset {

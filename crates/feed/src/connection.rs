@@ -390,7 +390,8 @@ impl Connection {
             // A comparison is about one instant.
             let (before, is_there) = session.frame_before_answer(turn, ty)?;
             if is_there {
-                self.begin_answers((conn, channel), shared, (visit.origin()?.node.store(), space, &ty.clone()), now)?;
+                let store = visit.origin()?.node.store(space)?;
+                self.begin_answers((conn, channel), shared, (store, space, &ty.clone()), now)?;
             }
             return Ok(before);
         }

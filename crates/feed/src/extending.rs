@@ -42,10 +42,14 @@ impl Feed {
         while self.shared.extending.unstarted.is_empty()
             && let Some(((space, ty), waiters)) = self.shared.extending.next_in_line()
         {
+            let Ok(store) = source.store(space) else {
+                waiters.iter().for_each(|&(conn, channel, _)| self.end_session(conn, channel, End::Unavailable));
+                continue;
+            };
             let room_bytes = self.shared.config.history_bytes.saturating_sub(self.shared.spaces.memory_bytes);
             let wanted = waiters.iter().map(|(.., reach)| *reach).collect();
             let history = self.shared.spaces.history(space, &ty);
-            match history.and_then(|history| history.plan(source.store(), wanted, room_bytes / Extending::JOBS)) {
+            match history.and_then(|history| history.plan(store, wanted, room_bytes / Extending::JOBS)) {
                 Some(plan) => {
                     self.shared.totals.histories_rebuilt += 1;
                     self.shared.extending.start(((space, ty), waiters), self.now, move || plan.build());

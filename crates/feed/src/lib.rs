@@ -37,7 +37,7 @@ pub use feed::Feed;
 use instep_disk::Job;
 use instep_wire::{ConnId, Frame};
 pub use notice::{Notice, Recorder, Shown};
-pub use source::{Source, Standing};
+pub use source::{Source, Standing, last_changes};
 
 /// Sizes and budgets. The defaults suit a node with 2 GB of memory.
 #[derive(Debug, Clone)]

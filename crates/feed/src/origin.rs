@@ -39,15 +39,13 @@ impl Origin<'_> {
         self.mirrors.get(space).map_or_else(|| self.node.standing(space, barrier), |mirror| mirror.standing(barrier))
     }
 
-    pub fn is_member(&mut self, space: SpaceId, device: &DeviceId) -> bool {
-        self.mirrors
-            .get(space)
-            .map_or_else(|| self.node.role(space, device), |mirror| mirror.members.role(device))
-            .is_some()
+    pub fn is_member(&mut self, space: SpaceId, device: &DeviceId) -> Result<bool, End> {
+        let role = self.mirrors.get(space).map(|mirror| Ok(mirror.members.role(device)));
+        Ok(role.unwrap_or_else(|| self.node.role(space, device))?.is_some())
     }
 
     pub fn is_worth_sampling(&self, space: SpaceId, ty: &TypeName, config: &Config) -> bool {
-        self.node.store().summary(space, ty).trees >= config.sampled_trees
+        self.node.store(space).is_ok_and(|store| store.summary(space, ty).trees >= config.sampled_trees)
     }
 
     /// The answer to a member's question about `devices`. Only an owner has the membership's heads at hand.
@@ -56,17 +54,18 @@ impl Origin<'_> {
             return Err(mirror.to_owner());
         }
         let members = Box::new(self.node.members(space, devices).ok_or(End::Unavailable)?);
-        if asker.is_none_or(|asker| !self.is_member(space, &asker)) {
+        if !self.is_member(space, &asker.ok_or(End::NotAMember)?)? {
             return Err(End::NotAMember);
         }
-        let stub = self.node.store().stub(space, &TypeName::members(), members.tree()).map_err(|_| End::Unavailable)?;
+        let stub =
+            self.node.store(space)?.stub(space, &TypeName::members(), members.tree()).map_err(|_| End::Unavailable)?;
         Ok(ToDevice::Members { members, heads: stub.map(|stub| stub.known).unwrap_or_default() })
     }
 
     /// A cut that has all the changes shown so far. On a relay, that is the last that the owner has told of.
     pub fn take_cut(&self, space: &mut Space, now: Now) -> Result<Arc<Mark>, End> {
         if self.mirrors.get(space.id).is_none() {
-            space.take_cut(self.node, now);
+            space.take_cut(self.node, now)?;
         }
         space.cuts.newest().cloned().ok_or(End::Unavailable)
     }

@@ -42,8 +42,12 @@ impl Feed {
             self.shared.pages.insert(key, page, self.now);
         }
         while let Some((key, waiters)) = self.shared.paging.next_in_line() {
+            let Ok(store) = source.store(key.0) else {
+                waiters.iter().for_each(|it| self.end_session(it.conn, it.channel, End::Unavailable));
+                continue;
+            };
             if waiters.iter().any(|request| self.has_session(request)) {
-                let (page, max_bytes) = (PageSource::new(source.store(), key.clone()), self.shared.config.page_bytes);
+                let (page, max_bytes) = (PageSource::new(store, key.clone()), self.shared.config.page_bytes);
                 self.shared.paging.start((key, waiters), self.now, move || page.build(max_bytes));
             }
         }

@@ -60,7 +60,11 @@ impl Feed {
             }
         }
         while let Some((key @ (space, ..), waiters)) = self.shared.placing.next_in_line() {
-            let (store, mut places, mut sought) = (source.store(), Vec::new(), Vec::new());
+            let Ok(store) = source.store(space) else {
+                self.end_session(key.1, key.2, End::Unavailable);
+                continue;
+            };
+            let (mut places, mut sought) = (Vec::new(), Vec::new());
             for sample in waiters.into_iter().flatten() {
                 if sample.digest == store.digest(space, &sample.ty) {
                     places.push((sample.ty.clone(), store.summary(space, &sample.ty).changed));

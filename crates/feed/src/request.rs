@@ -75,9 +75,8 @@ impl Request {
     /// What a job needs, if this is a pull that an owner answers in one.
     pub fn part(&self, origin: &Origin<'_>, space: SpaceId) -> Option<PartSource> {
         let Want::Fetch(ty, Fetch::Pull { trees, urgent: false }) = &self.want else { return None };
-        let index =
-            origin.mirrors.get(space).is_none().then(|| StoredType { store: origin.node.store(), space, ty })?;
-        PartSource::new(index, trees)
+        let store = origin.node.store(space).ok().filter(|_| origin.mirrors.get(space).is_none())?;
+        PartSource::new(StoredType { store, space, ty }, trees)
     }
 
     /// The answer, if it is made already.
@@ -120,7 +119,7 @@ impl Request {
                 paging.wait((space, ty, first, last), forwarded);
             }
             (Want::Fetch(ty, Fetch::Pull { trees, .. }), None) => {
-                let index = StoredType { store: origin.node.store(), space, ty: &ty };
+                let index = StoredType { store: origin.node.store(space)?, space, ty: &ty };
                 return Ok(Some(content::pull(index, request, &trees, config.page_bytes.min(most_bytes), totals)?));
             }
             // An owner answers those in jobs.

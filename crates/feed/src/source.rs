@@ -1,7 +1,7 @@
 //! What the feed needs from the rest of the node.
 
 use bytes::Bytes;
-use instep_model::{DeviceId, Members, NodeIndex, Role, SpaceId};
+use instep_model::{DeviceId, Members, NodeIndex, Role, SpaceId, TypeName};
 use instep_store::{Offset, Store};
 use instep_wire::{Cut, End, PayloadKey, PayloadPart};
 
@@ -18,10 +18,21 @@ pub enum Standing {
     Ended(End),
 }
 
+/// The types of a space, the members first, each with where its last change ends.
+pub fn last_changes(store: &Store, space: SpaceId) -> Vec<(TypeName, Offset)> {
+    let members = TypeName::members();
+    let types = std::iter::once(&members).chain(store.types(space).map(|(ty, _)| ty));
+    types.map(|ty| (ty.clone(), store.summary(space, ty).changed)).collect()
+}
+
 /// The node, as the feed sees it in a visit. Offsets are into the node's own log.
 pub trait Source {
-    /// The store, whose index holds exactly the visible changes. Damage that the feed runs into shows there.
-    fn store(&self) -> &Store;
+    /// The store, for reading `space`, if the node may answer there. The index then holds exactly its visible changes.
+    /// Damage that the feed runs into shows in the store.
+    fn store(&self, space: SpaceId) -> Result<&Store, End>;
+
+    /// [`last_changes`]. A node tells this at any time, so that histories can begin while it is still starting.
+    fn last_changes(&self, space: SpaceId) -> Vec<(TypeName, Offset)>;
 
     /// This node.
     fn me(&self) -> NodeIndex;
@@ -38,8 +49,8 @@ pub trait Source {
     /// Whether `space` may be served, and if a `barrier` is named, whether that has passed. Asked often.
     fn standing(&mut self, space: SpaceId, barrier: Option<u64>) -> Standing;
 
-    /// A device's role, by the visible changes.
-    fn role(&mut self, space: SpaceId, device: &DeviceId) -> Option<Role>;
+    /// A device's role, by the visible changes, if the node may answer in `space`.
+    fn role(&mut self, space: SpaceId, device: &DeviceId) -> Result<Option<Role>, End>;
 
     /// The state of some devices in a space's membership, by the visible changes, if this node can tell.
     fn members(&mut self, _space: SpaceId, _devices: &[DeviceId]) -> Option<Members> {

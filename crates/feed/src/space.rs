@@ -6,8 +6,8 @@ use std::{
 };
 
 use instep_model::{SetHash, SpaceId, TypeName};
-use instep_store::{Offset, Store};
-use instep_wire::{Cut, Now, TypeState};
+use instep_store::Offset;
+use instep_wire::{Cut, End, Now, TypeState};
 
 use crate::{
     Recorder, Source,
@@ -64,12 +64,12 @@ impl Space {
     }
 
     /// On an owner, sees to it that the newest cut has all the changes shown so far.
-    pub fn take_cut(&mut self, source: &dyn Source, now: Now) {
-        let (store, offset) = (source.store(), source.frontier(self.id));
+    pub fn take_cut(&mut self, source: &dyn Source, now: Now) -> Result<(), End> {
+        let (store, offset) = (source.store(self.id)?, source.frontier(self.id));
         if self.unstated.is_empty()
             && self.cuts.newest().is_some_and(|last| last.taken_at + CUT_LIFE > now || last.offset >= offset)
         {
-            return;
+            return Ok(());
         }
         for place in self.unstated.drain(..) {
             let history = &mut self.types[place];
@@ -77,6 +77,7 @@ impl Space {
             history.note_state(TypeState { digest, trees });
         }
         self.cuts.push(offset, source.cut(self.id, offset), now);
+        Ok(())
     }
 
     /// On a relay, takes over a cut of the owner's. All types have their states there.
@@ -144,26 +145,25 @@ impl Spaces {
         self.spaces.get_mut(&id)
     }
 
-    pub fn follow(&mut self, store: &Store, id: SpaceId, now: Now) -> &mut Space {
-        let space = self.begin(store, id, now);
+    pub fn follow(&mut self, types: impl Fn(SpaceId) -> Vec<(TypeName, Offset)>, id: SpaceId, now: Now) -> &mut Space {
+        let space = self.begin(types, id, now);
         space.note_followed(now);
         space
     }
 
-    fn begin(&mut self, store: &Store, id: SpaceId, now: Now) -> &mut Space {
+    fn begin(&mut self, types: impl Fn(SpaceId) -> Vec<(TypeName, Offset)>, id: SpaceId, now: Now) -> &mut Space {
         self.spaces.entry(id).or_insert_with(|| {
             let mut space = Space::new(id, now);
-            let members = TypeName::members();
-            for ty in std::iter::once(&members).chain(store.types(id).map(|(ty, _)| ty)) {
-                space.history(ty, store.summary(id, ty).changed);
+            for (ty, changed) in types(id) {
+                space.history(&ty, changed);
             }
             self.untold.insert(id);
             space
         })
     }
 
-    pub fn begin_large(&mut self, store: &Store, now: Now) {
-        std::mem::take(&mut self.large).into_iter().for_each(|id| _ = self.begin(store, id, now));
+    pub fn begin_large(&mut self, types: impl Fn(SpaceId) -> Vec<(TypeName, Offset)>, now: Now) {
+        std::mem::take(&mut self.large).into_iter().for_each(|id| _ = self.begin(&types, id, now));
     }
 
     /// Has the node record the changes of exactly the spaces that are here. A visit ends with this.
@@ -218,7 +218,8 @@ impl Spaces {
     /// Takes a cut in each space that devices follow, if it has changed.
     pub fn take_cuts(&mut self, source: &dyn Source, now: Now) {
         for id in std::mem::take(&mut self.changed) {
-            self.get(id).into_iter().for_each(|space| space.take_cut(source, now));
+            // Where the node may not answer, the sessions are about to end.
+            _ = self.get(id).map(|space| space.take_cut(source, now));
         }
     }
 
@@ -265,12 +266,13 @@ fn shrink_by_age(histories: Vec<&mut &mut History>) {
 #[cfg(test)]
 mod tests {
     use instep_model::{ChangeId, DeviceId, Heads, Root};
-    use instep_store::{Config, Logged, Tip};
+    use instep_store::{Config, Logged, Store, Tip};
 
     use super::*;
     use crate::{
         Notice,
         history::{Detail, Tips},
+        last_changes,
         notice::LARGE_TYPE_TREES,
     };
 
@@ -282,7 +284,7 @@ mod tests {
             shown.entries.into_iter().for_each(|(id, ty, entry)| spaces.record(id, &ty, entry, Now::ZERO));
             spaces.large.extend(shown.large);
         }
-        spaces.begin_large(store, Now::ZERO);
+        spaces.begin_large(|id| last_changes(store, id), Now::ZERO);
     }
 
     /// A store with a large type, and a change to that.
@@ -315,7 +317,9 @@ mod tests {
         let (part, all) = (80_000..=100_000, 500_000..=600_000);
         for (followed, expected) in [(None, &part), (Some(&before_the_type), &part), (Some(&store), &all)] {
             let mut spaces = Spaces::default();
-            followed.into_iter().for_each(|store| _ = spaces.follow(store, logged.space, Now::ZERO));
+            followed
+                .into_iter()
+                .for_each(|store| _ = spaces.follow(|id| last_changes(store, id), logged.space, Now::ZERO));
             let recorder = &mut Recorder::default();
             (1..10_000).for_each(|end| show(&mut spaces, recorder, &store, &Logged { end, ..logged.clone() }));
             spaces.tidy(budget_bytes, LINGER / 2);
@@ -347,7 +351,7 @@ mod tests {
             let (mut spaces, mut recorder) = (Spaces::default(), Recorder::default());
             recorder.is_far_behind = is_far_behind;
             if is_followed {
-                spaces.follow(&store, space, Now::ZERO);
+                spaces.follow(|id| last_changes(&store, id), space, Now::ZERO);
             }
             [1, 2]
                 .into_iter()

@@ -71,7 +71,7 @@ impl Feed {
     /// Looks at the barriers, the relays and the timers.
     pub(crate) fn look_in(&mut self, source: &mut impl Source) {
         let now = self.now;
-        self.shared.spaces.begin_large(source.store(), now);
+        self.shared.spaces.begin_large(|space| source.last_changes(space), now);
         let origin = &mut Origin { node: source, mirrors: &mut self.mirrors };
         let is_decided = |space, barrier| origin.standing(space, Some(barrier)) != Standing::Waiting;
         for conn in self.waiting.take_decided(is_decided) {

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use instep_disk::SimDisk;
 use instep_feed::{Config, Feed, Notice, Recorder, Source, Standing};
-use instep_model::{ClusterMap, DeviceId, NodeIndex, NodeInfo, Role, SecretKey, Selection, SpaceId};
+use instep_model::{ClusterMap, DeviceId, NodeIndex, NodeInfo, Role, SecretKey, Selection, SpaceId, TypeName};
 use instep_store::{Offset, Store};
 use instep_wire::{ConnId, Cut, End, PayloadKey, PayloadPart, ToNode};
 
@@ -20,8 +20,12 @@ struct Node {
 }
 
 impl Source for Node {
-    fn store(&self) -> &Store {
-        &self.store
+    fn store(&self, _: SpaceId) -> Result<&Store, End> {
+        Ok(&self.store)
+    }
+
+    fn last_changes(&self, space: SpaceId) -> Vec<(TypeName, Offset)> {
+        instep_feed::last_changes(&self.store, space)
     }
 
     fn me(&self) -> NodeIndex {
@@ -45,8 +49,8 @@ impl Source for Node {
         self.standing.clone()
     }
 
-    fn role(&mut self, _: SpaceId, _: &DeviceId) -> Option<Role> {
-        None
+    fn role(&mut self, _: SpaceId, _: &DeviceId) -> Result<Option<Role>, End> {
+        Ok(None)
     }
 
     fn frontier(&self, _: SpaceId) -> Offset {

@@ -19,10 +19,12 @@ use bytes::Bytes;
 use gathering::{Gathered, Gathering};
 use instep_model::{ChangeId, DeviceId, Payload, SpaceId, TypeName};
 use instep_store::{Found, Offset, Result};
-use instep_wire::{ConnId, Now, Offered, PayloadKey, Record, Refusal, RequestId, ShortName, ToDevice, Verdict};
+use instep_wire::{ConnId, Now, Offered, PayloadKey, Record, Refusal, ShortName, Verdict};
 use uploads::{Parked, Uploads};
 
 use crate::{
+    Counters,
+    clearance::{Clearance, Rebuff},
     foresight::{Foresight, TURNS_AHEAD},
     incoming::{Offer, Part},
     log::{BATCH_BYTES, Basis, News, Plan},
@@ -77,6 +79,12 @@ struct Decided {
     rulings: Vec<Ruling>,
 }
 
+impl Decided {
+    fn withdraw(self, shared: &mut Shared, space: SpaceId) {
+        rebuff(shared, self.conn, space, self.rulings.iter().map(|it| (it.last, it.changes)), Rebuff::Unavailable);
+    }
+}
+
 #[derive(Default)]
 struct Load {
     /// The key at the other end of the connection.
@@ -117,7 +125,7 @@ impl Intake {
     pub fn offer(&mut self, shared: &mut Shared, peers: &mut Peers, conn: ConnId, sender: DeviceId, offer: Offer) {
         let Offer { space, signed, forged, bytes } = offer;
         shared.counters.offered += (signed.records.len() + forged.records.len()) as u64;
-        answer_all(shared, conn, space, &forged, Verdict::Refused(Refusal::Invalid));
+        rebuff_all(shared, conn, space, &forged, Rebuff::Invalid);
         let cost = weight(bytes, signed.records.len() + 1);
         self.enqueue(shared, peers, (conn, sender), space, Arc::new(signed), cost);
     }
@@ -132,20 +140,24 @@ impl Intake {
         } else {
             Gathered::NoRoom
         };
-        let verdict = match gathered {
-            Gathered::Some(changes) => {
-                return shared.to_devices.push((conn, ToDevice::Gathered { space, batch, changes }));
-            }
+        let why = match gathered {
+            Gathered::Some(changes) => return shared.replies.gathered(conn, space, batch, changes),
             Gathered::All(all) => {
-                shared.to_devices.push((conn, ToDevice::Gathered { space, batch, changes: batch.changes }));
+                shared.replies.gathered(conn, space, batch, batch.changes);
                 // Its records have their room already.
                 return self.enqueue(shared, peers, (conn, sender), space, all, weight(0, batch.changes as usize));
             }
-            Gathered::Saved => Verdict::Saved,
-            Gathered::Invalid => Verdict::Refused(Refusal::Invalid),
-            Gathered::NoRoom => Verdict::Unavailable,
+            Gathered::Saved => match Clearance::of(peers, shared, space) {
+                Some(cleared) => {
+                    let ruling = Ruling { last: batch.last, changes: batch.changes, verdict: Verdict::Saved };
+                    return answer(shared, cleared, conn, vec![ruling]);
+                }
+                None => Rebuff::Unavailable,
+            },
+            Gathered::Invalid => Rebuff::Invalid,
+            Gathered::NoRoom => Rebuff::Unavailable,
         };
-        answer(shared, conn, space, [Ruling { last: batch.last, changes: batch.changes, verdict }]);
+        rebuff(shared, conn, space, [(batch.last, batch.changes)], why);
     }
 
     /// Has an offer wait for its round, if there is room for its `cost`.
@@ -162,9 +174,9 @@ impl Intake {
         let has_room =
             load.waiting_bytes + cost <= CONN_WAITING_BYTES && self.total.waiting_bytes + cost <= WAITING_BYTES;
         if !is_owner_or_tells(shared, conn, space) {
-            return answer_all(shared, conn, space, &offered, Verdict::Unavailable);
+            return rebuff_all(shared, conn, space, &offered, Rebuff::Unavailable);
         } else if !has_room {
-            return answer_all(shared, conn, space, &offered, Verdict::Crowded);
+            return rebuff_all(shared, conn, space, &offered, Rebuff::Crowded);
         }
         load.waiting_bytes += cost;
         self.total.waiting_bytes += cost;
@@ -206,9 +218,9 @@ impl Intake {
                 (self.admitted, self.last_served) = (self.admitted + offered.records.len(), space);
                 self.total.waiting_bytes -= cost;
                 self.loads.entry(conn).and_modify(|load| load.waiting_bytes -= cost);
-                match round <= passed {
-                    true => self.log(shared, payloads, conn, space, (&offered, foresight), false),
-                    false => answer_all(shared, conn, space, &offered, Verdict::Unavailable),
+                match Clearance::of(peers, shared, space).filter(|_| round <= passed) {
+                    Some(cleared) => self.log(shared, payloads, conn, cleared, (&offered, foresight), false),
+                    None => rebuff_all(shared, conn, space, &offered, Rebuff::Unavailable),
                 }
             }
             look_ahead(shared, space, queue, share);
@@ -238,10 +250,11 @@ impl Intake {
         shared: &mut Shared,
         payloads: &mut Payloads,
         conn: ConnId,
-        space: SpaceId,
+        cleared: Clearance<'_>,
         (offered, foresight): (&Offered, Foresight),
         are_payloads_held: bool,
     ) {
+        let space = cleared.space();
         let (mut later, mut at_once, mut done) = (Vec::with_capacity(offered.batches().count()), Vec::new(), 0);
         let mut run = Run { space, start: shared.log.end(), records: std::mem::take(&mut self.run_buffer) };
         for batch in offered.batches() {
@@ -267,7 +280,7 @@ impl Intake {
         run.end(shared, false);
         run.records.shrink_to(2 * BATCH_BYTES);
         self.run_buffer = run.records;
-        answer(shared, conn, space, at_once);
+        answer(shared, cleared, conn, at_once);
         if !later.is_empty() {
             let decided = Decided { conn, after: shared.log.end(), rulings: later };
             self.decided.entry(space).or_default().push_back(decided);
@@ -349,14 +362,15 @@ impl Intake {
         key: &PayloadKey,
     ) {
         let place = shared.place(key.space);
-        if !peers.is_clear(shared, &place) || !payloads.files.has(key) {
+        let may_log = peers.is_clear(shared, &place) && payloads.files.has(key);
+        let Some(cleared) = Clearance::of(peers, shared, key.space).filter(|_| may_log) else {
             return self.abandon(shared, key, |_| true);
-        }
+        };
         let is_current = |link| peers.sinks(shared.me(), &place).any(|shipper| shipper.conn == link);
-        for Parked { conn, space, records, .. } in self.uploads.held(&mut payloads.fetcher, key, link, is_current) {
+        for Parked { conn, records, .. } in self.uploads.held(&mut payloads.fetcher, key, link, is_current) {
             let mut batch = Offered::default();
             batch.push(records);
-            self.log(shared, payloads, conn, space, (&batch, Foresight::default()), true);
+            self.log(shared, payloads, conn, cleared, (&batch, Foresight::default()), true);
         }
     }
 
@@ -387,14 +401,18 @@ impl Intake {
     }
 
     /// Gives the verdicts that have come true. The sessions must have been told of every visible change.
-    pub fn conclude(&mut self, shared: &mut Shared) {
+    pub fn conclude(&mut self, shared: &mut Shared, peers: &Peers) {
         self.decided.retain(|space, queue| {
+            let Some(cleared) = Clearance::of(peers, shared, *space) else {
+                queue.drain(..).for_each(|decided| decided.withdraw(shared, *space));
+                return false;
+            };
             let visible = shared.log.visible_to(*space);
             while let Some(decided) = queue.pop_front_if(|decided| decided.after <= visible) {
                 for &Ruling { last, changes, verdict } in &decided.rulings {
                     self.gathering.conclude(*space, last, changes, verdict);
                 }
-                answer(shared, decided.conn, *space, decided.rulings);
+                answer(shared, cleared, decided.conn, decided.rulings);
             }
             !queue.is_empty()
         });
@@ -403,11 +421,8 @@ impl Intake {
     /// Takes back the verdicts that wait in the chosen spaces, whose unsaved changes this node no longer watches.
     pub fn withdraw(&mut self, shared: &mut Shared, chosen: impl Fn(&Shared, SpaceId) -> bool) {
         let withdrawn: Vec<_> = self.decided.extract_if(.., |space, _| chosen(shared, *space)).collect();
-        for (space, decided) in
-            withdrawn.into_iter().flat_map(|(space, all)| all.into_iter().map(move |it| (space, it)))
-        {
-            let rulings = decided.rulings.into_iter().map(|ruling| Ruling { verdict: Verdict::Unavailable, ..ruling });
-            answer(shared, decided.conn, space, rulings);
+        for (space, queue) in withdrawn {
+            queue.into_iter().for_each(|decided| decided.withdraw(shared, space));
         }
     }
 
@@ -437,21 +452,18 @@ fn look_ahead(shared: &mut Shared, space: SpaceId, queue: &mut VecDeque<Waiting>
 /// others, and then gets the full answer.
 pub(crate) fn recall(
     shared: &mut Shared,
+    cleared: Clearance<'_>,
     conn: ConnId,
-    space: SpaceId,
-    request: RequestId,
     changes: &[(TypeName, Vec<ShortName>)],
 ) {
+    let (store, space) = (cleared.store(&shared.log), cleared.space());
     let saved = |ty, name: &ShortName| {
-        let Ok(Found::One(stub)) = shared.log.store.find_prefix(space, ty, name.tree()) else { return None };
+        let Ok(Found::One(stub)) = store.find_prefix(space, ty, name.tree()) else { return None };
         let first = stub.known.partition_point(|head| head.0[..8] < name.change()[..]);
         stub.known.get(first).filter(|head| head.0.starts_with(&name.change())).map(|head| (*head, Verdict::Saved))
     };
     let verdicts: Vec<_> = changes.iter().flat_map(|(ty, names)| names.iter().filter_map(|it| saved(ty, it))).collect();
-    if !verdicts.is_empty() {
-        shared.to_devices.push((conn, ToDevice::Verdicts { space, verdicts }));
-    }
-    shared.to_devices.push((conn, ToDevice::Recalled { space, request }));
+    shared.replies.vouch(cleared, conn, verdicts);
 }
 
 /// What has been logged of an offer, and not yet kept for shipping.
@@ -501,32 +513,42 @@ fn last_id(batch: &[Record]) -> ChangeId {
 fn is_owner_or_tells(shared: &mut Shared, conn: ConnId, space: SpaceId) -> bool {
     let is_owner = shared.place(space).is_owner(shared.me());
     if !is_owner {
-        shared.to_devices.push((conn, ToDevice::Map(shared.ledger.layout.map.clone())));
+        shared.replies.map(conn, shared.ledger.layout.map.clone());
     }
     is_owner
 }
 
 fn turn_away(shared: &mut Shared, batches: Vec<Parked>) {
     for Parked { conn, space, records, .. } in batches {
-        answer(shared, conn, space, [Ruling::on(&records, Verdict::Unavailable)]);
+        rebuff(shared, conn, space, [(last_id(&records), records.len() as u32)], Rebuff::Unavailable);
     }
 }
 
-pub(crate) fn answer_all(shared: &mut Shared, conn: ConnId, space: SpaceId, offered: &Offered, verdict: Verdict) {
-    answer(shared, conn, space, offered.batches().map(|batch| Ruling::on(batch, verdict)));
+pub(crate) fn rebuff_all(shared: &mut Shared, conn: ConnId, space: SpaceId, offered: &Offered, why: Rebuff) {
+    rebuff(shared, conn, space, offered.batches().map(|batch| (last_id(batch), batch.len() as u32)), why);
 }
 
-fn answer(shared: &mut Shared, conn: ConnId, space: SpaceId, rulings: impl IntoIterator<Item = Ruling>) {
-    let count = |Ruling { last, changes, verdict }| {
-        *match verdict {
-            Verdict::Saved => &mut shared.counters.saved,
-            Verdict::Refused(_) => &mut shared.counters.refused,
-            Verdict::ParentMissing | Verdict::Unavailable | Verdict::Crowded => &mut shared.counters.deferred,
-        } += u64::from(changes);
-        (last, verdict)
-    };
-    let verdicts: Vec<_> = rulings.into_iter().map(count).collect();
-    if !verdicts.is_empty() {
-        shared.to_devices.push((conn, ToDevice::Verdicts { space, verdicts }));
-    }
+/// Turns away batches, each given by its last change and its length.
+fn rebuff(
+    shared: &mut Shared,
+    conn: ConnId,
+    space: SpaceId,
+    batches: impl IntoIterator<Item = (ChangeId, u32)>,
+    why: Rebuff,
+) {
+    let counted = batches.into_iter().inspect(|(_, changes)| count(&mut shared.counters, why.into(), *changes));
+    shared.replies.rebuff(conn, space, counted.map(|(last, _)| last), why);
+}
+
+fn answer(shared: &mut Shared, cleared: Clearance<'_>, conn: ConnId, rulings: Vec<Ruling>) {
+    rulings.iter().for_each(|ruling| count(&mut shared.counters, ruling.verdict, ruling.changes));
+    shared.replies.vouch(cleared, conn, rulings.iter().map(|ruling| (ruling.last, ruling.verdict)).collect());
+}
+
+fn count(counters: &mut Counters, verdict: Verdict, changes: u32) {
+    *match verdict {
+        Verdict::Saved => &mut counters.saved,
+        Verdict::Refused(_) => &mut counters.refused,
+        Verdict::ParentMissing | Verdict::Unavailable | Verdict::Crowded => &mut counters.deferred,
+    } += u64::from(changes);
 }

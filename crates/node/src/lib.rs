@@ -9,6 +9,7 @@
 
 mod agreement;
 mod audit;
+mod clearance;
 mod copying;
 mod crew;
 mod damage;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use instep_feed::Feed;
 use instep_model::{ClusterMap, DeviceId, NodeIndex, SpaceId};
 use instep_store::Shown;
-use instep_wire::{ConnId, ToDevice};
+use instep_wire::ConnId;
 
 use crate::{
     AdminReply, AdminRequest, Counters, PeerStatus, Saver, SpaceStatus, Status,
@@ -149,7 +149,7 @@ impl Saver {
         };
         let reply = outcome.unwrap_or_else(AdminReply::Refused);
         // The reply goes with the next turn, which does not come if the ledger has failed.
-        self.shared.to_devices.push((conn, ToDevice::Admin(instep_wire::encode(&reply))));
+        self.shared.replies.admin(conn, instep_wire::encode(&reply));
         self.stirred = true;
     }
 

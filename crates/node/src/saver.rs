@@ -6,11 +6,12 @@ use instep_disk::{Disk, ForgivingDisk};
 use instep_feed::{Feed, Notice};
 use instep_model::DeviceId;
 use instep_payload::Files;
-use instep_wire::{ConnId, Now, PayloadMessage, Record, ToDevice, ToNode, Verdict};
+use instep_wire::{ConnId, Now, PayloadMessage, Record, ToNode};
 
 use crate::{
     Config, DialId, Error, Incoming, Output,
     audit::{self, Audit},
+    clearance::{Clearance, Rebuff},
     copying::{self, Giving, Taking},
     incoming::Frame,
     intake::{self, Intake},
@@ -135,17 +136,20 @@ impl Saver {
         match frame {
             Frame::Heartbeat => {}
             Frame::Offer(offer) if self.shared.is_closed_to(id, offer.space) => {
-                intake::answer_all(&mut self.shared, conn, offer.space, &offer.signed, Verdict::Unavailable);
+                intake::rebuff_all(&mut self.shared, conn, offer.space, &offer.signed, Rebuff::Unavailable);
             }
             Frame::Part(part) if self.shared.is_closed_to(id, part.space) => {
-                let verdicts = vec![(part.batch.last, Verdict::Unavailable)];
-                self.shared.to_devices.push((conn, ToDevice::Verdicts { space: part.space, verdicts }));
+                self.shared.replies.rebuff(conn, part.space, [part.batch.last], Rebuff::Unavailable);
             }
             Frame::Offer(offer) => self.intake.offer(&mut self.shared, &mut self.peers, conn, id, offer),
             Frame::Part(part) => self.intake.offer_part(&mut self.shared, &mut self.peers, conn, id, part),
             Frame::Device(ToNode::Recall { space, request, changes }) => {
-                let changes = if self.shared.is_closed_to(id, space) { &[][..] } else { &changes };
-                intake::recall(&mut self.shared, conn, space, request, changes);
+                if !self.shared.is_closed_to(id, space)
+                    && let Some(cleared) = Clearance::of(&self.peers, &self.shared, space)
+                {
+                    intake::recall(&mut self.shared, cleared, conn, &changes);
+                }
+                self.shared.replies.recalled(conn, space, request);
             }
             Frame::Device(ToNode::Admin(request)) => {
                 self.serving.requests.push((conn, id, request));

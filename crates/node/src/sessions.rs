@@ -10,12 +10,14 @@ use std::{
 
 use bytes::Bytes;
 use instep_feed::{Recorder, Source, Standing};
-use instep_model::{DeviceId, Members, Role, SpaceId};
+use instep_model::{DeviceId, Members, Role, SpaceId, TypeName};
 use instep_payload::Files;
 use instep_store::{Offset, Store};
 use instep_wire::{Cut, End, Now, PayloadKey, PayloadMessage, PayloadPart};
 
 use crate::{
+    clearance::Clearance,
+    log::Membership,
     peers::{Peers, Round},
     shared::Shared,
 };
@@ -112,11 +114,23 @@ impl Served<'_> {
         self.barriers.spaces.entry(space).and_modify(|barrier| barrier.least = round);
         has_passed
     }
+
+    fn membership(&mut self, space: SpaceId) -> Result<&Membership, End> {
+        clearance(self.peers, self.shared, space)?.members(&mut self.shared.log).map_err(|_| End::Unavailable)
+    }
+}
+
+fn clearance<'a>(peers: &'a Peers, shared: &Shared, space: SpaceId) -> Result<Clearance<'a>, End> {
+    Clearance::of(peers, shared, space).ok_or(End::Unavailable)
 }
 
 impl Source for Served<'_> {
-    fn store(&self) -> &Store {
-        &self.shared.log.store
+    fn store(&self, space: SpaceId) -> Result<&Store, End> {
+        Ok(clearance(self.peers, self.shared, space)?.store(&self.shared.log))
+    }
+
+    fn last_changes(&self, space: SpaceId) -> Vec<(TypeName, Offset)> {
+        instep_feed::last_changes(&self.shared.log.store, space)
     }
 
     fn me(&self) -> instep_model::NodeIndex {
@@ -155,20 +169,19 @@ impl Source for Served<'_> {
         if round.is_some_and(|round| round.max(barrier.least) > barrier.passed) {
             return if barrier.hopeless { unavailable } else { Standing::Waiting };
         }
-        let is_whole = self.peers.is_whole(self.shared.me(), &place);
         // Members that cannot be read must not pass for no members.
-        match now < barrier.passed_at + STALE && is_whole && self.shared.log.members(space).is_ok() {
+        match now < barrier.passed_at + STALE && self.membership(space).is_ok() {
             true => Standing::Ready,
             false => unavailable,
         }
     }
 
-    fn role(&mut self, space: SpaceId, device: &DeviceId) -> Option<Role> {
-        self.shared.log.members(space).ok()?.saved.role(device)
+    fn role(&mut self, space: SpaceId, device: &DeviceId) -> Result<Option<Role>, End> {
+        Ok(self.membership(space)?.saved.role(device))
     }
 
     fn members(&mut self, space: SpaceId, devices: &[DeviceId]) -> Option<Members> {
-        Some(self.shared.log.members(space).ok()?.saved.excerpt(devices))
+        Some(self.membership(space).ok()?.saved.excerpt(devices))
     }
 
     fn frontier(&self, space: SpaceId) -> Offset {
@@ -184,6 +197,7 @@ impl Source for Served<'_> {
     }
 
     fn payload_part(&mut self, key: &PayloadKey, part: PayloadPart) -> Option<Bytes> {
+        clearance(self.peers, self.shared, key.space).ok()?;
         match self.files.serve(0, key, part) {
             PayloadMessage::Part { bytes, .. } => Some(bytes),
             _ => None,

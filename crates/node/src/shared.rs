@@ -5,10 +5,11 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use instep_model::{DeviceId, NodeIndex, SpaceId};
 use instep_store::Offset;
-use instep_wire::{BootId, ConnId, Now, Position, ToDevice};
+use instep_wire::{BootId, ConnId, Now, Position};
 
 use crate::{
     Config, Counters, Error, Output,
+    clearance::Replies,
     foresight::Scouts,
     layout::{Placement, Placements},
     ledger::{Ledger, LedgerFile},
@@ -31,8 +32,7 @@ pub(crate) struct Shared {
     pub counters: Counters,
     pub disk_bytes: u64,
     pub outputs: VecDeque<Output>,
-    /// Messages for devices, which go out by way of their sessions.
-    pub to_devices: Vec<(ConnId, ToDevice)>,
+    pub replies: Replies,
     /// Some part stopped short so as not to hold up the others, and wants another turn at once.
     pub busy: bool,
     /// Set once the log is known to be damaged: when to set it apart at the latest.

@@ -74,7 +74,7 @@ fn try_open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result
         counters: Counters::default(),
         disk_bytes: 0,
         outputs: Default::default(),
-        to_devices: Vec::new(),
+        replies: Default::default(),
         busy: true,
         set_apart_by: None,
         salvaged: Salvaged::All,

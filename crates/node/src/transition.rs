@@ -10,6 +10,7 @@ use instep_model::{DeviceId, NodeIndex, SpaceId};
 use crate::{
     Saver, Transition,
     agreement::Agreement,
+    clearance::Clearance,
     layout::{Lane, Layout, Phase},
     message::{Message, View},
     peers::{Follower, LINKS_UP},
@@ -253,7 +254,12 @@ impl Saver {
         if !in_step {
             self.turn_devices_away();
         }
-        self.end_sessions(dropped.iter().copied());
+        // With new co-owners it may have to read again, and meanwhile indexes what may not be saved.
+        let is_unclear = |space: &SpaceId| {
+            self.shared.peek_place(*space).is_owner(me) && Clearance::of(&self.peers, &self.shared, *space).is_none()
+        };
+        let unclear: Vec<_> = self.shared.log.spaces().into_iter().filter(is_unclear).collect();
+        self.end_sessions(dropped.iter().copied().chain(unclear));
         dropped.into_iter().for_each(|space| self.drop_space(space));
         self.shared.busy = true;
     }

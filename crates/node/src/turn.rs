@@ -9,7 +9,7 @@ use std::{
 use instep_disk::Ticket;
 use instep_feed::Notice;
 use instep_payload::{Output as Fetch, Setback};
-use instep_wire::{ConnId, Now, PayloadKey, ToDevice};
+use instep_wire::{ConnId, Now, PayloadKey};
 
 use crate::{
     Error, Output, Saver, audit, layout::Lane, ledger::Ledger, log::Revealed, message::Message, peers::HEARTBEAT,
@@ -97,7 +97,7 @@ impl Saver {
         self.sync_log();
         self.peers.send_out(&mut self.shared, self.barriers.are_awaited());
         self.reveal();
-        self.intake.conclude(&mut self.shared);
+        self.intake.conclude(&mut self.shared, &self.peers);
 
         self.move_copies(beat);
         self.move_payloads();
@@ -109,7 +109,7 @@ impl Saver {
         self.advance_transition();
 
         let passed = self.barriers.advance(&mut self.shared, &self.peers, beat);
-        for (conn, message) in std::mem::take(&mut self.shared.to_devices) {
+        for (conn, message) in self.shared.replies.take() {
             self.tell(Notice::Send(conn, message.into()));
         }
         if passed || beat {
@@ -222,7 +222,7 @@ impl Saver {
         while let Some(output) = payloads.fetcher.poll(shared.now) {
             match output {
                 Fetch::Send { conn, message } if self.devices.contains_key(&conn) => {
-                    shared.to_devices.push((conn, ToDevice::Payload(message)));
+                    shared.replies.ask_for_payload(conn, message);
                 }
                 Fetch::Send { conn, message } => shared.send(conn, &Message::Payload(message)),
                 Fetch::Job(job) => shared.outputs.push_back(Output::Job(job)),

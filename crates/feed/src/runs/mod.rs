@@ -144,9 +144,9 @@ impl Runs {
             _ if entries.iter().map(Entry::content_bytes).sum::<usize>() > FEW_CONTENT_BYTES => return Ok(None),
             _ => {
                 // A read here tells the store of any damage.
-                let store = visit.origin()?.node.store();
+                let store = visit.origin()?.node.store(history.space).ok();
                 content::encode(&entries, key, instep_wire::Effort::Quick, |entry, start| {
-                    store.read_change(history.space, &history.ty, entry.tree, start).ok()
+                    store?.read_change(history.space, &history.ty, entry.tree, start).ok()
                 })
             }
         };
@@ -183,9 +183,9 @@ impl Runs {
 }
 
 /// The work of making the run for `key`, for any thread.
-pub(crate) fn plan(key: Key, history: &History, store: &Store) -> impl FnOnce() -> Run + Send + use<> {
+pub(crate) fn plan(key: Key, history: &History, store: Option<&Store>) -> impl FnOnce() -> Run + Send + use<> {
     let (entries, state) = (history.excerpt(key.from, key.to), history.state_at(key.to));
-    let (ty, log) = (history.ty.clone(), store.durable_log());
+    let (ty, log) = (history.ty.clone(), store.map(Store::durable_log));
     move || match key.form {
         Form::Heads(slice) => heads::encode(&entries, slice, state, key.piece_bytes),
         _ => {
@@ -193,7 +193,7 @@ pub(crate) fn plan(key: Key, history: &History, store: &Store) -> impl FnOnce() 
             let effort = if entries.is_a_chunk() { instep_wire::Effort::Thorough } else { instep_wire::Effort::Quick };
             content::encode(&entries, &key, effort, |entry, start| {
                 let tip = instep_store::Tip { last: Some(start), ..Default::default() };
-                log.history(key.space, &ty, entry.tree, &tip).next()?.ok()
+                log.as_ref()?.history(key.space, &ty, entry.tree, &tip).next()?.ok()
             })
         }
     }
@@ -226,7 +226,7 @@ impl Feed {
             };
             match history.filter(is_whole) {
                 Some(history) => {
-                    let work = plan(key.clone(), history, source.store());
+                    let work = plan(key.clone(), history, source.store(key.space).ok());
                     self.shared.runs.jobs.start((key, waiters), self.now, work);
                 }
                 None => self.turn_away(waiters),

@@ -98,7 +98,8 @@ impl Session {
 
     /// Checks that the device is a member. A relay, which is a node of the cluster, needs no role.
     pub fn admit(&self, origin: &mut Origin<'_>, device: Option<DeviceId>) -> Result<(), End> {
-        if device.is_none_or(|device| origin.is_member(self.space, &device)) { Ok(()) } else { Err(End::NotAMember) }
+        let Some(device) = device else { return Ok(()) };
+        if origin.is_member(self.space, &device)? { Ok(()) } else { Err(End::NotAMember) }
     }
 
     /// Gives `Started`, unless it has to wait for samples, or for histories to be rebuilt.
@@ -109,7 +110,7 @@ impl Session {
         conn: ConnId,
         now: Now,
     ) -> Result<Vec<ToDevice>, End> {
-        let space = spaces.follow(origin.node.store(), self.space, now);
+        let space = spaces.follow(|space| origin.node.last_changes(space), self.space, now);
         let cursors = self.opening.iter().flat_map(|(cursors, _)| cursors);
         let mut reaches = Vec::new();
         for (place, cursor) in cursors.filter_map(|(ty, cursor)| Some((space.place(ty)?, cursor))) {

@@ -11,6 +11,7 @@ use instep_wire::{BootId, ConnId, Now};
 use super::{Note, OF_STORE, Want, parcels::Parcels, window::Window};
 use crate::{
     Output,
+    clearance::Clearance,
     message::Message,
     peers::{HEARTBEAT, Peers, SILENCE},
     shared::Shared,
@@ -171,7 +172,11 @@ impl Gift {
             }
         }
         shared.outputs.extend(jobs.into_iter().map(Output::Job));
-        if let Some(cuts) = export.cuts().filter(|_| self.parcels.is_idle()) {
+        // A new owner takes all of a copy as saved.
+        let is_saved = |space| self.paced_until.is_none() || Clearance::of(peers, shared, space).is_some();
+        if let Some(cuts) = export.cuts().filter(|_| self.parcels.is_idle())
+            && cuts.iter().all(|(space, _)| is_saved(*space))
+        {
             let covers = cuts.iter().map(|(space, cut)| (*space, peers.covered_by_copy(shared, *space, *cut)));
             let done = Message::Copy(Note::Done(covers.collect())).frame();
             shared.send_frame(conn, done.clone());

@@ -316,7 +316,9 @@ impl Peers {
         if shared.salvaged == Salvaged::NotYet && !self.followers.get(&lane).is_some_and(Follower::has_kept_its_data) {
             return;
         }
-        let Some(after) = self.shippers.get(&lane).map(|shipper| shipper.limit(shared)) else { return };
+        self.hold_back_copies(shared);
+        let shipper = self.shippers.get(&lane).filter(|shipper| lane.1 != Lane::Copy || !shipper.is_held_back);
+        let Some(after) = shipper.map(|shipper| shipper.limit(shared)) else { return };
         let covers = match lane.1 {
             Lane::Copy => self.covers(after).chain([shared.position(after)]).collect(),
 
@@ -387,6 +389,7 @@ impl Peers {
 
     /// Ships what has been logged, and sends the turn's `Ping`. It is in a `hurry` if a reader waits for all of the log.
     pub fn send_out(&mut self, shared: &mut Shared, hurry: bool) {
+        self.hold_back_copies(shared);
         let (spared, mut failed) = (self.watch_rounds(shared), Vec::new());
         for shipper in self.shippers.values_mut() {
             let outcome = shipper.pump(shared, &self.followers, &spared, hurry);
@@ -409,6 +412,19 @@ impl Peers {
         }
         if heartbeat {
             self.heartbeat_at = shared.now + HEARTBEAT;
+        }
+    }
+
+    /// A new owner takes all that it is sent as saved, so it gets nothing while some space of its lane is not whole here.
+    fn hold_back_copies(&mut self, shared: &Shared) {
+        if shared.ledger.layout.extra_lane() != Some(Lane::Copy) {
+            return;
+        }
+        let spaces = if self.is_all_whole() { BTreeSet::new() } else { shared.log.spaces() };
+        let places = spaces.into_iter().map(|space| shared.peek_place(space));
+        let doubted: Vec<_> = places.filter(|place| !self.is_whole(shared.me(), place)).collect();
+        for ((peer, _), shipper) in &mut self.shippers {
+            shipper.is_held_back = doubted.iter().any(|place| place.lane(*peer, shared.me()) == Some(Lane::Copy));
         }
     }
 

@@ -52,6 +52,8 @@ pub(crate) struct Shipper {
     pub acked: Offset,
     /// The third owners of the spaces in which that does not count.
     pub barred: Vec<NodeIndex>,
+    /// On [`Lane::Copy`]: whether the index cannot yet be trusted to tell what is saved.
+    pub is_held_back: bool,
     /// Times the acknowledgements of changes.
     pub acks: Stopwatch,
     spoke: Now,
@@ -100,6 +102,7 @@ impl Shipper {
             takes_digests: follow.absorbed.iter().any(|position| position.node == follower),
             acked: 0,
             barred: Vec::new(),
+            is_held_back: true,
             acks: Stopwatch::default(),
             shipped_at: shared.now,
             spoke: shared.now,
@@ -128,7 +131,11 @@ impl Shipper {
 
     /// How far the stream may go. A copy takes saved changes only, so the follower can index them at once.
     pub fn limit(&self, shared: &Shared) -> Offset {
-        if self.need.lane == Lane::Copy { shared.log.all_visible_to() } else { shared.log.end() }
+        match self.need.lane {
+            Lane::Copy if self.is_held_back => self.next,
+            Lane::Copy => shared.log.all_visible_to(),
+            Lane::Kept | Lane::Moving => shared.log.end(),
+        }
     }
 
     pub fn acknowledged(&mut self, upto: Offset, barred: Vec<NodeIndex>, now: Now) {
