@@ -3,6 +3,7 @@
 use std::{
     io::Write,
     path::Path,
+    sync::Arc,
     thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
@@ -10,39 +11,54 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use instep_device::{Content, Device, Options, Query, Space, State, TreeId, TypeName, types};
 
-use crate::meters::{Timings, Usage, disk_bytes};
+use instep_net::Rerouted;
+use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 
-pub const BUSY_SPACE: &str = "north";
+use crate::{
+    Stage,
+    meters::{Timings, Usage, disk_bytes},
+};
+
+const BUSY_SPACE: &str = "north";
 pub const QUIET_SPACE: &str = "quiet";
-const USUAL_TYPES: [&str; 3] = ["work_order", "checklist", "sign_off"];
-const ADDED_TYPE: &str = "parts_usage";
-const PATIENCE: Duration = Duration::from_secs(600);
+pub const USUAL_TYPES: [&str; 3] = ["work_order", "checklist", "sign_off"];
+pub const ADDED_TYPE: &str = "parts_usage";
+pub const PATIENCE: Duration = Duration::from_secs(600);
+/// What a catch-up has put off is counted for this long after it.
+const AFTERMATH: Duration = Duration::from_secs(2);
 const READ_GAP: Duration = Duration::from_millis(2);
 const WRITE_GAP: Duration = Duration::from_millis(20);
 const SCREEN_GAP: Duration = Duration::from_millis(250);
 const WRITES_PER_THREAD: usize = 1000;
-/// At the headline rate, a little longer than from one merge of all stubs to the next.
-const CYCLE_S: u64 = 450;
+const CYCLE_S: u64 = 900;
 const BATCH: usize = 20_000;
 
-pub fn run(stage: &str, folder: &Path) -> Result<()> {
-    if stage == "compare" {
+/// Each of `routes` is a node's address, `=`, and the address to dial for it.
+pub fn run(stage: Stage, folder: &Path, routes: &[String]) -> Result<()> {
+    if stage == Stage::Compare {
         Device::open_with(folder, Options { offline: true, ..Options::default() })?.forget_cursors()?;
     }
+    if matches!(stage, Stage::Slow20 | Stage::Slow200) {
+        let mut one = CpuSet::new();
+        one.set(sched_getcpu());
+        sched_setaffinity(None, &one)?;
+    }
+    let routes = routes.iter().filter_map(|route| route.split_once('='));
+    let dialer = Rerouted(routes.map(|(node, proxy)| (node.into(), proxy.into())).collect());
     let opened = Instant::now();
-    let device = Device::open_with(folder, Options { offline: stage == "disk", ..Options::default() })?;
+    let device = Device::open_with(folder, Options { dialer: Some(Arc::new(dialer)), ..Options::default() })?;
     let busy = || device.space(device.space_id(BUSY_SPACE));
     match stage {
-        "join" => join(&device)?,
-        "in-step" => in_step(&device, &busy()?, folder)?,
-        "cycle" => cycle(&busy()?, folder)?,
-        "catch-up" | "compare" => catch_up(stage, &busy()?, opened)?,
-        "widen" => widen(&device, &busy()?, folder)?,
-        "disk" => disk(&busy()?, folder)?,
-        "batch" => batch(&device)?,
-        "writers" => writers(&device)?,
-        "idle" => idle(&device)?,
-        _ => bail!("there is no stage {stage:?}"),
+        Stage::Join => join(&device)?,
+        Stage::InStep => in_step(&device, &busy()?, folder)?,
+        Stage::Cycle => cycle(&busy()?, folder)?,
+        Stage::CatchUp | Stage::Compare => catch_up_and_read(stage, &busy()?, opened)?,
+        Stage::Link20 | Stage::Slow20 | Stage::Slow200 => catch_up(stage, &busy()?)?,
+        Stage::Widen => widen(&device, &busy()?, folder)?,
+        Stage::Batch => batch(&device)?,
+        Stage::Writers => writers(&device)?,
+        Stage::Idle => idle(&device)?,
+        Stage::Away | Stage::AwayMany => bail!("the tablet has no part in being away"),
     }
     std::process::exit(0)
 }
@@ -62,13 +78,13 @@ fn join(device: &Device) -> Result<()> {
 
 fn in_step(device: &Device, space: &Space, folder: &Path) -> Result<()> {
     space.sync(PATIENCE)?;
-    let objects = sample(space)?;
+    thread::sleep(AFTERMATH);
     let usage = Usage::now(space)?;
-    let reads = time_reads(space, &objects, lasting(90))?;
-    println!("in step: {}\n  reads: {reads}", usage.since(space)?);
-
-    println!("  writes: {}", time_writes(&quiet(device)?, lasting(15))?);
-    println!("  a bare fsync: {}", time_fsyncs(folder, lasting(15))?);
+    thread::sleep(Duration::from_secs(30));
+    println!("in step: {}", usage.since(space)?);
+    println!("  reads: {}", time_reads(space, &sample(space)?, lasting(15))?);
+    println!("  writes: {}", time_writes(&quiet(device)?, lasting(10))?);
+    println!("  a bare fsync: {}", time_fsyncs(folder, lasting(5))?);
     Ok(space.sync(PATIENCE)?)
 }
 
@@ -81,21 +97,30 @@ fn cycle(space: &Space, folder: &Path) -> Result<()> {
         sizes.extend(disk_bytes(folder).ok());
         thread::sleep(SCREEN_GAP);
     }
-    println!("a second tablet, in step for long: {}", usage.since(space)?);
+    println!("in step for long: {}", usage.since(space)?);
     sizes.sort_unstable();
     let mb = |percent: usize| sizes[(sizes.len() - 1) * percent / 100] as f64 / 1e6;
     println!("  its disk over that time: least {:.0} MB, p99 {:.0} MB, most {:.0} MB", mb(0), mb(99), mb(100));
     disk(space, folder)
 }
 
-fn catch_up(stage: &str, space: &Space, opened: Instant) -> Result<()> {
+fn catch_up(stage: Stage, space: &Space) -> Result<()> {
+    let usage = Usage::now(space)?;
+    space.sync(PATIENCE)?;
+    println!("{}: {}", stage.name(), usage.since(space)?);
+    thread::sleep(AFTERMATH);
+    println!("  with what it put off: {}", usage.since(space)?);
+    Ok(())
+}
+
+fn catch_up_and_read(stage: Stage, space: &Space, opened: Instant) -> Result<()> {
     let usage = Usage::now(space)?;
     space.get(any_object(space)?)?;
-    println!("open after a crash and read one object: {:.0} ms", opened.elapsed().as_secs_f64() * 1e3);
+    println!("open and read one object: {:.0} ms", opened.elapsed().as_secs_f64() * 1e3);
     let syncing = in_background(space, |space| space.sync(PATIENCE));
     let reads = time_reads(space, &sample(space)?, || syncing.is_finished())?;
     outcome(syncing)?;
-    println!("{stage}: {}\n  reads: {reads}", usage.since(space)?);
+    println!("{}: {}\n  reads: {reads}", stage.name(), usage.since(space)?);
     Ok(())
 }
 
@@ -115,7 +140,7 @@ fn widen(device: &Device, space: &Space, folder: &Path) -> Result<()> {
     outcome(sync)?;
     println!("widen by {pending} objects: {}\n  reads: {}\n  writes: {}", usage.since(space)?, reads?, writes?);
     println!("  a bare fsync meanwhile: {}", fsyncs?);
-    Ok(())
+    disk(space, folder)
 }
 
 /// Counts as the floor in bytes does: 100 for each tree's entry, and its payload plus 150 for each change held.

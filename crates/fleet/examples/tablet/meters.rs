@@ -38,11 +38,13 @@ impl Usage {
         let now = Self::now(space)?;
         let (seconds, cpu) = ((now.at - self.at).as_secs_f64(), now.cpu.saturating_sub(self.cpu).as_secs_f64());
         let received = (now.received_bytes - self.received_bytes) as f64;
+        let flash_mb = (now.flash_bytes - self.flash_bytes) as f64 / 1e6;
         Ok(format!(
-            "{seconds:.2} s, CPU {cpu:.2} s ({:.1}% of a core), received {:.1} MB, flash {:.2}x that, peak memory {:.1} MB",
+            "{seconds:.2} s, CPU {cpu:.2} s ({:.1}% of a core), received {:.1} MB, flash {:.1} MB ({:.2} MB/s), peak memory {:.1} MB",
             100.0 * cpu / seconds,
             received / 1e6,
-            (now.flash_bytes - self.flash_bytes) as f64 / received,
+            flash_mb,
+            flash_mb / seconds,
             kernel_count("status", "VmHWM:")? as f64 * 1024.0 / 1e6,
         ))
     }

@@ -1,0 +1,198 @@
+//! What the main job's space costs one tablet, on Linux: time, CPU, memory, flash, disk and the time of local calls.
+//!
+//! ```text
+//! cargo build --release && cargo run --release -p instep-fleet --example tablet -- [--keep DIR] [STAGE...]
+//! ```
+//!
+//! The space is filled once, and one tablet follows it. Each stage that measures runs in a process of its own, on a copy
+//! of that tablet, so it can be repeated on the same input. With `--keep`, so can a later build.
+
+mod meters;
+mod site;
+mod stages;
+mod writer;
+
+use std::{
+    env,
+    path::{Path, PathBuf},
+    process::{Child, Command},
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use clap::{Parser, ValueEnum};
+use instep_fleet::cluster::remove_folder;
+use rustix::{
+    process::{Pid, Signal, kill_process},
+    thread::sched_getaffinity,
+};
+use tempfile::TempDir;
+
+use self::site::Site;
+
+const AWAY: Duration = Duration::from_secs(60);
+/// As many as write in `headline-json.toml`.
+const FEW_AUTHORS: usize = 32;
+const MANY_AUTHORS: usize = 2000;
+/// A tablet on a quarter of a core runs for this long at a time.
+const TURN: Duration = Duration::from_millis(2);
+
+#[derive(Parser)]
+struct Arguments {
+    /// Keep the nodes' data and the tablet in this folder, and use what it has.
+    #[arg(long, value_name = "DIR")]
+    keep: Option<PathBuf>,
+    /// Where the measured copies go. Flash is counted only on a real disk [default: beside this program]
+    #[arg(long, value_name = "DIR")]
+    disk: Option<PathBuf>,
+    /// How often to repeat each catch-up.
+    #[arg(long, default_value_t = 3)]
+    runs: usize,
+    /// A command to run each stage under, such as "perf record -g".
+    #[arg(long, value_name = "COMMAND")]
+    under: Option<String>,
+    /// Be the tablet in this folder, for one stage.
+    #[arg(long, hide = true)]
+    tablet: Option<PathBuf>,
+    /// A node's address, and the one to dial for it.
+    #[arg(long, hide = true)]
+    route: Vec<String>,
+    /// What to do, in order [default: all]
+    stages: Vec<Stage>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
+enum Stage {
+    /// An empty tablet joins.
+    Join,
+    /// The tablet gets in step, and then misses 60 s of changes by 32 authors.
+    Away,
+    /// The same with 2,000 authors.
+    AwayMany,
+    /// It catches up on an unshaped link, while its app reads.
+    CatchUp,
+    /// The same with no cursor.
+    Compare,
+    /// It catches up at 20 Mbit/s and 60 ms.
+    Link20,
+    /// The same on a quarter of one core.
+    Slow20,
+    /// The same at 200 Mbit/s.
+    Slow200,
+    /// It stays in step for 30 s with no local calls, and then beside reads and writes.
+    InStep,
+    /// It stays in step for 15 minutes, which has at least one of the index's large merges.
+    Cycle,
+    /// It selects one more type.
+    Widen,
+    /// Traffic in a space where nothing happens.
+    Idle,
+    /// Local writes from many threads.
+    Writers,
+    /// One long batch.
+    Batch,
+}
+
+const ALL: &[Stage] = {
+    use Stage::*;
+    &[
+        Join, Away, CatchUp, Compare, Link20, Slow20, Slow200, AwayMany, Link20, Slow20, Slow200, InStep, Widen, Idle,
+        Writers, Batch, Cycle,
+    ]
+};
+
+fn main() -> Result<()> {
+    let arguments = Arguments::parse();
+    if let (Some(folder), &[stage]) = (&arguments.tablet, &arguments.stages[..]) {
+        return stages::run(stage, folder, &arguments.route);
+    }
+    let (scratch, own) = (TempDir::new()?, env::current_exe()?);
+    let copies = TempDir::new_in(arguments.disk.as_deref().or(own.parent()).context("no folder for the copies")?)?;
+    let site = Site::start(arguments.keep.as_deref().unwrap_or(scratch.path()))?;
+    let bench = Bench { site, copy: copies.path().join("tablet"), arguments: &arguments };
+    let stages = if arguments.stages.is_empty() { ALL } else { &arguments.stages };
+    stages.iter().try_for_each(|stage| bench.play(*stage))
+}
+
+struct Bench<'a> {
+    site: Site,
+    copy: PathBuf,
+    arguments: &'a Arguments,
+}
+
+impl Bench<'_> {
+    fn play(&self, stage: Stage) -> Result<()> {
+        let site = &self.site;
+        let repeat = |mbit_s| (0..self.arguments.runs).try_for_each(|_| self.measure(stage, mbit_s));
+        match stage {
+            Stage::Away | Stage::AwayMany => {
+                let authors = if stage == Stage::Away { FEW_AUTHORS } else { MANY_AUTHORS };
+                println!("away for {} s, while {authors} authors write", AWAY.as_secs());
+                site.writer(authors)?.write(AWAY)
+            }
+            Stage::CatchUp | Stage::Compare => repeat(None),
+            Stage::Link20 | Stage::Slow20 => repeat(Some(20.0)),
+            Stage::Slow200 => repeat(Some(200.0)),
+            Stage::InStep | Stage::Cycle | Stage::Widen => {
+                let mut writer = site.writer(FEW_AUTHORS)?;
+                thread::scope(|scope| {
+                    let measuring = scope.spawn(|| self.measure(stage, None));
+                    writer.write_until(|| measuring.is_finished())?;
+                    measuring.join().ok().context("a thread panicked")?
+                })
+            }
+            Stage::Join | Stage::Idle | Stage::Writers | Stage::Batch => self.measure(stage, None),
+        }
+    }
+
+    /// Runs a stage in a process of its own, on a link of this rate if there is one.
+    fn measure(&self, stage: Stage, mbit_s: Option<f64>) -> Result<()> {
+        remove_folder(&self.copy)?;
+        match stage {
+            Stage::Join | Stage::Idle | Stage::Writers | Stage::Batch => self.site.new_tablet(&self.copy)?,
+            _ => self.site.copy_tablet(&self.copy)?,
+        }
+        let mut command = self.command(stage, &self.copy)?;
+        if let Some(mbit_s) = mbit_s {
+            command.args(self.site.shaped_routes(mbit_s)?.iter().flat_map(|route| ["--route", route]));
+        }
+        let mut child = command.spawn()?;
+        if matches!(stage, Stage::Slow20 | Stage::Slow200) {
+            hold_to_a_quarter(&mut child)?;
+        }
+        ensure!(child.wait()?.success(), "{} failed", stage.name());
+        Ok(())
+    }
+
+    fn command(&self, stage: Stage, folder: &Path) -> Result<Command> {
+        let mut words: Vec<PathBuf> =
+            self.arguments.under.iter().flat_map(|under| under.split_whitespace()).map(Into::into).collect();
+        words.push(env::current_exe()?);
+        let mut command = Command::new(&words[0]);
+        command.args(&words[1..]).arg("--tablet").arg(folder).arg(stage.name());
+        Ok(command)
+    }
+}
+
+impl Stage {
+    fn name(self) -> String {
+        self.to_possible_value().expect("no stage is hidden").get_name().into()
+    }
+}
+
+/// Stops the process for three times as long as it has run, until it ends. It ties itself to one processor.
+/// Unlike a quota, that saves up no time that it leaves unused, just as a slow core does not.
+fn hold_to_a_quarter(child: &mut Child) -> Result<()> {
+    ensure!(sched_getaffinity(None)?.count() > 1, "holding a tablet back takes a second processor");
+    let (pid, began, mut run) = (Pid::from_child(child), Instant::now(), Duration::ZERO);
+    while child.try_wait()?.is_none() {
+        let resumed = Instant::now();
+        kill_process(pid, Signal::CONT)?;
+        thread::sleep(TURN);
+        kill_process(pid, Signal::STOP)?;
+        run += resumed.elapsed();
+        thread::sleep((4 * run).saturating_sub(began.elapsed()));
+    }
+    Ok(())
+}
