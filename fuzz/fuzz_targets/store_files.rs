@@ -6,7 +6,7 @@ use std::{fs, path::Path, sync::LazyLock};
 
 use instep_disk::SimDisk;
 use instep_model::Prefix;
-use instep_store::{Config, Store, verify};
+use instep_store::{Config, Side, Store, StoreOf, device, verify};
 
 static FIXTURES: LazyLock<[SimDisk; 2]> = LazyLock::new(|| {
     ["node", "device"].map(|layout| {
@@ -29,6 +29,16 @@ fn load(from: &Path, path: &str, disk: &SimDisk) {
     }
 }
 
+fn read_all<S: Side>(store: &StoreOf<S>) {
+    for (space, ty) in store.spaces().flat_map(|space| store.types(space).map(move |(ty, _)| (space, ty))) {
+        for stub in store.scan(space, ty, Prefix::MIN).map_while(Result::ok) {
+            let Ok(Some(root)) = store.root(space, ty, stub.id) else { continue };
+            assert_eq!(root.id(), stub.id, "a root is served only if it hashes to its tree");
+            store.history(space, ty, stub.id, &stub.held).map_while(Result::ok).for_each(drop);
+        }
+    }
+}
+
 libfuzzer_sys::fuzz_target!(|input: (bool, Vec<(u8, u16, Vec<u8>)>)| {
     let (is_device, edits) = input;
     let disk = FIXTURES[usize::from(is_device)].snapshot();
@@ -37,14 +47,10 @@ libfuzzer_sys::fuzz_target!(|input: (bool, Vec<(u8, u16, Vec<u8>)>)| {
         let (path, len) = &files[usize::from(file) % files.len()];
         disk.shared().open(path).unwrap().write_at(u64::from(offset) % (*len).max(1), &bytes).unwrap();
     }
-    if let Ok(store) = Store::open(disk.shared(), if is_device { Config::device(0) } else { Config::node(0) }) {
-        for (space, ty) in store.spaces().flat_map(|space| store.types(space).map(move |(ty, _)| (space, ty))) {
-            for stub in store.scan(space, ty, Prefix::MIN).map_while(Result::ok) {
-                let Ok(Some(root)) = store.root(space, ty, stub.id) else { continue };
-                assert_eq!(root.id(), stub.id, "a root is served only if it hashes to its tree");
-                store.history(space, ty, stub.id, &stub.held).map_while(Result::ok).for_each(drop);
-            }
-        }
+    if is_device {
+        device::Store::open(disk.shared(), Config::device(0)).iter().for_each(read_all);
+    } else {
+        Store::open(disk.shared(), Config::node(0)).iter().for_each(read_all);
     }
     let _ = verify(disk.shared(), &mut |_, _, _| None);
 });

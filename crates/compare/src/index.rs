@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 
 use instep_model::{Heads, Prefix, Root, SpaceId, TreeId, TypeName};
-use instep_store::{Result, Store, StubRange};
+use instep_store::{NodeLog, Result, Side, StoreOf, StubRange};
 
 /// The entries of one type, in order of id.
 pub trait Index {
@@ -27,17 +27,25 @@ pub trait Rooted: Index {
 }
 
 /// One type of a store.
-#[derive(Debug, Clone, Copy)]
-pub struct StoredType<'a> {
+#[derive(Debug)]
+pub struct StoredType<'a, S = NodeLog> {
     /// The store.
-    pub store: &'a Store,
+    pub store: &'a StoreOf<S>,
     /// The space.
     pub space: SpaceId,
     /// The type.
     pub ty: &'a TypeName,
 }
 
-impl Index for StoredType<'_> {
+impl<S> Clone for StoredType<'_, S> {
+    fn clone(&self) -> Self {
+        *self
+    }
+}
+
+impl<S> Copy for StoredType<'_, S> {}
+
+impl<S: Side> Index for StoredType<'_, S> {
     fn space(&self) -> SpaceId {
         self.space
     }
@@ -64,7 +72,7 @@ pub struct StoredRange {
     stubs: StubRange,
 }
 
-impl StoredType<'_> {
+impl<S: Side> StoredType<'_, S> {
     /// The trees with prefixes in `range`, both ends included.
     pub fn range(&self, range: (Prefix, Prefix)) -> StoredRange {
         let stubs = self.store.stub_range(self.space, self.ty, range);

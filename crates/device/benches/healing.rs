@@ -19,7 +19,7 @@ use anyhow::{Context, Result, ensure};
 use instep_device::{Content, Device, Digest, Role, Selection, SpaceId, TreeId, TypeName, Write, types, verify};
 use instep_disk::RealDisk;
 use instep_server::testing::TestCluster;
-use instep_store::{Config, Half, Harm, Store};
+use instep_store::{Config, Half, Harm, device::Store};
 use tempfile::TempDir;
 
 const TYPES: usize = 6;

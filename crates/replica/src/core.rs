@@ -9,7 +9,7 @@ use std::{
 use instep_disk::{Job, Ticket};
 use instep_model::SpaceId;
 use instep_payload::{Fetcher, Files};
-use instep_store::Store;
+use instep_store::device::Store;
 use instep_wire::{Channel, ConnId, Now, PayloadKey, ToNode};
 use rand::rngs::StdRng;
 

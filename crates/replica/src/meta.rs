@@ -1,7 +1,7 @@
 //! The replica's records in the store's metadata. A key is one letter, then mostly a space id, then a name in that space.
 
 use instep_model::{DeviceId, Selection, SpaceId};
-use instep_store::Store;
+use instep_store::device::Store;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{Error, Result};

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, io, sync::Arc};
 use instep_disk::Disk;
 use instep_model::{ChangeId, ClusterMap, Selection, SpaceId, TreeId, limits::TYPES_PER_SPACE};
 use instep_payload::{Fetcher, Files};
-use instep_store::Store;
+use instep_store::device::Store;
 use instep_wire::{Now, limits::CHANNELS};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 

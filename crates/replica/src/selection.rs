@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use instep_model::{Selection, SpaceId, TreeId, TypeName};
-use instep_store::{Store, Stub};
+use instep_store::{Stub, device::Store};
 
 use crate::{
     Commit, Error, Event, Result,

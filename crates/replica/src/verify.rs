@@ -8,7 +8,7 @@ use std::{
 use instep_disk::Disk;
 use instep_model::{Change, Payload, SpaceId, TypeName};
 use instep_payload::Files;
-use instep_store::{Report, Store};
+use instep_store::{Report, device::Store};
 use instep_wire::PayloadKey;
 
 use crate::{

@@ -5,7 +5,7 @@ use std::{ops::Range, time::Duration};
 use instep_disk::{Disk, SimDisk};
 use instep_model::{ChangeId, NodeInfo, TreeId};
 use instep_node::Node;
-use instep_store::{Half, Harm, Store};
+use instep_store::{Half, Harm, device::Store};
 use rand::{Rng, seq::IndexedRandom};
 
 use crate::{Host, Link, Tablet, World, machine::Kind, ms, process::Process, secs, world::Event};

@@ -3,7 +3,7 @@
 use instep_model::{Digest, Heads, Prefix, Root, SetHash, SpaceId, TreeId, TypeName};
 
 use crate::{
-    Error, Result, Store, Stub, Summary,
+    Error, Result, Side, StoreOf, Stub, Summary,
     index::TableId,
     stub::{prefix_key, tree_of},
     table::Cursor,
@@ -20,7 +20,7 @@ pub enum Found {
     Many,
 }
 
-impl Store {
+impl<S: Side> StoreOf<S> {
     /// The spaces that have or had trees, in order.
     pub fn spaces(&self) -> impl Iterator<Item = SpaceId> {
         self.index.catalog.spaces()
@@ -46,7 +46,7 @@ impl Store {
         instep_model::space_digest(self.index.catalog.types(space).map(|(_, state)| (state.ty.clone(), state.digest())))
     }
 
-    /// The full hash behind [`Store::digest`].
+    /// The full hash behind [`Self::digest`].
     pub fn set_hash(&self, space: SpaceId, ty: &TypeName) -> Result<SetHash> {
         self.index.catalog.number(space, ty).map_or_else(|| Ok(SetHash::default()), |number| self.index.hash(number))
     }
@@ -98,7 +98,7 @@ impl Store {
     /// Deals with a stub that has no sound skip record. A node has the root in its log too.
     fn lacks_root(&self, number: u64, stub: &Stub) -> Result<Option<Root>> {
         self.suspect_type(number);
-        match self.logged_root(number, stub) {
+        match S::spare_root(self, number, stub) {
             Err(Error::Damaged(_)) => Ok(None),
             other => other,
         }
@@ -121,7 +121,7 @@ impl Store {
         space: SpaceId,
         ty: &TypeName,
         from: Prefix,
-    ) -> impl Iterator<Item = Result<Stub>> + use<'a> {
+    ) -> impl Iterator<Item = Result<Stub>> + use<'a, S> {
         let Some((number, state)) = self.index.catalog.find(space, ty) else {
             return self.stubs(Cursor::new(&[], false), 0, 0);
         };
@@ -135,7 +135,7 @@ impl Store {
         self.insert_hashed(id, root, known).map(|()| id)
     }
 
-    /// [`Store::insert`], for a caller that has hashed `root` to `id` itself.
+    /// [`Self::insert`], for a caller that has hashed `root` to `id` itself.
     pub fn insert_hashed(&mut self, id: TreeId, root: &Root, known: Heads) -> Result<()> {
         debug_assert_eq!(id, root.id());
         self.index.check_room()?;

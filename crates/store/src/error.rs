@@ -48,7 +48,7 @@ impl From<instep_model::codec::Malformed> for Error {
 /// Damage that the store has met, and what its owner has to do to refill what was lost.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Damage {
-    /// On a device: entries of this type were dropped, and its summary now describes what is left. Compare it again.
+    /// Entries of this type were dropped, and its summary now describes what is left. Compare it again.
     Entries {
         /// The space.
         space: SpaceId,
@@ -65,8 +65,8 @@ pub enum Damage {
         /// The tree.
         tree: TreeId,
     },
-    /// On a device: some metadata, or a whole commit, is lost. Trust no cursor.
+    /// Some metadata, or a whole commit, is lost. Trust no cursor.
     Metadata,
-    /// On a node: the index cannot be trusted. Call [`crate::Store::reset_index`] and index the log again from 0.
+    /// The index cannot be trusted. Call [`crate::Store::reset_index`] and index the log again from 0.
     Index,
 }

@@ -33,8 +33,6 @@ pub enum Layout {
 /// How to open a store.
 #[derive(Debug, Clone)]
 pub struct Config {
-    /// Where changes are kept. Fixed when the store is made.
-    pub layout: Layout,
     /// Random bits that salt a new store's checksums.
     pub seed: u64,
     /// How much the overlay holds before it is written out. Make it tiny in tests.
@@ -46,12 +44,12 @@ pub struct Config {
 impl Config {
     /// The settings for a node.
     pub fn node(seed: u64) -> Self {
-        Self { layout: Layout::Node, seed, overlay_bytes: 64 << 20, recent_bytes: 4 << 20 }
+        Self { seed, overlay_bytes: 64 << 20, recent_bytes: 4 << 20 }
     }
 
     /// The settings for a device.
     pub fn device(seed: u64) -> Self {
-        Self { layout: Layout::Device, seed, overlay_bytes: 12 << 20, recent_bytes: 0 }
+        Self { seed, overlay_bytes: 12 << 20, recent_bytes: 0 }
     }
 }
 
@@ -79,14 +77,14 @@ pub struct Folder {
 
 impl Folder {
     /// Also says whether the store is still to be made.
-    pub fn lock(disk: Arc<dyn Disk>, config: &Config) -> Result<(Self, bool)> {
+    pub fn lock(disk: Arc<dyn Disk>, wanted: Layout, config: &Config) -> Result<(Self, bool)> {
         let lock = match disk.lock() {
             Err(error) if error.kind() == ErrorKind::WouldBlock => return Err(Error::Locked),
             other => Arc::new(other?),
         };
         let stored = read_format(&*disk)?;
-        let (layout, salt, upgrade) = stored.unwrap_or((config.layout, config.seed, Upgrade::Done));
-        if layout != config.layout {
+        let (layout, salt, upgrade) = stored.unwrap_or((wanted, config.seed, Upgrade::Done));
+        if layout != wanted {
             return Err(Error::Format(format!("it holds the store of a {layout:?}").to_lowercase()));
         }
         // The last process may have died before the names here were durable.

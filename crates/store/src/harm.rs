@@ -2,7 +2,7 @@
 
 use instep_model::{SpaceId, TreeId, TypeName};
 
-use crate::{Error, Result, Store, index::TableId};
+use crate::{Error, Result, Side, StoreOf, index::TableId};
 
 /// One half of a tree's entry.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -13,7 +13,7 @@ pub enum Half {
     SkipRecord,
 }
 
-/// What [`Store::harm`] does.
+/// What [`StoreOf::harm`] does.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Harm {
     /// Takes it away.
@@ -22,7 +22,7 @@ pub enum Harm {
     Garble,
 }
 
-impl Store {
+impl<S: Side> StoreOf<S> {
     /// For tests: harms one half of these trees' entries behind the summary's back, as a bad disk would, and commits.
     pub fn harm(&mut self, space: SpaceId, ty: &TypeName, trees: &[TreeId], half: Half, harm: Harm) -> Result<()> {
         let number = self.index.catalog.number(space, ty).ok_or(Error::Invalid("there is no such type"))?;

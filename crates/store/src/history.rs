@@ -1,13 +1,16 @@
 //! A tree's history: a chain of records, walked back from its last stored change.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Mutex};
 
 use instep_model::{Change, ChangeId, SpaceId, TreeId, TypeName, codec::Reader};
 
 use crate::{
-    Error, Offset, Result, Store, Tip,
+    Error, Offset, Result, Side, StoreOf, Tip,
+    index::Index,
+    locked,
     log::{HEADER_BYTES, View},
     record::{Address, Link},
+    scrub::Suspects,
 };
 
 /// A change read back from a history, checked against its checksum and its id.
@@ -34,7 +37,7 @@ pub(crate) struct Visited {
 /// A history, from its last change to its first. It ends at its first error.
 pub(crate) struct Walk<'a> {
     /// `None` on another thread, where damage is not noted.
-    store: Option<&'a Store>,
+    owner: Option<(&'a Index, &'a Mutex<Suspects>)>,
     view: Option<View<'a>>,
     space: SpaceId,
     ty: TypeName,
@@ -46,8 +49,8 @@ pub(crate) struct Walk<'a> {
 
 impl<'a> Walk<'a> {
     /// A walk in a node's log, or in a part of it.
-    pub fn apart(view: Option<View<'a>>, space: SpaceId, ty: &TypeName, tree: TreeId, last: Option<Offset>) -> Self {
-        Self { store: None, view, space, ty: ty.clone(), tree, next: last, failed: false }
+    pub fn apart(view: View<'a>, space: SpaceId, ty: &TypeName, tree: TreeId, last: Option<Offset>) -> Self {
+        Self { owner: None, view: Some(view), space, ty: ty.clone(), tree, next: last, failed: false }
     }
 
     /// Loads each change in turn.
@@ -63,7 +66,7 @@ impl<'a> Walk<'a> {
         let view = self.view.ok_or(Error::Damaged("a type's content is lost"))?;
         let bytes = view.record(offset)?;
         let input = &mut Reader::new(&bytes[HEADER_BYTES..]);
-        if self.store.is_none_or(|store| store.log.is_some()) && Address::read(input)?.tree != self.tree {
+        if self.owner.is_none_or(|(index, _)| index.folder.is_node()) && Address::read(input)?.tree != self.tree {
             return Err(Error::Damaged("a history leads to another tree"));
         }
         let link = Link::read(input, view.origin(offset))?;
@@ -75,8 +78,8 @@ impl<'a> Walk<'a> {
     }
 
     fn note<T>(&self, result: Result<T>) -> Result<T> {
-        if let (Err(Error::Damaged(_)), Some(store)) = (&result, self.store) {
-            store.suspect_history(self.space, &self.ty, self.tree);
+        if let (Err(Error::Damaged(_)), Some((index, suspects))) = (&result, self.owner) {
+            locked(suspects).note_history(index, self.space, &self.ty, self.tree);
         }
         result
     }
@@ -103,7 +106,9 @@ impl Iterator for Walk<'_> {
 /// A tree in a store.
 #[derive(Clone, Copy)]
 pub(crate) struct Tree<'a> {
-    pub store: &'a Store,
+    pub index: &'a Index,
+    suspects: &'a Mutex<Suspects>,
+    view: Option<View<'a>>,
     pub space: SpaceId,
     pub ty: &'a TypeName,
     pub id: TreeId,
@@ -111,7 +116,8 @@ pub(crate) struct Tree<'a> {
 
 impl<'a> Tree<'a> {
     pub fn walk(self, last: Option<Offset>) -> Walk<'a> {
-        self.store.walk(self.space, self.ty, self.id, last)
+        let (owner, ty) = (Some((self.index, self.suspects)), self.ty.clone());
+        Walk { owner, view: self.view, space: self.space, ty, tree: self.id, next: last, failed: false }
     }
 
     /// The record at `offset`.
@@ -164,22 +170,21 @@ impl HistoryCheck {
     }
 }
 
-impl Store {
-    fn changes(&self, space: SpaceId, ty: &TypeName) -> Option<View<'_>> {
-        if let Some(log) = &self.log {
-            return Some(log.log.view());
-        }
-        let (_, state) = self.index.catalog.find(space, ty)?;
-        let (salt, content) = (self.index.folder.salt, &state.content);
-        Some(View { segments: state.files.as_ref()?, salt, tail_start: content.end, tail: &content.uncommitted })
-    }
-
+impl<S: Side> StoreOf<S> {
     pub(crate) fn walk<'a>(&'a self, space: SpaceId, ty: &TypeName, tree: TreeId, last: Option<Offset>) -> Walk<'a> {
-        Walk { store: Some(self), ..Walk::apart(self.changes(space, ty), space, ty, tree, last) }
+        let (owner, view) = (Some((&self.index, &self.suspects)), self.side.changes(&self.index, space, ty));
+        Walk { owner, view, space, ty: ty.clone(), tree, next: last, failed: false }
     }
 
     pub(crate) fn tree<'a>(&'a self, space: SpaceId, ty: &'a TypeName, id: TreeId) -> Tree<'a> {
-        Tree { store: self, space, ty, id }
+        Tree {
+            index: &self.index,
+            suspects: &self.suspects,
+            view: self.side.changes(&self.index, space, ty),
+            space,
+            ty,
+            id,
+        }
     }
 
     /// A history from its last change back to its first.
@@ -189,7 +194,7 @@ impl Store {
         ty: &TypeName,
         tree: TreeId,
         tip: &Tip,
-    ) -> impl Iterator<Item = Result<StoredChange>> + use<'a> {
+    ) -> impl Iterator<Item = Result<StoredChange>> + use<'a, S> {
         self.walk(space, ty, tree, tip.last).changes()
     }
 

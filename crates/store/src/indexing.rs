@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use instep_model::{Kind, TreeId};
 
 use crate::{
-    Error, Offset, Result, Store, Stub, Tip,
+    Error, Offset, Result, Side, StoreOf, Stub, Tip,
     folder::Upgrade,
     index::TableId,
     stub::{edition, tree_key, tree_of},
@@ -44,7 +44,7 @@ struct Indexing {
 }
 
 impl Indexing {
-    fn new(store: &Store, number: u64, tree: TreeId) -> Self {
+    fn new<S>(store: &StoreOf<S>, number: u64, tree: TreeId) -> Self {
         // Entries of an earlier edition may name records that are sound, and no longer part of the history.
         let edition = edition(tree, store.index.folder.salt ^ store.index.position());
         let done = Tip { edition, ..Tip::default() };
@@ -53,14 +53,14 @@ impl Indexing {
 
     /// Reads up to `budget` records of the history, which now ends at `tip`, and says whether there is more to do.
     /// It gives up on a history that is short, damaged or replaced. Otherwise it ends by giving `tip` its edition.
-    fn go_on(&mut self, store: &mut Store, tip: &mut Tip, budget: &mut usize) -> Result<bool> {
+    fn go_on<S: Side>(&mut self, store: &mut StoreOf<S>, tip: &mut Tip, budget: &mut usize) -> Result<bool> {
         match self.try_go_on(store, tip, budget) {
             Err(Error::Damaged(_)) => Ok(false),
             other => other,
         }
     }
 
-    fn try_go_on(&mut self, store: &mut Store, tip: &mut Tip, budget: &mut usize) -> Result<bool> {
+    fn try_go_on<S: Side>(&mut self, store: &mut StoreOf<S>, tip: &mut Tip, budget: &mut usize) -> Result<bool> {
         let Some(state) = store.index.catalog.get(self.number) else { return Ok(false) };
         let (space, ty, start) = (state.space, &state.ty.clone(), state.content.start);
         if tip.last.is_none() || self.offsets.first().or(self.done.last.as_ref()).is_some_and(|it| *it < start) {
@@ -81,7 +81,7 @@ impl Indexing {
             let mut walk = store.walk(space, ty, self.tree, self.next.or(tip.last));
             let Some(visited) = walk.next().transpose()? else { return Ok(false) };
             // Earlier formats did not note tombstones.
-            if store.index.folder.upgrade != Upgrade::Done && store.log.is_none() {
+            if store.index.folder.upgrade != Upgrade::Done && !S::IS_NODE {
                 tip.has_tombstone |= walk.load(&visited)?.change.kind == Kind::Tombstone;
             }
             self.offsets.push(visited.offset);
@@ -96,7 +96,7 @@ impl Indexing {
     }
 }
 
-impl Store {
+impl<S: Side> StoreOf<S> {
     /// Indexes a history that has just become long. One that turns out to have been so for a while is left for later.
     pub(crate) fn index_history(&mut self, number: u64, tree: TreeId, tip: &mut Tip) -> Result<()> {
         let (long, mut indexing) = (self.index.folder.long_history(), Indexing::new(self, number, tree));
@@ -106,7 +106,7 @@ impl Store {
         Ok(())
     }
 
-    /// Whether [`Store::scrub`] has histories to index.
+    /// Whether [`Self::scrub`] has histories to index.
     pub fn is_indexing(&self) -> bool {
         let Backlog { types, trees, begun } = &self.backlog;
         begun.is_some() || !trees.is_empty() || !types.is_empty()

@@ -11,7 +11,7 @@ use std::{
 use instep_model::{ChangeId, Heads, Since, SpaceId, TreeId, TypeName};
 
 use crate::{
-    Error, Offset, Result, Store, StoredChange, Tip,
+    Error, Offset, Result, Side, Store, StoreOf, StoredChange, Tip,
     history::{Tree, Visited, Walk},
     log::Log,
     places::{Milestone, Place, Places},
@@ -109,7 +109,7 @@ impl Stretch {
     /// [`Store::changes_since`], except that it reports no damage to the store.
     pub fn read(self, max_bytes: usize) -> Result<Lacking> {
         let (mut part, (space, ty, tree)) = (Part::new(max_bytes), &self.name);
-        let walk = |last| Walk::apart(Some(self.log.view()), *space, ty, *tree, last);
+        let walk = |last| Walk::apart(self.log.view(), *space, ty, *tree, last);
         let read = |end, count| walk(Some(end)).take(count).collect();
         part.read_on(self.ordinals.clone(), self.ends.iter().copied().map(Ok), read)?;
         part.load(&walk(None), Some(self.ordinals.end), Vec::new())
@@ -122,15 +122,14 @@ fn within(ordinals: &Range<u64>, tip: &Tip) -> Range<u64> {
 }
 
 impl Store {
-    /// On a node: the changes with these ordinals, unless the history has no index.
+    /// The changes with these ordinals, unless the history has no index.
     pub fn stretch(
         &self,
         (space, ty, tree): (SpaceId, &TypeName, TreeId),
         tip: &Tip,
         ordinals: &Range<u64>,
     ) -> Result<Option<Stretch>> {
-        let log = self.log.as_ref();
-        let Some((log, places)) = log.zip(Places::of(self.tree(space, ty, tree), tip)) else { return Ok(None) };
+        let Some(places) = Places::of(self.tree(space, ty, tree), tip) else { return Ok(None) };
         let (ordinals, mut ends) = (within(ordinals, tip), Vec::<Place>::new());
         for end in places.ends(ordinals.start).take(STRETCH_MILESTONES) {
             if ends.last().is_some_and(|last| last.ordinal >= ordinals.end) {
@@ -138,9 +137,11 @@ impl Store {
             }
             ends.push(end?);
         }
-        Ok(Some(Stretch { log: log.log.durable_part(), name: (space, ty.clone(), tree), ordinals, ends }))
+        Ok(Some(Stretch { log: self.side.log.durable_part(), name: (space, ty.clone(), tree), ordinals, ends }))
     }
+}
 
+impl<S: Side> StoreOf<S> {
     /// The oldest changes that somebody lacks. Loads at least one, and otherwise no more than `max_bytes`, unless it
     /// has only got on with finding where they start.
     pub fn changes_since(
@@ -179,7 +180,7 @@ impl Tree<'_> {
         let places = Places::of(self, tip);
         let near = match places {
             Some(_) if held.is_empty() => 0,
-            Some(_) => REACH_FROM_TIP * self.store.index.folder.long_history(),
+            Some(_) => REACH_FROM_TIP * self.index.folder.long_history(),
             None => u64::MAX,
         };
         if let Some(lacking) = self.uncovered_near_tip(tip, held, max_bytes, near)? {
@@ -255,7 +256,7 @@ impl Tree<'_> {
         let mut listed_from = latest.ordinal + 1;
         for ordinal in (latest.ordinal.saturating_sub(reach) + 1..=latest.ordinal).rev() {
             if ordinal < listed_from {
-                listed_from = listed_from.saturating_sub(self.store.index.folder.long_history());
+                listed_from = listed_from.saturating_sub(self.index.folder.long_history());
                 let is_later = |found: &Result<Milestone>| found.as_ref().is_ok_and(|it| it.place.ordinal > ordinal);
                 milestones =
                     places.milestones(listed_from).take_while(|found| !is_later(found)).collect::<Result<_>>()?;

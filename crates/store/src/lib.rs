@@ -5,10 +5,11 @@
 //! call [`Store::rollback`]. Slow work comes out of [`Store::next_job`].
 //!
 //! `log` and `table` are the two general structures. `index` builds commits, the catalog of types and the jobs on
-//! them. The other modules each add one family of operations to [`Store`]. `docs/disk-format.md` has the bytes.
+//! them. A node's [`Store`] and a [device's](device::Store) share all that, and differ in their [`Side`], which keeps the
+//! changes. The other modules each add one family of operations to one or both. `docs/disk-format.md` has the bytes.
 
-mod content;
 mod copy;
+pub mod device;
 mod entries;
 mod error;
 mod folder;
@@ -24,6 +25,7 @@ mod places;
 mod record;
 mod scrub;
 mod set_apart;
+mod side;
 mod store;
 mod stub;
 mod sweep;
@@ -40,11 +42,12 @@ pub use harm::{Half, Harm};
 pub use history::StoredChange;
 pub use index::{FSYNC_JOB, Foreseen, LookAhead, Prior, RootRange, RootSeeker, Shard, StubRange, Summary, TreesAhead};
 pub use lacking::{Lacking, Stretch};
-pub use node_log::{DurableLog, WARMED_TREES};
+pub use node_log::{DurableLog, NodeLog, Store, WARMED_TREES};
 pub use places::Fit;
 pub use record::{Entry, Logged, Record, Ties};
 pub use set_apart::{Limits, SetApart};
-pub use store::Store;
+pub use side::Side;
+pub use store::StoreOf;
 pub use stub::{Stub, Tip};
 pub use sweep::Swept;
 pub use table::SHARDS;

@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 
 use crate::{
-    Error, Result, Store,
+    Error, Result, Side, StoreOf,
     index::{Section, TableId},
 };
 
@@ -16,7 +16,7 @@ fn stored_key(key: &[u8]) -> SmallVec<[u8; 128]> {
     stored
 }
 
-impl Store {
+impl<S: Side> StoreOf<S> {
     /// The value of a metadata key.
     pub fn meta(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
         self.index.table(TableId::Meta).get(&stored_key(key), <[u8]>::to_vec)
@@ -46,7 +46,7 @@ impl Store {
         &'a self,
         prefix: &[u8],
         from: &[u8],
-    ) -> impl Iterator<Item = Result<(Vec<u8>, Vec<u8>)>> + use<'a> {
+    ) -> impl Iterator<Item = Result<(Vec<u8>, Vec<u8>)>> + use<'a, S> {
         let entries = self.index.table(TableId::Meta).scan(&stored_key(prefix), &stored_key(from));
         entries.map(|key, value| Some((key.get(1..)?.to_vec(), value.to_vec())))
     }

@@ -7,13 +7,15 @@ use instep_model::{Change, Root, SpaceId, TreeId, TypeName};
 use smallvec::SmallVec;
 
 use crate::{
-    Entry, Error, Logged, Offset, Record, Result, Store, StoredChange, Stub, Ties, Tip,
+    Entry, Error, Layout, Logged, Offset, Record, Result, StoreOf, StoredChange, Stub, Ties, Tip,
     copy::DRAFTS,
     folder::Folder,
     history::Walk,
-    index::{Index, Section, SyncJob, TableId, sync_job},
+    index::{Index, Reach, Section, SyncJob, TableId, sync_job},
     log::{HEADER_BYTES, Log, Parity, Segments, View},
     record::{Address, COPY, Link, NOTE, Repairs},
+    set_apart,
+    side::Keeper,
     stub::prefix_key,
     table::WARMED_KEYS,
 };
@@ -24,17 +26,20 @@ const SEGMENT_BYTES: u64 = 1 << 30;
 /// Appends are refused while this much is not durable.
 const UNSYNCED_BYTES: u64 = 256 << 20;
 const NOTE_BYTES: usize = 16 << 20;
-const NODES_ONLY: Error = Error::Invalid("a device has no log");
 
+/// A node's store.
+pub type Store = StoreOf<NodeLog>;
+
+/// A node's side of a store: one log for all changes, outside commits.
 #[derive(Debug)]
 pub struct NodeLog {
-    pub log: Log,
+    pub(crate) log: Log,
     /// Whether an earlier version has repaired a history in it.
     has_repairs: bool,
     /// The index knows that the log is durable up to here.
-    pub marked: Offset,
+    marked: Offset,
     /// How far the log had parity when it was opened.
-    pub covered_at_opening: Offset,
+    pub(crate) covered_at_opening: Offset,
     syncing: SyncJob,
     /// The failure of the last sync, until it is taken.
     error: Option<Error>,
@@ -42,12 +47,12 @@ pub struct NodeLog {
 
 /// The start of a node's log, as far as it was durable at [`Store::durable_log`].
 #[derive(Debug)]
-pub struct DurableLog(Option<Log>);
+pub struct DurableLog(Log);
 
 impl DurableLog {
     /// [`Store::read_log`].
     pub fn read(&self, from: Offset) -> impl Iterator<Item = Result<Record>> {
-        read_records(self.0.as_ref().map(Log::view), from, Repairs::AreDamage)
+        read_records(self.0.view(), from, Repairs::AreDamage)
     }
 
     /// [`Store::history`], except that it reports no damage to the store.
@@ -58,12 +63,12 @@ impl DurableLog {
         tree: TreeId,
         tip: &Tip,
     ) -> impl Iterator<Item = Result<StoredChange>> + use<'a> {
-        Walk::apart(self.0.as_ref().map(Log::view), space, ty, tree, tip.last).changes()
+        Walk::apart(self.0.view(), space, ty, tree, tip.last).changes()
     }
 }
 
-pub fn read_records(log: Option<View<'_>>, from: Offset, repairs: Repairs) -> impl Iterator<Item = Result<Record>> {
-    let mut records = log.map(|log| log.records(from));
+pub fn read_records(log: View<'_>, from: Offset, repairs: Repairs) -> impl Iterator<Item = Result<Record>> {
+    let mut records = Some(log.records(from));
     std::iter::from_fn(move || match records.as_mut()?.next() {
         Ok(record) => record.map(|record| {
             let body = record.body.filter(|body| body[0] != COPY || repairs == Repairs::AreChanges);
@@ -85,7 +90,7 @@ pub fn log_files(folder: &Folder, dir: &str) -> Result<Arc<Segments>> {
 }
 
 /// Opens the log that goes with an index, and replaces an index that cannot be trusted. Also says whether it did.
-pub fn open(folder: &Folder, index: Result<(Index, bool)>) -> Result<(Index, NodeLog, bool)> {
+fn open(folder: &Folder, index: Result<(Index, bool)>) -> Result<(Index, NodeLog, bool)> {
     let files = log_files(folder, "store")?;
     folder.disk.remove_dir(DRAFTS)?;
     let stored_end = files.stored_end()?;
@@ -113,18 +118,48 @@ pub fn open(folder: &Folder, index: Result<(Index, bool)>) -> Result<(Index, Nod
     Ok((index, NodeLog { log, has_repairs, marked, covered_at_opening, syncing: None, error: None }, reset))
 }
 
-impl NodeLog {
-    /// Adds to the commit being made how far the log is durable, and returns that.
-    pub fn put_mark(&self, index: &mut Index) -> Offset {
-        let synced = self.log.synced();
-        if synced > self.marked {
-            index.put_number(Section::LogMark, 0, synced);
-        }
-        synced
+impl Keeper for NodeLog {
+    const LAYOUT: Layout = Layout::Node;
+
+    fn open(folder: &Folder, open_index: impl FnOnce() -> Result<(Index, bool)>) -> Result<Store> {
+        set_apart::tidy(&*folder.disk)?;
+        open(folder, open_index()).map(|(index, log, reset)| Store::resume(index, log, reset))
     }
 
+    fn changes<'a>(&'a self, _: &'a Index, _: SpaceId, _: &TypeName) -> Option<View<'a>> {
+        Some(self.log.view())
+    }
+
+    /// Adds to the commit how far the log is durable.
+    fn commit(&mut self, index: &mut Index, reach: Reach) -> Result<()> {
+        let mark = index.has_writes().then(|| self.log.synced());
+        mark.filter(|mark| *mark > self.marked).inspect(|mark| index.put_number(Section::LogMark, 0, *mark));
+        index.commit(reach)?;
+        self.marked = mark.unwrap_or(self.marked);
+        Ok(())
+    }
+
+    fn take_error(&mut self) -> Option<Error> {
+        self.collect();
+        self.error.take()
+    }
+
+    /// The one that was logged with the tree's first change.
+    fn spare_root(store: &Store, number: u64, stub: &Stub) -> Result<Option<Root>> {
+        let Some(state) = store.index.catalog.get(number) else { return Ok(None) };
+        let Some(first) = store.walk(state.space, &state.ty, stub.id, stub.held.last).last().transpose()? else {
+            return Ok(None);
+        };
+        Ok(match Entry::decode(&first.bytes[HEADER_BYTES..], 0, 0, 0)? {
+            Entry::Change(logged, _) => logged.root.filter(|root| root.id() == stub.id),
+            Entry::Note(_) | Entry::Damaged => None,
+        })
+    }
+}
+
+impl NodeLog {
     /// A copy for reading the histories of durable changes.
-    pub fn durable_part(&self) -> Self {
+    pub(crate) fn durable_part(&self) -> Self {
         Self { log: self.log.durable_part(), syncing: None, error: None, ..*self }
     }
 
@@ -133,11 +168,6 @@ impl NodeLog {
             self.syncing = None;
             self.error = result.err().map(Error::from).or(self.error.take());
         }
-    }
-
-    pub fn take_error(&mut self) -> Option<Error> {
-        self.collect();
-        self.error.take()
     }
 
     /// A batch that has begun is never refused.
@@ -150,7 +180,7 @@ impl NodeLog {
     }
 
     /// Appends `change` after `tip`. `place` is its space and type.
-    pub fn append_change(
+    fn append_change(
         &mut self,
         (tag, ties): (u64, Ties),
         place: (SpaceId, &TypeName),
@@ -186,11 +216,7 @@ impl NodeLog {
 }
 
 impl Store {
-    pub(crate) fn node_log(&mut self) -> Result<&mut NodeLog> {
-        self.log.as_mut().ok_or(NODES_ONLY)
-    }
-
-    /// On a node: logs a change that is [`Fit::New`] after `tip`. A first change needs `root`. Touches no file, and no index.
+    /// Logs a change that is [`Fit::New`](crate::Fit::New) after `tip`. A first change needs `root`. Touches no file, and no index.
     pub fn log_change(
         &mut self,
         space: SpaceId,
@@ -213,48 +239,48 @@ impl Store {
         change: &Change,
         (tag, ties): (u64, Ties),
     ) -> Result<Logged> {
-        self.node_log()?.append_change((tag, ties), (space, ty), root, tip, change)
+        self.side.append_change((tag, ties), (space, ty), root, tip, change)
     }
 
-    /// On a node: logs the caller's own bytes, and returns where they end.
+    /// Logs the caller's own bytes, and returns where they end.
     pub fn log_note(&mut self, note: &[u8]) -> Result<Offset> {
         if note.len() > NOTE_BYTES {
             return Err(Error::Invalid("a note is limited to 16 MiB"));
         }
-        self.node_log()?.append(Ties::default(), |out| out.extend([NOTE].iter().chain(note)))
+        self.side.append(Ties::default(), |out| out.extend([NOTE].iter().chain(note)))
     }
 
     /// Whether the log has histories that 0.5.0 or earlier repaired. They cannot be read, so it has to be set apart.
     pub fn has_old_repairs(&self) -> bool {
-        self.log.as_ref().is_some_and(|log| log.has_repairs)
+        self.side.has_repairs
     }
 
     /// Where the log ends. 0 if it is empty.
     pub fn log_end(&self) -> Offset {
-        self.log.as_ref().map_or(0, |log| log.log.end())
+        self.side.log.end()
     }
 
     /// How much of the log is durable.
     pub fn log_synced(&self) -> Offset {
-        self.log.as_ref().map_or(0, |log| log.log.synced())
+        self.side.log.synced()
     }
 
     /// A job that writes and fsyncs the log as it is now, or `None` if all is durable or such a job is out.
     /// A failure shows in [`Store::take_job_error`] and loses nothing: pause, then ask for another.
     pub fn log_sync_job(&mut self) -> Option<Job> {
-        let log = self.log.as_mut()?;
+        let log = &mut self.side;
         log.collect();
         sync_job("sync log", &self.index.folder, &log.log, &mut log.syncing)
     }
 
     /// The log's records from `from`, where one starts, to the end, durable or not.
     pub fn read_log(&self, from: Offset) -> impl Iterator<Item = Result<Record>> {
-        read_records(self.log.as_ref().map(|log| log.log.view()), from, Repairs::AreDamage)
+        read_records(self.side.log.view(), from, Repairs::AreDamage)
     }
 
-    /// On a node: the part of the log that is durable now, to be read on any thread.
+    /// The part of the log that is durable now, to be read on any thread.
     pub fn durable_log(&self) -> DurableLog {
-        DurableLog(self.log.as_ref().map(|log| log.log.durable_part()))
+        DurableLog(self.side.log.durable_part())
     }
 
     /// Speeds up looking up these trees next. It changes nothing, and is worth it for up to [`WARMED_TREES`].
@@ -282,7 +308,7 @@ impl Store {
         trees.filter(|(_, _, tree)| last.replace(*tree) != Some(*tree)).filter_map(rank).collect()
     }
 
-    /// On a node: makes a logged, durable change visible in the index, as part of the next commit.
+    /// Makes a logged, durable change visible in the index, as part of the next commit.
     /// Does nothing if the tree's stub is already as new.
     pub fn index_change(&mut self, logged: &Logged) -> Result<()> {
         self.index_changes(std::iter::once(logged))
@@ -314,35 +340,13 @@ impl Store {
         self.index.advance_stub(number, id, old.as_ref(), Some(new))
     }
 
-    /// The root that a node logged with a tree's first change.
-    pub(crate) fn logged_root(&self, number: u64, stub: &Stub) -> Result<Option<Root>> {
-        let Some(state) = self.index.catalog.get(number).filter(|_| self.log.is_some()) else { return Ok(None) };
-        let Some(first) = self.walk(state.space, &state.ty, stub.id, stub.held.last).last().transpose()? else {
-            return Ok(None);
-        };
-        Ok(match Entry::decode(&first.bytes[HEADER_BYTES..], 0, 0, 0)? {
-            Entry::Change(logged, _) => logged.root.filter(|root| root.id() == stub.id),
-            Entry::Note(_) | Entry::Damaged => None,
-        })
-    }
-
-    /// Stores a skip record again from the log, unless the history is damaged too.
-    pub(crate) fn restore_root(&mut self, number: u64, stub: &Stub) -> Result<()> {
-        match self.logged_root(number, stub) {
-            Ok(Some(root)) => self.put_root(number, stub.id, &root, false),
-            Ok(None) | Err(Error::Damaged(_)) => Ok(()),
-            Err(error) => Err(error),
-        }
-    }
-
-    /// On a node: empties the index and the metadata, and keeps the log.
+    /// Empties the index and the metadata, and keeps the log.
     pub fn reset_index(&mut self) -> Result<()> {
-        self.node_log()?;
         let (era, revision) = (self.index.era, self.index.revision);
         self.index = Index::create(&self.index.folder, self.index.commits.end())?;
         self.index.era += era + 1;
         self.index.revision += revision + 1;
-        self.node_log()?.marked = 0;
+        self.side.marked = 0;
         (self.backlog, self.suspects, self.scrub) = Default::default();
         Ok(())
     }

@@ -9,7 +9,7 @@ use instep_model::{
 };
 
 use crate::{
-    Error, Offset, Result, Store, Tip,
+    Error, Offset, Result, Side, StoreOf, Tip,
     history::Tree,
     index::{Index, TableId, last_number},
     stub::{Edition, PREFIX_KEY_BYTES},
@@ -95,6 +95,11 @@ pub(crate) fn for_each_place(number: u64, tip: &Tip, id: ChangeId, long: u64, mu
 }
 
 impl Index {
+    /// Whether the table has lost nothing that would go unnoticed. On a node a lookup fails at a damaged block.
+    pub fn trusts_places(&self) -> bool {
+        !self.doubts_places && (self.folder.is_node() || self.table(TableId::Changes).holes() == 0)
+    }
+
     /// Adds the entries for the last change of an indexed history.
     pub fn put_place(&mut self, number: u64, tip: &Tip, id: ChangeId) {
         let long = self.folder.long_history();
@@ -115,16 +120,15 @@ pub(crate) struct Places<'a> {
 impl<'a> Places<'a> {
     /// `None` if the history is short, or its index cannot be trusted.
     pub fn of(tree: Tree<'a>, tip: &Tip) -> Option<Self> {
-        let (edition, offset) = tip.edition.zip(tip.last).filter(|_| tree.store.trusts_places())?;
-        let (number, state) = tree.store.index.catalog.find(tree.space, tree.ty)?;
+        let (edition, offset) = tip.edition.zip(tip.last).filter(|_| tree.index.trusts_places())?;
+        let (number, state) = tree.index.catalog.find(tree.space, tree.ty)?;
         let last = Place { ordinal: tip.length, offset };
         Some(Self { tree, number, edition, content_start: state.content.start, last })
     }
 
-    /// Where a change is. On a device, `None` proves nothing unless [`Store::trusts_places`] afterwards.
+    /// Where a change is. On a device, `None` proves nothing unless [`Index::trusts_places`] afterwards.
     pub fn find(&self, id: ChangeId) -> Result<Option<Place>> {
-        let (table, sought) =
-            (self.tree.store.index.table(TableId::Changes), key(self.number, self.edition, Some(id), 0));
+        let (table, sought) = (self.tree.index.table(TableId::Changes), key(self.number, self.edition, Some(id), 0));
         let read = |key: &[u8], value: &[u8]| {
             entry(key, value, self.content_start).ok().filter(|_| stem(key) == stem(&sought)).map(|it| it.0)
         };
@@ -152,7 +156,7 @@ impl<'a> Places<'a> {
     /// The milestones from the change with this ordinal on.
     pub fn milestones(&self, from: u64) -> impl Iterator<Item = Result<Milestone>> + use<'a> {
         let (first, last) = (key(self.number, self.edition, None, from), self.last);
-        let entries = self.tree.store.index.table(TableId::Changes).scan(stem(&first), &first);
+        let entries = self.tree.index.table(TableId::Changes).scan(stem(&first), &first);
         let content_start = self.content_start;
         let read = move |key: &[u8], value: &[u8]| {
             entry(key, value, content_start).ok().map(|(place, heads)| Milestone { place, heads: heads.to_vec() })
@@ -173,7 +177,7 @@ impl Tree<'_> {
             for &id in sought.iter().filter(|id| **id != self.id.as_change()) {
                 missing.extend(places.find(id)?.is_none().then_some(id));
             }
-            if self.store.trusts_places() {
+            if self.index.trusts_places() {
                 *sought = missing;
                 return Ok(false);
             }
@@ -193,7 +197,7 @@ impl Tree<'_> {
     }
 }
 
-impl Store {
+impl<S: Side> StoreOf<S> {
     /// Whether a change is in the history that ends at `tip`, could be added to it, or lacks parents.
     pub fn fit(&self, space: SpaceId, ty: &TypeName, tip: &Tip, change: &Change) -> Result<Fit> {
         if tip.heads.has(&change.id()) {
@@ -240,7 +244,7 @@ impl Store {
         let found = Places::of(self.tree(space, ty, tree), tip).map(|places| places.find(id)).transpose()?;
         let last = match found {
             Some(Some(place)) => Some(place.offset),
-            Some(None) if self.trusts_places() => None,
+            Some(None) if self.index.trusts_places() => None,
             _ => tip.last,
         };
         let mut walk = self.walk(space, ty, tree, last);
@@ -250,17 +254,12 @@ impl Store {
 
     /// Whether a history has an index that can be used, so that it can be read by ordinals.
     pub fn is_indexed(&self, tip: &Tip) -> bool {
-        tip.edition.is_some() && self.trusts_places()
+        tip.edition.is_some() && self.index.trusts_places()
     }
 
     /// Whether a history is too long to be searched by walking it.
     pub fn is_long(&self, tip: &Tip) -> bool {
         tip.length >= self.index.folder.long_history()
-    }
-
-    /// Whether the table has lost nothing that would go unnoticed. On a node a lookup fails at a damaged block.
-    pub(crate) fn trusts_places(&self) -> bool {
-        !self.index.doubts_places && (self.log.is_some() || self.index.table(TableId::Changes).holes() == 0)
     }
 
     /// Counts the change `id`, which `tip` now ends with, and indexes the history if it is long or becomes so.

@@ -11,7 +11,7 @@ use std::{
 use instep_model::{Change, SpaceId, TreeId, TypeName};
 
 use crate::{
-    Damage, Error, Result, Store, Stub, Tip,
+    Damage, Error, Result, Side, StoreOf, Stub, Tip,
     history::HistoryCheck,
     index::{Index, Recount, Section, TableId, Tally, last_number},
     locked,
@@ -113,6 +113,15 @@ struct Inspected {
 }
 
 impl Suspects {
+    /// Notes that a read has met damage in a history. A device checks it, and a node only reports it.
+    pub fn note_history(&mut self, index: &Index, space: SpaceId, ty: &TypeName, tree: TreeId) {
+        if self.histories.len().max(self.damage.len()) < SUSPECT_HISTORIES {
+            self.damage.insert(Damage::History { space, ty: ty.clone(), tree });
+            let number = index.catalog.number(space, ty).filter(|_| !index.folder.is_node());
+            self.histories.extend(number.map(|number| (number, tree)));
+        }
+    }
+
     pub fn append(&mut self, other: &mut Self) {
         self.types.append(&mut other.types);
         self.histories.append(&mut other.histories);
@@ -147,25 +156,16 @@ impl Witness for Quiet {
     }
 }
 
-impl Store {
+impl<S: Side> StoreOf<S> {
     pub(crate) fn suspect_type(&self, number: u64) {
         locked(&self.suspects).types.insert(number);
-    }
-
-    pub(crate) fn suspect_history(&self, space: SpaceId, ty: &TypeName, tree: TreeId) {
-        let mut suspects = locked(&self.suspects);
-        if suspects.histories.len().max(suspects.damage.len()) < SUSPECT_HISTORIES {
-            suspects.damage.insert(Damage::History { space, ty: ty.clone(), tree });
-            let number = self.index.catalog.number(space, ty).filter(|_| self.log.is_none());
-            suspects.histories.extend(number.map(|number| (number, tree)));
-        }
     }
 
     /// After the loss of a block or a commit, which may have belonged to any type.
     pub(crate) fn suspect_everything(&mut self, metadata: bool) {
         self.index.forget_recent();
         let mut suspects = locked(&self.suspects);
-        if self.log.is_some() {
+        if S::IS_NODE {
             suspects.damage.insert(Damage::Index);
         } else {
             suspects.types.extend(self.index.catalog.from(0).map(|(number, _)| number));
@@ -197,11 +197,11 @@ impl Store {
     fn heed_alarm(&mut self) {
         if self.index.alarm.swap(false, Ordering::AcqRel) {
             self.suspect_everything(self.index.table(TableId::Meta).holes() > 0);
-            self.index.doubts_places = !self.trusts_places();
+            self.index.doubts_places = !self.index.trusts_places();
         }
     }
 
-    /// Whether damage, or a history without its index, is waiting for [`Store::scrub`], which should then be called without pause.
+    /// Whether damage, or a history without its index, is waiting for [`Self::scrub`], which should then be called without pause.
     pub fn needs_scrub(&self) -> bool {
         let is_checking = self.scrub.long.front().is_some_and(|long| long.is_suspect);
         let is_indexing = self.index.doubts_places || self.is_indexing();
@@ -239,12 +239,12 @@ impl Store {
             self.rollback();
             // What was mended has been undone.
             let again = urgent.into_iter().chain(self.scrub.urgent.take());
-            again.filter(|_| self.log.is_none()).for_each(|number| self.suspect_type(number));
+            again.filter(|_| !S::IS_NODE).for_each(|number| self.suspect_type(number));
         }
         self.scrub.idle.0 = self.committed();
         match ended {
             // A node's damaged block is for its caller to deal with, and must not stop the pass for good.
-            Err(Error::Damaged(_)) if self.log.is_some() => {
+            Err(Error::Damaged(_)) if S::IS_NODE => {
                 self.suspect_everything(true);
                 Ok(false)
             }
@@ -255,7 +255,7 @@ impl Store {
     fn flush_if_idle(&mut self) {
         let (committed, steps) = self.scrub.idle;
         self.scrub.idle.1 = if committed == self.committed() { steps.saturating_add(1) } else { 0 };
-        if self.log.is_some() && self.scrub.idle.1 == IDLE_STEPS && self.index.load_bytes() >= IDLE_OVERLAY_BYTES {
+        if S::IS_NODE && self.scrub.idle.1 == IDLE_STEPS && self.index.load_bytes() >= IDLE_OVERLAY_BYTES {
             self.index.flush_next();
         }
     }
@@ -307,7 +307,7 @@ impl Store {
             self.scrub.lost_commit = false;
         }
         self.index_backlog(budget)?;
-        if self.log.is_none() {
+        if !S::IS_NODE {
             self.check_a_spot()?;
         }
         while *budget > 0 && !self.scrub.alerted {
@@ -400,9 +400,18 @@ impl Store {
         Ok(())
     }
 
+    /// Stores a skip record again from the log, unless the history is damaged too.
+    fn restore_root(&mut self, number: u64, stub: &Stub) -> Result<()> {
+        match S::spare_root(self, number, stub) {
+            Ok(Some(root)) => self.put_root(number, stub.id, &root, false),
+            Ok(None) | Err(Error::Damaged(_)) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
     /// Makes a device's tree pending. A node's has been reported.
     pub(crate) fn drop_history(&mut self, number: u64, stub: &Stub) -> Result<()> {
-        if self.log.is_none() {
+        if !S::IS_NODE {
             locked(&self.suspects).histories.remove(&(number, stub.id));
             self.index.put_stub(number, stub.id, Some(stub), Some(Stub { held: Tip::default(), ..stub.clone() }))?;
         }
@@ -422,8 +431,8 @@ impl Store {
             witness.flaw(flaw);
             match flaw {
                 Flaw::History(stub, _) => self.drop_history(number, stub)?,
-                Flaw::NoRoot(stub) if self.log.is_some() => self.restore_root(number, stub)?,
-                _ if self.log.is_some() => self.suspect_everything(true),
+                Flaw::NoRoot(stub) if S::IS_NODE => self.restore_root(number, stub)?,
+                _ if S::IS_NODE => self.suspect_everything(true),
                 Flaw::NoStub(id) | Flaw::NoRoot(Stub { id, .. }) => {
                     self.remove_entry(number, *id)?;
                     recount.dropped = true;
@@ -466,7 +475,7 @@ impl Store {
         let advance = |stubs: &mut Cursor<'_>| Ok::<_, Error>(stubs.advance()?.then(|| tree_of(stubs.key())));
         let (mut next, mut roots) = (advance(&mut stubs)?, self.index.roots(number, state, recount.next.prefix())?);
         let Inspected { mut flaws, mut long, mut unindexed, .. } = Inspected::default();
-        let (mut records, is_node) = (Vec::new(), self.log.is_some());
+        let (mut records, is_node) = (Vec::new(), S::IS_NODE);
         *budget = budget.saturating_sub(usize::from(next.is_none() && roots.next_prefix().is_none()));
         while let Some(prefix) = next.map(|id| id.prefix()).into_iter().chain(roots.next_prefix()).min() {
             if *budget == 0 {
@@ -520,7 +529,7 @@ impl Store {
         if !agrees {
             witness.flaw(&Flaw::Summary);
         }
-        if self.log.is_some() {
+        if S::IS_NODE {
             if !agrees {
                 self.suspect_everything(true);
             }

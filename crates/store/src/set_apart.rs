@@ -64,7 +64,7 @@ impl SetApart {
     /// [`Store::read_log`].
     pub fn read(&self, from: Offset) -> impl Iterator<Item = Result<Record>> {
         let view = View { segments: &self.files, salt: self.folder.salt, tail_start: self.end, tail: &[] };
-        read_records(Some(view), from, Repairs::AreChanges)
+        read_records(view, from, Repairs::AreChanges)
     }
 
     /// Deletes its files.
@@ -120,7 +120,7 @@ fn move_log(disk: &dyn Disk, dir: &str) -> Result<()> {
 }
 
 impl Store {
-    /// On a node: durably gives up the log and the index. Drop the store then. It opens empty the next time.
+    /// Durably gives up the log and the index. Drop the store then. It opens empty the next time.
     pub fn set_apart(&self, limits: &Limits) -> Result<()> {
         let disk = &*self.index.folder.disk;
         // A try that has failed leaves a folder, which the next one uses.

@@ -5,21 +5,18 @@ use std::sync::{Arc, Mutex};
 use instep_disk::{Disk, Job};
 
 use crate::{
-    Config, Error, Result,
+    Config, Error, Result, Side,
     folder::{Folder, Upgrade},
     index::{Index, Reach},
     indexing::Backlog,
-    node_log::{self, NodeLog},
     scrub::{Scrub, Suspects},
-    set_apart,
 };
 
-/// The store in one folder. It is `Send` and `Sync`.
+/// The store in one folder: a node's [`Store`](crate::Store), or a [device's](crate::device::Store). It is `Send` and `Sync`.
 #[derive(Debug)]
-pub struct Store {
+pub struct StoreOf<S> {
     pub(crate) index: Index,
-    /// A device has none.
-    pub(crate) log: Option<NodeLog>,
+    pub(crate) side: S,
     pub(crate) backlog: Backlog,
     pub(crate) suspects: Mutex<Suspects>,
     pub(crate) scrub: Scrub,
@@ -28,34 +25,19 @@ pub struct Store {
     is_new: bool,
 }
 
-impl Store {
+impl<S: Side> StoreOf<S> {
     /// Opens or makes the store under `store/`, and takes the disk's lock.
     /// A node's index that is unreadable, or ahead of its log, starts empty, metadata included.
     pub fn open(disk: Arc<dyn Disk>, config: Config) -> Result<Self> {
-        let (folder, is_new) = Folder::lock(disk, &config)?;
-        if folder.is_node() {
-            set_apart::tidy(&*folder.disk)?;
-        }
-        let opened = if is_new {
+        let (folder, is_new) = Folder::lock(disk, S::LAYOUT, &config)?;
+        let mut store = S::open(&folder, || {
+            if !is_new {
+                return Index::open(&folder);
+            }
             folder.disk.remove_dir("store/index-1")?;
             Index::create(&folder, 0).and_then(|index| folder.write_format(Upgrade::Done).map(|()| (index, false)))
-        } else {
-            Index::open(&folder)
-        };
-        let (index, log, damaged) = match folder.is_node() {
-            true => node_log::open(&folder, opened).map(|(index, log, reset)| (index, Some(log), reset))?,
-            false => opened.map(|(index, lost)| (index, None, lost))?,
-        };
-        let mut store = Self::around(index, log);
-        (store.scrub, store.opened_damaged, store.is_new) = (Scrub::resume(&store.index), damaged, is_new);
-        if damaged && !folder.is_node() {
-            store.suspect_everything(true);
-            store.scrub.lost_commit = true;
-            store.index.doubts_places = true;
-        }
-        if !folder.is_node() {
-            store.recall_losses()?;
-        }
+        })?;
+        store.is_new = is_new;
         // Until this has succeeded, long histories are only slow.
         if let Err(error) = store.finish_upgrade() {
             tracing::warn!(%error, "cannot index the long histories yet");
@@ -64,9 +46,16 @@ impl Store {
         Ok(store)
     }
 
-    pub(crate) fn around(index: Index, log: Option<NodeLog>) -> Self {
+    /// A store around an index that has just been opened.
+    pub(crate) fn resume(index: Index, side: S, opened_damaged: bool) -> Self {
+        let mut store = Self::around(index, side);
+        (store.scrub, store.opened_damaged) = (Scrub::resume(&store.index), opened_damaged);
+        store
+    }
+
+    pub(crate) fn around(index: Index, side: S) -> Self {
         let (backlog, suspects, scrub) = Default::default();
-        Self { index, log, backlog, suspects, scrub, opened_damaged: false, is_new: false }
+        Self { index, side, backlog, suspects, scrub, opened_damaged: false, is_new: false }
     }
 
     /// Whether `open` made the store.
@@ -92,12 +81,7 @@ impl Store {
 
     fn commit_with(&mut self, reach: Reach) -> Result<()> {
         self.index.collect();
-        let mark = self.log.as_ref().filter(|_| self.index.has_writes()).map(|log| log.put_mark(&mut self.index));
-        self.index.commit(reach).inspect_err(|_| self.rollback())?;
-        if let Some((log, mark)) = self.log.as_mut().zip(mark) {
-            log.marked = mark;
-        }
-        Ok(())
+        self.side.commit(&mut self.index, reach).inspect_err(|_| self.rollback())
     }
 
     /// Undoes the writes since the last commit.
@@ -111,7 +95,7 @@ impl Store {
         Ok(self.index.commits.sync()?)
     }
 
-    /// [`Store::sync`] as a job, or `None` if all is durable or such a job is out. Watch [`Store::synced`].
+    /// [`Self::sync`] as a job, or `None` if all is durable or such a job is out. Watch [`Self::synced`].
     pub fn sync_job(&mut self) -> Option<Job> {
         self.index.sync_job()
     }
@@ -121,7 +105,7 @@ impl Store {
         self.index.commits.end()
     }
 
-    /// The largest [`Store::committed`] mark that is durable.
+    /// The largest [`Self::committed`] mark that is durable.
     pub fn synced(&self) -> u64 {
         self.index.commits.synced()
     }
@@ -145,7 +129,7 @@ impl Store {
 
     /// The failure of a job, once. Failed work is tried again by itself.
     pub fn take_job_error(&mut self) -> Option<Error> {
-        self.log.as_mut().and_then(NodeLog::take_error).or_else(|| self.index.take_job_error())
+        self.side.take_error().or_else(|| self.index.take_job_error())
     }
 
     /// Whether jobs are behind, so that bulk writers should pause until one ends.
@@ -154,7 +138,7 @@ impl Store {
     }
 }
 
-impl Drop for Store {
+impl<S> Drop for StoreOf<S> {
     /// Syncs nothing: the disk is left as some crash could have left it.
     fn drop(&mut self) {
         self.index.close();

@@ -65,21 +65,21 @@ fn sweep(log: &Log, range: Range<Offset>, covers: bool) -> Result<Swept> {
 }
 
 impl Store {
-    /// On a node: a job for the durable records that start in `range`. If it `covers`, it renews the parity of each
+    /// A job for the durable records that start in `range`. If it `covers`, it renews the parity of each
     /// stripe that it reads from the start. Only one such job may be out at a time.
     pub fn sweep_job(&self, range: Range<Offset>, covers: bool) -> Option<(Job, Ticket<Result<Swept>>)> {
-        let (log, folder) = (self.log.as_ref()?.log.durable_part(), self.index.folder.clone());
+        let (log, folder) = (self.side.log.durable_part(), self.index.folder.clone());
         Some(Job::new("sweep the log", move || (sweep(&log, range, covers), drop(folder)).0))
     }
 
-    /// On a node: how far the log had parity when the store was opened, and where a sweep that adds to that starts.
+    /// How far the log had parity when the store was opened, and where a sweep that adds to that starts.
     pub fn parity_at_opening(&self) -> (Offset, Offset) {
-        let covered = self.log.as_ref().map_or(0, |log| log.covered_at_opening);
+        let covered = self.side.covered_at_opening;
         (covered, (covered / STRIPE_BYTES).saturating_sub(1) * STRIPE_BYTES)
     }
 
-    /// On a node: how many blocks of the log have been mended from parity since opening.
+    /// How many blocks of the log have been mended from parity since opening.
     pub fn mended_blocks(&self) -> u64 {
-        self.log.as_ref().and_then(|log| log.log.segments().parity()).map_or(0, |parity| parity.mended_blocks())
+        self.side.log.segments().parity().map_or(0, |parity| parity.mended_blocks())
     }
 }

@@ -6,7 +6,7 @@ use instep_disk::Disk;
 use instep_model::{Change, SpaceId, TreeId, TypeName, verify_changes};
 
 use crate::{
-    Config, Damage, Error, Layout, Result, Store,
+    Config, Damage, Error, Layout, Result, Side, Store, StoreOf, device,
     folder::read_format,
     index::TableId,
     scrub::{Flaw, Witness},
@@ -106,23 +106,30 @@ impl Witness for Auditor<'_> {
 /// `each` sees every sound change, so that the caller can check large payloads, and returns a problem if there is one.
 pub fn verify(disk: Arc<dyn Disk>, each: Check<'_>) -> Result<Report> {
     let (layout, salt, _) = read_format(&*disk)?.ok_or_else(|| Error::Format("there is no store in it".into()))?;
-    let mut store = Store::open(disk, if layout == Layout::Node { Config::node(salt) } else { Config::device(salt) })?;
     let mut report = Report::default();
-    if store.opened_damaged {
-        report.add("part of the index was unreadable, and will be made again".into());
+    if layout == Layout::Device {
+        let mut store = device::Store::open(disk, Config::device(salt))?;
+        // Its damage is not taken, so that the device hears of it when it next starts.
+        store.verify_index(&mut report, each)?;
+        return finish(store, report);
     }
+    let mut store = Store::open(disk, Config::node(salt))?;
     let rebuild = match store.verify_index(&mut report, each) {
-        Err(Error::Damaged(why)) if layout == Layout::Node => {
+        Err(Error::Damaged(why)) => {
             report.add(why.into());
             true
         }
-        // A device's damage is not taken, so that the device hears of it when it next starts.
-        other => other.map(|()| layout == Layout::Node && store.take_damage().contains(&Damage::Index))?,
+        other => other.map(|()| store.take_damage().contains(&Damage::Index))?,
     };
     report.add_mended(&store);
     if rebuild {
         store.reset_index()?;
     }
+    finish(store, report)
+}
+
+/// Mends what the check has found, durably.
+fn finish<S: Side>(mut store: StoreOf<S>, report: Report) -> Result<Report> {
     while store.needs_scrub() {
         store.scrub(STEP)?;
     }
@@ -131,8 +138,11 @@ pub fn verify(disk: Arc<dyn Disk>, each: Check<'_>) -> Result<Report> {
     store.take_job_error().map_or(Ok(report), Err)
 }
 
-impl Store {
+impl<S: Side> StoreOf<S> {
     fn verify_index(&mut self, report: &mut Report, each: Check<'_>) -> Result<()> {
+        if self.opened_damaged {
+            report.add("part of the index was unreadable, and will be made again".into());
+        }
         let types = self.index.catalog.from(0).map(|(number, state)| (number, state.space, state.ty.clone()));
         for (number, space, ty) in types.collect::<Vec<_>>() {
             report.trees += self.summary(space, &ty).trees;

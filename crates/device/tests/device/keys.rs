@@ -4,7 +4,7 @@ use std::{fs, path::Path};
 
 use instep_device::{Device, Error, Write};
 use instep_disk::RealDisk;
-use instep_store::{Config, Store};
+use instep_store::{Config, device::Store};
 
 use crate::site::*;
 

@@ -36,7 +36,7 @@ const AWAY: Duration = Duration::from_secs(60);
 const FEW_AUTHORS: usize = 32;
 const MANY_AUTHORS: usize = 2000;
 /// A tablet on a quarter of a core runs for this long at a time.
-const TURN: Duration = Duration::from_millis(2);
+const TURN: Duration = Duration::from_millis(5);
 
 #[derive(Parser)]
 struct Arguments {

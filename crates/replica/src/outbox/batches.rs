@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use instep_model::SpaceId;
-use instep_store::Store;
+use instep_store::device::Store;
 use instep_wire::limits::{BATCH_BYTES, BATCH_CHANGES};
 use serde::{Deserialize, Serialize};
 

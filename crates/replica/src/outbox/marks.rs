@@ -11,7 +11,7 @@ use std::{
 };
 
 use instep_model::{SpaceId, TypeName};
-use instep_store::Store;
+use instep_store::device::Store;
 use instep_wire::{Record, TreeRef};
 
 use super::{Lane, Outbox, Seq, decode_record};

@@ -20,7 +20,7 @@ use std::{
 use batches::{Batches, Size};
 use foldhash::HashMap;
 use instep_model::{ChangeId, DeviceId, Heads, Kind, SetHash, SpaceId, TreeId, TypeName, codec::Reader};
-use instep_store::{Offset, Store, Stub};
+use instep_store::{Offset, Stub, device::Store};
 use instep_wire::{PayloadKey, Record};
 pub use long_write::{LongWrite, Stored};
 pub(crate) use marks::Marks;

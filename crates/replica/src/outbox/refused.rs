@@ -7,7 +7,7 @@ use std::{
 };
 
 use instep_model::{ChangeId, DeviceId, SpaceId, TreeId, parents_first};
-use instep_store::Store;
+use instep_store::device::Store;
 use instep_wire::{PayloadKey, Record, Refusal};
 
 use super::{Lane, Outbox, Seq, batches::Binder, decode_record, read_record};

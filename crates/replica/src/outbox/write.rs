@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, btree_map};
 
 use instep_model::{Change, ChangeId, Heads, TreeId, TypeName, limits::PARENTS};
 use instep_payload::Draft;
-use instep_store::Store;
+use instep_store::device::Store;
 use instep_wire::Record;
 
 use super::{Lane, Overlay, Queued, Seq, Signed, batches::Binder, encode_record, put_record, sign::Placed};

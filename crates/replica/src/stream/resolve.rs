@@ -5,7 +5,7 @@
 
 use foldhash::HashMap;
 use instep_model::{Change, ChangeId, Heads, Prefix, SpaceId, TreeId, TypeName};
-use instep_store::{Foreseen, Store, Stub, StubRange};
+use instep_store::{Foreseen, Stub, StubRange, device::Store};
 use instep_wire::{BriefStubs, Hint, Item, OwnChange, Record, Told, TreeRef};
 use smallvec::SmallVec;
 

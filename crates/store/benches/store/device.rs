@@ -4,7 +4,7 @@ use std::{hint::black_box, path::Path, sync::Arc};
 
 use instep_disk::RealDisk;
 use instep_model::{Prefix, SetHash};
-use instep_store::{Config, Found, Store, Stub};
+use instep_store::{Config, Found, Stub, device::Store};
 
 use crate::{
     meter::{drop_cache, folder_mb, in_background, measure},

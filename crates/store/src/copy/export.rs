@@ -111,7 +111,7 @@ pub struct Pace {
 }
 
 impl Store {
-    /// On a node: begins to read spaces, each given with the offset up to which its records are dead. The index has all
+    /// Begins to read spaces, each given with the offset up to which its records are dead. The index has all
     /// their records before `visible`. Each piece begins with `mark`, and each copied record gets `tag`.
     pub fn export(&self, floors: BTreeMap<SpaceId, Offset>, visible: Offset, mark: Mark, tag: u64) -> Export {
         let (mut slices, mut changed) = (VecDeque::new(), BTreeMap::new());
@@ -288,7 +288,7 @@ impl Export {
     }
 
     fn next_job(&mut self, store: &Store, reached: Offset, pace: Pace) -> Option<(Job, Ticket<Result<Pieces>>)> {
-        let (reader, log) = (self.reader.clone(), store.log.as_ref()?.log.durable_part());
+        let (reader, log) = (self.reader.clone(), store.side.log.durable_part());
         match self.stage {
             Stage::Index => {
                 let (mut slices, mut trees) = (Vec::new(), 0);

@@ -136,7 +136,7 @@ impl Records {
 }
 
 impl Store {
-    /// On a node: makes the files for a copy of `spaces`. No other copy since opening has had this `number`.
+    /// Makes the files for a copy of `spaces`. No other copy since opening has had this `number`.
     pub fn import(&self, number: u64, spaces: BTreeSet<SpaceId>) -> Result<Import> {
         let (folder, dir) = (self.index.folder.clone(), format!("{DRAFTS}/{number}"));
         let draft = |name: &str| folder.disk.create(&format!("{dir}/{name}")).map(|file| Draft { file, len: 0 });

@@ -168,7 +168,7 @@ impl Store {
         }
         let numbers = first_number..first_number + types.len() as u64;
         self.index.ingest(|table| format!("{}/run-{}", import.dir, table as u8), numbers.clone())?;
-        let extent = self.node_log()?.log.splice(&format!("{}/records", import.dir), import.records.len)?;
+        let extent = self.side.log.splice(&format!("{}/records", import.dir), import.records.len)?;
         for ((number, (space, ty, staged)), written) in numbers.zip(import.staged()).zip(types) {
             let mut state = TypeState::new(space, ty.clone());
             state.summary =
@@ -184,9 +184,9 @@ impl Store {
         Ok(Installed { extent, payloads, landmarks, cleanup: Job::new("clean up", move || drop(import)).0 })
     }
 
-    /// On a node: the first copy in the log that ends after `offset`. Its records were saved before they came.
+    /// The first copy in the log that ends after `offset`. Its records were saved before they came.
     pub fn extent_from(&self, offset: Offset) -> Option<Range<Offset>> {
-        self.log.as_ref()?.log.segments().extent_from(offset)
+        self.side.log.segments().extent_from(offset)
     }
 
     /// Whether the index has had the entries of the copy at `extent` since it was installed.

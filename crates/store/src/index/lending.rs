@@ -84,7 +84,7 @@ impl Index {
 }
 
 impl Store {
-    /// On a node: the number of the shard that has a type, if the type has ever had a tree.
+    /// The number of the shard that has a type, if the type has ever had a tree.
     #[inline]
     pub fn shard_of(&self, space: SpaceId, ty: &TypeName) -> Option<u8> {
         self.index.catalog.number(space, ty).map(|number| shard_of(number) as u8)
@@ -95,9 +95,9 @@ impl Store {
         changes >= (self.index.folder.overlay_bytes / OVERLAY_BYTES_PER_SHARED).clamp(1, FEWEST_SHARED)
     }
 
-    /// On a node: takes a shard out. Until it is back, the store is good for nothing but [`Shard::store_for`] and lending others.
+    /// Takes a shard out. Until it is back, the store is good for nothing but [`Shard::store_for`] and lending others.
     pub fn lend(&mut self, shard: u8) -> Shard {
-        let (number, log) = (usize::from(shard), self.log.as_ref().map(|log| log.durable_part()));
+        let (number, log) = (usize::from(shard), self.side.durable_part());
         Shard { number, store: Self::around(self.index.lend(number), log) }
     }
 

@@ -6,7 +6,7 @@ use instep_model::{Heads, Prefix, SpaceId, TreeId, TypeName};
 
 use super::{Index, TableId, crowded::Crowded};
 use crate::{
-    Offset, Result, Store, Stub, Tip, locked,
+    Offset, Result, Side, Store, StoreOf, Stub, Tip, locked,
     stub::{prefix_key, tree_of},
     table::{Excerpt, Snapshot},
 };
@@ -185,7 +185,7 @@ impl StubRange {
     }
 }
 
-impl Store {
+impl<S: Side> StoreOf<S> {
     /// A type's stubs with prefixes from `first` to `last`, to be scanned on any thread. Reads nothing from the disk.
     pub fn stub_range(&self, space: SpaceId, ty: &TypeName, (first, last): (Prefix, Prefix)) -> StubRange {
         let entries = self.index.catalog.find(space, ty).map(|(number, state)| {

@@ -25,9 +25,8 @@ pub struct RootSeeker<'a> {
 }
 
 impl Store {
-    /// On a node, the roots that go with [`Store::stub_range`]. Reads nothing from the disk.
+    /// The roots that go with [`Store::stub_range`]. Reads nothing from the disk.
     pub fn root_range(&self, space: SpaceId, ty: &TypeName, (first, last): (Prefix, Prefix)) -> RootRange {
-        debug_assert!(self.index.folder.is_node(), "a device's records are shorter");
         let entries = self.index.catalog.number(space, ty).map(|number| {
             (self.index.table(TableId::Roots).excerpt(&prefix_key(number, first), &prefix_key(number, last)), number)
         });

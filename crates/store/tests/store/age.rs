@@ -2,16 +2,18 @@
 
 use instep_disk::SimDisk;
 use instep_model::{Change, Heads, Kind, Payload, Root, Since};
-use instep_store::{Config, Damage, Fit, Store, Stub, Tip};
+use instep_store::{
+    Config, Damage, Fit, NodeLog, Side, StoreOf, Stub, Tip,
+    device::{ContentFiles, Store},
+};
 
 use crate::{history::pull_all, world::*};
 
 /// Small enough to be flushed often, and large enough for the usual limits on histories and heads.
 pub const OVERLAY_BYTES: usize = 256 << 10;
 
-pub fn open(disk: &SimDisk, is_node: bool) -> Store {
-    let usual = if is_node { Config::node(1) } else { Config::device(1) };
-    Store::open(disk.shared(), Config { overlay_bytes: OVERLAY_BYTES, recent_bytes: 0, ..usual }).unwrap()
+pub fn open<S: Side>(disk: &SimDisk) -> StoreOf<S> {
+    StoreOf::open(disk.shared(), Config { overlay_bytes: OVERLAY_BYTES, recent_bytes: 0, ..usual::<S>() }).unwrap()
 }
 
 /// A first change, and then each on the one before, or else all on the first.
@@ -25,15 +27,15 @@ pub fn changes(root: &Root, count: usize, in_a_row: bool) -> Vec<Change> {
 }
 
 /// Stores the changes, with a commit after every `group`.
-pub fn add_all(store: &mut Store, is_node: bool, root: &Root, changes: &[Change], group: usize) {
+pub fn add_all(store: &mut StoreOf<impl Either>, root: &Root, changes: &[Change], group: usize) {
     for changes in changes.chunks(group) {
-        changes.iter().for_each(|change| _ = add(store, is_node, root, change));
+        changes.iter().for_each(|change| _ = add(store, root, change));
         store.commit_durably().unwrap();
         store.run_jobs();
     }
 }
 
-pub fn stub(store: &Store, root: &Root) -> Stub {
+pub fn stub(store: &StoreOf<impl Side>, root: &Root) -> Stub {
     store.stub(SPACE, &root.ty, root.id()).unwrap().unwrap()
 }
 
@@ -43,7 +45,7 @@ fn reads<T>(disk: &SimDisk, work: impl FnOnce() -> T) -> (T, u64) {
 }
 
 /// Checks that a repeat, a fork and an orphan are each told apart in a few reads, all over a history in a row.
-pub fn assert_quick_to_search(disk: &SimDisk, store: &Store, root: &Root, changes: &[Change]) {
+pub fn assert_quick_to_search(disk: &SimDisk, store: &StoreOf<impl Side>, root: &Root, changes: &[Change]) {
     let tip = stub(store, root).held;
     for old in changes.iter().step_by(changes.len() / 20) {
         let fork = change(root.id(), &[old.id()], "fork");
@@ -57,28 +59,30 @@ pub fn assert_quick_to_search(disk: &SimDisk, store: &Store, root: &Root, change
     }
 }
 
-fn long(is_node: bool, count: usize) -> (SimDisk, Root, Vec<Change>) {
+fn long<S: Either>(count: usize) -> (SimDisk, Root, Vec<Change>) {
     let (disk, root) = (SimDisk::new(0), root(&ty("board"), 0));
     let changes = changes(&root, count, true);
-    add_all(&mut open(&disk, is_node), is_node, &root, &changes, 200);
+    add_all(&mut open::<S>(&disk), &root, &changes, 200);
     (disk, root, changes)
 }
 
 #[test]
 fn whether_a_change_is_held_takes_a_few_reads_even_right_after_a_start() {
-    for is_node in [false, true] {
-        let (disk, root, changes) = long(is_node, 8000);
-        assert_quick_to_search(&disk, &open(&disk, is_node), &root, &changes);
+    fn check<S: Either>() {
+        let (disk, root, changes) = long::<S>(8000);
+        assert_quick_to_search(&disk, &open::<S>(&disk), &root, &changes);
     }
+    check::<ContentFiles>();
+    check::<NodeLog>();
 }
 
 #[test]
 fn each_part_of_a_pull_reads_little_more_than_it_brings() {
-    let (disk, root, mut changes) = long(true, 8000);
-    let mut store = open(&disk, true);
+    let (disk, root, mut changes) = long::<NodeLog>(8000);
+    let mut store = open::<NodeLog>(&disk);
     // Somebody was away for most of the history, and then sent an edit.
     let late = change(root.id(), &[changes[100].id()], "late");
-    add_all(&mut store, true, &root, std::slice::from_ref(&late), 1);
+    add_all(&mut store, &root, std::slice::from_ref(&late), 1);
     changes.push(late);
     let tip = stub(&store, &root).held;
     for held in [0, 1, 4000, 7990, 8000] {
@@ -103,10 +107,10 @@ fn each_part_of_a_pull_reads_little_more_than_it_brings() {
 #[test]
 fn somebody_who_holds_much_that_was_stored_after_what_they_lack_is_served_in_bounded_steps() {
     let (disk, root) = (SimDisk::new(0), root(&ty("board"), 0));
-    let (mut store, mut changes) = (open(&disk, true), changes(&root, 8000, true));
+    let (mut store, mut changes) = (open::<NodeLog>(&disk), changes(&root, 8000, true));
     let (held, aside) = (Heads::one(changes[7999].id()), change(root.id(), &[changes[4999].id()], "aside"));
     changes.insert(5000, aside.clone());
-    add_all(&mut store, true, &root, &changes, 200);
+    add_all(&mut store, &root, &changes, 200);
     let (tip, mut next, mut pulled) = (stub(&store, &root).held, Some(Since::Heads(held)), Vec::new());
     while let Some(since) = next {
         let (part, reads) =
@@ -120,10 +124,10 @@ fn somebody_who_holds_much_that_was_stored_after_what_they_lack_is_served_in_bou
 
 #[test]
 fn the_scrub_reads_a_long_history_in_steps_and_finds_damage_at_its_start() {
-    for is_node in [false, true] {
-        let (disk, root, _) = long(is_node, 4000);
-        let mut store = open(&disk, is_node);
-        assert_eq!(flip(&disk, if is_node { "store/log" } else { "store/content" }, b"step 7."), 1);
+    fn check<S: Either>() {
+        let (disk, root, _) = long::<S>(4000);
+        let mut store = open::<S>(&disk);
+        assert_eq!(flip(&disk, if S::IS_NODE { "store/log" } else { "store/content" }, b"step 7."), 1);
         loop {
             let (ended, reads) = reads(&disk, || store.scrub(100).unwrap());
             assert!(reads < 200, "{reads} reads");
@@ -132,26 +136,28 @@ fn the_scrub_reads_a_long_history_in_steps_and_finds_damage_at_its_start() {
             }
         }
         assert_eq!(store.take_damage(), [Damage::History { space: SPACE, ty: root.ty.clone(), tree: root.id() }]);
-        assert_eq!(stub(&store, &root).is_present(), is_node);
+        assert_eq!(stub(&store, &root).is_present(), S::IS_NODE);
     }
+    check::<ContentFiles>();
+    check::<NodeLog>();
 }
 
 #[test]
 fn a_history_that_is_dropped_and_stored_again_in_part_does_not_seem_to_have_the_rest() {
-    let (disk, root, changes) = long(false, 600);
-    let mut store = open(&disk, false);
+    let (disk, root, changes) = long::<ContentFiles>(600);
+    let mut store = open::<ContentFiles>(&disk);
     store.update(SPACE, &root.ty, &Stub { held: Tip::default(), ..stub(&store, &root) }).unwrap();
     let other = change(root.id(), &[changes[199].id()], "other");
-    add_all(&mut store, false, &root, &[&changes[..200], &[other]].concat(), 200);
+    add_all(&mut store, &root, &[&changes[..200], &[other]].concat(), 200);
     assert_eq!(store.fit(SPACE, &root.ty, &stub(&store, &root).held, &changes[200]).unwrap(), Fit::New);
 }
 
 #[test]
 fn a_device_answers_rightly_after_damage_to_its_table_of_changes_and_indexes_again() {
-    let (disk, root, changes) = long(false, 4000);
+    let (disk, root, changes) = long::<ContentFiles>(4000);
     let runs = disk.files().into_iter().filter(|(path, bytes)| path.contains("/changes-") && *bytes > 4096);
     assert!(runs.map(|(path, bytes)| disk.flip_byte(&path, bytes / 2)).count() > 0);
-    let mut store = open(&disk, false);
+    let mut store = open::<ContentFiles>(&disk);
     let tip = stub(&store, &root).held;
     let damaged = changes.iter().position(|change| {
         assert_eq!(store.fit(SPACE, &root.ty, &tip, change).unwrap(), Fit::Held);
@@ -172,15 +178,15 @@ fn a_device_answers_rightly_after_damage_to_its_table_of_changes_and_indexes_aga
 #[test]
 fn a_lost_commit_leaves_neither_a_gap_in_the_table_of_changes_nor_wrong_heads() {
     let (disk, [board, poll]) = (SimDisk::new(0), [0, 1].map(|number| root(&ty("board"), number)));
-    let (mut store, row, forks) = (open(&disk, false), changes(&board, 300, true), changes(&poll, 60, false));
+    let (mut store, row, forks) = (open::<ContentFiles>(&disk), changes(&board, 300, true), changes(&poll, 60, false));
     for (number, (row, forks)) in row.chunks(50).zip(forks.chunks(10)).enumerate() {
-        row.iter().for_each(|change| _ = add(&mut store, false, &board, change));
+        row.iter().for_each(|change| _ = add(&mut store, &board, change));
         store.put_meta(b"note", format!("commit {number}").as_bytes()).unwrap();
-        add_all(&mut store, false, &poll, forks, 10);
+        add_all(&mut store, &poll, forks, 10);
     }
     drop(store);
     assert_eq!(flip(&disk, "store/index-1/commits", b"commit 4"), 1);
-    let mut store = open(&disk, false);
+    let mut store = open::<ContentFiles>(&disk);
     assert_eq!(store.fit(SPACE, &board.ty, &stub(&store, &board).held, &row[220]).unwrap(), Fit::Held);
     assert_eq!(store.stub(SPACE, &poll.ty, poll.id()).unwrap(), None);
     scrub_all(&mut store);
@@ -191,18 +197,18 @@ fn a_lost_commit_leaves_neither_a_gap_in_the_table_of_changes_nor_wrong_heads() 
 #[test]
 fn a_tombstone_that_is_not_a_head_is_known_without_a_read() {
     for (place, later) in [(1, 0), (5, 50), (5, 200), (200, 50)] {
-        let (disk, root, changes) = long(false, place);
-        let mut store = open(&disk, false);
+        let (disk, root, changes) = long::<ContentFiles>(place);
+        let mut store = open::<ContentFiles>(&disk);
         let is_deleted = |store: &Store| {
             let tip = stub(store, &root).held;
             reads(&disk, || store.is_deleted(SPACE, &root.ty, root.id(), &tip).unwrap())
         };
         assert_eq!(is_deleted(&store), (false, 0));
-        add(&mut store, false, &root, &tombstone(&changes[place - 1]));
+        add(&mut store, &root, &tombstone(&changes[place - 1]));
         (0..later).for_each(|_| _ = hold(&mut store, &root, "on top").unwrap());
         store.commit_durably().unwrap();
         drop(store);
-        assert_eq!(is_deleted(&open(&disk, false)), (true, 0));
+        assert_eq!(is_deleted(&open::<ContentFiles>(&disk)), (true, 0));
     }
 }
 
@@ -213,11 +219,11 @@ fn tombstone(parent: &Change) -> Change {
 
 #[test]
 fn each_of_many_heads_takes_a_few_hundred_bytes_and_all_outlast_a_power_cut() {
-    for is_node in [false, true] {
+    fn check<S: Either>() {
         let (disk, root) = (SimDisk::new(0), root(&ty("poll"), 0));
-        let (mut store, changes) = (open(&disk, is_node), changes(&root, 3000, false));
+        let (mut store, changes) = (open::<S>(&disk), changes(&root, 3000, false));
         for (number, part) in changes.chunks(700).enumerate() {
-            add_all(&mut store, is_node, &root, part, 1 + number % 2 * 9);
+            add_all(&mut store, &root, part, 1 + number % 2 * 9);
             let model = Model::read(&store);
             let range = store.stub_range(SPACE, &root.ty, (root.id().prefix(), root.id().prefix()));
             assert_eq!(range.scan(root.id().prefix()).next().unwrap().unwrap(), stub(&store, &root));
@@ -225,14 +231,16 @@ fn each_of_many_heads_takes_a_few_hundred_bytes_and_all_outlast_a_power_cut() {
             store.rollback();
             assert!(Model::read(&store) == model);
             disk.power_loss();
-            store = open(&disk, is_node);
+            store = open::<S>(&disk);
             assert!(Model::read(&store) == model);
         }
         let tip = stub(&store, &root).held;
         assert_eq!(tip.heads, changes[1..].iter().map(Change::id).collect());
-        let written_bytes = store.committed() + store.log_end();
+        let written_bytes = S::logged_bytes(&store);
         assert!(written_bytes < 3000 * 600, "{written_bytes} bytes");
         let half = changes[1..1500].iter().map(Change::id).collect();
         assert!(pull_all(&store, &root, &tip, half, 64 << 10).ends_with(&changes[1500..]));
     }
+    check::<ContentFiles>();
+    check::<NodeLog>();
 }

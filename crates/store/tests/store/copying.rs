@@ -101,7 +101,7 @@ fn a_copy_has_what_was_saved_while_it_was_made_and_can_be_copied_again() {
         });
         let lacking: Vec<_> = lacking.collect();
         assert!(lacking.len() < later.len() && lacking[0].2 == later[later.len() - lacking.len()].2, "a prefix came");
-        lacking.into_iter().for_each(|(root, change, _)| _ = add(&mut second, true, root, change));
+        lacking.into_iter().for_each(|(root, change, _)| _ = add(&mut second, root, change));
         second.commit_durably().unwrap();
         assert_alike(&second, &first);
 

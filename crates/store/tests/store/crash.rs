@@ -1,7 +1,7 @@
 //! A device's store under crashes, failed fsyncs and a full disk.
 
 use instep_disk::SimDisk;
-use instep_store::{Config, Error, Result, Store};
+use instep_store::{Config, Error, Result, device::Store};
 use rand::Rng;
 
 use crate::world::*;

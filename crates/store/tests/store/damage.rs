@@ -2,7 +2,7 @@
 
 use instep_disk::SimDisk;
 use instep_model::{Change, Heads, Prefix, Signature};
-use instep_store::{Damage, Error, Half, Harm, Report, Store, Stub, Tip, verify};
+use instep_store::{Damage, Error, Half, Harm, Report, Stub, Tip, device::Store, verify};
 
 use crate::world::*;
 

@@ -2,7 +2,7 @@
 
 use instep_disk::{Job, SimDisk};
 use instep_model::{ChangeId, Heads, Prefix, SetHash};
-use instep_store::{Error, Found, Half, Harm, Result, Store, Stub, Summary, Tip};
+use instep_store::{Error, Found, Half, Harm, Result, Stub, Summary, Tip, device::Store};
 use rand::Rng;
 
 use crate::world::*;
@@ -99,7 +99,6 @@ fn writes_that_do_not_fit_are_refused() {
         assert!(matches!(store.update(SPACE, &photo, &stub), Err(Error::Invalid(_))));
     }
     assert!(matches!(store.put_meta(&[0; 1025], b""), Err(Error::Invalid(_))));
-    assert!(matches!(store.log_note(b"note"), Err(Error::Invalid(_))));
     assert_eq!(Model::read(&store), before);
 }
 

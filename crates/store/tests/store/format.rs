@@ -4,23 +4,28 @@ use std::{fs, path::Path, sync::Arc};
 
 use instep_disk::{RealDisk, SimDisk};
 use instep_model::Heads;
-use instep_store::{Config, Error, Store, verify};
+use instep_store::{
+    Config, Error, NodeLog, Side, StoreOf,
+    device::{ContentFiles, Store},
+    verify,
+};
 
 use crate::{age, node::fill, world::*};
 
 /// Writes what the fixture of `layout` holds.
 fn write_sample(layout: &str, disk: &SimDisk) -> Model {
-    let mut store = if layout == "node" { node(disk, 4 << 10) } else { device(disk, 4 << 10) };
     if layout == "node" {
+        let mut store = node(disk, 4 << 10);
         fill(&mut store, 12, 3);
-    } else {
-        for number in 0..20 {
-            hold(&mut store, &root(&ty("order"), number % 6), &format!("step {number}")).unwrap();
-            store.insert(&root(&ty("photo"), number), Heads::from_iter([head(number)[0], head(7)[0]])).unwrap();
-            store.put_meta(&[number as u8 % 3], b"cursor").unwrap();
-            store.commit_durably().unwrap();
-            store.run_jobs();
-        }
+        return Model::read(&store);
+    }
+    let mut store = device(disk, 4 << 10);
+    for number in 0..20 {
+        hold(&mut store, &root(&ty("order"), number % 6), &format!("step {number}")).unwrap();
+        store.insert(&root(&ty("photo"), number), Heads::from_iter([head(number)[0], head(7)[0]])).unwrap();
+        store.put_meta(&[number as u8 % 3], b"cursor").unwrap();
+        store.commit_durably().unwrap();
+        store.run_jobs();
     }
     Model::read(&store)
 }
@@ -43,9 +48,9 @@ fn stores_of_every_format_open() {
     for (format, layout) in [(1, "node"), (1, "device"), (2, "device"), (3, "device")] {
         let disk = SimDisk::new(0);
         load(&fixture_dir(format, layout), "store", &disk);
-        let store = if layout == "node" { node(&disk, 4 << 10) } else { device(&disk, 4 << 10) };
-        assert_eq!(Model::read(&store), write_sample(layout, &SimDisk::new(0)));
-        drop(store);
+        let read =
+            if layout == "node" { Model::read(&node(&disk, 4 << 10)) } else { Model::read(&device(&disk, 4 << 10)) };
+        assert_eq!(read, write_sample(layout, &SimDisk::new(0)));
         assert_eq!(verify(disk.shared(), &mut |_, _, _| None).unwrap().problems, [""; 0]);
     }
 }
@@ -53,24 +58,23 @@ fn stores_of_every_format_open() {
 /// These fixtures have one tree of 600 changes in a row, and one of 40 heads.
 #[test]
 fn long_histories_of_earlier_formats_are_indexed_by_an_upgrade_that_may_be_cut_short_anywhere() {
-    let [board, poll] = [0, 1].map(|number| root(&ty("board"), number));
-    let (row, forks) = (age::changes(&board, 601, true), age::changes(&poll, 42, false));
-    for (format, layout, is_node) in [(1, "aged-node", true), (2, "aged-device", false)] {
+    fn check<S: Either>(format: u8, layout: &str) {
+        let [board, poll] = [0, 1].map(|number| root(&ty("board"), number));
+        let (row, forks) = (age::changes(&board, 601, true), age::changes(&poll, 42, false));
         for writes in 0.. {
             let disk = SimDisk::new(writes);
             load(&fixture_dir(format, layout), "store", &disk);
             disk.crash_after(writes);
-            let usual = if is_node { Config::node(1) } else { Config::device(1) };
-            drop(Store::open(disk.shared(), Config { overlay_bytes: 16 << 10, ..usual }));
+            drop(StoreOf::<S>::open(disk.shared(), Config { overlay_bytes: 16 << 10, ..usual::<S>() }));
             let was_cut_short = disk.has_crashed();
             disk.power_loss();
 
-            let mut store = age::open(&disk, is_node);
+            let mut store = age::open::<S>(&disk);
             age::assert_quick_to_search(&disk, &store, &board, &row[..600]);
-            age::add_all(&mut store, is_node, &board, &row[600..], 1);
-            age::add_all(&mut store, is_node, &poll, &forks[41..], 1);
+            age::add_all(&mut store, &board, &row[600..], 1);
+            age::add_all(&mut store, &poll, &forks[41..], 1);
             drop(store);
-            let trees = Model::read(&age::open(&disk, is_node)).trees;
+            let trees = Model::read(&age::open::<S>(&disk)).trees;
             let [board, poll] = [&board, &poll].map(|root| &trees[&(root.ty.clone(), root.id())]);
             assert!(board.held == row && poll.held == forks && poll.known.len() == 41);
             assert_eq!(verify(disk.shared(), &mut |_, _, _| None).unwrap().problems, [""; 0]);
@@ -80,6 +84,8 @@ fn long_histories_of_earlier_formats_are_indexed_by_an_upgrade_that_may_be_cut_s
             }
         }
     }
+    check::<NodeLog>(1, "aged-node");
+    check::<ContentFiles>(2, "aged-device");
 }
 
 /// The fixture has three trees of three changes. The second has a tombstone in the middle, and the third ends with one.
@@ -89,7 +95,7 @@ fn tombstones_of_an_earlier_format_are_known_before_and_after_the_upgrade() {
     load(&fixture_dir(2, "deleted"), "store", &disk);
     for capacity in [Some(disk.used_bytes()), None, None] {
         disk.set_capacity(capacity);
-        let store = age::open(&disk, false);
+        let store = age::open::<ContentFiles>(&disk);
         let deleted = [0, 1, 2].map(|number| {
             let root = root(&ty("board"), number);
             store.is_deleted(SPACE, &root.ty, root.id(), &age::stub(&store, &root).held).unwrap()
@@ -145,22 +151,22 @@ fn a_folder_of_another_kind_is_refused_and_left_alone() {
     let disk = SimDisk::new(0);
     assert!(matches!(verify(disk.shared(), &mut |_, _, _| None), Err(Error::Format(_))));
     write_sample("device", &disk);
-    let refusal = |config| {
+    fn refusal<S: Side>(disk: &SimDisk) -> String {
         let writes = disk.writes();
-        let error = Store::open(disk.shared(), config).unwrap_err().to_string();
+        let error = StoreOf::<S>::open(disk.shared(), usual::<S>()).unwrap_err().to_string();
         assert_eq!(disk.writes(), writes);
         error
-    };
-    assert!(refusal(Config::node(1)).ends_with("it holds the store of a device"));
+    }
+    assert!(refusal::<NodeLog>(&disk).ends_with("it holds the store of a device"));
 
     let mut format = disk.shared().read("store/format").unwrap().unwrap()[..32].to_vec();
     format[8] = 4;
     format.extend(xxhash_rust::xxh3::xxh3_64(&format).to_le_bytes());
     disk.shared().replace("store/format", &format.repeat(8)).unwrap();
-    assert!(refusal(Config::device(1)).ends_with("it has format 4, and this program reads formats 1 to 3"));
+    assert!(refusal::<ContentFiles>(&disk).ends_with("it has format 4, and this program reads formats 1 to 3"));
 
     disk.shared().remove("store/format").unwrap();
-    assert!(refusal(Config::device(1)).ends_with("store/format is missing"));
+    assert!(refusal::<ContentFiles>(&disk).ends_with("store/format is missing"));
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use instep_disk::SimDisk;
 use instep_model::{Change, ChangeId, Heads, Root, Since};
-use instep_store::{Fit, Store, Tip};
+use instep_store::{Config, Fit, NodeLog, Side, StoreOf, Tip, device::ContentFiles};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use crate::world::*;
@@ -20,7 +20,7 @@ fn ancestry(changes: &[Change], heads: &[ChangeId]) -> BTreeSet<ChangeId> {
 }
 
 /// Asks until nothing is left, and gives all that came.
-pub fn pull_all(store: &Store, root: &Root, tip: &Tip, mut held: Heads, max_bytes: usize) -> Vec<Change> {
+pub fn pull_all(store: &StoreOf<impl Side>, root: &Root, tip: &Tip, mut held: Heads, max_bytes: usize) -> Vec<Change> {
     let (mut all, mut next) = (Vec::new(), Some(Since::Heads(held.clone())));
     while let Some(since) = next {
         let lacking = store.changes_since((SPACE, &root.ty, root.id()), tip, &since, max_bytes).unwrap();
@@ -34,11 +34,11 @@ pub fn pull_all(store: &Store, root: &Root, tip: &Tip, mut held: Heads, max_byte
 
 #[test]
 fn answers_match_the_definitions_at_every_tip() {
-    for seed in 0..32 {
+    fn check<S: Either>(seed: u64) {
         let (disk, random) = (SimDisk::new(0), &mut SmallRng::seed_from_u64(seed));
         // The smaller the overlay, the sooner a history counts as long.
-        let (is_node, overlay_bytes) = (seed % 2 == 0, [2 << 10, 30 << 10, 1 << 20][seed as usize % 3]);
-        let mut store = if is_node { node(&disk, overlay_bytes) } else { device(&disk, overlay_bytes) };
+        let overlay_bytes = [2 << 10, 30 << 10, 1 << 20][seed as usize % 3];
+        let mut store = StoreOf::<S>::open(disk.shared(), Config { overlay_bytes, ..usual::<S>() }).unwrap();
         let (root, order) = (root(&ty("order"), seed), ty("order"));
         let (tree, mut changes, mut tips) = (root.id(), Vec::<Change>::new(), vec![Tip::default()]);
         for number in 0..[8usize, 120, 120, 200][seed as usize / 8] {
@@ -51,7 +51,7 @@ fn answers_match_the_definitions_at_every_tip() {
             }
             let change = change(tree, &parents, &format!("{number:100}"));
             assert_eq!(store.fit(SPACE, &order, &tips[number], &change).unwrap(), Fit::New);
-            tips.push(add(&mut store, is_node, &root, &change).held);
+            tips.push(add(&mut store, &root, &change).held);
             changes.push(change);
             if random.random() {
                 store.commit().unwrap();
@@ -94,6 +94,7 @@ fn answers_match_the_definitions_at_every_tip() {
             assert!(pulled.iter().filter(is_lacking).eq(expected));
         }
     }
+    (0..32).for_each(|seed| if seed % 2 == 0 { check::<NodeLog>(seed) } else { check::<ContentFiles>(seed) });
 }
 
 #[test]
@@ -115,7 +116,7 @@ fn the_usual_questions_read_no_old_change() {
 #[test]
 fn a_rolled_back_history_is_forgotten() {
     let (mut store, root) = (device(&SimDisk::new(0), 1 << 20), root(&ty("order"), 0));
-    let grow = |store: &mut instep_store::Store, text: &str| {
+    let grow = |store: &mut instep_store::device::Store, text: &str| {
         let changes: Vec<_> = (0..200).map(|_| hold(store, &root, text).unwrap()).collect();
         (changes, store.stub(SPACE, &root.ty, root.id()).unwrap().unwrap().held)
     };

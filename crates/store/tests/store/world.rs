@@ -6,7 +6,10 @@ use instep_disk::SimDisk;
 use instep_model::{
     Change, ChangeId, Heads, Kind, Payload, Prefix, Root, SecretKey, SetHash, SpaceId, TreeId, TypeName,
 };
-use instep_store::{Config, Fit, Found, Logged, Result, Store, Stub, Tip};
+use instep_store::{
+    Config, Fit, Found, Logged, NodeLog, Result, Side, Store, StoreOf, Stub, Tip,
+    device::{ContentFiles, Store as DeviceStore},
+};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 pub const SPACE: SpaceId = SpaceId([7; 32]);
@@ -17,7 +20,7 @@ pub fn ty(name: &str) -> TypeName {
 }
 
 /// A type's stubs with their roots, but for those whose roots are lost.
-pub fn rooted_stubs(store: &Store, ty: &TypeName) -> Vec<(Stub, Root)> {
+pub fn rooted_stubs(store: &StoreOf<impl Side>, ty: &TypeName) -> Vec<(Stub, Root)> {
     let stubs = store.scan(SPACE, ty, Prefix::MIN).map(Result::unwrap);
     stubs.filter_map(|stub| store.root(SPACE, ty, stub.id).unwrap().map(|root| (stub, root))).collect()
 }
@@ -36,8 +39,8 @@ pub fn change(tree: TreeId, parents: &[ChangeId], text: &str) -> Change {
     Change::sign(&KEY, tree, parents, 0, Kind::Opaque, Payload::Inline(text.to_owned().into())).unwrap()
 }
 
-pub fn device(disk: &SimDisk, overlay_bytes: usize) -> Store {
-    Store::open(disk.shared(), Config { overlay_bytes, ..Config::device(1) }).unwrap()
+pub fn device(disk: &SimDisk, overlay_bytes: usize) -> DeviceStore {
+    DeviceStore::open(disk.shared(), Config { overlay_bytes, ..Config::device(1) }).unwrap()
 }
 
 pub fn node(disk: &SimDisk, overlay_bytes: usize) -> Store {
@@ -45,7 +48,7 @@ pub fn node(disk: &SimDisk, overlay_bytes: usize) -> Store {
 }
 
 /// Gives a device one more change of a tree, as its held and known head.
-pub fn hold(store: &mut Store, root: &Root, text: &str) -> Result<Change> {
+pub fn hold(store: &mut DeviceStore, root: &Root, text: &str) -> Result<Change> {
     let mut tip = store.stub(SPACE, &root.ty, root.id())?.map(|stub| stub.held).unwrap_or_default();
     let change = change(root.id(), &tip.heads, text);
     assert_eq!(store.fit(SPACE, &root.ty, &tip, &change)?, Fit::New);
@@ -56,22 +59,51 @@ pub fn hold(store: &mut Store, root: &Root, text: &str) -> Result<Change> {
     Ok(change)
 }
 
-/// Adds a change that fits to a node or a device, and gives the tree's stub.
-pub fn add(store: &mut Store, is_node: bool, root: &Root, change: &Change) -> Stub {
-    let stub = |store: &Store| store.stub(SPACE, &root.ty, root.id()).unwrap();
-    let mut new = stub(store).unwrap_or_else(|| Stub { id: root.id(), ..Stub::default() });
-    if is_node {
-        let logged = store.log_change(SPACE, &root.ty, Some(root), &new.held, change, 0).unwrap();
+/// A node or a device, for what is tested on both.
+pub trait Either: Side {
+    /// Stores a change that fits after `stub`.
+    fn store(store: &mut StoreOf<Self>, root: &Root, stub: Stub, change: &Change);
+
+    /// How many bytes have gone into its logs.
+    fn logged_bytes(store: &StoreOf<Self>) -> u64;
+}
+
+impl Either for NodeLog {
+    fn store(store: &mut Store, root: &Root, stub: Stub, change: &Change) {
+        let logged = store.log_change(SPACE, &root.ty, Some(root), &stub.held, change, 0).unwrap();
         sync_log(store);
         store.index_change(&logged).unwrap();
-    } else {
-        if new.known.is_empty() {
+    }
+
+    fn logged_bytes(store: &Store) -> u64 {
+        store.committed() + store.log_end()
+    }
+}
+
+impl Either for ContentFiles {
+    fn store(store: &mut DeviceStore, root: &Root, mut stub: Stub, change: &Change) {
+        if stub.known.is_empty() {
             store.insert(root, Heads::one(change.id())).unwrap();
         }
-        store.append(SPACE, &root.ty, &mut new.held, change).unwrap();
-        new.known = new.held.heads.clone();
-        store.update(SPACE, &root.ty, &new).unwrap();
+        store.append(SPACE, &root.ty, &mut stub.held, change).unwrap();
+        stub.known = stub.held.heads.clone();
+        store.update(SPACE, &root.ty, &stub).unwrap();
     }
+
+    fn logged_bytes(store: &DeviceStore) -> u64 {
+        store.committed()
+    }
+}
+
+/// The usual settings for a node or a device.
+pub fn usual<S: Side>() -> Config {
+    if S::IS_NODE { Config::node(1) } else { Config::device(1) }
+}
+
+/// Adds a change that fits to a node or a device, and gives the tree's stub.
+pub fn add<S: Either>(store: &mut StoreOf<S>, root: &Root, change: &Change) -> Stub {
+    let stub = |store: &StoreOf<S>| store.stub(SPACE, &root.ty, root.id()).unwrap();
+    S::store(store, root, stub(store).unwrap_or_else(|| Stub { id: root.id(), ..Stub::default() }), change);
     stub(store).unwrap()
 }
 
@@ -87,14 +119,14 @@ pub fn sync_log(store: &mut Store) {
     }
 }
 
-pub fn scrub_all(store: &mut Store) {
+pub fn scrub_all(store: &mut StoreOf<impl Side>) {
     while !store.scrub(500).unwrap() || store.needs_scrub() {
         store.run_jobs();
     }
 }
 
 /// A history, first change first.
-pub fn history(store: &Store, root: &Root, tip: &Tip) -> Result<Vec<Change>> {
+pub fn history(store: &StoreOf<impl Side>, root: &Root, tip: &Tip) -> Result<Vec<Change>> {
     let newest_first = store.history(SPACE, &root.ty, root.id(), tip).collect::<Result<Vec<_>>>()?;
     Ok(newest_first.into_iter().rev().map(|stored| stored.change).collect())
 }
@@ -129,7 +161,7 @@ pub struct Model {
 
 impl Model {
     /// Reads a store by scans, and checks that its summaries, digests and lookups agree with them.
-    pub fn read(store: &Store) -> Self {
+    pub fn read(store: &StoreOf<impl Side>) -> Self {
         let mut trees = BTreeMap::new();
         for (ty, summary) in store.types(SPACE) {
             let (mut hash, mut count, mut present) = (SetHash::default(), 0, 0);
@@ -161,11 +193,11 @@ impl Workload {
     }
 
     /// Makes a few writes to both, and commits nothing.
-    pub fn write(&mut self, store: &mut Store, model: &mut Model) -> Result<()> {
+    pub fn write(&mut self, store: &mut DeviceStore, model: &mut Model) -> Result<()> {
         (0..self.random.random_range(1..12)).try_for_each(|_| self.write_one(store, model))
     }
 
-    fn write_one(&mut self, store: &mut Store, model: &mut Model) -> Result<()> {
+    fn write_one(&mut self, store: &mut DeviceStore, model: &mut Model) -> Result<()> {
         let random = &mut self.random;
         let ty = ty(["order", "photo", "plan"][random.random_range(0..3)]);
         let root = root(&ty, random.random_range(0..self.trees_per_type));

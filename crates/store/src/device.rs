@@ -1,0 +1,99 @@
+//! A device's store, which keeps each type's changes in files of its own and can give those up.
+
+use instep_model::{Change, Kind, SpaceId, TreeId, TypeName};
+
+use crate::{
+    Error, Layout, Result, StoreOf, StoredChange, Stub, Tip,
+    folder::{Folder, Upgrade},
+    index::{Index, TypeState},
+    log::{View, put_record},
+    record::Link,
+    side::Keeper,
+};
+
+const NO_TYPE: Error = Error::Invalid("there is no such type");
+
+/// A device's store.
+pub type Store = StoreOf<ContentFiles>;
+
+/// A device's side of a store: a file for each type, written inside commits.
+#[derive(Debug)]
+pub struct ContentFiles;
+
+impl Keeper for ContentFiles {
+    const LAYOUT: Layout = Layout::Device;
+
+    fn open(_: &Folder, open_index: impl FnOnce() -> Result<(Index, bool)>) -> Result<Store> {
+        let (index, has_lost_commit) = open_index()?;
+        let mut store = Store::resume(index, Self, has_lost_commit);
+        if has_lost_commit {
+            store.suspect_everything(true);
+            (store.scrub.lost_commit, store.index.doubts_places) = (true, true);
+        }
+        store.recall_losses().map(|()| store)
+    }
+
+    fn changes<'a>(&'a self, index: &'a Index, space: SpaceId, ty: &TypeName) -> Option<View<'a>> {
+        let (_, TypeState { content, files, .. }) = index.catalog.find(space, ty)?;
+        let salt = index.folder.salt;
+        Some(View { segments: files.as_ref()?, salt, tail_start: content.end, tail: &content.uncommitted })
+    }
+}
+
+impl Store {
+    /// Stores a change that is [`Fit::New`](crate::Fit::New), and advances `tip`. Then pass the stub to [`Store::update`].
+    pub fn append(&mut self, space: SpaceId, ty: &TypeName, tip: &mut Tip, change: &Change) -> Result<()> {
+        let (number, salt) = (self.index.add_type(space, ty), self.index.folder.salt);
+        let TypeState { content, .. } = self.index.edit(number).ok_or(NO_TYPE)?;
+        let offset = content.end + content.uncommitted.len() as u64;
+        if tip.last.is_some_and(|last| !(content.start..offset).contains(&last)) {
+            return Err(Error::Invalid("the tip is not in this type's content"));
+        }
+        put_record(&mut content.uncommitted, salt, offset, offset, |out| Link::put(out, tip.last, change));
+        tip.last = Some(offset);
+        tip.heads.advance(change);
+        tip.has_tombstone |= change.kind == Kind::Tombstone;
+        self.note_place(number, change.tree(), tip, change.id())
+    }
+
+    /// Whether a history has a tombstone, which need not be a head. Reads nothing once the store is upgraded.
+    pub fn is_deleted(&self, space: SpaceId, ty: &TypeName, tree: TreeId, tip: &Tip) -> Result<bool> {
+        if tip.has_tombstone || self.index.folder.upgrade == Upgrade::Done {
+            return Ok(tip.has_tombstone);
+        }
+        let mut history = self.history(space, ty, tree, tip);
+        let is_other =
+            |stored: &Result<StoredChange>| stored.as_ref().is_ok_and(|it| it.change.kind != Kind::Tombstone);
+        Ok(history.find(|stored| !is_other(stored)).transpose()?.is_some())
+    }
+
+    /// Empties the held heads of all of a type's trees but `keep`, and frees the disk. Takes time for `keep` alone.
+    pub fn narrow(&mut self, space: SpaceId, ty: &TypeName, keep: &[TreeId]) -> Result<()> {
+        let Some(number) = self.index.catalog.number(space, ty) else { return Ok(()) };
+        let mut kept = Vec::new();
+        for &id in keep {
+            let Some(stub) = self.index.stub(number, id)? else { continue };
+            match self.history(space, ty, id, &stub.held).collect::<Result<Vec<_>>>() {
+                Err(Error::Damaged(_)) => {}
+                history => kept.push((stub, history?)),
+            }
+        }
+        let Some(TypeState { summary, content, files: Some(files), recount, .. }) = self.index.edit(number) else {
+            return Err(NO_TYPE);
+        };
+        // Every stub now points before the start, which reads as holding nothing.
+        let start = files.boundary_from(content.end + std::mem::take(&mut content.uncommitted).len() as u64);
+        (content.start, content.end, summary.present) = (start, start, 0);
+        recount.iter_mut().for_each(|recount| recount.tally.summary.present = 0);
+        self.index.drop_content_before(number, start);
+        // The commit log has a copy of the newest content, which goes with a flush.
+        self.index.flush_next();
+        self.index.forget_recent();
+        for (stub, history) in kept {
+            let mut held = Tip::default();
+            history.iter().rev().try_for_each(|stored| self.append(space, ty, &mut held, &stored.change))?;
+            self.update(space, ty, &Stub { held, ..stub })?;
+        }
+        Ok(())
+    }
+}
