@@ -18,6 +18,7 @@ mod frame;
 mod hello;
 mod link;
 mod meter;
+mod shared;
 mod tls;
 mod turnstile;
 
@@ -31,5 +32,6 @@ pub use files::{
 pub use hello::{Mismatch, VERSIONS};
 pub use link::{Connection, Link, LinkEvent, Outgoing};
 pub use meter::Traffic;
+pub use shared::SharedStream;
 pub use tls::Endpoint;
 pub use turnstile::Turnstile;

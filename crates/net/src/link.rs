@@ -14,10 +14,8 @@ use instep_wire::{Frame, limits::ARRIVING_EVERY};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
-use tokio_rustls::TlsStream;
 
-use crate::meter::Metered;
-use crate::{Dialer, Endpoint, LinkError, Turnstile, frame};
+use crate::{Dialer, Endpoint, LinkError, SharedStream, Turnstile, frame};
 
 /// A backstop. The state machines pace themselves by [`LinkEvent::Flushed`], and stay far below it.
 const QUEUED_BYTES_MAX: usize = 256 << 20;
@@ -96,7 +94,7 @@ impl Link {
 
 /// An authenticated connection: use it directly, or [`run`](Self::run) it behind a [`Link`].
 pub struct Connection {
-    pub(crate) stream: TlsStream<Metered>,
+    pub(crate) stream: SharedStream,
     pub(crate) peer: DeviceId,
     pub(crate) frame_bytes_max: usize,
     pub(crate) turnstile: Option<Turnstile>,
@@ -118,6 +116,11 @@ impl Connection {
         self.turnstile = Some(turnstile);
     }
 
+    /// Lets others write frames too, between those of [`Connection::run`].
+    pub fn share(&self) -> SharedStream {
+        self.stream.share()
+    }
+
     /// Sends frames, and returns once the socket has taken them.
     pub async fn send(&mut self, frames: &[Bytes]) -> Result<(), LinkError> {
         frame::write(&mut self.stream, &frames.iter().cloned().map(Frame::from).collect::<Vec<_>>()).await
@@ -135,8 +138,8 @@ impl Connection {
     pub async fn run<F: Future<Output = ()>>(self, outgoing: Outgoing, report: impl Fn(LinkEvent) -> F) {
         let Outgoing { frames, queued_bytes, stop } = outgoing;
         report(LinkEvent::Connected(self.peer)).await;
-        let given = self.stream.get_ref().0.given.clone();
-        let (reader, writer) = tokio::io::split(self.stream);
+        let given = self.stream.lock().get_ref().0.given.clone();
+        let (reader, writer) = (self.stream.clone(), self.stream);
         let cause = tokio::select! {
             Err(cause) = read_frames(reader, &given, self.frame_bytes_max, &report) => cause,
             Err(cause) = write_frames(writer, frames, &queued_bytes, self.turnstile, &report) => cause,

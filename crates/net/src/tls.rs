@@ -19,7 +19,7 @@ use rustls::{CertificateError, ClientConfig, DigitallySignedStruct, Distinguishe
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector, TlsStream};
 
 use crate::meter::Metered;
-use crate::{Connection, Dialer, LinkError, Stream, Traffic, hello};
+use crate::{Connection, Dialer, LinkError, SharedStream, Stream, Traffic, hello};
 
 /// RFC 8410's encodings of an Ed25519 key are these fixed prefixes, followed by the key's 32 bytes.
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
@@ -115,7 +115,7 @@ async fn handshake(work: impl Future<Output = Result<TlsStream<Metered>, LinkErr
     }
     let presented = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
     let peer = presented.and_then(public_key).ok_or_else(|| LinkError::Handshake(io::Error::other("no key shown")))?;
-    Ok(Connection { stream, peer, frame_bytes_max: FRAME_BYTES, turnstile: None })
+    Ok(Connection { stream: SharedStream::new(stream), peer, frame_bytes_max: FRAME_BYTES, turnstile: None })
 }
 
 fn public_key(presented: &CertificateDer<'_>) -> Option<DeviceId> {

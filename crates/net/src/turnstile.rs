@@ -19,7 +19,7 @@ impl Turnstile {
     }
 
     /// Waits for the turn to write `bytes`. No place is held during the write, so a stalled link blocks nobody.
-    pub(crate) async fn pass(&self, bytes: usize) {
+    pub async fn pass(&self, bytes: usize) {
         if bytes >= LONG_WRITE_BYTES {
             let _place = self.0.acquire().await;
             tokio::task::yield_now().await;
