@@ -84,10 +84,55 @@ fn json_prints_as_it_was_written() {
     for text in [numbers, &magic[0], &magic[1], &deepest, r#"{"":"\u0000\"","b":[null,true,{}]}"#] {
         let value = parse_patch(text.as_bytes()).unwrap();
         assert_eq!(value.to_string(), text);
-        assert_eq!(format!("{value:#}").parse::<Json>().unwrap(), value);
+        assert_eq!(format!("{value:#}").parse::<Json>().unwrap().to_string(), text);
     }
     assert_eq!(numbers.parse::<Json>().unwrap()[0].to::<u128>().unwrap(), 89490200001234567890);
     assert_eq!(parse_patch(br#"{"b":1,"a":2,"\u0062":3}"#).unwrap().to_string(), r#"{"a":2,"b":3}"#);
+}
+
+#[test]
+fn numbers_compare_by_value() {
+    let classes: [&[&str]; 9] = [
+        &["1.5", "1.50", "15e-1", "0.015E+2"],
+        &["-1.5", "-1.500"],
+        &["100", "1e2", "100.0", "1000e-01"],
+        &["10"],
+        &["0", "-0", "0.00", "0e99999999999999999999999999999999999999999"],
+        &["89490200001234567890", "8.949020000123456789e19"],
+        &["89490200001234567891"],
+        &["1e400", "10e399"],
+        &["1e-400"],
+    ];
+    let all = || (0..).zip(classes).flat_map(|(class, texts)| texts.iter().map(move |text| (class, text)));
+    for ((class, text), (other_class, other)) in all().flat_map(|one| all().map(move |other| (one, other))) {
+        let [one, other] = [text, other].map(|text| format!("[{text}]").parse::<Json>().unwrap());
+        assert_eq!(one == other, class == other_class, "{one} and {other}");
+    }
+    let value: Json = r#"{"a": [1.50, 2.0, 0.10000000000000001], "b": 9007199254740993}"#.parse().unwrap();
+    assert_eq!(value, json!({"a": [1.5, 2, 0.1], "b": 9007199254740993u64}));
+    assert!(value["a"][1] == 2 && value["a"][1] == 2.0 && value["a"][0] != 1 && value["a"][2] == 0.1f32);
+    assert!(value["b"] != json!(9007199254740992u64) && value["a"] != json!([1.5, 2]) && value != json!({}));
+}
+
+#[test]
+fn json_is_read_as_a_serde_json_value_is() {
+    macro_rules! read {
+        ($ty:ty) => {{
+            let v: $ty = r#"{"a": "x", "b/c": [7, 1.5, true, null]}"#.parse().unwrap();
+            let (name, list) = (String::from("a"), &v["b/c"]);
+            assert!(v[&name] == "x" && v[name.clone()] == *"x" && v[&"a"] == String::from("x"));
+            assert!("x" == v["a"] && *"x" == v["a"] && name != v["a"] && json!("x") == v["a"]);
+            assert!(7u8 == list[0] && list[0] == 7isize && 1.5 == list[1] && list[1] == 1.5f32 && true == list[2]);
+            assert!(list.get(0).unwrap() == 7 && v.get(&name).unwrap() == "x" && list.get(4).is_none());
+            assert!(v.is_object() && list.is_array() && v["a"].is_string() && list[2].is_boolean());
+            assert!(list[0].is_u64() && list[0].is_i64() && !list[0].is_f64() && list[1].is_f64());
+            assert!(list[3].as_null().is_some() && list[0].as_number().unwrap().as_u64() == Some(7));
+            assert!(v.pointer("/b~1c/0").unwrap() == 7 && v.pointer("") == Some(&v));
+            assert!(["a", "/b~1c/00", "/a/0"].iter().all(|pointer| v.pointer(pointer).is_none()));
+        }};
+    }
+    read!(serde_json::Value);
+    read!(Json);
 }
 
 #[test]

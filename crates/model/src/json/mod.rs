@@ -3,14 +3,18 @@
 //! `serde_json::Value` rounds long numbers, and what it makes of a text depends on which of its features any crate in the
 //! build has turned on. So here `serde_json` only checks the grammar and decodes strings.
 
+mod equality;
+mod number;
+
 use std::{collections::BTreeMap, fmt, ops::Index, str::FromStr};
 
-use serde::{Serialize, Serializer, de, ser};
-use serde_json::{Value, value::RawValue};
+pub use number::Number;
+use serde::{Serialize, de};
+use serde_json::Value;
 
 use crate::limits::JSON_DEPTH;
 
-/// A JSON value. It prints as compact JSON with sorted keys, or with `{:#}` indented.
+/// A JSON value. It prints as compact JSON with sorted keys, or with `{:#}` indented. Numbers compare by value, so `1.50` equals `1.5`.
 #[derive(Clone, Default, PartialEq, Eq, Serialize)]
 #[serde(untagged)]
 pub enum Json {
@@ -29,45 +33,75 @@ pub enum Json {
     Object(BTreeMap<String, Json>),
 }
 
-/// A JSON number. Two are equal if they are spelled alike.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Number(Box<str>);
-
-impl Number {
-    /// The number as it was written.
-    pub fn as_str(&self) -> &str {
-        &self.0
-    }
-}
-
-impl Serialize for Number {
-    /// As an ordinary number, which any format takes, wherever that prints the same.
-    fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
-        match (self.0.parse::<u64>(), self.0.parse::<i64>(), self.0.parse::<f64>()) {
-            (Ok(number), ..) => out.serialize_u64(number),
-            (_, Ok(number @ ..0), _) => out.serialize_i64(number),
-            (.., Ok(number)) if serde_json::to_string(&number).is_ok_and(|text| text == *self.0) => {
-                out.serialize_f64(number)
-            }
-            _ => serde_json::from_str::<&RawValue>(&self.0).map_err(ser::Error::custom)?.serialize(out),
-        }
-    }
-}
-
 impl Json {
     /// The value as a type of the app's. `to::<serde_json::Value>()` rounds the numbers that do not fit in 64 bits.
     pub fn to<T: de::DeserializeOwned>(&self) -> serde_json::Result<T> {
         serde_json::from_str(&self.to_string())
     }
 
-    /// The field of this name, if this is an object that has it.
-    pub fn get(&self, name: &str) -> Option<&Self> {
-        self.as_object()?.get(name)
+    /// The field of this name, or the item at this place, if there is one.
+    pub fn get(&self, index: impl JsonIndex) -> Option<&Self> {
+        index.part_of(self)
+    }
+
+    /// The part that an RFC 6901 pointer such as `/crew/0` leads to.
+    pub fn pointer(&self, pointer: &str) -> Option<&Self> {
+        let mut steps = pointer.split('/');
+        steps.next().filter(|before| before.is_empty())?;
+        steps.try_fold(self, |part, step| match part {
+            Self::Array(items) => items.get(step.parse().ok().filter(|place: &usize| place.to_string() == step)?),
+            _ => part.get(step.replace("~1", "/").replace("~0", "~")),
+        })
     }
 
     /// Whether this is `null`.
     pub fn is_null(&self) -> bool {
         matches!(self, Self::Null)
+    }
+
+    /// Whether this is `true` or `false`.
+    pub fn is_boolean(&self) -> bool {
+        self.as_bool().is_some()
+    }
+
+    /// Whether this is a number.
+    pub fn is_number(&self) -> bool {
+        self.as_number().is_some()
+    }
+
+    /// Whether this is a string.
+    pub fn is_string(&self) -> bool {
+        self.as_str().is_some()
+    }
+
+    /// Whether this is an array.
+    pub fn is_array(&self) -> bool {
+        self.as_array().is_some()
+    }
+
+    /// Whether this is an object.
+    pub fn is_object(&self) -> bool {
+        self.as_object().is_some()
+    }
+
+    /// Whether this is an integer that fits.
+    pub fn is_u64(&self) -> bool {
+        self.as_u64().is_some()
+    }
+
+    /// Whether this is an integer that fits.
+    pub fn is_i64(&self) -> bool {
+        self.as_i64().is_some()
+    }
+
+    /// Whether this is a number that only a float can stand for.
+    pub fn is_f64(&self) -> bool {
+        self.as_f64().is_some() && !self.is_u64() && !self.is_i64()
+    }
+
+    /// Something, if this is `null`.
+    pub fn as_null(&self) -> Option<()> {
+        self.is_null().then_some(())
     }
 
     /// The value, if it is `true` or `false`.
@@ -87,17 +121,17 @@ impl Json {
 
     /// The value, if it is an integer that fits.
     pub fn as_u64(&self) -> Option<u64> {
-        self.as_number()?.0.parse().ok()
+        self.as_number()?.as_u64()
     }
 
     /// The value, if it is an integer that fits.
     pub fn as_i64(&self) -> Option<i64> {
-        self.as_number()?.0.parse().ok()
+        self.as_number()?.as_i64()
     }
 
     /// The nearest float, if the value is a number within their range.
     pub fn as_f64(&self) -> Option<f64> {
-        self.as_number()?.0.parse().ok().filter(|number: &f64| number.is_finite())
+        self.as_number()?.as_f64()
     }
 
     /// The items, if this is an array.
@@ -202,38 +236,41 @@ impl From<&Value> for Json {
     }
 }
 
-/// What is not there is `null`.
-impl Index<&str> for Json {
-    type Output = Self;
+/// What finds a part of a [`Json`]: a field's name, or a place in an array.
+pub trait JsonIndex {
+    /// That part of `whole`, if it has one.
+    fn part_of<'a>(&self, whole: &'a Json) -> Option<&'a Json>;
+}
 
-    fn index(&self, name: &str) -> &Self {
-        self.get(name).unwrap_or(&Self::Null)
+impl JsonIndex for str {
+    fn part_of<'a>(&self, whole: &'a Json) -> Option<&'a Json> {
+        whole.as_object()?.get(self)
+    }
+}
+
+impl JsonIndex for String {
+    fn part_of<'a>(&self, whole: &'a Json) -> Option<&'a Json> {
+        self.as_str().part_of(whole)
+    }
+}
+
+impl JsonIndex for usize {
+    fn part_of<'a>(&self, whole: &'a Json) -> Option<&'a Json> {
+        whole.as_array()?.get(*self)
+    }
+}
+
+impl<I: JsonIndex + ?Sized> JsonIndex for &I {
+    fn part_of<'a>(&self, whole: &'a Json) -> Option<&'a Json> {
+        (**self).part_of(whole)
     }
 }
 
 /// What is not there is `null`.
-impl Index<usize> for Json {
+impl<I: JsonIndex> Index<I> for Json {
     type Output = Self;
 
-    fn index(&self, place: usize) -> &Self {
-        self.as_array().and_then(|items| items.get(place)).unwrap_or(&Self::Null)
+    fn index(&self, index: I) -> &Self {
+        self.get(index).unwrap_or(&Self::Null)
     }
 }
-
-impl PartialEq<Value> for Json {
-    fn eq(&self, other: &Value) -> bool {
-        self.eq(&Self::from(other))
-    }
-}
-
-macro_rules! equals {
-    ($($other:ty: $read:ident),*) => {$(
-        impl PartialEq<$other> for Json {
-            fn eq(&self, other: &$other) -> bool {
-                self.$read().is_some_and(|value| Some(value) == (*other).try_into().ok())
-            }
-        }
-    )*};
-}
-
-equals!(bool: as_bool, &str: as_str, f64: as_f64, i32: as_i64, i64: as_i64, u32: as_u64, u64: as_u64, usize: as_u64);
