@@ -122,12 +122,10 @@ fn to_folder(wanted: &Wanted, folder: &Path) -> Result<Summary> {
     let mut writer = FolderWriter::new(folder, wanted.space.client.link.dir())?;
     let (mut files, mut bytes, mut unfinished) = (0, 0, Vec::new());
     let mut write = |id, path: &Path, size, fill: &dyn Fn(&mut dyn Write) -> Result<()>| {
-        let written = writer.write(id, path, fill).with_context(|| format!("cannot export {path:?} to {folder:?}"))?;
-        if written != path {
+        if let Some(written) = writer.write(id, path, fill).filter(|written| written != path) {
             note(format_args!("wrote {path:?} as {written:?}: its name was taken or unsafe"));
         }
         (files, bytes) = (files + 1, bytes + size);
-        anyhow::Ok(())
     };
     wanted.each(|content| {
         let id = content.id;
@@ -135,17 +133,18 @@ fn to_folder(wanted: &Wanted, folder: &Path) -> Result<Summary> {
         let unnamed = Path::new(&content.ty.as_str().replace('/', "%2F")).join(id.to_string());
         if let (None, Some(json)) = (&label, &content.json) {
             let text = format!("{}\n", json.0.trim());
-            write(id, &unnamed.with_extension("json"), text.len() as u64, &|out| Ok(out.write_all(text.as_bytes())?))?;
+            write(id, &unnamed.with_extension("json"), text.len() as u64, &|out| Ok(out.write_all(text.as_bytes())?));
         }
         match &content.bytes {
             Some(opaque) => {
-                write(id, &label.unwrap_or(unnamed), opaque.size, &|out| wanted.space.copy_bytes(id, opaque, out))?;
+                write(id, &label.unwrap_or(unnamed), opaque.size, &|out| wanted.space.copy_bytes(id, opaque, out));
             }
             None => unfinished.extend(label.map(|path| (id, path))),
         }
         Ok(())
     })?;
-    writer.finish().with_context(|| format!("cannot write in {folder:?}"))?;
+    signals::check()?;
+    writer.finish().with_context(|| format!("the export to {folder:?} is not complete"))?;
     if let Some((id, path)) = unfinished.first() {
         let lacking = count(unfinished.len() as u64, "file");
         let message = format!("the bytes of {lacking}, such as {path:?} ({id}), have yet to come from their importer");

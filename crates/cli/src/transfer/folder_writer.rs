@@ -1,13 +1,10 @@
 //! Writes files, whose paths others chose, below one folder and nowhere else.
 //!
-//! Two things see to that. Each part of a path is made an ordinary name, and all access goes through a handle on the
-//! folder that refuses to follow a link out of it.
+//! Two things see to that. Each part of a path is made an [ordinary name](super::names), and all access goes through a
+//! handle on the folder that refuses to follow a link out of it.
 
 use std::{
-    collections::HashMap,
-    ffi::OsString,
     io::Write,
-    os::unix::ffi::{OsStrExt, OsStringExt},
     panic::resume_unwind,
     path::{Path, PathBuf},
     thread,
@@ -22,27 +19,23 @@ use instep_api::Code;
 use instep_device::TreeId;
 use instep_disk::durable;
 
-use crate::exit::failure;
+use super::names::Names;
+use crate::{
+    exit::failure,
+    output::{count, note},
+};
 
-/// The longest name that common file systems take.
-const NAME_BYTES: usize = 255;
-/// The longest path that is kept. Longer ones could not be opened by other programs.
-const PATH_BYTES: usize = 3500;
 /// This many files are fsynced side by side, which takes little longer than one.
 const GROUP_FILES: usize = 64;
-
-#[derive(Clone, Copy, PartialEq)]
-enum Taken {
-    File,
-    Folder,
-}
 
 /// An export's folder.
 pub struct FolderWriter {
     root: Dir,
-    taken: HashMap<PathBuf, Taken>,
+    names: Names,
     /// Whole, and neither fsynced nor in place.
     drafts: Vec<Draft>,
+    /// One for each file that could not be written.
+    failures: Vec<anyhow::Error>,
 }
 
 struct Draft {
@@ -57,11 +50,12 @@ impl Drop for FolderWriter {
     }
 }
 
-/// Does `work` on all `items` at once.
-fn side_by_side<T: Sync>(items: &[T], work: impl Fn(&T) -> Result<()> + Sync) -> Result<()> {
+/// Does `work` on all `items` at once, and returns the failures.
+fn side_by_side<T: Sync>(items: &[T], work: impl Fn(&T) -> Result<()> + Sync) -> Vec<anyhow::Error> {
+    let failures = |part: &[T]| part.iter().filter_map(|item| work(item).err()).collect::<Vec<_>>();
     thread::scope(|scope| {
-        let threads: Vec<_> = items.chunks(4).map(|part| scope.spawn(|| part.iter().try_for_each(&work))).collect();
-        threads.into_iter().try_for_each(|thread| thread.join().unwrap_or_else(|panic| resume_unwind(panic)))
+        let threads: Vec<_> = items.chunks(4).map(|part| scope.spawn(|| failures(part))).collect();
+        threads.into_iter().flat_map(|thread| thread.join().unwrap_or_else(|panic| resume_unwind(panic))).collect()
     })
 }
 
@@ -73,91 +67,58 @@ impl FolderWriter {
         if folder.starts_with(&device) {
             return Err(failure(Code::Invalid, "that is the device's own folder; export to another"));
         }
-        let taken = device.strip_prefix(&folder).map(|inside| (inside.into(), Taken::File)).into_iter().collect();
-        Ok(Self { root: Dir::open_ambient_dir(folder, ambient_authority())?, taken, drafts: Vec::new() })
+        let root = Dir::open_ambient_dir(&folder, ambient_authority())?;
+        let mut names = Names::new(root.try_clone()?);
+        if let Ok(inside) = device.strip_prefix(&folder) {
+            names.reserve(inside).with_context(|| format!("cannot write in {folder:?}"))?;
+        }
+        Ok(Self { root, names, drafts: Vec::new(), failures: Vec::new() })
     }
 
     /// Lets `fill` write the file of object `id`, as near to `wanted` as is safe and free, and returns its path.
-    /// The file appears only once it is whole, by [`finish`](Self::finish) at the latest. It replaces an old file or link, and never writes through one.
+    /// The file appears only once it is whole. It replaces an old file or link, and never writes through one.
+    /// One file's failure stops no other, and is left for [`finish`](Self::finish) to report.
     pub fn write(
         &mut self,
         id: TreeId,
         wanted: &Path,
         fill: impl FnOnce(&mut dyn Write) -> Result<()>,
-    ) -> Result<PathBuf> {
-        let path = self.place(id, wanted)?;
+    ) -> Option<PathBuf> {
+        let drafted = self.draft(id, wanted, fill).with_context(|| format!("{wanted:?}"));
+        if self.drafts.len() == GROUP_FILES {
+            self.place_drafts();
+        }
+        drafted.map_err(|error| self.failures.push(error)).ok()
+    }
+
+    /// Makes all files and their names durable. Its error names each file that could not be written.
+    pub fn finish(mut self) -> Result<()> {
+        self.place_drafts();
+        let folders = self.names.release();
+        let sync = |folder: &PathBuf| self.root.open(folder)?.sync_all().with_context(|| format!("at {folder:?}"));
+        let unsynced = folders.chunks(GROUP_FILES).flat_map(|group| side_by_side(group, sync)).next();
+        let files = count(self.failures.len() as u64, "file");
+        let Some(last) = self.failures.pop() else { return unsynced.map_or(Ok(()), Err) };
+        self.failures.iter().chain(&unsynced).for_each(|error| note(format_args!("error: cannot write {error:#}")));
+        Err(last.context(format!("{files} could not be written")))
+    }
+
+    fn draft(&mut self, id: TreeId, wanted: &Path, fill: impl FnOnce(&mut dyn Write) -> Result<()>) -> Result<PathBuf> {
+        let path = self.names.pick(id, wanted)?;
         let name = path.with_file_name(format!(".instep-{}-{id:.16}-{}", std::process::id(), self.drafts.len()));
         let mut file = self.root.open_with(&name, OpenOptions::new().write(true).create_new(true))?;
         fill(&mut file).inspect_err(|_| drop(self.root.remove_file(&name)))?;
         self.drafts.push(Draft { file, name, path: path.clone() });
-        if self.drafts.len() == GROUP_FILES {
-            self.place_drafts()?;
-        }
         Ok(path)
     }
 
-    /// Makes all files and their names durable.
-    pub fn finish(mut self) -> Result<()> {
-        self.place_drafts()?;
-        let folders = self.taken.iter().filter(|(_, taken)| **taken == Taken::Folder).map(|(path, _)| &**path);
-        let folders: Vec<_> = folders.chain([Path::new(".")]).collect();
-        let sync = |folder: &&Path| self.root.open(folder)?.sync_all().with_context(|| format!("at {folder:?}"));
-        folders.chunks(GROUP_FILES).try_for_each(|group| side_by_side(group, sync))
-    }
-
-    fn place_drafts(&mut self) -> Result<()> {
-        side_by_side(&self.drafts, |Draft { file, name, path }| {
-            file.sync_all()
-                .and_then(|()| self.root.rename(name, &self.root, path))
-                .with_context(|| format!("at {path:?}"))
-        })?;
+    fn place_drafts(&mut self) {
+        let failures = side_by_side(&self.drafts, |Draft { file, name, path }| {
+            let placed = file.sync_all().and_then(|()| self.root.rename(name, &self.root, path));
+            placed.inspect_err(|_| drop(self.root.remove_file(name))).with_context(|| format!("{path:?}"))
+        });
+        self.failures.extend(failures);
         self.drafts.clear();
-        Ok(())
-    }
-
-    /// Picks the path, and makes its folders. A name that another object has taken gets this one's id added.
-    fn place(&mut self, id: TreeId, wanted: &Path) -> Result<PathBuf> {
-        let wanted = wanted.as_os_str().as_bytes();
-        let mut names: Vec<_> =
-            wanted.split(|&byte| byte == b'/').filter(|name| !name.is_empty()).map(ordinary).collect();
-        if names.is_empty() || wanted.len() > PATH_BYTES {
-            names = vec![id.to_string().into()];
-        }
-        let (mut path, last) = (PathBuf::new(), names.len() - 1);
-        for (index, name) in names.into_iter().enumerate() {
-            let kind = if index == last { Taken::File } else { Taken::Folder };
-            let is_free =
-                |path: &Path| self.taken.get(path).is_none_or(|&taken| taken == kind && kind == Taken::Folder);
-            let suffixes =
-                [String::new(), format!("~{id:.8}")].into_iter().chain((0u64..).map(|n| format!("~{id}-{n}")));
-            let mut candidates = suffixes.map(|suffix| {
-                let kept = &name[..name.len().min(NAME_BYTES - suffix.len())];
-                path.join(OsString::from_vec([kept, suffix.as_bytes()].concat()))
-            });
-            path = candidates.find(|candidate| is_free(candidate)).expect("the candidates never end");
-            if self.taken.insert(path.clone(), kind).is_none() && kind == Taken::Folder {
-                self.make_folder(&path)?;
-            }
-        }
-        Ok(path)
-    }
-
-    fn make_folder(&self, path: &Path) -> Result<()> {
-        match self.root.symlink_metadata(path) {
-            Ok(old) if old.is_dir() => Ok(()),
-            Ok(_) => {
-                Err(failure(Code::Invalid, format!("{path:?} is in the way: it is a link or a file, not a folder")))
-            }
-            Err(_) => Ok(self.root.create_dir(path)?),
-        }
-    }
-}
-
-/// A name with no special meaning. `.` and `..`, and the zero byte, are spelled as in a URL.
-fn ordinary(name: &[u8]) -> Vec<u8> {
-    match name {
-        b"." | b".." => b"%2E".repeat(name.len()),
-        _ => name.split(|&byte| byte == 0).collect::<Vec<_>>().join(&b"%00"[..]),
     }
 }
 
@@ -167,10 +128,10 @@ mod tests {
 
     use super::*;
 
-    fn write(writer: &mut FolderWriter, id: u8, wanted: &str) -> Result<String> {
+    fn write(writer: &mut FolderWriter, id: u8, wanted: &str) -> Option<String> {
         let path = writer.write(TreeId([id; 32]), Path::new(wanted), |out| Ok(out.write_all(&[id])?))?;
-        writer.place_drafts()?;
-        Ok(path.to_string_lossy().into())
+        writer.place_drafts();
+        Some(path.to_string_lossy().into())
     }
 
     #[test]
@@ -210,11 +171,27 @@ mod tests {
         fs::hard_link(outside.join("kept"), out.join("hard")).unwrap();
 
         let mut writer = FolderWriter::new(&out, &device).unwrap();
-        assert!(write(&mut writer, 1, "folder/kept").is_err());
-        assert!(write(&mut writer, 2, "folder/new").is_err());
+        assert!(write(&mut writer, 1, "folder/kept").is_none());
+        assert!(write(&mut writer, 2, "folder/new").is_none());
         write(&mut writer, 3, "soft").unwrap();
         write(&mut writer, 4, "hard").unwrap();
         assert_eq!(fs::read_to_string(outside.join("kept")).unwrap(), "kept");
         assert_eq!(fs::read_dir(&outside).unwrap().count(), 1);
+    }
+
+    #[test]
+    fn files_that_cannot_be_written_stop_no_other_and_leave_nothing() {
+        let [out, device] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        fs::create_dir(out.path().join("folder")).unwrap();
+        fs::write(out.path().join("file"), "").unwrap();
+        let mut writer = FolderWriter::new(out.path(), device.path()).unwrap();
+        for (id, wanted) in (0..).zip(["file/below", "first", "folder", "last"]) {
+            writer.write(TreeId([id; 32]), Path::new(wanted), |out| Ok(out.write_all(&[id])?));
+        }
+        let error = format!("{:#}", writer.finish().unwrap_err());
+        assert!(error.starts_with("2 files could not be written: \"folder\""), "{error}");
+        let mut left: Vec<_> = fs::read_dir(&out).unwrap().map(|entry| entry.unwrap().file_name()).collect();
+        left.sort();
+        assert_eq!(left, ["file", "first", "folder", "last"]);
     }
 }

@@ -7,6 +7,7 @@ mod folder_writer;
 mod import_files;
 mod import_records;
 mod local_files;
+mod names;
 
 use std::path::PathBuf;
 
