@@ -179,7 +179,7 @@ fn patch(number: usize) -> String {
 }
 
 fn holds(tablet: &Space, object: TreeId, last: usize) -> Result<()> {
-    ensure!(tablet.get(object)?.value["last"].to_string() == last.to_string(), "the value is not the last one written");
+    ensure!(tablet.get(object)?.value["last"] == last, "the value is not the last one written");
     Ok(())
 }
 

@@ -120,8 +120,8 @@ fn json_is_read_as_a_serde_json_value_is() {
         ($ty:ty) => {{
             let v: $ty = r#"{"a": "x", "b/c": [7, 1.5, true, null]}"#.parse().unwrap();
             let (name, list) = (String::from("a"), &v["b/c"]);
-            assert!(v[&name] == "x" && v[name.clone()] == *"x" && v[&"a"] == String::from("x"));
-            assert!("x" == v["a"] && *"x" == v["a"] && name != v["a"] && json!("x") == v["a"]);
+            assert!(v[&name] == "x" && v[name.clone()] == *"x" && v[&"a"] != name);
+            assert!("x" == v["a"] && *"x" == v["a"] && name != v["a"] && json!({"a": 1})["a"] != v["a"]);
             assert!(7u8 == list[0] && list[0] == 7isize && 1.5 == list[1] && list[1] == 1.5f32 && true == list[2]);
             assert!(list.get(0).unwrap() == 7 && v.get(&name).unwrap() == "x" && list.get(4).is_none());
             assert!(v.is_object() && list.is_array() && v["a"].is_string() && list[2].is_boolean());

@@ -61,7 +61,7 @@ macro_rules! also_by_reference {
 }
 
 equal_if!(|json, other: Value| json.is_value(other));
-equal_if!(|json, other: str, &str, String| json.as_str() == Some(other.as_ref()));
+equal_if!(|json, other: str, &str, String| json.as_str().is_some_and(|text| text.as_bytes() == other.as_bytes()));
 equal_if!(|json, other: bool| json.as_bool() == Some(*other));
 equal_if!(|json, other: i8, i16, i32, i64, isize, u8, u16, u32, u64, usize| json.is_integer(other));
 equal_if!(|json, other: f32, f64| json.as_number().is_some_and(|number| number.as_str().parse() == Ok(*other)));
