@@ -61,6 +61,9 @@ enum Command {
         /// How far the machines' clocks may differ
         #[arg(long, default_value_t = 0)]
         skew_ms: u64,
+        /// End with a few lines on each group's waits and on what the run cost
+        #[arg(long)]
+        summary: bool,
     },
     /// Print the waits of several runs taken together, as JSON
     Pool(PoolArgs),
@@ -173,16 +176,13 @@ impl Command {
                     std::fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))?;
                 }
                 let report = run(workload.plan()?, &scratch, cache.as_deref())?;
-                let held = publish(&report, path.as_deref())?;
-                if summary {
-                    write!(std::io::stdout(), "\n{}", Summary(&report))?;
-                }
-                return Ok(held);
+                return publish(&report, path.as_deref(), summary);
             }
-            Self::Merge { records, report, skew_ms } => {
+            Self::Merge { records, report, skew_ms, summary } => {
                 return publish(
                     &check(&Merged::read(&records, None)?, Duration::from_millis(skew_ms)),
                     report.as_deref(),
+                    summary,
                 );
             }
             Self::Part(part) => return part.play().map(|()| true),
@@ -219,12 +219,15 @@ fn run(plan: Arc<Plan>, scratch: &ScratchArgs, cache: Option<&Path>) -> Result<R
     Ok(report)
 }
 
-fn publish(report: &Report, path: Option<&Path>) -> Result<bool> {
+fn publish(report: &Report, path: Option<&Path>, summary: bool) -> Result<bool> {
     let written = path.map_or(Ok(()), |path| {
         std::fs::write(path, serde_json::to_string_pretty(report)? + "\n")
             .with_context(|| format!("cannot write {}", path.display()))
     });
     write!(std::io::stdout(), "{report}")?;
+    if summary {
+        write!(std::io::stdout(), "\n{}", Summary(report))?;
+    }
     written.map(|()| report.violations.is_empty())
 }
 

@@ -111,38 +111,74 @@ fn an_interrupt_leaves_nothing_behind() {
     assert_nothing_is_left(&folder);
 }
 
+/// A run of two parts with devices and a third with the nodes.
+struct Split {
+    folder: TempDir,
+    nodes: Vec<String>,
+    start: u64,
+    records: [PathBuf; 3],
+}
+
+impl Split {
+    fn new() -> Self {
+        let folder = tempdir().unwrap();
+        let free = |port: &u16| TcpListener::bind(("127.0.0.1", *port)).is_ok();
+        let ports = (rand::random_range(10_000..11_000)..).filter(free).take(3);
+        Self {
+            nodes: ports.map(|port| format!("127.0.0.1:{port}")).collect(),
+            start: SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 25,
+            records: [0, 1, 2].map(|part| folder.path().join(format!("{part}.record"))),
+            folder,
+        }
+    }
+
+    /// The command of one part, whose clock is `behind_s` slow.
+    fn part(&self, part: usize, behind_s: u64) -> Command {
+        let mut command = fleet("part", SMOKE, &self.folder);
+        command.args(["--parts=2", ["--index=0", "--index=1", "--host=0,1,2"][part]]);
+        command.args([format!("--start-at={}", self.start + behind_s), format!("--nodes={}", self.nodes.join(","))]);
+        command.arg("--record").arg(&self.records[part]);
+        command
+    }
+}
+
+fn merge() -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_instep-fleet"));
+    command.arg("merge");
+    command
+}
+
+#[test]
+#[ignore = "needs the instep program"]
+fn a_part_with_a_slow_clock_sees_what_the_others_save_before_it_plays() {
+    let split = Split::new();
+    let parts = [(0, 0), (1, 1), (2, 0)].map(|(part, behind_s)| split.part(part, behind_s).spawn().unwrap());
+    assert!(parts.map(|mut part| part.wait().unwrap()).iter().all(|status| status.success()));
+    let report = report_of(merge().args(&split.records).arg("--skew-ms=1100"), &split.folder);
+    assert!(report.violations.is_empty());
+    // A change that was missed counts until its device leaves, or until the run ends.
+    assert!(report.timeline[0].worst_lag_ms < 1_000.0 * (report.timeline.len() - 1) as f64 / 2.0);
+    assert!(report.crowds.iter().any(|crowd| crowd.step_ms.n > 20));
+    assert!(report.returns.iter().all(|wait| !wait.visits.is_empty() && wait.machine_busy > 0.0));
+}
+
 #[test]
 #[ignore = "needs the instep program"]
 fn a_split_run_passes_although_a_part_is_killed() {
-    let folder = tempdir().unwrap();
-    let free = |port: &u16| TcpListener::bind(("127.0.0.1", *port)).is_ok();
-    let nodes: Vec<_> =
-        (rand::random_range(10_000..11_000)..).filter(free).take(3).map(|port| format!("127.0.0.1:{port}")).collect();
-    let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 25;
-    let records: Vec<PathBuf> = (0..3).map(|part| folder.path().join(format!("{part}.record"))).collect();
-    let part = |record: usize, role: &str| {
-        let mut command = fleet("part", SMOKE, &folder);
-        command.args(["--parts=2", role, &format!("--start-at={start}"), &format!("--nodes={}", nodes.join(","))]);
-        command.arg("--record").arg(&records[record]);
-        command
-    };
-    let others = [part(0, "--index=0").spawn().unwrap(), part(2, "--host=0,1,2").spawn().unwrap()];
-    let mut victim = playing(&mut part(1, "--index=1"));
+    let split = Split::new();
+    let (folder, records, part) = (&split.folder, &split.records, |part| split.part(part, 0));
+    let others = [part(0).spawn().unwrap(), part(2).spawn().unwrap()];
+    let mut victim = playing(&mut part(1));
     std::thread::sleep(Duration::from_secs(11));
     victim.kill().unwrap();
     victim.wait().unwrap();
-    let resumed = part(1, "--index=1").status().unwrap();
+    let resumed = part(1).status().unwrap();
     assert!(others.map(|mut other| other.wait().unwrap()).iter().all(|status| status.success()) && resumed.success());
 
-    let merge = || {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_instep-fleet"));
-        command.arg("merge");
-        command
-    };
-    let report = report_of(merge().args(&records), &folder);
+    let report = report_of(merge().args(records), folder);
     assert!(report.violations.is_empty());
     assert!(report.saved_per_s > 200.0 && report.node_cpu_s.iter().all(|&s| s > 0.0));
     assert!(report.timeline.iter().flat_map(|second| &second.faults).any(|fault| fault == "part 1 dies"));
-    let partial = report_of(merge().arg(&records[0]).stdout(Stdio::null()), &folder);
+    let partial = report_of(merge().arg(&records[0]).stdout(Stdio::null()), folder);
     assert!(partial.violations.iter().any(|violation| violation.promise == Broken::Unchecked));
 }

@@ -10,12 +10,26 @@ use foldhash::{HashMap, HashSet};
 use instep_model::Digest;
 
 use super::Findings;
+use crate::link::Trace;
 use crate::plan::workload::Workload;
 use crate::plan::{Part, Plan};
 use crate::record::{
     self, Broken, Difference, Entry, Happening, Mark, Probe, Refill, Replica, Sighting, Time, Turn, Usage, View,
     Violation, Worker, Wrote,
 };
+
+/// What one part ran, and how busy its machine was.
+#[derive(Default)]
+pub struct Machine {
+    /// Whether it played devices.
+    pub has_devices: bool,
+    /// The nodes that it ran.
+    pub nodes: Vec<usize>,
+    /// The share of its processors that was busy between two readings.
+    pub busy: Vec<(Range<Time>, f64)>,
+    /// How late its timers were, at worst, in the moments before each time.
+    pub late: Vec<(Time, Time)>,
+}
 
 /// Everything that the parts of one run wrote down.
 pub struct Merged {
@@ -25,8 +39,8 @@ pub struct Merged {
     pub ended: Time,
     /// Faults, as they began and ended.
     pub faults: Vec<(Time, String)>,
-    /// How late the parts' timers were, second by second.
-    pub lateness: Vec<(Time, Time)>,
+    /// How each part's machine fared.
+    pub machines: BTreeMap<usize, Machine>,
     /// What each node used, if a part ran it.
     pub usage: BTreeMap<usize, Usage>,
     /// For how many seconds each worker was busy between two readings.
@@ -39,6 +53,8 @@ pub struct Merged {
     pub refills: BTreeMap<(Time, usize), Refill>,
     /// For each device, the connections that their nodes ended, from the dial on.
     pub(super) hang_ups: Vec<Vec<Range<Time>>>,
+    /// For each device, the traces of its link, each with its beginning.
+    pub(super) traces: Vec<Vec<(Time, Trace)>>,
     pub(super) writes: Vec<Wrote>,
     pub(super) durable: HashSet<Mark>,
     pub(super) saved: HashMap<Mark, Time>,
@@ -78,13 +94,14 @@ impl Merged {
         Self {
             ended: plan.duration(),
             faults: Vec::new(),
-            lateness: Vec::new(),
+            machines: BTreeMap::new(),
             usage: BTreeMap::new(),
             busy: Vec::new(),
             unwritten: 0,
             shrunk_bytes: Vec::new(),
             refills: BTreeMap::new(),
             hang_ups: vec![Vec::new(); plan.devices.len()],
+            traces: vec![Vec::new(); plan.devices.len()],
             writes: Vec::new(),
             durable: HashSet::default(),
             saved: HashMap::default(),
@@ -115,7 +132,9 @@ impl Merged {
                 (self.part, self.part_alive) = (part, Time::ZERO);
             }
             Entry::Alive { at } => self.part_alive = at,
-            Entry::Late { at, by } => self.lateness.push((at, by)),
+            Entry::Late { at, by } => self.machine().late.push((at, by)),
+            Entry::Machine { during, busy } => self.machine().busy.push((during, busy)),
+            Entry::Trace { device, began, trace } => self.traces[device].push((began, trace)),
             Entry::Resumed => self.crash_part(),
             Entry::Wrote(wrote) => self.writes.push(wrote),
             Entry::Durable { change } => drop(self.durable.insert(change)),
@@ -134,7 +153,10 @@ impl Merged {
             Entry::Listing { key, differences } => drop(self.listings.insert(key, differences)),
             Entry::View(view) => self.views.push(view),
             Entry::Fault { at, what } => self.faults.push((at, what)),
-            Entry::Usage { node, usage } => drop(self.usage.insert(node, usage)),
+            Entry::Usage { node, usage } => {
+                self.machine().nodes.push(node);
+                self.usage.insert(node, usage);
+            }
             Entry::Violation(violation) => self.violations.push(violation),
             Entry::MapComplete { at } => self.map_complete = self.map_complete.max(Some(at)),
             Entry::Busy { worker, during, busy_s } => self.busy.push((worker, during, busy_s)),
@@ -149,6 +171,15 @@ impl Merged {
         Ok(())
     }
 
+    fn machine(&mut self) -> &mut Machine {
+        let has_devices = self.part.index < self.part.count;
+        self.machines.entry(self.part.index).or_insert_with(|| Machine { has_devices, ..Machine::default() })
+    }
+
+    pub(super) fn part_of(&self, device: usize) -> usize {
+        device % self.part.count
+    }
+
     fn fits(&self, entry: &Entry) -> bool {
         let (devices, spaces, kinds) = (self.plan.devices.len(), self.plan.spaces.len(), self.plan.types.len());
         let seen = |sighting: &Sighting| usize::from(sighting.kind) < kinds;
@@ -156,12 +187,15 @@ impl Merged {
         match entry {
             Entry::Begin { part, .. } => part.count > 0,
             Entry::Wrote(wrote) => wrote.device < devices && wrote.kind < kinds,
-            Entry::Turn(Turn { device, .. }) | Entry::HungUp { device, .. } => *device < devices,
+            Entry::Turn(Turn { device, .. }) | Entry::HungUp { device, .. } | Entry::Trace { device, .. } => {
+                *device < devices
+            }
             Entry::Sighting { device, sighting, .. } => *device < devices && seen(sighting),
             Entry::Probe(probe) => probe.device < devices && probe.sightings.iter().all(seen),
             Entry::Digest { replica, space, .. } => known(replica) && *space < spaces,
             Entry::View(view) => known(&view.replica) && view.space < spaces && view.kind < kinds,
-            Entry::Busy { worker: Worker::Node(node) | Worker::CoreThread(node), .. } => *node < self.plan.all_nodes(),
+            Entry::Busy { worker: Worker::Node(node) | Worker::CoreThread(node) | Worker::Sending(node), .. }
+            | Entry::Usage { node, .. } => *node < self.plan.all_nodes(),
             _ => true,
         }
     }

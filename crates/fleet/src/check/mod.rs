@@ -2,6 +2,7 @@
 //!
 //! It knows what was written from the record and the seed alone. The product's digests only time the settling.
 
+mod crowds;
 mod endings;
 mod fills;
 mod ledger;
@@ -15,7 +16,7 @@ use std::collections::BTreeMap;
 use std::sync::Mutex;
 use std::time::Duration;
 
-pub use self::{endings::SETTLE_LIMIT, merged::Merged};
+pub use self::{endings::SETTLE_LIMIT, merged::Machine, merged::Merged};
 use self::{ledger::Ledger, waits::Life};
 use crate::record::{Broken, Time, Violation};
 use crate::report::{Report, Tally};
@@ -65,6 +66,8 @@ pub fn check(run: &Merged, skew: Duration) -> Report {
     sightings::follow(run, &ledger, &lives, &mut tally, &findings);
     endings::check_views(run, &ledger, &findings);
     let settle = endings::check_digests(run, &findings);
+    let [returns, widenings] = crowds::explain(run, &lives);
+    tally.keep_waits(crowds::crowds(run, &lives), returns, widenings);
     tally.into_report(run, settle, findings.into_list())
 }
 

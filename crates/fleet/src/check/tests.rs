@@ -7,12 +7,13 @@ use instep_model::{ChangeId, Digest, TreeId};
 use smallvec::smallvec;
 
 use super::*;
+use crate::link::{Trace, Visit};
 use crate::plan::workload::{TypeSet, Workload};
 use crate::plan::{Part, Plan};
 use crate::record::{
     Difference, Entry, Fingerprint, Happening, Mark, Marks, Probe, Refill, Replica, Sighting, Turn, View, Worker, Wrote,
 };
-use crate::report::{Step, Summary};
+use crate::report::{Crowd, Step, Summary};
 
 const WORKLOAD: &str = r#"
 duration_s = 10
@@ -451,7 +452,74 @@ fn the_summary_tells_crowds_apart_and_devices_that_lost_a_node_in_their_catch_up
         crew step_ms, back at 30 s: lost node n 1, p50 900, p99 900, max 900\n\
         crew step_ms, all returns: kept node n 1, p50 300, p99 300, max 300; lost node n 2, p50 700, p99 900, max 900\n";
     let summary = Summary(&report).to_string();
-    assert!(summary.starts_with(expected), "{summary}");
+    assert!(summary.contains(expected), "{summary}");
+}
+
+/// Three real and two light devices leave at 1 s and at 6 s, for 2 s each time.
+fn crowd_report(more: impl IntoIterator<Item = Entry>) -> Report {
+    let text = r#"
+        duration_s = 10
+        nodes = 3
+        type = [{ name = "photo", objects = 1, bytes = [10, 10] }]
+        space = [{ name = "yard", objects = 2 }]
+        devices = [{ name = "crew", space = "yard", count = 3, light = 2, types = [], mbit_s = 0.008 }]
+        event = [{ at_s = 1, do = "offline", devices = "crew", for_s = 2, every_s = 5 }]
+    "#;
+    let plan = Arc::new(Plan::new(Workload::parse(text, |_| unreachable!()).unwrap()).unwrap());
+    let mut entries = Vec::from_iter(more);
+    for (device, left) in (0..5).flat_map(|device| [(device, 1_000), (device, 6_000)]) {
+        let in_step = left + 2_100 + 100 * device as u64;
+        let turns = [(left, Happening::Left), (left + 2_000, Happening::Back), (in_step, Happening::InStep)];
+        entries.extend(turns.map(|(ms, what)| turn(device, ms, what)));
+    }
+    entries.sort_by_key(|entry| if let Entry::Turn(turn) = entry { turn.at } else { Time::ZERO });
+    Story { plan, entries }.report()
+}
+
+#[test]
+fn a_crowd_counts_real_and_light_devices_and_those_that_widen_apart() {
+    let [wide, narrow] = [TypeSet::NONE.with(0), TypeSet::NONE].map(Happening::Selected);
+    let report = crowd_report([
+        // Over before it leaves, withdrawn while it is away, and begun in its second catch-up.
+        turn(0, 200, wide),
+        turn(0, 900, Happening::InStep),
+        turn(1, 500, wide),
+        turn(1, 1_500, narrow),
+        turn(4, 8_050, wide),
+    ]);
+    let brief = |crowd: &Crowd| {
+        let [steps, widening] = [crowd.step_ms, crowd.widening_step_ms].map(|waits| (waits.n, waits.max));
+        (crowd.at_s, steps, widening)
+    };
+    let crowds: Vec<_> = report.crowds.iter().map(brief).collect();
+    assert_eq!(crowds, [(3.0, (4, 500.0), (1, 200.0)), (8.0, (4, 400.0), (1, 500.0))]);
+    assert_eq!((&*report.crowds[0].devices, report.returns.len(), report.widenings.len()), ("crew", 10, 2));
+    assert!(
+        Summary(&report).to_string().contains("crowd of crew at 8 s: n 4, p50 200, p99 400, max 400; widening n 1")
+    );
+}
+
+#[test]
+fn a_return_is_set_beside_its_link_and_its_machine() {
+    let visit = Visit { node: 2, dialled: Some(at(10)), bytes_by_second: vec![70], ..Visit::default() };
+    let report = crowd_report([
+        Entry::Trace {
+            device: 4,
+            began: at(3_000),
+            trace: Trace { visits: vec![visit], pauses: vec![at(0)..at(300)] },
+        },
+        Entry::Machine { during: at(0)..at(2_900), busy: 0.1 },
+        Entry::Machine { during: at(2_900)..at(4_000), busy: 0.9 },
+        Entry::Late { at: at(3_400), by: at(40) },
+        Entry::Late { at: at(5_000), by: at(90) },
+        Entry::Busy { worker: Worker::Node(1), during: at(2_000)..at(4_000), busy_s: 8.0 },
+    ]);
+    let wait = report.returns.iter().find(|wait| wait.device == 4).unwrap();
+    let expected = "500 ms, light 4 of crew at 3.0 s, 0.0 MB, idle 430, longest pause 0 to 300, \
+        machine 90% busy and 40 ms late; node 2 0.0 MB dial 10";
+    assert_eq!(wait.to_string(), expected);
+    assert_eq!(report.timeline[3].runner_machine_busy, 0.9);
+    assert_eq!(report.node_cores_between_crowds, [0.0, 4.0 / 8.0, 0.0]);
 }
 
 fn hung_up(ms: &std::ops::Range<u64>) -> Entry {

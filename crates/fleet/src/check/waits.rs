@@ -45,6 +45,8 @@ pub(super) struct Life {
     pub joined: Option<Time>,
     away: Vec<Range<Time>>,
     waits: Vec<Wait>,
+    /// The widenings that were wholly withdrawn before their end.
+    withdrawn: Vec<Range<Time>>,
 }
 
 impl Life {
@@ -75,7 +77,7 @@ impl Life {
                     life.begin(Measure::ContentStep, at, TypeSet::NONE);
                 }
                 Happening::Selected(selected) => {
-                    life.withdraw_all_but(selected);
+                    life.withdraw_all_but(selected, at);
                     let added = selected.without(types);
                     if added.iter(run.plan.types.len()).next().is_some() {
                         life.begin(Measure::Widen, at, added);
@@ -113,10 +115,12 @@ impl Life {
         }
     }
 
-    fn withdraw_all_but(&mut self, selected: TypeSet) {
+    fn withdraw_all_but(&mut self, selected: TypeSet, at: Time) {
         self.waits.retain_mut(|wait| {
             wait.added = wait.added.and(selected);
-            wait.measure != Measure::Widen || wait.ended.is_some() || wait.added != TypeSet::NONE
+            let is_withdrawn = wait.measure == Measure::Widen && wait.ended.is_none() && wait.added == TypeSet::NONE;
+            self.withdrawn.extend(is_withdrawn.then_some(wait.began..at));
+            !is_withdrawn
         });
     }
 
@@ -134,8 +138,24 @@ impl Life {
 
     /// Each return, until the device was next in step.
     pub fn returns(&self, run: &Merged) -> impl Iterator<Item = Range<Time>> {
-        let returns = self.waits.iter().filter(|wait| wait.measure == Measure::Step);
-        returns.map(|wait| wait.began..wait.ended.unwrap_or(run.ended))
+        self.times_of(Measure::Step, run.ended)
+    }
+
+    /// Each widening, likewise.
+    pub fn widenings(&self, run: &Merged) -> impl Iterator<Item = Range<Time>> {
+        self.times_of(Measure::Widen, run.ended)
+    }
+
+    fn times_of(&self, measure: Measure, last: Time) -> impl Iterator<Item = Range<Time>> {
+        let waits = self.waits.iter().filter(move |wait| wait.measure == measure);
+        waits.map(move |wait| wait.began..wait.ended.unwrap_or(last))
+    }
+
+    /// Whether the device was widening at any time in `wait`, or in the absence that ended as it began.
+    pub fn was_widening_around(&self, wait: &Range<Time>) -> bool {
+        let left = self.away.iter().find(|away| away.end == wait.start).map_or(wait.start, |away| away.start);
+        let mut widenings = self.times_of(Measure::Widen, Time::MAX).chain(self.withdrawn.iter().cloned());
+        widenings.any(|widening| widening.start < wait.end && left < widening.end)
     }
 
     /// When the device first claimed that all its writes from before `at` were saved.

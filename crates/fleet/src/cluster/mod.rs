@@ -105,9 +105,10 @@ impl Cluster {
         self.nodes.iter().map(|node| node.info.address.as_str()).collect()
     }
 
-    /// What cuts devices from the node at `address`.
-    pub fn device_gate(&self, address: &str) -> Option<Arc<Gate>> {
-        self.nodes.iter().find(|node| node.info.address == address).map(|node| node.from_devices.clone())
+    /// The index of the node at `address`, and what cuts devices from it.
+    pub fn device_gate(&self, address: &str) -> Option<(usize, Arc<Gate>)> {
+        let index = self.nodes.iter().position(|node| node.info.address == address)?;
+        Some((index, self.nodes[index].from_devices.clone()))
     }
 
     /// The path of a file with `map`, for a node to start from.

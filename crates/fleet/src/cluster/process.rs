@@ -48,6 +48,8 @@ pub struct Reading {
     pub cpu_s: f64,
     /// How long its core thread has been busy, if it answered in time.
     pub core_busy_s: Option<f64>,
+    /// What it has sent, likewise.
+    pub sent_bytes: Option<f64>,
 }
 
 impl NodeProcess {
@@ -169,7 +171,7 @@ impl NodeProcess {
         state.total.sent_bytes += sent_bytes - state.last.sent_bytes;
         state.total.peak_rss_mb = state.total.peak_rss_mb.max(peak_rss_mb(pid).unwrap_or(0.0));
         state.last = Usage { cpu_s, sent_bytes, ..Usage::default() };
-        Some(Reading { pid, cpu_s, core_busy_s: metric(CORE_BUSY_METRIC) })
+        Some(Reading { pid, cpu_s, core_busy_s: metric(CORE_BUSY_METRIC), sent_bytes: metric(SENT_BYTES_METRIC) })
     }
 
     /// Starts its totals, peak memory included, from now.

@@ -6,6 +6,7 @@
 mod alarm;
 mod ends;
 mod gate;
+mod trace;
 
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -23,6 +24,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use self::alarm::Alarm;
 use self::ends::{Inlet, OnEnd, Outlet, receive_buffer};
 pub use self::gate::{Gate, passable};
+pub use self::trace::{Tap, Trace, Tracer, Visit};
 
 /// How much link time is moved in one piece.
 const PIECE: Duration = Duration::from_millis(10);
@@ -71,6 +73,15 @@ pub struct Link {
     piece: (Duration, usize),
     down: Lane,
     up: Lane,
+}
+
+/// Who hears what becomes of one connection.
+#[derive(Default)]
+pub struct Watchers {
+    /// Told if the device reads the end of the stream.
+    pub on_end: Option<OnEnd>,
+    /// Told of all that arrives.
+    pub tap: Option<Tap>,
 }
 
 /// One direction of a link.
@@ -142,7 +153,7 @@ impl Link {
         self: &Arc<Self>,
         address: &str,
         gates: Vec<Arc<Gate>>,
-        on_end: Option<OnEnd>,
+        watchers: Option<Watchers>,
     ) -> io::Result<Stream> {
         passable(&gates).await;
         sleep(self.present_shape().one_way * 2).await;
@@ -153,26 +164,21 @@ impl Link {
             // The socket's buffer is the queue in front of the link. Below two loopback segments TCP stalls.
             SockRef::from(&socket).set_recv_buffer_size(self.shape.queue_bytes().max(96 << 10))?;
         }
-        Ok(self.attach(socket.into_split(), gates, on_end))
+        Ok(self.attach(socket.into_split(), gates, watchers.unwrap_or_default()))
     }
 
     /// Starts to carry a connection to `far`, and returns the device's end of it.
-    fn attach(
-        self: &Arc<Self>,
-        far: (impl Inlet, impl Outlet),
-        gates: Vec<Arc<Gate>>,
-        on_end: Option<OnEnd>,
-    ) -> Stream {
+    fn attach(self: &Arc<Self>, far: (impl Inlet, impl Outlet), gates: Vec<Arc<Gate>>, watchers: Watchers) -> Stream {
         let (sending, from_device) = tokio::io::duplex(self.shape.queue_bytes());
         let (to_device, mut arrivals) = receive_buffer(self.shape.queue_bytes());
-        arrivals.on_end = on_end;
-        self.carry_halves((from_device, to_device), far, gates);
+        arrivals.on_end = watchers.on_end;
+        self.carry_halves((from_device, to_device), far, gates, watchers.tap);
         Box::new(tokio::io::join(arrivals, sending))
     }
 
     /// Starts to carry one connection, until both directions have ended or the near end is gone.
     pub fn carry(self: &Arc<Self>, near: TcpStream, far: TcpStream, gates: Vec<Arc<Gate>>) {
-        self.carry_halves(near.into_split(), far.into_split(), gates);
+        self.carry_halves(near.into_split(), far.into_split(), gates, None);
     }
 
     /// Each direction is a task, so that a piece going one way does not poll the other.
@@ -181,13 +187,14 @@ impl Link {
         (from_near, to_near): (impl Inlet, impl Outlet),
         (from_far, to_far): (impl Inlet, impl Outlet),
         gates: Vec<Arc<Gate>>,
+        tap: Option<Tap>,
     ) {
         let (link, up_gates) = (self.clone(), gates.clone());
         // When the far end stops reading, what it has already sent must still arrive, and then its end.
-        let up = tokio::spawn(async move { link.pipe(from_near, to_far, &link.up, &up_gates).await });
+        let up = tokio::spawn(async move { link.pipe(from_near, to_far, &link.up, &up_gates, None).await });
         let link = self.clone();
         tokio::spawn(async move {
-            if link.pipe(from_far, to_near, &link.down, &gates).await.is_err() {
+            if link.pipe(from_far, to_near, &link.down, &gates, tap).await.is_err() {
                 up.abort();
             }
         });
@@ -203,6 +210,7 @@ impl Link {
         mut to: impl Outlet,
         lane: &Lane,
         gates: &[Arc<Gate>],
+        tap: Option<Tap>,
     ) -> io::Result<()> {
         let window = self.shape.bytes_in(4 * (self.shape.one_way + BOOK_AHEAD), 4 * self.piece.1, MOST_WINDOW_BYTES);
         let window = Semaphore::new(window);
@@ -242,7 +250,9 @@ impl Link {
                 let bytes = piece.len() as u64;
                 to.deliver(piece).await?;
                 lane.delivered.fetch_add(bytes, Relaxed);
+                tap.iter().for_each(|tap| tap.arrived(bytes));
             }
+            tap.iter().for_each(Tap::hung_up);
             to.close().await
         };
         tokio::try_join!(take, give).map(drop)
@@ -275,7 +285,7 @@ mod tests {
 
     fn connect(link: &Arc<Link>, gate: &Arc<Gate>) -> (Stream, Stream) {
         let (far, node) = duplex(SHAPE.queue_bytes());
-        (link.attach(split(far), vec![gate.clone()], None), Box::new(node))
+        (link.attach(split(far), vec![gate.clone()], Watchers::default()), Box::new(node))
     }
 
     async fn transfer(mut from: impl AsyncWrite + Unpin, mut to: impl AsyncRead + Unpin, bytes: usize) {
@@ -306,7 +316,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn late_timers_do_not_lower_the_rate() {
         let ((device, near), (far, node)) = (duplex(8 << 20), duplex(8 << 20));
-        shaped().carry_halves(split(near), split(far), Vec::new());
+        shaped().carry_halves(split(near), split(far), Vec::new(), None);
         let began = Instant::now();
         let stalls = async {
             for _ in 0..10 {
@@ -337,7 +347,8 @@ mod tests {
     async fn only_an_end_that_the_device_reads_is_told() {
         for device_leaves in [false, true] {
             let ((far, node), (tell, told)) = (duplex(64), tokio::sync::oneshot::channel());
-            let device = shaped().attach(split(far), Vec::new(), Some(Box::new(|| tell.send(()).unwrap())));
+            let watchers = Watchers { on_end: Some(Box::new(|| tell.send(()).unwrap())), tap: None };
+            let device = shaped().attach(split(far), Vec::new(), watchers);
             drop(node);
             if let Some(mut device) = Some(device).filter(|_| !device_leaves) {
                 assert_eq!(device.read(&mut [0]).await.unwrap(), 0);

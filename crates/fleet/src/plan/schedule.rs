@@ -103,16 +103,27 @@ pub enum NodeFault {
     Isolate(CutFrom),
 }
 
+/// The devices that one occurrence of an `offline` event takes away.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Crowd {
+    /// The name of their group.
+    pub group: String,
+    /// When they begin to come back.
+    pub back: Duration,
+    /// Each device, and when the event lets it go.
+    pub members: Vec<(usize, Duration)>,
+}
+
+/// Lists the crowds of `plan` in the order in which they come back.
+pub fn crowds(plan: &Plan) -> Result<Vec<Crowd>> {
+    let mut crowds = List::of(plan)?.crowds;
+    crowds.sort_by_key(|crowd| crowd.back);
+    Ok(crowds)
+}
+
 /// Lists all moments of `plan` in order of time.
 pub fn unroll(plan: &Plan) -> Result<Vec<Moment>> {
-    let mut list = List { plan, moments: Vec::new() };
-    for (index, event) in plan.workload.events.iter().enumerate() {
-        let mut rng = plan.rng(Stream::Event, index as u64);
-        for at_s in event.occurrences(plan.workload.duration_s) {
-            list.add(event, at_s, &mut rng)?;
-            ensure!(list.moments.len() <= MAX_MOMENTS, "the events add up to more than {MAX_MOMENTS} moments");
-        }
-    }
+    let mut list = List::of(plan)?;
     list.moments.sort_by_key(|moment| moment.at);
     let mut nodes = plan.workload.nodes;
     for moment in &list.moments {
@@ -133,12 +144,28 @@ pub fn unroll(plan: &Plan) -> Result<Vec<Moment>> {
 struct List<'a> {
     plan: &'a Plan,
     moments: Vec<Moment>,
+    crowds: Vec<Crowd>,
 }
 
-impl List<'_> {
+impl<'a> List<'a> {
+    fn of(plan: &'a Plan) -> Result<Self> {
+        let mut list = Self { plan, moments: Vec::new(), crowds: Vec::new() };
+        for (index, event) in plan.workload.events.iter().enumerate() {
+            let mut rng = plan.rng(Stream::Event, index as u64);
+            for at_s in event.occurrences(plan.workload.duration_s) {
+                list.add(event, at_s, &mut rng)?;
+                ensure!(list.moments.len() <= MAX_MOMENTS, "the events add up to more than {MAX_MOMENTS} moments");
+            }
+        }
+        Ok(list)
+    }
+
+    fn within_play(&self, at_s: f64) -> Duration {
+        Duration::from_secs_f64(at_s.min(self.plan.workload.duration_s))
+    }
+
     fn push(&mut self, at_s: f64, action: Action) {
-        let at = Duration::from_secs_f64(at_s.min(self.plan.workload.duration_s));
-        self.moments.push(Moment { at, action });
+        self.moments.push(Moment { at: self.within_play(at_s), action });
     }
 
     fn add(&mut self, event: &Event, at_s: f64, rng: &mut impl Rng) -> Result<()> {
@@ -161,6 +188,13 @@ impl List<'_> {
                     }
                 }
             }
+            let members = self.moments[id..].iter().filter_map(|moment| match moment.action {
+                Action::Device(device, DeviceAction::Online) => Some((device, moment.at)),
+                _ => None,
+            });
+            let crowd =
+                Crowd { group: group.clone(), back: self.within_play(at_s + lasts_s), members: members.collect() };
+            self.crowds.extend(Some(crowd).filter(|crowd| !crowd.members.is_empty()));
         } else if let (Some(name), Some(changes_per_s)) = (&event.space, event.changes_per_s) {
             let table = workload.space_table(name)?;
             for (index, space) in self.plan.spaces.iter().enumerate().filter(|(_, space)| space.table == table) {

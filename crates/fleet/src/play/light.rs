@@ -92,6 +92,7 @@ fn end_of_visit() -> Instant {
 }
 
 struct Connection {
+    node: NodeIndex,
     session: Session,
     started: bool,
     /// Whether a beat has covered the barrier that is awaited.
@@ -267,7 +268,7 @@ impl Actor {
                 has_samples: false,
             },
         });
-        self.connection = Some(Connection { session, started: false, covered: false });
+        self.connection = Some(Connection { node: node.index, session, started: false, covered: false });
         self.dial_at = (self.host != Some(owners[self.home])).then(end_of_visit);
     }
 
@@ -308,6 +309,7 @@ impl Actor {
             }
             ToDevice::Ended { why: End::NotAMember, .. } => bail!("a node says that it is not a member"),
             ToDevice::Ended { why: End::Redirect(nodes), .. } => {
+                self.station.redirected(connection.node);
                 self.detour = nodes.choose(&mut rand::rng()).copied();
                 self.redial();
             }

@@ -42,6 +42,8 @@ use crate::record::{Broken, Entry, Recorder, Time};
 const LOAD_LIMIT: Duration = Duration::from_secs(3_600);
 /// The longest that a part keeps its nodes up for other parts to read them.
 const LINGER_LIMIT: Duration = Duration::from_secs(900);
+/// A part watches its devices from this long before play, since a part with a faster clock may already be writing.
+const WATCH_AHEAD: Duration = Duration::from_secs(2);
 const NODES_READ_AT_ONCE: usize = 12;
 /// A space with more objects than this has its types read side by side.
 const LARGE_SPACE: u64 = 100_000;
@@ -199,7 +201,9 @@ pub fn play(role: Role<'_>, scratch: &Scratch, runtime: &tokio::runtime::Handle)
         failure: watch::Sender::default(),
     });
     if past.is_some() {
-        stage.recorder.begin_play(role.start.known()?.context("a part that died needs its start time to go on")?);
+        let start = role.start.known()?.context("a part that died needs its start time to go on")?;
+        stage.recorder.begin_play(start);
+        std::thread::sleep(start.saturating_duration_since(Instant::now()));
     }
     gauges::watch_processes(&stage);
     // Worked out once, ahead of the threads that need it.
@@ -282,12 +286,12 @@ fn load(stage: &Arc<Stage>, faults: &Faults, start: &Start, cache: Option<&Cache
         Ok(())
     })?;
     let start = start.learn(deadline)?;
-    std::thread::sleep(start.saturating_duration_since(Instant::now() + Duration::from_secs(1)));
+    std::thread::sleep(start.saturating_duration_since(Instant::now() + WATCH_AHEAD));
     stage.cluster.processes().for_each(|(_, process)| process.reset_usage());
-    std::thread::sleep(start.saturating_duration_since(Instant::now()));
     stage.recorder.begin_play(if stage.alone { Instant::now() } else { start });
     stage.recorder.note(&Entry::Begin { workload: plan.workload.to_json(), part: stage.part });
     stage.playing.store(true, SeqCst);
+    std::thread::sleep(start.saturating_duration_since(Instant::now()));
     fleet.cue_all(Cue::Play);
     eprintln!("playing for {} s", plan.workload.duration_s);
     Ok(fleet)

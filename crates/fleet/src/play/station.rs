@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
+use instep_model::NodeIndex;
 use instep_net::{Dialer, Dialing};
 use tokio::sync::watch;
 
 use super::Stage;
-use crate::link::{Gate, Link};
+use crate::link::{Gate, Link, Tracer, Watchers};
 use crate::plan::schedule::{Condition, DeviceAction};
 use crate::plan::workload::{Start, TypeSet};
 use crate::plan::{DevicePlan, Plan};
@@ -48,6 +49,8 @@ pub struct Station {
     silenced: bool,
     in_step: watch::Sender<bool>,
     last_turn: Time,
+    /// When the trace of its link began.
+    traced_since: Time,
     /// The bytes on its link by then: both ways, and received.
     counted: [u64; 2],
 }
@@ -61,10 +64,17 @@ impl Station {
             device,
             condition,
             behind_since: Time::ZERO,
-            dialer: Arc::new(ShapedDialer { stage: stage.clone(), device, link, gate: Arc::default() }),
+            dialer: Arc::new(ShapedDialer {
+                stage: stage.clone(),
+                device,
+                link,
+                gate: Arc::default(),
+                tracer: Arc::default(),
+            }),
             silenced: false,
             in_step: watch::Sender::new(false),
             last_turn: Time::ZERO,
+            traced_since: Time::ZERO,
             counted: [0; 2],
         }
     }
@@ -132,7 +142,23 @@ impl Station {
             self.behind_since = now;
         }
         duties.sync = (came_back || (widened && after.is_online())).then_some(now);
+        if duties.sync.is_some() {
+            self.end_trace();
+            self.traced_since = self.last_turn;
+            self.dialer.tracer.begin();
+        }
         duties
+    }
+
+    fn end_trace(&self) {
+        if let Some(trace) = self.dialer.tracer.end() {
+            self.stage.recorder.note(&Entry::Trace { device: self.device.index, began: self.traced_since, trace });
+        }
+    }
+
+    /// Notes that `node` has sent the device elsewhere.
+    pub fn redirected(&self, node: NodeIndex) {
+        self.dialer.tracer.redirected(node.into());
     }
 
     fn unlink(&mut self) {
@@ -152,6 +178,9 @@ impl Station {
     pub fn claim(&mut self, at: Time, in_step: bool) {
         if self.stage.is_playing() {
             self.turn(at, if in_step { Happening::InStep } else { Happening::ContentCurrent });
+        }
+        if in_step {
+            self.end_trace();
         }
         self.in_step.send_replace(in_step);
     }
@@ -176,6 +205,13 @@ impl Station {
     }
 }
 
+impl Drop for Station {
+    /// A wait that never ended is the one most in need of its trace.
+    fn drop(&mut self) {
+        self.end_trace();
+    }
+}
+
 /// Whether a device is to be in step when play begins.
 pub fn starts_in_step(plan: &Plan, device: usize) -> bool {
     plan.group_of(device).start == Start::InStep
@@ -187,20 +223,22 @@ struct ShapedDialer {
     device: DevicePlan,
     link: Arc<Link>,
     gate: Arc<Gate>,
+    tracer: Arc<Tracer>,
 }
 
 impl Dialer for ShapedDialer {
     fn dial<'a>(&'a self, address: &'a str) -> Dialing<'a> {
         Box::pin(async move {
-            let gates: Vec<_> =
-                [self.gate.clone()].into_iter().chain(self.stage.cluster.device_gate(address)).collect();
+            let (node, node_gate) = self.stage.cluster.device_gate(address).unzip();
+            let gates: Vec<_> = [self.gate.clone()].into_iter().chain(node_gate).collect();
             let (stage, device, dialled) = (self.stage.clone(), self.device, self.stage.recorder.now());
             let on_end = move || {
                 if stage.is_playing() && !device.light {
                     stage.recorder.note(&Entry::HungUp { device: device.index, during: dialled..stage.recorder.now() });
                 }
             };
-            self.link.connect(address, gates, Some(Box::new(on_end))).await
+            let watchers = Watchers { on_end: Some(Box::new(on_end)), tap: node.map(|node| self.tracer.dial(node)) };
+            self.link.connect(address, gates, Some(watchers)).await
         })
     }
 }

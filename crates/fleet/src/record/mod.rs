@@ -14,6 +14,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub use self::file::{Recorder, read};
+use crate::link::Trace;
 use crate::plan::Part;
 use crate::plan::workload::TypeSet;
 
@@ -122,6 +123,10 @@ pub enum Entry {
     Refill(Refill),
     /// A node ended a connection that a real device was using, and had dialled at the start of `during`.
     HungUp { device: usize, during: Range<Time> },
+    /// What a device's link did from a return or a widening until the next, or until the device was in step.
+    Trace { device: usize, began: Time, trace: Trace },
+    /// This share of all the processors of the part's machine was busy between two readings.
+    Machine { during: Range<Time>, busy: f64 },
 }
 
 /// The refill of a wiped or added node.
@@ -150,6 +155,8 @@ pub enum Worker {
     CoreThread(usize),
     /// A part's own process with all its devices, in CPU time.
     Runner,
+    /// What a node sends, in bytes in place of seconds.
+    Sending(usize),
 }
 
 /// A change that a device made.

@@ -27,6 +27,13 @@ pub struct Fill {
     pub floor_bytes: u64,
 }
 
+impl Fill {
+    /// The time that the device was there, over `link_ms`.
+    pub(super) fn over_link(&self) -> Option<f64> {
+        Some((self.ms - self.away_ms) / self.link_ms.filter(|&ms| ms > 0.0)?)
+    }
+}
+
 /// Trees that widenings brought, over the time from the first one's start to the last one's end.
 pub(super) fn widened_trees_per_s<'a>(fills: impl Iterator<Item = &'a Fill>) -> f64 {
     let (mut trees, mut first_ms, mut last_ms) = (0, f64::MAX, 0.0_f64);
@@ -52,7 +59,7 @@ impl fmt::Display for Ranges<'_> {
         let ranges = [
             (self.of(|fill| Some(fill.bytes as f64 / fill.trees as f64)), "bytes a tree"),
             (self.of(|fill| Some(fill.bytes as f64 / fill.floor_bytes as f64)), "times the floor"),
-            (self.of(|fill| Some((fill.ms - fill.away_ms) / fill.link_ms?)), "times the link time"),
+            (self.of(Fill::over_link), "times the link time"),
         ];
         write!(f, "n {}", self.0.len())?;
         ranges.iter().try_for_each(|(range, unit)| range.iter().try_for_each(|range| write!(f, "; {range} {unit}")))

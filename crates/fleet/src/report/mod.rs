@@ -5,6 +5,7 @@ pub mod plot;
 pub mod pool;
 mod summary;
 mod tally;
+mod wait;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -14,6 +15,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::tally::{Measure, Tally, milliseconds};
+pub use self::wait::{Crowd, Visit, Wait};
 pub use self::{fill::Fill, summary::Summary};
 use crate::record::Violation;
 
@@ -36,6 +38,8 @@ pub struct Report {
     pub devices: usize,
     pub light_devices: usize,
     pub node_cpu_s: Vec<f64>,
+    #[serde(default)]
+    pub node_cores_between_crowds: Vec<f64>,
     pub node_peak_rss_mb: Vec<f64>,
     pub node_sent_bytes: Vec<u64>,
     pub node_disk_bytes: Vec<u64>,
@@ -45,7 +49,13 @@ pub struct Report {
     pub stalls: Vec<Stall>,
     #[serde(default)]
     pub refills: Vec<Refill>,
+    #[serde(default)]
+    pub crowds: Vec<Crowd>,
     pub timeline: Vec<Second>,
+    #[serde(default)]
+    pub returns: Vec<Wait>,
+    #[serde(default)]
+    pub widenings: Vec<Wait>,
 }
 
 /// How long a wiped or added node took to get its data, from its start.
@@ -70,6 +80,7 @@ impl fmt::Display for Refill {
         let Self { node, digest_ms, whole_ms, bytes, space_ms, .. } = self;
         let (mb, median_ms) = (*bytes as f64 / 1e6, space_ms.p50);
         write!(f, "refill of node {node}: digest_ms {digest_ms:.0}, whole_ms {whole_ms:.0}, {mb:.1} MB")?;
+        write!(f, " at {:.0} MB/s", mb * 1_000.0 / whole_ms.max(1.0))?;
         write!(f, "; the median of {} spaces in {median_ms:.0} ms", space_ms.n)
     }
 }
@@ -122,6 +133,10 @@ pub struct Measures {
     pub submit_ms: Distribution,
     pub light_step_ms: Distribution,
     pub light_widen_ms: Distribution,
+    #[serde(default)]
+    pub widen_over_link: Distribution,
+    #[serde(default)]
+    pub light_widen_over_link: Distribution,
     #[serde(flatten)]
     pub traffic: Traffic,
     #[serde(default)]
@@ -198,6 +213,15 @@ pub struct Second {
     /// The share of this second that each node's core thread was busy.
     #[serde(default)]
     pub node_core_busy: Vec<f64>,
+    /// The bytes that each node sent.
+    #[serde(default)]
+    pub node_sent_bytes: Vec<f64>,
+    /// The share of all its machine's processors that was busy, for each node.
+    #[serde(default)]
+    pub node_machine_busy: Vec<f64>,
+    /// The same for the busiest machine that played devices.
+    #[serde(default)]
+    pub runner_machine_busy: f64,
     /// The cores that the runner used, with all its devices.
     #[serde(default)]
     pub runner_cores: f64,
@@ -232,6 +256,10 @@ impl Distribution {
         let n = samples.len();
         let rank = |percent: usize| (n * percent).div_ceil(100).checked_sub(1).map_or(0.0, |at| samples[at]);
         Self { n, p50: rank(50), p99: rank(99), max: rank(100) }
+    }
+
+    fn brief(self) -> String {
+        format!("n {}, p50 {:.0}, p99 {:.0}, max {:.0}", self.n, self.p50, self.p99, self.max)
     }
 }
 
@@ -296,6 +324,7 @@ impl fmt::Display for Report {
                 stall.worst_save_ms, stall.fault, stall.at_s
             )?;
         }
+        self.crowds.iter().try_for_each(|crowd| writeln!(f, "{crowd}"))?;
         self.refills.iter().try_for_each(|refill| writeln!(f, "{refill}"))?;
         for (name, group) in &self.by_group {
             for (is_join, verb) in [(true, "joining"), (false, "widening")] {

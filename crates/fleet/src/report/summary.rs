@@ -6,6 +6,8 @@ use super::{Distribution, Report, Second, Step, Traffic, pool};
 
 /// The longest waits that are shown. They give the 99th percentile of up to 599 samples pooled from several runs.
 const LONGEST: usize = 6;
+/// How many of the slowest returns are shown with what can explain them.
+const EXPLAINED: usize = 3;
 /// Devices that come back less than this apart are one crowd.
 const CROWD_GAP_S: f64 = 10.0;
 
@@ -15,7 +17,10 @@ pub struct Summary<'a>(pub &'a Report);
 impl fmt::Display for Summary<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let report = self.0;
-        // First, so that what is kept of a long summary's end is the figures over all returns.
+        // Details first, so that what is kept of a long summary's end is the figures over all returns.
+        let mut slowest: Vec<_> = report.returns.iter().filter(|wait| !wait.widening).collect();
+        slowest.sort_by(|one, other| other.ms.total_cmp(&one.ms));
+        slowest.iter().take(EXPLAINED).try_for_each(|wait| writeln!(f, "slowest return: {wait}"))?;
         report.by_group.iter().try_for_each(|(name, group)| returns(f, name, &group.steps))?;
         for (name, group) in &report.by_group {
             for (key, ms) in group.samples.iter().filter(|(_, ms)| !ms.is_empty()) {
@@ -25,7 +30,19 @@ impl fmt::Display for Summary<'_> {
                 writeln!(f)?;
             }
             if group.light_step_ms.n > 0 {
-                writeln!(f, "{name} light_step_ms: {}", brief(group.light_step_ms))?;
+                writeln!(f, "{name} light_step_ms: {}", group.light_step_ms.brief())?;
+            }
+            for (kind, ratios) in [("", group.widen_over_link), ("light_", group.light_widen_over_link)] {
+                if let Distribution { n: n @ 1.., p50, p99, max } = ratios {
+                    writeln!(f, "{name} {kind}widen_over_link: n {n}, p50 {p50:.2}, p99 {p99:.2}, max {max:.2}")?;
+                }
+            }
+            if group.content_lag_ms.n + group.stub_lag_ms.n > 0 {
+                writeln!(
+                    f,
+                    "{name} lag_ms at p99: content {:.0}, stubs {:.0}",
+                    group.content_lag_ms.p99, group.stub_lag_ms.p99
+                )?;
             }
             let Traffic { step_bytes, step_received_bytes, step_floor_bytes, away_floor_bytes, .. } = group.traffic;
             if group.step_ms.n > 0 && step_floor_bytes > 0 {
@@ -39,9 +56,10 @@ impl fmt::Display for Summary<'_> {
                 writeln!(f)?;
             }
         }
+        report.crowds.iter().try_for_each(|crowd| writeln!(f, "{crowd}"))?;
         let all = &report.measures;
         for (key, waits) in [("save_ms", all.save_ms), ("content_lag_ms", all.content_lag_ms)] {
-            writeln!(f, "{key}: {}", brief(waits))?;
+            writeln!(f, "{key}: {}", waits.brief())?;
         }
         report.refills.iter().try_for_each(|refill| writeln!(f, "{refill}"))?;
         self.costs(f)?;
@@ -69,6 +87,9 @@ impl Summary<'_> {
         let rss_mb = report.node_peak_rss_mb.iter().copied().fold(0.0, f64::max);
         let (cpu_s, cores) = (report.node_cpu_s.iter().sum::<f64>(), most(node_cores));
         writeln!(f, "nodes: {cpu_s:.0} core-s, at most {cores:.1} cores together and {rss_mb:.0} MB each")?;
+        let calm = &report.node_cores_between_crowds;
+        let (together, each) = (calm.iter().sum::<f64>(), calm.iter().copied().fold(0.0, f64::max));
+        writeln!(f, "nodes between crowds: {together:.1} cores together, and at most {each:.2} each")?;
         writeln!(f, "a saving thread's busiest second: {busiest:.0}%, and {in_crowd:.0}% while devices return")?;
         let devices = report.devices + report.light_devices;
         let is_calm = |second: &Second| second.in_step + second.light_in_step == devices && second.saved > 0;
@@ -85,7 +106,8 @@ impl Summary<'_> {
         }
         let cpu_s: f64 = seconds.iter().map(|second| second.runner_cores).sum();
         let (cores, late_ms) = (most(|second| second.runner_cores), most(|second| second.runner_late_ms));
-        writeln!(f, "runner: {cpu_s:.0} core-s, at most {cores:.1} cores and {late_ms:.0} ms late")
+        write!(f, "runner: {cpu_s:.0} core-s, at most {cores:.1} cores and {late_ms:.0} ms late")?;
+        writeln!(f, ", on machines at most {:.0}% busy", 100.0 * most(|second| second.runner_machine_busy))
     }
 }
 
@@ -95,7 +117,7 @@ fn returns(f: &mut fmt::Formatter<'_>, name: &str, steps: &[Step]) -> fmt::Resul
         let parts = [(false, "kept"), (true, "lost")].into_iter().filter_map(|(lost, word)| {
             let mut ms: Vec<_> = steps.iter().filter(|step| step.lost_node == lost).map(|step| step.ms).collect();
             let waits = Distribution::of(&mut ms);
-            (waits.n > 0).then(|| format!("{word} node {}", brief(waits)))
+            (waits.n > 0).then(|| format!("{word} node {}", waits.brief()))
         });
         parts.collect::<Vec<_>>().join("; ")
     };
@@ -108,8 +130,4 @@ fn returns(f: &mut fmt::Formatter<'_>, name: &str, steps: &[Step]) -> fmt::Resul
 
 fn node_cores(second: &Second) -> f64 {
     second.node_cores.iter().sum()
-}
-
-fn brief(Distribution { n, p50, p99, max }: Distribution) -> String {
-    format!("n {n}, p50 {p50:.0}, p99 {p99:.0}, max {max:.0}")
 }

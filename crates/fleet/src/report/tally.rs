@@ -5,10 +5,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::fill::widened_trees_per_s;
-use super::{Checked, Distribution, Fill, Measures, Refill, Report, Save, Second, Stall, Step, Traffic};
-use crate::check::Merged;
-use crate::plan::DevicePlan;
+use super::{Checked, Crowd, Distribution, Fill, Measures, Refill, Report, Save, Second, Stall, Step, Traffic, Wait};
+use crate::check::{Machine, Merged};
 use crate::plan::json::BLOCK_BYTES;
+use crate::plan::{DevicePlan, Plan};
 use crate::record::{self, Time, Usage, Violation, Worker};
 
 /// What a sample is of.
@@ -34,11 +34,14 @@ struct Samples {
     fills: Vec<Fill>,
     /// Likewise.
     steps: Vec<Step>,
+    light_fills: Vec<Fill>,
 }
 
 pub(crate) struct Tally {
     groups: Vec<Samples>,
-    light_fills: Vec<Fill>,
+    crowds: Vec<Crowd>,
+    returns: Vec<Wait>,
+    widenings: Vec<Wait>,
     timeline: Vec<Second>,
     stalls: BTreeMap<Time, Stall>,
     written: u64,
@@ -56,11 +59,19 @@ impl Tally {
             worst_save: None,
         };
         let idle = vec![0.0; run.plan.all_nodes()];
-        let empty = Second { node_cores: idle.clone(), node_core_busy: idle, ..Second::default() };
+        let empty = Second {
+            node_cores: idle.clone(),
+            node_core_busy: idle.clone(),
+            node_sent_bytes: idle.clone(),
+            node_machine_busy: idle,
+            ..Second::default()
+        };
         Self {
             stalls: of_nodes.map(|(at, what)| (*at, stall(*at, what))).collect(),
             groups: vec![Samples::default(); run.plan.workload.groups.len()],
-            light_fills: Vec::new(),
+            crowds: Vec::new(),
+            returns: Vec::new(),
+            widenings: Vec::new(),
             timeline: seconds.map(|second| Second { second, ..empty.clone() }).collect(),
             written: 0,
             saved: 0,
@@ -116,7 +127,12 @@ impl Tally {
     }
 
     pub fn count_fills(&mut self, device: &DevicePlan, fills: Vec<Fill>) {
-        if device.light { &mut self.light_fills } else { &mut self.groups[device.group].fills }.extend(fills);
+        let group = &mut self.groups[device.group];
+        if device.light { &mut group.light_fills } else { &mut group.fills }.extend(fills);
+    }
+
+    pub fn keep_waits(&mut self, crowds: Vec<Crowd>, returns: Vec<Wait>, widenings: Vec<Wait>) {
+        (self.crowds, self.returns, self.widenings) = (crowds, returns, widenings);
     }
 
     pub fn count_in_step(&mut self, device: &DevicePlan, was_in_step: impl Fn(Time) -> bool) {
@@ -127,15 +143,44 @@ impl Tally {
 
     /// Spreads work evenly over the time between two readings.
     fn count_work(&mut self, worker: Worker, during: &Range<Time>, busy_s: f64) {
-        let (from, to) = (during.start.as_secs_f64(), during.end.as_secs_f64());
-        for second in self.timeline.iter_mut().take(to.ceil() as usize).skip(from as usize).filter(|_| from < to) {
-            let overlap = to.min(second.second as f64 + 1.0) - from.max(second.second as f64);
+        for (second, overlap) in overlaps(during, self.timeline.len()) {
+            let second = &mut self.timeline[second];
             *match worker {
                 Worker::Node(node) => &mut second.node_cores[node],
                 Worker::CoreThread(node) => &mut second.node_core_busy[node],
+                Worker::Sending(node) => &mut second.node_sent_bytes[node],
                 Worker::Runner => &mut second.runner_cores,
-            } += busy_s * overlap / (to - from);
+            } += busy_s * overlap / (during.end - during.start).as_secs_f64();
         }
+    }
+
+    fn count_machine(&mut self, machine: &Machine, ended: Time) {
+        for &(at, by) in machine.late.iter().filter(|(at, _)| *at <= ended) {
+            let second = self.second(at);
+            second.runner_late_ms = second.runner_late_ms.max(milliseconds(by));
+        }
+        let mut shares = vec![0.0; self.timeline.len()];
+        for (during, share) in &machine.busy {
+            overlaps(during, shares.len()).for_each(|(second, overlap)| shares[second] += share * overlap);
+        }
+        for (second, share) in self.timeline.iter_mut().zip(shares) {
+            machine.nodes.iter().for_each(|&node| second.node_machine_busy[node] = share);
+            if machine.has_devices {
+                second.runner_machine_busy = second.runner_machine_busy.max(share);
+            }
+        }
+    }
+
+    /// Each node's mean over the seconds of play in which no return was under way, those of widening devices aside.
+    fn cores_between_crowds(&self, plan: &Plan) -> Vec<f64> {
+        let mut is_calm = vec![true; self.timeline.len().min(plan.workload.duration_s as usize)];
+        for wait in self.returns.iter().filter(|wait| !wait.widening) {
+            let during = Time::from_secs_f64(wait.at_s)..Time::from_secs_f64(wait.at_s + wait.ms / 1_000.0);
+            overlaps(&during, is_calm.len()).for_each(|(second, _)| is_calm[second] = false);
+        }
+        let calm: Vec<_> = self.timeline.iter().zip(is_calm).filter(|(_, is_calm)| *is_calm).collect();
+        let sum = |node: usize| calm.iter().fold(0.0, |sum, (second, _)| sum + second.node_cores[node]);
+        (0..plan.all_nodes()).map(|node| sum(node) / calm.len().max(1) as f64).collect()
     }
 
     pub fn into_report(mut self, run: &Merged, settle: Duration, violations: Vec<Violation>) -> Report {
@@ -143,10 +188,7 @@ impl Tally {
         for (at, what) in &run.faults {
             self.second(*at).faults.push(what.clone());
         }
-        for &(at, by) in run.lateness.iter().filter(|(at, _)| *at <= run.ended) {
-            let second = self.second(at);
-            second.runner_late_ms = second.runner_late_ms.max(milliseconds(by));
-        }
+        run.machines.values().for_each(|machine| self.count_machine(machine, run.ended));
         for (worker, during, busy_s) in &run.busy {
             self.count_work(*worker, during, *busy_s);
         }
@@ -154,6 +196,7 @@ impl Tally {
         for group in &self.groups {
             all.traffic += group.traffic;
             all.fills.extend(&group.fills);
+            all.light_fills.extend(&group.light_fills);
             all.steps.extend(&group.steps);
             group.ms.iter().for_each(|(key, ms)| all.ms.entry(*key).or_default().extend(ms));
         }
@@ -166,7 +209,7 @@ impl Tally {
         Report {
             seed: plan.workload.seed,
             violations,
-            widened_trees_per_s: widened_trees_per_s(all.fills.iter().chain(&self.light_fills)),
+            widened_trees_per_s: widened_trees_per_s(all.fills.iter().chain(&all.light_fills)),
             measures: all.into_measures(),
             settle_ms: milliseconds(settle),
             offered_per_s: per_s(self.written),
@@ -177,6 +220,7 @@ impl Tally {
             devices: plan.devices.len() - light_devices,
             light_devices,
             node_cpu_s: usage.iter().map(|node| node.cpu_s).collect(),
+            node_cores_between_crowds: self.cores_between_crowds(plan),
             node_peak_rss_mb: usage.iter().map(|node| node.peak_rss_mb).collect(),
             node_sent_bytes: usage.iter().map(|node| node.sent_bytes).collect(),
             node_disk_bytes: usage.iter().map(|node| node.disk_bytes).collect(),
@@ -184,7 +228,10 @@ impl Tally {
             by_group: names.zip(self.groups.into_iter().map(Samples::into_measures)).collect(),
             refills: run.refills.values().map(|refill| sum_up_refill(refill, run.ended)).collect(),
             stalls: self.stalls.into_values().collect(),
+            crowds: self.crowds,
             timeline: self.timeline,
+            returns: self.returns,
+            widenings: self.widenings,
         }
     }
 }
@@ -211,12 +258,25 @@ impl Samples {
             stub_lag_ms: sum_up(Measure::StubLag, false, None),
             light_step_ms: sum_up(Measure::Step, true, None),
             light_widen_ms: sum_up(Measure::Widen, true, None),
+            widen_over_link: over_link(&self.fills),
+            light_widen_over_link: over_link(&self.light_fills),
             traffic: self.traffic,
             fills: self.fills,
             steps: self.steps,
             samples,
         }
     }
+}
+
+/// Those of the first `seconds` that `during` touches, each with its part of it.
+fn overlaps(during: &Range<Time>, seconds: usize) -> impl Iterator<Item = (usize, f64)> + use<> {
+    let (from, to) = (during.start.as_secs_f64(), during.end.as_secs_f64());
+    let touched = (from as usize..seconds.min(to.ceil() as usize)).filter(move |_| from < to);
+    touched.map(move |second| (second, to.min(second as f64 + 1.0) - from.max(second as f64)))
+}
+
+fn over_link(fills: &[Fill]) -> Distribution {
+    Distribution::of(&mut Vec::from_iter(fills.iter().filter(|fill| !fill.is_join).filter_map(Fill::over_link)))
 }
 
 fn sum_up_refill(refill: &record::Refill, ended: Time) -> Refill {
