@@ -3,6 +3,7 @@
 //! Its items are split over three sections, so that each compresses as well as it can: hashes and signatures, which do
 //! not; small numbers; and payloads. Bare stubs, each a tree's name and one head, follow in order of id.
 
+mod gaps;
 mod read;
 mod section;
 mod stubs;

@@ -104,11 +104,11 @@ fn head_of(prefix: Prefix) -> ChangeId {
 }
 
 #[test]
-fn a_stub_takes_under_40_bytes_and_with_a_brief_name_under_34_and_a_root_with_its_head_under_49() {
+fn a_stub_takes_under_39_bytes_and_with_a_brief_name_about_33_and_a_root_with_its_head_under_49() {
     let (root, mut roots) = (tree(1).0, BatchWriter::default());
     (0..1000).for_each(|_| roots.root(&root.author, &root.nonce, &Heads::one(ChangeId::default())));
     let stubs = [BatchWriter::default(), BatchWriter::with_brief_names(10_000)].map(|batch| tenth_of(10_000, batch).1);
-    assert_eq!([stubs[0].len(), stubs[1].len(), roots.finish().len()].map(|bytes| bytes / 1000), [39, 33, 48]);
+    assert_eq!([stubs[0].len(), stubs[1].len(), roots.finish().len()].map(|bytes| bytes / 100), [389, 330, 480]);
 }
 
 #[test]
@@ -125,13 +125,17 @@ fn a_brief_name_finds_its_own_tree_or_none() {
         (own.len(), resolved.len())
     };
     let (fitting, resolved) = resolve(&all);
-    assert!(fitting > 5020 && resolved == 5000, "{fitting} trees fit, and {resolved} were found");
+    assert!(fitting > 5800 && resolved == 5000, "{fitting} trees fit, and {resolved} were found");
+    // A second tree with the very prefix of one that is meant leaves open which it is.
+    let meant = *all.iter().find(|prefix| prefix.0 == xxhash_rust::xxh3::xxh3_64(&0u64.to_le_bytes())).unwrap();
+    let mut twinned = [&all[..], &[meant]].concat();
+    twinned.sort_unstable();
+    assert_eq!(resolve(&twinned).1, 5000 - 192);
     // After a restore, the reader has a tree that the node lacks, and lacks one whose name that fits.
     let mut restored = all.clone();
-    let name = brief.names().nth(1000).unwrap();
-    let place = all.partition_point(|prefix| *prefix < name);
+    let place = all.partition_point(|prefix| *prefix < meant);
     restored[place] = Prefix(all[place].0 ^ 1);
-    assert_eq!(resolve(&restored).1, 5000 - 128);
+    assert_eq!(resolve(&restored).1, 5000 - 192);
 }
 
 #[test]

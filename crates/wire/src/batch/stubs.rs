@@ -2,8 +2,8 @@
 //!
 //! A tree's name is the leading bits of its prefix, sent as the gap from the name before. With all 64 bits it is the
 //! prefix. A *brief* name has only a few more bits than it takes to count the type's trees, so the reader finds its trees
-//! by scanning its index, and now and then two fit one name. Each group of names therefore has a checksum of the whole
-//! prefixes. It picks the right trees, and shows when the reader lacks one.
+//! by scanning its index, and often two fit one name. Each group of names therefore has a checksum of the whole
+//! prefixes. It is linear, so the reader can solve for the right trees, and its spare bits show when the reader lacks one.
 
 use std::ops::{Range, RangeInclusive};
 
@@ -11,16 +11,16 @@ use instep_model::{
     ChangeId, Prefix,
     codec::{Malformed, Reader, put_varint},
 };
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-use super::section::{self, Effort, Section};
+use super::gaps;
 
 /// How many brief names share a checksum.
-const GROUP: usize = 128;
-/// With these bits to spare, a group has one or two names that fit a second tree.
-const SPARE_BITS: u32 = 7;
-/// A group that could be read in more ways than this is given up.
-const MOST_READINGS: usize = 1 << 14;
+const GROUP: usize = 192;
+/// With these bits to spare, a group's names fit 24 to 48 trees besides their own.
+const SPARE_BITS: u32 = 3;
+/// A group with more of those is given up, so that at least 40 bits of its checksum are left to confirm the solution.
+const MOST_RIVALS: usize = 88;
 
 pub(super) type Stub = (Prefix, ChangeId);
 
@@ -29,31 +29,23 @@ pub(super) fn brief_bits(trees: u64) -> u32 {
     (trees.max(1).ilog2() + SPARE_BITS).min(u64::BITS)
 }
 
-fn term(place: usize, prefix: Prefix) -> u64 {
-    xxh3_64_with_seed(&prefix.0.to_le_bytes(), place as u64)
+fn term(place: usize, prefix: Prefix) -> u128 {
+    xxh3_128_with_seed(&prefix.0.to_le_bytes(), place as u64)
 }
 
 pub(super) fn put(out: &mut Vec<u8>, stubs: &mut [Stub], bits: u32) {
+    if stubs.is_empty() {
+        return;
+    }
     stubs.sort_by_key(|(prefix, _)| *prefix);
-    let name = |(prefix, _): &Stub| prefix.0 >> (u64::BITS - bits);
-    let (Some(first), Some(last)) = (stubs.first().map(name), stubs.last().map(name)) else { return };
-    // A gap's low bytes are noise. What is left of it is small, and compresses.
-    let low_bytes = (((last - first) / stubs.len() as u64).max(1).ilog2() as usize + 1).min(63) / 8;
-    let (mut highs, mut previous) = (Vec::new(), first);
     put_varint(out, stubs.len() as u64);
-    out.extend_from_slice(&[bits as u8, low_bytes as u8]);
-    put_varint(out, first);
-    for stub in stubs.iter() {
-        let gap = name(stub) - std::mem::replace(&mut previous, name(stub));
-        put_varint(&mut highs, gap >> (8 * low_bytes));
-        out.extend_from_slice(&gap.to_le_bytes()[..low_bytes]);
-        out.extend_from_slice(&stub.1.0);
-    }
-    section::put(out, &highs, Effort::Quick);
+    out.push(bits as u8);
+    stubs.iter().for_each(|(_, head)| out.extend_from_slice(&head.0));
     for group in stubs.chunks(GROUP).filter(|_| bits < u64::BITS) {
-        let terms = group.iter().enumerate().map(|(place, (prefix, _))| term(place, *prefix));
-        out.extend_from_slice(&terms.fold(0, u64::wrapping_add).to_le_bytes());
+        let sum = group.iter().enumerate().fold(0, |sum, (place, (prefix, _))| sum ^ term(place, *prefix));
+        out.extend_from_slice(&sum.to_le_bytes());
     }
+    gaps::put(out, &Vec::from_iter(stubs.iter().map(|(prefix, _)| prefix.0 >> (u64::BITS - bits))));
 }
 
 /// Reads what [`put`] wrote: stubs with whole prefixes, or brief ones.
@@ -62,28 +54,24 @@ pub(super) fn read(input: &mut Reader<'_>) -> Result<(Vec<Stub>, Option<BriefStu
         return Ok(Default::default());
     }
     const NAMES: Malformed = Malformed("ill-formed names of trees");
-    let (count, bits, low_bytes) = (input.count(32)?, u32::from(input.byte()?), usize::from(input.byte()?));
-    if count == 0 || !(1..=u64::BITS).contains(&bits) || low_bytes >= 8 {
+    let (count, bits) = (input.count(32)?, u32::from(input.byte()?));
+    if count == 0 || !(1..=u64::BITS).contains(&bits) {
         return Err(NAMES);
     }
-    let mut name = u128::from(input.varint()?);
-    let (rows, mut highs) = (input.slice(count * (low_bytes + 32))?, Section::read(input)?);
-    let mut stubs = Vec::with_capacity(count);
-    highs.take(|highs| {
-        rows.chunks_exact(low_bytes + 32).try_for_each(|row| {
-            let (low, head) = row.split_last_chunk().ok_or(NAMES)?;
-            name += low.iter().rev().fold(u128::from(highs.varint()?), |gap, byte| gap << 8 | u128::from(*byte));
-            stubs.push((Prefix((name as u64) << (u64::BITS - bits)), ChangeId(*head)));
-            if name >> bits == 0 { Ok(()) } else { Err(NAMES) }
-        })
-    })?;
+    let (heads, _) = input.slice(count * 32)?.as_chunks();
     let groups = if bits < u64::BITS { count.div_ceil(GROUP) } else { 0 };
-    let sums = (0..groups).map(|_| input.array().map(u64::from_le_bytes)).collect::<Result<_, _>>()?;
-    match (input.is_empty(), groups) {
-        (false, _) => Err(Malformed("bytes after the batch")),
-        (true, 0) => Ok((stubs, None)),
-        (true, _) => Ok((Vec::new(), Some(BriefStubs { unnamed: u64::MAX >> bits, stubs, sums }))),
+    let sums = (0..groups).map(|_| input.array().map(u128::from_le_bytes)).collect::<Result<_, _>>()?;
+    let names = gaps::read(input, count)?;
+    if names[count - 1].leading_zeros() < u64::BITS - bits {
+        return Err(NAMES);
     }
+    let stub = |(name, head): (u64, &[u8; 32])| (Prefix(name << (u64::BITS - bits)), ChangeId(*head));
+    let stubs = names.into_iter().zip(heads).map(stub).collect();
+    Ok(if groups == 0 {
+        (stubs, None)
+    } else {
+        (Vec::new(), Some(BriefStubs { unnamed: u64::MAX >> bits, stubs, sums }))
+    })
 }
 
 /// Heads for trees with brief names.
@@ -93,7 +81,7 @@ pub struct BriefStubs {
     unnamed: u64,
     /// The first prefix that fits each name. Never empty.
     stubs: Vec<Stub>,
-    sums: Vec<u64>,
+    sums: Vec<u128>,
 }
 
 impl BriefStubs {
@@ -129,24 +117,37 @@ impl BriefStubs {
 }
 
 /// One place in `own` out of each of the `fitting`, if exactly one such choice has this `sum`.
-fn choose(own: &[Prefix], fitting: &[Range<usize>], sum: u64) -> Option<Vec<usize>> {
-    let readings = fitting.iter().try_fold(1usize, |readings, range| readings.checked_mul(range.len()));
-    readings.filter(|readings| (1..=MOST_READINGS).contains(readings))?;
-    let (mut sums, mut certain) = (vec![0u64], 0u64);
-    for (place, range) in fitting.iter().enumerate() {
-        if let [only] = own[range.clone()] {
-            certain = certain.wrapping_add(term(place, only));
-            continue;
+///
+/// It starts from the first of each. To take a *rival* instead changes the sum by a known amount, so Gauss's elimination
+/// over single bits finds the rivals that are meant.
+fn choose(own: &[Prefix], fitting: &[Range<usize>], mut sum: u128) -> Option<Vec<usize>> {
+    // By its leading bit, a change of the sum and the set of rivals that makes it.
+    let (mut pivots, mut rivals) = ([(0u128, 0u128); u128::BITS as usize], Vec::new());
+    let reduce = |pivots: &[(u128, u128)], (mut change, mut set): (u128, u128)| {
+        while let Some(pivot) = pivots.get(change.leading_zeros() as usize).filter(|pivot| pivot.0 != 0) {
+            (change, set) = (change ^ pivot.0, set ^ pivot.1);
         }
-        let terms = own[range.clone()].iter().map(|prefix| term(place, *prefix));
-        sums = terms.flat_map(|term| sums.iter().map(move |sum| sum.wrapping_add(term))).collect();
-    }
-    let mut right = (0..sums.len()).filter(|reading| sums[*reading].wrapping_add(certain) == sum);
-    let (mut reading, None) = (right.next()?, right.next()) else { return None };
-    let digit = |range: &Range<usize>| {
-        let place = range.start + reading % range.len();
-        reading /= range.len();
-        place
+        (change, set)
     };
-    Some(fitting.iter().map(digit).collect())
+    for (name, range) in fitting.iter().enumerate() {
+        let first = term(name, *own[range.clone()].first()?);
+        sum ^= first;
+        for (place, rival) in range.clone().zip(&own[range.clone()]).skip(1) {
+            if rivals.len() == MOST_RIVALS {
+                return None;
+            }
+            let row = reduce(&pivots, (first ^ term(name, *rival), 1 << rivals.len()));
+            pivots.get_mut(row.0.leading_zeros() as usize).into_iter().for_each(|pivot| *pivot = row);
+            rivals.push((name, place));
+        }
+    }
+    let (0, meant) = reduce(&pivots, (sum, 0)) else { return None };
+    let mut places = Vec::from_iter(fitting.iter().map(|range| range.start));
+    for (_, (name, place)) in rivals.into_iter().enumerate().filter(|(rival, _)| meant >> rival & 1 == 1) {
+        if std::mem::replace(&mut places[name], place) != fitting[name].start {
+            return None;
+        }
+    }
+    // Of two trees with one prefix, the first is always the one found.
+    places.iter().all(|place| own.get(place + 1) != Some(&own[*place])).then_some(places)
 }
