@@ -2,7 +2,7 @@
 
 use std::{io, sync::Arc};
 
-use crate::{Disk, File, Lock};
+use crate::{Disk, File, Lock, Room};
 
 /// The system's number for a read that the medium has failed. It is the same on every Unix.
 pub(crate) const EIO: i32 = 5;
@@ -54,6 +54,10 @@ impl Disk for ForgivingDisk {
 
     fn lock(&self) -> io::Result<Lock> {
         self.0.lock()
+    }
+
+    fn room(&self) -> Room {
+        self.0.room()
     }
 }
 

@@ -17,6 +17,7 @@ mod forgiving;
 mod job;
 mod lock;
 mod real;
+mod room;
 mod shadow;
 mod simulated;
 
@@ -25,6 +26,7 @@ use std::{fmt::Debug, io, sync::Arc};
 pub use forgiving::ForgivingDisk;
 pub use job::{Job, Ticket};
 pub use real::RealDisk;
+pub use room::Room;
 pub use shadow::ShadowDisk;
 pub use simulated::{Misread, SimDisk};
 
@@ -56,6 +58,9 @@ pub trait Disk: Debug + Send + Sync {
 
     /// Takes the directory's exclusive lock, or fails with [`io::ErrorKind::WouldBlock`] if it is taken.
     fn lock(&self) -> io::Result<Lock>;
+
+    /// The room that is left. A quota may not show, so a write can still find the disk full.
+    fn room(&self) -> Room;
 
     /// Opens a file, creating it empty if it is missing.
     fn open_or_create(&self, path: &str) -> io::Result<Arc<dyn File>> {

@@ -12,7 +12,7 @@ use std::{
 };
 
 use crate::{
-    Disk, File, Lock,
+    Disk, File, Lock, Room,
     lock::{self, Access},
     real::{
         descriptors::{Descriptors, Handle, USUAL_OPEN_FILES, locked},
@@ -136,6 +136,10 @@ impl Disk for ShadowDisk {
 
     fn sync_dir(&self, _: &str) -> io::Result<()> {
         Ok(())
+    }
+
+    fn room(&self) -> Room {
+        Room::UNKNOWN
     }
 
     fn lock(&self) -> io::Result<Lock> {

@@ -53,6 +53,7 @@ impl<'a> Clearance<'a> {
 pub(crate) enum Rebuff {
     Unavailable,
     Crowded,
+    NoRoom,
     /// The offer is wrong in itself.
     Invalid,
 }
@@ -62,6 +63,7 @@ impl From<Rebuff> for Verdict {
         match rebuff {
             Rebuff::Unavailable => Self::Unavailable,
             Rebuff::Crowded => Self::Crowded,
+            Rebuff::NoRoom => Self::NoRoom,
             Rebuff::Invalid => Self::Refused(Refusal::Invalid),
         }
     }

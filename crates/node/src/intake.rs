@@ -11,6 +11,7 @@ mod uploads;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
+    io::ErrorKind,
     sync::Arc,
     time::Duration,
 };
@@ -18,6 +19,7 @@ use std::{
 use bytes::Bytes;
 use gathering::{Gathered, Gathering};
 use instep_model::{ChangeId, DeviceId, Payload, SpaceId, TypeName};
+use instep_payload::Setback;
 use instep_store::{Found, Offset, Result};
 use instep_wire::{ConnId, Now, Offered, PayloadKey, Record, Refusal, ShortName, Verdict};
 use uploads::{Parked, Uploads};
@@ -117,7 +119,7 @@ pub(crate) struct Intake {
     run_buffer: Vec<u8>,
     /// How many changes the last turn took.
     pub admitted: usize,
-    /// The disk is full or failing, so nothing new is logged.
+    /// The disk is full, failing or stalled, so nothing new is logged.
     pub paused: bool,
 }
 
@@ -228,7 +230,7 @@ impl Intake {
         }
         waiting.retain(|_, queue| !queue.is_empty());
         self.waiting = waiting;
-        turn_away(shared, std::mem::take(&mut self.uploads.failed));
+        turn_away(shared, std::mem::take(&mut self.uploads.failed), Rebuff::Unavailable);
         let dropped = std::mem::take(&mut self.uploads.dropped);
         dropped.iter().filter(|key| !self.uploads.has(key)).for_each(|key| payloads.release(key));
     }
@@ -267,13 +269,15 @@ impl Intake {
                 Outcome::Now(verdict) => at_once.push(Ruling::on(batch, verdict)),
                 Outcome::Log(new) => {
                     let large: Vec<_> = new.iter().filter_map(|(record, _)| record.large_payload(space)).collect();
-                    let is_taken = if large.is_empty() || are_payloads_held {
-                        run.log(shared, &new).map(|()| later.push(Ruling::on(batch, Verdict::Saved))).is_ok()
+                    let taken = if large.is_empty() || are_payloads_held {
+                        let logged = run.log(shared, &new).map_err(|_| Rebuff::Unavailable);
+                        logged.map(|()| later.push(Ruling::on(batch, Verdict::Saved)))
+                    } else if self.loads.contains_key(&conn) {
+                        self.uploads.park(&mut payloads.fetcher, (conn, space), batch, large)
                     } else {
-                        self.loads.contains_key(&conn)
-                            && self.uploads.park(&mut payloads.fetcher, (conn, space), batch, large)
+                        Err(Rebuff::Unavailable)
                     };
-                    at_once.extend((!is_taken).then(|| Ruling::on(batch, Verdict::Unavailable)));
+                    at_once.extend(taken.err().map(|why| Ruling::on(batch, why.into())));
                 }
             }
         }
@@ -376,12 +380,26 @@ impl Intake {
 
     /// Turns away the batches that wait for a payload and came on the chosen connections.
     pub fn abandon(&mut self, shared: &mut Shared, key: &PayloadKey, chosen: impl Fn(ConnId) -> bool) {
-        turn_away(shared, self.uploads.abandon(key, chosen));
+        turn_away(shared, self.uploads.abandon(key, chosen), Rebuff::Unavailable);
+    }
+
+    /// Turns away the batches whose payload cannot be had after this `setback`.
+    pub fn set_back(&mut self, shared: &mut Shared, key: &PayloadKey, setback: &Setback) {
+        match setback {
+            Setback::Missing(source) | Setback::Wrong(source) => self.abandon(shared, key, |conn| conn == *source),
+            Setback::Disk(error) if error.kind() != ErrorKind::StorageFull => self.abandon(shared, key, |_| true),
+            Setback::Disk(_) | Setback::NoRoom => {
+                turn_away(shared, self.uploads.abandon(key, |_| true), Rebuff::NoRoom)
+            }
+        }
     }
 
     /// Asks again for second copies that have not come, or gives up if there is nobody to ask.
     pub fn keep_time(&mut self, shared: &mut Shared, peers: &Peers, payloads: &Payloads) {
         self.gathering.keep_time(shared.now);
+        if self.paused {
+            turn_away(shared, self.uploads.abandon_all(), Rebuff::Unavailable);
+        }
         let is_overdue = |key: &PayloadKey, asked: Now| {
             shared.now >= asked + HOLD_AGAIN || peers.is_cut_off(shared, &shared.peek_place(key.space))
         };
@@ -518,9 +536,9 @@ fn is_owner_or_tells(shared: &mut Shared, conn: ConnId, space: SpaceId) -> bool 
     is_owner
 }
 
-fn turn_away(shared: &mut Shared, batches: Vec<Parked>) {
+fn turn_away(shared: &mut Shared, batches: Vec<Parked>, why: Rebuff) {
     for Parked { conn, space, records, .. } in batches {
-        rebuff(shared, conn, space, [(last_id(&records), records.len() as u32)], Rebuff::Unavailable);
+        rebuff(shared, conn, space, [(last_id(&records), records.len() as u32)], why);
     }
 }
 
@@ -549,6 +567,6 @@ fn count(counters: &mut Counters, verdict: Verdict, changes: u32) {
     *match verdict {
         Verdict::Saved => &mut counters.saved,
         Verdict::Refused(_) => &mut counters.refused,
-        Verdict::ParentMissing | Verdict::Unavailable | Verdict::Crowded => &mut counters.deferred,
+        Verdict::ParentMissing | Verdict::Unavailable | Verdict::Crowded | Verdict::NoRoom => &mut counters.deferred,
     } += u64::from(changes);
 }

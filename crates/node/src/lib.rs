@@ -13,6 +13,7 @@ mod clearance;
 mod copying;
 mod crew;
 mod damage;
+mod disk_watch;
 mod driver;
 mod foresight;
 mod incoming;

@@ -212,6 +212,9 @@ impl Payloads {
     }
 
     pub fn set_back(&mut self, shared: &Shared, peers: &Peers, key: &PayloadKey, setback: &Setback) {
+        if matches!(setback, Setback::NoRoom) {
+            self.holds.remove(key);
+        }
         if let Setback::Missing(conn) | Setback::Wrong(conn) = setback {
             let all_asked = peers.reaches_all_holders(shared, &shared.peek_place(key.space));
             if let Some(missing) = self.missing.get_mut(key) {

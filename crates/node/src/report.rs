@@ -9,6 +9,7 @@ use instep_wire::ConnId;
 
 use crate::{
     AdminReply, AdminRequest, Counters, PeerStatus, Saver, SpaceStatus, Status,
+    disk_watch::Health,
     layout::{Lane, Placement},
 };
 
@@ -25,6 +26,11 @@ impl Report<'_> {
     /// How many trees a comparison with another owner has found to lack a saved change. Checks expect none.
     pub fn short_trees(&self) -> u64 {
         self.saver.audit.short_trees
+    }
+
+    /// Whether the disk has not answered for so long that the node has closed its links.
+    pub fn is_disk_hung(&self) -> bool {
+        self.saver.disk_watch.health() == Health::Hung
     }
 
     /// The node's state.
@@ -57,7 +63,8 @@ impl Report<'_> {
             awaited: self.saver.peers.standing.awaited.clone(),
             waits: self.saver.peers.waits(shared),
             can_restart_without: self.saver.peers.noted_absentees(shared),
-            storage_full: self.saver.intake.paused,
+            storage_full: self.saver.timers.is_disk_failing(),
+            storage_stalled: self.saver.disk_watch.health() > Health::Sound,
             map: ledger.layout.map.clone(),
             transition: self.saver.transition_status(),
             removed: ledger.is_removed(),

@@ -13,6 +13,7 @@ use crate::{
     audit::{self, Audit},
     clearance::{Clearance, Rebuff},
     copying::{self, Giving, Taking},
+    disk_watch::{DiskWatch, Health},
     incoming::Frame,
     intake::{self, Intake},
     layout::Lane,
@@ -42,6 +43,7 @@ pub struct Saver {
     pub(crate) scrub: Scrub,
     pub(crate) audit: Audit,
     pub(crate) timers: Timers,
+    pub(crate) disk_watch: DiskWatch,
     /// The connections that others have opened, unless they have turned out to be followers'.
     pub(crate) devices: BTreeMap<ConnId, DeviceId>,
     /// An input has come since the last turn.
@@ -54,7 +56,7 @@ impl Saver {
     pub fn open(disk: Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result<(Self, Feed), Error> {
         let disk = ForgivingDisk::shared(disk);
         let mut shared = start::open(&disk, config, seed, now)?;
-        let files = Files::open(disk).map_err(instep_store::Error::from)?;
+        let files = Files::open(disk.clone()).map_err(instep_store::Error::from)?;
         let feed = Feed::new(shared.config.feed.clone(), shared.ledger.layout.map.clone());
         let saver = Self {
             peers: Peers::new(&shared),
@@ -68,6 +70,7 @@ impl Saver {
             scrub: Scrub::new(&shared),
             audit: Audit::default(),
             timers: Timers::new(&shared),
+            disk_watch: DiskWatch::new(disk, now),
             devices: BTreeMap::new(),
             stirred: true,
             stopped: false,
@@ -81,14 +84,21 @@ impl Saver {
     pub fn connected(&mut self, conn: ConnId, peer: DeviceId, dial: Option<DialId>, now: Now) {
         self.shared.now = now;
         let layout = &self.shared.ledger.layout;
-        let always_welcome = || peer == layout.map.admin || layout.index_of(&peer).is_some();
-        if let Some(dial) = dial {
+        let (is_admin, is_peer) = (peer == layout.map.admin, layout.index_of(&peer).is_some());
+        if self.disk_watch.health() == Health::Hung && !is_admin {
+            match dial {
+                Some(dial) => self.dial_failed(dial, now),
+                None => self.tell(Notice::Closed(conn)),
+            }
+            // A peer would dial again at once, so it is left to time out.
+            self.shared.outputs.extend((dial.is_some() || !is_peer).then_some(Output::Close { conn }));
+        } else if let Some(dial) = dial {
             match Dial::of(dial) {
                 Some(Dial::Stream(lane)) => self.peers.dialled(&mut self.shared, conn, peer, lane),
                 Some(Dial::Copy(number)) => self.taking.dialled(&mut self.shared, number, conn, peer),
                 None => self.shared.outputs.push_back(Output::Close { conn }),
             }
-        } else if self.devices.len() < self.shared.config.max_devices || always_welcome() {
+        } else if self.devices.len() < self.shared.config.max_devices || is_admin || is_peer {
             self.devices.insert(conn, peer);
         } else {
             self.tell(Notice::Closed(conn));
@@ -269,6 +279,16 @@ impl Saver {
             self.tell(Notice::Closed(conn));
             let keys = self.intake.closed(conn);
             self.forget_source(conn, keys);
+        }
+    }
+
+    /// Closes every connection but the operator's.
+    pub(crate) fn fall_silent(&mut self) {
+        self.close_links();
+        let admin = self.shared.ledger.layout.map.admin;
+        for conn in Vec::from_iter(self.devices.iter().filter(|(_, id)| **id != admin).map(|(conn, _)| *conn)) {
+            self.shared.outputs.push_back(Output::Close { conn });
+            self.forget_device(conn);
         }
     }
 

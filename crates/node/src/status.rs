@@ -20,6 +20,8 @@ pub struct Status {
     pub can_restart_without: Vec<NodeIndex>,
     /// Whether it is refusing writes because its disk is full or failing.
     pub storage_full: bool,
+    /// Whether it is refusing writes because its fsyncs do not return.
+    pub storage_stalled: bool,
     /// The map in force.
     pub map: ClusterMap,
     /// The change of map that is under way.

@@ -6,14 +6,22 @@ use std::{
     time::Duration,
 };
 
-use instep_disk::Ticket;
+use instep_disk::{GONE, Ticket};
 use instep_feed::Notice;
-use instep_payload::{Output as Fetch, Setback};
+use instep_payload::Output as Fetch;
 use instep_wire::{ConnId, Now, PayloadKey};
 
 use crate::{
-    Error, Output, Saver, audit, layout::Lane, ledger::Ledger, log::Revealed, message::Message, peers::HEARTBEAT,
-    share, shared::Shared, start,
+    Error, Output, Saver, audit,
+    disk_watch::{Health, PAYLOAD_PATIENCE},
+    layout::Lane,
+    ledger::Ledger,
+    log::Revealed,
+    message::Message,
+    peers::HEARTBEAT,
+    share,
+    shared::Shared,
+    start,
 };
 
 /// How often the index and the ledger are made durable. Both can be made again from the log and the peers.
@@ -52,6 +60,10 @@ impl Timers {
             written: Some(shared.ledger.clone()),
             writing: None,
         }
+    }
+
+    pub fn is_disk_failing(&self) -> bool {
+        self.log_trouble.is_some() || self.index_trouble.is_some()
     }
 
     /// All else that is timed here is checked on the beat.
@@ -126,18 +138,34 @@ impl Saver {
 
     fn collect_jobs(&mut self) {
         self.start_jobs();
+        self.watch_disk();
         let (log, now) = (&mut self.shared.log, self.shared.now);
-        if let Some(error) = log.store.take_job_error() {
-            if self.timers.log_trouble.is_none() {
+        match log.store.take_job_error() {
+            Some(instep_store::Error::Io(error)) if error.kind() == GONE => {
+                self.shared.fatal = Some(Error::Gone(error))
+            }
+            Some(error) if self.timers.log_trouble.replace((now + DISK_RETRY, log.synced())).is_none() => {
                 tracing::error!(%error, "the disk has refused a write; trying again");
             }
-            self.timers.log_trouble = Some((now + DISK_RETRY, log.synced()));
+            _ => {}
         }
         self.timers.log_trouble.take_if(|(_, synced)| log.synced() > *synced || log.synced() == log.end());
-        self.intake.paused = self.timers.log_trouble.is_some() || self.timers.index_trouble.is_some();
+        self.intake.paused = self.timers.is_disk_failing() || self.disk_watch.health() > Health::Sound;
         if let Some(result) = self.timers.writing.as_ref().and_then(Ticket::take) {
             self.timers.writing = None;
             self.timers.written.take_if(|_| result.is_err());
+        }
+    }
+
+    fn watch_disk(&mut self) {
+        let (before, now) = (self.disk_watch.health(), self.shared.now);
+        match self.disk_watch.look(now) {
+            Ok(Health::Hung) if before != Health::Hung => {
+                tracing::error!("the disk does not answer; closing all links until it does");
+                self.fall_silent();
+            }
+            Ok(_) => self.shared.outputs.extend(self.disk_watch.probe(now).map(Output::Job)),
+            Err(error) => self.shared.fatal = Some(Error::Gone(error)),
         }
     }
 
@@ -147,7 +175,7 @@ impl Saver {
             && let Some(job) = self.shared.log.store.log_sync_job()
         {
             self.shared.counters.log_syncs += 1;
-            self.shared.outputs.push_back(Output::Job(job));
+            self.shared.outputs.push_back(Output::Job(self.disk_watch.time_log(job, self.shared.now)));
         }
     }
 
@@ -225,6 +253,9 @@ impl Saver {
                     shared.replies.ask_for_payload(conn, message);
                 }
                 Fetch::Send { conn, message } => shared.send(conn, &Message::Payload(message)),
+                Fetch::Job(job) if instep_payload::is_fsync(&job) => {
+                    shared.outputs.push_back(Output::Job(self.disk_watch.time(job, PAYLOAD_PATIENCE, shared.now)));
+                }
                 Fetch::Job(job) => shared.outputs.push_back(Output::Job(job)),
                 Fetch::Fetched(key) => {
                     payloads.fetched(shared, peers, &key);
@@ -232,10 +263,7 @@ impl Saver {
                 }
                 Fetch::Setback(key, setback) => {
                     payloads.set_back(shared, peers, &key, &setback);
-                    intake.abandon(shared, &key, |conn| match setback {
-                        Setback::Missing(source) | Setback::Wrong(source) => conn == source,
-                        Setback::Disk(_) => true,
-                    });
+                    intake.set_back(shared, &key, &setback);
                     if !intake.is_uploading(&key) {
                         payloads.release(&key);
                     }

@@ -73,6 +73,10 @@ impl Parts {
         self.stored == self.chunks
     }
 
+    pub(crate) fn has_file(&self) -> bool {
+        self.listed
+    }
+
     pub(crate) fn stored_chunks(&self) -> u32 {
         self.stored
     }

@@ -276,6 +276,24 @@ impl Files {
         Ok(())
     }
 
+    /// The payloads of which a part is here, as far as the disk tells.
+    pub(crate) fn partial_keys(&self) -> Vec<PayloadKey> {
+        let list = |folder: &str| self.disk.list(folder).unwrap_or_default().into_iter();
+        let mut keys = Vec::new();
+        for space in self.spaces().unwrap_or_default() {
+            let type_of = |name| TypeName::stored(str::from_utf8(&hex::decode(name).ok()?).ok()?).ok();
+            for ty in list(&format!("payloads/{space}")).filter_map(type_of) {
+                keys.extend(list(&type_folder(space, &ty)).filter_map(|name| {
+                    let mut words = name.strip_suffix(".part")?.split('-');
+                    let (tree, hash) = (words.next()?.parse().ok()?, words.next()?.parse().ok()?);
+                    let len = words.next()?.parse().ok().filter(|len| *len <= limits::PAYLOAD_BYTES)?;
+                    Some(PayloadKey { space, ty: ty.clone(), tree, hash, len })
+                }));
+            }
+        }
+        keys
+    }
+
     /// Removes all of a space's payloads.
     pub fn remove_space(&self, space: SpaceId) -> io::Result<()> {
         self.disk.remove_dir(&format!("payloads/{space}"))

@@ -10,7 +10,7 @@ mod files;
 mod stream;
 mod window;
 
-pub use fetcher::{Fetcher, Output, Setback};
+pub use fetcher::{Fetcher, Output, Setback, is_fsync};
 pub use files::{DamagedPayload, Files};
 pub use stream::{Draft, Reader, Writer};
 pub use window::{Flight, Window};

@@ -375,6 +375,7 @@ impl Replica {
                         Setback::Disk(error) => {
                             space.meter.storage_full = error.kind() == std::io::ErrorKind::StorageFull
                         }
+                        Setback::NoRoom => space.meter.storage_full = true,
                         Setback::Wrong(conn) => core.close(conn, "a payload failed its hash"),
                         Setback::Missing(_) => space.payload_missing(core, &key),
                     }

@@ -34,6 +34,8 @@ pub enum Problem {
     SlowDevice,
     /// The oldest unsaved change has not been saved for a while.
     NotSaved,
+    /// No owner has room for an unsaved payload of so many bytes.
+    ClusterFull(u64),
     /// Something is missing, and none of it has come for a while.
     NotArriving,
 }
@@ -57,6 +59,9 @@ impl fmt::Display for Problem {
             }
             Self::SlowDevice => f.write_str("changes come faster than this device can store them"),
             Self::NotSaved => f.write_str("the cluster is not saving this device's changes, which are offered again"),
+            Self::ClusterFull(bytes) => {
+                write!(f, "the nodes' disks have no room for a payload of {bytes} bytes, which is offered again")
+            }
             Self::NotArriving => {
                 f.write_str("the node is not sending what this device lacks, which is asked for again")
             }
@@ -161,7 +166,7 @@ impl Space {
             return Some(Problem::Storage(why));
         }
         if self.session.as_ref().is_some_and(|session| session.started && core.links.open.contains_key(&session.conn)) {
-            return self.meter.lag.slowness.clone();
+            return self.offers.lacks_room_for().map(Problem::ClusterFull).or_else(|| self.meter.lag.slowness.clone());
         }
         if core.links.is_up() {
             return self.route.has_tried_all().then_some(Problem::NotServed);

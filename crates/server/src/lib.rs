@@ -12,7 +12,6 @@ mod links;
 mod metrics;
 mod movable;
 mod outlet;
-mod probe;
 mod saving;
 mod serving;
 mod state;
@@ -145,8 +144,6 @@ impl Server {
             }
         }
         let told = saving.clone();
-        let probing = probe::watch(&*disk, move |error| told.post(Lane::Peers, saving::Input::Gone(error)))?;
-        let told = saving.clone();
         let measuring = disk_use::watch(disk, move |bytes| told.post(Lane::Devices, saving::Input::DiskUsed(bytes)))?;
         let (alive, running) = watch::channel(());
         let (saver, runtime) = (Arc::new(saver.into()), for_peers[0].handle().clone());
@@ -156,7 +153,7 @@ impl Server {
             let _in_span = span.enter();
             tracing::info!(%address, http = http_address.map(tracing::field::display), "listening");
             // The runtimes go before the node does: that waits for running jobs, which still use the node's folder.
-            let (_alive, threads, _runtimes) = (alive, threads, (for_devices, for_peers, measuring, probing));
+            let (_alive, threads, _runtimes) = (alive, threads, (for_devices, for_peers, measuring));
             let _crew = crew(crew_size)?;
             thread::scope(|scope| {
                 let serve = || span.in_scope(|| threads.guard(|| Serving::new(threads.clone(), feed, to_serve).run()));

@@ -32,8 +32,6 @@ pub(crate) enum Input {
     JobDone,
     /// A job or the serving thread has panicked, and the node would wait for it for ever.
     Panicked,
-    /// The node's folder is no longer where it was.
-    Gone(std::io::Error),
     /// The size of the node's folder, in bytes.
     DiskUsed(u64),
     Stop,
@@ -144,7 +142,6 @@ impl Saving {
             }
             Input::JobDone => self.job_done = true,
             Input::Panicked => return Err(Error::Panicked),
-            Input::Gone(error) => return Err(instep_node::Error::Gone(error).into()),
             Input::DiskUsed(bytes) => saver.set_disk_bytes(bytes),
             Input::Stop => {
                 saver.prepare_to_stop();

@@ -69,7 +69,7 @@ impl World {
                 match verdict {
                     Verdict::Saved => self.note_saved(*change, node),
                     Verdict::Refused(why) => self.check_refusal(*change, *why, node),
-                    Verdict::ParentMissing | Verdict::Unavailable | Verdict::Crowded => {}
+                    Verdict::ParentMissing | Verdict::Unavailable | Verdict::Crowded | Verdict::NoRoom => {}
                 }
             }
         }

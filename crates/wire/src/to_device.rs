@@ -200,6 +200,8 @@ pub enum Verdict {
     Refused(Refusal),
     /// Like `Unavailable`, but because more is offered than this node can save. Keep less on its way.
     Crowded,
+    /// Like `Unavailable`, but because this node's disk has no room for its large payloads. Other changes may still fit.
+    NoRoom,
 }
 
 /// Why a change was refused for good.

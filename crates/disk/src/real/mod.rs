@@ -17,7 +17,7 @@ use self::{
     identity::{Identity, gone},
 };
 use crate::{
-    Disk, File, Lock, durable, folder_of,
+    Disk, File, Lock, Room, durable, folder_of,
     lock::{self, Access},
 };
 
@@ -183,6 +183,14 @@ impl Disk for RealDisk {
             self.anchored().insert(dir.to_owned());
         }
         self.claim.confirm()
+    }
+
+    fn room(&self) -> Room {
+        let Some(system) = rustix::fs::statvfs(&self.root).ok().filter(|system| system.f_blocks > 0) else {
+            return Room::UNKNOWN;
+        };
+        let [free_bytes, total_bytes] = [system.f_bavail, system.f_blocks].map(|it| it.saturating_mul(system.f_frsize));
+        Room { free_bytes, total_bytes }
     }
 
     fn lock(&self) -> io::Result<Lock> {

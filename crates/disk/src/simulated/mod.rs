@@ -13,7 +13,7 @@ use std::{
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
-use crate::{Disk, File, Lock, folder_of};
+use crate::{Disk, File, Lock, Room, folder_of};
 use content::Content;
 pub use misread::Misread;
 use misread::WeakSpot;
@@ -51,6 +51,8 @@ struct State {
     crashed: bool,
     syncs_to_fail: u32,
     capacity_bytes: Option<u64>,
+    /// Whether the capacity does not show in [`Disk::room`].
+    is_quota: bool,
 }
 
 impl SimDisk {
@@ -70,6 +72,7 @@ impl SimDisk {
             crashed: false,
             syncs_to_fail: 0,
             capacity_bytes: None,
+            is_quota: false,
         })))
     }
 
@@ -150,7 +153,14 @@ impl SimDisk {
 
     /// Limits the sum of the files' lengths, or lifts the limit.
     pub fn set_capacity(&self, bytes: Option<u64>) {
-        locked(&self.0).capacity_bytes = bytes;
+        let mut state = locked(&self.0);
+        (state.capacity_bytes, state.is_quota) = (bytes, false);
+    }
+
+    /// [`SimDisk::set_capacity`], with a limit that only a failed write reveals.
+    pub fn set_quota(&self, bytes: u64) {
+        let mut state = locked(&self.0);
+        (state.capacity_bytes, state.is_quota) = (Some(bytes), true);
     }
 
     /// The sum of the files' lengths.
@@ -332,6 +342,12 @@ impl Disk for SimDisk {
             !renaming.is_empty()
         });
         Ok(())
+    }
+
+    fn room(&self) -> Room {
+        let state = locked(&self.0);
+        let room = |total_bytes: u64| Room { free_bytes: total_bytes.saturating_sub(state.used_bytes()), total_bytes };
+        state.capacity_bytes.filter(|_| !state.is_quota).map_or(Room::UNKNOWN, room)
     }
 
     fn lock(&self) -> io::Result<Lock> {

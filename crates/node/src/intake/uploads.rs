@@ -9,6 +9,8 @@ use instep_wire::{
     limits::{BATCH_PAYLOADS, OFFERED_PAYLOADS},
 };
 
+use crate::clearance::Rebuff;
+
 /// How many payloads may be on their way from all devices.
 const PAYLOADS: usize = 8192;
 /// How much memory the waiting batches may take, in all and from one connection.
@@ -56,17 +58,21 @@ pub(super) struct Uploads {
 }
 
 impl Uploads {
-    /// Starts fetching a batch's `payloads` from the device, unless too much is on its way.
+    /// Starts fetching a batch's `payloads` from the device, unless too much is on its way or they would not fit.
     pub fn park(
         &mut self,
         fetcher: &mut Fetcher,
         (conn, space): (ConnId, SpaceId),
         batch: &[Record],
         mut payloads: Vec<PayloadKey>,
-    ) -> bool {
+    ) -> Result<(), Rebuff> {
         let name = (conn, super::last_id(batch));
         if self.parked.contains_key(&name) {
-            return true;
+            return Ok(());
+        } else if !fetcher.has_room_for(&payloads) {
+            return Err(Rebuff::NoRoom);
+        } else if fetcher.is_resting() {
+            return Err(Rebuff::Unavailable);
         }
         let bytes = super::weight(batch.iter().map(super::bulk_of).sum(), batch.len());
         let (load, own) =
@@ -75,7 +81,7 @@ impl Uploads {
             taken.payloads + load.payloads <= payloads && taken.bytes + load.bytes <= bytes
         };
         if !fits(own, OFFERED_PAYLOADS, CONN_BYTES) || !fits(&self.total, PAYLOADS, BYTES) {
-            return false;
+            return Err(Rebuff::Unavailable);
         }
         for taken in [own, &mut self.total] {
             (taken.payloads, taken.bytes) = (taken.payloads + load.payloads, taken.bytes + load.bytes);
@@ -85,7 +91,7 @@ impl Uploads {
         self.parked
             .insert(name, Parked { conn, space, records: batch.to_vec(), unasked: payloads, awaited, held, load });
         self.ask_for_more(fetcher, name);
-        true
+        Ok(())
     }
 
     fn ask_for_more(&mut self, fetcher: &mut Fetcher, name: Name) {
@@ -145,6 +151,10 @@ impl Uploads {
     pub fn abandon(&mut self, key: &PayloadKey, chosen: impl Fn(ConnId) -> bool) -> Vec<Parked> {
         let names = self.payloads.get(key).map(|upload| upload.batches.clone()).unwrap_or_default();
         names.into_iter().filter(|(conn, _)| chosen(*conn)).filter_map(|name| self.remove(name)).collect()
+    }
+
+    pub fn abandon_all(&mut self) -> Vec<Parked> {
+        Vec::from_iter(self.parked.keys().copied()).into_iter().filter_map(|name| self.remove(name)).collect()
     }
 
     pub fn closed(&mut self, conn: ConnId) {

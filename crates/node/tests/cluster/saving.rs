@@ -177,9 +177,11 @@ fn spaces_share_fsyncs_and_idle_ones_cost_no_traffic() {
     let mut cluster = Cluster::new(5);
     let idle_bytes = |cluster: &mut Cluster| {
         cluster.run(seconds(3));
-        let before = (cluster.node_bytes, cluster.machines[0].disk.writes());
+        let disk = cluster.machines[0].disk.clone();
+        let before = (cluster.node_bytes, disk.writes() - disk.syncs(), disk.syncs());
         cluster.run(seconds(10));
-        assert_eq!(cluster.machines[0].disk.writes(), before.1, "an idle node writes nothing");
+        assert_eq!(disk.writes() - disk.syncs(), before.1, "an idle node writes nothing");
+        assert!(disk.syncs() - before.2 <= 5, "it only probes its disk");
         cluster.node_bytes - before.0
     };
     let with_none = idle_bytes(&mut cluster);

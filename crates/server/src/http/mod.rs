@@ -22,6 +22,7 @@ use crate::serving::Input;
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 /// The status page lists only this many spaces: those in trouble, then the busiest.
 const LISTED_SPACES: usize = 100;
+const STALLED: &str = "the disk does not answer";
 const PAGE_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:";
 
 /// What the routes can see.
@@ -80,7 +81,10 @@ pub(crate) async fn serve(listener: TcpListener, view: View) {
 }
 
 async fn health(State(view): State<View>) -> Result<&'static str, Failure> {
-    view.inspect(|_| "ok\n").await
+    match view.inspect(|node| node.is_disk_hung()).await? {
+        true => Err(Failure(StatusCode::SERVICE_UNAVAILABLE, "unavailable", STALLED.into())),
+        false => Ok("ok\n"),
+    }
 }
 
 async fn readiness(State(view): State<View>) -> Result<(StatusCode, String), Failure> {
@@ -100,6 +104,7 @@ pub fn condition(status: &Status) -> String {
     let lost: Vec<_> = status.peers.iter().filter(|peer| !peer.connected).map(|peer| peer.index).collect();
     let state = match status {
         Status { removed: true, .. } => return "removed".into(),
+        Status { storage_stalled: true, .. } => return STALLED.into(),
         Status { storage_full: true, .. } => return "disk full".into(),
         Status { ready: true, closed_spaces: 1.., .. } => {
             return "restored, and closed to devices until `instep cluster open`".into();

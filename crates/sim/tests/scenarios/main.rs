@@ -7,6 +7,7 @@ mod batches;
 mod catching_up;
 mod comparing;
 mod copying;
+mod dead_ends;
 mod field_cases;
 mod maps;
 mod rebuilding;

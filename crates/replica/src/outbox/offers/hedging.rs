@@ -150,6 +150,13 @@ impl Hedging {
         }
     }
 
+    /// The same for a node that has turned away an upload. That has a pause of its own, so small writes get none.
+    pub fn pass_over(&mut self, conn: ConnId, now: Now) {
+        if self.saver.is_none_or(|saver| saver == conn) {
+            (self.hedges, self.saver, self.hedged_at, self.keeper) = (self.hedges + 1, None, now, None);
+        }
+    }
+
     fn hedge(&mut self, core: &mut Core) {
         (self.hedges, self.saver, self.hedged_at) = (self.hedges + 1, None, core.clock.now);
         if self.hedges.is_multiple_of(OWNERS) {

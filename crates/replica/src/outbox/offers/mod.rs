@@ -3,9 +3,11 @@
 //! A batch is known here by its last number, and a change that stands alone is a batch of one. Unsaved batches go in
 //! order, except that each waits only for what it follows. `hedging` chooses the owner, and `verdicts` takes the answers.
 
+mod aside;
 mod confirming;
 mod hedging;
 mod parts;
+mod probing;
 mod verdicts;
 mod window;
 
@@ -14,6 +16,7 @@ use std::{
     time::Duration,
 };
 
+use aside::Aside;
 use confirming::Confirmed;
 use hedging::Hedging;
 use instep_model::{NodeIndex, TypeName};
@@ -22,10 +25,16 @@ use instep_wire::{
     limits::{BATCH_PAYLOADS, OFFER_CHANGES, OFFERED_PAYLOADS},
 };
 use parts::Parts;
+use probing::Probing;
 use window::Window;
 
 use super::{Outbox, Seq, Size, read_encoded};
-use crate::{Result, core::Core, route::Backoff, space::Space};
+use crate::{
+    Result,
+    core::{Clock, Core},
+    route::Backoff,
+    space::Space,
+};
 
 const WINDOW_BATCHES: usize = 4096;
 const WINDOW_UPLOADS: usize = 64;
@@ -126,6 +135,9 @@ pub(crate) struct Offers {
     has_seen_loss: bool,
 
     hedging: Hedging,
+    /// These two outlast connections, since a cluster that cannot save mostly ends its streams too.
+    probing: Probing,
+    aside: Aside,
 }
 
 impl Offers {
@@ -146,6 +158,11 @@ impl Offers {
         self.fresh = self.fresh.min(seq);
     }
 
+    /// The length of a payload that no owner has room for.
+    pub fn lacks_room_for(&self) -> Option<u64> {
+        self.aside.lacks_room_for()
+    }
+
     pub fn offer_again(&mut self, seq: Seq) {
         self.again.insert(seq);
     }
@@ -155,6 +172,7 @@ impl Offers {
         if sent.is_upload() {
             self.uploads += 1
         } else {
+            self.probing.note_sent(&sent);
             self.sent_bytes += sent.size.bytes
         }
         self.payloads += sent.payloads();
@@ -181,6 +199,7 @@ impl Offers {
     fn take_back(&mut self, mut chosen: impl FnMut(&Sent) -> bool) {
         let lasts: Vec<_> = self.sent.iter().filter(|(_, sent)| chosen(sent)).map(|(last, _)| *last).collect();
         for last in lasts {
+            self.probing.note_failed(&self.sent[&last]);
             self.forget(last);
             self.again.insert(last);
             self.unanswered.insert(last);
@@ -205,6 +224,7 @@ impl Offers {
 
     fn note_decided(&mut self, seq: Seq) {
         self.again.remove(&seq);
+        self.again.extend(self.aside.note_decided(seq));
         self.orphaned.remove(&seq);
         self.unanswered.remove(&seq);
         if self.begun.remove(&seq).is_some() && self.begun.is_empty() {
@@ -243,7 +263,8 @@ impl Offers {
             Some(end - 1)
         };
         let has_room = self.may_upload(round);
-        (self.has_seen_loss.then(|| pass(&self.doubted, &mut self.next_doubted)).flatten())
+        (self.probing.take_newest(outbox))
+            .or_else(|| self.has_seen_loss.then(|| pass(&self.doubted, &mut self.next_doubted)).flatten())
             .or_else(|| has_room.then(|| self.large.pop_first()).flatten())
             .or_else(|| self.again.pop_first())
             .or_else(|| pass(&outbox.unsaved, &mut self.fresh))
@@ -251,11 +272,19 @@ impl Offers {
     }
 
     /// The next batch that can go now.
-    fn next_batch(&mut self, outbox: &Outbox, round: &mut Round) -> Option<Seq> {
-        while round.looks < LOOKS && self.sent.len() < WINDOW_BATCHES && self.sent_bytes < self.window.bytes {
+    fn next_batch(&mut self, outbox: &Outbox, round: &mut Round, clock: &mut Clock) -> Option<Seq> {
+        while round.looks < LOOKS
+            && self.sent.len() < WINDOW_BATCHES
+            && self.sent_bytes < self.window.bytes
+            && self.probing.admits(self.sent.len() - self.uploads, clock)
+        {
             round.looks += 1;
             let last = outbox.batches.last_of(self.next_in_turn(outbox, round)?);
-            let Some(queued) = outbox.changes.get(&last).filter(|_| !self.sent.contains_key(&last)) else { continue };
+            let Some(queued) =
+                outbox.changes.get(&last).filter(|_| !self.sent.contains_key(&last) && !self.aside.holds(last))
+            else {
+                continue;
+            };
             let size = outbox.size(last);
             round.looks += size.changes - 1;
             let parents = outbox.batches_before(last).filter(|parent| outbox.unsaved.contains(parent));
@@ -315,6 +344,7 @@ impl Space {
         if !self.offers.resting.is_empty() && core.clock.due(self.offers.rest.until) {
             self.offers.again.extend(self.offers.resting.drain(..));
         }
+        self.offers.again.extend(self.offers.aside.take_due(core));
         let may_doubt = self.is_denied() || self.session.as_ref().is_some_and(|session| session.covers(0));
         if !self.offers.has_any_to_send(&self.outbox, may_doubt) {
             self.offers.hedging.rest();
@@ -384,7 +414,7 @@ impl Space {
         }
         let (frame_bytes, mut records, mut lasts, mut long) = (core.links.frame_bytes(), Vec::new(), Vec::new(), None);
         while records.len() < frame_bytes
-            && let Some(last) = self.offers.next_batch(&self.outbox, round)
+            && let Some(last) = self.offers.next_batch(&self.outbox, round, &mut core.clock)
         {
             let size = self.outbox.size(last);
             if size.changes > 1 && size.bytes > UNPARTED_BYTES.max(2 * frame_bytes)

@@ -41,7 +41,9 @@ impl Parts {
 impl Space {
     /// Begins with the first part, or by asking how far the node is if it has been sent some before.
     pub(super) fn begin_parts(&mut self, core: &mut Core, round: &Round, last: Seq) {
-        let (size, is_begun) = (self.outbox.size(last), self.offers.begun.insert(last, round.node) == Some(round.node));
+        let (size, begun_at) = (self.outbox.size(last), self.offers.begun.insert(last, round.node));
+        // Probes go round the owners, which keep what they have been sent.
+        let is_begun = begun_at.is_some_and(|node| node == round.node || self.offers.probing.is_on());
         let batch =
             BatchName { last: self.outbox.changes[&last].id, changes: size.changes as u32, bytes: size.bytes as u32 };
         let parts =

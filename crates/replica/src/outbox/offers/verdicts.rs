@@ -26,7 +26,7 @@ impl Offers {
 impl Space {
     pub fn take_verdicts(&mut self, core: &mut Core, conn: ConnId, verdicts: &[(ChangeId, Verdict)]) -> Result<()> {
         let now = core.clock.now;
-        let (mut unavailable, mut is_answer) = (false, false);
+        let (mut unavailable, mut is_upload_turned_away, mut is_answer) = (false, false, false);
         for &(id, verdict) in verdicts {
             let Some((seq, _)) = self.outbox.find(&id) else {
                 if verdict == Verdict::Saved {
@@ -49,14 +49,24 @@ impl Space {
                 (Verdict::Crowded, Some(sent)) => offers.window.note_turned_away(offers.sent_bytes, sent.at, now),
                 _ => {}
             }
+            match (verdict, sent) {
+                (Verdict::Saved | Verdict::Refused(_), _) => offers.probing.note_decided(),
+                (Verdict::ParentMissing, Some(sent)) => offers.probing.note_parent_missing(sent),
+                (Verdict::Unavailable, Some(sent)) => offers.probing.note_failed(sent),
+                _ => {}
+            }
+            let payload = sent.and_then(|sent| sent.size.payload).filter(|_| verdict != Verdict::Crowded);
             match (verdict, sent.map(|sent| sent.membership_agreed)) {
                 (Verdict::Saved, _) => self.take_saved(core, last),
                 // It has gone to another owner since, whose answer will do.
                 (_, None) => {}
-                (Verdict::Unavailable | Verdict::Crowded, _) => {
+                (Verdict::Unavailable | Verdict::Crowded | Verdict::NoRoom, _) => {
                     offers.forget(last);
                     offers.again.insert(last);
-                    unavailable = true;
+                    if let Some(bytes) = payload {
+                        offers.aside.note_turned_away(core, last, bytes, verdict == Verdict::NoRoom);
+                    }
+                    *(if payload.is_some() { &mut is_upload_turned_away } else { &mut unavailable }) = true;
                 }
                 (Verdict::ParentMissing, _) | (Verdict::Refused(Refusal::NotPermitted), Some(false)) => {
                     offers.forget(last);
@@ -76,6 +86,8 @@ impl Space {
         }
         if unavailable {
             self.offers.hedging.note_unavailable(core, conn);
+        } else if is_upload_turned_away {
+            self.offers.hedging.pass_over(conn, now);
         }
         Ok(())
     }

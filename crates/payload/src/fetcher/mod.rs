@@ -1,35 +1,37 @@
 //! Fetches many payloads over many connections. It has no socket, clock or thread: fsyncs come out as jobs.
 
+mod budget;
+mod jobs;
+mod links;
+mod remains;
+mod trouble;
+
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     io,
     time::Duration,
 };
 
-use instep_disk::{Job, Ticket, folder_of};
+use instep_disk::Job;
 use instep_model::limits::PAYLOAD_BYTES;
-use instep_wire::{ConnId, Now, PayloadKey, PayloadMessage, PayloadPart, RequestId};
+use instep_wire::{ConnId, Now, PayloadKey, PayloadMessage};
 
+pub use self::jobs::is_fsync;
+use self::{
+    budget::Budget,
+    jobs::{Done, Running},
+    links::Link,
+    remains::Remains,
+    trouble::Trouble,
+};
 use crate::{
-    Files, Flight, Window,
-    download::{self, Parts, Rejected},
+    Files,
+    download::{self, Parts},
     files::partial_path,
 };
 
-/// The most that is outstanding on one connection.
-const WINDOW_BYTES: u64 = 6 << 20;
 /// The most connections remembered as sources of one payload.
 const SOURCES: usize = 8;
-/// A payload goes to the back of the queue after this many chunks, so that a huge one holds up no others.
-const TURN_CHUNKS: u32 = 16;
-/// A long download is fsynced this often, which bounds both the last fsync and what a power cut undoes.
-const CHECKPOINT_CHUNKS: u32 = 128;
-/// Complete payloads wait while this many jobs are publishing others, and then go together.
-const PUBLISH_JOBS: usize = 4;
-const PUBLISH_BATCH: usize = 32;
-/// A source that sends no piece for this long is taken not to have what was asked. It doubles each time, so that even
-/// one that sends whole chunks over a thin link gets one through in the end.
-const FIRST_PATIENCE: Duration = Duration::from_secs(20);
 /// How many cancelled fetches are remembered, so that they can go on from the very byte.
 const SHELVED: usize = 512;
 /// A fetch is worth following once it has run this long, and is then told of this often.
@@ -63,6 +65,8 @@ pub enum Setback {
     Missing(ConnId),
     /// This source sent bytes that fail their hash.
     Wrong(ConnId),
+    /// What is left of it would not leave the disk its headroom. Nothing is asked for until it does.
+    NoRoom,
     /// The disk failed, or is full.
     Disk(io::Error),
 }
@@ -93,22 +97,10 @@ struct Fetch {
     tell_at: Option<Now>,
 }
 
-#[derive(Debug)]
-struct Link {
-    window: Window,
-    queue: VecDeque<Attempt>,
-    requests: BTreeMap<RequestId, (Attempt, PayloadPart, Flight)>,
-    /// The last answer, or the request that ended a time with none outstanding.
-    moved_at: Now,
-    patience: Duration,
-}
-
-/// What a job did to the files of its attempts.
-#[derive(Debug, Clone, Copy)]
-enum Done {
-    Counted(Option<u32>),
-    Checkpointed,
-    Published,
+impl Fetch {
+    fn bytes_left(&self) -> u64 {
+        self.key.len.saturating_sub(self.parts.as_ref().map_or(0, Parts::stored_bytes))
+    }
 }
 
 /// Fetches the payloads that it is told to, each from whichever of its sources has it.
@@ -126,7 +118,11 @@ pub struct Fetcher {
     complete: Vec<Attempt>,
     progressed: BTreeSet<Attempt>,
     shelved: VecDeque<(PayloadKey, Parts)>,
-    jobs: Vec<(Vec<Attempt>, Ticket<io::Result<Done>>)>,
+    jobs: Vec<Running>,
+    budget: Budget,
+    remains: Remains,
+    trouble: Trouble,
+    is_held: bool,
     outputs: VecDeque<Output>,
     /// The last attempt or request number given out.
     serial: u64,
@@ -150,6 +146,10 @@ impl Fetcher {
             progressed: BTreeSet::new(),
             shelved: VecDeque::new(),
             jobs: Vec::new(),
+            budget: Budget::default(),
+            remains: Remains::default(),
+            trouble: Trouble::default(),
+            is_held: false,
             outputs: VecDeque::new(),
             serial: 0,
         }
@@ -250,7 +250,7 @@ impl Fetcher {
         self.advance(attempt, true);
     }
 
-    /// Stops fetching a payload. What has arrived stays on disk for a later fetch, until [`Files::remove`].
+    /// Stops fetching a payload. What has arrived stays on disk for a later fetch: for an hour, or until its room is needed.
     pub fn cancel(&mut self, key: &PayloadKey) {
         let Some(&attempt) = self.attempts.get(key) else { return };
         match self.fetches.get_mut(&attempt) {
@@ -295,96 +295,43 @@ impl Fetcher {
 
     /// About how many bytes of the wanted payloads have yet to arrive.
     pub fn bytes_left(&self) -> u64 {
-        let stored = |fetch: &Fetch| fetch.parts.as_ref().map_or(0, Parts::stored_bytes);
-        let wanted = self.fetches.values().filter(|fetch| !fetch.cancelled);
-        wanted.map(|fetch| fetch.key.len.saturating_sub(stored(fetch))).sum()
+        self.fetches.values().filter(|fetch| !fetch.cancelled).map(Fetch::bytes_left).sum()
     }
 
-    /// Takes in a `Piece`, a `Part` or a `Missing`. Anything that was not asked for on this connection is dropped.
-    pub fn received(&mut self, conn: ConnId, message: PayloadMessage, now: Now) {
-        let (request, bytes) = match message {
-            PayloadMessage::Part { request, bytes } => (request, Some(bytes)),
-            PayloadMessage::Missing { request } => (request, None),
-            PayloadMessage::Piece { request, bytes } if self.take_piece(conn, request, &bytes, now) => return,
-            // No part is empty, so this ends the request as a wrong answer.
-            PayloadMessage::Piece { request, .. } => (request, Some(Default::default())),
-            PayloadMessage::Want { .. } => return,
+    /// Whether these payloads fit on the disk together. If not, the remains of abandoned fetches give way to a later try.
+    pub fn has_room_for(&mut self, keys: &[PayloadKey]) -> bool {
+        let spare = self.budget.spare_bytes(&self.files);
+        let bytes = |is_counted: &dyn Fn(&PayloadKey) -> bool| {
+            keys.iter().filter(|key| is_counted(key)).fold(0, |sum: u64, key| sum.saturating_add(key.len))
         };
-        let Some(link) = self.links.get_mut(&conn) else { return };
-        let Some((attempt, part, flight)) = link.requests.remove(&request) else { return };
-        link.moved_at = now;
-        match bytes.as_ref().map(|_| flight.expected_bytes()) {
-            Some(bytes) => link.window.answered(flight, bytes, now),
-            None => link.window.lost(flight),
-        }
-        // A source that answers in order and passes over an earlier request only lacks room. That request goes on, and its
-        // answer leads to the next.
-        let lacks_room = bytes.is_none() && link.requests.range(..request).any(|(_, (of, ..))| *of == attempt);
-        self.ready.extend((!lacks_room).then_some(conn));
-        let Some(fetch) = self.fetches.get_mut(&attempt) else { return };
-        let Some(parts) = &mut fetch.parts else { return };
-        let setback = match bytes.map(|bytes| parts.store(&self.files, &fetch.key, part, &bytes)) {
-            Some(Ok(())) => {
-                let stored = parts.stored_chunks();
-                if stored > 0 && stored % CHECKPOINT_CHUNKS == 0 && !parts.is_complete() && !fetch.in_job {
-                    self.checkpoint(attempt);
-                }
-                self.note_progress(attempt, now);
-                return self.advance(attempt, part == PayloadPart::Hashes);
-            }
-            Some(Err(Rejected::Again)) => {
-                parts.put_back(part);
-                return self.advance(attempt, false);
-            }
-            None if lacks_room => return parts.put_back(part),
-            None => Setback::Missing(conn),
-            Some(Err(Rejected::Wrong)) => Setback::Wrong(conn),
-            Some(Err(Rejected::Disk(error))) => Setback::Disk(error),
-            Some(Err(Rejected::FileLost(error))) if fetch.in_job => Setback::Disk(error),
-            Some(Err(Rejected::FileLost(error))) => return self.start_over(attempt, error, now),
-        };
-        parts.put_back(part);
-        // One setback stands for all the requests that were outstanding with it.
-        if !fetch.paused && fetch.sources.front() == Some(&conn) {
-            self.set_back(attempt, setback, now);
-        }
-        self.advance(attempt, false);
+        // One that is partly here is judged when its turn comes.
+        let is_new = |key: &PayloadKey| self.files.lacks(key) && self.files.disk.open(&partial_path(key)).is_err();
+        let short_by = if bytes(&|_| true) <= spare { 0 } else { bytes(&is_new).saturating_sub(spare) };
+        self.remains.want_room(short_by);
+        short_by == 0
     }
 
-    /// Says whether the piece can be right.
-    fn take_piece(&mut self, conn: ConnId, request: RequestId, bytes: &[u8], now: Now) -> bool {
-        let Some(link) = self.links.get_mut(&conn) else { return true };
-        let Some(&(attempt, part, _)) = link.requests.get(&request) else { return true };
-        link.moved_at = now;
-        let Some(Fetch { key, parts: Some(parts), .. }) = self.fetches.get_mut(&attempt) else { return true };
-        parts.add_piece(key, part, bytes).inspect(|()| self.note_progress(attempt, now)).is_ok()
+    /// Whether a fetch waits because the disk has no room for it.
+    pub fn lacks_room(&self) -> bool {
+        self.budget.is_waited_for() || self.trouble.is_full() && !self.fetches.is_empty()
     }
 
-    /// Forgets a connection. Fetches left without a source keep their progress, and wait for [`Fetcher::want`].
-    pub fn closed(&mut self, conn: ConnId) {
-        let requests = self.links.remove(&conn).map(|link| link.requests).unwrap_or_default();
-        let mut affected = BTreeSet::new();
-        for (attempt, part, _) in requests.into_values() {
-            if let Some(parts) = self.fetches.get_mut(&attempt).and_then(|fetch| fetch.parts.as_mut()) {
-                parts.put_back(part);
-                affected.insert(attempt);
-            }
-        }
-        for (attempt, fetch) in self.fetches.iter_mut().filter(|(_, fetch)| fetch.sources.contains(&conn)) {
-            fetch.sources.retain(|source| *source != conn);
-            affected.insert(*attempt);
-        }
-        for attempt in affected {
-            match self.fetches.get(&attempt).filter(|fetch| fetch.is_following) {
-                Some(fetch) => self.cancel(&fetch.key.clone()),
-                None => self.advance(attempt, false),
-            }
+    /// Whether nothing is asked for at present, since the disk has failed.
+    pub fn is_resting(&self) -> bool {
+        self.trouble.rests_until().is_some()
+    }
+
+    /// Asks for nothing while it `is_held`, since the disk is needed for other things.
+    pub fn hold(&mut self, is_held: bool) {
+        if std::mem::replace(&mut self.is_held, is_held) && !is_held {
+            self.ready.extend(self.links.keys());
         }
     }
 
     /// When [`Fetcher::poll`] has to be called again, if nothing else happens.
     pub fn next_wake(&self) -> Option<Now> {
-        self.pauses.first().map(|(until, _)| *until).into_iter().chain(self.watch_at).min()
+        let pause = self.pauses.first().map(|(until, _)| *until);
+        [pause, self.watch_at, self.budget.next_look(), self.trouble.rests_until()].into_iter().flatten().min()
     }
 
     /// The next output. Call it until `None` after any other call, after any job has run, and at the next wake.
@@ -399,6 +346,7 @@ impl Fetcher {
                 self.fetches.entry(attempt).and_modify(|fetch| fetch.paused = false);
                 self.advance(attempt, false);
             }
+            self.look_after_disk(now);
             self.publish();
             while let Some(conn) = self.ready.pop_first() {
                 self.ask(conn, now);
@@ -407,7 +355,24 @@ impl Fetcher {
         self.outputs.pop_front()
     }
 
+    /// Lets those go on that the disk has held up, and makes room for those that it still does.
+    fn look_after_disk(&mut self, now: Now) {
+        if self.trouble.ends_rest(now) {
+            self.ready.extend(self.links.keys());
+        }
+        if let Some(look) = self.budget.look(&self.files, now) {
+            self.remains.want_room(look.short_by);
+            for attempt in look.fitting {
+                self.fetches.entry(attempt).and_modify(|fetch| fetch.paused = false);
+                self.advance(attempt, false);
+            }
+            let job = self.remains.sweep(&self.files, |key| self.attempts.contains_key(key), look.is_cramped, now);
+            self.outputs.extend(job.map(Output::Job));
+        }
+    }
+
     fn add(&mut self, fetch: Fetch) -> Attempt {
+        self.remains.forget(&fetch.key);
         self.serial += 1;
         self.attempts.insert(fetch.key.clone(), self.serial);
         self.fetches.insert(self.serial, fetch);
@@ -418,6 +383,11 @@ impl Fetcher {
         let fetch = self.fetches.remove(&attempt)?;
         self.attempts.remove(&fetch.key);
         self.progressed.remove(&attempt);
+        self.budget.release(attempt);
+        if fetch.parts.as_ref().map_or_else(|| self.files.disk.open(&partial_path(&fetch.key)).is_ok(), Parts::has_file)
+        {
+            self.remains.note(&fetch.key);
+        }
         self.files.forget_arriving(&fetch.key);
         Some(fetch)
     }
@@ -453,66 +423,11 @@ impl Fetcher {
             Some(_) => {
                 let Some(&conn) = fetch.sources.front().filter(|conn| fetch.queued_on != Some(**conn)) else { return };
                 fetch.queued_on = Some(conn);
-                let link = self.links.entry(conn).or_insert_with(|| Link {
-                    window: Window::new(WINDOW_BYTES),
-                    queue: VecDeque::new(),
-                    requests: BTreeMap::new(),
-                    moved_at: Now::ZERO,
-                    patience: FIRST_PATIENCE,
-                });
+                let link = self.links.entry(conn).or_insert_with(Link::new);
                 link.queue.insert(if fetch.urgent || under_way { 0 } else { link.queue.len() }, attempt);
                 self.ready.insert(conn);
             }
         }
-    }
-
-    /// Fills a link's window from its queue.
-    fn ask(&mut self, conn: ConnId, now: Now) {
-        let Some(link) = self.links.get_mut(&conn) else { return };
-        while link.window.has_room()
-            && let Some(attempt) = link.queue.pop_front()
-        {
-            let Some(fetch) = self.fetches.get_mut(&attempt).filter(|fetch| fetch.queued_on == Some(conn)) else {
-                continue;
-            };
-            let may_ask = !fetch.paused && !fetch.cancelled && fetch.sources.front() == Some(&conn);
-            let Some(part) = fetch.parts.as_mut().filter(|_| may_ask).and_then(Parts::take_next) else {
-                fetch.queued_on = None;
-                continue;
-            };
-            fetch.asked += 1;
-            if fetch.asked % TURN_CHUNKS == 0 && !fetch.urgent {
-                link.queue.push_back(attempt);
-            } else {
-                link.queue.push_front(attempt);
-            }
-            if link.requests.is_empty() {
-                link.moved_at = now;
-                self.watch_at.get_or_insert(now + FIRST_PATIENCE);
-            }
-            self.serial += 1;
-            let flight = link.window.sent(download::part_bytes(&fetch.key, part), now);
-            link.requests.insert(self.serial, (attempt, part, flight));
-            let message = PayloadMessage::Want { request: self.serial, key: fetch.key.clone(), part };
-            self.outputs.push_back(Output::Send { conn, message });
-        }
-    }
-
-    fn give_up_on_silent_links(&mut self, now: Now) {
-        let mut unanswered = Vec::new();
-        for (conn, link) in self.links.iter_mut().filter(|(_, link)| !link.requests.is_empty()) {
-            if now >= link.moved_at + link.patience {
-                link.patience *= 2;
-                unanswered.extend(link.requests.keys().map(|request| (*conn, *request)));
-            }
-        }
-        unanswered
-            .into_iter()
-            .for_each(|(conn, request)| self.received(conn, PayloadMessage::Missing { request }, now));
-        let waiting = self.links.values().filter(|link| !link.requests.is_empty());
-        self.watch_at = waiting
-            .map(|link| link.moved_at + link.patience.min(now.saturating_sub(link.moved_at) + FIRST_PATIENCE))
-            .min();
     }
 
     /// Turns to the next source, after a pause if all have been tried or the disk is at fault.
@@ -521,6 +436,14 @@ impl Fetcher {
         if fetch.is_following {
             let key = fetch.key.clone();
             return self.cancel(&key);
+        }
+        match &setback {
+            Setback::NoRoom => {
+                fetch.paused = true;
+                return self.outputs.push_back(Output::Setback(fetch.key.clone(), setback));
+            }
+            Setback::Disk(error) => self.trouble.note_failure(error, now),
+            Setback::Missing(_) | Setback::Wrong(_) => {}
         }
         fetch.setbacks += 1;
         let sources = if matches!(setback, Setback::Disk(_)) { 1 } else { fetch.sources.len().max(1) as u32 };
@@ -544,63 +467,9 @@ impl Fetcher {
     }
 
     fn finish(&mut self, attempt: Attempt) {
-        let fetched = self.remove(attempt).map(|fetch| Output::Fetched(fetch.key));
-        self.outputs.extend(fetched);
-    }
-
-    fn checkpoint(&mut self, attempt: Attempt) {
-        let (files, key) = (self.files.clone(), self.fetches[&attempt].key.clone());
-        self.start_job("sync part of a payload", vec![attempt], move || {
-            download::sync_partial(&files, &key)?;
-            files.disk.sync_dir(folder_of(&partial_path(&key))).map(|()| Done::Checkpointed)
-        });
-    }
-
-    fn publish(&mut self) {
-        while !self.complete.is_empty() && self.jobs.len() < PUBLISH_JOBS {
-            let attempts: Vec<_> = self.complete.drain(..self.complete.len().min(PUBLISH_BATCH)).collect();
-            let keys: Vec<_> = attempts.iter().map(|attempt| self.fetches[attempt].key.clone()).collect();
-            let files = self.files.clone();
-            self.start_job("sync payloads", attempts, move || {
-                download::publish(&files, &keys).map(|()| Done::Published)
-            });
+        if let Some(Fetch { key, .. }) = self.remove(attempt) {
+            self.remains.forget(&key);
+            self.outputs.push_back(Output::Fetched(key));
         }
-    }
-
-    fn start_job(
-        &mut self,
-        label: &'static str,
-        attempts: Vec<Attempt>,
-        work: impl FnOnce() -> io::Result<Done> + Send + 'static,
-    ) {
-        for attempt in &attempts {
-            self.fetches.entry(*attempt).and_modify(|fetch| fetch.in_job = true);
-        }
-        let (job, ticket) = Job::new(label, work);
-        self.jobs.push((attempts, ticket));
-        self.outputs.push_back(Output::Job(job));
-    }
-
-    fn collect_jobs(&mut self, now: Now) {
-        for (attempts, ticket) in std::mem::take(&mut self.jobs) {
-            match ticket.take() {
-                Some(result) => attempts.into_iter().for_each(|attempt| self.job_ended(attempt, &result, now)),
-                None => self.jobs.push((attempts, ticket)),
-            }
-        }
-    }
-
-    fn job_ended(&mut self, attempt: Attempt, result: &io::Result<Done>, now: Now) {
-        let Some(fetch) = self.fetches.get_mut(&attempt) else { return };
-        fetch.in_job = false;
-        match result {
-            Ok(Done::Checkpointed) if fetch.cancelled => self.shelve(attempt),
-            _ if fetch.cancelled => drop(self.remove(attempt)),
-            Ok(Done::Counted(sound)) => fetch.parts = Some(Parts::new(&fetch.key, *sound)),
-            Ok(Done::Checkpointed) => {}
-            Ok(Done::Published) => self.finish(attempt),
-            Err(error) => self.start_over(attempt, io::Error::new(error.kind(), error.to_string()), now),
-        }
-        self.advance(attempt, false);
     }
 }

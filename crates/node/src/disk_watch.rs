@@ -1,0 +1,81 @@
+//! Noticing a disk that has stopped answering, or a folder that is gone. Neither makes any call fail by itself.
+
+use std::{io, sync::Arc, time::Duration};
+
+use instep_disk::{Disk, GONE, Job, Ticket};
+use instep_wire::Now;
+
+/// An fsync of the log that takes this long has stalled.
+const LOG_PATIENCE: Duration = Duration::from_secs(3);
+/// One job syncs many payloads, or many megabytes of one.
+pub(crate) const PAYLOAD_PATIENCE: Duration = Duration::from_secs(15);
+/// A stall that lasts this long is a hang.
+const HUNG_AFTER: Duration = Duration::from_secs(7);
+/// A disk that has had no fsync of the log for this long is given one of another file.
+const PROBE_AFTER: Duration = Duration::from_secs(2);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Health {
+    Sound,
+    /// The node takes no writes. It keeps its links, since a disk that is only busy soon recovers.
+    Stalled,
+    /// The node is as good as dead, and has to look so to peers and devices.
+    Hung,
+}
+
+pub(crate) struct DiskWatch {
+    disk: Arc<dyn Disk>,
+    /// The fsyncs that are out, each with when it is overdue.
+    out: Vec<(Now, Ticket<()>)>,
+    probe: Option<Ticket<io::Result<()>>>,
+    probe_at: Now,
+    health: Health,
+}
+
+impl DiskWatch {
+    pub fn new(disk: Arc<dyn Disk>, now: Now) -> Self {
+        Self { disk, out: Vec::new(), probe: None, probe_at: now + PROBE_AFTER, health: Health::Sound }
+    }
+
+    /// As of the last [`DiskWatch::look`].
+    pub fn health(&self) -> Health {
+        self.health
+    }
+
+    /// The same job, which is overdue after `patience`.
+    pub fn time(&mut self, job: Job, patience: Duration, now: Now) -> Job {
+        let (job, ticket) = Job::new(job.label(), move || job.run());
+        self.out.push((now + patience, ticket));
+        job
+    }
+
+    pub fn time_log(&mut self, job: Job, now: Now) -> Job {
+        self.probe_at = now + PROBE_AFTER;
+        self.time(job, LOG_PATIENCE, now)
+    }
+
+    /// Judges the disk anew. It fails if the folder is gone.
+    pub fn look(&mut self, now: Now) -> io::Result<Health> {
+        self.out.retain(|(_, ticket)| ticket.take().is_none());
+        self.health = match self.out.iter().filter_map(|(due, _)| now.checked_sub(*due)).max() {
+            None => Health::Sound,
+            Some(overdue) if overdue < HUNG_AFTER => Health::Stalled,
+            Some(_) => Health::Hung,
+        };
+        match self.probe.as_ref().and_then(Ticket::take).inspect(|_| self.probe = None) {
+            Some(Err(error)) if matches!(error.kind(), GONE | io::ErrorKind::NotFound) => Err(error),
+            _ => Ok(self.health),
+        }
+    }
+
+    /// A job that tries the disk, if it has been idle.
+    pub fn probe(&mut self, now: Now) -> Option<Job> {
+        if self.probe.is_some() || now < self.probe_at {
+            return None;
+        }
+        let disk = self.disk.clone();
+        let (job, ticket) = Job::new("probe", move || disk.open(instep_store::FORMAT_PATH)?.sync());
+        self.probe = Some(ticket);
+        Some(self.time_log(job, now))
+    }
+}

@@ -1,0 +1,86 @@
+//! Which fetches the disk has room for. One begins only if all of it fits, beside what those under way have yet to write.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use instep_wire::Now;
+
+use super::Attempt;
+use crate::Files;
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Default)]
+pub(super) struct Budget {
+    /// What each fetch that has begun has yet to write, and the sum.
+    promised: BTreeMap<Attempt, u64>,
+    promised_bytes: u64,
+    /// What each fetch that found no room needs.
+    waiting: BTreeMap<Attempt, u64>,
+    look_at: Now,
+}
+
+/// What a look at the disk has shown.
+pub(super) struct Look {
+    /// The fetches that waited, and may try again.
+    pub fitting: Vec<Attempt>,
+    /// How much more room the smallest of the others needs.
+    pub short_by: u64,
+    /// Whether the disk is into its headroom.
+    pub is_cramped: bool,
+}
+
+impl Budget {
+    pub fn spare_bytes(&self, files: &Files) -> u64 {
+        files.disk.room().spare_bytes().saturating_sub(self.promised_bytes)
+    }
+
+    /// Says whether a fetch may go on. If not, it waits.
+    pub fn admit(&mut self, files: &Files, attempt: Attempt, bytes: u64) -> bool {
+        if self.promised.contains_key(&attempt) {
+            return true;
+        }
+        let fits = bytes <= self.spare_bytes(files);
+        if fits {
+            self.waiting.remove(&attempt);
+            self.promised.insert(attempt, bytes);
+            self.promised_bytes += bytes;
+        } else {
+            self.waiting.insert(attempt, bytes);
+        }
+        fits
+    }
+
+    pub fn note_left(&mut self, attempt: Attempt, bytes: u64) {
+        if let Some(promised) = self.promised.get_mut(&attempt) {
+            self.promised_bytes = self.promised_bytes + bytes - std::mem::replace(promised, bytes);
+        }
+    }
+
+    pub fn release(&mut self, attempt: Attempt) {
+        self.promised_bytes -= self.promised.remove(&attempt).unwrap_or(0);
+        self.waiting.remove(&attempt);
+    }
+
+    pub fn is_waited_for(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    pub fn next_look(&self) -> Option<Now> {
+        self.is_waited_for().then_some(self.look_at)
+    }
+
+    /// Looks at the disk, if it is time.
+    pub fn look(&mut self, files: &Files, now: Now) -> Option<Look> {
+        if now < self.look_at {
+            return None;
+        }
+        self.look_at = now + LOOK_EVERY;
+        let room = files.disk.room();
+        let mut spare = room.spare_bytes().saturating_sub(self.promised_bytes);
+        let fitting =
+            self.waiting.extract_if(.., |_, bytes| spare.checked_sub(*bytes).map(|left| spare = left).is_some());
+        let fitting = fitting.map(|(attempt, _)| attempt).collect();
+        let short_by = self.waiting.values().min().map_or(0, |bytes| bytes.saturating_sub(spare));
+        Some(Look { fitting, short_by, is_cramped: room.spare_bytes() == 0 })
+    }
+}

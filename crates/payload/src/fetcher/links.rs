@@ -1,0 +1,185 @@
+//! Asking each connection for parts, and taking its answers.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use instep_wire::{ConnId, Now, PayloadMessage, PayloadPart, RequestId};
+
+use super::{Attempt, Fetch, Fetcher, Output, Setback};
+use crate::{
+    Flight, Window,
+    download::{self, Parts, Rejected},
+};
+
+/// The most that is outstanding on one connection.
+const WINDOW_BYTES: u64 = 6 << 20;
+/// A payload goes to the back of the queue after this many chunks, so that a huge one holds up no others.
+const TURN_CHUNKS: u32 = 16;
+/// A long download is fsynced this often, which bounds both the last fsync and what a power cut undoes.
+const CHECKPOINT_CHUNKS: u32 = 128;
+/// A source that sends no piece for this long is taken not to have what was asked. It doubles each time, so that even
+/// one that sends whole chunks over a thin link gets one through in the end.
+const FIRST_PATIENCE: Duration = Duration::from_secs(20);
+
+#[derive(Debug)]
+pub(super) struct Link {
+    pub window: Window,
+    pub queue: VecDeque<Attempt>,
+    pub requests: BTreeMap<RequestId, (Attempt, PayloadPart, Flight)>,
+    /// The last answer, or the request that ended a time with none outstanding.
+    pub moved_at: Now,
+    patience: Duration,
+}
+
+impl Link {
+    pub fn new() -> Self {
+        let (queue, requests, moved_at) = Default::default();
+        Self { window: Window::new(WINDOW_BYTES), queue, requests, moved_at, patience: FIRST_PATIENCE }
+    }
+}
+
+impl Fetcher {
+    /// Takes in a `Piece`, a `Part` or a `Missing`. Anything that was not asked for on this connection is dropped.
+    pub fn received(&mut self, conn: ConnId, message: PayloadMessage, now: Now) {
+        let (request, bytes) = match message {
+            PayloadMessage::Part { request, bytes } => (request, Some(bytes)),
+            PayloadMessage::Missing { request } => (request, None),
+            PayloadMessage::Piece { request, bytes } if self.take_piece(conn, request, &bytes, now) => return,
+            // No part is empty, so this ends the request as a wrong answer.
+            PayloadMessage::Piece { request, .. } => (request, Some(Default::default())),
+            PayloadMessage::Want { .. } => return,
+        };
+        let Some(link) = self.links.get_mut(&conn) else { return };
+        let Some((attempt, part, flight)) = link.requests.remove(&request) else { return };
+        link.moved_at = now;
+        match bytes.as_ref().map(|_| flight.expected_bytes()) {
+            Some(bytes) => link.window.answered(flight, bytes, now),
+            None => link.window.lost(flight),
+        }
+        // A source that answers in order and passes over an earlier request only lacks room. That request goes on, and its
+        // answer leads to the next.
+        let lacks_room = bytes.is_none() && link.requests.range(..request).any(|(_, (of, ..))| *of == attempt);
+        self.ready.extend((!lacks_room).then_some(conn));
+        let Some(fetch) = self.fetches.get_mut(&attempt) else { return };
+        let Some(parts) = &mut fetch.parts else { return };
+        let setback = match bytes.map(|bytes| parts.store(&self.files, &fetch.key, part, &bytes)) {
+            Some(Ok(())) => {
+                let stored = parts.stored_chunks();
+                self.budget.note_left(attempt, fetch.key.len.saturating_sub(parts.stored_bytes()));
+                if part != PayloadPart::Hashes && self.trouble.note_stored() {
+                    self.ready.extend(self.links.keys());
+                }
+                if stored > 0 && stored % CHECKPOINT_CHUNKS == 0 && !parts.is_complete() && !fetch.in_job {
+                    self.checkpoint(attempt);
+                }
+                self.note_progress(attempt, now);
+                return self.advance(attempt, part == PayloadPart::Hashes);
+            }
+            Some(Err(Rejected::Again)) => {
+                parts.put_back(part);
+                return self.advance(attempt, false);
+            }
+            None if lacks_room => return parts.put_back(part),
+            None => Setback::Missing(conn),
+            Some(Err(Rejected::Wrong)) => Setback::Wrong(conn),
+            Some(Err(Rejected::Disk(error))) => Setback::Disk(error),
+            Some(Err(Rejected::FileLost(error))) if fetch.in_job => Setback::Disk(error),
+            Some(Err(Rejected::FileLost(error))) => return self.start_over(attempt, error, now),
+        };
+        parts.put_back(part);
+        // One setback stands for all the requests that were outstanding with it.
+        if !fetch.paused && fetch.sources.front() == Some(&conn) {
+            self.set_back(attempt, setback, now);
+        }
+        self.advance(attempt, false);
+    }
+
+    /// Says whether the piece can be right.
+    fn take_piece(&mut self, conn: ConnId, request: RequestId, bytes: &[u8], now: Now) -> bool {
+        let Some(link) = self.links.get_mut(&conn) else { return true };
+        let Some(&(attempt, part, _)) = link.requests.get(&request) else { return true };
+        link.moved_at = now;
+        let Some(Fetch { key, parts: Some(parts), .. }) = self.fetches.get_mut(&attempt) else { return true };
+        parts.add_piece(key, part, bytes).inspect(|()| self.note_progress(attempt, now)).is_ok()
+    }
+
+    /// Forgets a connection. Fetches left without a source keep their progress, and wait for [`Fetcher::want`].
+    pub fn closed(&mut self, conn: ConnId) {
+        let requests = self.links.remove(&conn).map(|link| link.requests).unwrap_or_default();
+        let mut affected = BTreeSet::new();
+        for (attempt, part, _) in requests.into_values() {
+            if let Some(parts) = self.fetches.get_mut(&attempt).and_then(|fetch| fetch.parts.as_mut()) {
+                parts.put_back(part);
+                affected.insert(attempt);
+            }
+        }
+        for (attempt, fetch) in self.fetches.iter_mut().filter(|(_, fetch)| fetch.sources.contains(&conn)) {
+            fetch.sources.retain(|source| *source != conn);
+            affected.insert(*attempt);
+        }
+        for attempt in affected {
+            match self.fetches.get(&attempt).filter(|fetch| fetch.is_following) {
+                Some(fetch) => self.cancel(&fetch.key.clone()),
+                None => self.advance(attempt, false),
+            }
+        }
+    }
+
+    /// Fills a link's window from its queue.
+    pub(super) fn ask(&mut self, conn: ConnId, now: Now) {
+        while let Some(link) = self.links.get_mut(&conn)
+            && link.window.has_room()
+            && !self.is_held
+            && self.trouble.may_ask(link.requests.len())
+            && let Some(attempt) = link.queue.pop_front()
+        {
+            let Some(fetch) = self.fetches.get_mut(&attempt).filter(|fetch| fetch.queued_on == Some(conn)) else {
+                continue;
+            };
+            let may_ask = !fetch.paused && !fetch.cancelled && fetch.sources.front() == Some(&conn);
+            if may_ask && !self.budget.admit(&self.files, attempt, fetch.bytes_left()) {
+                fetch.queued_on = None;
+                self.set_back(attempt, Setback::NoRoom, now);
+                continue;
+            }
+            let Some(part) = fetch.parts.as_mut().filter(|_| may_ask).and_then(Parts::take_next) else {
+                fetch.queued_on = None;
+                continue;
+            };
+            fetch.asked += 1;
+            if fetch.asked % TURN_CHUNKS == 0 && !fetch.urgent {
+                link.queue.push_back(attempt);
+            } else {
+                link.queue.push_front(attempt);
+            }
+            if link.requests.is_empty() {
+                link.moved_at = now;
+                self.watch_at.get_or_insert(now + FIRST_PATIENCE);
+            }
+            self.serial += 1;
+            let flight = link.window.sent(download::part_bytes(&fetch.key, part), now);
+            link.requests.insert(self.serial, (attempt, part, flight));
+            let message = PayloadMessage::Want { request: self.serial, key: fetch.key.clone(), part };
+            self.outputs.push_back(Output::Send { conn, message });
+        }
+    }
+
+    pub(super) fn give_up_on_silent_links(&mut self, now: Now) {
+        let mut unanswered = Vec::new();
+        for (conn, link) in self.links.iter_mut().filter(|(_, link)| !link.requests.is_empty()) {
+            if now >= link.moved_at + link.patience {
+                link.patience *= 2;
+                unanswered.extend(link.requests.keys().map(|request| (*conn, *request)));
+            }
+        }
+        unanswered
+            .into_iter()
+            .for_each(|(conn, request)| self.received(conn, PayloadMessage::Missing { request }, now));
+        let waiting = self.links.values().filter(|link| !link.requests.is_empty());
+        self.watch_at = waiting
+            .map(|link| link.moved_at + link.patience.min(now.saturating_sub(link.moved_at) + FIRST_PATIENCE))
+            .min();
+    }
+}

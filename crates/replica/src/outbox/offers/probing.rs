@@ -1,0 +1,81 @@
+//! Offering little to a cluster that saves nothing.
+//!
+//! Once two flights of offers in a row have come to nothing, one batch goes at a time, with a growing pause. Only a real
+//! offer shows that saving works again: a node may well answer while its co-owners' disks are full.
+
+use std::time::Duration;
+
+use instep_wire::Now;
+
+use super::{LOOKS, Outbox, Sent, Seq, Stage};
+use crate::core::Clock;
+
+/// One failure is a node's, and the next owner gets everything at once.
+const FAILED_FLIGHTS: u32 = 2;
+/// The pause is this part of the outage, so that a round of the three owners adds at most a quarter to it.
+const OUTAGE_SHARE: u32 = 12;
+const LONGEST_PAUSE: Duration = Duration::from_secs(4);
+/// Probes take no more of the link than this. A batch in parts is sent to each owner only once.
+const BYTES_PER_S: f64 = 8192.0;
+
+#[derive(Debug, Default)]
+pub(super) struct Probing {
+    failed_flights: u32,
+    failing_since: Now,
+    /// When the last batch left, and the last of those that were on their way at the last failure.
+    sent_at: Now,
+    failed_through: Option<Now>,
+    next_at: Now,
+    /// Every other probe is for the newest write, since the fault may lie with the oldest batch alone.
+    is_turn_of_newest: bool,
+}
+
+impl Probing {
+    pub fn is_on(&self) -> bool {
+        self.failed_flights >= FAILED_FLIGHTS
+    }
+
+    /// Whether a batch may go, while so many are `waiting` for verdicts.
+    pub fn admits(&self, waiting: usize, clock: &mut Clock) -> bool {
+        !self.is_on() || waiting == 0 && clock.due(self.next_at)
+    }
+
+    /// The batch that leads to the newest write, if that is to be the probe.
+    pub fn take_newest(&mut self, outbox: &Outbox) -> Option<Seq> {
+        let newest = outbox.unsaved.last().filter(|_| std::mem::take(&mut self.is_turn_of_newest) && self.is_on())?;
+        let before = |last: &Seq| outbox.batches_before(*last).find(|parent| outbox.unsaved.contains(parent));
+        std::iter::successors(Some(outbox.batches.last_of(*newest)), before).take(LOOKS).last()
+    }
+
+    pub fn note_sent(&mut self, sent: &Sent) {
+        self.sent_at = sent.at;
+        if self.is_on() && !matches!(sent.stage, Stage::Recalled(_)) {
+            let bytes = if matches!(sent.stage, Stage::Offered) { sent.size.bytes } else { 0 };
+            let pause = sent.at.saturating_sub(self.failing_since) / OUTAGE_SHARE;
+            self.next_at = sent.at + pause.max(Duration::from_secs_f64(bytes as f64 / BYTES_PER_S)).min(LONGEST_PAUSE);
+        }
+    }
+
+    /// Notes that a batch was turned away or never answered.
+    pub fn note_failed(&mut self, sent: &Sent) {
+        if !sent.is_upload() && Some(sent.at) > self.failed_through {
+            if self.failed_flights == 0 {
+                self.failing_since = sent.at;
+            }
+            self.failed_through = Some(self.sent_at.max(sent.at));
+            self.failed_flights = self.failed_flights.saturating_add(1);
+            self.is_turn_of_newest = self.failed_flights % 2 == 1;
+        }
+    }
+
+    /// A probe that lacks a parent must not keep the others back. A batch that left with a failed one is just its child.
+    pub fn note_parent_missing(&mut self, sent: &Sent) {
+        if Some(sent.at) > self.failed_through {
+            self.note_decided();
+        }
+    }
+
+    pub fn note_decided(&mut self) {
+        (self.failed_flights, self.next_at) = (0, Now::ZERO);
+    }
+}

@@ -1,0 +1,123 @@
+//! Full disks, hung disks and clusters that cannot save: what can go on does, and what cannot says so and waits quietly.
+
+use instep_replica::{Link, Problem};
+use instep_sim::{Crash, Host, Options, Tablet, World, ms, secs};
+
+use crate::{cluster, fill};
+
+const MB: usize = 1_000_000;
+
+/// What a tablet sends and is sent in the next minute.
+fn traffic_of_a_minute(world: &mut World, tablet: Tablet) -> usize {
+    let before = world.traffic(tablet);
+    world.run_for(secs(60));
+    let after = world.traffic(tablet);
+    after.bytes_up - before.bytes_up + after.bytes_down - before.bytes_down
+}
+
+#[test]
+fn a_tablet_offers_little_to_a_cluster_that_cannot_save_and_everything_once_it_can() {
+    type Fault = fn(&mut World, Host);
+    let down: Fault = |world, node| world.crash(node, Crash::Kill);
+    let full: Fault = |world, node| world.set_free_bytes(node, Some(0));
+    let hung: Fault = |world, node| world.set_disk_stalled(node, true);
+    // How many writes of what size make up the 1.4 MB, and whether they are one batch.
+    let backlogs = [(1000, 1400, false), (90, 16_000, false), (1000, 1400, true), (70, 20_000, false)];
+    for (case, (fault, victims)) in [(down, 2), (full, 3), (full, 2), (hung, 3), (hung, 2)].into_iter().enumerate() {
+        for (count, bytes, is_batch) in backlogs {
+            let (mut world, space, owners) = cluster(Options::large(case as u64));
+            let tablet = world.join(space, &["order"]);
+            fill(&mut world, tablet, "order", 1, None);
+            owners[..victims].iter().for_each(|node| fault(&mut world, *node));
+            if is_batch {
+                let write = |_| (instep_replica::Target::Create("order".parse().unwrap()), Some(bytes));
+                world.write_batch(tablet, (0..count).map(write).collect()).unwrap();
+            } else {
+                (0..count).for_each(|_| drop(world.try_create(tablet, "order", Some(bytes)).unwrap()));
+            }
+            let minutes = [(); 2].map(|()| traffic_of_a_minute(&mut world, tablet));
+            let story = format!("case {case}, {count} of {bytes} bytes, batch {is_batch}: {minutes:?}");
+            println!("{story}");
+            assert!(world.status(tablet).problem.is_some(), "{story}");
+            assert!(minutes[0] < 5 * MB && minutes[1] < MB / 2, "{story}");
+            assert!(world.settle() < secs(20), "{story}");
+        }
+    }
+}
+
+#[test]
+fn an_upload_that_does_not_fit_is_turned_away_by_its_length_and_holds_up_nothing() {
+    for lengths in [&[25 * MB][..], &[5 * MB; 5]] {
+        let (mut world, space, owners) = cluster(Options::large(1));
+        let tablet = world.join(space, &["photo"]);
+        world.sync(tablet);
+        owners.into_iter().for_each(|node| world.set_free_bytes(node, Some(20 * MB as u64)));
+        let write = |bytes: &usize| (instep_replica::Target::Create("photo".parse().unwrap()), Some(*bytes));
+        world.write_batch(tablet, lengths.iter().map(write).collect()).unwrap();
+        assert!(traffic_of_a_minute(&mut world, tablet) < MB / 10);
+        assert_eq!(world.status(tablet).problem, Some(Problem::ClusterFull(lengths[0] as u64)));
+        for bytes in [None, Some(MB)] {
+            let other = world.try_create(tablet, "photo", bytes).unwrap().change;
+            assert!(world.wait_saved(other) < ms(500));
+        }
+        assert!(owners.iter().all(|node| world.node(*node).status().ready));
+        assert!(world.settle() < secs(20));
+    }
+}
+
+#[test]
+fn the_remains_of_an_upload_give_way_to_another_and_expire() {
+    for (restarts, is_room_wanted) in [(false, false), (true, false), (false, true), (true, true)] {
+        let (mut world, space, owners) = cluster(Options::large(2));
+        let (leaver, other) = (world.join(space, &["photo"]), world.join(space, &["photo"]));
+        owners.into_iter().for_each(|node| world.set_free_bytes(node, Some(20 * MB as u64)));
+        world.try_create(leaver, "photo", Some(15 * MB)).unwrap();
+        world.wait_until("most is uploaded", secs(10), |world| world.traffic(leaver).bytes_up > 12 * MB);
+        world.wipe(leaver);
+        world.run_for(secs(60));
+        let remains = |world: &World| {
+            owners.iter().flat_map(|node| world.disk(*node).files()).filter(|(path, _)| path.ends_with(".part")).count()
+        };
+        assert_eq!(remains(&world), 3);
+        owners.into_iter().filter(|_| restarts).for_each(|node| world.crash_for(node, Crash::Kill, secs(1)));
+        if is_room_wanted {
+            let photo = world.try_create(other, "photo", Some(10 * MB)).unwrap().change;
+            assert!(world.wait_saved(photo) < secs(20));
+            world.wait_until("all owners have it", secs(20), |world| remains(world) == 0);
+        } else {
+            world.crash(other, Crash::Kill);
+            world.run_for(secs(3610));
+            assert_eq!(remains(&world), 0);
+        }
+    }
+}
+
+#[test]
+fn a_node_whose_fsyncs_hang_is_treated_as_a_silent_one_until_they_return() {
+    for (victim, is_idle) in (0..3).flat_map(|victim| [(victim, false), (victim, true)]) {
+        let (mut world, space, owners) = cluster(Options::large(3));
+        let (writer, reader) = (world.join(space, &["photo"]), world.join(space, &["photo"]));
+        fill(&mut world, writer, "photo", 1, Some(MB));
+        let hung = owners[victim];
+        world.set_disk_stalled(hung, true);
+        if !is_idle {
+            let first = world.try_create(writer, "photo", Some(MB)).unwrap().change;
+            assert!(world.wait_saved(first) < secs(7));
+        }
+        world.wait_until("it says so", secs(6), |world| world.node(hung).status().storage_stalled);
+        assert!(!world.node(hung).status().ready);
+        for _ in 0..20 {
+            let photo = world.try_create(writer, "photo", Some(MB)).unwrap().change;
+            assert!(world.wait_saved(photo) < secs(1));
+            world.run_for(secs(4));
+        }
+        assert!(world.sync(reader) < secs(1));
+        let index = world.node(hung).status().index;
+        assert_ne!(world.status(reader).link, Link::Connected(index));
+        for node in owners.into_iter().filter(|node| *node != hung) {
+            assert_eq!(world.node(node).status().can_restart_without, [index]);
+        }
+        assert!(world.settle() < secs(5));
+        assert_eq!(world.starts(hung), 1);
+    }
+}
