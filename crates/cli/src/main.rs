@@ -61,8 +61,11 @@ enum Command {
 fn main() -> ExitCode {
     let Arguments { command, logging } = Arguments::parse();
     let is_service = matches!(command, Command::Operate(_) | Command::Device(_));
-    logging.install(if is_service { "info" } else { "error" });
-    exit::report(match command {
+    let log = match logging.install(if is_service { "info" } else { "error" }) {
+        Ok(log) => log,
+        Err(error) => return exit::report(Err(error.into())),
+    };
+    let outcome = match command {
         Command::Operate(command) => operate::run(command),
         Command::Device(command) => command.run(),
         Command::Everyday(command) => command.run(),
@@ -72,7 +75,12 @@ fn main() -> ExitCode {
             clap_complete::generate(shell, &mut Arguments::command(), "instep", &mut script);
             std::io::stdout().write_all(&script).map_err(Into::into)
         }
-    })
+    };
+    // Saying why would wait for ever behind the lines that nobody reads.
+    if !log.drain() && is_service {
+        return if outcome.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE };
+    }
+    exit::report(outcome)
 }
 
 #[test]

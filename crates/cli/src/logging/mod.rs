@@ -1,9 +1,16 @@
 //! Sends the `tracing` logs of every crate to standard error, as text or as JSON lines.
 
-use std::io::{IsTerminal, stderr};
+mod queue;
+
+use std::{
+    io::{self, IsTerminal, stderr},
+    sync::Arc,
+};
 
 use clap::{Args, ValueEnum};
 use tracing_subscriber::EnvFilter;
+
+pub use self::queue::Queue;
 
 /// The logging options that every command takes.
 #[derive(Args)]
@@ -24,13 +31,17 @@ enum Format {
 }
 
 impl Options {
-    /// Installs the process's logger, at `default_level` unless the user chose a filter.
-    pub fn install(&self, default_level: &str) {
+    /// Installs the process's logger, at `default_level` unless the user chose a filter. Drain the result before the end.
+    pub fn install(&self, default_level: &str) -> io::Result<Arc<Queue>> {
+        let queue =
+            Queue::start(stderr(), |lines| tracing::warn!(lines, "log lines were dropped, since nobody read them"))?;
         let filter = EnvFilter::new(self.log.as_deref().unwrap_or(default_level));
-        let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr).log_internal_errors(false);
+        let logger =
+            tracing_subscriber::fmt().with_env_filter(filter).with_writer(queue.clone()).log_internal_errors(false);
         match self.log_format {
             Format::Text => logger.with_ansi(stderr().is_terminal()).init(),
             Format::Json => logger.json().init(),
         }
+        Ok(queue)
     }
 }
