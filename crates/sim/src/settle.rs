@@ -6,22 +6,38 @@ use instep_model::{ChangeId, Digest, Heads, Selection, SetHash, SpaceId, TreeId,
 use instep_replica::{SaveState, State};
 use rand::Rng;
 
-use crate::{Crash, Host, Link, Tablet, World, record::Written, secs, world::OPERATOR};
+use crate::{
+    Crash, Host, Link, Tablet, World,
+    record::{Tree, Written},
+    secs,
+    world::OPERATOR,
+};
 
 /// The promise: identical digests this long after the faults end and the writes stop.
 const CONVERGENCE: Duration = secs(60);
+const THIN_BITS_PER_SECOND: u64 = 2_000_000;
+/// A head with its tree's root.
+const HEAD_BYTES: usize = 64;
+/// A dial, a subscription and a comparison.
+const HEADS_ROUND_TRIPS: u32 = 4;
 
 impl World {
     /// Ends the faults, and checks that digests agree within 60 s, that content follows, and that every replica then
-    /// has exactly the saved changes. A thin link gets its own time on top. Returns how long the digests took.
+    /// has exactly the saved changes. A thin link gets the time for its missed heads on top, and none for the content
+    /// that it lacks. Its writes have stopped only once they are up. Returns how long the digests took.
     #[track_caller]
     pub fn settle(&mut self) -> Duration {
         self.trace(OPERATOR, format_args!("SETTLE"));
         self.end_faults();
-        let limit = CONVERGENCE + self.time_for_thin_links();
-        let took = self.wait_until("all digests agree and all writes are decided", limit, |world| {
+        let (began, limit) = (self.now, CONVERGENCE + self.time_for_thin_content());
+        self.wait_until("the writes on thin links are decided", limit, |world| {
+            world.record.owed().all(|(id, change)| !world.is_on_thin_link(change.author.host) || world.is_decided(*id))
+        });
+        let for_heads = CONVERGENCE + self.time_for_missed_heads();
+        self.wait_until("all digests agree and all writes are decided", for_heads, |world| {
             world.is_map_in_force() && world.undecided_write().is_none() && world.digests_agree()
         });
+        let took = self.now - began;
         self.wait_until("all replicas have their content", limit, |world| world.is_at_rest());
         self.wait_for_repairs(limit);
         self.note_recovery();
@@ -30,11 +46,38 @@ impl World {
         took
     }
 
-    /// What the slowest link below 2 Mbit/s takes for three times all that was written, and for 40 round trips.
-    fn time_for_thin_links(&self) -> Duration {
+    pub(crate) fn is_on_thin_link(&self, host: Host) -> bool {
+        self.machines[host.0].link.bits_per_second < THIN_BITS_PER_SECOND
+    }
+
+    /// What the slowest thin link takes for the heads that its device lacks, and for the round trips of finding them.
+    fn time_for_missed_heads(&self) -> Duration {
+        let time = |host: Host| {
+            let is_missed = |(id, tree): &(&TreeId, &Tree)| {
+                let entry = self.try_replica(host).and_then(|replica| replica.entry(tree.space, **id).ok());
+                self.apps.contains_key(&Tablet { host, space: tree.space })
+                    && entry.is_none_or(|entry| entry.heads != self.record.saved_heads(**id))
+            };
+            let missed = self.record.trees.iter().filter(is_missed);
+            let heads: usize = missed.map(|(id, _)| self.record.saved_heads(*id).len()).sum();
+            let link = self.machines[host.0].link;
+            Duration::from_secs_f64((8 * HEAD_BYTES * heads) as f64 / link.bits_per_second as f64)
+                + 2 * HEADS_ROUND_TRIPS * link.delay
+        };
+        (0..self.machines.len())
+            .map(Host)
+            .filter(|host| self.is_on_thin_link(*host))
+            .map(time)
+            .max()
+            .unwrap_or_default()
+    }
+
+    /// What the slowest thin link takes for three times all that was written, and for 40 round trips.
+    fn time_for_thin_content(&self) -> Duration {
         let bytes = |change: &Written| 300 + change.payload.as_ref().map_or(0, |payload| payload.len());
         let bits = 24 * self.record.changes.values().map(bytes).sum::<usize>();
-        let thin = self.machines.iter().map(|machine| machine.link).filter(|link| link.bits_per_second < 2_000_000);
+        let thin =
+            self.machines.iter().map(|machine| machine.link).filter(|link| link.bits_per_second < THIN_BITS_PER_SECOND);
         // A node whose answers are cut to nothing gives one change a round trip, and is asked for the rest each time.
         let extra = if self.options.feed.page_bytes < 1000 { self.record.changes.len() } else { 0 };
         let (round_trips, bits) = (40 + extra as u32, bits + extra * extra * 33 * 4);
