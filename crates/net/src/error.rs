@@ -39,6 +39,26 @@ pub enum LinkError {
     Broken(io::Error),
 }
 
+impl LinkError {
+    /// Why a dial of `dialer`'s has had no answer, if it knows.
+    pub(crate) fn unanswered(dialer: &dyn crate::Dialer) -> Option<Self> {
+        dialer.obstacle().map(|obstacle| Self::Dial(io::Error::other(obstacle)))
+    }
+
+    /// Its text, to follow a "cannot connect".
+    pub(crate) fn cause(&self) -> String {
+        if let Self::Dial(cause) = self { cause.to_string() } else { self.to_string() }
+    }
+
+    /// Says on which of several ways it happened, unless it is the node's own doing.
+    pub(crate) fn on_way(self, way: &str) -> Self {
+        match self {
+            Self::Version(_) => self,
+            _ => Self::Dial(io::Error::other(format!("{way}: {}", self.cause()))),
+        }
+    }
+}
+
 impl From<io::Error> for LinkError {
     fn from(error: io::Error) -> Self {
         match error.kind() {

@@ -11,6 +11,8 @@ use crate::LinkError;
 
 /// The versions that this program speaks, to devices and nodes alike. Version 2 was that of 0.6.0.
 pub const VERSIONS: RangeInclusive<u16> = 3..=3;
+/// How far ahead a node may be, and still be known for one.
+const LATER_VERSIONS: u16 = 32;
 const PREFIX: &str = "instep/";
 
 /// The other end has no version of the protocol in common with this one.
@@ -34,7 +36,25 @@ pub enum Mismatch {
 
 /// The application protocols of [`VERSIONS`], newest first.
 pub(crate) fn protocols() -> Vec<Vec<u8>> {
-    VERSIONS.rev().map(|version| format!("{PREFIX}{version}").into()).collect()
+    names(VERSIONS)
+}
+
+/// Those of which a node with this `mismatch` speaks one.
+pub(crate) fn protocols_of(mismatch: Mismatch) -> Vec<Vec<u8>> {
+    match mismatch {
+        Mismatch::Older => names(1..=VERSIONS.start() - 1),
+        Mismatch::Newer => names(VERSIONS.end() + 1..=VERSIONS.end() + LATER_VERSIONS),
+    }
+}
+
+fn names(versions: RangeInclusive<u16>) -> Vec<Vec<u8>> {
+    versions.rev().map(|version| format!("{PREFIX}{version}").into()).collect()
+}
+
+/// The error for a TLS server that speaks no version at all.
+pub(crate) fn stranger() -> LinkError {
+    let cause = "a TLS server answers that is no instep node: check the address, and that any proxy passes TCP through";
+    LinkError::Handshake(io::Error::other(cause))
 }
 
 /// What stands between this node and a caller that has `offered` these protocols, if it is an instep and anything does.
@@ -58,7 +78,7 @@ pub(crate) async fn refuse(mut stream: impl AsyncWrite + Unpin, caller: Mismatch
     LinkError::Version(caller)
 }
 
-/// Why a handshake that this end began has failed.
+/// Why a handshake that this end began has failed, if the other end is a node.
 pub(crate) fn explain(error: io::Error) -> LinkError {
     match error.get_ref().and_then(|cause| cause.downcast_ref()) {
         Some(rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol)) => {

@@ -23,7 +23,7 @@ mod tls;
 mod turnstile;
 
 pub use client::{Client, ClientError, Session};
-pub use dial::{ByteStream, Dialer, Dialing, Rerouted, Stream, TcpDialer, tune};
+pub use dial::{ByteStream, Dialer, Dialing, ProxyDialer, Rerouted, Stream, TcpDialer, Way, check_bbr, tune};
 pub use error::LinkError;
 pub use files::{
     ClusterFolder, FileError, fresh_random, generate_key, is_secret_file, read_cluster, read_key, write_cluster,

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use instep_model::{DeviceId, SecretKey};
+use instep_wire::Approach;
 use instep_wire::limits::{FRAME_BYTES, LONGEST_DIAL};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
@@ -18,6 +19,7 @@ use rustls::sign::CertifiedKey;
 use rustls::{CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, ServerConfig, SignatureScheme};
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector, TlsStream};
 
+use crate::dial::first_greeted;
 use crate::meter::Metered;
 use crate::{Connection, Dialer, LinkError, SharedStream, Stream, Traffic, hello};
 
@@ -31,6 +33,7 @@ pub struct Endpoint {
     connector: TlsConnector,
     server: Arc<ServerConfig>,
     traffic: Arc<Traffic>,
+    approach: Approach,
 }
 
 impl Endpoint {
@@ -69,7 +72,13 @@ impl Endpoint {
         server.send_tls13_tickets = 0;
         server.alpn_protocols = hello::protocols();
 
-        Self { connector: Arc::new(client).into(), server: Arc::new(server), traffic: Arc::default() }
+        let (traffic, approach) = Default::default();
+        Self { connector: Arc::new(client).into(), server: Arc::new(server), traffic, approach }
+    }
+
+    /// A clone that makes its dials in this manner.
+    pub fn with_approach(&self, approach: Approach) -> Self {
+        Self { approach, ..self.clone() }
     }
 
     /// The bytes that this endpoint has moved.
@@ -79,37 +88,62 @@ impl Endpoint {
 
     /// Dials `address`, and fails unless the other end holds the key `peer`.
     pub async fn connect(&self, dialer: &dyn Dialer, address: &str, peer: DeviceId) -> Result<Connection, LinkError> {
-        let connection = handshake(async {
-            let stream = Metered::new(dialer.dial(address).await.map_err(LinkError::Dial)?, self.traffic.clone());
+        let outcome = self.connect_with(&self.connector, dialer, address, peer).await;
+        let Err(LinkError::Version(mismatch)) = outcome else { return outcome };
+        // Any TLS server may have sent that alert. Only a node takes one of the other versions, and has the key.
+        let mut config = ClientConfig::clone(self.connector.config());
+        config.alpn_protocols = hello::protocols_of(mismatch);
+        Err(match self.connect_with(&Arc::new(config).into(), dialer, address, peer).await {
+            Ok(_) => LinkError::Version(mismatch),
+            Err(LinkError::Version(_)) => hello::stranger(),
+            Err(error) => error,
+        })
+    }
+
+    async fn connect_with(
+        &self,
+        connector: &TlsConnector,
+        dialer: &dyn Dialer,
+        address: &str,
+        peer: DeviceId,
+    ) -> Result<Connection, LinkError> {
+        let greet = |stream| async {
             // Keys name the ends. An address in place of a host name keeps the name out of the clear-text hello.
             let name = ServerName::from(std::net::IpAddr::from(Ipv4Addr::UNSPECIFIED));
-            Ok(self.connector.connect(name, stream).await.map_err(hello::explain)?.into())
-        })
-        .await?;
-        if connection.peer != peer {
-            let mismatch = format!("{address} holds the key {}, not {peer}", connection.peer);
-            return Err(LinkError::Handshake(io::Error::other(mismatch)));
+            let stream = connector.connect(name, Metered::new(stream, self.traffic.clone())).await;
+            let connection = established(stream.map_err(hello::explain)?.into())?;
+            if connection.peer != peer {
+                let mismatch = format!("{address} holds the key {}, not {peer}", connection.peer);
+                return Err(LinkError::Handshake(io::Error::other(mismatch)));
+            }
+            Ok(connection)
+        };
+        match in_time(first_greeted(dialer.ways(address, self.approach), greet)).await {
+            Err(LinkError::TimedOut) => Err(LinkError::unanswered(dialer).unwrap_or(LinkError::TimedOut)),
+            outcome => outcome,
         }
-        Ok(connection)
     }
 
     /// Answers a caller. Any key may connect: what it may then do is for the protocol to decide.
     pub async fn accept(&self, stream: Stream) -> Result<Connection, LinkError> {
         let stream = Metered::new(stream, self.traffic.clone());
-        handshake(async {
+        in_time(async {
             let begun = LazyConfigAcceptor::new(Acceptor::default(), stream).await.map_err(LinkError::Handshake)?;
             if let Some(mismatch) = begun.client_hello().alpn().and_then(hello::mismatch) {
                 return Err(hello::refuse(begun.io, mismatch).await);
             }
-            Ok(begun.into_stream(self.server.clone()).await.map_err(LinkError::Handshake)?.into())
+            established(begun.into_stream(self.server.clone()).await.map_err(LinkError::Handshake)?.into())
         })
         .await
     }
 }
 
-async fn handshake(work: impl Future<Output = Result<TlsStream<Metered>, LinkError>>) -> Result<Connection, LinkError> {
+async fn in_time(handshake: impl Future<Output = Result<Connection, LinkError>>) -> Result<Connection, LinkError> {
     // Boxed, so that the handshake's large state is not part of every link's task for as long as it lives.
-    let stream = tokio::time::timeout(LONGEST_DIAL, Box::pin(work)).await.map_err(|_| LinkError::TimedOut)??;
+    tokio::time::timeout(LONGEST_DIAL, Box::pin(handshake)).await.map_err(|_| LinkError::TimedOut)?
+}
+
+fn established(stream: TlsStream<Metered>) -> Result<Connection, LinkError> {
     if stream.get_ref().1.alpn_protocol().is_none() {
         return Err(LinkError::Handshake(io::Error::other("the other end names no version of instep's protocol")));
     }
@@ -238,6 +272,28 @@ mod tests {
         assert!(matches!(meet(None, Some(&["instep/2"])).await, [Err(Version(Older)), Err(_)]));
         for stranger in [&[][..], &["h2"]] {
             assert!(matches!(meet(Some(stranger), None).await, [_, Err(LinkError::Handshake(_))]));
+        }
+    }
+
+    /// A TLS server that answers every call, with this one application protocol.
+    struct Speaking(Endpoint, &'static str);
+
+    impl Dialer for Speaking {
+        fn dial<'a>(&'a self, _: &'a str) -> crate::Dialing<'a> {
+            let ((near, far), mut server) = (tokio::io::duplex(8192), (*self.0.server).clone());
+            server.alpn_protocols = vec![self.1.into()];
+            tokio::spawn(tokio_rustls::TlsAcceptor::from(Arc::new(server)).accept(far));
+            Box::pin(async { Ok(Box::new(near) as Stream) })
+        }
+    }
+
+    #[tokio::test]
+    async fn only_a_node_is_taken_for_another_version_of_instep() {
+        let (caller, key) = (Endpoint::new(&generate_key()), generate_key());
+        for (protocol, cause) in [("instep/2", "older instep"), ("instep/1", "older instep"), ("h2", "no instep node")]
+        {
+            let error = caller.connect(&Speaking(Endpoint::new(&key), protocol), "a:1", key.id()).await.err().unwrap();
+            assert!(error.to_string().contains(cause), "{protocol}: {error}");
         }
     }
 }

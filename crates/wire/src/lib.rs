@@ -7,6 +7,7 @@
 
 mod batch;
 mod cut;
+mod failover;
 mod flow;
 mod frame;
 pub mod limits;
@@ -19,11 +20,10 @@ mod to_node;
 
 use std::time::Duration;
 
-pub use batch::{
-    BatchReader, BatchWriter, BriefStubs, Difference, Effort, HeadSum, Hint, Item, OwnChange, Parents, Told, TreeRef,
-};
+pub use batch::*;
 use bytes::Bytes;
 pub use cut::{BootId, Cursor, Cut, Goal, Position};
+pub use failover::{Approach, Remedy, StallWatch};
 pub use flow::{Credit, Downlink, Fragments};
 pub use frame::Frame;
 pub use instep_model::codec::Malformed;

@@ -8,7 +8,8 @@ use std::{io, thread};
 
 use anyhow::{Context, Result, ensure};
 use instep_device::{Content, Device, Dialer, Dialing, Options, Space, Stream};
-use instep_net::Rerouted;
+use instep_net::{Rerouted, Way};
+use instep_wire::Approach;
 use tun_tap::{Iface, Mode};
 
 use crate::netns::{self, ip};
@@ -40,6 +41,13 @@ struct Radio {
 }
 
 impl Dialer for Radio {
+    fn ways<'a>(&'a self, address: &'a str, approach: Approach) -> Vec<Way<'a>> {
+        match self.is_on.load(Relaxed) && self.only_control.is_none() {
+            true => self.routes.ways(address, approach),
+            false => vec![self.dial(address).into()],
+        }
+    }
+
     fn dial<'a>(&'a self, address: &'a str) -> Dialing<'a> {
         if !self.is_on.load(Relaxed) {
             return Box::pin(async { Err(io::ErrorKind::NetworkDown.into()) });

@@ -139,8 +139,9 @@ impl Session {
                 () = &mut self.silence => {
                     if !self.is_up {
                         measure(&self.client, |measured, _| measured.timeouts += 1);
+                        return Err(LinkError::unanswered(&*self.client.dialer).map_or(ClientError::Silent, Into::into));
                     }
-                    if !self.is_up || heard.elapsed() >= node_silence(self.round_trip) {
+                    if heard.elapsed() >= node_silence(self.round_trip) {
                         return Err(ClientError::Silent);
                     }
                     self.silence.as_mut().reset(heard + node_silence(self.round_trip));

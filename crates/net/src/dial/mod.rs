@@ -2,18 +2,22 @@
 
 mod proxy;
 mod race;
+mod socket;
 
 use std::collections::HashMap;
 use std::io;
 use std::pin::Pin;
+use std::time::Duration;
 
+use instep_wire::Approach;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpStream;
 
-/// The kernel takes no more while this many bytes wait unsent in a socket. Whatever it has taken can no longer be
-/// overtaken or replaced by something newer, so this is kept small.
-#[cfg(any(target_os = "linux", target_os = "android", target_vendor = "apple"))]
-const UNSENT_BYTES_MAX: u32 = 32 << 10;
+pub use self::proxy::ProxyDialer;
+pub use self::socket::{check_bbr, tune};
+use crate::LinkError;
+
+/// How long a way has to itself. A proxy may be meant for the internet, and unable to reach nodes that are near.
+const WAY_LEAD: Duration = Duration::from_secs(2);
 
 /// Any ordered, reliable stream of bytes.
 pub trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -30,6 +34,59 @@ pub type Dialing<'a> = Pin<Box<dyn Future<Output = io::Result<Stream>> + Send + 
 pub trait Dialer: Send + Sync + 'static {
     /// Connects to `address`, which is `HOST:PORT` as written in the cluster map.
     fn dial<'a>(&'a self, address: &'a str) -> Dialing<'a>;
+
+    /// The ways to `address`, best first. Links are made with these, and the first on which TLS comes up is taken.
+    fn ways<'a>(&'a self, address: &'a str, _approach: Approach) -> Vec<Way<'a>> {
+        vec![self.dial(address).into()]
+    }
+
+    /// What is known to be wrong with one of its ways, to explain a dial that gets no answer.
+    fn obstacle(&self) -> Option<String> {
+        None
+    }
+}
+
+/// One way to a node.
+pub struct Way<'a> {
+    stream: Dialing<'a>,
+    /// Is told whether TLS came up, and may say which way a failure was on.
+    ended: Box<dyn FnOnce(Outcome) -> Outcome + Send + 'a>,
+}
+
+type Outcome = Result<(), LinkError>;
+
+impl<'a> From<Dialing<'a>> for Way<'a> {
+    fn from(stream: Dialing<'a>) -> Self {
+        Self { stream, ended: Box::new(|outcome| outcome) }
+    }
+}
+
+impl<'a> Way<'a> {
+    fn direct(address: &'a str, approach: Approach) -> Self {
+        Self::from(Box::pin(async move { Ok(Box::new(race::connect(address, approach).await?) as Stream) }) as Dialing)
+    }
+}
+
+/// What `greet` makes of the first way on which it succeeds.
+pub(crate) async fn first_greeted<T, F: Future<Output = Result<T, LinkError>>>(
+    ways: Vec<Way<'_>>,
+    greet: impl Fn(Stream) -> F,
+) -> Result<T, LinkError> {
+    let greet = &greet;
+    let mut attempts = Vec::new();
+    for Way { stream, ended } in ways {
+        attempts.push(async move {
+            match async { greet(stream.await.map_err(LinkError::Dial)?).await }.await {
+                Ok(greeted) => ended(Ok(())).map(|()| greeted),
+                Err(error) => Err(ended(Err(error)).err().unwrap_or(LinkError::ClosedLocally)),
+            }
+        });
+    }
+    let join = |earlier, later| match (earlier, later) {
+        (known @ LinkError::Version(_), _) | (_, known @ LinkError::Version(_)) => known,
+        (earlier, later) => LinkError::Dial(io::Error::other(format!("{}; {}", earlier.cause(), later.cause()))),
+    };
+    race::first_of(attempts, WAY_LEAD, join).await.map_err(|error| error.unwrap_or(LinkError::TimedOut))
 }
 
 /// Dials TCP, to all of a name's addresses in a race, and through the proxy in `HTTPS_PROXY` unless `NO_PROXY` has the host.
@@ -38,7 +95,15 @@ pub struct TcpDialer;
 
 impl Dialer for TcpDialer {
     fn dial<'a>(&'a self, address: &'a str) -> Dialing<'a> {
-        Box::pin(async move { Ok(Box::new(proxy::Proxy::from_env().connect(address).await?) as Stream) })
+        ProxyDialer::of_process().dial(address)
+    }
+
+    fn ways<'a>(&'a self, address: &'a str, approach: Approach) -> Vec<Way<'a>> {
+        ProxyDialer::of_process().ways(address, approach)
+    }
+
+    fn obstacle(&self) -> Option<String> {
+        ProxyDialer::of_process().obstacle()
     }
 }
 
@@ -46,27 +111,18 @@ impl Dialer for TcpDialer {
 #[derive(Debug, Clone, Default)]
 pub struct Rerouted(pub HashMap<String, String>);
 
-impl Dialer for Rerouted {
-    fn dial<'a>(&'a self, address: &'a str) -> Dialing<'a> {
-        let address = self.0.get(address).map_or(address, String::as_str);
-        Box::pin(async move { Ok(Box::new(race::connect(address).await?) as Stream) })
+impl Rerouted {
+    fn way<'a>(&'a self, address: &'a str, approach: Approach) -> Way<'a> {
+        Way::direct(self.0.get(address).map_or(address, String::as_str), approach)
     }
 }
 
-/// Makes a socket send at once and push back early.
-pub fn tune(stream: &TcpStream) -> io::Result<()> {
-    stream.set_nodelay(true)?;
-    // Some sandboxed kernels lack the option. Links work without it, with more queued in the kernel.
-    #[cfg(any(target_os = "linux", target_os = "android"))]
-    let _ = socket2::SockRef::from(stream).set_tcp_notsent_lowat(UNSENT_BYTES_MAX);
-    #[cfg(target_vendor = "apple")]
-    #[expect(unsafe_code, reason = "no crate wraps this option on Apple's systems")]
-    {
-        /// From `<netinet/tcp.h>`.
-        const TCP_NOTSENT_LOWAT: libc::c_int = 0x201;
-        let (socket, bytes) = (std::os::fd::AsRawFd::as_raw_fd(stream), UNSENT_BYTES_MAX);
-        // SAFETY: the socket is open while `stream` is borrowed, and the call only reads the four bytes of `bytes`.
-        unsafe { libc::setsockopt(socket, libc::IPPROTO_TCP, TCP_NOTSENT_LOWAT, (&raw const bytes).cast(), 4) };
+impl Dialer for Rerouted {
+    fn dial<'a>(&'a self, address: &'a str) -> Dialing<'a> {
+        self.way(address, Approach::Usual).stream
     }
-    Ok(())
+
+    fn ways<'a>(&'a self, address: &'a str, approach: Approach) -> Vec<Way<'a>> {
+        vec![self.way(address, approach)]
+    }
 }

@@ -2,48 +2,113 @@
 
 use std::io;
 use std::net::IpAddr;
+use std::sync::{LazyLock, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use http::Uri;
 use hyper_util::client::proxy::matcher::{Intercept, Matcher};
+use instep_wire::Approach;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::time::Instant;
 
-use super::race::{connect, first_of};
+use super::{Dialer, Dialing, Stream, Way, first_greeted, race};
+use crate::LinkError;
 
-/// How long the proxy has to itself. It may be meant for the internet, and unable to reach nodes that are near.
-const PROXY_LEAD: Duration = Duration::from_secs(2);
 const REPLY_BYTES: usize = 16 << 10;
 const REPLY_HEADERS: usize = 100;
+/// The pauses after a refused login, which double. A few wrong logins in a row may lock the account.
+const FIRST_PAUSE: Duration = Duration::from_secs(30);
+const LONGEST_PAUSE: Duration = Duration::from_secs(900);
 
-/// The values of `HTTPS_PROXY` and `NO_PROXY`.
-#[derive(Default)]
-pub(super) struct Proxy {
+/// Dials through an HTTP proxy, and directly if that does not apply, fails or is slow.
+pub struct ProxyDialer {
     url: String,
     exempt: String,
+    experience: Mutex<Experience>,
 }
 
-impl Proxy {
-    pub fn from_env() -> Self {
-        let read = |name: &str| {
-            let values = [name.to_owned(), name.to_lowercase()].into_iter().filter_map(|name| std::env::var(name).ok());
-            values.map(|value| value.trim().to_owned()).find(|value| !value.is_empty()).unwrap_or_default()
-        };
-        Self { url: read("HTTPS_PROXY"), exempt: read("NO_PROXY") }
+#[derive(Default)]
+struct Experience {
+    /// Why the proxy has failed, until a link comes up through it.
+    failure: Option<String>,
+    /// Until when no login is tried, and how long that pause is.
+    pause: Option<(Instant, Duration)>,
+    /// Whether the last link came up without it.
+    is_bypassed: bool,
+}
+
+impl Dialer for ProxyDialer {
+    fn dial<'a>(&'a self, address: &'a str) -> Dialing<'a> {
+        let first = first_greeted(self.ways(address, Approach::Usual), |stream| std::future::ready(Ok(stream)));
+        Box::pin(async { first.await.map_err(|error| io::Error::other(error.cause())) })
     }
 
-    /// Connects to `address` through the proxy if that applies, and directly if it does not, fails or is slow.
-    pub async fn connect(&self, address: &str) -> io::Result<TcpStream> {
-        let Some(proxy) = self.for_address(address).transpose() else { return connect(address).await };
-        let ways = [Some(proxy), None].map(|proxy| async move {
-            match proxy {
-                Some(proxy) => tunnel(&proxy?, address).await,
-                None => {
-                    connect(address).await.map_err(|error| io::Error::new(error.kind(), format!("directly: {error}")))
-                }
+    fn ways<'a>(&'a self, address: &'a str, approach: Approach) -> Vec<Way<'a>> {
+        let mut direct = Way::direct(address, approach);
+        let proxied = match self.for_address(address) {
+            Ok(None) => return vec![direct],
+            Ok(Some(proxy)) => self.way_through(proxy, address, approach),
+            Err(error) => {
+                self.experience().failure = Some(error.to_string());
+                Way::from(Box::pin(async { Err(error) }) as Dialing)
             }
+        };
+        direct.ended = Box::new(|outcome| {
+            self.experience().is_bypassed = outcome.is_ok();
+            outcome.map_err(|error| error.on_way("directly"))
         });
-        first_of(ways, PROXY_LEAD).await
+        if self.experience().is_bypassed { vec![direct, proxied] } else { vec![proxied, direct] }
+    }
+
+    fn obstacle(&self) -> Option<String> {
+        let experience = self.experience();
+        experience.failure.clone().filter(|_| !experience.is_bypassed)
+    }
+}
+
+impl ProxyDialer {
+    /// `url` and `exempt` are written as in `HTTPS_PROXY` and `NO_PROXY`.
+    pub fn new(url: &str, exempt: &str) -> Self {
+        Self { url: url.into(), exempt: exempt.into(), experience: Mutex::default() }
+    }
+
+    /// The one that those variables describe.
+    pub(super) fn of_process() -> &'static Self {
+        static PROXY: LazyLock<ProxyDialer> = LazyLock::new(|| {
+            let read = |name: &str| {
+                let values = [name.to_owned(), name.to_lowercase()].map(std::env::var).into_iter().flatten();
+                values.map(|value| value.trim().to_owned()).find(|value| !value.is_empty()).unwrap_or_default()
+            };
+            ProxyDialer::new(&read("HTTPS_PROXY"), &read("NO_PROXY"))
+        });
+        &PROXY
+    }
+
+    fn experience(&self) -> MutexGuard<'_, Experience> {
+        self.experience.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn way_through<'a>(&'a self, proxy: Intercept, address: &'a str, approach: Approach) -> Way<'a> {
+        let at = format!("{}:{}", proxy.uri().host().unwrap_or_default(), proxy.uri().port_u16().unwrap_or(80));
+        let name = format!("through the proxy {at} (HTTPS_PROXY)");
+        let silence = format!("{name}: no answer");
+        let stream = Box::pin(async move {
+            if self.experience().pause.is_some_and(|(until, _)| Instant::now() < until) {
+                return Err(refused_login());
+            }
+            self.experience().failure.get_or_insert(silence);
+            let stream = tunnel(&at, &proxy, address, approach).await;
+            self.experience().note_login(stream.as_ref().map(drop));
+            Ok(Box::new(stream?) as Stream)
+        });
+        let ended = Box::new(move |outcome: super::Outcome| {
+            let (outcome, mut experience) = (outcome.map_err(|error| error.on_way(&name)), self.experience());
+            experience.failure = outcome.as_ref().err().map(LinkError::cause);
+            experience.is_bypassed &= outcome.is_err();
+            outcome
+        });
+        Way { stream, ended }
     }
 
     fn for_address(&self, address: &str) -> io::Result<Option<Intercept>> {
@@ -61,22 +126,37 @@ impl Proxy {
     }
 }
 
+impl Experience {
+    fn note_login(&mut self, outcome: Result<(), &io::Error>) {
+        let now = Instant::now();
+        match outcome {
+            Ok(()) => self.pause = None,
+            Err(error)
+                if error.kind() == refused_login().kind() && self.pause.is_none_or(|(until, _)| now >= until) =>
+            {
+                let pause = self.pause.map_or(FIRST_PAUSE, |(_, last)| LONGEST_PAUSE.min(2 * last));
+                self.pause = Some((now + pause, pause));
+            }
+            Err(_) => {}
+        }
+    }
+}
+
+fn refused_login() -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, "it answers 407, so it wants another user and password")
+}
+
 fn is_loopback(uri: &Uri) -> bool {
     let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
     host.eq_ignore_ascii_case("localhost") || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
 }
 
-async fn tunnel(proxy: &Intercept, address: &str) -> io::Result<TcpStream> {
-    let at = format!("{}:{}", proxy.uri().host().unwrap_or_default(), proxy.uri().port_u16().unwrap_or(80));
+async fn tunnel(at: &str, proxy: &Intercept, address: &str, approach: Approach) -> io::Result<TcpStream> {
     let credentials = proxy.basic_auth().and_then(|value| value.to_str().ok());
     let credentials = credentials.map(|value| format!("Proxy-Authorization: {value}\r\n")).unwrap_or_default();
-    let request = format!("CONNECT {address} HTTP/1.1\r\nHost: {address}\r\n{credentials}\r\n");
-    let tunnel = async {
-        let mut stream = connect(&at).await?;
-        stream.write_all(request.as_bytes()).await?;
-        read_consent(&mut stream).await.map(|()| stream)
-    };
-    tunnel.await.map_err(|error| io::Error::other(format!("through the proxy {at} (HTTPS_PROXY): {error}")))
+    let mut stream = race::connect(at, approach).await?;
+    stream.write_all(format!("CONNECT {address} HTTP/1.1\r\nHost: {address}\r\n{credentials}\r\n").as_bytes()).await?;
+    read_consent(&mut stream).await.map(|()| stream)
 }
 
 /// A node says nothing until it is greeted, so nothing of the tunnel is read along with the reply.
@@ -90,7 +170,7 @@ async fn read_consent(stream: &mut TcpStream) -> io::Result<()> {
         match reply.code.filter(|_| parsed.is_complete()) {
             None => {}
             Some(200..300) => return Ok(()),
-            Some(407) => return Err(io::Error::other("it answers 407, so it wants another user and password")),
+            Some(407) => return Err(refused_login()),
             Some(code) => return Err(io::Error::other(format!("it answers {code} {}", reply.reason.unwrap_or("")))),
         }
     }
@@ -131,8 +211,8 @@ mod tests {
     #[tokio::test]
     async fn a_tunnel_is_asked_for_with_the_password_and_then_carries_bytes() {
         let ((at, heard), (node, _kept)) = (answering("HTTP/1.1 200 OK\r\nVia: x\r\n\r\n").await, refusing());
-        let proxy = Proxy { url: format!("http://crew:p%40ss@{at}/"), ..Proxy::default() };
-        proxy.connect(&node).await.unwrap().write_all(b"hello").await.unwrap();
+        let proxy = ProxyDialer::new(&format!("http://crew:p%40ss@{at}/"), "");
+        proxy.dial(&node).await.unwrap().write_all(b"hello").await.unwrap();
         let request = format!("CONNECT {node} HTTP/1.1\r\nHost: {node}\r\nProxy-Authorization: Basic Y3JldzpwQHNz\r\n");
         assert_eq!(heard.await.unwrap(), request + "\r\nhello");
     }
@@ -143,19 +223,19 @@ mod tests {
             [("HTTP/1.1 407 No\r\n\r\n", "407"), ("HTTP/1.0 403 No\r\n\r\n", "403 No"), ("SSH-2.0", "not HTTP")];
         for (reply, cause) in replies {
             let ((at, _), (node, _kept)) = (answering(reply).await, refusing());
-            let proxy = Proxy { url: format!("crew:secret@{at}"), ..Proxy::default() };
-            let error = proxy.connect(&node).await.unwrap_err().to_string();
+            let proxy = ProxyDialer::new(&format!("crew:secret@{at}"), "");
+            let error = proxy.dial(&node).await.err().unwrap().to_string();
             assert!(error.contains(&at) && error.contains(cause) && !error.contains("secret"), "{error}");
         }
-        let ((at, _), (node, _)) = (answering("HTTP/1.1 403 No\r\n\r\n").await, answering("").await);
-        let stream = Proxy { url: at, ..Proxy::default() }.connect(&node).await.unwrap();
-        assert_eq!(stream.peer_addr().unwrap().to_string(), node);
+        let ((at, _), (node, heard)) = (answering("HTTP/1.1 403 No\r\n\r\n").await, answering("").await);
+        ProxyDialer::new(&at, "").dial(&node).await.unwrap().write_all(b"hello").await.unwrap();
+        assert_eq!(heard.await.unwrap(), "hello");
     }
 
     #[test]
     fn exempt_hosts_and_loopback_go_without_the_proxy() {
         let applies = |url: &str, exempt: &str, address| {
-            Proxy { url: url.into(), exempt: exempt.into() }.for_address(address).map(|proxy| proxy.is_some()).ok()
+            ProxyDialer::new(url, exempt).for_address(address).map(|proxy| proxy.is_some()).ok()
         };
         let (far, exempt) = ("http://proxy.test:3128", "depot.test, 10.0.0.0/8,yard.test:7000");
         for address in ["depot.test:1", "a.depot.test:1", "10.1.2.3:1", "yard.test:7000", "127.0.0.1:1", "[::1]:1"] {

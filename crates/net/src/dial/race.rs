@@ -5,17 +5,41 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
+use instep_wire::Approach;
 use tokio::net::TcpStream;
+
+use super::socket;
 
 /// How long an address has to itself.
 const ADDRESS_LEAD: Duration = Duration::from_millis(250);
+/// A hurried dial knocks this often, for about as long as a device waits for a silent node.
+const KNOCK_EVERY: Duration = Duration::from_millis(100);
+const KNOCKS: usize = 36;
 
 /// Connects to whichever of the addresses of `HOST:PORT` answers first.
-pub(super) async fn connect(address: &str) -> io::Result<TcpStream> {
+pub(super) async fn connect(address: &str, approach: Approach) -> io::Result<TcpStream> {
     let addresses = alternating(tokio::net::lookup_host(address).await?.collect());
-    let stream = first_of(addresses.into_iter().map(TcpStream::connect), ADDRESS_LEAD).await?;
-    super::tune(&stream)?;
-    Ok(stream)
+    let knocks = if approach == Approach::Hurried { KNOCKS / addresses.len().max(1) } else { 1 };
+    let attempts = addresses.into_iter().map(|address| insist(knocks, move || socket::connect(address, approach)));
+    let join = |earlier: io::Error, later: io::Error| match earlier.to_string() == later.to_string() {
+        true => later,
+        false => io::Error::new(later.kind(), format!("{earlier}; {later}")),
+    };
+    let won = first_of(attempts, ADDRESS_LEAD, join).await;
+    won.map_err(|error| error.unwrap_or_else(|| io::Error::other("the host has no address")))
+}
+
+/// The first answer to any of up to so many `knocks`, be it a refusal.
+async fn insist<F: Future>(knocks: usize, knock: impl Fn() -> F) -> F::Output {
+    let mut running = FuturesUnordered::new();
+    loop {
+        running.push(knock());
+        let is_last = running.len() >= knocks;
+        tokio::select! {
+            Some(answer) = running.next() => return answer,
+            () = tokio::time::sleep(KNOCK_EVERY), if !is_last => {}
+        }
+    }
 }
 
 /// The resolver's order, except that IPv6 and IPv4 take turns.
@@ -30,13 +54,15 @@ fn alternating(addresses: Vec<SocketAddr>) -> Vec<SocketAddr> {
     ranked.into_iter().map(|(_, address)| address).collect()
 }
 
-/// The first success. Each attempt begins once an earlier one has failed, or the last has had its `lead`.
-pub(super) async fn first_of<T>(
-    attempts: impl IntoIterator<Item = impl Future<Output = io::Result<T>>>,
+/// The first success, or else all failures joined. Each attempt begins once an earlier one has failed, or the last has
+/// had its `lead`.
+pub(super) async fn first_of<T, E>(
+    attempts: impl IntoIterator<Item = impl Future<Output = Result<T, E>>>,
     lead: Duration,
-) -> io::Result<T> {
+    join: impl Fn(E, E) -> E,
+) -> Result<T, Option<E>> {
     let (mut waiting, mut running) = (Vec::from_iter(attempts).into_iter(), FuturesUnordered::new());
-    let mut failure = None::<io::Error>;
+    let mut failure = None;
     loop {
         running.extend(waiting.next());
         let outcome = tokio::select! {
@@ -45,11 +71,9 @@ pub(super) async fn first_of<T>(
         };
         failure = Some(match (outcome, failure) {
             (Some(Ok(won)), _) => return Ok(won),
-            (None, failure) => return Err(failure.unwrap_or_else(|| io::Error::other("the host has no address"))),
-            (Some(Err(error)), Some(earlier)) if earlier.to_string() != error.to_string() => {
-                io::Error::new(error.kind(), format!("{earlier}; {error}"))
-            }
-            (Some(Err(error)), _) => error,
+            (None, failure) => return Err(failure),
+            (Some(Err(error)), Some(earlier)) => join(earlier, error),
+            (Some(Err(error)), None) => error,
         });
     }
 }
@@ -65,9 +89,10 @@ mod tests {
         let began = Instant::now();
         let attempts = attempts.iter().enumerate().map(|(place, &(ms, works))| async move {
             sleep(Duration::from_millis(ms)).await;
-            if works { Ok(place) } else { Err(io::Error::other(format!("no {place}"))) }
+            if works { Ok(place) } else { Err(format!("no {place}")) }
         });
-        (first_of(attempts, ADDRESS_LEAD).await.map_err(|error| error.to_string()), began.elapsed().as_millis())
+        let won = first_of(attempts, ADDRESS_LEAD, |earlier, later| format!("{earlier}; {later}")).await;
+        (won.map_err(Option::unwrap), began.elapsed().as_millis())
     }
 
     #[tokio::test(start_paused = true)]
@@ -76,6 +101,14 @@ mod tests {
         assert_eq!(race(&[(10, false), (60, true)]).await, (Ok(1), 70));
         assert_eq!(race(&[(5000, true), (120_000, false), (1, false)]).await, (Ok(0), 5000));
         assert_eq!(race(&[(10, false), (10, false)]).await, (Err("no 0; no 1".into()), 20));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_hurried_dial_finds_the_end_of_an_outage_at_its_next_knock() {
+        let began = Instant::now();
+        let knock = || sleep(Duration::from_millis(if began.elapsed().as_millis() < 1250 { 60_000 } else { 60 }));
+        insist(KNOCKS, knock).await;
+        assert_eq!(began.elapsed().as_millis(), 1360);
     }
 
     #[test]
