@@ -53,6 +53,15 @@ pub fn listen(address: &str) -> io::Result<TcpListener> {
     Err(failure)
 }
 
+/// Says that the node's sockets cannot have BBR, and why.
+pub(crate) fn warn_of_loss(cause: &io::Error) {
+    tracing::warn!(
+        %cause,
+        "cannot use the congestion control BBR, so devices on links that lose packets catch up ten times slower; \
+         on Linux, load tcp_bbr and allow it, as deploy/instep-node.service does"
+    );
+}
+
 /// Stops a socket's listening when dropped. Closing is not enough: a child that another thread is just starting shares it.
 struct Listening(Socket);
 
@@ -76,12 +85,24 @@ pub(crate) fn in_runtime<T: Future>(
     })
 }
 
-pub(crate) async fn accept_all(listener: tokio::net::TcpListener, links: Arc<Links>, threads: NonZeroUsize) {
+/// Keeps at most `most` callers' sockets open, those of peers aside.
+pub(crate) async fn accept_all(
+    listener: tokio::net::TcpListener,
+    links: Arc<Links>,
+    threads: NonZeroUsize,
+    most: usize,
+) {
+    let sockets = Arc::new(Semaphore::new(most.min(Semaphore::MAX_PERMITS)));
     let handshakes = Arc::new(Semaphore::new(HANDSHAKES_MAX));
     let mut pace = Pace::new(HANDSHAKES_PER_THREAD_PER_S.saturating_mul(threads.get() as u32));
-    while let Ok(handshake) = handshakes.clone().acquire_owned().await {
+    while let Ok(socket) = sockets.clone().acquire_owned().await
+        && let Ok(handshake) = handshakes.clone().acquire_owned().await
+    {
         match listener.accept().await {
-            Ok((stream, from)) => drop(tokio::spawn(links.clone().answer(stream, from, handshake))),
+            Ok((stream, from)) => {
+                let answering = links.clone().answer(stream, from, handshake);
+                tokio::spawn(async move { (answering.await, socket).0 });
+            }
             Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection; check the limit on open files");
@@ -89,6 +110,36 @@ pub(crate) async fn accept_all(listener: tokio::net::TcpListener, links: Arc<Lin
             }
         }
         pace.wait().await;
+    }
+}
+
+/// How a process's limit on open files is shared out, so that devices cannot take what peers and the store need.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct OpenFiles {
+    /// What the store may keep open.
+    pub store: usize,
+    /// The sockets of callers.
+    pub callers: usize,
+    /// How many of those may be devices that stay. Through the rest, peers and operators get in, and devices are turned away.
+    pub devices: usize,
+}
+
+impl OpenFiles {
+    /// Threads, listeners, HTTP, and files that are open for a moment.
+    const OTHERS: usize = 64;
+    /// Each peer has a link either way, and copies have their own.
+    const PER_PEER: usize = 4;
+    const LEAST_CALLERS: usize = 32;
+
+    /// The shares of `limit` on a node in a cluster of so many `nodes`, or else the least limit that will do.
+    pub fn share(limit: usize, nodes: usize) -> Result<Self, usize> {
+        let store = (limit / 4).clamp(64, 16_384);
+        // The cluster may grow while the node runs.
+        let others = Self::OTHERS + Self::PER_PEER * (nodes + (limit / 256).min(100));
+        match limit.saturating_sub(store + others) {
+            callers @ Self::LEAST_CALLERS.. => Ok(Self { store, callers, devices: callers - (callers / 8).max(16) }),
+            _ => Err((2 * (others + Self::LEAST_CALLERS)).next_power_of_two()),
+        }
     }
 }
 

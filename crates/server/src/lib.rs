@@ -26,7 +26,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-pub use accept::listen;
+pub use accept::{OpenFiles, listen};
 pub use http::condition;
 use instep_disk::Disk;
 use instep_model::{ClusterMap, SecretKey};
@@ -62,6 +62,8 @@ pub struct Options {
     pub dialer: Arc<dyn Dialer>,
     /// Threads for devices, with half as many again for peers.
     pub threads: NonZeroUsize,
+    /// The most sockets of callers that are open at a time, see [`OpenFiles`].
+    pub callers: usize,
 }
 
 impl Options {
@@ -69,7 +71,7 @@ impl Options {
     pub fn new(key: SecretKey, map: ClusterMap, disk: Arc<dyn Disk>, listener: TcpListener) -> Self {
         let threads = thread::available_parallelism().unwrap_or(NonZeroUsize::MIN).min(DEFAULT_THREADS_MAX);
         let config = Config::new(key.id(), map);
-        Self { key, config, disk, listener, http: None, dialer: Arc::new(TcpDialer), threads }
+        Self { key, config, disk, listener, http: None, dialer: Arc::new(TcpDialer), threads, callers: usize::MAX }
     }
 }
 
@@ -106,7 +108,8 @@ pub struct Server {
 impl Server {
     /// Opens the node's data and starts to serve. It returns before the node has caught up.
     pub fn start(options: Options) -> Result<Self, Error> {
-        let Options { key, config, disk, listener, http, dialer, threads } = options;
+        let Options { key, config, disk, listener, http, dialer, threads, callers } = options;
+        let _ = instep_net::check_bbr().inspect_err(accept::warn_of_loss);
         let address = listener.local_addr()?;
         let http_address = http.as_ref().map(TcpListener::local_addr).transpose()?;
         let peers = config.map.nodes.iter().map(|node| node.id).collect();
@@ -133,7 +136,8 @@ impl Server {
         {
             let _in_runtime = for_devices.enter();
             let accepted = links.clone();
-            for_devices.spawn(accept::in_runtime(listener, move |it| accept::accept_all(it, accepted, threads))?);
+            for_devices
+                .spawn(accept::in_runtime(listener, move |it| accept::accept_all(it, accepted, threads, callers))?);
             if let Some(listener) = http {
                 let view = http::View {
                     inbox: serving.clone(),

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use instep_disk::RealDisk;
 use instep_net::{Rerouted, read_cluster, read_key};
-use instep_server::{Options, Server, listen};
+use instep_server::{OpenFiles, Options, Server, listen};
 use tokio::sync::oneshot;
 
 use super::signals::StopSignals;
@@ -52,7 +52,7 @@ pub struct Run {
     /// Threads for devices, with half as many again for peers [default: the number of cores, at most 8]
     #[arg(long, value_name = "N", help_heading = "Tuning")]
     threads: Option<NonZeroUsize>,
-    /// The most device connections [default: 50000]
+    /// The most device connections [default: 50000, if the limit on open files allows]
     #[arg(long, value_name = "N", help_heading = "Tuning")]
     max_devices: Option<usize>,
     /// How long a peer is missed before the other owners pledge to go on without it [default: 60]
@@ -119,19 +119,24 @@ fn options(run: &Run) -> Result<Options> {
         bind(address).with_context(|| format!("cannot listen on {address} (--listen sets another address)"))?;
     let serve = |address: &String| bind(address).with_context(|| format!("cannot serve HTTP on {address}"));
     let http = run.http.as_ref().map(serve).transpose()?;
-    // The other descriptors are for devices.
-    let files = rlimit::Resource::NOFILE.get_soft().map_or(0, |limit| limit / 4).clamp(64, 16_384) as usize;
+    let limit = rlimit::Resource::NOFILE.get_soft().context("cannot read the limit on open files")?;
+    let files = OpenFiles::share(limit.try_into().unwrap_or(usize::MAX), map.nodes.len())
+        .map_err(|least| bad_input(format!("the limit on open files is {limit}; raise it to {least} or more")))?;
     if let Some(why) = why_read_only(&run.data) {
         return Err(bad_input(format!("the folder {why}")));
     }
-    let disk = Arc::new(RealDisk::open(&run.data).context("cannot open the data folder")?.keeping_open(files));
+    let disk = Arc::new(RealDisk::open(&run.data).context("cannot open the data folder")?.keeping_open(files.store));
 
     let mut options = Options::new(key, map, disk, listener);
     options.http = http;
     options.dialer = Arc::new(Rerouted(run.route.iter().cloned().collect()));
     options.threads = run.threads.unwrap_or(options.threads);
     options.config.recover = run.recover;
-    options.config.max_devices = run.max_devices.unwrap_or(options.config.max_devices);
+    let wanted = run.max_devices.unwrap_or(options.config.max_devices);
+    if files.devices < wanted {
+        tracing::warn!(limit, devices = files.devices, "the limit on open files leaves room for only so many devices");
+    }
+    (options.config.max_devices, options.callers) = (wanted.min(files.devices), files.callers);
     if let Some(seconds) = run.pledge_after {
         options.config.pledge_after = std::time::Duration::from_secs(seconds.into());
     }
