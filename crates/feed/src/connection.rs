@@ -18,17 +18,12 @@ use crate::{
     paging::Paging,
     parts::Parts,
     placing::Placing,
-    request::{Failure, Request, Stop, Want},
+    request::{Failure, Request, Stop, Want, soon},
     runs::Runs,
     scheduler::Class,
     session::{Session, Turn},
     space::Spaces,
 };
-
-/// A relay's window is this many times a device's, since it is acknowledged from the far end.
-const RELAY_WINDOWS: usize = 16;
-/// A relay leaves less than this unacknowledged until its next beat. Its window is that much larger, whatever the settings.
-pub(crate) const UNTOLD_BYTES: usize = 128 << 10;
 
 /// A link that asks for frames shorter than a TLS record would take too long over a full one.
 const THIN_FRAME_BYTES: usize = 16 << 10;
@@ -51,14 +46,11 @@ pub(crate) struct Shared {
     pub totals: Totals,
     /// The size of all waiting requests.
     pub request_bytes: usize,
-    /// Whether the brake held frames back before the last measurement.
-    pub braking: bool,
 }
 
 impl Shared {
     pub fn new(config: Config, map: ClusterMap) -> Self {
         let (spaces, pages, runs, answering, paging, parts, extending, placing, totals) = Default::default();
-        let (request_bytes, braking) = Default::default();
         Self {
             config,
             map,
@@ -71,16 +63,14 @@ impl Shared {
             extending,
             placing,
             totals,
-            request_bytes,
-            braking,
+            request_bytes: 0,
         }
     }
 }
 
 #[derive(Debug)]
 pub(crate) struct Connection {
-    /// `None` for a relay.
-    pub device: Option<DeviceId>,
+    pub device: DeviceId,
     /// The latest map that it is known to have.
     map_version: u64,
     pub sessions: BTreeMap<Channel, Session>,
@@ -120,7 +110,7 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    pub fn new(device: Option<DeviceId>, now: Now) -> Self {
+    pub fn new(device: DeviceId, now: Now) -> Self {
         Self {
             device,
             map_version: 1,
@@ -169,7 +159,7 @@ impl Connection {
     /// Keeps a device's map current, so that it is not left knowing only nodes that have gone. Call it once the caller has
     /// spoken as a device, since a node that this one does not know yet could not read it.
     pub fn tell_map(&mut self, map: &ClusterMap) {
-        if self.device.is_some() && self.map_version < map.version {
+        if self.map_version < map.version {
             self.map_version = map.version;
             self.push(&ToDevice::Map(map.clone()));
         }
@@ -230,8 +220,7 @@ impl Connection {
 
     /// The most urgent kind of work for which the link has room.
     pub fn class(&self, config: &Config, now: Now) -> Option<Class> {
-        let window =
-            if self.device.is_some() { config.link_bytes } else { config.link_bytes * RELAY_WINDOWS + UNTOLD_BYTES };
+        let window = config.link_bytes;
         let has_credit = self.sent_bytes < self.credit_bytes;
         let is_made = !self.messages.is_empty() || !self.unfinished.is_empty();
         if (!self.urgent.is_empty() || is_made && has_credit) && self.link_bytes < 4 * window {
@@ -243,11 +232,7 @@ impl Connection {
             return None;
         }
         let due = self.sessions.values().filter(|session| session.has_selected_due() || session.has_round_due(now));
-        let streams = due.map(|session| match self.device {
-            None => Class::Urgent,
-            Some(_) if session.behind => Class::CatchUp,
-            Some(_) => Class::Live,
-        });
+        let streams = due.map(|session| if session.behind { Class::CatchUp } else { Class::Live });
         let request =
             self.next_request().map(|at| if self.requests[at].rank() < 2 { Class::CatchUp } else { Class::Bulk });
         let trailing = self.sessions.values().any(Session::has_content_due).then_some(Class::CatchUp);
@@ -385,7 +370,7 @@ impl Connection {
         };
         let space = session.space;
         if let Want::Fetch(ty, Fetch::Compare(_)) = &self.requests[at].want
-            && turn.visit.origin()?.mirrors.get(space).is_none()
+            && turn.visit.origin()?.relays.get(space).is_none()
         {
             // A comparison is about one instant.
             let (before, is_there) = session.frame_before_answer(turn, ty)?;
@@ -394,6 +379,11 @@ impl Connection {
                 self.begin_answers((conn, channel), shared, (store, space, &ty.clone()), now)?;
             }
             return Ok(before);
+        }
+        if let Want::Fetch(ty, Fetch::Page { .. } | Fetch::Pull { .. }) = &self.requests[at].want
+            && !session.is_in_order(turn.space, ty)
+        {
+            return Ok(self.take_request(shared, at).map(|request| soon(request.id)));
         }
         if matches!(self.requests[at].want, Want::Fetch(_, Fetch::Page { .. })) {
             self.paged_at = Some(now);
@@ -409,7 +399,7 @@ impl Connection {
             shared.parts.wait((conn, request.id), (request, Some(part)));
             return Ok(None);
         }
-        request.answer(conn, origin, shared, (space, 2 * WHOLE_FRAMES * self.frame_bytes))
+        request.answer((conn, self.device), origin, shared, (space, 2 * WHOLE_FRAMES * self.frame_bytes))
     }
 }
 

@@ -15,9 +15,9 @@ use crate::{
     Config, Notice, Output, Source, Stats,
     connection::{Connection, Shared},
     origin::{Origin, Visit},
-    relay::{self, Balance, Forwarded, Mirrors, Note},
+    relay::{Forwarded, Relays},
     request::{Request, Stop, Want},
-    scheduler::{Brake, Class, Scheduler},
+    scheduler::{Class, Scheduler},
     visit::Errand,
     waiting::Waiting,
 };
@@ -41,10 +41,7 @@ const WIDENING: Duration = Duration::from_secs(3);
 #[derive(Debug)]
 pub struct Feed {
     pub(crate) shared: Shared,
-    pub(crate) mirrors: Mirrors,
-    pub(crate) balances: BTreeMap<SpaceId, Balance>,
-    /// What all spaces took at the last measurement.
-    pub(crate) live_bytes_per_s: u64,
+    pub(crate) relays: Relays,
     pub(crate) connections: BTreeMap<ConnId, Connection>,
     scheduler: Scheduler,
     /// The connections whose next frame needs the node.
@@ -52,7 +49,6 @@ pub struct Feed {
     pub(crate) errands: VecDeque<Errand>,
     /// Whether a barrier, a job or a timer is to be looked at.
     pub(crate) is_stirred: bool,
-    pub(crate) brake: Brake,
     pub(crate) waiting: Waiting,
     outputs: VecDeque<Output>,
     all_links_bytes: usize,
@@ -69,21 +65,17 @@ pub struct Feed {
 impl Feed {
     /// A feed with no connections.
     pub fn new(config: Config, map: ClusterMap) -> Self {
-        let (mirrors, balances, live_bytes_per_s, connections, scheduler, visitors, errands, brake) =
-            Default::default();
+        let (relays, connections, scheduler, visitors, errands) = Default::default();
         let (waiting, outputs, all_links_bytes, now, flushed_at, next_flush, tidied_at) = Default::default();
         let (is_stirred, is_flush_due, is_tidying_due) = Default::default();
         Self {
             shared: Shared::new(config, map),
-            mirrors,
-            balances,
-            live_bytes_per_s,
+            relays,
             connections,
             scheduler,
             visitors,
             errands,
             is_stirred,
-            brake,
             waiting,
             outputs,
             all_links_bytes,
@@ -98,7 +90,7 @@ impl Feed {
 
     /// A device has connected.
     pub fn open(&mut self, conn: ConnId, device: DeviceId, now: Now) {
-        self.connections.insert(conn, Connection::new(Some(device), now));
+        self.connections.insert(conn, Connection::new(device, now));
         self.flush_by(now + HEARTBEAT / 2);
     }
 
@@ -149,9 +141,8 @@ impl Feed {
         match notice {
             Notice::Shown(shown) => {
                 for (space, ty, entry) in shown.entries {
-                    match self.mirrors.spaces.get_mut(&space) {
-                        Some(mirror) => mirror.obsolete = true,
-                        None => self.shared.spaces.record(space, &ty, entry, now),
+                    if !self.relays.ends_for_holding(space) {
+                        self.shared.spaces.record(space, &ty, entry, now);
                     }
                 }
                 self.shared.spaces.large.extend(shown.large);
@@ -168,7 +159,7 @@ impl Feed {
             Notice::Closed(conn) => self.close(conn),
             Notice::Map(map) => self.shared.map = *map,
             Notice::Left(mut spaces) => {
-                spaces.retain(|(space, _, may_relay)| !(*may_relay && self.relays(*space)));
+                spaces.retain(|(space, _, may_relay)| !(*may_relay && self.relays.get(*space).is_some()));
                 self.reset(spaces.into_iter().map(|(space, owners, _)| (space, End::Redirect(owners))));
             }
             Notice::Reset(spaces) => self.reset(spaces.into_iter().map(|space| (space, End::Unavailable))),
@@ -242,9 +233,7 @@ impl Feed {
 
     pub(crate) fn disconnect(&mut self, conn: ConnId, reason: &'static str) {
         self.close(conn);
-        if relay::node_of(conn).is_none() {
-            self.outputs.push_back(Output::Close(conn, reason));
-        }
+        self.outputs.push_back(Output::Close(conn, reason));
     }
 
     /// Queues a connection for the scheduler, if it has work that its link has room for.
@@ -269,13 +258,10 @@ impl Feed {
     /// When [`Feed::tick`] is next needed.
     pub fn next_wake(&self) -> Option<Now> {
         let Shared { spaces, pages, runs, .. } = &self.shared;
-        let needs_tidying = spaces.memory_bytes
-            + pages.memory_bytes
-            + runs.memory_bytes
-            + self.mirrors.spaces.len()
-            + self.balances.len()
-            > 0;
-        self.next_flush.into_iter().chain(needs_tidying.then_some(self.tidied_at + TIDY)).min()
+        let needs_tidying = spaces.memory_bytes + pages.memory_bytes + runs.memory_bytes > 0;
+        let relays = self.relays.next_wake();
+        let tidying = (needs_tidying || relays.is_some()).then_some(self.tidied_at + TIDY);
+        [self.next_flush, relays, tidying].into_iter().flatten().min()
     }
 
     /// It is time for [`Feed::next_wake`], or one of its jobs has run.
@@ -356,10 +342,6 @@ impl Feed {
             if let Some(output) = self.outputs.pop_front().or_else(job) {
                 return Some(output);
             }
-            if self.brake.holds(now) {
-                self.brake.has_held = true;
-                self.flush_by(now);
-            }
             let lowest = self.lowest_class();
             let (class, conn) =
                 self.scheduler.pop(|class| class <= lowest && self.visitors.len(class) < MOST_VISITORS)?;
@@ -371,7 +353,6 @@ impl Feed {
     /// The least urgent kind of work for which there is room on all links together.
     pub(crate) fn lowest_class(&self) -> Class {
         match self.all_links_bytes / self.shared.config.all_links_bytes.div_ceil(2).max(1) {
-            _ if self.brake.holds(self.now) => Class::Urgent,
             0 => Class::Bulk,
             1 => Class::CatchUp,
             _ => Class::Live,
@@ -381,8 +362,8 @@ impl Feed {
     /// Gives a connection its turn, or passes that on to a visit. Returns the bytes that it has come to.
     pub(crate) fn serve(&mut self, class: Class, conn: ConnId, node: Option<&mut dyn Source>) -> usize {
         let (now, Some(connection)) = (self.now, self.connections.get_mut(&conn)) else { return 0 };
-        let (visit, mut bytes) = (&mut Visit(node.map(|node| Origin { node, mirrors: &mut self.mirrors })), 0);
-        let (mut for_relay, mut stop) = (Vec::new(), None);
+        let (visit, mut bytes) = (&mut Visit(node.map(|node| Origin { node, relays: &mut self.relays })), 0);
+        let mut stop = None;
         for _ in 0..if class == Class::Live { LIVE_FRAMES } else { 1 } {
             if connection.class(&self.shared.config, now) != Some(class) {
                 break;
@@ -399,15 +380,10 @@ impl Feed {
             connection.link_bytes += frame.len();
             connection.sent_bytes += frame.len() as u64;
             connection.sent_at = now;
-            match relay::node_of(conn) {
-                Some(node) => for_relay.push((node, Note::Down(frame.joined()))),
-                None => self.outputs.push_back(Output::Send(conn, frame)),
-            }
+            self.outputs.push_back(Output::Send(conn, frame));
         }
-        self.mirrors.outbox.extend(for_relay);
         self.all_links_bytes += bytes;
         self.shared.totals.sent_bytes += bytes as u64;
-        self.brake.charge(bytes, now);
         let made_bytes = bytes + connection.message_bytes;
         match stop {
             Some(Stop::Protocol(reason)) => self.disconnect(conn, reason),
@@ -431,8 +407,14 @@ impl Feed {
         self.schedule(conn);
     }
 
-    /// How many subscriptions each space has.
+    /// How many subscriptions each space has, those of relays included.
     pub fn subscriptions(&self) -> BTreeMap<SpaceId, usize> {
+        let mut counts = self.device_counts();
+        self.relays.supplied().for_each(|space| *counts.entry(space).or_default() += 1);
+        counts
+    }
+
+    pub(crate) fn device_counts(&self) -> BTreeMap<SpaceId, usize> {
         let mut counts = BTreeMap::new();
         for session in self.connections.values().flat_map(|connection| connection.sessions.values()) {
             *counts.entry(session.space).or_default() += 1;
@@ -449,7 +431,7 @@ impl Feed {
             connections: self.connections.len(),
             subscriptions: sessions().count(),
             catching_up: sessions().filter(|session| session.behind).count(),
-            relayed_spaces: self.mirrors.spaces.len(),
+            relayed_spaces: self.relays.relayed_spaces(),
             widening: self.connections.values().filter(is_widening).count(),
             memory_bytes: spaces.memory_bytes
                 + pages.memory_bytes

@@ -68,8 +68,6 @@ pub struct Config {
     pub spread_bytes_per_s: u64,
     /// What it sends for one space before it has other nodes relay the space, however few the devices.
     pub serve_bytes_per_s: u64,
-    /// While it waits for relays it holds itself to twice that, but not to less than this.
-    pub least_link_bytes_per_s: u64,
 }
 
 impl Default for Config {
@@ -88,7 +86,6 @@ impl Default for Config {
             content_patience: Duration::from_secs(20),
             spread_bytes_per_s: 1_250_000,
             serve_bytes_per_s: 250_000_000,
-            least_link_bytes_per_s: 12_500_000,
         }
     }
 }

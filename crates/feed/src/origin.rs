@@ -4,20 +4,20 @@ use std::sync::Arc;
 
 use instep_model::{DeviceId, SpaceId, TypeName};
 use instep_store::Offset;
-use instep_wire::{Cut, End, Now, Position, ToDevice};
+use instep_wire::{Cut, End, Now, ToDevice};
 
 use crate::{
     Config, Source, Standing,
     cuts::Mark,
-    relay::Mirrors,
+    relay::Relays,
     request::{Failure, Stop},
-    space::{MEMBERS, Space},
+    space::Space,
 };
 
-/// [`Source`], extended to relayed spaces. Offsets in those are into the owner's log.
+/// [`Source`], extended to relayed spaces. Offsets in those are the relay's own.
 pub(crate) struct Origin<'a> {
     pub node: &'a mut dyn Source,
-    pub mirrors: &'a mut Mirrors,
+    pub relays: &'a mut Relays,
 }
 
 /// The origin, during a visit.
@@ -32,15 +32,15 @@ impl<'a> Visit<'a> {
 
 impl Origin<'_> {
     pub fn barrier(&mut self, space: SpaceId) -> u64 {
-        self.mirrors.barrier(space).unwrap_or_else(|| self.node.barrier(space))
+        self.relays.barrier(space).unwrap_or_else(|| self.node.barrier(space))
     }
 
     pub fn standing(&mut self, space: SpaceId, barrier: Option<u64>) -> Standing {
-        self.mirrors.get(space).map_or_else(|| self.node.standing(space, barrier), |mirror| mirror.standing(barrier))
+        self.relays.get(space).map_or_else(|| self.node.standing(space, barrier), |mirror| mirror.standing(barrier))
     }
 
     pub fn is_member(&mut self, space: SpaceId, device: &DeviceId) -> Result<bool, End> {
-        let role = self.mirrors.get(space).map(|mirror| Ok(mirror.members.role(device)));
+        let role = self.relays.get(space).map(|mirror| Ok(mirror.copy.members.role(device)));
         Ok(role.unwrap_or_else(|| self.node.role(space, device))?.is_some())
     }
 
@@ -49,12 +49,12 @@ impl Origin<'_> {
     }
 
     /// The answer to a member's question about `devices`. Only an owner has the membership's heads at hand.
-    pub fn members(&mut self, space: SpaceId, asker: Option<DeviceId>, devices: &[DeviceId]) -> Result<ToDevice, End> {
-        if let Some(mirror) = self.mirrors.get(space) {
+    pub fn members(&mut self, space: SpaceId, asker: DeviceId, devices: &[DeviceId]) -> Result<ToDevice, End> {
+        if let Some(mirror) = self.relays.get(space) {
             return Err(mirror.to_owner());
         }
-        let members = Box::new(self.node.members(space, devices).ok_or(End::Unavailable)?);
-        if !self.is_member(space, &asker.ok_or(End::NotAMember)?)? {
+        let members = Box::new(self.node.members(space, Some(devices)).ok_or(End::Unavailable)?);
+        if !self.is_member(space, &asker)? {
             return Err(End::NotAMember);
         }
         let stub =
@@ -64,33 +64,23 @@ impl Origin<'_> {
 
     /// A cut that has all the changes shown so far. On a relay, that is the last that the owner has told of.
     pub fn take_cut(&self, space: &mut Space, now: Now) -> Result<Arc<Mark>, End> {
-        if self.mirrors.get(space.id).is_none() {
+        if self.relays.get(space.id).is_none() {
             space.take_cut(self.node, now)?;
         }
         space.cuts.newest().cloned().ok_or(End::Unavailable)
     }
 
-    /// A place that has all of the membership so far. A relay is sent that ahead of its cuts.
-    pub fn members_cut(&self, space: &mut Space, now: Now) -> Result<Arc<Mark>, End> {
-        let (newest, offset) = (self.take_cut(space, now)?, space.types[MEMBERS].changed);
-        let ahead = || Arc::new(Mark { offset, cut: self.cut_between(space, offset), taken_at: now });
-        Ok(if newest.offset >= offset { newest } else { ahead() })
-    }
-
     /// The cursor for any offset. The cut before it knows best how far the other owners' logs were covered.
     pub fn cut_between(&self, space: &Space, offset: Offset) -> Cut {
         let mut cut = space.cuts.at_or_before(offset).map(|mark| mark.cut.clone()).unwrap_or_default();
-        cut.advance(&match self.mirrors.get(space.id) {
+        cut.advance(&match self.relays.get(space.id) {
             None => self.node.cut(space.id, offset),
-            Some(_) => {
-                let owner = space.cuts.newest().and_then(|newest| newest.cut.0.first());
-                Cut(owner.map(|position| Position { offset, ..*position }).into_iter().collect())
-            }
+            Some(mirror) => Cut(mirror.copy.position(offset).into_iter().collect()),
         });
         cut
     }
 
     pub fn locate(&self, space: &Space, cursor: &Cut) -> Option<Offset> {
-        self.mirrors.get(space.id).map_or_else(|| self.node.locate(cursor), |mirror| mirror.locate(cursor))
+        self.relays.get(space.id).map_or_else(|| self.node.locate(cursor), |mirror| mirror.copy.locate(cursor))
     }
 }

@@ -48,7 +48,7 @@ impl Feed {
             let session = self.connections.get_mut(&conn).and_then(|it| it.sessions.get_mut(&channel));
             match (session, outcome) {
                 (Some(session), Some(places)) if !waiters.is_empty() => {
-                    let origin = Origin { node: source, mirrors: &mut self.mirrors };
+                    let origin = Origin { node: source, relays: &mut self.relays };
                     let known = self.shared.spaces.get(space).map(|known| &*known);
                     let cut = |offset| {
                         known.map_or_else(|| origin.node.cut(space, offset), |it| origin.cut_between(it, offset))

@@ -1,17 +1,16 @@
 //! A device's request, from waiting for its turn to its answer.
 
 use instep_compare::StoredType;
-use instep_model::{Since, SpaceId, TypeName};
-use instep_wire::{
-    Channel, ConnId, End, Fetch, Now, PayloadKey, PayloadMessage, PayloadPart, RequestId, ToDevice, ToNode,
-};
+use instep_model::{DeviceId, Since, SpaceId, TypeName};
+use instep_wire::{Channel, ConnId, End, Fetch, Now, PayloadKey, PayloadMessage, PayloadPart, RequestId, ToDevice};
 
 use crate::{
     Totals,
     connection::Shared,
     content::{self, PartSource},
     origin::Origin,
-    relay::{Forwarded, Mirror},
+    paging::Asker,
+    relay::{Asked, Forwarded, Mirror},
 };
 
 /// A request that waits for its turn.
@@ -39,11 +38,7 @@ impl Request {
                 let named = |since: &Since| if let Since::Heads(held) = since { held.len() } else { 0 };
                 trees.iter().map(|(_, since)| 48 + 32 * named(since)).sum()
             }
-            Want::Answered(answer) => match &**answer {
-                ToDevice::Page { batch, .. } | ToDevice::Pulled { batch, .. } => batch.len(),
-                ToDevice::Payload(PayloadMessage::Part { bytes, .. }) => bytes.len(),
-                _ => 0,
-            },
+            Want::Answered(answer) => answer_bytes(answer),
             _ => 0,
         }
     }
@@ -75,7 +70,7 @@ impl Request {
     /// What a job needs, if this is a pull that an owner answers in one.
     pub fn part(&self, origin: &Origin<'_>, space: SpaceId) -> Option<PartSource> {
         let Want::Fetch(ty, Fetch::Pull { trees, urgent: false }) = &self.want else { return None };
-        let store = origin.node.store(space).ok().filter(|_| origin.mirrors.get(space).is_none())?;
+        let store = origin.node.store(space).ok().filter(|_| origin.relays.get(space).is_none())?;
         PartSource::new(StoredType { store, space, ty }, trees)
     }
 
@@ -94,7 +89,7 @@ impl Request {
     /// The answer, or `None` if the request has been passed on: to a job, or by a relay to the owner.
     pub fn answer(
         self,
-        conn: ConnId,
+        (conn, device): (ConnId, DeviceId),
         origin: &mut Origin<'_>,
         shared: &mut Shared,
         (space, most_bytes): (SpaceId, usize),
@@ -106,7 +101,7 @@ impl Request {
         if let Want::Fetch(ty, page @ Fetch::Page { .. }) = &want {
             forwarded.page = Some((ty.clone(), page.clone()));
         }
-        match (want, origin.mirrors.get(space)) {
+        match (want, origin.relays.get(space)) {
             (Want::Answered(answer), _) => return Ok(Some(*answer)),
             (Want::Payload(key, part), None) => {
                 let found = origin.node.payload_part(&key, part).map(|bytes| PayloadMessage::Part { request, bytes });
@@ -116,7 +111,7 @@ impl Request {
                 if paging.is_crowded() {
                     return Ok(Some(later(request, totals)));
                 }
-                paging.wait((space, ty, first, last), forwarded);
+                paging.wait((space, ty, first, last), Asker::Device(forwarded));
             }
             (Want::Fetch(ty, Fetch::Pull { trees, .. }), None) => {
                 let index = StoredType { store: origin.node.store(space)?, space, ty: &ty };
@@ -124,24 +119,34 @@ impl Request {
             }
             // An owner answers those in jobs.
             (Want::Fetch(_, Fetch::Compare(_)), mirror) => {
-                return Err(mirror.map_or(End::Unavailable, Mirror::to_owner).into());
+                let why = mirror.map_or(End::Unavailable, Mirror::to_owner);
+                origin.relays.send_back(space, device);
+                return Err(why.into());
             }
             (Want::Fetch(ty, what), Some(_)) => {
-                origin.mirrors.forward(space, forwarded, |channel, request| ToNode::Fetch {
-                    channel,
-                    request,
-                    ty,
-                    what,
-                });
+                return Ok((!origin.relays.forward(space, forwarded, Asked::Fetch(ty, what))).then(|| soon(request)));
             }
             (Want::Payload(key, part), Some(_)) => {
-                origin.mirrors.forward(space, forwarded, |_, request| {
-                    ToNode::Payload(PayloadMessage::Want { request, key, part })
-                });
+                let is_asked = origin.relays.forward(space, forwarded, Asked::Payload(key, part));
+                return Ok((!is_asked).then_some(ToDevice::Payload(PayloadMessage::Missing { request })));
             }
         }
         Ok(None)
     }
+}
+
+/// The size of the content in an answer.
+pub(crate) fn answer_bytes(answer: &ToDevice) -> usize {
+    match answer {
+        ToDevice::Page { batch, .. } | ToDevice::Pulled { batch, .. } => batch.len(),
+        ToDevice::Payload(PayloadMessage::Part { bytes, .. }) => bytes.len(),
+        _ => 0,
+    }
+}
+
+/// Tells a device to ask again in a moment, when its relay has changed owners.
+pub(crate) fn soon(request: RequestId) -> ToDevice {
+    ToDevice::Later { request, after_ms: 100 }
 }
 
 /// Tells a device to ask again. The delays are spread over a second, so that a crowd does not come back at once.

@@ -3,21 +3,19 @@
 //! A turn is counted in bytes. So a device that needs many small frames gets them as fast as a crowd gets its large
 //! ones, and they reach its socket together.
 
-use std::{collections::VecDeque, time::Duration};
+use std::collections::VecDeque;
 
-use instep_wire::{ConnId, Now};
+use instep_wire::ConnId;
 
 /// What making a frame costs besides its bytes, in bytes.
 const FRAME_COST: u64 = 2048;
 /// A connection keeps its turn until it has cost this much.
 const TURN_BYTES: u64 = 64 << 10;
-/// How much unused time a brake saves up.
-const BURST: Duration = Duration::from_millis(50);
 
 /// Kinds of work, most urgent first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Class {
-    /// Short messages such as verdicts, and the feeds of relays, each of which stands for hundreds of devices.
+    /// Short messages such as verdicts.
     Urgent,
     /// The feeds of devices that are in step.
     Live,
@@ -95,28 +93,6 @@ impl Scheduler {
     }
 }
 
-/// Holds what a node sends to a rate, if one is set.
-#[derive(Debug, Default)]
-pub(crate) struct Brake {
-    pub bytes_per_s: Option<u64>,
-    /// Whether it has held a frame back since this was last read.
-    pub has_held: bool,
-    /// When all that was sent would have left at that rate.
-    free_at: Now,
-}
-
-impl Brake {
-    pub fn holds(&self, now: Now) -> bool {
-        self.bytes_per_s.is_some() && self.free_at > now + BURST
-    }
-
-    pub fn charge(&mut self, bytes: usize, now: Now) {
-        if let Some(rate) = self.bytes_per_s {
-            self.free_at = self.free_at.max(now) + Duration::from_secs_f64(bytes as f64 / rate.max(1) as f64);
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -142,19 +118,6 @@ mod tests {
             frames[conn.0 as usize] += 1;
         }
         assert_eq!((frames[0], frames[7], frames[99]), (10, 160, 10));
-    }
-
-    #[test]
-    fn a_brake_lets_its_rate_through_and_saves_up_no_more_than_a_burst() {
-        let mut brake = Brake { bytes_per_s: Some(1_000_000), ..Brake::default() };
-        let mut bytes = 0;
-        for now in (10_000..=11_000).step_by(40).map(Now::from_millis) {
-            while !brake.holds(now) {
-                brake.charge(1000, now);
-                bytes += 1000;
-            }
-        }
-        assert_eq!(bytes, 1_051_000);
     }
 
     #[test]

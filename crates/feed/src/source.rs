@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use instep_model::{DeviceId, Members, NodeIndex, Role, SpaceId, TypeName};
 use instep_store::{Offset, Store};
-use instep_wire::{Cut, End, PayloadKey, PayloadPart};
+use instep_wire::{BootId, Cut, End, PayloadKey, PayloadPart};
 
 use crate::Recorder;
 
@@ -52,8 +52,8 @@ pub trait Source {
     /// A device's role, by the visible changes, if the node may answer in `space`.
     fn role(&mut self, space: SpaceId, device: &DeviceId) -> Result<Option<Role>, End>;
 
-    /// The state of some devices in a space's membership, by the visible changes, if this node can tell.
-    fn members(&mut self, _space: SpaceId, _devices: &[DeviceId]) -> Option<Members> {
+    /// A space's membership, or the state of some devices in it, by the visible changes, if this node can tell.
+    fn members(&mut self, _space: SpaceId, _devices: Option<&[DeviceId]>) -> Option<Members> {
         None
     }
 
@@ -66,6 +66,11 @@ pub trait Source {
 
     /// The offset that `cursor` gives for this node, if its boot is in this node's chain and got that far.
     fn locate(&self, cursor: &Cut) -> Option<Offset>;
+
+    /// The boots that [`Source::locate`] knows, the present one last, each with how far its log is still this one.
+    fn boots(&self) -> Vec<(BootId, Offset)> {
+        Vec::new()
+    }
 
     /// A checked part of a large payload, if it is here.
     fn payload_part(&mut self, key: &PayloadKey, part: PayloadPart) -> Option<Bytes>;

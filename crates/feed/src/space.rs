@@ -42,13 +42,13 @@ pub(crate) struct Space {
     followed_at: Now,
     /// How many types it had when it was last followed. This node has given nobody a cursor for the later ones.
     followed_types: usize,
-    /// For each type, a cursor that most devices had passed when a relay was last invited.
-    pub laggards: Vec<Offset>,
+    /// On a relay, the first cut in the order of the owner that now answers its requests.
+    pub reordered_at: Offset,
 }
 
 impl Space {
     fn new(id: SpaceId, now: Now) -> Self {
-        let (types, places, cuts, unstated, laggards, ready_until) = Default::default();
+        let (types, places, cuts, unstated, reordered_at, ready_until) = Default::default();
         Self {
             id,
             types,
@@ -59,7 +59,7 @@ impl Space {
             ready_until,
             followed_at: now,
             followed_types: 0,
-            laggards,
+            reordered_at,
         }
     }
 
@@ -86,6 +86,21 @@ impl Space {
             self.changed_at = now;
         }
         self.cuts.push(offset, cut, now);
+    }
+
+    /// How many changes it had had at `offset`, from any start.
+    pub fn count_to(&self, offset: Offset) -> i64 {
+        self.types.iter().map(|history| history.serial(offset)).sum()
+    }
+
+    pub fn count(&self) -> i64 {
+        self.count_to(Offset::MAX)
+    }
+
+    /// By how many changes all its histories reach back.
+    pub fn reach(&self) -> u64 {
+        let begins = self.types.iter().map(History::begins).max().unwrap_or(0);
+        self.count().abs_diff(self.count_to(begins))
     }
 
     pub fn note_followed(&mut self, now: Now) {
@@ -145,6 +160,10 @@ impl Spaces {
         self.spaces.get_mut(&id)
     }
 
+    pub fn peek(&self, id: SpaceId) -> Option<&Space> {
+        self.spaces.get(&id)
+    }
+
     pub fn follow(&mut self, types: impl Fn(SpaceId) -> Vec<(TypeName, Offset)>, id: SpaceId, now: Now) -> &mut Space {
         let space = self.begin(types, id, now);
         space.note_followed(now);
@@ -191,10 +210,8 @@ impl Spaces {
     /// [`Spaces::follow`], on a relay.
     pub fn follow_copy(&mut self, id: SpaceId, now: Now) -> &mut Space {
         let space = self.spaces.entry(id).or_insert_with(|| {
-            let mut space = Space::new(id, now);
-            space.copy_of(&TypeName::members(), 0);
             self.untold.insert(id);
-            space
+            Space::new(id, now)
         });
         space.note_followed(now);
         space
@@ -242,9 +259,9 @@ fn fit(mut histories: Vec<&mut History>, budget_bytes: usize) -> usize {
     let mut memory_bytes = histories.iter().map(|history| history.memory_bytes()).sum();
     while memory_bytes > budget_bytes {
         let Some(largest) = histories.iter_mut().max_by_key(|history| history.memory_bytes()) else { break };
-        if largest.is_copy && !largest.ty.is_members() {
+        if largest.is_copy && largest.span().is_some() {
             let space = largest.space;
-            shrink_by_age(histories.iter_mut().filter(|it| it.space == space && !it.ty.is_members()).collect());
+            shrink_by_age(histories.iter_mut().filter(|it| it.space == space).collect());
         } else {
             largest.shrink();
         }
@@ -339,7 +356,7 @@ mod tests {
         spaces.tidy(spaces.memory_bytes / 2, Now::ZERO);
         for ty in &types {
             let history = spaces.history(id, ty).unwrap();
-            assert!(history.reaches(5_700, Detail::Copy) && !history.reaches(4_900, Detail::Heads), "{ty}");
+            assert!(history.reaches(5_700, Detail::Content) && !history.reaches(4_900, Detail::Heads), "{ty}");
         }
     }
 

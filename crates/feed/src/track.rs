@@ -72,8 +72,6 @@ pub(crate) struct Track {
     partial: Option<(Prefix, Offset)>,
     pub trailing: Option<Offset>,
     pub cursor: Cursor,
-    /// Where `heads` was at first.
-    pub began: Offset,
     pub selected: bool,
     /// Whether the device has been told the type's state at `heads`.
     stated: bool,
@@ -86,7 +84,7 @@ pub(crate) struct Track {
 
 impl Track {
     pub fn new(heads: Offset, selected: bool) -> Self {
-        Self { heads, began: heads, selected, ..Self::default() }
+        Self { heads, selected, ..Self::default() }
     }
 
     /// Goes on from a device's `cursor`, if `locate` finds it.
@@ -96,7 +94,7 @@ impl Track {
         self.trailing = cursor.content.as_ref().and_then(locate).filter(|_| self.selected).map(|at| at.min(heads));
         cursor.partial.take_if(|_| self.partial.is_none());
         cursor.content.take_if(|_| self.trailing.is_none());
-        (self.heads, self.began, self.cursor, self.shared) = (heads, heads, cursor, true);
+        (self.heads, self.cursor, self.shared) = (heads, cursor, true);
     }
 
     pub fn select(&mut self, selected: bool) {
@@ -130,8 +128,6 @@ impl Track {
         let history = &turn.space.types[place];
         let has_content = |from| history.reaches(from, Detail::Content) && history.fits(from, goal.offset);
         let is_content = match self.trailing {
-            _ if turn.device.is_none() && !has_content(self.heads) => return Err(End::Unavailable.into()),
-            _ if turn.device.is_none() => true,
             _ if !self.selected || self.span.is_some() || self.partial.is_some() => false,
             // A device takes content that trails only within heads whose digest it has checked.
             Some(_) => self.stated && aim == Aim::Content,
@@ -166,7 +162,7 @@ impl Track {
         let history = &turn.space.types[place];
         let (from, to) = self.trailing.map_or((self.heads, goal.offset), |trailing| (trailing, self.heads));
         let from = if history.reaches(from, Detail::Content) { from.min(to) } else { to };
-        let form = if turn.device.is_some() { Form::Content(None) } else { Form::Copy };
+        let form = Form::Content(None);
         let (space, end) = (history.space, history.content_end(from, to));
         // A run that has been begun goes on, so that a crowd shares all its pieces.
         let begun = self
@@ -178,8 +174,8 @@ impl Track {
         let mut key =
             begun.cloned().unwrap_or(Key { space, place, form, from: history.least(from), to: end, piece_bytes });
         let mut run = self.run(turn, &key)?;
-        if key.form == Form::Content(None) && turn.device.is_some_and(|device| run.writers.contains(&device)) {
-            key.form = Form::Content(turn.device);
+        if key.form == Form::Content(None) && run.writers.contains(&turn.device) {
+            key.form = Form::Content(Some(turn.device));
             run = self.run(turn, &key)?;
         }
         let piece = piece_after(&run, from);

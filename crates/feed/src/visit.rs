@@ -35,7 +35,7 @@ impl Feed {
             || self.waiting.has_more
             || !self.errands.is_empty()
             || self.shared.runs.jobs.has_line() && !self.shared.runs.jobs.is_full()
-            || !self.mirrors.outbox.is_empty()
+            || self.relays.wants_visit()
             || Class::ALL.into_iter().any(|class| class <= self.lowest_class() && self.visitors.len(class) > 0)
     }
 
@@ -55,6 +55,7 @@ impl Feed {
             self.look_in(source);
         }
         self.collect_answers();
+        self.supply_next(source);
         let lowest = self.lowest_class();
         if let Some((class, conn)) = self.visitors.pop(|class| class <= lowest) {
             let bytes = self.serve(class, conn, Some(source));
@@ -72,24 +73,25 @@ impl Feed {
     pub(crate) fn look_in(&mut self, source: &mut impl Source) {
         let now = self.now;
         self.shared.spaces.begin_large(|space| source.last_changes(space), now);
-        let origin = &mut Origin { node: source, mirrors: &mut self.mirrors };
+        let origin = &mut Origin { node: source, relays: &mut self.relays };
         let is_decided = |space, barrier| origin.standing(space, Some(barrier)) != Standing::Waiting;
         for conn in self.waiting.take_decided(is_decided) {
             self.pass_barriers(source, conn);
         }
-        self.tend_relays();
-        if self.next_flush.take_if(|time| *time <= now).is_some() {
+        let is_flush = self.next_flush.take_if(|time| *time <= now).is_some();
+        if is_flush {
             self.shared.spaces.take_cuts(source, now);
             (self.flushed_at, self.is_flush_due) = (now, true);
         }
         if let Some(elapsed) = self.time_to_tidy() {
-            self.balance(source, elapsed);
+            self.measure_loads(source.me(), elapsed);
         }
+        self.tend_relays(source, is_flush);
     }
 
     fn pass_barriers(&mut self, source: &mut impl Source, conn: ConnId) {
         let Some(connection) = self.connections.get_mut(&conn) else { return };
-        let (device, origin) = (connection.device, &mut Origin { node: source, mirrors: &mut self.mirrors });
+        let (device, origin) = (connection.device, &mut Origin { node: source, relays: &mut self.relays });
         let waiting = connection.sessions.iter_mut().filter(|(_, session)| session.awaits_barrier());
         let passed = waiting.map(|(channel, session)| {
             (*channel, session.pass_barriers(origin, &mut self.shared, (conn, device), self.now))
@@ -99,7 +101,7 @@ impl Feed {
                 Ok(messages) => {
                     // A device on a relay offers its writes to the owners, so it must know them.
                     let session = connection.sessions.get(&channel).filter(|_| !messages.is_empty());
-                    if session.is_some_and(|session| self.mirrors.get(session.space).is_some()) {
+                    if session.is_some_and(|session| self.relays.get(session.space).is_some()) {
                         connection.push(&ToDevice::Map(self.shared.map.clone()));
                     }
                     messages.iter().for_each(|message| connection.push(message));
@@ -118,12 +120,17 @@ impl Feed {
     }
 
     fn accept(&mut self, source: &mut impl Source, conn: ConnId, message: ToNode) -> Result<(), &'static str> {
+        let Some(device) = self.connections.get(&conn).map(|connection| connection.device) else { return Ok(()) };
+        let better = match &message {
+            ToNode::Subscribe { space, cursors, .. } => self.better_relay(source, (*space, device), cursors),
+            _ => None,
+        };
         let Some(connection) = self.connections.get_mut(&conn) else { return Ok(()) };
         if matches!(message, ToNode::Subscribe { .. } | ToNode::Sync { .. }) {
             connection.tell_map(&self.shared.map);
         }
-        let mut origin = Origin { node: source, mirrors: &mut self.mirrors };
-        let mut is_closed = |space| connection.device.is_some_and(|device| origin.node.is_closed_to(space, &device));
+        let mut origin = Origin { node: source, relays: &mut self.relays };
+        let mut is_closed = |space| origin.node.is_closed_to(space, &device);
         let request = match message {
             ToNode::Subscribe { channel, space, .. } if is_closed(space) => {
                 connection.push(&ToDevice::Ended { channel, why: End::Unavailable });
@@ -140,9 +147,14 @@ impl Feed {
                 if cursors.len() > 2 * TYPES_PER_SPACE {
                     return Err("too many cursors");
                 }
+                if let Some(relay) = better {
+                    connection.end_session(&mut self.shared, channel, End::Redirect(vec![relay]));
+                    return Ok(());
+                }
+                origin.relays.carry(space, &selection);
                 let (beat, barrier) = (Duration::from_millis(beat_ms.into()), origin.barrier(space));
                 let subscription = Subscription { channel, space, selection, beat, cursors, opening };
-                let session = Session::new(subscription, connection.device.is_none(), barrier, &self.shared.config);
+                let session = Session::new(subscription, barrier, &self.shared.config);
                 connection.sessions.insert(channel, session);
                 self.waiting.add(space, barrier, conn);
                 return Ok(());
@@ -161,6 +173,7 @@ impl Feed {
             }
             ToNode::Select { channel, selection } => {
                 if let Some(session) = connection.sessions.get_mut(&channel) {
+                    origin.relays.carry(session.space, &selection);
                     session.select(self.shared.spaces.get(session.space), selection);
                 }
                 return Ok(());

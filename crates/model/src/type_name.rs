@@ -93,6 +93,17 @@ impl Selection {
             Self::Only(types) => ty.is_members() || types.contains(ty),
         }
     }
+
+    /// Adds the types of `other`, and says whether any was new.
+    pub fn widen(&mut self, other: &Self) -> bool {
+        match (&mut *self, other) {
+            (Self::All, _) => return false,
+            (Self::Only(own), Self::Only(types)) if types.is_subset(own) => return false,
+            (Self::Only(own), Self::Only(types)) => own.extend(types.iter().cloned()),
+            (Self::Only(_), Self::All) => *self = Self::All,
+        }
+        true
+    }
 }
 
 impl FromIterator<TypeName> for Selection {

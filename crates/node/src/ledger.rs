@@ -214,6 +214,12 @@ impl Boots {
         self.0.last().map(|(boot, _)| *boot).unwrap_or_default()
     }
 
+    /// Each boot, with how much of its log is still the start of this one.
+    pub fn extents(&self) -> impl Iterator<Item = (BootId, Offset)> {
+        let extent = |at: usize| self.0[at + 1..].iter().map(|(_, start)| *start).min().unwrap_or(Offset::MAX);
+        self.0.iter().enumerate().map(move |(at, (boot, _))| (*boot, extent(at)))
+    }
+
     /// How much of the log that `position` stands for is still the start of this log, if its boot is in the chain.
     pub fn resolve(&self, position: &Position, log_end: Offset) -> Option<Offset> {
         let later = &self.0[self.0.iter().rposition(|(boot, _)| *boot == position.boot)? + 1..];

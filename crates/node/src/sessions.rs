@@ -13,7 +13,7 @@ use instep_feed::{Recorder, Source, Standing};
 use instep_model::{DeviceId, Members, Role, SpaceId, TypeName};
 use instep_payload::Files;
 use instep_store::{Offset, Store};
-use instep_wire::{Cut, End, Now, PayloadKey, PayloadMessage, PayloadPart};
+use instep_wire::{BootId, Cut, End, Now, PayloadKey, PayloadMessage, PayloadPart};
 
 use crate::{
     clearance::Clearance,
@@ -180,8 +180,9 @@ impl Source for Served<'_> {
         Ok(self.membership(space)?.saved.role(device))
     }
 
-    fn members(&mut self, space: SpaceId, devices: &[DeviceId]) -> Option<Members> {
-        Some(self.membership(space).ok()?.saved.excerpt(devices))
+    fn members(&mut self, space: SpaceId, devices: Option<&[DeviceId]>) -> Option<Members> {
+        let members = &self.membership(space).ok()?.saved;
+        Some(devices.map_or_else(|| members.clone(), |devices| members.excerpt(devices)))
     }
 
     fn frontier(&self, space: SpaceId) -> Offset {
@@ -194,6 +195,10 @@ impl Source for Served<'_> {
 
     fn locate(&self, cursor: &Cut) -> Option<Offset> {
         self.shared.resolve(&cursor.position(self.shared.me())?)
+    }
+
+    fn boots(&self) -> Vec<(BootId, Offset)> {
+        self.shared.ledger.boots.extents().collect()
     }
 
     fn payload_part(&mut self, key: &PayloadKey, part: PayloadPart) -> Option<Bytes> {

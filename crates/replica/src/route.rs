@@ -43,7 +43,7 @@ pub(crate) struct Route {
     detour: Vec<NodeIndex>,
     /// The node that last served the space, if that was no owner.
     relay: Option<NodeIndex>,
-    /// The owner that last served the space, or handed it to a relay.
+    /// The owner that last served the space.
     host: Option<NodeIndex>,
     /// Attempts since the last that worked. Each owner gets one before there is any pause.
     attempts: usize,
@@ -106,19 +106,13 @@ impl Route {
     pub fn served_by(&mut self, node: NodeIndex) {
         (self.homing, self.has_stood_by) = (None, false);
         self.relay = Some(node).filter(|node| !self.owners.contains(node));
-        self.note_host(node);
+        self.host = self.relay.map_or(Some(node), |_| self.host);
     }
 
-    fn note_host(&mut self, node: NodeIndex) {
-        if self.owners.contains(&node) {
-            self.host = Some(node);
-        }
-    }
-
-    /// Whether the owner of choice can be reached again, while another owner or one of its relays serves the space. If
-    /// so, the next [`Route::restart`] leads there.
+    /// Whether the owner of choice can be reached again, while another owner serves the space. If so, the next
+    /// [`Route::restart`] leads there. A device on a relay stays, since the pool sees to its own balance.
     pub fn may_go_home(&mut self, core: &mut Core) -> bool {
-        if self.host.is_none_or(|host| host == self.owners[0]) {
+        if self.relay.is_some() || self.host.is_none_or(|host| host == self.owners[0]) {
             return false;
         }
         let now = core.clock.now;
@@ -128,11 +122,7 @@ impl Route {
             *dial = core.dial(self.owners[0]);
         }
         let is_up = dial.map(|conn| core.using(conn));
-        match is_up {
-            Some(None) => self.homing = None,
-            Some(Some(true)) => self.relay = None,
-            _ => {}
-        }
+        self.homing.take_if(|_| is_up == Some(None));
         is_up == Some(Some(true))
     }
 
@@ -223,7 +213,6 @@ impl Route {
         if detour.is_empty() {
             return self.failed(core, from);
         }
-        self.note_host(from);
         let first = core.rng.random_range(0..detour.len());
         detour.rotate_left(first);
         match self.owners.iter().position(|owner| detour.last() == Some(owner)) {

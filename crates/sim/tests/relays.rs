@@ -1,6 +1,10 @@
 //! Stories about spaces that are served by more nodes than own them.
 
-use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+};
 
 use instep_model::{Role, SpaceId, TreeId};
 use instep_node::FeedConfig;
@@ -105,6 +109,14 @@ impl HotSpace {
         self.world.run_for(ms(50));
     }
 
+    /// Makes photos for which the streams to these `relays` need 12 s. No beat can pass them.
+    fn hold_up(&mut self, relays: &BTreeSet<usize>) {
+        for relay in relays {
+            self.world.set_link(self.world.nodes()[*relay], Link { bits_per_second: 2_000_000, ..Link::LAN });
+        }
+        (0..600).for_each(|_| _ = self.world.try_create(self.writer, "photo", Some(5000)).unwrap());
+    }
+
     fn send_readers_away(&mut self) {
         for reader in &self.readers {
             self.world.isolate(*reader);
@@ -189,29 +201,83 @@ fn a_space_far_below_the_limit_is_shared_with_idle_nodes_and_so_are_a_dead_owner
 }
 
 #[test]
-fn an_owner_that_has_been_down_gets_its_devices_back_from_the_others_relays_and_keeps_them() {
+fn every_relay_keeps_its_devices_while_each_owner_in_turn_dies_or_falls_silent_and_comes_back() {
     let mut hot = HotSpace::quiet(9, 36, FeedConfig { serve_bytes_per_s: 100, ..FeedConfig::default() });
-    let places_after = |hot: &mut HotSpace, seconds: usize| {
-        for _ in 0..2 * seconds {
-            hot.world.edit(hot.writer, hot.objects[0]);
-            hot.world.run_for(ms(500));
+    hot.write_for(10);
+    let (relayed, comparisons) = (hot.relayed(), hot.comparisons());
+    assert_eq!(BTreeSet::from_iter(relayed.iter().map(|(_, relay)| relay)).len(), 6, "{:?}", hot.spread());
+    hot.moves.take();
+    for (owner, is_silent) in hot.world.owners(hot.space).into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        if is_silent {
+            hot.world.set_paused(owner, true)
+        } else {
+            hot.world.crash(owner, Crash::Kill)
         }
-        hot.readers.iter().map(|reader| hot.node_of(*reader).unwrap()).collect::<Vec<_>>()
-    };
-    let (before, comparisons) = (places_after(&mut hot, 10), hot.comparisons());
-    let owner = hot.world.owners(hot.space)[0];
-    hot.world.crash(owner, Crash::Kill);
-    let meanwhile = places_after(&mut hot, 15);
-    assert_eq!(hot.spread().len(), 6, "it and its two relays have none");
-    // Each of its devices looks for it within 120 s.
-    assert_eq!(places_after(&mut hot, 125), meanwhile);
+        for (reader, _) in relayed.iter().step_by(5) {
+            assert!(hot.world.sync(*reader) < secs(2));
+        }
+        hot.write_for(5);
+        if is_silent {
+            hot.world.set_paused(owner, false)
+        } else {
+            hot.world.start(owner)
+        }
+        // Long enough for relays to go back to it, and for devices to have looked for their first choice.
+        for _ in 0..35 {
+            hot.world.edit(hot.writer, hot.objects[0]);
+            hot.world.run_for(secs(1));
+        }
+    }
+    let moved = hot.moves.take();
+    assert!(relayed.iter().all(|(reader, relay)| hot.node_of(*reader) == Some(*relay) && !moved.contains(reader)));
+    assert_eq!(hot.comparisons(), comparisons);
+    hot.world.settle();
+}
 
-    hot.world.start(owner);
-    let after = places_after(&mut hot, 125);
-    let on_its_nodes = |places: &[usize]| places.iter().map(|node| !meanwhile.contains(node)).collect::<Vec<_>>();
-    assert_eq!(on_its_nodes(&after), on_its_nodes(&before));
-    assert!(hot.relayed().iter().any(|(_, relay)| !meanwhile.contains(relay)));
-    assert_eq!((places_after(&mut hot, 125), hot.comparisons()), (after, comparisons));
+/// Two writers on different owners edit the same orders at once, over links that keep the owners' logs in different orders.
+/// A relay's owner then fails at many moments.
+#[test]
+fn a_relay_that_changes_owner_takes_no_device_backwards_and_has_none_compare() {
+    let mut hot = HotSpace::new();
+    let (owners, rival) = (hot.world.owners(hot.space), hot.world.join(hot.space, &["order"]));
+    hot.world.sync(rival);
+    let relayed: Vec<_> = hot.relayed().into_iter().map(|(reader, _)| reader).collect();
+    let comparisons = |hot: &HotSpace| relayed.iter().map(|it| hot.world.traffic(*it).comparisons).sum::<usize>();
+    let (before, relays) = (comparisons(&hot), Vec::from_iter(hot.world.nodes().iter().copied()));
+    hot.world.reach_only(hot.writer, owners[0]);
+    hot.world.reach_only(rival, owners[1]);
+    owners.iter().for_each(|owner| hot.world.set_link(*owner, Link { delay: ms(15), ..Link::LAN }));
+    for moment in 0..600 {
+        let order = hot.objects[2 * (moment % 7)];
+        [hot.writer, rival].into_iter().for_each(|writer| _ = hot.world.edit(writer, order));
+        hot.world.run_for(ms(23));
+        for relay in relays.iter().filter(|node| moment % 20 == 19 && !owners.contains(node)) {
+            hot.world.drop_connections(*relay, Some(owners[moment / 20 % 3]));
+        }
+    }
+    hot.world.heal();
+    relayed.iter().for_each(|reader| _ = hot.world.sync(*reader));
+    assert_eq!(comparisons(&hot), before);
+    hot.world.settle();
+}
+
+#[test]
+fn a_crowd_that_comes_to_the_owners_is_passed_on_before_it_is_sent_anything() {
+    let mut hot = HotSpace::quiet(6, 48, FeedConfig { serve_bytes_per_s: 3000, ..FeedConfig::default() });
+    hot.write_for(10);
+    let (comparisons, relay) = (hot.comparisons(), hot.relayed()[0].1);
+    let crowd: Vec<_> = hot.relayed().into_iter().filter(|it| it.1 == relay).map(|(reader, _)| reader).collect();
+    let starts = Rc::new(RefCell::new(0));
+    for (reader, starts) in crowd.iter().map(|reader| (*reader, starts.clone())) {
+        hot.world.intercept(reader, move |message| {
+            *starts.borrow_mut() += usize::from(matches!(message, ToDevice::Started { .. }));
+        });
+    }
+    hot.world.crash(hot.world.nodes()[relay], Crash::Kill);
+    hot.write_for(1);
+    let passed_on = hot.relayed().iter().filter(|(reader, _)| crowd.contains(reader)).count();
+    assert!(2 * passed_on >= crowd.len(), "{passed_on} of {}", crowd.len());
+    assert_eq!((starts.take(), hot.comparisons()), (crowd.len(), comparisons));
     hot.world.settle();
 }
 
@@ -251,13 +317,11 @@ fn a_relay_that_loses_its_link_at_any_moment_misses_no_change_and_no_request() {
 }
 
 #[test]
-fn a_relay_whose_stream_lags_keeps_its_devices_and_does_not_tell_them_that_they_are_in_step() {
+fn relays_whose_streams_all_lag_keep_their_devices_and_do_not_tell_them_that_they_are_in_step() {
     let mut hot = HotSpace::new();
     let (reader, relay) = hot.relayed()[0];
     hot.moves.take();
-    // Its stream needs 12 s for these, and no beat can pass them.
-    hot.world.set_link(hot.world.nodes()[relay], Link { bits_per_second: 2_000_000, ..Link::LAN });
-    (0..600).for_each(|_| _ = hot.world.try_create(hot.writer, "photo", Some(5000)).unwrap());
+    hot.hold_up(&hot.relayed().into_iter().map(|(_, relay)| relay).collect());
     hot.write_for(10);
     assert_eq!((hot.node_of(reader), hot.world.status(reader).in_step), (Some(relay), false));
     hot.write_for(6);
@@ -266,9 +330,20 @@ fn a_relay_whose_stream_lags_keeps_its_devices_and_does_not_tell_them_that_they_
     hot.world.settle();
 }
 
-/// Owners that can send 600 KB/s, to readers who want 800 KB/s from each. With its two relays, each is well able to.
+#[test]
+fn the_one_relay_whose_stream_lags_hands_its_devices_to_the_others() {
+    let mut hot = HotSpace::new();
+    let ((reader, relay), relayed) = (hot.relayed()[0], hot.relayed().len());
+    hot.hold_up(&[relay].into());
+    hot.write_for(7);
+    assert!(hot.node_of(reader) != Some(relay) && hot.world.status(reader).in_step, "{:?}", hot.spread());
+    assert!(hot.relayed().len() >= relayed, "{:?}", hot.spread());
+    hot.world.settle();
+}
+
+/// Owners that are to send 300 KB/s, and readers who want 800 KB/s from each. With six relays, that is within the limit.
 fn overloaded() -> HotSpace {
-    let feed = FeedConfig { serve_bytes_per_s: 300_000, least_link_bytes_per_s: 0, ..FeedConfig::default() };
+    let feed = FeedConfig { serve_bytes_per_s: 300_000, ..FeedConfig::default() };
     let mut hot = HotSpace::quiet(9, 24, feed);
     hot.readers
         .iter()

@@ -15,7 +15,7 @@ use std::collections::VecDeque;
 use chunks::Chunks;
 pub(crate) use chunks::{Excerpt, SLICE_BITS};
 pub(crate) use copying::{copy_in, copy_out};
-pub(crate) use entry::{Entry, Tips};
+pub(crate) use entry::{Entry, FEW_HEADS, Tips};
 use instep_model::{SpaceId, TypeName};
 use instep_store::Offset;
 use instep_wire::TypeState;
@@ -25,13 +25,16 @@ pub(crate) use rebuilding::{Older, Reach};
 /// A span of heads may start this share earlier than it has to, so that a crowd shares it.
 const SPARE_SHARE: u64 = 64;
 
+/// A relay's copy has this many of each type's entries from before its start.
+pub(crate) const SPARE_ENTRIES: u64 = 16;
+/// A relay leaves a device to the owners if it lacks the content of more than this many changes for it.
+const FEW_PULLS: u64 = 1024;
+
 /// What a reader wants of each entry.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Detail {
     Heads,
     Content,
-    /// All that a relay needs to keep the same history.
-    Copy,
 }
 
 #[derive(Debug)]
@@ -135,9 +138,36 @@ impl History {
         self.entries.excerpt(from, to)
     }
 
-    /// The cursor of a reader that has all up to `offset`, or else the earliest after which every change has an entry.
-    pub fn nearest_whole(&self, offset: Offset) -> Offset {
-        self.least(offset).max(self.content_from).min(self.changed)
+    /// The greatest offset that stands for the same entries, if the history reaches this one.
+    pub fn greatest(&self, offset: Offset) -> Offset {
+        let next = self.entries.end_before(self.entries.after(offset) + 1).map_or(Offset::MAX, |end| end - 1);
+        if offset < self.from { offset } else { next }
+    }
+
+    /// The cursor that lies so many `entries` before `offset`, or as far back as the history reaches.
+    pub fn earlier(&self, offset: Offset, entries: u64, detail: Detail) -> Offset {
+        let earlier = self.entries.end_before(self.entries.after(offset).saturating_sub_unsigned(entries));
+        earlier.unwrap_or(0).max(if detail == Detail::Heads { self.from } else { self.content_from })
+    }
+
+    /// How many entries end at or before `offset`, counted from a start that stays when older ones come or go.
+    pub fn serial(&self, offset: Offset) -> i64 {
+        self.entries.after(offset)
+    }
+
+    /// The earliest cursor that it reaches.
+    pub fn begins(&self) -> Offset {
+        self.from
+    }
+
+    /// Whether a reader would be better off with a node that can build the history again.
+    pub fn falls_short(&self, Reach { cursor, content }: Reach) -> bool {
+        cursor < self.from || content && self.count(cursor, self.content_from) > FEW_PULLS
+    }
+
+    /// On a relay, notes that the entries up to `offset` have come without their changes.
+    pub fn lack_content_through(&mut self, offset: Offset) {
+        self.content_from = self.content_from.max(offset);
     }
 
     /// Adds an entry, unless it is here.
@@ -154,14 +184,15 @@ impl History {
         self.drop_before(serials.start + (serials.end - serials.start + 7) / 8);
     }
 
-    /// Drops the entries that end at or before `offset`.
+    /// Drops the entries that end at or before `offset`, but for the last few. A cursor that another owner has made can lie
+    /// just before those, however old they are.
     pub fn drop_through(&mut self, offset: Offset) {
-        self.drop_before(self.entries.after(offset));
+        self.drop_before(self.entries.after(offset) - SPARE_ENTRIES as i64);
     }
 
-    /// Where its first and its last entry end, if it has any.
+    /// Where its entries begin and end, if it has more than the few that [`History::drop_through`] keeps.
     pub fn span(&self) -> Option<(Offset, Offset)> {
-        Some((self.entries.end_before(self.entries.serials().start + 1)?, self.changed))
+        Some((self.entries.end_before(self.entries.serials().start + 1 + SPARE_ENTRIES as i64)?, self.changed))
     }
 
     fn drop_before(&mut self, serial: chunks::Serial) {

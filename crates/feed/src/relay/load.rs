@@ -1,71 +1,60 @@
-//! What each space costs a node, and how many nodes that calls for.
+//! What a space costs a node, and how many nodes that calls for.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
-use instep_model::SpaceId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Config, connection::Connection};
+use crate::Config;
 
-/// A relay's stream costs its owner as much as ten devices or so, and is only worth it for several times as many.
-const DEVICES_WORTH_A_RELAY: u64 = 32;
+/// Following a space costs a relay as much as some dozens of devices, so it is not worth it for fewer.
+const DEVICES_WORTH_A_NODE: u64 = 32;
+/// So many devices get a node even while their space is quiet. Its first busy second would otherwise move them all.
+const DEVICES_NEEDING_A_NODE: u64 = 256;
+
+/// A node's part in a pool.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Duty {
+    Owner,
+    /// It is wanted as a relay, and is not known to have begun.
+    #[default]
+    Invited,
+    /// Its copy reaches back by so many changes. Until it `is_filled`, devices wait there.
+    Relay {
+        reach: u64,
+        is_filled: bool,
+    },
+}
 
 /// What one node does for a space.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Load {
+    pub duty: Duty,
     pub devices: u64,
     /// What it takes to keep them all in step, or what it sends them if that is more.
     pub bytes_per_s: u64,
+    /// How near the whole node is to its limit, by its processors or by how late it serves.
+    pub busy_percent: u8,
 }
 
-impl Load {
-    /// How many relays it takes to keep every node within its limit, or to even the load out if that takes more.
-    pub fn relays_needed(&self, config: &Config) -> usize {
-        let nodes_at = |bytes_per_s: u64| self.bytes_per_s.div_ceil(bytes_per_s.max(1));
-        let within_limit = nodes_at(config.serve_bytes_per_s).min(self.devices);
-        let even = nodes_at(config.spread_bytes_per_s).min(self.devices / DEVICES_WORTH_A_RELAY);
-        usize::try_from(within_limit.max(even).saturating_sub(1)).unwrap_or(usize::MAX)
-    }
-
-    pub fn plus(self, other: Self) -> Self {
-        Self {
-            devices: self.devices.saturating_add(other.devices),
-            bytes_per_s: self.bytes_per_s.saturating_add(other.bytes_per_s),
-        }
-    }
-
-    /// Two thirds more.
-    pub fn with_margin(self) -> Self {
-        self.plus(Self { devices: self.devices / 3 * 2, bytes_per_s: self.bytes_per_s / 3 * 2 })
-    }
-}
-
-/// The load of each space that has devices or is `known`, over the time that has `elapsed` since the last call.
-pub(super) fn measure<'a>(
-    connections: impl Iterator<Item = &'a mut Connection>,
-    known: impl Iterator<Item = SpaceId>,
-    elapsed: Duration,
-) -> BTreeMap<SpaceId, Load> {
-    let mut meters: BTreeMap<_, _> = known.map(|space| (space, Meter::default())).collect();
-    let devices = connections.filter(|connection| connection.device.is_some());
-    for session in devices.flat_map(|connection| connection.sessions.values_mut()) {
-        let [live, late] = [&mut session.live_bytes, &mut session.late_bytes].map(std::mem::take);
-        meters.entry(session.space).or_default().add(session.behind, live, late);
-    }
-    meters.into_iter().map(|(space, meter)| (space, meter.load(elapsed))).collect()
+/// How many nodes it takes to keep each within its limit, or to even the load out if that takes more.
+pub(crate) fn nodes_needed(devices: u64, bytes_per_s: u64, config: &Config) -> usize {
+    let nodes_at = |each: u64| bytes_per_s.div_ceil(each.max(1));
+    let within_limit = nodes_at(config.serve_bytes_per_s).min(devices);
+    let even = nodes_at(config.spread_bytes_per_s).min(devices / DEVICES_WORTH_A_NODE);
+    usize::try_from(within_limit.max(even).max(devices / DEVICES_NEEDING_A_NODE)).unwrap_or(usize::MAX)
 }
 
 /// What a space's sessions were sent since the last measurement.
 #[derive(Debug, Default)]
-struct Meter {
-    devices: u64,
+pub(crate) struct Meter {
+    pub devices: u64,
     bytes: usize,
     in_step: u64,
     in_step_bytes: usize,
 }
 
 impl Meter {
-    fn add(&mut self, behind: bool, live_bytes: usize, late_bytes: usize) {
+    pub fn add(&mut self, behind: bool, live_bytes: usize, late_bytes: usize) {
         self.devices += 1;
         self.bytes += live_bytes + late_bytes;
         if !behind {
@@ -75,9 +64,30 @@ impl Meter {
     }
 
     /// An overloaded node sends less than is wanted, so each device that is behind counts as much as one in step.
-    fn load(&self, elapsed: Duration) -> Load {
+    pub fn bytes_per_s(&self, elapsed: Duration) -> u64 {
         let wanted = self.in_step_bytes as f64 * self.devices as f64 / self.in_step.max(1) as f64;
-        Load { devices: self.devices, bytes_per_s: (wanted.max(self.bytes as f64) / elapsed.as_secs_f64()) as u64 }
+        (wanted.max(self.bytes as f64) / elapsed.as_secs_f64()) as u64
+    }
+}
+
+/// How near a node is to its limit.
+#[derive(Debug, Default)]
+pub(crate) struct Strain {
+    pub cpu_percent: u8,
+    /// How late the feed's timers have been of late.
+    lateness: Duration,
+}
+
+impl Strain {
+    /// Timers that are this late on average count as much as full processors.
+    const FULL_LATENESS: Duration = Duration::from_millis(30);
+
+    pub fn note_lateness(&mut self, lateness: Duration) {
+        self.lateness = (self.lateness * 7 + lateness.min(2 * Self::FULL_LATENESS)) / 8;
+    }
+
+    pub fn percent(&self) -> u8 {
+        self.cpu_percent.max((100.0 * self.lateness.div_duration_f64(Self::FULL_LATENESS)).min(100.0) as u8)
     }
 }
 
@@ -91,16 +101,23 @@ mod tests {
         for (in_step, bytes_per_s) in [(10, 1000), (1, 1000), (0, 300)] {
             let mut meter = Meter::default();
             (0..10).for_each(|at| if at < in_step { meter.add(false, 200, 0) } else { meter.add(true, 0, 60) });
-            assert_eq!(meter.load(Duration::from_secs(2)), Load { devices: 10, bytes_per_s });
+            assert_eq!((meter.devices, meter.bytes_per_s(Duration::from_secs(2))), (10, bytes_per_s));
         }
     }
 
     #[test]
-    fn a_few_devices_get_relays_only_past_the_limit() {
-        let needed = |devices, mb_per_s: u64| {
-            Load { devices, bytes_per_s: mb_per_s * 1_000_000 }.relays_needed(&Config::default())
-        };
-        assert_eq!([needed(5000, 1), needed(5000, 5), needed(100, 200)], [0, 3, 2]);
-        assert_eq!([needed(10, 200), needed(10, 600), needed(1, 600)], [0, 2, 0]);
+    fn a_few_devices_get_more_nodes_only_past_the_limit_and_very_many_always() {
+        let needed = |devices, mb_per_s: u64| nodes_needed(devices, mb_per_s * 1_000_000, &Config::default());
+        assert_eq!([needed(500, 1), needed(500, 5), needed(100, 200), needed(5000, 0)], [1, 4, 3, 19]);
+        assert_eq!([needed(10, 200), needed(10, 600), needed(1, 600)], [1, 3, 1]);
+    }
+
+    #[test]
+    fn one_late_timer_is_no_strain_and_many_are() {
+        let mut strain = Strain { cpu_percent: 20, ..Strain::default() };
+        strain.note_lateness(Duration::from_secs(1));
+        assert_eq!(strain.percent(), 25);
+        (0..20).for_each(|_| strain.note_lateness(Duration::from_millis(40)));
+        assert_eq!(strain.percent(), 100);
     }
 }

@@ -1,36 +1,41 @@
-//! A relay's view of a space that it does not own: what one owner has told it, in memory only.
+//! A relay's hold on a space that it does not own: which owner it follows, its barriers, and its devices' requests.
+//!
+//! It asks the next owner as soon as its own fails or falters, and changes over when that one has started. Its devices
+//! stay. They have seen the old owner's last cut, which the new one may not have yet. So the copy takes no cut of the new
+//! owner's until a barrier has passed that was asked for after the change.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
-use instep_model::{Members, NodeIndex, Selection, SpaceId, TypeName, codec::Reader};
-use instep_store::Offset;
-use instep_wire::{
-    Channel, ConnId, Cut, End, Fetch, Malformed, Now, Opening, Position, RequestId, ToDevice, ToNode, TypeState,
-};
+use instep_model::{Members, NodeIndex, Selection, SpaceId, TypeName};
+use instep_wire::{Channel, ConnId, End, Fetch, Malformed, Now, PayloadMessage, RequestId, ToDevice};
 
-use super::Note;
-use crate::{
-    Standing,
-    history::{Entry, History, copy_in},
-    space::Space,
+use super::{
+    copy::Copy,
+    load::Duty,
+    note::{Asked, Down, Note, Outbox, StreamId, Up},
 };
+use crate::{Standing, space::Space};
 
-/// A relay whose copy may be this old gives no beats, and one that has had no frame gives its devices up.
+/// An owner that makes no progress for this long, beyond twice what its barriers take, is raced by the next.
+const QUIET: Duration = Duration::from_millis(500);
+/// A relay whose copy may be this old gives no beats, and one that has heard from no stream gives its devices up.
 const STALE: Duration = Duration::from_secs(3);
-/// How long it keeps them without a beat while frames come. Its owner is then overloaded, and the others may be too: they
-/// would not catch up sooner for having thousands of devices back.
+/// How long it keeps them without a cut while entries come. The owners are then overloaded: they would not catch up sooner
+/// for having thousands of devices back.
 const PATIENCE: Duration = Duration::from_secs(20);
-/// It also gives them up if its link to the owner is not back within this time.
-const GRACE: Duration = Duration::from_secs(1);
-/// How often it asks for a barrier, to learn how old its copy is. A beat may have been long on its way.
+/// It stops when no owner has wanted it for this long.
+const LEASE: Duration = Duration::from_secs(5);
+/// How often it asks for a barrier, to learn how old its copy is.
 const PROBE: Duration = Duration::from_secs(1);
-/// How often a relay's own stream beats.
-const BEAT_MS: u32 = 500;
+/// How often it tries the owner of its choice again, so that the owners share the relays' requests.
+const HOMING: Duration = Duration::from_secs(30);
+/// It says how much it has read each time that this much has come.
+const UNTOLD_BYTES: u64 = 128 << 10;
 
-/// A request passed on to the owner, or to a job.
+/// A device's request that waits for another node, or for a job.
 #[derive(Debug)]
 pub(crate) struct Forwarded {
     pub conn: ConnId,
@@ -42,246 +47,332 @@ pub(crate) struct Forwarded {
     pub page: Option<(TypeName, Fetch)>,
 }
 
-/// How the subscription to the owner stands.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Stream {
-    Asked,
-    Flowing,
-    /// The link was lost at this time, and the owner has not been heard since.
-    Lost(Now),
+/// What a note from an owner means for the relay's devices.
+#[derive(Debug)]
+pub(crate) enum Event {
+    /// There is a new cut, or a barrier has passed.
+    Advanced,
+    Answered(Forwarded, Box<ToDevice>),
+    /// No answer will come.
+    Lost(Forwarded),
+    /// The session was reading a long history by its places in the last owner's order, and cannot go on.
+    Disordered(ConnId, Channel),
+}
+
+#[derive(Debug)]
+struct Stream {
+    owner: NodeIndex,
+    id: StreamId,
+    notes: u64,
+    read_bytes: u64,
+    told_bytes: u64,
+    progress_at: Now,
+}
+
+/// The highest barrier that is wanted, has been asked for, and has passed.
+#[derive(Debug, Default)]
+struct Barriers {
+    wanted: u64,
+    asked: u64,
+    passed: u64,
+    /// The first that was asked of the present stream.
+    first: u64,
+    /// When the last was asked for, when the last that has passed was, and how long that took.
+    asked_at: Now,
+    fresh_at: Now,
+    took: Duration,
 }
 
 #[derive(Debug)]
 pub(crate) struct Mirror {
-    pub owner: NodeIndex,
-    /// A new one for each link, so that nothing sent on an earlier one counts.
-    pub channel: Channel,
-    pub stream: Stream,
-    pub members: Members,
-    /// Where the owner's round ends.
-    pub goal: Option<Cut>,
-    /// Membership changes that wait for their type's state.
-    unstated_members: Vec<Entry>,
-    /// The highest barrier wanted, asked for, and passed. The subscription's own is 0.
-    wanted: u64,
-    asked: u64,
-    passed: Option<u64>,
+    space: SpaceId,
+    pub copy: Copy,
+    /// The space's owners in this relay's order of choice, and the version of the map that gave them.
+    pub owners: Vec<NodeIndex>,
+    pub ranked_by: Option<u64>,
+    /// The types that it wants with their content.
+    content: Selection,
+    stream: Option<Stream>,
+    /// The stream that has been asked for and has not started, and whether it is wanted even if the present one flows.
+    rival: Option<(Stream, bool)>,
+    /// How many have been asked for since one last reached a cut, and when the next may be.
+    attempts: u32,
+    retry_at: Now,
+    /// The owner that was asked last.
+    tried: Option<NodeIndex>,
+    home_at: Now,
+    /// The owners that it has followed since its last barrier passed.
+    followed: BTreeSet<NodeIndex>,
+    barriers: Barriers,
+    /// How many changes the owner is sending for a new copy.
+    backlog: Option<u64>,
+    forwarded: BTreeMap<RequestId, Forwarded>,
+    /// The sessions that have been told where to go on in a long history.
+    long_readers: BTreeSet<(ConnId, Channel)>,
+    /// The last number used for a stream or a request.
+    numbered: u64,
+    now: Now,
     heard_at: Now,
-    beat_at: Now,
-    /// When it asked for the last barrier that has passed, and for the one under way.
-    fresh_at: Now,
-    asked_at: Now,
-    is_lagging: bool,
-    pub forwarded: BTreeMap<RequestId, Forwarded>,
-    /// Set when this node has come to hold the space itself.
-    pub obsolete: bool,
+    cut_at: Now,
+    pub wanted_at: Now,
+    /// Set when it cannot go on: its first stream has broken off, or this node has come to hold the space itself.
+    pub is_over: bool,
+    pub events: Vec<Event>,
 }
 
 impl Mirror {
-    pub fn new(owner: NodeIndex, channel: Channel, members: Members, now: Now) -> Self {
+    pub fn new(space: SpaceId, members: Members, now: Now) -> Self {
         Self {
-            owner,
-            channel,
-            stream: Stream::Asked,
-            members,
-            goal: None,
-            unstated_members: Vec::new(),
-            wanted: 0,
-            asked: 0,
-            passed: None,
-            heard_at: now,
-            beat_at: now,
-            fresh_at: now,
-            asked_at: now,
-            is_lagging: false,
+            space,
+            copy: Copy::new(members),
+            owners: Vec::new(),
+            ranked_by: None,
+            content: Selection::from_iter([]),
+            stream: None,
+            rival: None,
+            attempts: 0,
+            retry_at: now,
+            tried: None,
+            home_at: now + HOMING,
+            followed: BTreeSet::new(),
+            barriers: Barriers::default(),
+            backlog: None,
             forwarded: BTreeMap::new(),
-            obsolete: false,
+            long_readers: BTreeSet::new(),
+            // Above all that an earlier mirror of the space has used.
+            numbered: now.as_nanos() as u64,
+            now,
+            heard_at: now,
+            cut_at: now,
+            wanted_at: now,
+            is_over: false,
+            events: Vec::new(),
         }
     }
 
-    pub fn is_ready(&self) -> bool {
-        self.passed.is_some()
+    fn is_filled(&self) -> bool {
+        self.barriers.passed > 0
     }
 
-    /// Gives the request for a barrier, if it is time for one.
-    pub fn keep_time(&mut self, now: Now) -> Option<ToNode> {
-        self.is_lagging = now >= self.fresh_at + STALE;
-        if self.passed >= Some(self.asked) && self.stream == Stream::Flowing && now >= self.fresh_at + PROBE {
-            self.wanted = self.wanted.max(self.asked + 1);
+    pub fn duty(&self, space: &Space) -> Duty {
+        match self.backlog {
+            Some(reach) if !self.is_filled() => Duty::Relay { reach, is_filled: false },
+            Some(_) if !self.is_late() => Duty::Relay { reach: space.reach(), is_filled: true },
+            _ => Duty::Invited,
         }
-        self.next_sync()
     }
 
-    pub fn is_stale(&self, now: Now) -> bool {
-        self.obsolete || self.silent_owner(now).is_some()
+    /// Whether it is time to give the devices up.
+    pub fn has_ended(&self, now: Now) -> bool {
+        // A roster may be on its way behind the stream, but not behind the answer to a later barrier.
+        let is_unwanted = self.barriers.fresh_at >= self.wanted_at + LEASE;
+        self.is_over || is_unwanted || now >= (self.heard_at + STALE).min(self.cut_at + PATIENCE)
     }
 
-    /// The owner, if it has been waited for long enough.
-    pub fn silent_owner(&self, now: Now) -> Option<NodeIndex> {
-        let is_lost = matches!(self.stream, Stream::Lost(at) if now >= at + GRACE);
-        (is_lost || now >= self.heard_at + STALE || now >= self.beat_at + PATIENCE).then_some(self.owner)
+    /// Whether its copy has fallen behind.
+    pub fn is_late(&self) -> bool {
+        self.is_filled() && self.standing(None) != Standing::Ready
     }
 
-    /// The link is lost. The stream will go on from the last entry, on a new `channel`.
-    pub fn interrupt(&mut self, channel: Channel, now: Now) {
-        if !matches!(self.stream, Stream::Lost(_)) {
-            self.stream = Stream::Lost(now);
-        }
-        (self.channel, self.goal) = (channel, None);
-        self.unstated_members.clear();
-    }
-
-    /// The request for the owner's stream, from where the `copy` ends, unless it is flowing.
-    pub fn subscribe(&mut self, space: SpaceId, copy: &Space) -> Option<ToNode> {
-        if self.stream == Stream::Flowing {
-            return None;
-        }
-        self.stream = Stream::Asked;
-        let latest = copy.cuts.newest().and_then(|mark| mark.cut.position(self.owner));
-        let end = |it: &History| Some((it.ty.clone(), Cut(vec![Position { offset: it.changed, ..latest? }]).into()));
-        let (channel, selection, cursors) = (self.channel, Selection::All, copy.types.iter().filter_map(end).collect());
-        Some(ToNode::Subscribe { channel, space, selection, beat_ms: BEAT_MS, cursors, opening: Opening::default() })
-    }
-
-    /// The stream has begun. Returns the request for a barrier that may have been lost with the one before.
-    pub fn started(&mut self) -> Option<ToNode> {
-        (self.stream, self.asked) = (Stream::Flowing, self.wanted);
-        (self.wanted > self.passed.unwrap_or(0)).then_some(ToNode::Sync { channel: self.channel, token: self.wanted })
-    }
-
-    /// Sends a device to the owner, for what a relay cannot do.
-    pub fn to_owner(&self) -> End {
-        End::Redirect(vec![self.owner])
+    /// Whether what comes from `owner` may have waited long behind a stream.
+    pub fn is_held_up(&self, owner: NodeIndex) -> bool {
+        self.is_late() && self.followed.contains(&owner)
     }
 
     pub fn standing(&self, barrier: Option<u64>) -> Standing {
-        let has_passed = barrier.map_or(self.is_ready() && !self.is_lagging, |barrier| self.passed >= Some(barrier));
+        let is_fresh = self.is_filled() && self.now < self.barriers.fresh_at + STALE;
+        let has_passed = barrier.map_or(is_fresh, |barrier| self.barriers.passed >= barrier);
         if has_passed { Standing::Ready } else { Standing::Waiting }
     }
 
-    /// A relay does not know the owner's earlier boots, and each change of map adds one, so it takes the offset on trust.
-    /// If that is wrong the digest differs, and the device goes to the owner to compare.
-    pub fn locate(&self, cursor: &Cut) -> Option<Offset> {
-        cursor.position(self.owner).map(|position| position.offset)
+    /// The owner that it follows.
+    pub fn owner(&self) -> Option<NodeIndex> {
+        self.stream.as_ref().map(|stream| stream.owner)
     }
 
-    /// Takes in one of the owner's feed frames. Devices see its entries once a beat has made the round's goal a cut here.
-    pub fn feed(
+    /// Sends a device to that owner, for what a relay cannot do.
+    pub fn to_owner(&self) -> End {
+        self.owner().map_or(End::Unavailable, |owner| End::Redirect(vec![owner]))
+    }
+
+    fn send(&self, up: Up, outbox: &mut Outbox) {
+        outbox.extend(self.stream.as_ref().map(|it| (it.owner, self.space, Note::Up(it.id, up))));
+    }
+
+    /// From now on, has these types come with their content too.
+    pub fn carry(&mut self, selection: &Selection, outbox: &mut Outbox) {
+        if self.content.widen(selection) {
+            self.send(Up::Carry(self.content.clone()), outbox);
+        }
+    }
+
+    /// Names a barrier that begins after now.
+    pub fn barrier(&mut self, outbox: &mut Outbox) -> u64 {
+        self.barriers.wanted = self.barriers.asked + 1;
+        self.ask_for_barrier(outbox);
+        self.barriers.wanted
+    }
+
+    /// One is under way at a time, and all who wait share the next.
+    fn ask_for_barrier(&mut self, outbox: &mut Outbox) {
+        let Barriers { wanted, asked, passed, .. } = self.barriers;
+        if wanted > asked && passed >= asked {
+            (self.barriers.asked, self.barriers.asked_at) = (wanted, self.now);
+            self.send(Up::Barrier(wanted), outbox);
+        }
+    }
+
+    /// Passes a device's request on to the owner, and says whether there is one to ask.
+    pub fn forward(&mut self, forwarded: Forwarded, asked: Asked, outbox: &mut Outbox) -> bool {
+        let may_ask = self.stream.is_some() && !self.copy.is_splicing();
+        if may_ask {
+            self.numbered += 1;
+            self.forwarded.insert(self.numbered, forwarded);
+            self.send(Up::Ask(self.numbered, asked), outbox);
+        }
+        may_ask
+    }
+
+    /// Forgets the sessions that are gone.
+    pub fn sweep(&mut self, is_open: impl Fn(ConnId, Channel) -> bool) {
+        self.long_readers.retain(|(conn, channel)| is_open(*conn, *channel));
+    }
+
+    /// Looks at the timers.
+    pub fn tend(&mut self, space: &Space, outbox: &mut Outbox, now: Now) {
+        self.now = now;
+        if self.barriers.passed >= self.barriers.asked && now >= self.barriers.fresh_at + PROBE {
+            self.barrier(outbox);
+        }
+        // It grows, so that a slow link is not taken for one silent owner after another.
+        let patience = (QUIET + 2 * self.barriers.took) * self.attempts.max(1);
+        let is_flowing = self.stream.as_ref().is_some_and(|it| !self.is_filled() || now < it.progress_at + patience);
+        let is_in_vain =
+            |(rival, is_home): &mut (Stream, bool)| is_flowing && !*is_home || now >= rival.progress_at + patience;
+        if let Some((rival, _)) = self.rival.take_if(is_in_vain) {
+            outbox.push_back((rival.owner, self.space, Note::Up(rival.id, Up::Leave)));
+        }
+        let owners = &self.owners;
+        let is_homing =
+            is_flowing && self.is_filled() && now >= self.home_at && self.owner() != owners.first().copied();
+        if self.rival.is_some() || now < self.retry_at || is_flowing && !is_homing {
+            return;
+        }
+        let last = owners.iter().position(|owner| Some(*owner) == self.tried).filter(|_| !is_homing);
+        let mut next = owners.iter().cycle().skip(last.map_or(0, |last| last + 1)).take(owners.len());
+        let Some(&owner) = next.find(|owner| Some(**owner) != self.owner()) else { return };
+        (self.numbered, self.attempts) = (self.numbered + 1, self.attempts + 1);
+        (self.tried, self.home_at) = (Some(owner), now + HOMING);
+        self.retry_at = if (self.attempts as usize) < owners.len() { now } else { now + QUIET / 4 };
+        let (id, after) = (StreamId(self.numbered), space.cuts.newest().map(|last| last.cut.clone()));
+        outbox.push_back((owner, self.space, Note::Up(id, Up::Follow(after, self.content.clone()))));
+        self.rival = Some((Stream { owner, id, notes: 0, read_bytes: 0, told_bytes: 0, progress_at: now }, is_homing));
+    }
+
+    /// Gives up the streams of the chosen owners.
+    pub fn leave(&mut self, is_chosen: impl Fn(NodeIndex) -> bool, outbox: &mut Outbox) {
+        let rival = self.rival.take_if(|(rival, _)| is_chosen(rival.owner)).map(|(rival, _)| rival);
+        let stream = self.stream.take_if(|stream| is_chosen(stream.owner));
+        if stream.is_some() {
+            self.is_over |= !self.is_filled();
+            self.events.extend(std::mem::take(&mut self.forwarded).into_values().map(Event::Lost));
+        }
+        outbox.extend(rival.into_iter().chain(stream).map(|it| (it.owner, self.space, Note::Up(it.id, Up::Leave))));
+    }
+
+    /// Takes the note with this `number` in an owner's stream.
+    pub fn hear(
         &mut self,
         space: &mut Space,
-        ty: &TypeName,
-        batch: &[u8],
-        state: Option<TypeState>,
+        (owner, id, number): (NodeIndex, StreamId, u64),
+        down: Down,
+        outbox: &mut Outbox,
+        now: Now,
     ) -> Result<(), Malformed> {
-        let input = &mut Reader::new(batch);
-        let from = input.varint()?;
-        let unstated = self.unstated_members.last().filter(|_| ty.is_members()).map_or(0, |entry| entry.end);
-        if from > space.copy_of(ty, from).changed.max(unstated) {
-            return Err(Malformed("a gap in the owner's history"));
+        self.now = now;
+        let is_named = |stream: &Stream| (stream.owner, stream.id) == (owner, id);
+        if let Some((rival, _)) = self.rival.take_if(|(rival, _)| is_named(rival)) {
+            if number == 1 && matches!(down, Down::Started { .. }) {
+                self.leave(|_| true, outbox);
+                self.stream = Some(rival);
+            } else {
+                outbox.push_back((owner, self.space, Note::Up(id, Up::Leave)));
+            }
         }
-        let mut entries = std::iter::from_fn(|| (!input.is_empty()).then(|| copy_in(input)));
-        if !ty.is_members() {
-            entries.try_for_each(|entry| entry.map(|entry| space.copy_of(ty, from).push(entry)))?;
+        let Some(stream) = self.stream.as_mut().filter(|stream| is_named(stream)) else { return Ok(()) };
+        (stream.notes, stream.read_bytes) = (stream.notes + 1, stream.read_bytes + down.bytes());
+        if stream.notes != number || matches!(down, Down::Ended) {
+            self.leave(|node| node == owner, outbox);
+            return Ok(());
         }
-        // The membership is sent on at once, so it has to be whole.
-        self.unstated_members.extend(entries.collect::<Result<Vec<_>, _>>()?);
-        let Some(state) = state else { return Ok(()) };
-        let history = space.copy_of(ty, from);
-        for entry in self.unstated_members.extract_if(.., |_| ty.is_members()) {
-            self.members.apply(entry.change.as_deref().ok_or(Malformed("a membership change is missing"))?);
-            history.push(entry);
+        // An owner that is cut off from the others still sends its last cut.
+        let is_awaited = self.barriers.passed < self.barriers.asked;
+        let is_idle =
+            matches!(&down, Down::Stretch(parts, Some(end)) if parts.is_empty() && end.token < self.barriers.asked);
+        stream.progress_at = if is_awaited && is_idle { stream.progress_at } else { now };
+        self.heard_at = now;
+        if stream.read_bytes >= stream.told_bytes + UNTOLD_BYTES {
+            stream.told_bytes = stream.read_bytes;
+            outbox.push_back((owner, self.space, Note::Up(id, Up::Read(stream.told_bytes))));
         }
-        history.note_state(state);
+        self.apply(space, owner, down, outbox)
+    }
+
+    fn apply(&mut self, space: &mut Space, owner: NodeIndex, down: Down, outbox: &mut Outbox) -> Result<(), Malformed> {
+        match down {
+            Down::Started { from, boots, backlog } => {
+                self.copy.begin(space, owner, from, boots);
+                self.backlog = Some(backlog);
+                self.followed.insert(owner);
+                let first = self.barriers.wanted.max(self.barriers.asked + 1);
+                self.barriers = Barriers { wanted: first, asked: first, first, asked_at: self.now, ..self.barriers };
+                self.send(Up::Carry(self.content.clone()), outbox);
+                self.send(Up::Barrier(first), outbox);
+            }
+            Down::Members(bytes, is_last) => self.copy.take_members(&bytes, is_last)?,
+            Down::Stretch(parts, end) => {
+                self.copy.take(space, parts)?;
+                // A new copy comes behind its backlog, however long that takes.
+                self.cut_at = if self.is_filled() { self.cut_at } else { self.now };
+                let Some(end) = end.filter(|end| end.token >= self.barriers.first) else { return Ok(()) };
+                self.pass(end.token, outbox);
+                if self.copy.reach(space, end, self.now)? {
+                    let readers = std::mem::take(&mut self.long_readers).into_iter();
+                    self.events.extend(readers.map(|(conn, channel)| Event::Disordered(conn, channel)));
+                }
+                self.events.push(Event::Advanced);
+            }
+            Down::Answer(answer) => self.take_answer(answer),
+            Down::Ended => {}
+        }
         Ok(())
     }
 
-    /// A frame has come. The first beat comes behind the backlog, however long that takes.
-    pub fn heard(&mut self, now: Now) {
-        self.heard_at = now;
-        if !self.is_ready() {
-            self.beat_at = now;
+    /// A cut has come that follows the barrier for `token`.
+    fn pass(&mut self, token: u64, outbox: &mut Outbox) {
+        let (is_filled, barriers) = (self.is_filled(), &mut self.barriers);
+        if barriers.passed < barriers.asked && token >= barriers.asked {
+            // A new relay's first barrier has waited behind the backlog, and no beat rests on it yet.
+            barriers.fresh_at = if is_filled { barriers.asked_at } else { self.now };
+            (barriers.passed, barriers.took) = (barriers.asked, (self.now - barriers.fresh_at).min(QUIET));
+            self.followed = self.owner().into_iter().collect();
         }
+        (self.cut_at, self.attempts) = (self.now, 0);
+        self.ask_for_barrier(outbox);
     }
 
-    pub fn beat(&mut self, space: &mut Space, token: u64, now: Now) {
-        let goal = self.goal.take().and_then(|cut| Some((cut.position(self.owner)?.offset, cut)));
-        if let Some((offset, cut)) = goal.filter(|goal| space.cuts.newest().is_none_or(|last| last.offset < goal.0)) {
-            space.add_cut(offset, cut, now);
-        }
-        if self.passed < Some(token) && token >= self.asked {
-            // A new relay has no devices until its backlog is in.
-            self.fresh_at = if self.is_ready() { self.asked_at } else { now };
-        }
-        (self.passed, self.heard_at, self.beat_at) = (self.passed.max(Some(token)), now, now);
-    }
-
-    /// The request for the next barrier, if one is wanted and none is under way. Waiting devices share it.
-    fn next_sync(&mut self) -> Option<ToNode> {
-        (self.wanted > self.asked && self.passed >= Some(self.asked)).then(|| {
-            (self.asked, self.asked_at) = (self.wanted, self.heard_at);
-            ToNode::Sync { channel: self.channel, token: self.asked }
-        })
-    }
-}
-
-/// The spaces that this node relays, and what it has to say to other nodes.
-#[derive(Debug, Default)]
-pub(crate) struct Mirrors {
-    pub spaces: BTreeMap<SpaceId, Mirror>,
-    pub outbox: VecDeque<(NodeIndex, Note)>,
-    /// The last number used for a channel or a request.
-    pub numbered: u64,
-    /// The owner that last gave its figures, as it does ahead of an invitation, and what it sends each second.
-    pub inviting: Option<(NodeIndex, u64)>,
-    /// How much has arrived from each owner that it has not been told of.
-    untold_bytes: BTreeMap<NodeIndex, usize>,
-}
-
-impl Mirrors {
-    pub fn get(&self, space: SpaceId) -> Option<&Mirror> {
-        self.spaces.get(&space)
-    }
-
-    /// Tells `owner` that a `message` of so many `bytes` has arrived. Each such note wakes it, so once its streams have
-    /// caught up, those for their frames wait until they come to `most_bytes`.
-    pub fn read(&mut self, owner: NodeIndex, message: &ToDevice, bytes: usize, most_bytes: usize) {
-        let bytes = bytes + self.untold_bytes.remove(&owner).unwrap_or(0);
-        let is_starting = self.spaces.values().any(|mirror| mirror.owner == owner && !mirror.is_ready());
-        if matches!(message, ToDevice::Feed { .. } | ToDevice::Goal { .. } | ToDevice::Beat { .. })
-            && bytes < most_bytes
-            && !is_starting
-        {
-            self.untold_bytes.insert(owner, bytes);
-        } else {
-            self.outbox.push_back((owner, Note::Read(bytes)));
-        }
-    }
-
-    /// Names a barrier that begins after now, if the space is relayed.
-    pub fn barrier(&mut self, space: SpaceId) -> Option<u64> {
-        let mirror = self.spaces.get_mut(&space)?;
-        mirror.wanted = mirror.asked + 1;
-        let barrier = mirror.wanted;
-        self.ask_for_barrier(space);
-        Some(barrier)
-    }
-
-    pub fn ask_for_barrier(&mut self, space: SpaceId) {
-        if let Some(mirror) = self.spaces.get_mut(&space) {
-            self.outbox.extend(mirror.next_sync().map(|sync| (mirror.owner, Note::Up(sync))));
-        }
-    }
-
-    /// Passes a device's request on to the owner, under the number that `message` is given.
-    pub fn forward(
-        &mut self,
-        space: SpaceId,
-        forwarded: Forwarded,
-        message: impl FnOnce(Channel, RequestId) -> ToNode,
-    ) {
-        let Some(mirror) = self.spaces.get_mut(&space) else { return };
-        self.numbered += 1;
-        mirror.forwarded.insert(self.numbered, forwarded);
-        self.outbox.push_back((mirror.owner, Note::Up(message(mirror.channel, self.numbered))));
+    fn take_answer(&mut self, mut answer: Box<ToDevice>) {
+        let is_long = matches!(*answer, ToDevice::Pulled { rest: Some(_), .. });
+        let (ToDevice::Page { request, .. }
+        | ToDevice::Pulled { request, .. }
+        | ToDevice::Later { request, .. }
+        | ToDevice::Payload(PayloadMessage::Part { request, .. } | PayloadMessage::Missing { request })) = &mut *answer
+        else {
+            return;
+        };
+        let Some(forwarded) = self.forwarded.remove(request) else { return };
+        *request = forwarded.request;
+        self.long_readers.extend(is_long.then_some((forwarded.conn, forwarded.channel)));
+        self.events.push(Event::Answered(forwarded, answer));
     }
 }

@@ -1,155 +1,159 @@
-//! Serving a space from more nodes than own it.
+//! Serving a busy space from more nodes than own it.
 //!
-//! An owner that is busy with one space invites idler nodes to relay it, and hands them most of its
-//! devices. A relay subscribes to that owner much as a device does, through the nodes' own link, keeps a copy of the
-//! owner's recent history in memory, and makes frames from it with the owner's cursors. It stores nothing and never
-//! votes. Barriers, pulls and payloads go on to the owner, pages are cached, and comparisons are sent to the owner.
+//! Its owners invite idler nodes into a [pool](pool) of relays, and hand them most of the devices. A relay keeps a
+//! [copy](copy) of the space's recent history in memory, from one owner's [stream](supply), and serves it as an owner
+//! would. If that owner fails, the [relay](mirror) turns to the next and keeps its devices. It stores nothing and never
+//! votes. Barriers, pulls and payloads go on to the owner, pages are cached, and a device that must compare is sent there.
+//!
+//! Those parts own their state. `spreading`, `owning` and `relaying` join them to the feed's sessions.
 
-mod balance;
+mod copy;
 mod load;
 mod mirror;
+mod note;
 mod owning;
+mod pool;
 mod relaying;
+mod splice;
+mod spreading;
+mod stints;
+mod supply;
 
-pub(crate) use balance::Balance;
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use instep_model::{NodeIndex, SpaceId};
-use instep_wire::{ConnId, Malformed, Now, ToNode};
-use load::Load;
-pub(crate) use mirror::{Forwarded, Mirror, Mirrors};
-use serde::{Deserialize, Serialize};
+use instep_wire::{Malformed, Now};
+pub(crate) use mirror::{Forwarded, Mirror};
+pub(crate) use note::{Asked, StreamId};
 
-use crate::{
-    Feed, Source,
-    connection::{Connection, UNTOLD_BYTES},
+use self::{
+    load::Strain,
+    note::{Note, Outbox},
+    pool::Pool,
+    supply::Supply,
 };
+use crate::{Feed, Source};
 
-/// What two nodes' feeds say to each other.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Note {
-    /// From an owner: relay this space, or go on with it after a lost link.
-    Invite(SpaceId),
-    /// To an owner: not now.
-    Decline(SpaceId),
-    /// To an owner, every second once the relay can serve: the relay's load for the space. From an owner, every second
-    /// and ahead of an `Invite`: how many devices each relay is to have, and what the owner sends for all its spaces.
-    Load(SpaceId, Load),
-    /// To an owner, as if from a device.
-    Up(ToNode),
-    /// A frame from an owner, as if to a device.
-    Down(Bytes),
-    /// To an owner: so many bytes of such frames have arrived.
-    Read(usize),
+/// All that a node does for pools, as an owner and as a relay.
+#[derive(Debug, Default)]
+pub(crate) struct Relays {
+    pools: BTreeMap<SpaceId, Pool>,
+    supplies: BTreeMap<(SpaceId, NodeIndex), Supply>,
+    mirrors: BTreeMap<SpaceId, Mirror>,
+    outbox: Outbox,
+    /// The supply that had the last turn.
+    last_supplied: Option<(SpaceId, NodeIndex)>,
+    /// When the loads are next reported.
+    report_at: Now,
+    strain: Strain,
+    /// What all spaces took at the last measurement.
+    bytes_per_s: u64,
 }
 
-/// The connection that stands for a relay. Drivers count theirs from the other end.
-fn conn_of(node: NodeIndex) -> ConnId {
-    ConnId(u64::MAX - u64::from(node))
-}
+impl Relays {
+    /// The hold on a space that this node relays.
+    pub fn get(&self, space: SpaceId) -> Option<&Mirror> {
+        self.mirrors.get(&space)
+    }
 
-/// The relay that a connection stands for, if it does.
-pub(crate) fn node_of(conn: ConnId) -> Option<NodeIndex> {
-    NodeIndex::try_from(u64::MAX - conn.0).ok()
+    pub fn relayed_spaces(&self) -> usize {
+        self.mirrors.len()
+    }
+
+    /// The space of each stream to a relay.
+    pub fn supplied(&self) -> impl Iterator<Item = SpaceId> {
+        self.supplies.keys().map(|(space, _)| *space)
+    }
+
+    pub fn next_wake(&self) -> Option<Now> {
+        (self.pools.len() + self.supplies.len() + self.mirrors.len() > 0).then_some(self.report_at)
+    }
+
+    pub fn wants_visit(&self) -> bool {
+        !self.outbox.is_empty() || self.supplies.values().any(Supply::has_work)
+    }
+
+    /// This node has been shown a change of `space`. Says whether it relays that, which it then stops doing.
+    pub fn ends_for_holding(&mut self, space: SpaceId) -> bool {
+        self.mirrors.get_mut(&space).map(|mirror| mirror.is_over = true).is_some()
+    }
+
+    /// Names a barrier that begins after now, if the space is relayed.
+    pub fn barrier(&mut self, space: SpaceId) -> Option<u64> {
+        Some(self.mirrors.get_mut(&space)?.barrier(&mut self.outbox))
+    }
+
+    /// [`Mirror::forward`].
+    pub fn forward(&mut self, space: SpaceId, forwarded: Forwarded, asked: Asked) -> bool {
+        self.mirrors.get_mut(&space).is_some_and(|mirror| mirror.forward(forwarded, asked, &mut self.outbox))
+    }
+
+    /// [`Mirror::carry`], if the space is relayed.
+    pub fn carry(&mut self, space: SpaceId, selection: &instep_model::Selection) {
+        self.mirrors.entry(space).and_modify(|mirror| mirror.carry(selection, &mut self.outbox));
+    }
+
+    /// Tells the owner that a relay follows to keep a device, which is about to be sent there.
+    pub fn send_back(&mut self, space: SpaceId, device: instep_model::DeviceId) {
+        let owner = self.mirrors.get(&space).and_then(Mirror::owner);
+        self.outbox.extend(owner.map(|owner| (owner, space, Note::Keep(device))));
+    }
 }
 
 impl Feed {
     /// The next message for another node's feed. Call it before a visit ends. Without a link to that node, drop the message.
     pub fn poll_relay(&mut self) -> Option<(NodeIndex, Bytes)> {
-        self.mirrors.outbox.pop_front().map(|(node, note)| (node, instep_wire::encode(&note)))
+        self.relays.outbox.pop_front().map(|(node, space, note)| (node, instep_wire::encode(&(space, note))))
+    }
+
+    /// Says how much of the processors' time has been in use of late. Busy nodes get fewer of a pool's devices.
+    pub fn set_cpu_percent(&mut self, percent: u8) {
+        self.relays.strain.cpu_percent = percent;
     }
 
     /// Takes a message from another node's [`Feed::poll_relay`].
     pub(crate) fn hear_node(&mut self, source: &mut impl Source, node: NodeIndex, message: &[u8]) {
-        let now = self.now;
         if let Err(error) = self.take_note(source, node, message) {
             tracing::warn!(node, %error, "giving up relaying with a node");
-            self.close(conn_of(node));
-            self.balances.values_mut().for_each(|balance| balance.rest(node, now));
-            self.drop_mirrors(|mirror| mirror.owner == node);
+            self.relays.mirrors.values_mut().for_each(|mirror| mirror.is_over |= mirror.owner() == Some(node));
+            self.node_lost(node);
         }
     }
 
-    /// The link to another node has dropped, and with it any messages on their way. Relaying goes on if it is soon
-    /// back, as it is after each stage of a change of map.
-    pub(crate) fn node_lost(&mut self, node: NodeIndex) {
-        let now = self.now;
-        self.close(conn_of(node));
-        self.balances.values_mut().for_each(|balance| balance.interrupt(node, now));
-        self.interrupt_mirrors(node);
-        self.mirrors.outbox.retain(|(to, _)| *to != node);
-    }
-
-    /// Whether this node relays `space`.
-    pub(crate) fn relays(&self, space: SpaceId) -> bool {
-        self.mirrors.get(space).is_some()
-    }
-
     fn take_note(&mut self, source: &mut impl Source, node: NodeIndex, message: &[u8]) -> Result<(), Malformed> {
-        let (conn, now) = (conn_of(node), self.now);
-        self.heard(conn, now);
-        match instep_wire::decode(message)? {
-            Note::Invite(space) => self.invited(source, node, space),
-            Note::Decline(space) => {
-                self.balances.entry(space).and_modify(|balance| balance.rest(node, now));
-            }
-            Note::Load(space, load) => match self.relay_channel(node, space) {
-                Some(channel) => self.relay_reported(node, channel, space, load),
-                None => self.owner_reported(node, space, load),
-            },
-            Note::Up(message) => {
-                self.connections.entry(conn).or_insert_with(|| Connection::new(None, now));
-                if self.admits(source, node, &message) {
-                    self.handle(source, conn, message);
-                }
-            }
-            Note::Read(bytes) => {
-                self.balances.values_mut().for_each(|balance| balance.reading(node, now));
-                self.sent(conn, bytes);
-            }
-            Note::Down(frame) if frame.is_empty() => {}
-            Note::Down(frame) => {
-                let message = instep_wire::decode(&frame)?;
-                self.mirrors.read(node, &message, frame.len(), self.shared.config.link_bytes.min(UNTOLD_BYTES));
-                self.relayed(source, node, message)?;
-            }
+        let ((space, note), now) = (instep_wire::decode(message)?, self.now);
+        match note {
+            Note::Report(load, selected) => self.take_report(source, (space, node), load, &selected),
+            Note::Roster(roster, selected) => self.take_roster(source, (space, node), &roster, &selected),
+            Note::Decline => _ = self.relays.pools.entry(space).and_modify(|pool| pool.rest(node, now)),
+            Note::Keep(device) => _ = self.relays.pools.entry(space).and_modify(|pool| pool.keep(device, now)),
+            Note::Up(stream, up) => self.take_up(source, (space, node), stream, up),
+            Note::Down(stream, number, down) => return self.take_down(space, (node, stream, number), down),
         }
         Ok(())
     }
 
-    /// Does what cannot wait for the next measurement: handing devices on, and mending or giving up lost streams.
-    pub(crate) fn tend_relays(&mut self) {
-        let now = self.now;
-        for mirror in self.mirrors.spaces.values_mut() {
-            self.mirrors.outbox.extend(mirror.keep_time(now).map(|sync| (mirror.owner, Note::Up(sync))));
-        }
-        self.drop_mirrors(|mirror| mirror.is_stale(now));
-        for space in self.balances.keys().copied().collect::<Vec<_>>() {
-            self.tend_balance(space);
-        }
+    /// The link to another node has dropped, and with it any messages on their way.
+    pub(crate) fn node_lost(&mut self, node: NodeIndex) {
+        let Relays { pools, supplies, mirrors, outbox, .. } = &mut self.relays;
+        pools.values_mut().for_each(|pool| pool.doubt(node, self.now));
+        supplies.retain(|(_, relay), _| *relay != node);
+        mirrors.values_mut().for_each(|mirror| mirror.leave(|owner| owner == node, outbox));
     }
 
-    /// Measures each space's load over the `elapsed` time, reports it for those relayed, and spreads the others.
-    pub(crate) fn balance(&mut self, source: &mut impl Source, elapsed: Now) {
-        let known = self.balances.keys().chain(self.mirrors.spaces.keys()).copied();
-        let loads = load::measure(self.connections.values_mut(), known, elapsed);
-        self.live_bytes_per_s = loads.values().map(|load| load.bytes_per_s).sum();
-        self.shared.braking = std::mem::take(&mut self.brake.has_held);
-        self.brake.bytes_per_s = None;
-        for (space, load) in loads {
-            if let Some(mirror) = self.mirrors.get(space) {
-                let report = mirror.is_ready().then_some((mirror.owner, Note::Load(space, load)));
-                self.mirrors.outbox.extend(report);
-                self.shared.spaces.follow_copy(space, self.now);
-            } else {
-                self.spread(source, space, load);
-            }
-        }
-        self.balances.retain(|_, balance| !balance.is_idle());
+    /// Looks at the timers and barriers of all three parts, after the cuts of a flush if it `is_flush`.
+    pub(crate) fn tend_relays(&mut self, source: &mut impl Source, is_flush: bool) {
+        self.tend_mirrors(source.me());
+        self.tend_supplies(source, is_flush);
+        self.tend_pools(source.me());
     }
 
     /// Ends all relaying of a space, in either role. The caller ends its sessions.
     pub(crate) fn forget_relaying(&mut self, space: SpaceId) {
-        self.balances.remove(&space);
+        self.relays.pools.remove(&space);
+        let supplied: Vec<_> = self.relays.supplies.keys().filter(|(of, _)| *of == space).copied().collect();
+        supplied.into_iter().for_each(|key| self.end_supply(key));
         self.forget_mirror(space);
     }
 }

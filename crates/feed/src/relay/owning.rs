@@ -1,162 +1,147 @@
-//! An owner's part: inviting relays, starting their streams, and handing them devices.
+//! An owner's part in the feed: starting its relays' streams, giving them their turns, and answering their requests.
 
-use std::time::Duration;
+use std::ops::Bound;
 
-use instep_model::{DeviceId, NodeIndex, SpaceId, TypeName};
-use instep_wire::{Channel, ConnId, Cursor, End, Now, ToDevice, ToNode};
+use instep_compare::StoredType;
+use instep_model::{NodeIndex, SpaceId};
+use instep_store::Offset;
+use instep_wire::{End, Fetch, PayloadMessage, RequestId, ToDevice};
 
 use super::{
-    Note,
-    balance::{self, Move},
-    conn_of,
-    load::Load,
+    Asked, StreamId,
+    note::{Down, Note, Up},
+    supply::Supply,
 };
-use crate::{Feed, Source, connection::Connection, history::Detail, session::Session};
+use crate::{Feed, Source, content, paging::Asker, request::later};
 
-/// A device that has asked for a comparison this recently is in the middle of one, which a relay would break off.
-const COMPARING: Duration = Duration::from_secs(5);
+/// A new copy starts this far in the log before where most devices are, so that it can take them a little later too.
+const BACKLOG_BYTES: Offset = 12 << 20;
 
-/// One device's session, and where to find it.
-pub(super) struct DeviceSession<'a> {
-    pub conn: ConnId,
-    pub channel: Channel,
-    pub session: &'a Session,
-    device: DeviceId,
-    connection: &'a Connection,
-}
-
-impl DeviceSession<'_> {
-    /// Whether a move would interrupt nothing but the feed.
-    pub fn is_at_rest(&self, now: Now) -> bool {
-        self.connection.open_requests() == 0 && !self.is_comparing(now)
-    }
-
-    fn is_comparing(&self, now: Now) -> bool {
-        self.connection.compared_at.is_some_and(|at| now < at + COMPARING)
-    }
-}
+/// A space, and a node that relays it.
+type Key = (SpaceId, NodeIndex);
 
 impl Feed {
-    /// The devices' sessions with `space`, those of the oldest connections first.
-    pub(super) fn device_sessions(&self, space: SpaceId) -> impl Iterator<Item = DeviceSession<'_>> {
-        self.connections.iter().flat_map(move |(&conn, connection)| {
-            let sessions = connection.sessions.iter().filter(move |(_, session)| session.space == space);
-            sessions.filter_map(move |(&channel, session)| {
-                Some(DeviceSession { conn, channel, session, device: connection.device?, connection })
-            })
-        })
+    /// Takes a relay's note.
+    pub(super) fn take_up(&mut self, source: &mut impl Source, key @ (space, node): Key, stream: StreamId, up: Up) {
+        let supply = self.relays.supplies.get_mut(&key).filter(|supply| supply.stream == stream);
+        match (up, supply) {
+            (Up::Follow(after, content), _) if !self.relays.mirrors.contains_key(&space) => {
+                self.relays
+                    .supplies
+                    .insert(key, Supply::new(stream, (after, content), source.barrier(space), self.now));
+            }
+            (Up::Leave, supply) => _ = supply.is_some().then(|| self.relays.supplies.remove(&key)),
+            (Up::Follow(..), _) | (_, None) => {
+                self.relays.outbox.push_back((node, space, Note::Down(stream, 0, Down::Ended)))
+            }
+            (Up::Carry(content), Some(supply)) => supply.content = content,
+            (Up::Barrier(token), Some(supply)) => supply.await_barrier(source.barrier(space), token),
+            (Up::Read(bytes), Some(supply)) => supply.read_bytes = bytes,
+            (Up::Ask(request, asked), Some(_)) => self.ask_for_relay(key, stream, request, asked),
+        }
+        self.relays.supplies.entry(key).and_modify(|supply| supply.heard_at = self.now);
     }
 
-    /// The channel on which `node` relays `space`.
-    pub(super) fn relay_channel(&self, node: NodeIndex, space: SpaceId) -> Option<Channel> {
-        let sessions = &self.connections.get(&conn_of(node))?.sessions;
-        sessions.iter().find(|(_, session)| session.space == space).map(|(channel, _)| *channel)
-    }
-
-    pub(super) fn relay_reported(&mut self, node: NodeIndex, channel: Channel, space: SpaceId, load: Load) {
-        let session = self.connections.get(&conn_of(node)).and_then(|relay| relay.sessions.get(&channel));
-        if let Some(session) = session.filter(|session| session.is_started()) {
-            self.balances.entry(space).or_default().reported(node, load, || session.beginnings(), self.now);
+    /// Queues a relay's request, if its stream is still open.
+    pub(crate) fn ask_for_relay(&mut self, key: Key, stream: StreamId, request: RequestId, asked: Asked) {
+        let refusal = refusal(request, &asked);
+        let supply = self.relays.supplies.get_mut(&key).filter(|supply| supply.stream == stream);
+        if supply.is_some_and(|supply| !supply.ask(request, asked)) {
+            self.send_down(key, Down::Answer(refusal.into()));
         }
     }
 
-    /// Whether a relay's message is to be handled as a device's would be. A subscription may be a repeat, or ask to go on
-    /// with a stream that cannot.
-    pub(super) fn admits(&mut self, source: &impl Source, node: NodeIndex, message: &ToNode) -> bool {
-        let &ToNode::Subscribe { channel, space, ref cursors, .. } = message else { return true };
-        match self.relay_channel(node, space) {
-            Some(open) if open == channel => return false,
-            Some(open) => self.end_session(conn_of(node), open, End::Unavailable),
-            None => {}
-        }
-        let (is_whole, now) = (self.has_all_after(source, space, cursors), self.now);
-        let balance = self.balances.entry(space).or_default();
-        if cursors.is_empty() {
-            balance.begin(node, now);
-        } else if !is_whole || !balance.resume(node, now) {
-            self.send(conn_of(node), &ToDevice::Ended { channel, why: End::Unavailable });
-            return false;
-        }
-        true
+    fn send_down(&mut self, key: Key, down: Down) {
+        let note = self.relays.supplies.get_mut(&key).map(|supply| supply.note(down, self.now));
+        self.relays.outbox.extend(note.map(|note| (key.1, key.0, note)));
     }
 
-    /// Whether all that follows `cursors` is in memory.
-    fn has_all_after(&mut self, source: &impl Source, space: SpaceId, cursors: &[(TypeName, Cursor)]) -> bool {
-        let Some(space) = self.shared.spaces.get(space) else { return false };
-        cursors.iter().all(|(ty, cursor)| {
-            let found = space.place(ty).zip(source.locate(&cursor.heads));
-            found.is_some_and(|(place, offset)| space.types[place].reaches(offset, Detail::Copy))
-        })
+    /// The relay turns to another owner.
+    pub(crate) fn end_supply(&mut self, key: Key) {
+        self.send_down(key, Down::Ended);
+        self.relays.supplies.remove(&key);
     }
 
-    /// Invites relays or lets them go, given the `load` that an owned space puts on this node.
-    pub(super) fn spread(&mut self, source: &impl Source, space: SpaceId, load: Load) {
-        let config = &self.shared.config;
-        if load.relays_needed(config) == 0 && !self.balances.contains_key(&space) {
-            return;
-        }
-        let candidates = balance::candidates(&self.shared.map.ranking(&space), source.me());
-        let balance = self.balances.entry(space).or_default();
-        let moves = balance.plan(load, config, &candidates, self.now);
-        // On a full link a relay's stream gets no more than each of thousands of devices, and so could never take them.
-        if load.bytes_per_s > config.serve_bytes_per_s && balance.helpers().next().is_some() {
-            self.brake.bytes_per_s =
-                Some(config.serve_bytes_per_s.saturating_mul(2).max(config.least_link_bytes_per_s));
-        }
-        let figures = Load { devices: balance.share(load.devices), bytes_per_s: self.live_bytes_per_s };
-        let helpers: Vec<_> = balance.helpers().collect();
-        if moves.iter().any(|step| matches!(step, Move::Invite(_))) {
-            self.note_laggards(space);
-        }
-        self.mirrors.outbox.extend(helpers.into_iter().map(|node| (node, Note::Load(space, figures))));
-        for step in moves {
-            match step {
-                Move::Invite(node) => self.mirrors.outbox.push_back((node, Note::Invite(space))),
-                Move::Release(node) => {
-                    if let Some(channel) = self.relay_channel(node, space) {
-                        self.end_session(conn_of(node), channel, End::Unavailable);
-                    }
-                }
+    pub(super) fn tend_supplies(&mut self, source: &mut impl Source, is_flush: bool) {
+        for key in self.relays.supplies.keys().copied().collect::<Vec<_>>() {
+            if self.tend_supply(source, key, is_flush).is_err() {
+                self.end_supply(key);
             }
         }
     }
 
-    /// Notes how far back a new relay's copy must start if it is to take seven devices in eight.
-    fn note_laggards(&mut self, space: SpaceId) {
-        let types = self.shared.spaces.get(space).map_or(0, |histories| histories.types.len());
-        let laggard = |place| {
-            let mut cursors: Vec<_> = self.device_sessions(space).filter_map(|it| it.session.cursor(place)).collect();
-            cursors.sort_unstable();
-            cursors.get(cursors.len() / 8).copied().unwrap_or(u64::MAX)
-        };
-        let laggards = (0..types).map(laggard).collect();
-        if let Some(histories) = self.shared.spaces.get(space) {
-            histories.laggards = laggards;
+    fn tend_supply(&mut self, source: &mut impl Source, key @ (id, _): Key, is_flush: bool) -> Result<(), End> {
+        let supply = self.relays.supplies.get_mut(&key).ok_or(End::Unavailable)?;
+        if !supply.look(source, id, is_flush, self.now)? {
+            return Ok(());
+        }
+        self.shared.spaces.follow(|id| source.last_changes(id), id, self.now);
+        let begins = self.backlog_begins(id).min(source.frontier(id)).saturating_sub(BACKLOG_BYTES);
+        let (supply, space) =
+            self.relays.supplies.get_mut(&key).zip(self.shared.spaces.get(id)).ok_or(End::Unavailable)?;
+        supply.start(source, space, begins)
+    }
+
+    /// Where a new copy must begin if it is to take seven of this node's devices in eight. An owner with room to spare
+    /// goes back as far as it has cuts, for the devices that are away.
+    fn backlog_begins(&self, id: SpaceId) -> Offset {
+        let Some(space) = self.shared.spaces.peek(id) else { return Offset::MAX };
+        let mut places: Vec<_> = self.device_sessions(id).filter_map(|it| it.session.reached(space)).collect();
+        places.sort_unstable();
+        let oldest_cut = space.cuts.oldest().filter(|_| !self.is_swamped(id)).map(|mark| mark.offset);
+        places.get(places.len() / 8).copied().into_iter().chain(oldest_cut).min().unwrap_or(Offset::MAX)
+    }
+
+    /// Gives the next stream that has work its turn.
+    pub(crate) fn supply_next(&mut self, source: &mut impl Source) {
+        let (supplies, last) = (&self.relays.supplies, self.relays.last_supplied);
+        let later = supplies.range((last.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
+        let Some((&key, _)) = later.chain(supplies).find(|(_, supply)| supply.has_work()) else { return };
+        self.relays.last_supplied = Some(key);
+        match self.next_down(source, key) {
+            Ok(down) => down.into_iter().for_each(|down| self.send_down(key, down)),
+            Err(_) => self.end_supply(key),
         }
     }
 
-    /// Calls back the relays whose links were lost, and hands on the devices beyond this node's share. That is done
-    /// several times a second, so a crowd is passed on as it arrives.
-    pub(super) fn tend_balance(&mut self, space: SpaceId) {
-        let now = self.now;
-        let Some(mut balance) = self.balances.remove(&space) else { return };
-        let mut handed = Vec::new();
-        if balance.is_due(now) {
-            self.mirrors.outbox.extend(balance.interrupted().map(|node| (node, Note::Invite(space))));
-            let devices = self.device_sessions(space).count() as u64;
-            let share = balance.share(devices);
-            let spare = devices.saturating_sub(balance.kept(share)) as usize;
-            // Under the brake a device's requests may never all be answered. It repeats them at the relay.
-            let may_move = |it: &DeviceSession<'_>| it.is_at_rest(now) || self.shared.braking && !it.is_comparing(now);
-            let movable = self.device_sessions(space).filter(may_move).filter_map(|it| {
-                let node = balance.hand(it.device, share, |beginnings| it.session.is_past(beginnings), now)?;
-                Some((it.conn, it.channel, node))
-            });
-            handed.extend(movable.take(spare));
-        }
-        self.balances.insert(space, balance);
-        for (conn, channel, node) in handed {
-            self.end_session(conn, channel, End::Redirect(vec![node]));
-        }
+    fn next_down(&mut self, source: &mut impl Source, key @ (id, _): Key) -> Result<Option<Down>, End> {
+        let (supply, space) =
+            self.relays.supplies.get_mut(&key).zip(self.shared.spaces.get(id)).ok_or(End::Unavailable)?;
+        let Some((request, asked)) = supply.next_request(space) else {
+            return supply.next_entries(source, space, self.now);
+        };
+        let (stream, shared) = (supply.stream, &mut self.shared);
+        let answer = match asked {
+            Asked::Payload(payload, part) if payload.space == id => {
+                let found = source.payload_part(&payload, part).map(|bytes| PayloadMessage::Part { request, bytes });
+                ToDevice::Payload(found.unwrap_or(PayloadMessage::Missing { request }))
+            }
+            Asked::Fetch(ty, Fetch::Pull { trees, .. }) => {
+                let index = StoredType { store: source.store(id)?, space: id, ty: &ty };
+                let pulled = content::pull(index, request, &trees, shared.config.page_bytes, &mut shared.totals);
+                pulled.map_err(|_| End::Unavailable)?
+            }
+            Asked::Fetch(ty, page @ Fetch::Page { first, last }) => {
+                shared.pages.tidy(shared.config.page_cache_bytes, self.now);
+                match shared.pages.cached(id, &ty, &page, request, &mut shared.totals) {
+                    Some(page) => page,
+                    None if shared.paging.is_crowded() => later(request, &mut shared.totals),
+                    None => {
+                        shared.paging.wait((id, ty, first, last), Asker::Relay(key.1, stream, request));
+                        return Ok(None);
+                    }
+                }
+            }
+            Asked::Payload(..) | Asked::Fetch(_, Fetch::Compare(_)) => return Err(End::Unavailable),
+        };
+        Ok(Some(Down::Answer(answer.into())))
+    }
+}
+
+/// What has a device ask again.
+fn refusal(request: RequestId, asked: &Asked) -> ToDevice {
+    match asked {
+        Asked::Fetch(..) => ToDevice::Later { request, after_ms: 1000 },
+        Asked::Payload(..) => ToDevice::Payload(PayloadMessage::Missing { request }),
     }
 }

@@ -1,133 +1,118 @@
-//! A relay's part: taking up a space, following its owner's stream, and giving devices back.
+//! A relay's part in the feed: taking up a space, passing on what its owner sends, and giving devices back.
 
-use instep_model::{Members, NodeIndex, SpaceId};
-use instep_wire::{End, Malformed, Now, PayloadMessage, ToDevice, ToNode};
+use instep_model::{Members, NodeIndex, OWNERS, Selection, SpaceId};
+use instep_wire::{End, Malformed, Now, PayloadMessage, ToDevice};
 
 use super::{
-    Forwarded, Note,
-    load::Load,
-    mirror::{Mirror, Stream},
+    Forwarded, Mirror, StreamId,
+    load::{Duty, Load},
+    mirror::Event,
+    note::{Down, Note, Up},
+    pool::Pool,
 };
-use crate::{Feed, Source, Standing, request::Want};
-
-/// When a device may repeat a request that was lost with the link to the owner.
-const REPEAT_MS: u32 = 100;
+use crate::{
+    Feed, Source, Standing,
+    request::{Want, soon},
+};
 
 impl Feed {
-    pub(super) fn invited(&mut self, source: &mut impl Source, owner: NodeIndex, space: SpaceId) {
-        let owner_sends = self.mirrors.inviting.take().filter(|(node, _)| *node == owner).map(|(_, sends)| sends);
-        if self.mirrors.get(space).is_none_or(|mirror| mirror.owner != owner) {
-            let is_stranger = matches!(source.standing(space, None), Standing::Ended(End::Redirect(_)));
-            let busy_from = owner_sends.unwrap_or(u64::MAX).min(self.shared.config.serve_bytes_per_s) / 2;
-            if !is_stranger || self.relays(space) || self.live_bytes_per_s > busy_from {
-                return self.mirrors.outbox.push_back((owner, Note::Decline(space)));
-            }
-            self.reset([(space, End::Unavailable)]);
-            self.mirrors.numbered += 1;
-            let members = Members::new(space, self.shared.map.admin);
-            self.mirrors.spaces.insert(space, Mirror::new(owner, self.mirrors.numbered as u32, members, self.now));
-        }
-        let copy = self.shared.spaces.follow_copy(space, self.now);
-        let subscription = self.mirrors.spaces.get_mut(&space).and_then(|mirror| mirror.subscribe(space, copy));
-        self.mirrors.outbox.extend(subscription.map(|subscribe| (owner, Note::Up(subscribe))));
-    }
-
-    /// Takes an owner's figures. A relay that is well over its share sends some devices back, to be handed to others.
-    pub(super) fn owner_reported(&mut self, owner: NodeIndex, space: SpaceId, load: Load) {
-        self.mirrors.inviting = Some((owner, load.bytes_per_s));
-        let Some(why) = self.mirrors.get(space).filter(|mirror| mirror.owner == owner).map(Mirror::to_owner) else {
-            return;
-        };
-        let share = usize::try_from(load.devices).unwrap_or(usize::MAX);
-        let excess = self.device_sessions(space).count().saturating_sub(share.saturating_add(share / 4 + 1));
-        let in_step = self.device_sessions(space).filter(|it| !it.session.behind && it.is_at_rest(self.now));
-        for (conn, channel) in in_step.take(excess.div_ceil(4)).map(|it| (it.conn, it.channel)).collect::<Vec<_>>() {
-            self.end_session(conn, channel, why.clone());
-        }
-    }
-
-    /// Takes a message in the stream from an owner.
-    pub(super) fn relayed(
+    /// An owner wants this node as a relay.
+    pub(super) fn take_roster(
         &mut self,
         source: &mut impl Source,
-        owner: NodeIndex,
-        mut message: ToDevice,
-    ) -> Result<(), Malformed> {
-        let mut mirrors = self.mirrors.spaces.iter_mut().filter(|(_, mirror)| mirror.owner == owner);
-        if let Some(request) = request_of(&mut message) {
-            let Some((space, mut forwarded)) =
-                mirrors.find_map(|(space, mirror)| Some((*space, mirror.forwarded.remove(request)?)))
-            else {
-                return Ok(());
-            };
-            *request = forwarded.request;
-            if let Some((ty, fetch)) = forwarded.page.take() {
-                self.shared.pages.keep(space, ty, &fetch, &message, self.now);
+        (space, owner): (SpaceId, NodeIndex),
+        roster: &[(NodeIndex, Load)],
+        selected: &Selection,
+    ) {
+        let now = self.now;
+        if self.relays.get(space).is_none() {
+            // Nodes that are about as busy as each other gain nothing by relaying for each other.
+            let is_stranger = matches!(source.standing(space, None), Standing::Ended(End::Redirect(_)));
+            let busiest = roster.iter().map(|(_, load)| load.bytes_per_s).max().unwrap_or(0);
+            let busy_from = busiest.min(self.shared.config.serve_bytes_per_s) / 2;
+            if !is_stranger || self.relays.bytes_per_s > busy_from {
+                return self.relays.outbox.push_back((owner, space, Note::Decline));
             }
-            self.pass_on(&forwarded, message);
-            return Ok(());
+            self.reset([(space, End::Unavailable)]);
+            self.relays.mirrors.insert(space, Mirror::new(space, Members::new(space, self.shared.map.admin), now));
         }
-        let (ToDevice::Started { channel, .. }
-        | ToDevice::Goal { channel, .. }
-        | ToDevice::Feed { channel, .. }
-        | ToDevice::Beat { channel, .. }
-        | ToDevice::Ended { channel, .. }) = message
-        else {
+        let count = self.shared.spaces.follow_copy(space, now).count();
+        self.relays.mirrors.entry(space).and_modify(|mirror| mirror.wanted_at = now);
+        self.relays.carry(space, selected);
+        if self.relays.get(space).is_some_and(|mirror| mirror.is_held_up(owner)) {
+            return;
+        }
+        let pool = self.relays.pools.entry(space).or_insert_with(|| Pool::new(source.me()));
+        // An owner that has just started knows less than the others.
+        if roster.iter().any(|(node, load)| *node == source.me() && load.duty != Duty::Invited) {
+            pool.hear_roster(roster, count, now);
+        }
+    }
+
+    /// Takes a note in an owner's stream.
+    pub(super) fn take_down(
+        &mut self,
+        space: SpaceId,
+        (owner, stream, number): (NodeIndex, StreamId, u64),
+        down: Down,
+    ) -> Result<(), Malformed> {
+        let Some(mirror) = self.relays.mirrors.get_mut(&space) else {
+            self.relays.outbox.extend((!matches!(down, Down::Ended)).then_some((
+                owner,
+                space,
+                Note::Up(stream, Up::Leave),
+            )));
             return Ok(());
         };
-        let Some((&space, mirror)) = mirrors.find(|(_, mirror)| mirror.channel == channel) else { return Ok(()) };
-        match message {
-            ToDevice::Started { .. } => {
-                let (sync, lost) = (mirror.started(), std::mem::take(&mut mirror.forwarded));
-                self.mirrors.outbox.extend(sync.map(|sync| (owner, Note::Up(sync))));
-                lost.values().for_each(|forwarded| self.put_off(forwarded));
-            }
-            // Without `Started`, the stream began while there was no link, and any part of it may be missing.
-            ToDevice::Feed { ty, batch, state, .. } if mirror.stream == Stream::Flowing => {
-                mirror.heard(self.now);
-                mirror.feed(self.shared.spaces.follow_copy(space, self.now), &ty, &batch, state)?;
-            }
-            ToDevice::Goal { goal, .. } if mirror.stream == Stream::Flowing => mirror.goal = Some(goal.cut),
-            ToDevice::Beat { token, .. } if mirror.stream == Stream::Flowing => {
-                mirror.beat(self.shared.spaces.follow_copy(space, self.now), token, self.now);
-                self.flush_by(Now::ZERO);
-                self.mirrors.ask_for_barrier(space);
-                self.look_in(source);
-            }
-            _ => self.drop_mirrors(|mirror| mirror.owner == owner && mirror.channel == channel),
-        }
-        Ok(())
+        let copy = self.shared.spaces.follow_copy(space, self.now);
+        mirror.hear(copy, (owner, stream, number), down, &mut self.relays.outbox, self.now)
     }
 
-    /// Queues the owner's answer for the device that asked.
-    fn pass_on(&mut self, forwarded: &Forwarded, answer: ToDevice) {
-        if !self.take_back(forwarded, Want::Answered(Box::new(answer))) {
-            self.give_up(forwarded);
+    /// Has each relay's hold look at its timers, acts on what has happened there, and gives up those that have ended.
+    pub(super) fn tend_mirrors(&mut self, me: NodeIndex) {
+        let now = self.now;
+        for space in self.relays.mirrors.keys().copied().collect::<Vec<_>>() {
+            let Some(mirror) = self.relays.mirrors.get_mut(&space) else { continue };
+            if mirror.has_ended(now) {
+                self.reset([(space, End::Redirect(self.shared.map.owners(&space).to_vec()))]);
+                continue;
+            }
+            if mirror.ranked_by != Some(self.shared.map.version) {
+                // Each owner is the first choice of a third of the relays.
+                let (ranking, mut owners) = (self.shared.map.ranking(&space), self.shared.map.owners(&space).to_vec());
+                owners.rotate_left(ranking.iter().position(|node| *node == me).unwrap_or(0) % OWNERS);
+                (mirror.owners, mirror.ranked_by) = (owners, Some(self.shared.map.version));
+            }
+            mirror.tend(self.shared.spaces.follow_copy(space, now), &mut self.relays.outbox, now);
+            std::mem::take(&mut mirror.events).into_iter().for_each(|event| self.take_event(space, event));
         }
     }
 
-    /// Has a device ask again.
-    fn put_off(&mut self, forwarded: &Forwarded) {
-        match forwarded.is_payload {
-            true => self.give_up(forwarded),
-            false => self.pass_on(forwarded, ToDevice::Later { request: forwarded.request, after_ms: REPEAT_MS }),
-        }
-    }
-
-    /// Keeps serving from the copies that are complete, while waiting for `owner` to be heard again.
-    pub(super) fn interrupt_mirrors(&mut self, owner: NodeIndex) {
-        self.drop_mirrors(|mirror| mirror.owner == owner && !mirror.is_ready());
-        for mirror in self.mirrors.spaces.values_mut().filter(|mirror| mirror.owner == owner) {
-            self.mirrors.numbered += 1;
-            mirror.interrupt(self.mirrors.numbered as u32, self.now);
+    fn take_event(&mut self, space: SpaceId, event: Event) {
+        match event {
+            Event::Advanced => self.flush_by(Now::ZERO),
+            Event::Answered(mut forwarded, answer) => {
+                if let Some((ty, fetch)) = forwarded.page.take() {
+                    self.shared.pages.keep(space, ty, &fetch, &answer, self.now);
+                }
+                if !self.take_back(&forwarded, Want::Answered(answer)) {
+                    self.give_up(&forwarded);
+                }
+            }
+            Event::Lost(forwarded) if forwarded.is_payload => self.give_up(&forwarded),
+            Event::Lost(forwarded) => _ = self.take_back(&forwarded, Want::Answered(soon(forwarded.request).into())),
+            Event::Disordered(conn, channel) => self.end_session(conn, channel, End::Unavailable),
         }
     }
 
     /// Stops relaying a space, if it is relayed. The caller ends its sessions.
     pub(super) fn forget_mirror(&mut self, space: SpaceId) {
-        if let Some(Mirror { owner, channel, forwarded, .. }) = self.mirrors.spaces.remove(&space) {
-            self.mirrors.outbox.push_back((owner, Note::Up(ToNode::Unsubscribe { channel })));
-            forwarded.values().for_each(|forwarded| self.give_up(forwarded));
+        let Some(mut mirror) = self.relays.mirrors.remove(&space) else { return };
+        mirror.leave(|_| true, &mut self.relays.outbox);
+        for event in mirror.events {
+            if let Event::Lost(forwarded) | Event::Answered(forwarded, _) = event {
+                self.give_up(&forwarded);
+            }
         }
     }
 
@@ -135,29 +120,5 @@ impl Feed {
         if forwarded.is_payload {
             self.send(forwarded.conn, &ToDevice::Payload(PayloadMessage::Missing { request: forwarded.request }));
         }
-    }
-
-    /// Stops relaying some spaces, and sends their devices to the owners: the other two, if this one is out of reach.
-    pub(super) fn drop_mirrors(&mut self, is_over: impl Fn(&Mirror) -> bool) {
-        let over = self.mirrors.spaces.iter().filter(|(_, mirror)| is_over(mirror));
-        let over: Vec<_> = over.map(|(space, mirror)| (*space, mirror.silent_owner(self.now))).collect();
-        for (space, silent) in over {
-            let owners = self.shared.map.owners(&space);
-            let why = End::Redirect(owners.into_iter().filter(|it| Some(*it) != silent).collect());
-            self.reset([(space, why)]);
-        }
-    }
-}
-
-/// The request that a message answers, if it does.
-fn request_of(message: &mut ToDevice) -> Option<&mut u64> {
-    match message {
-        ToDevice::Page { request, .. }
-        | ToDevice::Pulled { request, .. }
-        | ToDevice::Later { request, .. }
-        | ToDevice::Payload(PayloadMessage::Part { request, .. } | PayloadMessage::Missing { request }) => {
-            Some(request)
-        }
-        _ => None,
     }
 }

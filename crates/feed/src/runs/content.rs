@@ -1,14 +1,14 @@
-//! The changes between two places in the log, in order: for a device that selects their type, or for a relay.
+//! The changes between two places in the log, in order, for a device that selects their type.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use instep_model::{Change, DeviceId, codec::put_varint};
+use instep_model::{Change, DeviceId};
 use instep_store::{Offset, StoredChange};
 use instep_wire::{BatchWriter, Effort, Parents};
 
 use super::{Form, Key, Piece, Run};
-use crate::history::{Entry, Excerpt, copy_out};
+use crate::history::{Entry, Excerpt};
 
 /// A piece takes in up to this many times its size, if that compresses.
 const MOST_SHRINKING: usize = 4;
@@ -28,12 +28,10 @@ pub(super) fn encode(
 ) -> Run {
     let load = |entry: &Entry| entry.change.clone().or_else(|| Some(Arc::new(read(entry, entry.start?)?.change)));
     let loaded: Vec<Loaded<'_>> = entries.iter().map(|entry| (entry, load(entry))).collect();
-    let batch = |from, part: &[Loaded<'_>], effort| match key.form {
-        Form::Content(reader) => for_device(part, reader, effort),
-        _ => for_relay(from, part),
-    };
+    let reader = if let Form::Content(reader) = key.form { reader } else { None };
+    let batch = |part: &[Loaded<'_>], effort| for_device(part, reader, effort);
     // One quick attempt tells how many pieces the whole takes.
-    let whole = batch(key.from, &loaded, Effort::Quick);
+    let whole = batch(&loaded, Effort::Quick);
     let content_bytes: usize = entries.iter().map(Entry::content_bytes).sum();
     let count = whole.len().max(content_bytes / MOST_SHRINKING).div_ceil(key.piece_bytes);
     let mut run = Run { pieces: Vec::new(), writers: writers(&loaded, content_bytes, key.piece_bytes) };
@@ -41,12 +39,12 @@ pub(super) fn encode(
         run.pieces.push(Piece::new(whole, key.to));
         return run;
     }
-    let (mut first, mut from, mut bytes) = (0, key.from, 0);
+    let (mut first, mut bytes) = (0, 0);
     for (at, (entry, _)) in loaded.iter().enumerate() {
         bytes += entry.content_bytes();
         if at + 1 == loaded.len() || bytes * count > content_bytes * (run.pieces.len() + 1) {
-            run.pieces.push(Piece::new(batch(from, &loaded[first..=at], effort), entry.end));
-            (first, from) = (at + 1, entry.end);
+            run.pieces.push(Piece::new(batch(&loaded[first..=at], effort), entry.end));
+            first = at + 1;
         }
     }
     run
@@ -76,12 +74,4 @@ fn for_device(part: &[Loaded<'_>], reader: Option<DeviceId>, effort: Effort) -> 
         batch.fed(change, parents, entry.ambiguous, &entry.tips.told());
     }
     batch.finish_with(effort)
-}
-
-/// A batch for a relay starts with an offset up to which the reader already has the type. The entries follow.
-fn for_relay(from: Offset, part: &[Loaded<'_>]) -> Bytes {
-    let mut out = Vec::new();
-    put_varint(&mut out, from);
-    part.iter().for_each(|(entry, change)| copy_out(entry, change.as_deref(), &mut out));
-    out.into()
 }

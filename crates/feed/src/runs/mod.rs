@@ -52,7 +52,6 @@ pub(crate) enum Form {
     Heads(Slice),
     /// The changes in log order. Those of this author, if one is given, are only named.
     Content(Option<DeviceId>),
-    Copy,
 }
 
 impl Form {
@@ -60,7 +59,6 @@ impl Form {
         match self {
             Self::Heads(_) => Detail::Heads,
             Self::Content(_) => Detail::Content,
-            Self::Copy => Detail::Copy,
         }
     }
 }

@@ -35,7 +35,7 @@ impl Session {
         if !self.tracks[MEMBERS].has_news(history, changed, Aim::Content) {
             return Ok(None);
         }
-        let goal = turn.visit.origin()?.members_cut(turn.space, turn.now)?;
+        let goal = turn.visit.origin()?.take_cut(turn.space, turn.now)?;
         self.frame(turn, (MEMBERS, &goal, Aim::Content), turn.config.frame_bytes)
     }
 
@@ -104,7 +104,7 @@ impl Session {
     pub(super) fn begin_round(&mut self, space: &Space, goal: Arc<Mark>, now: Now) -> Round {
         (self.flushing, self.flushed) = (None, goal.offset);
         let mut round = self.new_round(space, self.token, goal, now);
-        if self.next_round.1 && !self.is_awaited && !self.is_relay {
+        if self.next_round.1 && !self.is_awaited {
             round.pace(self.changes_to(space, &round.walk.goal), self.beat);
             round.is_to_share = false;
         }
@@ -112,9 +112,9 @@ impl Session {
     }
 
     pub(super) fn new_round(&self, space: &Space, token: u64, goal: Arc<Mark>, now: Now) -> Round {
-        let is_long = !self.is_relay && self.changes_to(space, &goal) >= self.long_round_changes;
+        let is_long = self.changes_to(space, &goal) >= self.long_round_changes;
         let mut round = Round::new(token, goal, now);
-        (round.is_awaited, round.is_untold) = (self.is_awaited, self.behind || self.is_relay);
+        (round.is_awaited, round.is_untold) = (self.is_awaited, self.behind);
         (round.is_long, round.is_to_share) = (is_long, is_long);
         round
     }
@@ -172,10 +172,10 @@ impl Session {
         let since = self.content_owed_since.unwrap_or(round.began);
         let is_quiet = turn.now >= turn.space.changed_at + QUIET;
         let is_overdue = turn.now >= since + turn.config.content_patience && (is_quiet || !round.is_awaited);
-        if is_overdue && !self.is_relay {
+        if is_overdue {
             self.content_owed_since = Some(since);
         }
-        is_overdue && !self.is_relay
+        is_overdue
     }
 
     fn end_round(&mut self, turn: &Turn<'_, '_>, round: &Round, is_ready: bool) -> Option<ToDevice> {

@@ -37,10 +37,9 @@ const QUIET: Duration = Duration::from_secs(2);
 pub(crate) struct Session {
     channel: Channel,
     pub space: SpaceId,
-    selection: Selection,
+    pub selection: Selection,
     beat: Duration,
     long_round_changes: u64,
-    is_relay: bool,
     /// What the device came with, until the stream starts.
     opening: Option<(Vec<(TypeName, Cursor)>, Opening)>,
     /// For how many jobs it is waiting before it can start, and how often it has waited.
@@ -92,7 +91,7 @@ pub(crate) struct Subscription {
 }
 
 impl Session {
-    pub fn new(subscription: Subscription, is_relay: bool, barrier: u64, config: &crate::Config) -> Self {
+    pub fn new(subscription: Subscription, barrier: u64, config: &crate::Config) -> Self {
         let Subscription { channel, space, selection, beat, cursors, opening } = subscription;
         Self {
             channel,
@@ -100,7 +99,6 @@ impl Session {
             selection,
             beat: beat.max(SHORTEST_BEAT),
             long_round_changes: config.long_round_changes,
-            is_relay,
             preparing: (opening.has_samples.into(), 0),
             sampling: if opening.has_samples { Sampling::Asked } else { Sampling::NotAsked },
             barriers: VecDeque::from([(opening.token, barrier)]),
@@ -175,22 +173,18 @@ impl Session {
         self.tracks.extend(new.map(|history| Track::new(cursor(history), self.selection.contains(&history.ty))));
     }
 
-    /// How far it has got in the type at `place`.
-    pub fn cursor(&self, place: usize) -> Option<Offset> {
-        self.tracks.get(place).map(|track| track.heads)
+    /// The latest offset after which follows all that the device lacks, if another node could go on from its cursors.
+    pub fn reached(&self, space: &Space) -> Option<Offset> {
+        let reached = |(track, history): (&Track, &History)| {
+            track.shared.then(|| history.greatest(track.trailing.unwrap_or(track.heads)))
+        };
+        self.tracks.iter().zip(&space.types).map(reached).min()?
     }
 
-    /// For a relay, where its copy of each type's history begins.
-    pub fn beginnings(&self) -> Vec<Offset> {
-        self.tracks.iter().map(|track| track.began).collect()
-    }
-
-    /// Whether a relay with these `beginnings` could take over. The device need not be in step, since on an overloaded
-    /// node none is.
-    pub fn is_past(&self, beginnings: &[Offset]) -> bool {
-        let is_past =
-            |(track, began): (&Track, &Offset)| track.shared && track.trailing.unwrap_or(track.heads) >= *began;
-        self.is_started() && self.tracks.len() >= beginnings.len() && self.tracks.iter().zip(beginnings).all(is_past)
+    /// Whether the device's heads of a type stand for a start of the order in which answers come. It relies on that.
+    pub fn is_in_order(&self, space: &Space, ty: &TypeName) -> bool {
+        let track = space.place(ty).and_then(|place| Some((self.tracks.get(place)?, &space.types[place])));
+        track.is_none_or(|(track, history)| !history.has_changed(track.heads, space.reordered_at))
     }
 
     /// Lets out what has gathered in the selected types, and the next part of a paced round.
@@ -200,8 +194,6 @@ impl Session {
         let has_news = newest.offset > self.flushed;
         if let Some(round) = &mut self.round {
             round.flush(now);
-        } else if self.is_relay && has_news {
-            self.next_round.0 = now;
         }
         if let Some(paused_at) = self.paused_at.filter(|_| self.round.is_none() && !self.is_awaited) {
             // Digests are promised to agree once writes have stopped, whatever content is owed.
@@ -217,7 +209,7 @@ impl Session {
             Some(round) => round.is_paced() || now >= round.began + config.content_patience,
             None => now < self.next_round.0,
         };
-        if may_flush && self.flushing.is_none() && !self.is_relay && (has_news || self.content_owed_since.is_some()) {
+        if may_flush && self.flushing.is_none() && (has_news || self.content_owed_since.is_some()) {
             self.flushed = newest.offset;
             self.flushing = Some(Walk::new(newest, Aim::Content));
         }
@@ -259,8 +251,7 @@ pub(crate) struct Turn<'a, 'o> {
     pub space: &'a mut Space,
     pub runs: &'a mut Runs,
     pub conn: instep_wire::ConnId,
-    /// `None` for a relay.
-    pub device: Option<DeviceId>,
+    pub device: DeviceId,
     pub config: &'a Config,
     pub now: Now,
 }

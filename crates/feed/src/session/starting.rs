@@ -1,22 +1,20 @@
 //! A session's barriers, and its start: finding the device's cursors, and the cut for its first round.
 
 use instep_model::{DeviceId, TypeName};
-use instep_store::Offset;
 use instep_wire::{ConnId, Cut, End, Goal, Now, Sample, ToDevice};
 
 use super::Session;
 use crate::{
     Standing,
     connection::Shared,
-    history::{Detail, History, Reach},
+    history::{History, Reach},
     origin::Origin,
+    relay::Mirror,
     round::Round,
     space::{MEMBERS, Space},
     track::Aim,
 };
 
-/// A relay's copy starts at least this far back in the log, so that it can take devices that have fallen behind.
-const RELAY_BACKLOG_BYTES: Offset = 12 << 20;
 /// How often a session waits for histories to be rebuilt. Once is not enough if a job had begun without its cursor.
 const MOST_REBUILD_WAITS: u8 = 4;
 
@@ -59,7 +57,7 @@ impl Session {
         &mut self,
         origin: &mut Origin<'_>,
         shared: &mut Shared,
-        (conn, device): (ConnId, Option<DeviceId>),
+        (conn, device): (ConnId, DeviceId),
         now: Now,
     ) -> Result<Vec<ToDevice>, End> {
         let mut started = Vec::new();
@@ -74,7 +72,7 @@ impl Session {
                 self.hurry_round(origin, shared.spaces.get(self.space).ok_or(End::Unavailable)?, token, now)?;
             } else {
                 self.admit(origin, device)?;
-                started = self.start(origin, shared, conn, now)?;
+                started = self.start(origin, shared, (conn, device), now)?;
                 if !self.is_started() {
                     break;
                 }
@@ -96,18 +94,17 @@ impl Session {
         Ok(())
     }
 
-    /// Checks that the device is a member. A relay, which is a node of the cluster, needs no role.
-    pub fn admit(&self, origin: &mut Origin<'_>, device: Option<DeviceId>) -> Result<(), End> {
-        let Some(device) = device else { return Ok(()) };
+    /// Checks that the device is a member.
+    pub fn admit(&self, origin: &mut Origin<'_>, device: DeviceId) -> Result<(), End> {
         if origin.is_member(self.space, &device)? { Ok(()) } else { Err(End::NotAMember) }
     }
 
     /// Gives `Started`, unless it has to wait for samples, or for histories to be rebuilt.
     fn start(
         &mut self,
-        origin: &Origin<'_>,
+        origin: &mut Origin<'_>,
         Shared { config, spaces, extending, .. }: &mut Shared,
-        conn: ConnId,
+        (conn, device): (ConnId, DeviceId),
         now: Now,
     ) -> Result<Vec<ToDevice>, End> {
         let space = spaces.follow(|space| origin.node.last_changes(space), self.space, now);
@@ -118,14 +115,14 @@ impl Session {
             let oldest = cursor.content.as_ref().filter(|_| content).unwrap_or(&cursor.heads);
             reaches.push((place, origin.locate(space, oldest).map(|cursor| Reach { cursor, content })));
         }
-        let falls_short = |detail| {
-            let reaches = reaches.iter().map(|(place, reach)| (&space.types[*place], reach));
-            reaches.into_iter().any(|(history, reach)| reach.is_none_or(|it| !history.reaches(it.cursor, detail)))
-        };
-        match origin.mirrors.get(self.space) {
-            Some(mirror) if falls_short(Detail::Heads) => return Err(mirror.to_owner()),
-            None if self.is_relay && falls_short(Detail::Copy) => return Err(End::Unavailable),
-            _ => {}
+        if let Some(why) = origin.relays.get(self.space).map(Mirror::to_owner) {
+            let falls_short = |(place, reach): &(usize, Option<Reach>)| {
+                reach.is_none_or(|reach| space.types[*place].falls_short(reach))
+            };
+            if reaches.iter().any(falls_short) {
+                origin.relays.send_back(self.space, device);
+                return Err(why);
+            }
         }
         let unplaced = reaches.iter().filter(|(_, reach)| reach.is_none()).map(|(place, _)| &space.types[*place].ty);
         let is_large = |ty: &&TypeName| origin.is_worth_sampling(self.space, ty, config);
@@ -134,8 +131,6 @@ impl Session {
             (self.sampling, self.preparing.0) = (Sampling::Asked, 1);
             return Ok(vec![ToDevice::WantSamples { channel: self.channel, types }]);
         }
-        // A relay checks devices' roles itself, so it needs the whole membership tree.
-        reaches.extend(self.is_relay.then_some((MEMBERS, Some(Reach { cursor: 0, content: true }))));
         for (history, reach) in reaches.iter().filter_map(|(place, reach)| Some((&space.types[*place], (*reach)?))) {
             if let Some(reach) = history.lacks(reach).filter(|_| self.preparing.1 < MOST_REBUILD_WAITS) {
                 if extending.is_crowded() {
@@ -169,16 +164,10 @@ impl Session {
 
     /// Starts each type at the device's cursor, or without one at its end. Gives the goal that the device came with.
     fn place_tracks(&mut self, origin: &Origin<'_>, space: &Space) -> Option<Goal> {
-        let backlog = self.is_relay.then(|| origin.node.frontier(self.space).saturating_sub(RELAY_BACKLOG_BYTES));
-        let laggard = |history: &History| space.laggards.get(space.place(&history.ty)?).copied();
         let newest = space.cuts.newest()?.offset;
-        self.add_tracks(space, |history| match backlog {
-            Some(_) if history.ty.is_members() => 0,
-            Some(offset) => history.nearest_whole(offset.min(laggard(history).unwrap_or(offset))),
-            None => history.changed.min(newest),
-        });
+        self.add_tracks(space, |history| history.changed.min(newest));
         let (cursors, opening) = self.opening.take()?;
-        for (ty, cursor) in cursors.into_iter().filter(|(ty, _)| !(self.is_relay && ty.is_members())) {
+        for (ty, cursor) in cursors {
             let Some(place) = space.place(&ty) else { continue };
             let end = space.types[place].changed.min(newest);
             self.tracks[place].resume(cursor, |cut| Some(origin.locate(space, cut)?.min(end)));

@@ -1,0 +1,148 @@
+//! A relay's copy of a space's recent history. It grows from cut to cut, whichever owner sends the entries.
+
+use std::collections::BTreeMap;
+
+use instep_model::{Members, NodeIndex, TypeName, codec::Reader};
+use instep_store::Offset;
+use instep_wire::{BootId, Cut, Malformed, Now, Position, TypeState};
+
+use super::{
+    note::{Part, Reached},
+    splice,
+    stints::{Stint, Stints},
+};
+use crate::{
+    history::{Detail, Entry, copy_in},
+    space::Space,
+};
+
+/// A new owner is taken to send again no change that lies further back than this many in its type, or than twice what it sends.
+const REPEATS: u64 = 4096;
+
+/// What has come of one type since the last cut.
+#[derive(Debug, Default)]
+struct Pending {
+    from: Offset,
+    entries: Vec<Entry>,
+    /// Where the last entry ends that was sent without its content.
+    bare_through: Offset,
+    state: Option<TypeState>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Copy {
+    pub members: Members,
+    /// The start of the encoded members.
+    members_bytes: Vec<u8>,
+    stints: Stints,
+    /// The stint that has yet to reach a cut, after a change of stream.
+    next: Option<Stint>,
+    pending: BTreeMap<TypeName, Pending>,
+}
+
+impl Copy {
+    pub(super) fn new(members: Members) -> Self {
+        let (members_bytes, stints, next, pending) = Default::default();
+        Self { members, members_bytes, stints, next, pending }
+    }
+
+    pub fn locate(&self, cursor: &Cut) -> Option<Offset> {
+        self.stints.locate(cursor)
+    }
+
+    pub fn position(&self, offset: Offset) -> Option<Position> {
+        self.stints.position(offset)
+    }
+
+    /// Whether it is between two streams.
+    pub(super) fn is_splicing(&self) -> bool {
+        self.next.is_some()
+    }
+
+    /// A stream begins, after `from` in its owner's log. What the last one sent beyond its last cut is dropped.
+    pub(super) fn begin(&mut self, space: &Space, owner: NodeIndex, from: Offset, boots: Vec<(BootId, Offset)>) {
+        self.pending.clear();
+        match space.cuts.newest() {
+            Some(last) => self.next = Some(Stint { owner, boots, from, base: last.offset + 1, ordered_from: from }),
+            None => self.stints.push(Stint { owner, boots, from: 0, base: 0, ordered_from: 0 }),
+        }
+    }
+
+    pub(super) fn take_members(&mut self, bytes: &[u8], is_last: bool) -> Result<(), Malformed> {
+        self.members_bytes.extend_from_slice(bytes);
+        if is_last {
+            self.members = instep_wire::decode(&std::mem::take(&mut self.members_bytes))?;
+        }
+        Ok(())
+    }
+
+    /// Takes the next entries. They wait for a cut, except in a new copy, which nobody reads yet.
+    pub(super) fn take(&mut self, space: &mut Space, parts: Vec<Part>) -> Result<(), Malformed> {
+        let stint = self.next.as_mut().or(self.stints.last()).ok_or(Malformed("entries before the stream began"))?;
+        for Part { ty, from, has_content, entries, state } in parts {
+            // A type that is new to a later stint has come into being during it.
+            let from = if stint.base == 0 { from } else { 0 };
+            let pending = self.pending.entry(ty).or_insert_with(|| Pending { from, ..Pending::default() });
+            let input = &mut Reader::new(&entries);
+            while !input.is_empty() {
+                let mut entry = copy_in(input)?;
+                entry.end = stint.shift(entry.end);
+                pending.bare_through = if has_content { pending.bare_through } else { entry.end };
+                pending.entries.push(entry);
+            }
+            pending.state = state;
+        }
+        if space.cuts.newest().is_none() { self.add_pending(space) } else { Ok(()) }
+    }
+
+    /// Shows all that has come, up to a cut. After a change of stream that must be one which holds all of the last.
+    /// Says whether the copy is now in another owner's order.
+    pub(super) fn reach(&mut self, space: &mut Space, reached: Reached, now: Now) -> Result<bool, Malformed> {
+        let mut is_reordered = false;
+        if let Some(next) = self.next.take() {
+            is_reordered = self.stints.last().is_some_and(|last| last.owner != next.owner);
+            self.stints.push(Stint { ordered_from: reached.offset, ..next });
+            self.splice(space);
+        }
+        self.add_pending(space)?;
+        let stint = self.stints.last().ok_or(Malformed("a cut before the stream began"))?;
+        reached.cut.position(stint.owner).into_iter().for_each(|own| stint.note_boot(own.boot));
+        let (offset, last) = (stint.shift(reached.offset), space.cuts.newest());
+        if last.is_none_or(|last| last.offset < offset) {
+            let mut cut = last.map(|last| last.cut.clone()).unwrap_or_default();
+            cut.advance(&reached.cut);
+            space.add_cut(offset, cut, now);
+        }
+        if is_reordered {
+            space.reordered_at = offset;
+        }
+        Ok(is_reordered)
+    }
+
+    fn splice(&mut self, space: &Space) {
+        for (ty, pending) in self.pending.iter_mut().filter(|(_, pending)| pending.bare_through == 0) {
+            let Some(history) = space.place(ty).map(|place| &space.types[place]) else { continue };
+            let repeats = REPEATS.max(2 * pending.entries.len() as u64);
+            let recent = history.excerpt(history.earlier(Offset::MAX, repeats, Detail::Content), Offset::MAX);
+            pending.entries = splice::reorder(recent.iter(), std::mem::take(&mut pending.entries));
+        }
+    }
+
+    fn add_pending(&mut self, space: &mut Space) -> Result<(), Malformed> {
+        // The membership has the first place among a space's types.
+        let members = self.pending.remove_entry(&TypeName::members());
+        for (ty, pending) in members.into_iter().chain(std::mem::take(&mut self.pending)) {
+            let Pending { from, entries, bare_through, state } = pending;
+            let history = space.copy_of(&ty, from);
+            for entry in entries {
+                if ty.is_members() {
+                    self.members.apply(entry.change.as_deref().ok_or(Malformed("a membership change is missing"))?);
+                }
+                history.push(entry);
+            }
+            history.lack_content_through(bare_through);
+            state.into_iter().for_each(|state| history.note_state(state));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,108 @@
+//! What the feeds of two nodes say to each other about a space.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use instep_model::{DeviceId, NodeIndex, Selection, SpaceId, TypeName};
+use instep_store::Offset;
+use instep_wire::{BootId, Cut, Fetch, PayloadKey, PayloadPart, RequestId, ToDevice, TypeState};
+use serde::{Deserialize, Serialize};
+
+use super::load::Load;
+
+/// Notes on their way out, each with the node that it is for.
+pub(crate) type Outbox = VecDeque<(NodeIndex, SpaceId, Note)>;
+
+/// Names one stream from an owner to a relay. The relay chooses it, and never uses it again.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct StreamId(pub u64);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Note {
+    /// To each owner, from every node of the pool: how it is doing, and which types its devices select.
+    Report(Load, Selection),
+    /// From an owner, to each node that it wants as a relay: the same for the whole pool. A relay stops once these do.
+    Roster(Vec<(NodeIndex, Load)>, Selection),
+    /// Answers a roster: this node cannot relay now.
+    Decline,
+    /// To an owner: a device is on its way that needs an owner, so do not hand it on.
+    Keep(DeviceId),
+    Up(StreamId, Up),
+    /// With its number in the stream, since a note is dropped while there is no link.
+    Down(StreamId, u64, Down),
+}
+
+/// From a relay to the owner that it follows.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Up {
+    /// Asks for the changes after a cut, or without one for a new copy. Only the selected types come with content.
+    Follow(Option<Cut>, Selection),
+    /// Widens that selection.
+    Carry(Selection),
+    /// Asks for a read barrier, and then for a cut with this token.
+    Barrier(u64),
+    Ask(RequestId, Asked),
+    /// So many bytes of the stream have arrived.
+    Read(u64),
+    Leave,
+}
+
+/// A device's request that only an owner can answer.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Asked {
+    Fetch(TypeName, Fetch),
+    Payload(PayloadKey, PayloadPart),
+}
+
+/// From an owner to a relay.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Down {
+    /// The owner has passed a barrier, and has what was asked for.
+    Started {
+        /// Where the cut that the relay named lies in the owner's log.
+        from: Offset,
+        /// See [`crate::Source::boots`].
+        boots: Vec<(BootId, Offset)>,
+        /// How many changes it has to send before its first cut.
+        backlog: u64,
+    },
+    /// The next bytes of the encoded members, for a new copy, and whether they are the last.
+    Members(Bytes, bool),
+    /// The next entries. With a cut, they take all types there.
+    Stretch(Vec<Part>, Option<Reached>),
+    Answer(Box<ToDevice>),
+    Ended,
+}
+
+/// Consecutive entries of one type.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Part {
+    pub ty: TypeName,
+    /// The offset that they follow.
+    pub from: Offset,
+    pub has_content: bool,
+    pub entries: Bytes,
+    /// Given if they reach the cut.
+    pub state: Option<TypeState>,
+}
+
+/// A cut of the owner's.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Reached {
+    pub offset: Offset,
+    pub cut: Cut,
+    /// The token of the last barrier before it.
+    pub token: u64,
+}
+
+impl Down {
+    /// What it counts for in the stream's window.
+    pub fn bytes(&self) -> u64 {
+        64 + match self {
+            Self::Started { .. } | Self::Ended => 0,
+            Self::Members(bytes, _) => bytes.len(),
+            Self::Stretch(parts, _) => parts.iter().map(|part| part.entries.len() + 64).sum(),
+            Self::Answer(answer) => crate::request::answer_bytes(answer),
+        } as u64
+    }
+}

@@ -1,0 +1,340 @@
+//! One node's view of all the nodes that serve a busy space: which are wanted, and which gets the next device.
+//!
+//! Nobody leads. Each node reports to all three owners, which therefore want the same relays and see the same loads. A
+//! relay has the view from the owners' rosters.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use instep_model::{DeviceId, NodeIndex, OWNERS, Selection};
+use instep_wire::Now;
+
+use super::load::{Duty, Load, nodes_needed};
+use crate::Config;
+
+/// A node that has not reported for this long gets no devices, and after the second time it is not counted on.
+const DOUBT: Duration = Duration::from_millis(600);
+const ANSWER: Duration = Duration::from_secs(3);
+/// A node that declined, or fell silent, is left alone for this long.
+const REST: Duration = Duration::from_secs(5);
+/// The load must fit on fewer nodes for this long before relays are let go.
+const COOLING: Duration = Duration::from_secs(10);
+/// An owner keeps a device for this long that a relay could not serve.
+const STAY: Duration = Duration::from_secs(15);
+/// A node is hot if it is this busy, and this far above the pool's mean. It then takes no devices, and if that lasts it sheds some.
+const HOT_FOR: Duration = Duration::from_secs(2);
+const HOT_PERCENT: u64 = 75;
+const HOT_ABOVE_MEAN: u64 = 15;
+
+/// A count of a space's changes, from any start. Unlike an offset, a difference of two means the same on every node.
+pub(crate) type Count = i64;
+
+#[derive(Debug, Default)]
+struct Member {
+    load: Load,
+    heard_at: Now,
+    /// Where its copy begins, in this node's count.
+    begins: Count,
+    /// About how many devices have been sent to it and not yet arrived.
+    coming: u64,
+    hot_since: Option<Now>,
+    is_shedding: bool,
+}
+
+impl Member {
+    fn is_hot(&self) -> bool {
+        self.hot_since.is_some()
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Pool {
+    me: NodeIndex,
+    members: BTreeMap<NodeIndex, Member>,
+    /// The types that the pool's devices select.
+    pub selected: Selection,
+    /// What this node sent at its last measurement.
+    pub own_bytes_per_s: u64,
+    /// The relays that are wanted, and how many there should be.
+    wanted: Vec<NodeIndex>,
+    size: usize,
+    cool_since: Option<Now>,
+    resting: BTreeMap<NodeIndex, Now>,
+    kept: BTreeMap<DeviceId, Now>,
+    /// How many devices each relay is to have.
+    share: u64,
+}
+
+impl Pool {
+    pub fn new(me: NodeIndex) -> Self {
+        let (members, own_bytes_per_s, wanted, size, cool_since, resting, kept, share) = Default::default();
+        Self {
+            me,
+            members,
+            selected: Selection::from_iter([]),
+            own_bytes_per_s,
+            wanted,
+            size,
+            cool_since,
+            resting,
+            kept,
+            share,
+        }
+    }
+
+    /// Whether no relay is wanted, and none is left.
+    pub fn is_idle(&self) -> bool {
+        self.size == 0 && self.members.values().all(|member| member.load.duty == Duty::Owner)
+    }
+
+    pub fn own(&self) -> Load {
+        self.members.get(&self.me).map(|member| member.load).unwrap_or_default()
+    }
+
+    pub fn wanted(&self) -> &[NodeIndex] {
+        &self.wanted
+    }
+
+    /// The owners, and the relays that are wanted.
+    fn serving(&self) -> impl Iterator<Item = (NodeIndex, &Member)> {
+        let members = self.members.iter().map(|(node, member)| (*node, member));
+        members.filter(|(node, member)| member.load.duty == Duty::Owner || self.wanted.contains(node))
+    }
+
+    /// A node that has gone quiet is listed as if it had yet to begin, so that relays send it no devices either.
+    pub fn roster(&self, now: Now) -> Vec<(NodeIndex, Load)> {
+        let is_doubted = |it: &Member| it.load.duty != Duty::Owner && now >= it.heard_at + DOUBT;
+        let load = |it: &Member| if is_doubted(it) { Load { duty: Duty::Invited, ..it.load } } else { it.load };
+        self.serving().map(|(node, member)| (node, load(member))).collect()
+    }
+
+    /// Takes a node's report, this node's own too, when the space has had `count` changes.
+    pub fn hear(&mut self, node: NodeIndex, load: Load, count: Count, now: Now) {
+        let member = self.members.entry(node).or_default();
+        let arrived = load.devices.saturating_sub(member.load.devices);
+        member.coming = member.coming.saturating_sub(arrived.max(member.coming.div_ceil(8)));
+        if let Duty::Relay { reach, .. } = load.duty {
+            member.begins = count.saturating_sub_unsigned(reach);
+        }
+        (member.load, member.heard_at) = (load, now);
+        self.resting.remove(&node);
+    }
+
+    /// On a relay, takes an owner's view of the others.
+    pub fn hear_roster(&mut self, roster: &[(NodeIndex, Load)], count: Count, now: Now) {
+        let me = self.me;
+        self.members.retain(|node, _| *node == me || roster.iter().any(|(listed, _)| listed == node));
+        roster.iter().filter(|(node, _)| *node != me).for_each(|(node, load)| self.hear(*node, *load, count, now));
+        self.wanted = roster.iter().filter(|(_, load)| load.duty != Duty::Owner).map(|(node, _)| *node).collect();
+        self.divide(now);
+    }
+
+    /// A node has declined.
+    pub fn rest(&mut self, node: NodeIndex, now: Now) {
+        self.members.remove(&node);
+        self.resting.insert(node, now + REST);
+    }
+
+    /// The link to a node is lost. It gets no devices until it reports again.
+    pub fn doubt(&mut self, node: NodeIndex, now: Now) {
+        self.members.entry(node).and_modify(|it| it.heard_at = it.heard_at.min(now.saturating_sub(DOUBT)));
+        self.divide(now);
+    }
+
+    pub fn keep(&mut self, device: DeviceId, now: Now) {
+        self.kept.insert(device, now + STAY);
+    }
+
+    /// On an owner, decides which of the `candidates` are wanted. Those come best first, in the same order on each owner.
+    pub fn plan(&mut self, config: &Config, candidates: &[NodeIndex], now: Now) {
+        self.kept.retain(|_, until| now < *until);
+        self.resting.retain(|_, until| now < *until);
+        let silent = self.members.extract_if(.., |_, member| now >= member.heard_at + ANSWER);
+        self.resting.extend(silent.map(|(node, _)| (node, now + REST)));
+
+        let loads = || self.members.values().map(|member| member.load);
+        let devices = loads().map(|load| load.devices).fold(0, u64::saturating_add);
+        let bytes_per_s = loads().map(|load| load.bytes_per_s).fold(0, u64::saturating_add);
+        let owners = loads().filter(|load| load.duty == Duty::Owner && load.devices > 0).count().max(1);
+        let relays_for = |thirds: u64| {
+            let [devices, bytes_per_s] = [devices, bytes_per_s].map(|figure| figure.saturating_mul(thirds) / 3);
+            nodes_needed(devices, bytes_per_s, config).saturating_sub(owners).min(candidates.len())
+        };
+        let (needed, with_margin) = (relays_for(3), relays_for(5));
+        self.size = self.size.max(needed);
+        if self.size <= with_margin {
+            self.cool_since = None;
+        } else if now >= *self.cool_since.get_or_insert(now) + COOLING {
+            self.size = with_margin;
+        }
+
+        // Those that have begun stay, so that a node which comes back pushes none out.
+        self.wanted = candidates.iter().copied().filter(|node| !self.resting.contains_key(node)).collect();
+        self.wanted.sort_by_key(|node| self.members.get(node).is_none_or(|it| it.load.duty == Duty::Invited));
+        self.wanted.truncate(self.size);
+        for node in &self.wanted {
+            self.members.entry(*node).or_insert_with(|| Member { heard_at: now, ..Member::default() });
+        }
+        self.divide(now);
+    }
+
+    /// An owner's share, in parts of a relay's. It also saves, feeds the relays and answers for them, so the more of
+    /// them there are, the less it keeps.
+    fn owners_part(&self) -> (u64, u64) {
+        (OWNERS as u64, (OWNERS + self.wanted.len()) as u64)
+    }
+
+    /// Divides the devices among the nodes that are neither hot nor in doubt.
+    fn divide(&mut self, now: Now) {
+        let relays = || self.members.values().filter(|it| it.load.duty != Duty::Owner && it.load != Load::default());
+        let mean = relays().map(|it| u64::from(it.load.busy_percent)).sum::<u64>() / relays().count().max(1) as u64;
+        let hot_from = HOT_PERCENT.max(mean + HOT_ABOVE_MEAN);
+        for member in self.members.values_mut() {
+            member.hot_since =
+                (u64::from(member.load.busy_percent) >= hot_from).then(|| member.hot_since.unwrap_or(now));
+            member.is_shedding = member.hot_since.is_some_and(|since| now >= since + HOT_FOR);
+        }
+        let (owner, relay) = self.owners_part();
+        let cool = self.serving().filter(|(_, it)| !it.is_hot() && now < it.heard_at + DOUBT);
+        let parts: u64 = cool.map(|(_, it)| if it.load.duty == Duty::Owner { owner } else { relay }).sum();
+        let devices = self.members.values().filter(|it| !it.is_hot()).map(|it| it.load.devices);
+        self.share = devices.fold(0, u64::saturating_add).saturating_mul(relay).div_ceil(parts.max(1));
+    }
+
+    /// How many devices a node has beyond what it should. A move delays a device's changes, so a relay bears with a few.
+    fn excess(&self, member: &Member) -> u64 {
+        let (owner, relay) = self.owners_part();
+        member.load.devices.saturating_sub(match member.load.duty {
+            _ if member.is_shedding => member.load.devices - member.load.devices.div_ceil(32),
+            Duty::Owner => self.share.saturating_mul(owner).div_ceil(relay),
+            _ => self.share.saturating_add(self.share / 4 + 1),
+        })
+    }
+
+    /// How many devices this node should hand on.
+    pub fn spare(&self) -> u64 {
+        self.members.get(&self.me).map_or(0, |own| self.excess(own))
+    }
+
+    /// A device has arrived here.
+    pub fn arrive(&mut self) {
+        self.members.entry(self.me).and_modify(|own| own.load.devices += 1);
+    }
+
+    /// Takes a device off this node, if it has one to spare, and names the relay for it. That is the one with the fewest,
+    /// among those whose copy reaches back to the `count` of changes that the device has had.
+    ///
+    /// A node that `is_swamped` also uses relays that are still filling. Its link then has room for their copies.
+    pub fn hand(&mut self, device: DeviceId, count: Count, is_swamped: bool, now: Now) -> Option<NodeIndex> {
+        if self.spare() == 0 || self.kept.contains_key(&device) {
+            return None;
+        }
+        let most = self.share.saturating_add(self.share / 8);
+        let open = self.serving().filter_map(|(node, it)| {
+            let Duty::Relay { is_filled, .. } = it.load.duty else { return None };
+            let devices = it.load.devices.saturating_add(it.coming);
+            let has_room = node != self.me && !it.is_hot() && devices < most && now < it.heard_at + DOUBT;
+            (has_room && it.begins <= count && (is_filled || is_swamped)).then_some((!is_filled, devices, node))
+        });
+        let (.., node) = open.min()?;
+        // The others that have too many choose alike.
+        let handing = self.members.values().filter(|member| self.excess(member) > 0).count() as u64;
+        self.members.entry(node).and_modify(|member| member.coming += handing.min(OWNERS as u64));
+        self.members.entry(self.me).and_modify(|own| own.load.devices -= 1);
+        Some(node)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RELAY: Duty = Duty::Relay { reach: 100, is_filled: true };
+
+    /// Three owners and six other nodes, each with its view, its devices and how busy it is.
+    struct Cluster {
+        pools: Vec<Pool>,
+        devices: [u64; 9],
+        busy_percent: [u8; 9],
+        now: Now,
+    }
+
+    impl Cluster {
+        fn new(devices: [u64; 9]) -> Self {
+            Self { pools: (0..9).map(Pool::new).collect(), devices, busy_percent: [0; 9], now: Now::ZERO }
+        }
+
+        /// Lets some seconds pass, in which each device takes `each` bytes a second and node 4 declines. Counts the moves.
+        fn run(&mut self, seconds: u32, each: u64) -> u64 {
+            let mut moves = 0;
+            for _ in 0..5 * seconds {
+                self.now += Duration::from_millis(200);
+                let wanted = self.pools[0].wanted.clone();
+                for node in (0..9).filter(|node| *node < 3 || *node != 4 && wanted.contains(node)) {
+                    let (devices, busy_percent) = (self.devices[node as usize], self.busy_percent[node as usize]);
+                    let duty = if node < 3 { Duty::Owner } else { RELAY };
+                    let load = Load { duty, devices, bytes_per_s: devices * each, busy_percent };
+                    [0, 1, 2, node as usize].iter().for_each(|to| self.pools[*to].hear(node, load, 0, self.now));
+                }
+                for pool in &mut self.pools[..3] {
+                    pool.plan(&Config::default(), &[3, 4, 5, 6, 7, 8], self.now);
+                    pool.wanted.contains(&4).then(|| pool.rest(4, self.now));
+                }
+                let roster = self.pools[0].roster(self.now);
+                self.pools[3..].iter_mut().for_each(|pool| pool.hear_roster(&roster, 0, self.now));
+                for (node, pool) in self.pools.iter_mut().enumerate() {
+                    while let Some(to) = pool.hand(DeviceId::default(), 0, false, self.now) {
+                        (self.devices[node], moves) = (self.devices[node] - 1, moves + 1);
+                        self.devices[to as usize] += 1;
+                    }
+                }
+            }
+            moves
+        }
+    }
+
+    #[test]
+    fn three_owners_fill_the_same_relays_evenly_move_each_device_once_and_let_them_go_when_the_space_cools() {
+        let mut cluster = Cluster::new([150, 100, 50, 0, 0, 0, 0, 0, 0]);
+        let moves = cluster.run(30, 100_000);
+        let (owners, relays) = cluster.devices.split_at(3);
+        assert!(owners.iter().all(|devices| *devices <= 19), "{owners:?}");
+        assert!([0, 2, 3, 4, 5].iter().all(|at| (44..=56).contains(&relays[*at])), "{relays:?}");
+        assert_eq!(moves, relays.iter().sum::<u64>());
+        cluster.run(9, 0);
+        assert_eq!(cluster.pools[0].size, 6);
+        cluster.run(5, 0);
+        assert!(cluster.pools[..3].iter().all(Pool::is_idle));
+    }
+
+    #[test]
+    fn a_hot_relay_sheds_devices_but_a_hot_pool_moves_none() {
+        let mut cluster = Cluster::new([1000, 1000, 1000, 0, 0, 0, 0, 0, 0]);
+        cluster.run(30, 100_000);
+        cluster.busy_percent = [95; 9];
+        assert_eq!(cluster.run(5, 100_000), 0);
+        let before = cluster.devices[5];
+        cluster.busy_percent = [50, 50, 50, 50, 50, 95, 50, 50, 50];
+        assert_eq!(cluster.run(1, 100_000), 0);
+        cluster.run(2, 100_000);
+        assert!(cluster.devices[5] < before * 7 / 8, "{:?}", cluster.devices);
+    }
+
+    #[test]
+    fn a_device_goes_only_where_it_can_be_served() {
+        let (mut pool, now, device) = (Pool::new(0), Duration::from_secs(1), DeviceId::default());
+        let load = |duty, devices| Load { duty, devices, ..Load::default() };
+        pool.hear(0, load(Duty::Owner, 1000), 500, now);
+        pool.hear(3, load(RELAY, 0), 500, now);
+        pool.hear(4, load(Duty::Relay { reach: 300, is_filled: false }, 0), 500, now);
+        pool.plan(&Config::default(), &[3, 4], now);
+        let hands = [(400, false), (399, false), (399, true), (199, true)];
+        assert_eq!(
+            hands.map(|(count, swamped)| pool.hand(device, count, swamped, now)),
+            [Some(3), None, Some(4), None]
+        );
+        pool.doubt(3, now);
+        assert_eq!(pool.hand(device, 500, false, now), None);
+        pool.keep(device, now);
+        assert_eq!(pool.hand(device, 500, true, now), None);
+    }
+}

@@ -1,0 +1,239 @@
+//! An owner's stream to one relay: the entries of every type, from cut to cut, and then the answers to its requests.
+//!
+//! Like a session, it has a cursor for each type and no queue.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use instep_model::{Selection, SpaceId};
+use instep_store::Offset;
+use instep_wire::{Cut, End, Now, RequestId};
+
+use super::note::{Asked, Down, Note, Part, Reached, StreamId};
+use crate::{
+    Source, Standing,
+    cuts::Mark,
+    history::{Detail, History, SPARE_ENTRIES, copy_out},
+    space::{MEMBERS, Space},
+};
+
+/// A stretch ends at the first chance after this size. The saver stands still while it is made.
+const STRETCH_BYTES: usize = 64 << 10;
+/// Answers stop while this much is on its way, and entries at twice as much.
+const WINDOW_BYTES: u64 = 2 << 20;
+/// The relay hears something at least this often, so that it soon notices a silent owner.
+const HEARTBEAT: Duration = Duration::from_millis(150);
+/// A relay that has said nothing for this long is gone.
+const SILENCE: Duration = Duration::from_secs(10);
+/// The most requests that wait.
+const MOST_ASKED: usize = 1 << 14;
+
+#[derive(Debug)]
+pub(crate) struct Supply {
+    pub stream: StreamId,
+    /// Until it has started: the cut that the relay has, if it has a copy.
+    opening: Option<Option<Cut>>,
+    /// The types that go with their content.
+    pub content: Selection,
+    /// The barrier that has not passed yet, with its token, and the token of the last that has.
+    barrier: Option<(u64, u64)>,
+    token: u64,
+    /// What is made already, and goes first.
+    made: VecDeque<Down>,
+    /// For each type, how far it has been sent, and whether its state there has.
+    cursors: Vec<(Offset, bool)>,
+    /// The cut that is being gone to, with its token and the type whose turn it is.
+    goal: Option<(Arc<Mark>, u64, usize)>,
+    /// The last cut that was reached, and whether the newest is to follow.
+    reached: Offset,
+    is_due: bool,
+    asked: VecDeque<(RequestId, Asked)>,
+    notes: u64,
+    sent_bytes: u64,
+    pub read_bytes: u64,
+    sent_at: Now,
+    pub heard_at: Now,
+}
+
+impl Supply {
+    pub fn new(stream: StreamId, (after, content): (Option<Cut>, Selection), barrier: u64, now: Now) -> Self {
+        let (token, made, cursors, goal, reached, asked, notes, sent_bytes, read_bytes) = Default::default();
+        let (opening, barrier, is_due, sent_at, heard_at) = (Some(after), Some((barrier, 0)), true, now, now);
+        Self {
+            stream,
+            opening,
+            content,
+            barrier,
+            token,
+            made,
+            cursors,
+            goal,
+            reached,
+            is_due,
+            asked,
+            notes,
+            sent_bytes,
+            read_bytes,
+            sent_at,
+            heard_at,
+        }
+    }
+
+    pub fn is_started(&self) -> bool {
+        self.opening.is_none()
+    }
+
+    pub fn await_barrier(&mut self, barrier: u64, token: u64) {
+        self.barrier = Some((barrier, token));
+    }
+
+    /// Queues a request, and says whether there was room.
+    pub fn ask(&mut self, request: RequestId, asked: Asked) -> bool {
+        let has_room = self.asked.len() < MOST_ASKED;
+        self.asked.extend(has_room.then_some((request, asked)));
+        has_room
+    }
+
+    /// Numbers and counts the next note of the stream.
+    pub fn note(&mut self, down: Down, now: Now) -> Note {
+        (self.notes, self.sent_bytes, self.sent_at) = (self.notes + 1, self.sent_bytes + down.bytes(), now);
+        Note::Down(self.stream, self.notes, down)
+    }
+
+    /// Looks at its barrier and its timers, and says whether it is now to [start](Supply::start).
+    pub fn look(&mut self, source: &mut dyn Source, id: SpaceId, is_flush: bool, now: Now) -> Result<bool, End> {
+        if now >= self.heard_at + SILENCE {
+            return Err(End::Unavailable);
+        }
+        let is_heartbeat = now >= self.sent_at + HEARTBEAT;
+        if self.barrier.is_none() && !is_flush && !is_heartbeat {
+            return Ok(false);
+        }
+        match source.standing(id, self.barrier.map(|(barrier, _)| barrier)) {
+            Standing::Ended(why) => return Err(why),
+            Standing::Waiting => self.is_due |= is_flush,
+            Standing::Ready => {
+                self.is_due = true;
+                self.token = self.barrier.take().map_or(self.token, |(_, token)| token);
+            }
+        }
+        Ok(self.barrier.is_none() && !self.is_started())
+    }
+
+    /// Finds where each type goes on. A new copy `begins` at an offset, or as near to it as the histories reach.
+    pub fn start(&mut self, source: &mut dyn Source, space: &Space, begins: Offset) -> Result<(), End> {
+        let after = self.opening.take().flatten();
+        let from = after.map(|cut| source.locate(&cut).ok_or(End::Unavailable)).transpose()?;
+        let begins = from.unwrap_or(begins);
+        let cursor = |history: &History| {
+            // A relay checks devices' roles itself, so it must have every change to them.
+            let detail = if history.ty.is_members() { Detail::Content } else { Detail::Heads };
+            match from {
+                Some(from) => history.reaches(from, detail).then_some(from).ok_or(End::Unavailable),
+                None => Ok(history.earlier(begins, SPARE_ENTRIES, detail)),
+            }
+        };
+        self.cursors = space.types.iter().map(|history| Ok((cursor(history)?, false))).collect::<Result<_, End>>()?;
+        let backlog = space.types.iter().map(|history| history.count(begins, Offset::MAX)).sum();
+        self.made.push_back(Down::Started { from: from.unwrap_or(0), boots: source.boots(), backlog });
+        if from.is_none() {
+            let mut members: Bytes = instep_wire::encode(&source.members(space.id, None).ok_or(End::Unavailable)?);
+            while !members.is_empty() {
+                let piece = members.split_to(members.len().min(STRETCH_BYTES));
+                self.made.push_back(Down::Members(piece, members.is_empty()));
+            }
+        }
+        Ok(())
+    }
+
+    fn has_room(&self, windows: u64) -> bool {
+        self.is_started() && self.sent_bytes < self.read_bytes.saturating_add(windows * WINDOW_BYTES)
+    }
+
+    fn has_entries_due(&self) -> bool {
+        self.is_due || self.goal.is_some() || !self.made.is_empty()
+    }
+
+    /// Whether [`Supply::next_entries`] or [`Supply::next_request`] has something.
+    pub fn has_work(&self) -> bool {
+        if self.has_entries_due() { self.has_room(2) } else { !self.asked.is_empty() && self.has_room(1) }
+    }
+
+    /// The next request to answer. A relay must hear of a revocation before any answer that was made after it.
+    pub fn next_request(&mut self, space: &Space) -> Option<(RequestId, Asked)> {
+        self.is_due |= !self.asked.is_empty() && space.types[MEMBERS].changed > self.reached;
+        self.has_work().then(|| self.asked.pop_front_if(|_| !self.is_due && self.goal.is_none()))?
+    }
+
+    /// The next note that is no answer, if one is due.
+    pub fn next_entries(&mut self, source: &dyn Source, space: &mut Space, now: Now) -> Result<Option<Down>, End> {
+        if !self.has_entries_due() || !self.has_room(2) {
+            return Ok(None);
+        }
+        if let Some(made) = self.made.pop_front() {
+            return Ok(Some(made));
+        }
+        let (goal, token, mut place) = match self.goal.take() {
+            Some(goal) => goal,
+            None => {
+                space.take_cut(source, now)?;
+                self.is_due = false;
+                (space.cuts.newest().cloned().ok_or(End::Unavailable)?, self.token, 0)
+            }
+        };
+        self.cursors.resize(space.types.len(), (0, false));
+        let (mut parts, mut room_bytes) = (Vec::new(), STRETCH_BYTES);
+        while let Some(history) = space.types.get(place) {
+            let (from, is_stated) = self.cursors[place];
+            if is_stated && !history.has_changed(from, goal.offset) {
+                place += 1;
+            } else if room_bytes == 0 {
+                self.goal = Some((goal, token, place));
+                return Ok(Some(Down::Stretch(parts, None)));
+            } else if !history.fits(from, goal.offset) {
+                // Its older part has been built again since, and fits only a later cut.
+                self.is_due = true;
+                return Ok(Some(Down::Stretch(parts, None)));
+            } else {
+                let part = self.part(source, (history, place), goal.offset, room_bytes)?;
+                room_bytes = room_bytes.saturating_sub(part.entries.len());
+                parts.push(part);
+            }
+        }
+        self.reached = goal.offset;
+        Ok(Some(Down::Stretch(parts, Some(Reached { offset: goal.offset, cut: goal.cut.clone(), token }))))
+    }
+
+    /// The next entries of one type on the way to `goal`.
+    fn part(
+        &mut self,
+        source: &dyn Source,
+        (history, place): (&History, usize),
+        goal: Offset,
+        room_bytes: usize,
+    ) -> Result<Part, End> {
+        let (from, store) = (self.cursors[place].0, source.store(history.space)?);
+        if !history.reaches(from, Detail::Heads) {
+            return Err(End::Unavailable);
+        }
+        let has_content = self.content.contains(&history.ty) && history.reaches(from, Detail::Content);
+        let (mut entries, mut through) = (Vec::new(), from);
+        let excerpt = history.excerpt(from, history.content_end(from, goal).max(from));
+        for entry in excerpt.iter() {
+            let start = entry.start.filter(|_| has_content);
+            let stored = start.and_then(|start| store.read_change(history.space, &history.ty, entry.tree, start).ok());
+            copy_out(entry, stored.as_ref().map(|stored| &stored.change), &mut entries);
+            through = entry.end;
+            if entries.len() >= room_bytes {
+                break;
+            }
+        }
+        let is_there = !history.has_changed(through, goal);
+        if through == from && !is_there {
+            return Err(End::Unavailable);
+        }
+        let state = is_there.then(|| history.state_at(goal).ok_or(End::Unavailable)).transpose()?;
+        self.cursors[place] = (through, is_there);
+        Ok(Part { ty: history.ty.clone(), from, has_content, entries: entries.into(), state })
+    }
+}
