@@ -1,19 +1,32 @@
 //! The packed list of roots, heads and changes of one type that feeds, pages, pulls and listings are made of.
 //!
-//! Its items are split over three sections, so that each compresses as well as it can: hashes and signatures, which do
-//! not; small numbers; and payloads. Bare stubs, each a tree's name and one head, follow in order of id.
+//! Its items are split over sections, so that each compresses as well as it can: hashes and signatures, which do
+//! not; each kind of small number; and payloads. Bare stubs, each a tree's name and one head, follow in order of id.
 
+mod codebook;
 mod gaps;
 mod read;
 mod section;
 mod stubs;
 mod write;
 
+pub use codebook::Codebook;
 use instep_model::{ChangeId, Heads, Prefix, TreeId};
 pub use read::{BatchReader, Item};
 pub use section::Effort;
 pub use stubs::BriefStubs;
 pub use write::{BatchWriter, Parents};
+
+/// The values of a batch's first byte.
+mod form {
+    pub const PLAIN: u8 = 0;
+    /// The name of a codebook follows, whose authors have the first numbers.
+    pub const KNOWN_AUTHORS: u8 = 1;
+    /// The same, and the payloads are in its code.
+    pub const CODED: u8 = 2;
+    /// A codebook comes first, and then a batch in one of the other forms.
+    pub const BRINGS_CODEBOOK: u8 = 3;
+}
 
 /// The fields of an item's first byte.
 mod tag {
@@ -30,6 +43,7 @@ mod tag {
     pub const PARENT_IMPLIED: u8 = 2 << 2;
     pub const PARENTS_HINTED: u8 = 3 << 2;
     pub const OWN_CHANGE: u8 = 4 << 2;
+    pub const PARENT_HINTED: u8 = 5 << 2;
 
     pub const TOLD: u8 = 0b111 << 5;
     pub const NOTHING: u8 = 0;

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -14,7 +15,7 @@ use instep_model::limits::INLINE_PAYLOAD_BYTES;
 use instep_model::{NodeIndex, OWNERS, Prefix, SpaceId, TypeName};
 use instep_net::{Client, Session};
 use instep_wire::limits::DEFAULT_BEAT;
-use instep_wire::{BatchReader, Channel, Cursor, End, Goal, Opening, ToDevice, ToNode};
+use instep_wire::{BatchReader, Channel, Codebook, Cursor, End, Goal, Opening, ToDevice, ToNode};
 use rand::seq::IndexedRandom;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
@@ -68,6 +69,7 @@ impl Light {
             unlisted: empty,
             filled: if empty { TypeSet::NONE } else { device.types },
             owed_trees: BTreeMap::new(),
+            codebooks: BTreeMap::new(),
             lagging: HashSet::default(),
             downloads: Downloads::new(space),
             catching_up: false,
@@ -132,6 +134,7 @@ struct Actor {
     filled: TypeSet,
     /// Selected trees for which it got heads alone. It knows no ids to pull, so it fetches pages of as many trees.
     owed_trees: BTreeMap<TypeName, HashSet<Prefix>>,
+    codebooks: BTreeMap<TypeName, Arc<Codebook>>,
     /// The types of which the feed has more to send.
     lagging: HashSet<TypeName>,
     downloads: Downloads,
@@ -281,6 +284,7 @@ impl Actor {
             }
             ToDevice::Goal { goal, .. } => self.goal = Some(goal),
             ToDevice::Feed { ty, batch, cursor, state, behind, is_for_goal, .. } => {
+                self.codebooks.extend(Codebook::brought_by(&batch).map(|codebook| (ty.clone(), Arc::new(codebook))));
                 self.goal.take_if(|_| !is_for_goal && !ty.is_members());
                 if behind > 0 {
                     self.lagging.insert(ty.clone());
@@ -328,7 +332,8 @@ impl Actor {
         let plan = &self.station.stage.plan;
         let Some(kind) = plan.kind_of(ty).filter(|&kind| self.station.types().has(kind)) else { return Ok(()) };
         let may_be_large = plan.workload.types[kind].bytes[1] > INLINE_PAYLOAD_BYTES as u64;
-        let items = BatchReader::new(batch, self.space, ty)?;
+        let codebook = self.codebooks.get(ty).cloned();
+        let items = BatchReader::with_codebook(batch, self.space, ty, codebook.as_deref())?;
         if items.has_payloads() && !may_be_large && !self.owed_trees.contains_key(ty) {
             return Ok(());
         }

@@ -9,7 +9,10 @@ use instep_model::{
     limits::{INLINE_PAYLOAD_BYTES, PARENTS},
 };
 
-use super::{BriefStubs, Difference, HeadSum, Hint, OwnChange, Told, TreeRef, section::Section, stubs, tag};
+use super::{
+    BriefStubs, Codebook, Difference, HeadSum, Hint, OwnChange, Told, TreeRef, codebook::Span, form, section::Section,
+    stubs, tag,
+};
 
 /// One entry of a batch.
 #[derive(Debug, Clone)]
@@ -81,11 +84,20 @@ pub struct BatchReader<'a> {
     space: SpaceId,
     ty: &'a TypeName,
     hashes: Section,
-    numbers: Section,
+    tags: Section,
+    author_numbers: Section,
+    times: Section,
+    sizes: Section,
     payloads: Section,
+    codebook: Option<&'a Codebook>,
+    /// Whether the payloads are in its code.
+    is_coded: bool,
+    /// Then, once the first has been asked for: their bytes, and where the next ones lie.
+    decoded: Option<(Bytes, vec::IntoIter<Span>)>,
     stubs: vec::IntoIter<stubs::Stub>,
     /// The stubs with brief names, which are no items until the reader has found their trees.
     pub brief: Option<BriefStubs>,
+    /// Those that follow the codebook's.
     authors: Vec<DeviceId>,
     time_ms: u64,
     previous: Option<(TreeId, ChangeId)>,
@@ -94,12 +106,50 @@ pub struct BatchReader<'a> {
 impl<'a> BatchReader<'a> {
     /// Reads a batch about `ty` in `space`. Roots are hashed with those two, so none can claim another type.
     pub fn new(batch: &Bytes, space: SpaceId, ty: &'a TypeName) -> Result<Self, Malformed> {
+        Self::with_codebook(batch, space, ty, None)
+    }
+
+    /// [`BatchReader::new`] for a batch of the feed, with the last `codebook` that has come for its type.
+    pub fn with_codebook(
+        batch: &Bytes,
+        space: SpaceId,
+        ty: &'a TypeName,
+        codebook: Option<&'a Codebook>,
+    ) -> Result<Self, Malformed> {
         let input = &mut Reader::sharing(batch);
-        let mut section = || if batch.is_empty() { Ok(Section::default()) } else { Section::read(input) };
-        let (hashes, numbers, payloads) = (section()?, section()?, section()?);
+        Codebook::pass(input)?;
+        let is_empty = input.is_empty();
+        let form = if is_empty { form::PLAIN } else { input.byte()? };
+        let codebook = match form {
+            form::PLAIN => None,
+            form::KNOWN_AUTHORS | form::CODED => {
+                let name = input.array()?;
+                Some(codebook.filter(|it| it.name() == name).ok_or(Malformed("the batch's codebook has not come"))?)
+            }
+            _ => return Err(Malformed("unknown form of batch")),
+        };
+        let mut section = || if is_empty { Ok(Section::default()) } else { Section::read(input) };
+        let (hashes, tags, author_numbers) = (section()?, section()?, section()?);
+        let (times, sizes, payloads) = (section()?, section()?, section()?);
         let (stubs, brief) = stubs::read(input)?;
-        let (stubs, authors) = (stubs.into_iter(), Vec::new());
-        Ok(Self { space, ty, hashes, numbers, payloads, stubs, brief, authors, time_ms: 0, previous: None })
+        Ok(Self {
+            space,
+            ty,
+            hashes,
+            tags,
+            author_numbers,
+            times,
+            sizes,
+            payloads,
+            codebook,
+            is_coded: form == form::CODED,
+            decoded: None,
+            stubs: stubs.into_iter(),
+            brief,
+            authors: Vec::new(),
+            time_ms: 0,
+            previous: None,
+        })
     }
 
     /// Whether it has inline payloads. That is known without inflating them.
@@ -111,25 +161,42 @@ impl<'a> BatchReader<'a> {
         self.hashes.take(|input| input.array())
     }
 
-    fn number(&mut self) -> Result<u64, Malformed> {
-        self.numbers.take(|input| input.varint())
+    fn count(&mut self) -> Result<u64, Malformed> {
+        self.tags.take(|input| input.varint())
     }
 
     fn author(&mut self) -> Result<DeviceId, Malformed> {
-        let number = self.number()?;
-        if number == self.authors.len() as u64 {
+        let known = self.codebook.map_or(Ok(&[][..]), Codebook::authors)?;
+        let number = usize::try_from(self.author_numbers.number()?).unwrap_or(usize::MAX);
+        if number == known.len() + self.authors.len() {
             let author = DeviceId(self.array()?);
             self.authors.push(author);
         }
-        usize::try_from(number).ok().and_then(|at| self.authors.get(at).copied()).ok_or(Malformed("unknown author"))
+        known.get(number).or_else(|| self.authors.get(number - known.len())).copied().ok_or(Malformed("unknown author"))
+    }
+
+    /// The next inline payload, whose size has stated `len`.
+    fn payload(&mut self, len: usize) -> Result<Bytes, Malformed> {
+        let (true, Some(codebook)) = (self.is_coded, self.codebook) else {
+            return self.payloads.take(|input| input.bytes(len));
+        };
+        let (bytes, spans) = match &mut self.decoded {
+            Some(decoded) => decoded,
+            none => {
+                let (bytes, spans) = self.payloads.take(|input| codebook.decode(input.rest()))?;
+                none.insert((bytes.into(), spans.into_iter()))
+            }
+        };
+        let span = spans.next().filter(|span| span.len() <= INLINE_PAYLOAD_BYTES);
+        Ok(bytes.slice(span.ok_or(Malformed("the code lacks a payload"))?))
     }
 
     fn ids(&mut self) -> Result<Heads, Malformed> {
-        (0..self.number()?).map(|_| self.array().map(ChangeId)).collect()
+        (0..self.count()?).map(|_| self.array().map(ChangeId)).collect()
     }
 
     fn item(&mut self) -> Result<Item, Malformed> {
-        let flags = self.numbers.take(|input| input.byte())?;
+        let flags = self.tags.take(|input| input.byte())?;
         let (mut root, mut implied_parent) = (None, None);
         let tree = match (flags & tag::TREE, self.previous.take()) {
             (tag::BY_PREFIX, _) => TreeRef::Prefix(Prefix(u64::from_be_bytes(self.array()?))),
@@ -186,18 +253,19 @@ impl<'a> BatchReader<'a> {
         let (parents, hints) = match (form, implied) {
             (tag::PARENT_IMPLIED, Some(parent)) => (Heads::one(parent), Vec::new()),
             (tag::PARENTS_LISTED, _) => (self.ids()?, Vec::new()),
-            (tag::PARENTS_HINTED, _) if root.is_none() => {
-                let count = Some(self.number()?).filter(|count| (1..=PARENTS as u64).contains(count));
+            (tag::PARENT_HINTED | tag::PARENTS_HINTED, _) if root.is_none() => {
+                let count = if form == tag::PARENT_HINTED { 1 } else { self.count()? };
+                let count = Some(count).filter(|count| (1..=PARENTS as u64).contains(count));
                 let hints = (0..count.ok_or(Malformed("too many parents"))?).map(|_| self.array().map(Hint));
                 (Heads::default(), hints.collect::<Result<_, _>>()?)
             }
             _ => return Err(Malformed("no parent")),
         };
-        let step = self.number()?;
+        let step = self.times.number()?;
         self.time_ms = self.time_ms.wrapping_add(step >> 1 ^ (step & 1).wrapping_neg());
-        let ((len, kind), signature) = (Body::split_len_and_kind(self.number()?)?, Signature(self.array()?));
+        let ((len, kind), signature) = (Body::split_len_and_kind(self.sizes.number()?)?, Signature(self.array()?));
         let payload = match len <= INLINE_PAYLOAD_BYTES as u64 {
-            true => Payload::Inline(self.payloads.take(|input| input.bytes(len as usize))?),
+            true => Payload::Inline(self.payload(len as usize)?),
             false => Payload::Large { len, hash: PayloadHash(self.array()?) },
         };
         let body = Body { parents, author, time_ms: self.time_ms, kind, payload, signature };
@@ -212,12 +280,12 @@ impl Iterator for BatchReader<'_> {
     type Item = Result<Item, Malformed>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        if self.numbers.is_empty() {
+        if self.tags.is_empty() {
             let (prefix, head) = self.stubs.next()?;
             let (tree, told) = (TreeRef::Prefix(prefix), Told::Heads(Heads::one(head)));
             return Some(Ok(Item { tree, root: None, told, change: None }));
         }
-        Some(self.item().inspect_err(|_| (self.numbers, self.stubs) = Default::default()))
+        Some(self.item().inspect_err(|_| (self.tags, self.stubs) = Default::default()))
     }
 
     fn size_hint(&self) -> (usize, Option<usize>) {

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 
 use bytes::Bytes;
 use instep_model::codec::{Malformed, Reader, put_varint};
-use zstd::bulk::Decompressor;
+use zstd::bulk::{Compressor, Decompressor};
 
 use crate::limits::FRAME_BYTES;
 
@@ -14,6 +14,19 @@ const LEAST_BYTES: usize = 128;
 thread_local! {
     /// Making one takes longer than inflating a short section: it asks the processor what it can do, which a hypervisor traps.
     static INFLATER: RefCell<Decompressor<'static>> = RefCell::default();
+    /// At zstd's default level, 3.
+    static DEFLATER: RefCell<Compressor<'static>> = RefCell::default();
+}
+
+/// The quickly made zstd frame for `bytes`, if that is shorter.
+pub(crate) fn deflate(bytes: &[u8]) -> Option<Vec<u8>> {
+    let quickly = || DEFLATER.with_borrow_mut(|deflater| deflater.compress(bytes).ok());
+    (bytes.len() >= LEAST_BYTES).then(quickly).flatten().filter(|packed| packed.len() + 8 < bytes.len())
+}
+
+/// The bytes of a zstd frame, if there are just `len`.
+pub(crate) fn inflate(packed: &[u8], len: usize) -> Option<Vec<u8>> {
+    INFLATER.with_borrow_mut(|inflater| inflater.decompress(packed, len)).ok().filter(|full| full.len() == len)
 }
 
 /// How hard a batch is compressed.
@@ -31,17 +44,40 @@ pub(super) fn put_plain(out: &mut Vec<u8>, bytes: &[u8]) {
 }
 
 pub(super) fn put(out: &mut Vec<u8>, bytes: &[u8], effort: Effort) {
-    let pack = |level| zstd::bulk::compress(bytes, level).ok().filter(|packed| packed.len() + 8 < bytes.len());
-    // The quick attempt also shows whether a thorough one could gain anything.
-    let Some(mut packed) = (bytes.len() >= LEAST_BYTES).then(|| pack(3)).flatten() else {
-        return put_plain(out, bytes);
-    };
-    if effort == Effort::Thorough {
-        packed = pack(9).filter(|better| better.len() < packed.len()).unwrap_or(packed);
+    Packed::new(bytes).put(out, effort);
+}
+
+/// A section of numbers. Its reader takes all that is missing at the end for zeros.
+pub(super) fn put_numbers(out: &mut Vec<u8>, bytes: &[u8]) {
+    put(out, &bytes[..bytes.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1)], Effort::Quick);
+}
+
+/// Some bytes, after a quick attempt to compress them.
+pub(super) struct Packed<'a> {
+    bytes: &'a [u8],
+    packed: Option<Vec<u8>>,
+}
+
+impl<'a> Packed<'a> {
+    pub fn new(bytes: &'a [u8]) -> Self {
+        Self { bytes, packed: deflate(bytes) }
     }
-    put_varint(out, (bytes.len() as u64) << 1 | 1);
-    put_varint(out, packed.len() as u64);
-    out.extend_from_slice(&packed);
+
+    pub fn len(&self) -> usize {
+        self.packed.as_ref().map_or(self.bytes.len(), Vec::len)
+    }
+
+    pub fn put(self, out: &mut Vec<u8>, effort: Effort) {
+        // The quick attempt also shows whether a thorough one could gain anything.
+        let Some(mut packed) = self.packed else { return put_plain(out, self.bytes) };
+        if effort == Effort::Thorough {
+            let better = zstd::bulk::compress(self.bytes, 9).ok();
+            packed = better.filter(|better| better.len() < packed.len()).unwrap_or(packed);
+        }
+        put_varint(out, (self.bytes.len() as u64) << 1 | 1);
+        put_varint(out, packed.len() as u64);
+        out.extend_from_slice(&packed);
+    }
 }
 
 /// A section as it has come.
@@ -65,12 +101,21 @@ impl Section {
         self.full_len.unwrap_or(self.bytes.len()) == 0
     }
 
+    pub fn into_bytes(mut self) -> Result<Bytes, Malformed> {
+        self.take(|_| Ok(())).map(|()| self.bytes)
+    }
+
+    /// The next number that [`put_numbers`] wrote.
+    #[inline]
+    pub fn number(&mut self) -> Result<u64, Malformed> {
+        if self.is_empty() { Ok(0) } else { self.take(|input| input.varint()) }
+    }
+
     /// Reads off the front. The first call inflates the section.
     #[inline]
     pub fn take<T>(&mut self, read: impl FnOnce(&mut Reader<'_>) -> Result<T, Malformed>) -> Result<T, Malformed> {
         if let Some(len) = self.full_len {
-            let full = INFLATER.with_borrow_mut(|inflater| inflater.decompress(&self.bytes, len));
-            let full = full.ok().filter(|full| full.len() == len);
+            let full = inflate(&self.bytes, len);
             (self.bytes, self.full_len) = (full.ok_or(Malformed("a section does not inflate as stated"))?.into(), None);
         }
         let input = &mut Reader::sharing(&self.bytes);

@@ -1,12 +1,16 @@
 //! Making a batch.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use foldhash::HashMap;
-use instep_model::{Change, ChangeId, DeviceId, Heads, Nonce, Payload, TreeId, codec::put_varint};
+use instep_model::{
+    Change, ChangeId, DeviceId, Heads, Nonce, Payload, TreeId, codec::put_varint, limits::INLINE_PAYLOAD_BYTES,
+};
 
 use super::{
-    Hint, OwnChange, Told, TreeRef,
-    section::{self, Effort},
+    Codebook, Hint, OwnChange, Told, TreeRef, form,
+    section::{self, Effort, Packed},
     stubs, tag,
 };
 
@@ -26,12 +30,24 @@ pub enum Parents<'a> {
     Own,
 }
 
+/// The length of the payload with this length and kind, if it is inline.
+fn inline_len(size: u64) -> Option<usize> {
+    usize::try_from(size / 4).ok().filter(|len| *len <= INLINE_PAYLOAD_BYTES)
+}
+
 /// Builds a batch. A tree's items keep their order, except that a bare stub comes after all other items.
 #[derive(Debug, Default)]
 pub struct BatchWriter {
-    authors: HashMap<DeviceId, u64>,
+    codebook: Option<Arc<Codebook>>,
+    /// The numbers of the authors that the codebook lacks.
+    new_authors: HashMap<DeviceId, u64>,
     hashes: Vec<u8>,
-    numbers: Vec<u8>,
+    /// Each item's tag and counts.
+    tags: Vec<u8>,
+    authors: Vec<u8>,
+    times: Vec<u8>,
+    /// Each payload's length times four, plus its kind.
+    sizes: Vec<u64>,
     payloads: Vec<u8>,
     stubs: Vec<stubs::Stub>,
     /// The width of the bare stubs' names, if those are brief.
@@ -47,9 +63,15 @@ impl BatchWriter {
         Self { name_bits: Some(stubs::brief_bits(trees)), ..Self::default() }
     }
 
+    /// A writer for readers that have this `codebook`, if there is one.
+    pub fn with_codebook(codebook: Option<Arc<Codebook>>) -> Self {
+        Self { codebook, ..Self::default() }
+    }
+
     /// About how many bytes the batch has so far, before it is compressed.
     pub fn len(&self) -> usize {
-        self.hashes.len() + self.numbers.len() + self.payloads.len() + self.stubs.len() * STUB_BYTES
+        let numbers = self.tags.len() + self.authors.len() + self.times.len() + 2 * self.sizes.len();
+        self.hashes.len() + numbers + self.payloads.len() + self.stubs.len() * STUB_BYTES
     }
 
     /// Whether nothing has been added.
@@ -69,14 +91,14 @@ impl BatchWriter {
     /// Adds heads, or their difference, for a tree that the reader knows.
     pub fn told(&mut self, tree: TreeRef, told: &Told) {
         let start = self.begin();
-        self.numbers[start] = self.put_tree(tree) | self.put_told(told);
+        self.tags[start] = self.put_tree(tree) | self.put_told(told);
         self.previous = None;
     }
 
     /// Adds a tree's root and heads.
     pub fn root(&mut self, author: &DeviceId, nonce: &Nonce, heads: &Heads) {
         let start = self.begin();
-        self.numbers[start] = self.put_root(author, nonce) | self.put_heads(heads);
+        self.tags[start] = self.put_root(author, nonce) | self.put_heads(heads);
         self.previous = None;
     }
 
@@ -116,9 +138,13 @@ impl BatchWriter {
                 tag::PARENTS_LISTED
             }
             Parents::Hinted => {
-                put_varint(&mut self.numbers, change.parents.len() as u64);
                 change.parents.iter().for_each(|id| self.hashes.extend_from_slice(&Hint::of(id).0));
-                tag::PARENTS_HINTED
+                if change.parents.len() == 1 {
+                    tag::PARENT_HINTED
+                } else {
+                    put_varint(&mut self.tags, change.parents.len() as u64);
+                    tag::PARENTS_HINTED
+                }
             }
         };
         if form != tag::OWN_CHANGE {
@@ -126,7 +152,7 @@ impl BatchWriter {
         }
         let is_hashable = named != tag::BY_PREFIX && matches!(form, tag::PARENT_IMPLIED | tag::PARENTS_LISTED);
         self.previous = is_hashable.then(|| (tree, change.id()));
-        self.numbers[start] = named | form | self.put_told(told);
+        self.tags[start] = named | form | self.put_told(told);
     }
 
     /// [`BatchWriter::finish_with`] little effort.
@@ -140,18 +166,44 @@ impl BatchWriter {
             return Bytes::new();
         }
         let mut out = Vec::with_capacity(self.len() + 32);
+        let packed = Packed::new(&self.payloads);
+        let coded = self.coded_payloads(packed.len(), effort);
+        match &self.codebook {
+            None => out.push(form::PLAIN),
+            Some(codebook) => {
+                out.push(if coded.is_some() { form::CODED } else { form::KNOWN_AUTHORS });
+                out.extend_from_slice(&codebook.name());
+            }
+        }
+        // The code has the lengths of inline payloads.
+        let size = |size: u64| if coded.is_some() && inline_len(size).is_some() { size % 4 } else { size };
+        let mut sizes = Vec::new();
+        self.sizes.iter().for_each(|it| put_varint(&mut sizes, size(*it)));
         section::put_plain(&mut out, &self.hashes);
-        section::put(&mut out, &self.numbers, effort);
-        section::put(&mut out, &self.payloads, effort);
+        section::put(&mut out, &self.tags, Effort::Quick);
+        [&self.authors, &self.times, &sizes].into_iter().for_each(|numbers| section::put_numbers(&mut out, numbers));
+        match coded {
+            Some(coded) => section::put_plain(&mut out, &coded),
+            None => packed.put(&mut out, effort),
+        }
         stubs::put(&mut out, &mut self.stubs, self.name_bits.unwrap_or(u64::BITS));
         out.shrink_to_fit();
         out.into()
     }
 
+    /// The section of payloads in the codebook's code, if that beats the `packed_len` of a quick compression.
+    fn coded_payloads(&self, packed_len: usize, effort: Effort) -> Option<Vec<u8>> {
+        let (codebook, mut rest) = (self.codebook.as_ref().filter(|_| packed_len > 0)?, &self.payloads[..]);
+        let payloads = Vec::from_iter(self.sizes.iter().filter_map(|size| rest.split_off(..inline_len(*size)?)));
+        // Otherwise each length takes a byte or more, and a thorough compression would gain about a tenth.
+        let rival_len = payloads.len() + packed_len - if effort == Effort::Thorough { packed_len / 10 } else { 0 };
+        codebook.encode(&payloads).filter(|coded| coded.len() < rival_len)
+    }
+
     /// Leaves room for a tag, and says where.
     fn begin(&mut self) -> usize {
-        self.numbers.push(0);
-        self.numbers.len() - 1
+        self.tags.push(0);
+        self.tags.len() - 1
     }
 
     fn put_tree(&mut self, tree: TreeRef) -> u8 {
@@ -173,20 +225,22 @@ impl BatchWriter {
         tag::BY_ROOT
     }
 
-    /// Authors are numbered as they first appear, and their key follows then.
+    /// Authors that the codebook lacks are numbered on as they first appear, and their key follows then.
     fn put_author(&mut self, author: &DeviceId) {
-        let next = self.authors.len() as u64;
-        let number = *self.authors.entry(*author).or_insert(next);
+        let codebook = self.codebook.as_deref();
+        let next = (codebook.and_then(|it| it.authors().ok()).map_or(0, <[_]>::len) + self.new_authors.len()) as u64;
+        let known = codebook.and_then(|it| it.number_of(author));
+        let number = known.unwrap_or_else(|| *self.new_authors.entry(*author).or_insert(next));
         if number == next {
             self.hashes.extend_from_slice(&author.0);
         }
-        put_varint(&mut self.numbers, number);
+        put_varint(&mut self.authors, number);
     }
 
     fn put_tail(&mut self, change: &Change) {
         let step = change.time_ms.wrapping_sub(std::mem::replace(&mut self.time_ms, change.time_ms)) as i64;
-        put_varint(&mut self.numbers, (step << 1 ^ step >> 63) as u64);
-        put_varint(&mut self.numbers, change.len_and_kind());
+        put_varint(&mut self.times, (step << 1 ^ step >> 63) as u64);
+        self.sizes.push(change.len_and_kind());
         self.hashes.extend_from_slice(&change.signature.0);
         match &change.payload {
             Payload::Inline(bytes) => self.payloads.extend_from_slice(bytes),
@@ -195,7 +249,7 @@ impl BatchWriter {
     }
 
     fn put_ids(&mut self, ids: &Heads) {
-        put_varint(&mut self.numbers, ids.len() as u64);
+        put_varint(&mut self.tags, ids.len() as u64);
         ids.iter().for_each(|id| self.hashes.extend_from_slice(&id.0));
     }
 
