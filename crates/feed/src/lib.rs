@@ -62,6 +62,8 @@ pub struct Config {
     pub sampled_trees: u64,
     /// A round with this many changes moves its goal to one that a crowd shares.
     pub long_round_changes: u64,
+    /// A type gets a codebook once a device is this many changes behind in it, or it has as many in about four minutes.
+    pub codebook_changes: u64,
     /// How long a round may take before the heads of selected types run ahead of their content.
     pub content_patience: Duration,
     /// What a node sends for one space before it shares the devices, if they are many, with nodes that send far less.
@@ -83,6 +85,7 @@ impl Default for Config {
             history_bytes: 512 << 20,
             sampled_trees: 64,
             long_round_changes: 16_384,
+            codebook_changes: u64::MAX,
             content_patience: Duration::from_secs(20),
             spread_bytes_per_s: 1_250_000,
             serve_bytes_per_s: 250_000_000,

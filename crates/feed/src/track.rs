@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use instep_model::Prefix;
 use instep_store::Offset;
-use instep_wire::{Cursor, End, TypeState};
+use instep_wire::{Codebook, Cursor, End, TypeState};
 
 use crate::{
     cuts::Mark,
@@ -77,6 +77,8 @@ pub(crate) struct Track {
     stated: bool,
     /// Whether the device holds the cursor: it brought it, or has been sent a frame.
     pub shared: bool,
+    /// The name of the last codebook that the device has been sent.
+    pub codebook: Option<[u8; 4]>,
     span: Option<Span>,
     /// The run that the last piece came from, or that a job has just made.
     pub run: Option<(Key, Weak<Run>)>,
@@ -137,8 +139,9 @@ impl Track {
             }
             None => has_content(self.heads),
         };
+        let mut needed = None;
         let (batch, stated) = match is_content {
-            true => self.content(turn, place, goal, piece_bytes)?,
+            true => self.content(turn, (place, goal), piece_bytes, &mut needed)?,
             false => self.heads(turn, place, goal, piece_bytes)?,
         };
         let history = &turn.space.types[place];
@@ -148,16 +151,19 @@ impl Track {
             None => history.count(self.trailing.unwrap_or(self.heads), goal.offset.max(self.heads)),
         };
         self.shared = true;
-        Ok(Fed { batch, cursor: self.cursor.clone(), behind, state: state.transpose()? })
+        let state = state.transpose()?;
+        let unsent = needed.filter(|codebook| self.codebook.replace(codebook.name()) != Some(codebook.name()));
+        let batch = unsent.map(|codebook| codebook.send_with(&batch)).unwrap_or(batch);
+        Ok(Fed { batch, cursor: self.cursor.clone(), behind, state })
     }
 
-    /// The next piece of content, and the offset of the state that goes with it.
+    /// The next piece of content, and the offset of the state that goes with it. Sets the `codebook` that it needs.
     fn content(
         &mut self,
         turn: &mut Turn<'_, '_>,
-        place: usize,
-        goal: &Mark,
+        (place, goal): (usize, &Mark),
         piece_bytes: usize,
+        codebook: &mut Option<Arc<Codebook>>,
     ) -> Result<(Bytes, Option<Offset>), Halt> {
         let history = &turn.space.types[place];
         let (from, to) = self.trailing.map_or((self.heads, goal.offset), |trailing| (trailing, self.heads));
@@ -178,6 +184,7 @@ impl Track {
             key.form = Form::Content(Some(turn.device));
             run = self.run(turn, &key)?;
         }
+        codebook.clone_from(&run.codebook);
         let piece = piece_after(&run, from);
         let (batch, through) = (piece.batch.clone(), piece.through);
         let is_last = !turn.space.types[place].has_changed(through.max(from), to);
@@ -252,7 +259,7 @@ impl Track {
         if let Some(run) = self.run.as_ref().filter(|(last, _)| last == key).and_then(|(_, run)| run.upgrade()) {
             return Ok(run);
         }
-        let run = turn.runs.get(key, &turn.space.types[key.place], turn.visit, turn.now)?;
+        let run = turn.runs.get(key, &turn.space.types[key.place], turn.visit, (turn.config, turn.now))?;
         let run = run.ok_or_else(|| Halt::Waits(key.clone()))?;
         self.run = Some((key.clone(), Arc::downgrade(&run)));
         Ok(run)

@@ -170,6 +170,12 @@ impl History {
         self.content_from = self.content_from.max(offset);
     }
 
+    /// Where the last so many changes start, or as many as all have an entry.
+    pub fn start_of_last(&self, changes: u64) -> Offset {
+        let start = self.entries.end_before(self.entries.serials().end - changes as chunks::Serial);
+        start.unwrap_or(0).max(self.content_from)
+    }
+
     /// Adds an entry, unless it is here.
     pub fn push(&mut self, entry: Entry) {
         if entry.end > self.changed {

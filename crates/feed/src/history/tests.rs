@@ -78,7 +78,7 @@ impl Twins {
 
     fn batches(&self, history: &History, form: Form, (from, to): (Offset, Offset)) -> Vec<Bytes> {
         let key = Key { space: SPACE, place: 0, form, from, to, piece_bytes: 1 << 10 };
-        plan(key, history, Some(&self.store))().pieces.into_iter().map(|piece| piece.batch).collect()
+        plan(key, history, Some(&self.store), None)().pieces.into_iter().map(|piece| piece.batch).collect()
     }
 
     /// What a device with `index` makes of the heads in a span.

@@ -2,10 +2,9 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use bytes::Bytes;
-use instep_model::{Change, DeviceId};
+use instep_model::{Change, DeviceId, Payload};
 use instep_store::{Offset, StoredChange};
-use instep_wire::{BatchWriter, Effort, Parents};
+use instep_wire::{BatchWriter, Codebook, Effort, Parents};
 
 use super::{Form, Key, Piece, Run};
 use crate::history::{Entry, Excerpt};
@@ -16,25 +15,46 @@ const MOST_SHRINKING: usize = 4;
 const WRITER_SHARE: usize = 6;
 /// Less than this is not worth a second run, unless the link is so thin that it is a quarter of a piece.
 const LEAST_WRITTEN_BYTES: usize = 4 << 10;
+/// A codebook is learned from at most this much content.
+const SAMPLE_BYTES: usize = 4 << 20;
 
 /// An entry, and its change unless that cannot be read.
 type Loaded<'a> = (&'a Entry, Option<Arc<Change>>);
 
+fn load(entry: &Entry, read: impl Fn(&Entry, Offset) -> Option<StoredChange>) -> Option<Arc<Change>> {
+    entry.change.clone().or_else(|| Some(Arc::new(read(entry, entry.start?)?.change)))
+}
+
+/// The codebook for changes like the last of these.
+pub(super) fn learn(entries: &Excerpt, read: impl Fn(&Entry, Offset) -> Option<StoredChange>) -> Codebook {
+    let mut left: usize = entries.iter().map(Entry::content_bytes).sum();
+    let last = entries.iter().skip_while(|entry| {
+        left -= entry.content_bytes();
+        left > SAMPLE_BYTES
+    });
+    let changes: Vec<_> = last.filter_map(|entry| load(entry, &read)).collect();
+    Codebook::train(changes.iter().map(|change| match &change.payload {
+        Payload::Inline(bytes) => (change.author, &bytes[..]),
+        Payload::Large { .. } => (change.author, &[][..]),
+    }))
+}
+
 pub(super) fn encode(
     entries: &Excerpt,
     key: &Key,
-    effort: Effort,
+    (effort, codebook): (Effort, Option<Arc<Codebook>>),
     read: impl Fn(&Entry, Offset) -> Option<StoredChange>,
 ) -> Run {
-    let load = |entry: &Entry| entry.change.clone().or_else(|| Some(Arc::new(read(entry, entry.start?)?.change)));
-    let loaded: Vec<Loaded<'_>> = entries.iter().map(|entry| (entry, load(entry))).collect();
+    let loaded: Vec<Loaded<'_>> = entries.iter().map(|entry| (entry, load(entry, &read))).collect();
     let reader = if let Form::Content(reader) = key.form { reader } else { None };
-    let batch = |part: &[Loaded<'_>], effort| for_device(part, reader, effort);
+    let batch = |part: &[Loaded<'_>], effort, codebook| {
+        for_device(part, reader, BatchWriter::with_codebook(codebook)).finish_with(effort)
+    };
     // One quick attempt tells how many pieces the whole takes.
-    let whole = batch(&loaded, Effort::Quick);
+    let whole = batch(&loaded, Effort::Quick, codebook.clone().filter(|_| effort == Effort::Quick));
     let content_bytes: usize = entries.iter().map(Entry::content_bytes).sum();
     let count = whole.len().max(content_bytes / MOST_SHRINKING).div_ceil(key.piece_bytes);
-    let mut run = Run { pieces: Vec::new(), writers: writers(&loaded, content_bytes, key.piece_bytes) };
+    let mut run = Run { pieces: Vec::new(), writers: writers(&loaded, content_bytes, key.piece_bytes), codebook };
     if loaded.is_empty() || count <= 1 && effort == Effort::Quick {
         run.pieces.push(Piece::new(whole, key.to));
         return run;
@@ -43,7 +63,7 @@ pub(super) fn encode(
     for (at, (entry, _)) in loaded.iter().enumerate() {
         bytes += entry.content_bytes();
         if at + 1 == loaded.len() || bytes * count > content_bytes * (run.pieces.len() + 1) {
-            run.pieces.push(Piece::new(batch(&loaded[first..=at], effort), entry.end));
+            run.pieces.push(Piece::new(batch(&loaded[first..=at], effort, run.codebook.clone()), entry.end));
             first = at + 1;
         }
     }
@@ -60,8 +80,7 @@ fn writers(loaded: &[Loaded<'_>], content_bytes: usize, piece_bytes: usize) -> V
 }
 
 /// What cannot be read is left out. The device's digest then differs, and it compares and pulls.
-fn for_device(part: &[Loaded<'_>], reader: Option<DeviceId>, effort: Effort) -> Bytes {
-    let mut batch = BatchWriter::default();
+fn for_device(part: &[Loaded<'_>], reader: Option<DeviceId>, mut batch: BatchWriter) -> BatchWriter {
     for (entry, change) in part {
         let Some(change) = change else { continue };
         let parents = match entry.root.as_deref() {
@@ -73,5 +92,5 @@ fn for_device(part: &[Loaded<'_>], reader: Option<DeviceId>, effort: Effort) -> 
         };
         batch.fed(change, parents, entry.ambiguous, &entry.tips.told());
     }
-    batch.finish_with(effort)
+    batch
 }

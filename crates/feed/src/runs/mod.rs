@@ -3,6 +3,7 @@
 //! A short run is made on the spot, and a longer one in a job. All are kept for some seconds, within a budget, and made
 //! again on demand.
 
+mod codebooks;
 mod content;
 mod heads;
 
@@ -13,13 +14,14 @@ use std::{
 };
 
 use bytes::Bytes;
+use codebooks::Codebooks;
 pub(crate) use heads::Slice;
 use instep_model::{DeviceId, SpaceId};
 use instep_store::{Offset, Store};
-use instep_wire::{Channel, ConnId, Cut, End, Now};
+use instep_wire::{Channel, Codebook, ConnId, Cut, End, Now};
 
 use crate::{
-    Feed, Source,
+    Config, Feed, Source,
     history::{Detail, Entry, History},
     jobs::{Ended, Jobs, Work},
     origin::Visit,
@@ -52,13 +54,15 @@ pub(crate) enum Form {
     Heads(Slice),
     /// The changes in log order. Those of this author, if one is given, are only named.
     Content(Option<DeviceId>),
+    /// No pieces, but the codebook that is learned from the changes.
+    Codebook,
 }
 
 impl Form {
     pub fn detail(self) -> Detail {
         match self {
             Self::Heads(_) => Detail::Heads,
-            Self::Content(_) => Detail::Content,
+            Self::Content(_) | Self::Codebook => Detail::Content,
         }
     }
 }
@@ -85,6 +89,8 @@ pub(crate) struct Run {
     pub pieces: Vec<Piece>,
     /// The authors of so much of its content that they get a run of their own.
     pub writers: Vec<DeviceId>,
+    /// What a reader of its pieces must have.
+    pub codebook: Option<Arc<Codebook>>,
 }
 
 impl Run {
@@ -112,6 +118,7 @@ pub(crate) struct Runs {
     ages: [VecDeque<(Now, Key)>; 2],
     pub memory_bytes: usize,
     pub jobs: Jobs<Encoding>,
+    codebooks: Codebooks,
 }
 
 impl Runs {
@@ -128,10 +135,13 @@ impl Runs {
         key: &Key,
         history: &History,
         visit: &mut Visit<'_>,
-        now: Now,
+        (config, now): (&Config, Now),
     ) -> Result<Option<Arc<Run>>, Failure> {
         if let Some(run) = self.kept.get(key) {
             return Ok(Some(run.clone()));
+        }
+        if let Some(training) = self.codebooks.note(key, history, config.codebook_changes, now) {
+            self.jobs.want(training);
         }
         if history.count(key.from, key.to) > FEW_ENTRIES {
             return Ok(None);
@@ -143,9 +153,12 @@ impl Runs {
             _ => {
                 // A read here tells the store of any damage.
                 let store = visit.origin()?.node.store(history.space).ok();
-                content::encode(&entries, key, instep_wire::Effort::Quick, |entry, start| {
-                    store?.read_change(history.space, &history.ty, entry.tree, start).ok()
-                })
+                content::encode(
+                    &entries,
+                    key,
+                    (instep_wire::Effort::Quick, self.codebooks.for_run(key, now)),
+                    |entry, start| store?.read_change(history.space, &history.ty, entry.tree, start).ok(),
+                )
             }
         };
         Ok(Some(self.keep(key.clone(), run, 0, now)))
@@ -162,6 +175,7 @@ impl Runs {
 
     /// Drops the runs that are too old, and the oldest others until all fit.
     pub fn tidy(&mut self, budget_bytes: usize, now: Now) {
+        self.codebooks.tidy(now);
         for (ages, life) in self.ages.iter_mut().zip(LIVES).rev() {
             while let Some((_, key)) =
                 ages.pop_front_if(|(made, _)| self.memory_bytes > budget_bytes || now >= *made + life)
@@ -173,6 +187,7 @@ impl Runs {
 
     /// Drops all that was made of the chosen spaces.
     pub fn forget(&mut self, is_chosen: impl Fn(&SpaceId) -> bool) {
+        self.codebooks.forget(&is_chosen);
         self.jobs.forget(|key| is_chosen(&key.space));
         self.ages.iter_mut().for_each(|ages| ages.retain(|(_, key)| !is_chosen(&key.space)));
         let dropped = self.kept.extract_if(.., |key, _| is_chosen(&key.space));
@@ -181,18 +196,25 @@ impl Runs {
 }
 
 /// The work of making the run for `key`, for any thread.
-pub(crate) fn plan(key: Key, history: &History, store: Option<&Store>) -> impl FnOnce() -> Run + Send + use<> {
+pub(crate) fn plan(
+    key: Key,
+    history: &History,
+    store: Option<&Store>,
+    codebook: Option<Arc<Codebook>>,
+) -> impl FnOnce() -> Run + Send + use<> {
     let (entries, state) = (history.excerpt(key.from, key.to), history.state_at(key.to));
     let (ty, log) = (history.ty.clone(), store.map(Store::durable_log));
-    move || match key.form {
-        Form::Heads(slice) => heads::encode(&entries, slice, state, key.piece_bytes),
-        _ => {
-            // A part of a chunk serves few devices.
-            let effort = if entries.is_a_chunk() { instep_wire::Effort::Thorough } else { instep_wire::Effort::Quick };
-            content::encode(&entries, &key, effort, |entry, start| {
-                let tip = instep_store::Tip { last: Some(start), ..Default::default() };
-                log.as_ref()?.history(key.space, &ty, entry.tree, &tip).next()?.ok()
-            })
+    move || {
+        let read = |entry: &Entry, start| {
+            let tip = instep_store::Tip { last: Some(start), ..Default::default() };
+            log.as_ref()?.history(key.space, &ty, entry.tree, &tip).next()?.ok()
+        };
+        // A part of a chunk serves few devices.
+        let effort = if entries.is_a_chunk() { instep_wire::Effort::Thorough } else { instep_wire::Effort::Quick };
+        match key.form {
+            Form::Heads(slice) => heads::encode(&entries, slice, state, key.piece_bytes),
+            Form::Content(_) => content::encode(&entries, &key, (effort, codebook), read),
+            Form::Codebook => Run { codebook: Some(content::learn(&entries, read).into()), ..Run::default() },
         }
     }
 }
@@ -205,6 +227,10 @@ impl Feed {
                 self.turn_away(waiters);
                 continue;
             };
+            if key.form == Form::Codebook {
+                self.shared.runs.codebooks.adopt(&key, run.codebook);
+                continue;
+            }
             self.shared.totals.runs_encoded += 1;
             self.shared.runs.tidy(self.shared.config.run_cache_bytes, self.now);
             let run = self.shared.runs.keep(key.clone(), run, 1, self.now);
@@ -224,7 +250,8 @@ impl Feed {
             };
             match history.filter(is_whole) {
                 Some(history) => {
-                    let work = plan(key.clone(), history, source.store(key.space).ok());
+                    let codebook = self.shared.runs.codebooks.for_run(&key, self.now);
+                    let work = plan(key.clone(), history, source.store(key.space).ok(), codebook);
                     self.shared.runs.jobs.start((key, waiters), self.now, work);
                 }
                 None => self.turn_away(waiters),

@@ -1,0 +1,119 @@
+//! Which types have a [`Codebook`], and when one is learned anew.
+//!
+//! A codebook costs each device some tens of kilobytes, and so pays only for a type that is busy or that a device is far behind in.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use instep_model::SpaceId;
+use instep_store::Offset;
+use instep_wire::{Codebook, Now};
+
+use super::{Form, Key};
+use crate::history::History;
+
+/// A type's rate is taken over this time, and a catch-up is taken to last as long.
+const WINDOW: Duration = Duration::from_secs(10);
+/// A type is busy if it has as many changes in this time as a codebook needs.
+const BUSY_SECONDS: u64 = 256;
+/// A codebook is learned from up to this many times the least number of changes.
+const FULL_SAMPLE: u64 = 4;
+/// It is replaced at this age, since data drifts, and dropped once it has not been wanted for as long.
+const LIFE: Duration = Duration::from_secs(300);
+/// The most that a node keeps. Each takes about half a megabyte.
+const MOST_CODEBOOKS: usize = 64;
+/// A link is too thin for a codebook that is this many times its pieces.
+const MOST_PIECES: usize = 4;
+
+/// What is known of a type with enough changes for a codebook.
+#[derive(Debug, Default)]
+struct Demand {
+    /// When the window began, and where the type was then.
+    window: (Now, Offset),
+    busy_until: Now,
+    catching_up_until: Now,
+    /// When the last training began, and on how many changes.
+    training: Option<(Now, u64)>,
+    codebook: Option<Arc<Codebook>>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Codebooks {
+    types: BTreeMap<(SpaceId, usize), Demand>,
+    /// For how many of them one has been learned, or is being.
+    trained: usize,
+}
+
+impl Codebooks {
+    /// Notes that the run for `key` is to be made, and gives the key of a training if one is due. That takes `least_changes`.
+    pub fn note(&mut self, key: &Key, history: &History, least_changes: u64, now: Now) -> Option<Key> {
+        let is_enough = |from| history.count(from, history.changed) >= least_changes;
+        if !matches!(key.form, Form::Content(_))
+            || history.ty.is_members()
+            || !is_enough(history.start_of_last(least_changes))
+        {
+            return None;
+        }
+        let fresh = || Demand { window: (now, history.changed), ..Demand::default() };
+        let demand = self.types.entry((key.space, key.place)).or_insert_with(fresh);
+        if now >= demand.window.0 + WINDOW {
+            let (began, from) = std::mem::replace(&mut demand.window, (now, history.changed));
+            if history.count(from, history.changed) * BUSY_SECONDS >= least_changes * (now - began).as_secs() {
+                demand.busy_until = now + 2 * WINDOW;
+            }
+        }
+        if is_enough(key.from) {
+            demand.catching_up_until = now + WINDOW;
+        }
+        let from = history.start_of_last(FULL_SAMPLE * least_changes);
+        let changes = history.count(from, history.changed);
+        let is_due = match demand.training {
+            _ if !demand.is_wanted(now) => false,
+            None => self.trained < MOST_CODEBOOKS,
+            Some((began, _)) if demand.codebook.is_none() => now >= began + WINDOW,
+            // A crowd's runs would be by two codebooks, and each device would be sent both in turn.
+            Some((began, _)) if now < demand.catching_up_until => now >= began + 4 * LIFE,
+            Some((began, learned)) => now >= began + LIFE || changes >= 2 * learned,
+        };
+        is_due.then(|| {
+            self.trained += usize::from(demand.training.replace((now, changes)).is_none());
+            Key { form: Form::Codebook, from, to: history.changed, ..*key }
+        })
+    }
+
+    /// Takes what the training with this `key` has given.
+    pub fn adopt(&mut self, key: &Key, codebook: Option<Arc<Codebook>>) {
+        if let Some(demand) = self.types.get_mut(&(key.space, key.place)).filter(|it| it.training.is_some()) {
+            demand.codebook = codebook;
+        }
+    }
+
+    /// The codebook by which to make the run for `key`.
+    pub fn for_run(&self, key: &Key, now: Now) -> Option<Arc<Codebook>> {
+        let demand = self.types.get(&(key.space, key.place)).filter(|_| matches!(key.form, Form::Content(_)))?;
+        let fits = |codebook: &Arc<Codebook>| codebook.len_bytes() <= MOST_PIECES * key.piece_bytes;
+        demand.codebook.clone().filter(|codebook| demand.is_wanted(now) && fits(codebook))
+    }
+
+    /// Drops those that are no longer wanted.
+    pub fn tidy(&mut self, now: Now) {
+        self.retain(|_, it| {
+            now < it.busy_until.max(it.catching_up_until) + LIFE
+                || now < it.window.0 + 3 * WINDOW && it.training.is_none()
+        });
+    }
+
+    pub fn forget(&mut self, is_chosen: impl Fn(&SpaceId) -> bool) {
+        self.retain(|space, _| !is_chosen(space));
+    }
+
+    fn retain(&mut self, is_kept: impl Fn(&SpaceId, &Demand) -> bool) {
+        self.types.retain(|(space, _), demand| is_kept(space, demand));
+        self.trained = self.types.values().filter(|demand| demand.training.is_some()).count();
+    }
+}
+
+impl Demand {
+    fn is_wanted(&self, now: Now) -> bool {
+        now < self.busy_until.max(self.catching_up_until)
+    }
+}
