@@ -3,6 +3,8 @@
 //!
 //! Nothing here is stored but one log offset, before which every payload is held. The rest is found by reading on.
 
+mod shelf;
+
 use std::{
     cell::OnceCell,
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -12,8 +14,9 @@ use instep_model::Payload;
 use instep_payload::{Fetcher, Files, Setback};
 use instep_store::{Entry, Offset, Result};
 use instep_wire::{ConnId, PayloadKey};
+use shelf::{Hope, Shelf};
 
-use crate::{log::start_of, message::Message, peers::Peers, shared::Shared, standing::Pair};
+use crate::{log::start_of, message::Message, peers::Peers, second_look::Urgency, shared::Shared, standing::Pair};
 
 /// How many missing payloads are being fetched at once. Further ones are found by reading the log again.
 const MISSING: usize = 2048;
@@ -24,11 +27,15 @@ const SCAN_RECORDS: usize = 2048;
 const QUEUED_RECORDS: usize = 64;
 /// After this many refusals, with every holder in reach, a payload no longer holds up a start or a change of map.
 const HOPELESS: u32 = 16;
+/// With more than this many being fetched, one makes room for others after this many refusals. It gets a second try later.
+const CROWD: usize = MISSING / 4;
+const REFUSALS_IN_CROWD: u32 = 4;
 
 struct Missing {
     /// Where its change is in the log, or 0 if that is not known.
     start: Offset,
     refusals: u32,
+    hope: Hope,
 }
 
 pub(crate) struct Payloads {
@@ -41,6 +48,7 @@ pub(crate) struct Payloads {
     unscanned: Option<Offset>,
     /// Further records that have large payloads and are not listed, in order.
     queued: VecDeque<Offset>,
+    shelf: Shelf,
     /// Whether one of the `unscanned` was left out of the list while its change was unsaved.
     has_unlisted_unsaved: bool,
 }
@@ -59,7 +67,7 @@ impl Lacking<'_> {
     pub fn has_all(&self, shared: &Shared, pair: Pair, end: Offset) -> bool {
         let firsts = || {
             let mut firsts = BTreeMap::new();
-            for (key, missing) in self.payloads.missing.iter().filter(|(_, missing)| missing.refusals < HOPELESS) {
+            for (key, missing) in self.payloads.missing.iter().filter(|(_, missing)| missing.hope != Hope::None) {
                 let place = shared.peek_place(key.space);
                 for pair in [place.old, place.new].into_iter().filter_map(|owners| Pair::among(owners, shared.me())) {
                     let first = firsts.entry(pair).or_insert(missing.start);
@@ -76,7 +84,7 @@ impl Lacking<'_> {
     pub fn has_all_unsaved(&self, shared: &Shared, pair: Pair) -> bool {
         let pairs = || {
             let is_unsaved = |(key, missing): &(&PayloadKey, &Missing)| {
-                missing.refusals < HOPELESS && missing.start >= shared.log.visible_to(key.space)
+                missing.hope != Hope::None && missing.start >= shared.log.visible_to(key.space)
             };
             let unsaved = self.payloads.missing.iter().filter(is_unsaved);
             unsaved.filter_map(|(key, _)| Pair::among(shared.peek_place(key.space).owners(), shared.me())).collect()
@@ -92,11 +100,12 @@ pub(crate) fn large_payload(entry: &Entry) -> Option<(PayloadKey, Offset)> {
     Some((PayloadKey { space: logged.space, ty: logged.ty.clone(), tree: logged.tree, hash, len }, start_of(logged)))
 }
 
-/// The large payload of the record at `start`, if that is sound and its space has not been given up.
+/// The large payload of the record at `start`, if it has one and its space has not been given up.
 pub(crate) fn payload_at(shared: &mut Shared, start: Offset) -> Result<Option<PayloadKey>> {
     let record = shared.log.store.read_log(start).next().transpose()?;
     if record.as_ref().is_some_and(|record| record.entry == Entry::Damaged) {
-        shared.note_damage_at_once();
+        shared.suspect(start..start + 1, Urgency::AtOnce);
+        return Err(instep_store::Error::Damaged("a record fails its checksum"));
     }
     let key = record.and_then(|record| large_payload(&record.entry)).map(|(key, _)| key);
     Ok(key.filter(|key| !shared.ledger.is_dropped(key.space, start + 1)))
@@ -112,12 +121,19 @@ impl Payloads {
             holds: BTreeMap::new(),
             unscanned: Some(held_before),
             queued: VecDeque::new(),
+            shelf: Shelf::default(),
             has_unlisted_unsaved: false,
         }
     }
 
     /// Sees to it that the payload of the logged change at `start` gets here.
     pub fn need(&mut self, shared: &mut Shared, peers: &Peers, key: PayloadKey, start: Offset) {
+        if !self.shelf.has(start) {
+            self.list(shared, peers, key, start, Hope::FirstTry);
+        }
+    }
+
+    fn list(&mut self, shared: &mut Shared, peers: &Peers, key: PayloadKey, start: Offset, hope: Hope) {
         let place = shared.place(key.space);
         if !place.is_holder(shared.me()) || self.missing.contains_key(&key) || self.files.has(&key) {
             return;
@@ -127,7 +143,7 @@ impl Payloads {
             self.has_unlisted_unsaved |= start >= shared.log.visible_to(key.space);
         } else {
             ask_holders(&mut self.fetcher, shared, peers, &key);
-            self.missing.insert(key, Missing { start, refusals: 0 });
+            self.missing.insert(key, Missing { start, refusals: 0, hope });
         }
     }
 
@@ -138,7 +154,7 @@ impl Payloads {
 
     /// The first record whose payload may be missing although it is not listed.
     fn unlisted_from(&self) -> Option<Offset> {
-        self.unscanned.into_iter().chain(self.queued.front().copied()).min()
+        self.unscanned.into_iter().chain(self.queued.front().copied()).chain(self.shelf.first_with_hope()).min()
     }
 
     fn scan_from(&mut self, start: Offset) {
@@ -218,7 +234,16 @@ impl Payloads {
         if let Setback::Missing(conn) | Setback::Wrong(conn) = setback {
             let all_asked = peers.reaches_all_holders(shared, &shared.peek_place(key.space));
             if let Some(missing) = self.missing.get_mut(key) {
-                missing.refusals = if all_asked { missing.refusals + 1 } else { 0 };
+                missing.refusals = if all_asked || missing.hope == Hope::None { missing.refusals + 1 } else { 0 };
+                if missing.refusals >= if missing.hope == Hope::FirstTry { HOPELESS } else { REFUSALS_IN_CROWD } {
+                    missing.hope = Hope::None;
+                }
+                let Missing { start, refusals, hope } = *missing;
+                let can_wait = hope == Hope::None || (1..shared.log.visible_to(key.space)).contains(&start);
+                if self.missing.len() > CROWD && refusals >= REFUSALS_IN_CROWD && can_wait {
+                    self.missing.remove(key);
+                    self.shelf.put(start, hope, shared.now);
+                }
             }
             if self.holds.get_mut(key).is_some_and(|conns| conns.remove(conn) && conns.is_empty()) {
                 self.holds.remove(key);
@@ -243,10 +268,19 @@ impl Payloads {
             }
             shared.busy = true;
         }
+        let room = (MISSING / 2).saturating_sub(self.missing.len()).min(QUEUED_RECORDS);
+        for (start, hope) in self.shelf.take_due(room, shared.now) {
+            match payload_at(shared, start) {
+                Ok(key) => key.into_iter().for_each(|key| self.list(shared, peers, key, start, hope)),
+                Err(_) => self.shelf.put(start, hope, shared.now),
+            }
+            shared.busy |= hope != Hope::None;
+        }
         let Some(from) = self.unscanned.take_if(|_| self.missing.len() < MISSING / 2) else { return };
-        let records: Vec<_> = shared.log.store.read_log(from).take(SCAN_RECORDS).map_while(Result::ok).collect();
-        if records.iter().any(|record| record.entry == Entry::Damaged) {
-            shared.note_damage_at_once();
+        let mut records: Vec<_> = shared.log.store.read_log(from).take(SCAN_RECORDS).map_while(Result::ok).collect();
+        if let Some(at) = records.iter().position(|record| record.entry == Entry::Damaged) {
+            shared.suspect(records[at].offset..records[at].end, Urgency::AtOnce);
+            records.truncate(at);
         }
         let next = records.last().map_or(from, |record| record.end);
         self.unscanned = Some(next).filter(|next| *next < shared.log.end());
@@ -261,12 +295,13 @@ impl Payloads {
 
     /// The offset before which every record's payload is here, given that all before `limit` have been seen.
     pub fn held_before(&self, limit: Offset) -> Offset {
-        self.missing.values().map(|missing| missing.start).chain(self.unlisted_from()).fold(limit, Offset::min)
+        let listed = self.missing.values().map(|missing| missing.start);
+        listed.chain(self.unlisted_from()).chain(self.shelf.first_hopeless()).fold(limit, Offset::min)
     }
 
     /// How many are known to be missing, and one more while the log has not been read through.
     pub fn missing_count(&self) -> u64 {
-        (self.missing.len() + self.queued.len()) as u64 + u64::from(self.unscanned.is_some())
+        (self.missing.len() + self.queued.len() + self.shelf.len()) as u64 + u64::from(self.unscanned.is_some())
     }
 
     pub fn lacking(&self) -> Lacking<'_> {
@@ -274,7 +309,7 @@ impl Payloads {
     }
 
     pub fn has_all_that_can_be_had(&self) -> bool {
-        self.unlisted_from().is_none() && self.missing.values().all(|missing| missing.refusals >= HOPELESS)
+        self.unlisted_from().is_none() && self.missing.values().all(|missing| missing.hope == Hope::None)
     }
 }
 

@@ -8,7 +8,7 @@ use instep_wire::{End, Verdict};
 
 use crate::{
     client::writer,
-    network::{Cluster, admin, info, seconds},
+    network::{Cluster, Machine, admin, info, seconds},
 };
 
 /// Asserts that nodes 1 and 2 neither save nor serve by themselves.
@@ -274,4 +274,30 @@ fn a_folder_is_refused_under_another_key() {
     };
     assert!(matches!(open(&cluster.machines[0].disk, 1), Err(Error::ForeignDisk)));
     assert!(matches!(open(&instep_disk::SimDisk::new(0), 9), Err(Error::NotInMap)));
+}
+
+#[test]
+fn a_restore_that_lacks_thousands_of_payloads_becomes_ready_and_takes_them_when_they_turn_up() {
+    const LOST: usize = 5000;
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    (0..LOST / 50).for_each(|_| drop(cluster.write(0, space, 50, 16_400)));
+    cluster.write(0, space, 2500, 20);
+    cluster.until_ready();
+    cluster.run(seconds(2));
+    let whole = cluster.machines[0].disk.snapshot();
+    for node in 0..3 {
+        cluster.stop(node);
+        let Machine { disk, config, .. } = &mut cluster.machines[node];
+        let payloads = disk.files().into_iter().filter(|(path, _)| path.ends_with("-16400"));
+        assert_eq!(payloads.map(|(path, _)| disk.shared().remove(&path).unwrap()).count(), LOST);
+        config.recover = true;
+    }
+    (0..3).for_each(|node| cluster.start(node));
+    cluster.until("all are ready", seconds(60), |it| (0..3).all(|node| it.status(node).ready));
+    assert_eq!([0, 1, 2].map(|node| cluster.status(node).missing_payloads), [LOST as u64; 3]);
+
+    cluster.rewind(0, &whole);
+    cluster.start(0);
+    cluster.until("all have them", seconds(60), |it| (0..3).all(|node| it.status(node).missing_payloads == 0));
 }
