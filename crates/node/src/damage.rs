@@ -1,15 +1,17 @@
-//! What a node does about damage to its log that parity cannot mend: it sets the log apart, and starts again without it.
+//! What a node does about damage to its log that outlasts parity and a second look: it sets the log apart, and starts again without it.
 //!
 //! Until then nothing gets round the damage. A stream that comes to it ends, and a read fails. So the peers see a log
 //! that is whole, and then a node that has lost its disk. `salvage` takes back what can still be read.
 
-use instep_store::{Damage, Limits, Result, Store};
-use instep_wire::Now;
+use std::{ops::Range, time::Duration};
+
+use instep_store::{Damage, Limits, Offset, Result, Store};
 
 use crate::{
-    Error,
+    Error, Output,
     ledger::Ledger,
     peers::{LINKS_UP, Peers},
+    second_look::{Suspect, Urgency},
     shared::Shared,
 };
 
@@ -19,21 +21,17 @@ pub(crate) fn set_apart(store: &Store, ledger: &Ledger) -> Result<()> {
 }
 
 impl Shared {
-    /// Notes that a part of the log cannot be read. A start beside an absent peer needs a pledge, so that may come first.
-    pub fn note_damage(&mut self) {
-        self.note_damage_by(self.now + self.config.pledge_after + 2 * LINKS_UP);
+    /// Whether a read of the log has failed, and has not since been found to work.
+    pub fn doubts_its_log(&self) -> bool {
+        self.set_apart_by.is_some() || self.second_look.has_suspects()
     }
 
-    /// The same for a part without which the node cannot go on.
-    pub fn note_damage_at_once(&mut self) {
-        self.note_damage_by(self.now);
+    /// Notes that a read has failed among the records that start in `range`.
+    pub fn suspect(&mut self, range: Range<Offset>, urgency: Urgency) {
+        self.second_look.add(Suspect::Records(range), urgency);
     }
 
-    fn note_damage_by(&mut self, latest: Now) {
-        self.set_apart_by = Some(self.set_apart_by.map_or(latest, |known| known.min(latest)));
-    }
-
-    /// Takes what the store's reads and its scrub have met. Returns whether the index has to be built again.
+    /// Follows up what reads and scrubs have met. Returns whether the index has to be built again.
     pub fn take_damage(&mut self) -> bool {
         let mut is_index_damaged = false;
         for damage in self.log.store.take_damage() {
@@ -41,12 +39,19 @@ impl Shared {
                 is_index_damaged = true;
                 continue;
             };
-            // A whole log is too much to give up for a read that failed once, or that came too late for a dropped space.
-            let is_unreadable = |tip| self.log.store.history(space, &ty, tree, &tip).any(|change| is_damage(&change));
-            if self.set_apart_by.is_none() && self.log.tip(space, &ty, tree).is_ok_and(is_unreadable) {
-                self.note_damage();
+            if self.set_apart_by.is_none()
+                && let Ok(tip) = self.log.tip(space, &ty, tree)
+            {
+                self.second_look.add(Suspect::History(space, ty, tree, tip), Urgency::CanWait);
             }
         }
+        if let Some(urgency) = self.second_look.take_verdict(self.now) {
+            // A start beside an absent peer needs a pledge, so that may come first.
+            let wait =
+                if urgency == Urgency::CanWait { self.config.pledge_after + 2 * LINKS_UP } else { Duration::ZERO };
+            self.set_apart_by = self.set_apart_by.into_iter().chain([self.now + wait]).min();
+        }
+        self.outputs.extend(self.second_look.next_job(&self.log.store, self.now).map(Output::Job));
         is_index_damaged
     }
 

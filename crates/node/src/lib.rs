@@ -28,6 +28,7 @@ mod peers;
 mod report;
 mod salvage;
 mod saver;
+mod second_look;
 mod serving;
 mod sessions;
 mod share;

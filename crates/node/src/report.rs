@@ -59,7 +59,7 @@ impl Report<'_> {
                 && serves_all
                 && hears_voter
                 && !self.saver.intake.paused,
-            recovering: !ledger.owed.is_empty() || ledger.lossy || shared.set_apart_by.is_some(),
+            recovering: !ledger.owed.is_empty() || ledger.lossy || shared.doubts_its_log(),
             awaited: self.saver.peers.standing.awaited.clone(),
             waits: self.saver.peers.waits(shared),
             can_restart_without: self.saver.peers.noted_absentees(shared),

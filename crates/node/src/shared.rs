@@ -16,6 +16,7 @@ use crate::{
     log::Log,
     message::{Message, View},
     salvage::Salvaged,
+    second_look::SecondLook,
 };
 
 /// With this much unsaved, a node takes in nothing that no peer is there to acknowledge.
@@ -35,6 +36,7 @@ pub(crate) struct Shared {
     pub replies: Replies,
     /// Some part stopped short so as not to hold up the others, and wants another turn at once.
     pub busy: bool,
+    pub second_look: SecondLook,
     /// Set once the log is known to be damaged: when to set it apart at the latest.
     pub set_apart_by: Option<Now>,
     pub salvaged: Salvaged,

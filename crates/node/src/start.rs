@@ -76,6 +76,7 @@ fn try_open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result
         outputs: Default::default(),
         replies: Default::default(),
         busy: true,
+        second_look: Default::default(),
         set_apart_by: None,
         salvaged: Salvaged::All,
         doubts_payloads: false,

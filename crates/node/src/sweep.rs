@@ -6,7 +6,7 @@ use instep_disk::Ticket;
 use instep_store::{Offset, Result, Swept};
 use instep_wire::Now;
 
-use crate::{Output, shared::Shared};
+use crate::{Output, second_look::Urgency, shared::Shared};
 
 /// The metadata key of the offset at which the scrub goes on.
 const SCRUBBED: &[u8] = b"scrubbed";
@@ -63,7 +63,8 @@ impl Sweeps {
     fn begin(&mut self, shared: &mut Shared, may_scrub: bool) {
         let (config, synced, now) = (&shared.config, shared.log.synced(), shared.now);
         let cover_after = config.parity_after.filter(|_| self.covered < synced && now >= self.cover_at);
-        let is_scrub_due = may_scrub && config.scrub_trees_per_s > 0 && now >= self.scrub_at;
+        let is_scrub_due =
+            may_scrub && !shared.doubts_its_log() && config.scrub_trees_per_s > 0 && now >= self.scrub_at;
         // Whichever has waited longer goes first.
         let (range, is_scrub) = match cover_after {
             Some(after) if !is_scrub_due || self.cover_at <= self.scrub_at => {
@@ -85,8 +86,11 @@ impl Sweeps {
     fn scrubbed(&mut self, shared: &mut Shared, swept: Swept) -> Vec<Offset> {
         let Swept { next, resume, damaged, mut payloads, is_at_end, .. } = swept;
         payloads.retain(|offset| *offset >= self.reported);
-        if !damaged.is_empty() {
-            shared.note_damage();
+        if let Some(first) = damaged.first() {
+            shared.suspect(first.start..next, Urgency::CanWait);
+            (self.scrub_from, self.reported) = (first.start, self.reported.max(first.start));
+            payloads.retain(|offset| *offset < first.start);
+            return payloads;
         }
         let before = self.scrub_from / NOTED_BYTES;
         (self.scrub_from, self.reported) = (resume, next);

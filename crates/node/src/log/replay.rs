@@ -6,7 +6,7 @@ use instep_model::{Change, SpaceId};
 use instep_store::{Entry, Logged, Offset, Record, Result, Tip};
 
 use super::{INDEXED, Log, record_of};
-use crate::Error;
+use crate::{Error, second_look::LOOKS_AT_START};
 
 /// How many records are read at a time.
 const REPLAY_CHANGES: usize = 4096;
@@ -23,6 +23,20 @@ pub(crate) struct Replay {
 /// The offset before which a node's index has every record.
 fn indexed(store: &instep_store::Store) -> Result<Offset> {
     Ok(store.meta(INDEXED)?.and_then(|bytes| bytes.try_into().ok()).map_or(0, u64::from_le_bytes))
+}
+
+/// The log's records from `from` on. One is given as damaged only if it stays so, however often it is read.
+fn read_patiently(store: &instep_store::Store, from: Offset) -> impl Iterator<Item = Result<Record>> {
+    let mut records = store.read_log(from);
+    std::iter::from_fn(move || {
+        let mut record = records.next()?;
+        for _ in 0..LOOKS_AT_START {
+            let Ok(Record { offset, entry: Entry::Damaged, .. }) = record else { break };
+            records = store.read_log(offset);
+            record = records.next()?;
+        }
+        Some(record)
+    })
 }
 
 impl Log {
@@ -50,7 +64,7 @@ impl Log {
         let is_copied = extent.as_ref().is_some_and(|extent| extent.start <= replay.next);
         let stop = extent.map_or(Offset::MAX, |extent| if is_copied { extent.end } else { extent.start });
         let mut records = Vec::new();
-        for record in self.store.read_log(replay.next) {
+        for record in read_patiently(&self.store, replay.next) {
             let record = record?;
             let is_in_batch = matches!(&record.entry, Entry::Change(logged, _) if logged.ties.to_next);
             let is_last = record.end >= stop || records.len() + 1 >= REPLAY_CHANGES && !is_in_batch;

@@ -43,6 +43,7 @@ use crate::{
     layout::{Lane, Placement},
     message::{Batch, Message, Pong},
     salvage::Salvaged,
+    second_look::Urgency,
     share::{STARTING_TURN_CHANGES, fair_share, keeping_up},
     shared::Shared,
     standing::{Past, QUORUM, Standing},
@@ -394,7 +395,7 @@ impl Peers {
         for shipper in self.shippers.values_mut() {
             let outcome = shipper.pump(shared, &self.followers, &spared, hurry);
             if is_damage(&outcome) {
-                shared.note_damage_at_once();
+                shared.suspect(shipper.next_to_read(), Urgency::AtOnce);
             }
             if let Err(error) = outcome {
                 tracing::error!(peer = shipper.need.follower, %error, "cannot read the log to ship it");

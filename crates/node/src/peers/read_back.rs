@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// How much of the log one job reads.
-const JOB_BYTES: u64 = 1 << 20;
+pub(super) const JOB_BYTES: u64 = 1 << 20;
 /// So little is read on the spot. A short gap then never waits for a thread.
 const QUICK_BYTES: u64 = 32 << 10;
 

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    ops::Range,
     time::Duration,
 };
 
@@ -14,7 +15,7 @@ use super::{
     Follower, HEARTBEAT, LaneOf,
     need::Need,
     parts::Parts,
-    read_back::{Part, ReadBack},
+    read_back::{JOB_BYTES, Part, ReadBack},
     standby::{Spared, Stopwatch},
 };
 use crate::{
@@ -164,6 +165,11 @@ impl Shipper {
     /// How much of the log is not yet looked at, or sent and not yet acknowledged.
     pub fn unacknowledged_bytes(&self, shared: &Shared) -> u64 {
         shared.log.end() - self.next + (self.load.bytes + self.in_flight_bytes) as u64
+    }
+
+    /// The records that a failed read was of.
+    pub fn next_to_read(&self) -> Range<Offset> {
+        self.next..self.next + JOB_BYTES
     }
 
     fn has_room(&self) -> bool {

@@ -9,6 +9,7 @@ mod damage;
 mod holes;
 mod load;
 mod maps;
+mod misreads;
 mod network;
 mod pledges;
 mod recovery;

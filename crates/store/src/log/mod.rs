@@ -68,6 +68,20 @@ pub struct Log {
     keep_bytes: usize,
 }
 
+/// How often opening reads a record before it takes it for torn. A sound disk can give wrong bytes for a moment.
+const LOOKS: usize = 32;
+
+/// Whether the records that a view has in memory pass their checks.
+fn is_sound(view: View<'_>) -> io::Result<bool> {
+    let mut records = view.records(view.tail_start);
+    while let Some(record) = records.next()? {
+        if record.body.is_none() {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
 impl Log {
     /// Finds the end of a log that is known to be durable up to `from`, and cuts off a torn tail.
     ///
@@ -82,10 +96,16 @@ impl Log {
     ) -> io::Result<Self> {
         let stored_end = segments.stored_end()?;
         let (mut synced, mut bad) = (from.max(segments.extents_end()), std::collections::VecDeque::new());
-        let mut records = View { segments: &segments, salt, tail_start: stored_end, tail: &[] }.records(from);
+        let stored = || View { segments: &segments, salt, tail_start: stored_end, tail: &[] };
+        let (mut records, mut looks) = (stored().records(from), 1);
         // Where the records begin that are waiting for one after which the log may end.
         let mut unfinished = None;
         while let Some(record) = records.next()? {
+            if record.body.is_none() && looks < LOOKS {
+                (records, looks) = (stored().records(record.offset), looks + 1);
+                continue;
+            }
+            looks = 1;
             synced = synced.max(record.synced);
             let start = unfinished.unwrap_or(record.offset).max(synced.min(record.offset));
             match record.body {
@@ -108,7 +128,12 @@ impl Log {
         }
         // What follows `synced` may be in the system's cache alone, so it counts as not yet written.
         let mut tail = vec![0; (end - synced) as usize];
-        segments.read(synced, &mut tail)?;
+        for _ in 0..LOOKS {
+            segments.read(synced, &mut tail)?;
+            if is_sound(View { segments: &segments, salt, tail_start: synced, tail: &tail })? {
+                break;
+            }
+        }
         let (writing, has_failed) = Default::default();
         let shared = Arc::new(Shared { segments, synced: synced.into(), writing, has_failed });
         let mut log = Self { shared, salt, tail, tail_start: synced, written: synced, keep_bytes };
