@@ -61,10 +61,9 @@ enum Command {
 fn main() -> ExitCode {
     let Arguments { command, logging } = Arguments::parse();
     let is_service = matches!(command, Command::Operate(_) | Command::Device(_));
-    let log = match logging.install(if is_service { "info" } else { "error" }) {
-        Ok(log) => log,
-        Err(error) => return exit::report(Err(error.into())),
-    };
+    if let Err(error) = logging.install(if is_service { "info" } else { "error" }) {
+        return exit::report(Err(error.into()));
+    }
     let outcome = match command {
         Command::Operate(command) => operate::run(command),
         Command::Device(command) => command.run(),
@@ -77,7 +76,7 @@ fn main() -> ExitCode {
         }
     };
     // Saying why would wait for ever behind the lines that nobody reads.
-    if !log.drain() && is_service {
+    if !logging::drain() && is_service {
         return if outcome.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE };
     }
     exit::report(outcome)

@@ -40,6 +40,7 @@ pub fn handle(meaning: Meaning, close: impl FnOnce() + Send + 'static) -> Result
             thread::sleep(TIDYING_TIME);
         }
         close();
+        crate::logging::drain();
         process::exit(code.into());
     });
     Ok(())

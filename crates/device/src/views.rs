@@ -97,7 +97,7 @@ impl Status {
             bytes_received: traffic.bytes_received(),
             bytes_sent: traffic.bytes_sent(),
             progress,
-            problem: if status.storage_full { Some(crate::Error::StorageFull.to_string()) } else { problem },
+            problem,
             changes_behind: status.changes_behind,
             seconds_behind: status.time_behind.map(|time| time.as_secs_f64()),
         }

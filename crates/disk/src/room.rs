@@ -1,5 +1,7 @@
 //! How much of a disk is free, and how much of that bulk data may take.
 
+/// A device's commit log is freed in segments of 4 MiB, so its size swings by more than that.
+const LEAST_HEADROOM_BYTES: u64 = 12 << 20;
 /// The headroom of a large disk. It holds a store's commits between two flushes, and what a flush writes.
 const MOST_HEADROOM_BYTES: u64 = 256 << 20;
 
@@ -16,9 +18,10 @@ impl Room {
     /// A disk whose size is not known. Only a failed write tells that it is full.
     pub const UNKNOWN: Self = Self { free_bytes: u64::MAX, total_bytes: u64::MAX };
 
-    /// What bulk data leaves free, so that heads and small writes go on: a tenth of the disk, and at most 256 MiB.
+    /// What bulk data leaves free, so that heads and small writes go on: a tenth of the disk, from 12 to 256 MiB.
+    /// On a tiny disk it is a quarter.
     pub fn headroom_bytes(self) -> u64 {
-        MOST_HEADROOM_BYTES.min(self.total_bytes / 10)
+        (self.total_bytes / 10).clamp(LEAST_HEADROOM_BYTES, MOST_HEADROOM_BYTES).min(self.total_bytes / 4)
     }
 
     /// What bulk data may still take.

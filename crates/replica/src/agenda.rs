@@ -8,6 +8,8 @@ use std::{
 use instep_model::SpaceId;
 use instep_wire::Now;
 
+use crate::core::Level;
+
 /// Every space takes a turn this often, which keeps its connection in use whatever its beat.
 const SWEEP: Duration = Duration::from_secs(10);
 /// For this long after a call or a job of its own, a space shares in every turn, since a job's end names no space.
@@ -23,11 +25,14 @@ pub(crate) struct Setting {
     pub map_version: u64,
     pub needs_scrub: bool,
     pub disk_works: bool,
+    pub level: Level,
+    pub takes_bulk: bool,
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct Agenda {
-    setting: Setting,
+    /// As of the last turns.
+    pub setting: Setting,
     sweep_at: Now,
     stirred: BTreeSet<SpaceId>,
     /// Spaces that wait for something that all share, such as an fsync or room on a link, each until when at the least.

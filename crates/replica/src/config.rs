@@ -23,6 +23,8 @@ pub struct Config {
     /// The memory, in each space, for received changes that cannot be stored yet. Those that wait for large payloads get
     /// twice this. What does not fit is fetched again.
     pub stash_bytes: usize,
+    /// How much of the disk is held back, so that small writes and narrowing work when it is full.
+    pub reserve_bytes: u64,
     /// The driver's count of the threads that wait for the replica. With it, slices of work are long, and end early
     /// while it is not zero. Without it they are of one length, and the replica is deterministic.
     pub waiting: Option<Arc<AtomicUsize>>,
@@ -38,6 +40,7 @@ impl Config {
             scrub_pause: Some(Duration::from_millis(100)),
             overlay_bytes: None,
             stash_bytes: 4 << 20,
+            reserve_bytes: 1 << 20,
             waiting: None,
         }
     }

@@ -1,5 +1,7 @@
 //! What all of a replica's spaces share: the store, the connections, the clock's last reading and the output queue.
 
+mod room;
+
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Mutex,
@@ -13,6 +15,7 @@ use instep_store::device::Store;
 use instep_wire::{Channel, ConnId, Now, PayloadKey, ToNode};
 use rand::rngs::StdRng;
 
+pub(crate) use self::room::{DiskRoom, Level};
 use crate::{
     Commit, Config, Error, Event, Output, Result, Stager, links::Links, replay::LongHistories, value::Checkpoints,
 };
@@ -24,6 +27,8 @@ const UNSYNCED_BYTES: u64 = 1 << 20;
 /// A local write waits for the fsync of all that was received before it. So for a while after one, this many bytes do.
 const UNSYNCED_BYTES_BESIDE_WRITES: u64 = 128 << 10;
 const WRITING_LULL: Duration = Duration::from_secs(10);
+/// An fsync that takes this long has hung.
+const HUNG_AFTER: Duration = Duration::from_secs(30);
 /// The pause after the disk has failed.
 pub(crate) const STORAGE_PAUSE: Duration = Duration::from_millis(500);
 
@@ -61,6 +66,8 @@ pub(crate) struct Durability {
     /// The last commit told of in an event.
     told: u64,
     unsynced_since: Option<Now>,
+    /// Since when an fsync has been due, with none ending.
+    syncing_since: Option<Now>,
     /// Until when another local write is likely.
     writing_until: Now,
     events: VecDeque<(u64, Event)>,
@@ -93,6 +100,7 @@ pub(crate) struct Core {
     pub channels: BTreeMap<Channel, SpaceId>,
     pub last_channel: Channel,
     pub durability: Durability,
+    pub room: DiskRoom,
     /// A catch-up has the processor and the disk to itself until then.
     pub merges_wait_until: Now,
     pub outputs: VecDeque<Output>,
@@ -127,10 +135,35 @@ impl Core {
         Ok((self.hurry(), value))
     }
 
+    /// [`Core::transact`] for a step that may free room, which gets all of the reserve if it needs that. It waits for the
+    /// fsync, so a step that has failed never shows.
+    pub fn transact_freeing(&mut self, writes: impl Fn(&mut Self) -> Result<()>) -> Result<Commit> {
+        let attempt = |core: &mut Self| {
+            core.commit(|core| writes(core).and_then(|()| Ok(core.store.commit_durably()?))).map(|()| core.hurry())
+        };
+        match attempt(self) {
+            Err(Error::StorageFull) => {
+                self.room.give_up_reserve();
+                attempt(self)
+            }
+            outcome => outcome,
+        }
+    }
+
     /// [`Core::transact`], with no hurry about the fsync.
     pub fn commit<T>(&mut self, writes: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
-        let result = writes(self).and_then(|value| Ok(self.store.commit().map(|()| value)?));
-        result.inspect_err(|_| self.store.rollback())
+        self.room.look(self.clock.now);
+        let commit = if self.room.is_tight() { Store::commit_written } else { Store::commit };
+        let result = writes(self).and_then(|value| Ok(commit(&mut self.store).map(|()| value)?));
+        result.inspect_err(|error| self.roll_back(error))
+    }
+
+    /// Undoes the writes since the last commit, which have met this `error`.
+    pub fn roll_back(&mut self, error: &Error) {
+        self.store.rollback();
+        if matches!(error, Error::StorageFull) {
+            self.room.note_refusal(self.clock.now);
+        }
     }
 
     /// Asks for all commits so far to be fsynced without delay.
@@ -155,9 +188,12 @@ impl Core {
         self.durability.events.iter().any(|(_, event)| is_such(event))
     }
 
-    /// Fails while fsyncs do, so that writes which cannot be confirmed do not pile up.
+    /// Fails while fsyncs do or hang, so that writes which cannot be confirmed do not pile up.
     pub fn check_disk(&self) -> Result<()> {
         match &self.durability.failure {
+            None if self.durability.syncing_since.is_some_and(|since| self.clock.now >= since + HUNG_AFTER) => {
+                Err(Error::Storage(std::io::Error::new(std::io::ErrorKind::TimedOut, "the disk does not answer")))
+            }
             None => Ok(()),
             Some(Failure { full: true, .. }) => Err(Error::StorageFull),
             Some(Failure { reason, .. }) => Err(Error::Storage(std::io::Error::other(reason.clone()))),
@@ -175,7 +211,7 @@ impl Core {
         if synced > self.durability.told {
             self.durability.told = synced;
             self.tell(Event::Durable(Commit(synced)));
-            self.durability.failure = None;
+            (self.durability.failure, self.durability.syncing_since) = (None, None);
             self.clock.again();
         }
         while let Some((_, event)) = self.durability.events.pop_front_if(|(commit, _)| *commit <= synced) {
@@ -185,6 +221,9 @@ impl Core {
             tracing::warn!(%error, "the store's background work failed");
             let (full, reason) = (matches!(error, instep_store::Error::Full), error.to_string());
             if synced < self.store.committed() && !matches!(error, instep_store::Error::Damaged(_)) {
+                if full {
+                    self.room.note_refusal(self.clock.now);
+                }
                 self.tell(Event::StorageFailed { full, reason: reason.clone() });
                 self.durability.failure = Some(Failure { full, reason, retry_at: self.clock.now + STORAGE_PAUSE });
                 return true;
@@ -218,9 +257,11 @@ impl Core {
             None if durability.awaited > self.store.synced() || unsynced >= most => since,
             None => since + LAZY_SYNC,
         };
-        if self.clock.due(at)
-            && let Some(job) = self.store.sync_job()
-        {
+        if !self.clock.due(at) {
+            return;
+        }
+        self.clock.due(*durability.syncing_since.get_or_insert(self.clock.now) + HUNG_AFTER);
+        if let Some(job) = self.store.sync_job() {
             durability.unsynced_since = None;
             self.outputs.push_back(Output::Job(job));
         }

@@ -7,7 +7,7 @@ use instep_model::{ClusterMap, SpaceId};
 use instep_payload::Setback;
 use instep_wire::{ConnId, Now, PayloadMessage, ToDevice, ToNode, limits::OPEN_REQUESTS};
 
-use crate::{Output, Replica, agenda::Setting, links::Upload, meta, stream::Session};
+use crate::{Output, Replica, agenda::Setting, core::Level, links::Upload, meta, stream::Session};
 
 /// Nodes get no more credit while this much waits to be applied, beyond what the link holds.
 pub(crate) const INBOX_BYTES: isize = 2 << 20;
@@ -155,8 +155,9 @@ impl Replica {
 
     /// Gives one slice to the next space that has something to apply, and says whether there is more.
     fn apply_inboxes(&mut self) -> bool {
-        // The end of the store's job brings the next tick.
-        if self.core.is_backlogged() {
+        self.core.room.keep_time(self.core.clock.now, self.core.store.committed());
+        // The end of the store's job, or the next look at the disk, brings the next tick.
+        if self.core.is_backlogged() || self.core.room.level() == Level::Nothing {
             return false;
         }
         let Some(space) = self.next_to_apply().and_then(|id| self.spaces.get_mut(&id)) else { return false };
@@ -213,13 +214,18 @@ impl Replica {
 
     fn take_turns(&mut self) {
         self.stirred = false;
-        let core = &self.core;
+        let core = &mut self.core;
+        core.room.keep_time(core.clock.now, core.store.committed());
+        let was_full = self.agenda.setting.level == Level::Nothing;
         let setting = Setting {
             link_changes: core.links.changes,
             map_version: core.config.map.version,
             needs_scrub: core.store.needs_scrub(),
             disk_works: core.check_disk().is_ok(),
+            level: core.room.level(),
+            takes_bulk: core.room.bulk_bytes() > 0,
         };
+        core.fetcher.hold(!setting.disk_works || setting.level < Level::Content);
         let due = self.agenda.take_due(setting, core.clock.now);
         due.unwrap_or_else(|| self.spaces.keys().copied().collect()).into_iter().for_each(|id| self.take_turn(id));
         self.download();
@@ -229,6 +235,9 @@ impl Replica {
         self.collect_store_jobs();
         self.core.start_sync();
         let clock = &mut self.core.clock;
+        self.core.room.next_look().into_iter().for_each(|at| clock.wake(at));
+        // The inboxes have waited for this look.
+        self.is_applying |= was_full && setting.level > Level::Nothing;
         clock.wake(if self.core.links.changes == setting.link_changes {
             self.agenda.next_wake(clock.now)
         } else {
@@ -372,10 +381,7 @@ impl Replica {
                     let Some(space) = self.spaces.get_mut(&key.space) else { continue };
                     self.agenda.stir(key.space);
                     match setback {
-                        Setback::Disk(error) => {
-                            space.meter.storage_full = error.kind() == std::io::ErrorKind::StorageFull
-                        }
-                        Setback::NoRoom => space.meter.storage_full = true,
+                        Setback::Disk(_) | Setback::NoRoom => core.clock.again(),
                         Setback::Wrong(conn) => core.close(conn, "a payload failed its hash"),
                         Setback::Missing(_) => space.payload_missing(core, &key),
                     }

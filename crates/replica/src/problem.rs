@@ -5,7 +5,13 @@ use std::{collections::BTreeMap, fmt, time::Duration};
 use instep_model::TypeName;
 use instep_wire::{Now, ToDevice};
 
-use crate::{core::Core, links::THIN_BYTES_PER_S, outbox::Seq, space::Space};
+use crate::{
+    Error,
+    core::{Core, Level},
+    links::THIN_BYTES_PER_S,
+    outbox::Seq,
+    space::Space,
+};
 
 /// A connected space is judged by what it has done in this long.
 const LOOK_EVERY: Duration = Duration::from_secs(5);
@@ -19,6 +25,8 @@ pub enum Problem {
     NotServed,
     /// The device's store fails, for this reason.
     Storage(String),
+    /// The device's disk is too full for what it lacks.
+    DiskFull,
     /// The link is full.
     SlowLink {
         /// Whether that is the way to the cluster.
@@ -48,6 +56,7 @@ impl fmt::Display for Problem {
                 f.write_str("nodes answer, but none can serve the space: it needs two of its owners ready")
             }
             Self::Storage(why) => write!(f, "the device's store fails: {why}"),
+            Self::DiskFull => f.write_str("the disk is full, so fetching has paused: select less, or free some room"),
             Self::SlowLink { is_upward, kbit_per_s, round_trip, is_gaining } => {
                 let way = if *is_upward { "up" } else { "down" };
                 let verdict = if *is_gaining { "slow" } else { "too slow to keep up" };
@@ -160,7 +169,20 @@ impl Space {
         core.clock.wake(now + span);
     }
 
+    /// Whether anything waits for room on the disk.
+    pub fn lacks_room(&self, core: &Core) -> bool {
+        let is_pending = || core.store.types(self.id).any(|(ty, _)| self.pending(core, ty) > 0);
+        core.room.level() == Level::Nothing
+            || self.meter.storage_full
+            || matches!(core.check_disk(), Err(Error::StorageFull))
+            || core.room.bulk_bytes() == 0 && is_pending()
+            || core.fetcher.lacks_room() && self.stash.payloads().next().is_some()
+    }
+
     pub fn problem(&self, core: &Core) -> Option<Problem> {
+        if self.lacks_room(core) {
+            return Some(Problem::DiskFull);
+        }
         let failure = core.check_disk().err().map(|error| error.to_string());
         if let Some(why) = self.meter.lag.storage_failure.clone().or(failure) {
             return Some(Problem::Storage(why));

@@ -12,7 +12,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use crate::{
     Commit, Config, Edit, Error, LongWrite, Result, Stager, Stored, SyncToken, Written,
     agenda::Agenda,
-    core::{Clock, Core},
+    core::{Clock, Core, DiskRoom},
     heal::Scrub,
     meta::{self, Joined, Table, undamaged},
     space::Space,
@@ -38,7 +38,8 @@ impl Replica {
     pub fn open(disk: Arc<dyn Disk>, mut config: Config, seed: u64, now: Now) -> Result<Self> {
         let mut rng = StdRng::seed_from_u64(seed);
         let mut store_config = instep_store::Config::device(rng.random());
-        store_config.overlay_bytes = config.overlay_bytes.unwrap_or(store_config.overlay_bytes);
+        let usual = store_config.overlay_bytes.min(DiskRoom::most_overlay_bytes(disk.room()));
+        store_config.overlay_bytes = config.overlay_bytes.unwrap_or(usual);
         let mut store = Store::open(disk.clone(), store_config).map_err(|error| match error {
             instep_store::Error::Damaged(_) => Error::Storage(io::Error::other(error)),
             _ => error.into(),
@@ -54,6 +55,7 @@ impl Replica {
             config.map = map;
         }
         meta::claim(&mut store, config.key.id())?;
+        let room = DiskRoom::new(disk.clone(), config.reserve_bytes);
         let files = Files::open(disk)?;
         let scrub = Scrub::new(now, config.scrub_pause);
         let nonces = Arc::new(StdRng::from_rng(&mut rng).into());
@@ -73,6 +75,7 @@ impl Replica {
             channels: BTreeMap::new(),
             last_channel: 0,
             durability: Default::default(),
+            room,
             merges_wait_until: Now::ZERO,
             outputs: Default::default(),
         };

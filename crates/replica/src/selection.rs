@@ -86,7 +86,7 @@ impl Space {
         let moved = types.filter(|ty| self.joined.selection.contains(ty) != selection.contains(ty)).cloned();
         let moved: BTreeSet<_> = moved.collect();
         let joined = Joined { selection, ..self.joined };
-        let (commit, ()) = core.transact(|core| {
+        let commit = core.transact_freeing(|core| {
             for ty in moved.iter().filter(|ty| !joined.selection.contains(ty)) {
                 core.store.narrow(self.id, ty, &self.pins.of_type(ty))?;
             }
@@ -123,7 +123,7 @@ impl Space {
             return self.locate(core, tree).map(|_| core.hurry());
         };
         let is_skipped = !self.joined.selection.contains(&ty);
-        let (commit, ()) = core.transact(|core| {
+        let commit = core.transact_freeing(|core| {
             if is_skipped {
                 let mut keep = self.pins.of_type(&ty);
                 keep.retain(|other| *other != tree);

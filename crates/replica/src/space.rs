@@ -170,7 +170,7 @@ impl Space {
         }
         let Err(error) = work(self, core).and_then(|()| self.commit(core)) else { return };
         tracing::warn!(space = ?self.id, %error, "syncing has to pause");
-        core.store.rollback();
+        core.roll_back(&error);
         if core.clock.now > self.rest.until + RECOVERED_AFTER {
             self.rest = Backoff::default();
         }

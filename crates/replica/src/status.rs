@@ -6,8 +6,7 @@ use instep_model::{Digest, TypeName, space_digest};
 use instep_wire::{Now, ToDevice};
 
 use crate::{
-    Counts, Error, Event, Link, Problem, Progress, Result, Status, core::Core, problem::Lag, space::Space,
-    syncs::DENIED,
+    Counts, Event, Link, Problem, Progress, Result, Status, core::Core, problem::Lag, space::Space, syncs::DENIED,
 };
 
 const PROGRESS_PAUSE: Duration = Duration::from_millis(250);
@@ -112,7 +111,7 @@ impl Space {
             link,
             in_step,
             index_complete: self.is_index_complete(core),
-            storage_full: self.meter.storage_full || matches!(core.check_disk(), Err(Error::StorageFull)),
+            storage_full: self.lacks_room(core),
         }
     }
 

@@ -30,6 +30,8 @@ impl From<Tablet> for Host {
 pub(crate) struct App {
     /// The last selection known to be durable, if any, then those made since.
     pub(crate) selections: Vec<(Option<Commit>, Selection)>,
+    /// Selections whose calls failed with the machine or an fsync, so that a restart may still find them.
+    in_doubt: Vec<Selection>,
     /// How many changes were saved when it first joined.
     pub(crate) saved_at_join: usize,
     /// Writes not yet reported durable.
@@ -115,6 +117,10 @@ impl World {
     pub fn try_select(&mut self, tablet: Tablet, selection: Selection) -> Result<()> {
         let result = self.call(tablet, |replica, now| replica.select(tablet.space, selection.clone(), now));
         self.trace(tablet.host, format_args!("SELECT in {:?} {selection:?}: {result:?}", tablet.space));
+        let machine = &self.machines[tablet.host.0];
+        if result.is_err() && (machine.fails_syncs || machine.disk.has_crashed()) {
+            self.apps.entry(tablet).and_modify(|app| app.in_doubt.push(selection.clone()));
+        }
         let commit = result?;
         let saved_at_join = self.record.saved.len();
         let app = self.apps.entry(tablet).or_insert_with(|| App { saved_at_join, ..App::default() });
@@ -312,6 +318,7 @@ impl World {
             let app = self.apps.get_mut(&tablet).expect("it was just listed");
             let allowed = match &kept {
                 // After a restore from a copy, there is nothing to go by.
+                Some(kept) if app.in_doubt.contains(kept) => true,
                 Some(kept) => app.selections.is_empty() || app.selections.iter().any(|(_, made)| made == kept),
                 None => app.selections.iter().all(|(commit, _)| commit.is_some()),
             };

@@ -113,6 +113,13 @@ impl World {
         self.disk(host).set_capacity(free.map(|free| self.disk(host).used_bytes() + free));
     }
 
+    /// The same by a quota, which only a failed write reveals.
+    pub fn set_quota(&mut self, host: impl Into<Host>, free: u64) {
+        let host = host.into();
+        self.trace(host, format_args!("QUOTA leaves {free} bytes"));
+        self.disk(host).set_quota(self.disk(host).used_bytes() + free);
+    }
+
     /// Changes a machine's way to the network.
     pub fn set_link(&mut self, host: impl Into<Host>, link: Link) {
         self.machines[host.into().0].link = link;

@@ -216,7 +216,8 @@ impl World {
             Kind::Device { first_map, beat } => {
                 let usual = instep_replica::Config::new(machine.key.clone(), self.maps[first_map].clone());
                 let stash_bytes = self.options.stash_bytes.unwrap_or(usual.stash_bytes);
-                let config = instep_replica::Config { beat, overlay_bytes, stash_bytes, ..usual };
+                let reserve_bytes = self.options.reserve_bytes.unwrap_or(usual.reserve_bytes);
+                let config = instep_replica::Config { beat, overlay_bytes, stash_bytes, reserve_bytes, ..usual };
                 let replica = Replica::open(disk, config, seed, Now::ZERO).map_err(|error| error.to_string())?;
                 Process::Device(Box::new(replica))
             }

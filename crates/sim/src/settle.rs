@@ -31,9 +31,17 @@ impl World {
         self.end_faults();
         let (began, limit) = (self.now, CONVERGENCE + self.time_for_thin_content());
         self.wait_until("the writes on thin links are decided", limit, |world| {
-            world.record.owed().all(|(id, change)| !world.is_on_thin_link(change.author.host) || world.is_decided(*id))
+            let is_going_up = |(id, change): (&ChangeId, &Written)| {
+                let Tablet { host, space } = change.author;
+                let state = || world.try_replica(host).map(|device| device.save_state(space, *id));
+                world.is_on_thin_link(host)
+                    && change.saved.is_none()
+                    && matches!(state(), None | Some(Ok(SaveState::Unsaved)))
+            };
+            !world.record.changes.iter().any(is_going_up)
         });
-        let for_heads = CONVERGENCE + self.time_for_missed_heads();
+        // What a restored cluster has lost has to go up again before there are heads to agree on.
+        let for_heads = if self.record.cluster_restored { limit } else { CONVERGENCE + self.time_for_missed_heads() };
         self.wait_until("all digests agree and all writes are decided", for_heads, |world| {
             world.is_map_in_force() && world.undecided_write().is_none() && world.digests_agree()
         });

@@ -38,6 +38,8 @@ pub struct Options {
     pub overlay_bytes: Option<usize>,
     /// The devices' room for changes that cannot be stored yet. A small one overflows.
     pub stash_bytes: Option<usize>,
+    /// The devices' reserve on their disks. Each check of a disk reads all of it, so it is mostly small.
+    pub reserve_bytes: Option<u64>,
     /// How much of its log a node ships from memory. With little, streams read the disk and meet its damage.
     pub shipment_bytes: Option<usize>,
     /// How much of the end of its log a node's store reads from memory. With little, replays and scrubs meet damage too.
@@ -67,6 +69,7 @@ impl Options {
             nodes: 3,
             overlay_bytes: Some(4096),
             stash_bytes: None,
+            reserve_bytes: Some(8192),
             shipment_bytes: None,
             recent_bytes: None,
             always_streams: false,

@@ -4,13 +4,20 @@ mod queue;
 
 use std::{
     io::{self, IsTerminal, stderr},
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use clap::{Args, ValueEnum};
 use tracing_subscriber::EnvFilter;
 
-pub use self::queue::Queue;
+use self::queue::Queue;
+
+static QUEUE: OnceLock<Arc<Queue>> = OnceLock::new();
+
+/// Waits a little for the last lines to be written, and says whether they were. Call it before the process ends.
+pub fn drain() -> bool {
+    QUEUE.get().is_none_or(|queue| queue.drain())
+}
 
 /// The logging options that every command takes.
 #[derive(Args)]
@@ -31,8 +38,8 @@ enum Format {
 }
 
 impl Options {
-    /// Installs the process's logger, at `default_level` unless the user chose a filter. Drain the result before the end.
-    pub fn install(&self, default_level: &str) -> io::Result<Arc<Queue>> {
+    /// Installs the process's logger, at `default_level` unless the user chose a filter.
+    pub fn install(&self, default_level: &str) -> io::Result<()> {
         let queue =
             Queue::start(stderr(), |lines| tracing::warn!(lines, "log lines were dropped, since nobody read them"))?;
         let filter = EnvFilter::new(self.log.as_deref().unwrap_or(default_level));
@@ -42,6 +49,7 @@ impl Options {
             Format::Text => logger.with_ansi(stderr().is_terminal()).init(),
             Format::Json => logger.json().init(),
         }
-        Ok(queue)
+        QUEUE.get_or_init(|| queue);
+        Ok(())
     }
 }

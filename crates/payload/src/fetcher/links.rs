@@ -141,6 +141,7 @@ impl Fetcher {
             let may_ask = !fetch.paused && !fetch.cancelled && fetch.sources.front() == Some(&conn);
             if may_ask && !self.budget.admit(&self.files, attempt, fetch.bytes_left()) {
                 fetch.queued_on = None;
+                self.remains.want_room(fetch.bytes_left().saturating_sub(self.budget.spare_bytes(&self.files)));
                 self.set_back(attempt, Setback::NoRoom, now);
                 continue;
             }

@@ -335,7 +335,7 @@ impl Space {
 
     pub fn discard_refused(&mut self, core: &mut Core, id: ChangeId) -> Result<Commit> {
         let rejection = self.refused.changes.get(&id).ok_or(Error::NotFound("refused change"))?;
-        let (commit, ()) = core.transact(|core| {
+        let commit = core.transact_freeing(|core| {
             Table::Discarded.put(&mut core.store, self.id, &id.0, &rejection.place.0)?;
             Table::Refused.remove(&mut core.store, self.id, &id.0)
         })?;

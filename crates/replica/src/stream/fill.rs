@@ -15,7 +15,11 @@ use instep_wire::{Fetch, Now, TreeRef, limits::PULL_TREES};
 
 use self::parts::Parts;
 use super::{Asked, Request};
-use crate::{Result, core::Core, space::Space};
+use crate::{
+    Result,
+    core::{Core, Level},
+    space::Space,
+};
 
 /// The most hints for one type.
 const HINTS: usize = 32_768;
@@ -27,6 +31,8 @@ const PULL_BYTES: usize = 96 << 10;
 const SCAN_PER_TURN: usize = 1024;
 /// Nothing more is asked for while this much waits to be applied.
 const INBOX_BYTES: usize = 1 << 20;
+/// A type with no more pending trees than these is catching up on live changes, and may use the disk's headroom.
+const FEW_TREES: u64 = 64;
 /// Trees are often pending for a moment, so a sweep waits this long. The wait doubles while sweeps do not help.
 const SWEEP_PAUSE: Duration = Duration::from_millis(250);
 const SWEEP_DOUBLINGS: u32 = 5;
@@ -225,7 +231,8 @@ impl Space {
             .map(|(ty, _)| (self.pending(core, ty), ty.clone()))
             .collect();
         types.sort_unstable();
-        if has_members {
+        types.retain(|(_, ty)| ty.is_members() || core.room.level() == Level::Content);
+        if has_members && core.room.level() == Level::Content {
             self.pull_wanted(core)?;
         }
         let mut scanned = 0;
@@ -237,17 +244,19 @@ impl Space {
                 filler.sweep = None;
                 continue;
             }
-            while self.may_ask(core, ty) && self.ask_next(core, ty, &mut scanned)? {}
+            while self.may_ask(core, ty, *pending) && self.ask_next(core, ty, &mut scanned)? {}
         }
         Ok(())
     }
 
-    fn may_ask(&self, core: &Core, ty: &TypeName) -> bool {
+    fn may_ask(&self, core: &Core, ty: &TypeName, pending: u64) -> bool {
         let Some(session) = &self.session else { return false };
+        let coming_bytes = session.window.expected_bytes() + session.inbox.bytes as u64;
         (core.clock.now >= session.fill_at || session.freed > 0)
             && session.window.has_room()
             && core.links.most_asked_bytes().is_none_or(|most| session.window.expected_bytes() < most as u64)
             && session.inbox.bytes < INBOX_BYTES
+            && (pending <= FEW_TREES || coming_bytes < core.room.bulk_bytes())
             && self.stash.has_room_for_downloads(ty)
     }
 

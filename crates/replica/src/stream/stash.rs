@@ -11,7 +11,12 @@ use instep_store::{Fit, Stub};
 use instep_wire::{PayloadKey, TreeRef};
 
 use super::Source;
-use crate::{Result, core::Core, meta::undamaged, space::Space};
+use crate::{
+    Result,
+    core::{Core, Level},
+    meta::undamaged,
+    space::Space,
+};
 
 /// What a change takes in memory besides its payload and parents.
 const CHANGE_BYTES: usize = 400;
@@ -152,7 +157,8 @@ impl Space {
         change: Change,
         source: Source,
     ) -> Result<()> {
-        let outcome = self.try_change(core, ty, stub, &change, source)?;
+        let has_room = core.room.level() == Level::Content || ty.is_members();
+        let outcome = if has_room { self.try_change(core, ty, stub, &change, source)? } else { Outcome::NotNeeded };
         if source == Source::Content && !matches!(outcome, Outcome::Stored | Outcome::Held) {
             self.note_unstored(ty, stub.id);
         }

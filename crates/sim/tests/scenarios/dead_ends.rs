@@ -1,6 +1,7 @@
 //! Full disks, hung disks and clusters that cannot save: what can go on does, and what cannot says so and waits quietly.
 
-use instep_replica::{Link, Problem};
+use instep_model::{ChangeId, Selection};
+use instep_replica::{Error, Link, Problem};
 use instep_sim::{Crash, Host, Options, Tablet, World, ms, secs};
 
 use crate::{cluster, fill};
@@ -71,7 +72,7 @@ fn the_remains_of_an_upload_give_way_to_another_and_expire() {
         let (mut world, space, owners) = cluster(Options::large(2));
         let (leaver, other) = (world.join(space, &["photo"]), world.join(space, &["photo"]));
         owners.into_iter().for_each(|node| world.set_free_bytes(node, Some(20 * MB as u64)));
-        world.try_create(leaver, "photo", Some(15 * MB)).unwrap();
+        world.try_create(leaver, "photo", Some(14 * MB)).unwrap();
         world.wait_until("most is uploaded", secs(10), |world| world.traffic(leaver).bytes_up > 12 * MB);
         world.wipe(leaver);
         world.run_for(secs(60));
@@ -120,4 +121,100 @@ fn a_node_whose_fsyncs_hang_is_treated_as_a_silent_one_until_they_return() {
         assert!(world.settle() < secs(5));
         assert_eq!(world.starts(hung), 1);
     }
+}
+
+/// Runs until a write is saved and its writer knows.
+fn write_and_save(world: &mut World, tablet: Tablet, ty: &str) -> ChangeId {
+    let change = world.create(tablet, ty).change;
+    assert!(world.wait_saved(change) < secs(1));
+    change
+}
+
+#[test]
+fn a_tablet_that_widens_past_its_disk_stops_fetching_and_goes_on_with_all_else() {
+    for (count, bytes) in [(70, MB), (7000, 10_000)] {
+        let (mut world, space, [node, ..]) = cluster(Options { reserve_bytes: None, ..Options::large(4) });
+        let (office, tablet) = (world.join(space, &["photo", "order"]), world.join(space, &["order"]));
+        let order = fill(&mut world, office, "order", 1, None)[0];
+        fill(&mut world, office, "photo", count, Some(bytes));
+        world.set_free_bytes(tablet, Some(60 * MB as u64));
+        for is_widened in [false, true] {
+            world.crash(tablet, Crash::Kill);
+            world.start(tablet);
+            if !is_widened {
+                world.select(tablet, &["photo", "order"]);
+            }
+            world.run_for(secs(20));
+            assert_eq!(world.status(tablet).problem, Some(Problem::DiskFull));
+            assert!(world.status(tablet).counts.present > count as u64 / 2, "most of the disk is used");
+            assert!(traffic_of_a_minute(&mut world, tablet) < MB / 20);
+            write_and_save(&mut world, tablet, "order");
+            let edit = world.edit(office, order);
+            world.wait_until("a live edit is here", secs(2), |world| {
+                world.replica(tablet).entry(space, order).is_ok_and(|entry| entry.held_heads.has(&edit))
+            });
+        }
+        // The feed brings more than fits, and the heads still follow.
+        fill(&mut world, office, "order", 2000, Some(10_000));
+        let agrees = |world: &mut World| world.status(tablet).digest == world.node(node).space(space).unwrap().digest;
+        world.wait_until("the digests agree", secs(5), agrees);
+        write_and_save(&mut world, tablet, "order");
+
+        world.select(tablet, &["order"]);
+        assert!(world.sync(tablet) < secs(10));
+        assert!(!world.status(tablet).storage_full);
+        world.settle();
+    }
+}
+
+#[test]
+fn a_tablet_whose_disk_others_have_filled_takes_small_writes_and_can_narrow() {
+    for (is_quota, restarts) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut world, space, _) = cluster(Options { reserve_bytes: None, ..Options::large(5) });
+        let (office, tablet) = (world.join(space, &["photo", "order"]), world.join(space, &["photo", "order"]));
+        fill(&mut world, office, "photo", 10, Some(MB));
+        world.sync(tablet);
+        let fill_disk = |world: &mut World| match is_quota {
+            true => world.set_quota(tablet, 0),
+            false => world.set_free_bytes(tablet, Some(0)),
+        };
+        fill_disk(&mut world);
+        fill(&mut world, office, "order", 200, Some(10_000));
+        if restarts {
+            world.crash(tablet, Crash::Kill);
+            world.start(tablet);
+        }
+        world.run_for(secs(20));
+        assert!(world.status(tablet).storage_full && traffic_of_a_minute(&mut world, tablet) < MB / 2);
+        write_and_save(&mut world, tablet, "order");
+
+        fill_disk(&mut world);
+        assert!(matches!(world.try_create(tablet, "order", None), Err(Error::StorageFull)));
+        world.select(tablet, &["order"]);
+        // With nothing left at all, a step that fails does not show.
+        fill_disk(&mut world);
+        assert!(world.try_select(tablet, Selection::All).is_err() && world.status(tablet).selection != Selection::All);
+        assert!(world.sync(tablet) < secs(30));
+        write_and_save(&mut world, tablet, "order");
+        world.settle();
+    }
+}
+
+#[test]
+fn a_tablet_whose_fsyncs_hang_says_so_and_still_has_its_outbox_saved() {
+    let (mut world, space, _) = cluster(Options::large(6));
+    let tablet = world.join(space, &["order"]);
+    world.sync(tablet);
+    world.isolate(tablet);
+    let durable = world.create(tablet, "order").change;
+    world.run_for(secs(1));
+    world.set_disk_stalled(tablet, true);
+    world.create(tablet, "order");
+    world.heal();
+    world.wait_saved(durable);
+    world.run_for(secs(31));
+    assert!(world.status(tablet).problem.is_some_and(|why| why.to_string().contains("the disk does not answer")));
+    assert!(world.try_create(tablet, "order", None).is_err());
+    assert!(world.settle() < secs(5));
+    write_and_save(&mut world, tablet, "order");
 }

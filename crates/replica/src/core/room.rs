@@ -1,0 +1,136 @@
+//! What the disk still has room for. As it fills, the device gives up first what is easiest to get again.
+//!
+//! Other programs can fill the disk too, so a file of noise holds a *reserve*. Half of it is given up for small writes
+//! when the disk is full, and the rest only for a step that frees room.
+
+use std::{io, sync::Arc, time::Duration};
+
+use instep_disk::{Disk, Room};
+use instep_wire::Now;
+use rand::{RngCore, SeedableRng, rngs::StdRng};
+
+const RESERVE_PATH: &str = "reserve";
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// After the disk has refused a write, the reserve is made whole after a pause that doubles up to this.
+const LONGEST_PAUSE: Duration = Duration::from_secs(16);
+/// With less free than this, a commit that stays in memory might never fit, and would hold up all later ones.
+const TIGHT_BYTES: u64 = 256 << 20;
+/// What is received can take this many times its length on the disk: it is compressed, and is in a commit too.
+const GROWTH: u64 = 8;
+
+/// What is taken from the cluster.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Level {
+    /// Nothing: the room that is left is for local writes.
+    Nothing,
+    Heads,
+    /// Live changes, and as much bulk as leaves the disk its headroom.
+    #[default]
+    Content,
+}
+
+#[derive(Debug)]
+pub(crate) struct DiskRoom {
+    disk: Arc<dyn Disk>,
+    room: Room,
+    level: Level,
+    /// The next look is at this time, or once the store has committed this much.
+    look_at: (Now, u64),
+    /// How long the reserve should be, and is.
+    whole_bytes: u64,
+    kept_bytes: u64,
+    /// Whether a write has been refused since the reserve was last made whole. A quota shows in no other way.
+    is_refused: bool,
+    refill_at: Now,
+    pause: Duration,
+}
+
+impl DiskRoom {
+    pub fn new(disk: Arc<dyn Disk>, whole_bytes: u64) -> Self {
+        let kept_bytes = disk.open(RESERVE_PATH).and_then(|file| file.len()).unwrap_or(0).min(whole_bytes);
+        let (level, look_at, is_refused, refill_at, pause) = Default::default();
+        Self { disk, room: Room::UNKNOWN, level, look_at, whole_bytes, kept_bytes, is_refused, refill_at, pause }
+    }
+
+    /// The largest overlay for a disk, such that the commits between two flushes fit in its headroom.
+    pub fn most_overlay_bytes(room: Room) -> usize {
+        (room.headroom_bytes() / 16).max(256 << 10) as usize
+    }
+
+    pub fn level(&self) -> Level {
+        self.level
+    }
+
+    pub fn is_tight(&self) -> bool {
+        self.room.free_bytes < TIGHT_BYTES || self.kept_bytes < self.whole_bytes
+    }
+
+    /// How many bytes of bulk may be on their way.
+    pub fn bulk_bytes(&self) -> u64 {
+        if self.level == Level::Content { self.room.spare_bytes() / GROWTH } else { 0 }
+    }
+
+    /// When to look again, if more room would change anything.
+    pub fn next_look(&self) -> Option<Now> {
+        (self.bulk_bytes() == 0).then_some(self.look_at.0)
+    }
+
+    /// [`DiskRoom::look`], if time has passed or much has been `committed`.
+    pub fn keep_time(&mut self, now: Now, committed: u64) {
+        if now >= self.look_at.0 || committed >= self.look_at.1 {
+            self.look(now);
+            self.look_at = (now + LOOK_EVERY, committed.saturating_add(1 + self.room.free_bytes / (4 * GROWTH)));
+        }
+    }
+
+    pub fn look(&mut self, now: Now) {
+        self.room = self.disk.room();
+        let is_full = self.room.free_bytes.saturating_add(self.kept_bytes) < self.whole_bytes + self.whole_bytes / 4;
+        if self.room.free_bytes < self.whole_bytes / 8 {
+            self.give_up_to(self.whole_bytes / 2);
+        } else if !is_full && now >= self.refill_at && (self.is_refused || self.kept_bytes < self.whole_bytes) {
+            self.refill(now);
+        }
+        self.level = match () {
+            () if is_full || self.is_refused => Level::Nothing,
+            () if self.room.free_bytes < self.room.headroom_bytes() / 2 => Level::Heads,
+            () => Level::Content,
+        };
+    }
+
+    /// Takes in that the disk was too full for a write.
+    pub fn note_refusal(&mut self, now: Now) {
+        if now >= self.refill_at {
+            let is_again = now < self.refill_at + 2 * LONGEST_PAUSE;
+            self.pause = if is_again { (2 * self.pause).clamp(LOOK_EVERY, LONGEST_PAUSE) } else { LOOK_EVERY };
+            self.refill_at = now + self.pause;
+        }
+        (self.is_refused, self.level) = (true, Level::Nothing);
+        self.give_up_to(self.whole_bytes / 2);
+    }
+
+    /// Gives up all of the reserve, for a step that frees more.
+    pub fn give_up_reserve(&mut self) {
+        self.give_up_to(0);
+    }
+
+    fn give_up_to(&mut self, bytes: u64) {
+        if bytes < self.kept_bytes && self.disk.open(RESERVE_PATH).and_then(|file| file.truncate(bytes)).is_ok() {
+            self.kept_bytes = bytes;
+        }
+    }
+
+    /// Writes noise, which takes its full length on a disk that compresses too.
+    fn refill(&mut self, now: Now) {
+        let mut noise = vec![0; (self.whole_bytes - self.kept_bytes) as usize];
+        StdRng::seed_from_u64(self.kept_bytes).fill_bytes(&mut noise);
+        let written = self.disk.open_or_create(RESERVE_PATH).and_then(|file| {
+            file.write_at(self.kept_bytes, &noise).inspect_err(|_| drop(file.truncate(self.kept_bytes)))
+        });
+        match written {
+            Ok(()) => (self.kept_bytes, self.is_refused) = (self.whole_bytes, false),
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => self.note_refusal(now),
+            Err(_) => (self.is_refused, self.refill_at) = (false, now + LONGEST_PAUSE),
+        }
+    }
+}
