@@ -90,6 +90,10 @@ impl File for ForgivingFile {
         self.0.len()
     }
 
+    fn taken_bytes(&self) -> io::Result<u64> {
+        self.0.taken_bytes()
+    }
+
     fn truncate(&self, len: u64) -> io::Result<()> {
         self.0.truncate(len)
     }

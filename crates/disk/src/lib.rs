@@ -103,6 +103,11 @@ pub trait File: Debug + Send + Sync {
     /// The length in bytes.
     fn len(&self) -> io::Result<u64>;
 
+    /// How much of the disk it takes. A gap takes none, on most file systems.
+    fn taken_bytes(&self) -> io::Result<u64> {
+        self.len()
+    }
+
     /// Whether the length is zero.
     fn is_empty(&self) -> io::Result<bool> {
         Ok(self.len()? == 0)

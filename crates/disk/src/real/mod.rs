@@ -7,7 +7,7 @@ use std::{
     collections::BTreeSet,
     fs,
     io::{self, ErrorKind},
-    os::unix::fs::{FileExt, OpenOptionsExt},
+    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::{Arc, Mutex, MutexGuard, Weak},
 };
@@ -221,6 +221,10 @@ impl File for RealFile {
 
     fn len(&self) -> io::Result<u64> {
         Ok(self.handle.file()?.metadata()?.len())
+    }
+
+    fn taken_bytes(&self) -> io::Result<u64> {
+        Ok(self.handle.file()?.metadata()?.blocks() * 512)
     }
 
     fn truncate(&self, len: u64) -> io::Result<()> {

@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use instep_wire::Now;
 
-use super::Attempt;
-use crate::Files;
+use super::{Attempt, Fetch};
+use crate::{Files, download::Parts, files::partial_path};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
@@ -34,25 +34,28 @@ impl Budget {
         files.disk.room().spare_bytes().saturating_sub(self.promised_bytes)
     }
 
-    /// Says whether a fetch may go on. If not, it waits.
-    pub fn admit(&mut self, files: &Files, attempt: Attempt, bytes: u64) -> bool {
+    /// Lets a fetch go on, or has it wait and says how many more bytes it needs.
+    pub fn admit(&mut self, files: &Files, attempt: Attempt, fetch: &Fetch) -> Result<(), u64> {
         if self.promised.contains_key(&attempt) {
-            return true;
+            return Ok(());
         }
-        let fits = bytes <= self.spare_bytes(files);
-        if fits {
-            self.waiting.remove(&attempt);
-            self.promised.insert(attempt, bytes);
-            self.promised_bytes += bytes;
-        } else {
+        // Where files have no gaps, one that is begun has all its room already.
+        let taken = || files.disk.open(&partial_path(&fetch.key)).and_then(|file| file.taken_bytes()).unwrap_or(0);
+        let taken = if fetch.parts.as_ref().is_some_and(Parts::has_file) { taken() } else { 0 };
+        let (bytes, spare) = (fetch.bytes_left().min(fetch.key.len.saturating_sub(taken)), self.spare_bytes(files));
+        if bytes > spare {
             self.waiting.insert(attempt, bytes);
+            return Err(bytes - spare);
         }
-        fits
+        self.waiting.remove(&attempt);
+        self.promised.insert(attempt, bytes);
+        self.promised_bytes += bytes;
+        Ok(())
     }
 
     pub fn note_left(&mut self, attempt: Attempt, bytes: u64) {
-        if let Some(promised) = self.promised.get_mut(&attempt) {
-            self.promised_bytes = self.promised_bytes + bytes - std::mem::replace(promised, bytes);
+        if let Some(promised) = self.promised.get_mut(&attempt).filter(|promised| bytes < **promised) {
+            self.promised_bytes -= std::mem::replace(promised, bytes) - bytes;
         }
     }
 

@@ -139,9 +139,9 @@ impl Fetcher {
                 continue;
             };
             let may_ask = !fetch.paused && !fetch.cancelled && fetch.sources.front() == Some(&conn);
-            if may_ask && !self.budget.admit(&self.files, attempt, fetch.bytes_left()) {
+            if may_ask && let Err(short_by) = self.budget.admit(&self.files, attempt, fetch) {
                 fetch.queued_on = None;
-                self.remains.want_room(fetch.bytes_left().saturating_sub(self.budget.spare_bytes(&self.files)));
+                self.remains.want_room(short_by);
                 self.set_back(attempt, Setback::NoRoom, now);
                 continue;
             }
