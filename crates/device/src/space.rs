@@ -201,11 +201,7 @@ fn ensure_made(replica: &Replica, space: SpaceId, written: &Written) -> Result<(
 impl Space {
     /// An object and its value.
     pub fn get(&self, object: TreeId) -> Result<Object> {
-        if let Some(object) = self.driver.read(|replica| replica.object_if_quick(self.id, object))? {
-            return Ok(object);
-        }
-        self.prepare(object, Replica::prepare_value)?;
-        self.driver.read(|replica| replica.object(self.id, object))
+        self.driver.lend(|lend| Replica::object_on_loan(lend, self.id, object))
     }
 
     /// An object's type, state and heads, without reading its content.
@@ -253,7 +249,7 @@ impl Space {
 
     /// An object's held changes in the order they are replayed: the root first, and parents before children.
     pub fn history(&self, object: TreeId, after: Option<ChangeId>, limit: usize) -> Result<Page<ChangeInfo, ChangeId>> {
-        self.prepare(object, Replica::prepare_history)?;
+        self.prepare_history(object)?;
         self.fill(after, limit, |replica, after, limit| replica.history(self.id, object, after, limit))
     }
 
@@ -265,8 +261,7 @@ impl Space {
     /// The payload of the object's last opaque change in replay order, if it has one and is not deleted: the bytes of a
     /// photo or a file.
     pub fn bytes(&self, object: TreeId) -> Result<Option<PayloadReader>> {
-        self.prepare(object, Replica::prepare_value)?;
-        let last = self.driver.read(|replica| replica.last_opaque(self.id, object))?;
+        let last = self.driver.lend(|lend| Replica::last_opaque(lend, self.id, object))?;
         last.map(|change| self.payload(object, change)).transpose()
     }
 
@@ -279,14 +274,10 @@ impl Space {
     }
 
     /// Reads a long history in steps for as long as that gets anywhere, letting other threads in between them.
-    fn prepare(
-        &self,
-        object: TreeId,
-        step: fn(&Replica, SpaceId, TreeId) -> instep_replica::Result<u64>,
-    ) -> Result<()> {
+    fn prepare_history(&self, object: TreeId) -> Result<()> {
         let mut before = u64::MAX;
         loop {
-            let left = self.driver.read(|replica| step(replica, self.id, object))?;
+            let left = self.driver.read(|replica| replica.prepare_history(self.id, object))?;
             if left == 0 || left >= std::mem::replace(&mut before, left) {
                 return Ok(());
             }

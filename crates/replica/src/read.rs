@@ -16,7 +16,7 @@ use crate::{
     outbox::{RefusedList, read_record},
     replay::Replay,
     space::Space,
-    value::{Merge, Merged},
+    value::{self, Lend, Merged},
 };
 
 /// The most entries that one call of `list` looks at beyond those it returns.
@@ -57,28 +57,13 @@ impl Space {
         self.joined.index_complete && !core.store.entries_in_doubt()
     }
 
-    fn entry(&self, ty: TypeName, id: TreeId, stub: Option<Stub>) -> Entry {
+    pub fn entry(&self, ty: TypeName, id: TreeId, stub: Option<Stub>) -> Entry {
         let (heads, held_heads) = match self.outbox.trees.get(&id) {
             Some(edited) => (edited.overlay.heads.clone(), edited.overlay.held.clone()),
             None => stub.map(|stub| (stub.known, stub.held.heads)).unwrap_or_default(),
         };
         let state = self.state_of(&ty, id, &heads, &held_heads);
         Entry { id, ty, state, heads, held_heads, pinned: self.pins.has(id) }
-    }
-
-    fn merged(&self, core: &Core, tree: TreeId) -> Result<(Entry, Merged)> {
-        self.merged_at(core, tree, self.locate(core, tree)?)
-    }
-
-    fn prepare_value(&self, core: &Core, ty: &TypeName, stub: Option<&Stub>) -> Result<u64> {
-        stub.map_or(Ok(0), |stub| Merge { space: self, core, ty, tree: stub.id, tip: &stub.held }.prepare())
-    }
-
-    fn merged_at(&self, core: &Core, tree: TreeId, (ty, stub): (TypeName, Option<Stub>)) -> Result<(Entry, Merged)> {
-        let tip = &stub.as_ref().map(|stub| stub.held.clone()).unwrap_or_default();
-        let entry = self.entry(ty, tree, stub);
-        let merged = Merge { space: self, core, ty: &entry.ty, tree, tip }.at(&entry.held_heads)?;
-        Ok((entry, merged))
     }
 
     pub fn open_payload(&self, core: &Core, ty: &TypeName, change: &Change) -> Result<PayloadReader> {
@@ -189,38 +174,26 @@ impl Replica {
 
     /// An object with its value.
     pub fn object(&self, space: SpaceId, object: TreeId) -> Result<Object> {
-        let (entry, Merged { value, deleted, .. }) = self.space(space)?.merged(&self.core, object)?;
+        Self::object_on_loan(&|read| read(self), space, object)
+    }
+
+    /// [`Replica::object`], for a replica that others use meanwhile. `lend` runs its argument on it, which is always
+    /// brief; the merging is done in between. If `lend` does not, this fails.
+    pub fn object_on_loan(lend: Lend<'_>, space: SpaceId, object: TreeId) -> Result<Object> {
+        let (entry, Merged { value, deleted, .. }) = value::read(lend, space, object)?;
         Ok(Object { entry, deleted, value })
     }
 
-    /// [`Replica::object`], unless that would take long. Then call [`Replica::prepare_value`] first.
-    pub fn object_if_quick(&self, space: SpaceId, object: TreeId) -> Result<Option<Object>> {
-        let (core, space) = (&self.core, self.space(space)?);
-        let (ty, stub) = space.locate(core, object)?;
-        if space.prepare_value(core, &ty, stub.as_ref())? > 0 {
-            return Ok(None);
-        }
-        let (entry, Merged { value, deleted, .. }) = space.merged_at(core, object, (ty, stub))?;
-        Ok(Some(Object { entry, deleted, value }))
-    }
-
-    /// Does a bounded part of the work that reading a long history's value would, and says how much is left.
-    pub fn prepare_value(&self, space: SpaceId, object: TreeId) -> Result<u64> {
-        let (core, space) = (&self.core, self.space(space)?);
-        let (ty, stub) = space.locate(core, object)?;
-        space.prepare_value(core, &ty, stub.as_ref())
-    }
-
-    /// The same for [`Replica::history`].
+    /// Does a bounded part of the work that [`Replica::history`] would for a long one, and says how much is left.
     pub fn prepare_history(&self, space: SpaceId, object: TreeId) -> Result<u64> {
         let (core, space) = (&self.core, self.space(space)?);
         let (ty, stub) = space.locate(core, object)?;
         stub.map_or(Ok(0), |stub| Replay::prepare(space, core, &ty, &stub))
     }
 
-    /// An object's last opaque change in replay order, if it has one and is not deleted.
-    pub fn last_opaque(&self, space: SpaceId, object: TreeId) -> Result<Option<ChangeId>> {
-        let (entry, merged) = self.space(space)?.merged(&self.core, object)?;
+    /// An object's last opaque change in replay order, if it has one and is not deleted. See [`Replica::object_on_loan`].
+    pub fn last_opaque(lend: Lend<'_>, space: SpaceId, object: TreeId) -> Result<Option<ChangeId>> {
+        let (entry, merged) = value::read(lend, space, object)?;
         if entry.held_heads.is_empty() { Err(NO_CONTENT) } else { Ok(merged.opaque.filter(|_| !merged.deleted)) }
     }
 

@@ -10,6 +10,7 @@ mod links;
 mod waiters;
 
 use std::{
+    cell::Cell,
     io, mem,
     panic::{self, AssertUnwindSafe},
     process,
@@ -176,6 +177,21 @@ impl Driver {
     /// [`Driver::inspect`], for a read of the replica.
     pub(crate) fn read<T>(&self, read: impl FnOnce(&Replica) -> instep_replica::Result<T>) -> Result<T> {
         self.inspect(|core, _| Ok(read(&core.replica)?))
+    }
+
+    /// Runs a long read, which takes the lock for each of its steps through the function that it is given.
+    pub(crate) fn lend<T>(
+        &self,
+        read: impl FnOnce(&dyn Fn(&mut dyn FnMut(&Replica))) -> instep_replica::Result<T>,
+    ) -> Result<T> {
+        let loan = Cell::new(Ok(()));
+        let result = read(&|step| {
+            loan.set(self.read(|replica| {
+                step(replica);
+                Ok(())
+            }))
+        });
+        loan.into_inner().and_then(|()| Ok(result?))
     }
 
     /// [`Driver::read`], unless that would have to wait.

@@ -62,7 +62,7 @@ pub(crate) struct Queued {
     pub large: Option<Box<PayloadKey>>,
     is_tombstone: bool,
     /// The size of its record.
-    bytes: u32,
+    pub bytes: u32,
     /// It is not offered until this commit is durable.
     commit: u64,
     /// Whether it extends the held content: its parents are readable here, and it is not stored itself.

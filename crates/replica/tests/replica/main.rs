@@ -9,6 +9,7 @@ mod many_heads;
 mod retrying;
 mod saving;
 mod thin;
+mod values;
 mod within_heads;
 
 use instep_model::{SpaceId, TreeId, TypeName};

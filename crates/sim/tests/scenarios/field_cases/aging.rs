@@ -1,5 +1,7 @@
 //! Objects with long histories or many heads. The work is counted in reads of the disk, and in bytes.
 
+use std::cell::Cell;
+
 use instep_model::{ChangeId, Json, Kind, TreeId, merge_patch, parse_patch, replay_order};
 use instep_replica::Replica;
 use instep_sim::{Crash, Host, Options, Tablet, World, ms, secs};
@@ -83,15 +85,21 @@ fn a_long_history_is_joined_at_the_links_pace_and_then_costs_only_what_is_new() 
     world.sync(late);
 
     let value = |world: &World, tablet| world.replica(tablet).object(space, object).unwrap().value;
-    assert_eq!(world.replica(tablet).object_if_quick(space, object).unwrap(), None);
-    for prepare in [Replica::prepare_value, Replica::prepare_history] {
-        let mut left = u64::MAX;
-        while left > 0 {
-            let step = reads(&mut world, &[tablet.host], |world| {
-                left = prepare(world.replica(tablet), space, object).unwrap()
-            });
-            assert!(step < 2500, "{step} reads");
-        }
+    let loans = Cell::new(0);
+    let lend = |step: &mut dyn FnMut(&Replica)| {
+        let before = world.disk(tablet).reads();
+        step(world.replica(tablet));
+        loans.set(loans.get() + 1);
+        assert!(world.disk(tablet).reads() - before < 2500);
+    };
+    Replica::object_on_loan(&lend, space, object).unwrap();
+    assert!(loans.get() > 3);
+    let mut left = u64::MAX;
+    while left > 0 {
+        let step = reads(&mut world, &[tablet.host], |world| {
+            left = world.replica(tablet).prepare_history(space, object).unwrap()
+        });
+        assert!(step < 2500, "{step} reads");
     }
     let rest = reads(&mut world, &[tablet.host], |world| {
         value(world, tablet);
@@ -211,8 +219,6 @@ fn forks_that_reach_back_over_several_stages_of_a_first_read_give_the_right_valu
         world.sync(writer);
     }
     let replica = world.replica(writer);
-    while replica.prepare_value(space, first.object).unwrap() + replica.prepare_history(space, first.object).unwrap()
-        > 0
-    {}
+    while replica.prepare_history(space, first.object).unwrap() > 0 {}
     assert_reads_by_the_definitions(&world, writer, first.object);
 }

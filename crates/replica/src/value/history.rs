@@ -1,0 +1,174 @@
+//! A tree's readable history as it was at one instant, read a little at a time from a replica that goes on working.
+
+use std::{cell::Cell, io, num::NonZeroU64, ops::Range};
+
+use bytes::Bytes;
+use instep_model::{Change, ChangeId, Heads, Kind, Payload, Since, SpaceId, TreeId};
+use instep_store::{Offset, StoredChange, Tip};
+
+use super::Checkpoints;
+use crate::{Entry, Error, Replica, Result, core::Core, outbox::read_record, space::Space};
+
+/// How much of a stage's changes stays in memory from reading to merging. The others are read twice.
+pub(super) const AT_HAND_BYTES: u64 = 4 << 20;
+/// How much is read in one loan of the replica,
+const READ_BYTES: usize = 256 << 10;
+/// and how many queued changes at the start.
+const QUEUED_AT_HAND: usize = 8;
+
+/// Runs its argument on the replica, or else not at all.
+pub(crate) type Lend<'a> = &'a dyn Fn(&mut dyn FnMut(&Replica));
+
+/// A change that may have to be replayed.
+pub(super) struct Item {
+    pub id: ChangeId,
+    pub parents: Heads,
+    /// Its place in the stored order of an indexed history, from 1.
+    pub ordinal: Option<u64>,
+    /// About how much there is to parse.
+    pub bytes: u64,
+    source: Source,
+}
+
+enum Source {
+    AtHand(Box<Change>),
+    Stored(Offset),
+    Queued,
+}
+
+/// What a change does to a value.
+pub(super) enum Step {
+    Patch(Bytes),
+    Opaque,
+    Tombstone,
+}
+
+impl Item {
+    /// Keeps the change at hand if there is room.
+    fn stored(ordinal: Option<u64>, StoredChange { offset, end, change }: StoredChange, room_bytes: &mut u64) -> Self {
+        let (id, parents) = (change.id(), change.parents.clone());
+        let bytes = if change.kind == Kind::Patch { change.payload.len() } else { 0 };
+        *room_bytes = room_bytes.saturating_sub(end.saturating_sub(offset) + size_of::<Change>() as u64);
+        let source = if *room_bytes > 0 { Source::AtHand(change.into()) } else { Source::Stored(offset) };
+        Self { id, parents, ordinal, bytes, source }
+    }
+
+    pub fn is_among_first(&self, stored: u64) -> bool {
+        self.ordinal.is_some_and(|ordinal| ordinal <= stored)
+    }
+}
+
+pub(super) struct History<'a> {
+    lend: Lend<'a>,
+    space: SpaceId,
+    pub entry: Entry,
+    /// It has an edition only if the history is indexed.
+    tip: Tip,
+    pub checkpoints: Checkpoints,
+    has_moved: Cell<bool>,
+}
+
+fn borrow<T>(lend: Lend<'_>, space: SpaceId, read: impl FnOnce(&Space, &Core) -> Result<T>) -> Result<T> {
+    let (mut read, mut result) = (Some(read), None);
+    lend(&mut |replica| result = read.take().map(|read| read(replica.space(space)?, &replica.core)));
+    result.unwrap_or_else(|| Err(Error::Storage(io::Error::other("the replica is closed"))))
+}
+
+impl<'a> History<'a> {
+    /// Also gives the changes that have no ordinals: those that are queued, and all of a history that is not indexed.
+    pub fn open(lend: Lend<'a>, id: SpaceId, tree: TreeId) -> Result<(Self, Vec<Item>)> {
+        borrow(lend, id, |space, core| {
+            let (ty, stub) = space.locate(core, tree)?;
+            let mut tip = stub.as_ref().map(|stub| stub.held.clone()).unwrap_or_default();
+            let (mut loose, mut room_bytes) = (Vec::new(), AT_HAND_BYTES);
+            if !core.store.is_indexed(&tip) {
+                for stored in core.store.history(id, &ty, tree, &tip) {
+                    loose.push(Item::stored(None, stored?, &mut room_bytes));
+                }
+                tip.edition = None;
+            }
+            for (age, (seq, queued)) in space.outbox.of_tree(tree).rev().filter(|(_, it)| it.overlaid).enumerate() {
+                let source = match age < QUEUED_AT_HAND {
+                    true => Source::AtHand(read_record(&core.store, id, seq)?.change.into()),
+                    false => Source::Queued,
+                };
+                let bytes = queued.large.as_ref().map_or(queued.bytes.into(), |key| key.len);
+                loose.push(Item { id: queued.id, parents: queued.parents.clone(), ordinal: None, bytes, source });
+            }
+            let (entry, checkpoints) = (space.entry(ty, tree, stub), core.checkpoints.clone());
+            Ok((Self { lend, space: id, entry, tip, checkpoints, has_moved: Cell::new(false) }, loose))
+        })
+    }
+
+    pub fn edition(&self) -> Option<NonZeroU64> {
+        self.tip.edition
+    }
+
+    /// How many of its changes have ordinals.
+    pub fn indexed_length(&self) -> u64 {
+        self.tip.edition.map_or(0, |_| self.tip.length)
+    }
+
+    /// Whether a read has failed because content was dropped or a write taken back, so that it has to begin again.
+    pub fn has_moved(&self) -> bool {
+        self.has_moved.get()
+    }
+
+    fn moved(&self) -> Error {
+        self.has_moved.set(true);
+        Error::Damaged
+    }
+
+    /// Reads with the tree's tip of now, if that still has all that was held at the start.
+    fn borrow<T>(&self, read: impl FnOnce(&Space, &Core, &Tip) -> Result<T>) -> Result<T> {
+        borrow(self.lend, self.space, |space, core| {
+            let tip = core.store.stub(self.space, &self.entry.ty, self.entry.id)?.map(|it| it.held).unwrap_or_default();
+            let is_same = self.tip.edition.is_none() || tip.edition == self.tip.edition && core.store.is_indexed(&tip);
+            match is_same && tip.last >= self.tip.last && tip.length >= self.tip.length {
+                true => read(space, core, &tip),
+                false => Err(self.moved()),
+            }
+        })
+    }
+
+    pub fn stored(&self, ordinals: Range<u64>, room_bytes: &mut u64) -> Result<Vec<Item>> {
+        let mut items = Vec::new();
+        while let next = ordinals.start + items.len() as u64
+            && next < ordinals.end
+        {
+            let (name, since) = ((self.space, &self.entry.ty, self.entry.id), Since::Changes(next..ordinals.end));
+            let changes =
+                self.borrow(|_, core, tip| Ok(core.store.changes_since(name, tip, &since, READ_BYTES)?))?.changes;
+            if changes.is_empty() {
+                return Err(Error::Damaged);
+            }
+            items.extend((next..).zip(changes).map(|(at, stored)| Item::stored(Some(at), stored, room_bytes)));
+        }
+        Ok(items)
+    }
+
+    /// Reads a change. The patches of an object that `is_deleted` come as empty ones.
+    pub fn step(&self, item: &Item, is_deleted: bool) -> Result<Step> {
+        let (id, ty, tree) = (self.space, &self.entry.ty, self.entry.id);
+        let change = match &item.source {
+            Source::AtHand(change) => &**change,
+            Source::Stored(at) => &self.borrow(|_, core, _| Ok(core.store.read_change(id, ty, tree, *at)?.change))?,
+            Source::Queued => &self.borrow(|space, core, tip| match space.outbox.find(&item.id) {
+                Some((seq, _)) => Ok(read_record(&core.store, id, seq)?.change),
+                None => core.store.find_change((id, ty, tree), tip, item.id)?.ok_or_else(|| self.moved()),
+            })?,
+        };
+        Ok(match (change.kind, &change.payload) {
+            _ if change.id() != item.id => return Err(Error::Damaged),
+            (Kind::Tombstone, _) => Step::Tombstone,
+            (Kind::Opaque, _) => Step::Opaque,
+            (Kind::Patch, _) if is_deleted => Step::Patch(Bytes::new()),
+            (Kind::Patch, Payload::Inline(bytes)) => Step::Patch(bytes.clone()),
+            (Kind::Patch, Payload::Large { .. }) => {
+                let reader = self.borrow(|space, core, _| space.open_payload(core, ty, change))?;
+                // Its file may have gone meanwhile.
+                Step::Patch(reader.into_bytes().or_else(|error| self.borrow(|_, _, _| Err(error)))?)
+            }
+        })
+    }
+}

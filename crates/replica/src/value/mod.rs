@@ -1,0 +1,167 @@
+//! A tree's value: its held and queued changes, merged in replay order.
+//!
+//! Merging can take long, so it runs without the replica, and borrows that only to read a few changes at a time.
+//!
+//! A long or heavy history is not merged from its start each time. *Checkpoints* keep the value as of a few places in
+//! that order, ever further apart towards the start. A new change that forks from behind one may be replayed before it,
+//! and voids it. So a read costs about as much as the value, and the changes since the last read or the oldest new fork.
+
+mod checkpoints;
+mod history;
+
+use std::collections::VecDeque;
+
+pub(crate) use checkpoints::Checkpoints;
+use checkpoints::{Amount, Kept, Prefix};
+use foldhash::HashSet;
+pub(crate) use history::Lend;
+use history::{AT_HAND_BYTES, History, Item, Step};
+use instep_model::{ChangeId, Json, SpaceId, TreeId, merge_patch, parse_patch, replay_order};
+
+use crate::{Entry, Error, Result};
+
+/// How many new changes are put in order at a time, unless forks reach further back.
+pub(crate) const STAGE_CHANGES: u64 = 2048;
+
+/// What some changes come to.
+#[derive(Debug, Default)]
+pub(crate) struct Merged {
+    pub value: Json,
+    pub deleted: bool,
+    /// The last opaque change.
+    pub opaque: Option<ChangeId>,
+}
+
+/// A tree's entry, and its value at that entry's held heads.
+pub(crate) fn read(lend: Lend<'_>, space: SpaceId, tree: TreeId) -> Result<(Entry, Merged)> {
+    loop {
+        let (history, loose) = History::open(lend, space, tree)?;
+        match merge(&history, loose) {
+            Err(_) if history.has_moved() => {}
+            merged => return Ok((history.entry, merged?)),
+        }
+    }
+}
+
+/// `loose` are the changes that `history` has no ordinals for.
+fn merge(history: &History<'_>, loose: Vec<Item>) -> Result<Merged> {
+    let (tree, length) = (history.entry.id, history.indexed_length());
+    let keeps = length > 0 || Amount::of(&loose).is_worth_checkpoints();
+    let kept = if keeps { history.checkpoints.get(tree, history.edition(), length) } else { Kept::default() };
+    let mut reached = kept.newest().map_or(0, |prefix| prefix.length);
+    let (mut merge, mut stage) = (Merge { history, keeps, kept, live: None }, STAGE_CHANGES);
+    while reached + stage < length {
+        reached += stage;
+        let replayed = merge.advance(reached)?;
+        // So no more is replayed again than is replayed for the first time.
+        stage = if replayed > 2 * stage { replayed } else { STAGE_CHANGES };
+    }
+    let merged = merge.finish(loose)?;
+    if keeps {
+        history.checkpoints.keep(tree, merge.kept);
+    }
+    Ok(merged)
+}
+
+/// One read, which goes through a long history in stages.
+struct Merge<'a> {
+    history: &'a History<'a>,
+    keeps: bool,
+    kept: Kept,
+    /// What the last stage has come to. It is no older than any checkpoint, and costs no copy of the value.
+    live: Option<(Prefix, Merged)>,
+}
+
+/// What a stage has to replay.
+struct Plan {
+    /// All changes that are not among the base's first stored ones.
+    items: VecDeque<Item>,
+    /// Those that the base lacks, in replay order.
+    order: Vec<usize>,
+}
+
+impl Merge<'_> {
+    fn base(&self) -> Option<&Prefix> {
+        self.live.as_ref().map(|(prefix, _)| prefix).or(self.kept.newest())
+    }
+
+    /// Merges the first `length` stored changes, but for the last few. Says how many it had to put in order.
+    fn advance(&mut self, length: u64) -> Result<u64> {
+        let plan = self.plan(length, None)?;
+        let prefixes = self.prefixes(&plan, length);
+        if let Some((place, prefix)) = prefixes.last().cloned() {
+            self.live = Some((prefix, self.replay(&plan, place, prefixes)?));
+        }
+        Ok(plan.order.len() as u64)
+    }
+
+    fn finish(&mut self, loose: Vec<Item>) -> Result<Merged> {
+        let length = self.history.indexed_length();
+        let plan = self.plan(length, Some(loose))?;
+        let prefixes = if self.keeps { self.prefixes(&plan, length) } else { Vec::new() };
+        self.replay(&plan, plan.order.len(), prefixes)
+    }
+
+    /// Goes back to the newest base that holds for the first `length` stored changes, and the `loose` ones if those are all.
+    fn plan(&mut self, length: u64, loose: Option<Vec<Item>>) -> Result<Plan> {
+        let (is_all, mut items) = (loose.is_some(), VecDeque::from(loose.unwrap_or_default()));
+        let (mut unread, mut room_bytes) = (length, AT_HAND_BYTES);
+        loop {
+            let stored = self.base().map_or(0, |base| base.stored).min(unread);
+            let older = self.history.stored(stored + 1..std::mem::replace(&mut unread, stored) + 1, &mut room_bytes)?;
+            older.into_iter().rev().for_each(|item| items.push_front(item));
+            if let Some(order) = self.order(&items, is_all) {
+                return Ok(Plan { items, order });
+            }
+            if self.live.take().is_none() && !self.kept.drop_newest() {
+                return Err(Error::Damaged);
+            }
+        }
+    }
+
+    /// The replay order of the `items` that the base lacks, if they can follow it.
+    fn order(&self, items: &VecDeque<Item>, is_all: bool) -> Option<Vec<usize>> {
+        let (base, entry) = (self.base(), &self.history.entry);
+        let is_in_base = |id: &ChangeId| base.is_some_and(|base| base.later.contains(id));
+        let (in_base, mut ids) =
+            (HashSet::from_iter(items.iter().map(|it| it.id).filter(is_in_base)), HashSet::default());
+        let rest =
+            Vec::from_iter((0..items.len()).filter(|at| !is_in_base(&items[*at].id) && ids.insert(items[*at].id)));
+        let mut rest_items = rest.iter().map(|at| &items[*at]);
+        let holds = match base {
+            // A queued change may have been refused since.
+            Some(base) if is_all && in_base.len() < base.later.len() => false,
+            Some(base) => rest_items.all(|it| it.parents.iter().any(|id| ids.contains(id)) || base.precedes(it)),
+            // Damage can take the content from under unsaved changes.
+            None => (rest_items.flat_map(|item| item.parents.iter()).chain(entry.held_heads.iter().filter(|_| is_all)))
+                .all(|id| ids.contains(id) || *id == entry.id.as_change()),
+        };
+        let order = holds.then(|| replay_order(rest.iter().map(|at| (items[*at].id, &items[*at].parents))))?;
+        Some(order.into_iter().map(|at| rest[at]).collect())
+    }
+
+    /// The places in a plan's order that call for a checkpoint, and what lies before each.
+    fn prefixes(&self, Plan { items, order }: &Plan, length: u64) -> Vec<(usize, Prefix)> {
+        let order = Vec::from_iter(order.iter().map(|at| &items[*at]));
+        let prefix = |place| (place, Prefix::new(self.base(), items, order.split_at(place), length));
+        checkpoints::places(&order).into_iter().map(prefix).collect()
+    }
+
+    /// Applies the first `steps` of a plan to the base, and leaves checkpoints on the way.
+    fn replay(&mut self, plan: &Plan, steps: usize, prefixes: Vec<(usize, Prefix)>) -> Result<Merged> {
+        let mut merged = self.live.take().map_or_else(|| self.kept.newest_value(), |(_, merged)| Ok(merged))?;
+        let mut prefixes = prefixes.into_iter().peekable();
+        for (done, at) in (1..).zip(&plan.order[..steps]) {
+            let item = &plan.items[*at];
+            match self.history.step(item, merged.deleted)? {
+                Step::Tombstone => (merged.value, merged.deleted) = (Json::Null, true),
+                Step::Opaque => merged.opaque = Some(item.id),
+                Step::Patch(bytes) => parse_patch(&bytes).into_iter().for_each(|it| merge_patch(&mut merged.value, it)),
+            }
+            if let Some((_, prefix)) = prefixes.next_if(|(place, _)| *place == done) {
+                self.kept.add_if_worth_it(prefix, &merged);
+            }
+        }
+        Ok(merged)
+    }
+}

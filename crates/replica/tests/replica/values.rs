@@ -1,0 +1,106 @@
+//! What it takes to read a large value, counted in reads of the disk.
+
+use std::cell::{Cell, RefCell};
+
+use instep_model::{Json, TreeId};
+use instep_replica::Replica;
+use instep_sim::World;
+use serde_json::json;
+
+use crate::{
+    Depot,
+    alone::{Alone, SPACE, after, note},
+};
+
+const SAVES: usize = 120;
+
+/// A document of 200 kB, which is a large payload.
+fn document(version: usize) -> String {
+    json!({"version": version, format!("seen{version}"): true, "text": version.to_string().repeat(70_000)}).to_string()
+}
+
+impl Depot {
+    /// Reads a value on the crew's device. Also gives the reads of its disk: in all, and the most while it was lent.
+    fn read_value(&self, object: TreeId) -> (Json, u64, u64) {
+        let (disk, most) = (self.world.disk(self.crew), Cell::new(0));
+        let lend = |step: &mut dyn FnMut(&Replica)| {
+            let before = disk.reads();
+            step(self.world.replica(self.crew));
+            most.set(most.get().max(disk.reads() - before));
+        };
+        let before = disk.reads();
+        let value = Replica::object_on_loan(&lend, self.space, object).unwrap().value;
+        (value, disk.reads() - before, most.get())
+    }
+}
+
+#[test]
+fn a_document_that_was_saved_often_is_merged_once_and_without_the_replica() {
+    for is_online in [true, false] {
+        let mut depot = Depot::new(0);
+        let (crew, object) = (depot.crew, depot.world.create(depot.crew, "order").object);
+        depot.world.set_link(crew, instep_sim::Link::LAN);
+        if !is_online {
+            depot.world.isolate(crew);
+        }
+        let save = |world: &mut World, version| {
+            world.patch(crew, object, None, document(version));
+            is_online.then(|| world.sync(crew));
+        };
+        (0..SAVES).for_each(|version| save(&mut depot.world, version));
+        let (_, first, lent) = depot.read_value(object);
+        // A short history's own records are read at each call, and its payloads are not.
+        assert!(lent <= SAVES as u64 + 10 && first > lent + SAVES as u64, "{lent} of {first} reads");
+        for version in SAVES..SAVES + 20 {
+            save(&mut depot.world, version);
+            let (value, reads, lent) = depot.read_value(object);
+            assert!(
+                value["version"] == json!(version)
+                    && (0..=version).all(|it| value[&*format!("seen{it}")] == json!(true))
+            );
+            assert!(reads < lent + 30, "{reads} reads, {lent} of them in one loan");
+        }
+    }
+}
+
+#[test]
+fn a_read_gives_the_value_of_its_own_heads_whatever_is_written_meanwhile() {
+    let mut alone = Alone::new(0);
+    let first = alone.write_patch(note(), json!({})).unwrap();
+    let write = |alone: &mut Alone, count: usize| alone.write_patch(after(first.object, &[]), json!({"count": count}));
+    let last = (0..300).map(|count| write(&mut alone, count).unwrap()).last().unwrap();
+    let alone = RefCell::new(alone);
+    let lend = |step: &mut dyn FnMut(&Replica)| {
+        step(&alone.borrow().replica);
+        write(&mut alone.borrow_mut(), 1000).unwrap();
+    };
+    let object = Replica::object_on_loan(&lend, SPACE, first.object).unwrap();
+    assert!(object.entry.heads.has(&last.change) && object.value == json!({"count": 299}));
+}
+
+#[test]
+fn a_read_begins_again_if_its_content_is_dropped_and_forgets_refused_writes() {
+    let mut depot = Depot::new(1);
+    let (crew, space, object) = (depot.crew, depot.space, depot.world.create(depot.crew, "order").object);
+    (0..10).for_each(|version| _ = depot.world.patch(crew, object, None, document(version)));
+    depot.world.sync(crew);
+    let world = RefCell::new(&mut depot.world);
+    let lend = |step: &mut dyn FnMut(&Replica)| {
+        step(world.borrow().replica(crew));
+        world.borrow_mut().select(crew, &[]);
+    };
+    let narrowed = Replica::object_on_loan(&lend, space, object).unwrap();
+    assert!(narrowed.entry.held_heads.is_empty() && narrowed.value.is_null());
+
+    depot.world.select(crew, &["order"]);
+    depot.world.sync(crew);
+    let saved = depot.read_value(object).0;
+    depot.world.isolate(crew);
+    depot.world.patch(crew, object, None, document(10));
+    assert_eq!(depot.read_value(object).0["version"], json!(10));
+    let revocation = depot.world.grant(&[crew], None);
+    depot.world.wait_saved(revocation);
+    depot.come_back();
+    depot.world.sync(crew);
+    assert_eq!(depot.read_value(object).0, saved);
+}
