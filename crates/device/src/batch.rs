@@ -6,7 +6,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use instep_model::{Heads, SpaceId, TreeId};
+use instep_model::{Heads, SpaceId, TreeId, TypeName};
 use instep_replica::{Commit, Edit, LongWrite, Now, Replica, Stager, Stored, Target};
 
 use crate::{Result, Written, driver::Driver, write::Staged};
@@ -110,14 +110,15 @@ impl Closed {
     }
 }
 
-/// The held heads of the objects that `edits` build on, as far as they can be had. The write reports any that cannot.
-fn held_heads(driver: &Driver, space: SpaceId, edits: &[Edit]) -> Result<HashMap<TreeId, Heads>> {
+/// The types and held heads of the objects that `edits` build on, as far as they can be had. The write reports any that cannot.
+fn held_heads(driver: &Driver, space: SpaceId, edits: &[Edit]) -> Result<HashMap<TreeId, (TypeName, Heads)>> {
     let object =
         |edit: &Edit| if let Target::Append { object, parents: None } = edit.target { Some(object) } else { None };
     let (objects, mut held) = (Vec::from_iter(BTreeSet::from_iter(edits.iter().filter_map(object))), HashMap::new());
     for some in objects.chunks(LOOKUPS) {
         let look_up = |replica: &Replica| {
-            held.extend(some.iter().filter_map(|id| Some((*id, replica.entry(space, *id).ok()?.held_heads))));
+            let entries = some.iter().filter_map(|id| replica.entry(space, *id).ok());
+            held.extend(entries.map(|entry| (entry.id, (entry.ty, entry.held_heads))));
             Ok(())
         };
         // Waiting for the lock once more can take longer than signing a few edits under it.

@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use instep_model::{
-    Change, InvalidChange, Kind, Payload, SecretKey,
+    InvalidChange, Kind, Payload, SecretKey,
     limits::{INLINE_PAYLOAD_BYTES, PATCH_BYTES},
     parse_patch,
 };
@@ -15,7 +15,10 @@ use instep_payload::{Draft, Files, Reader};
 
 use rand::rngs::StdRng;
 
-use crate::{Error, Result, outbox::Signed};
+use crate::{
+    Error, Result,
+    outbox::{Guess, Signed},
+};
 
 /// What a new change carries: checked, and on disk already if it is large. Make one with a [`Stager`].
 #[derive(Debug)]
@@ -27,7 +30,7 @@ pub struct Content {
     /// The change that [`Stager::sign`] has made of it.
     pub(crate) signed: Option<Signed>,
     /// The change that [`Stager::sign_edits`] has made of it, which is used if its parents turn out right.
-    pub(crate) guess: Option<Box<Change>>,
+    pub(crate) guess: Option<Box<Guess>>,
 }
 
 impl Content {

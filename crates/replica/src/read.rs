@@ -1,5 +1,7 @@
 //! Reads: the index and the held content, with the outbox laid over both.
 
+mod likely;
+
 use std::{io, ops::Bound, sync::PoisonError};
 
 use instep_model::{
@@ -7,6 +9,7 @@ use instep_model::{
 };
 use instep_store::Stub;
 use instep_wire::{Now, PayloadKey};
+pub(crate) use likely::LikelyTypes;
 
 use crate::{
     ChangeInfo, Entry, Error, Filter, Object, Page, PayloadReader, Refused, Replica, Result, SaveState, State, Status,
@@ -33,18 +36,22 @@ impl Space {
         if let Some(edited) = self.outbox.trees.get(&tree) {
             return Ok((edited.ty.clone(), core.store.stub(self.id, &edited.ty, tree)?));
         }
-        // Each miss costs a probe of every run of the index. Most reads are of the type read last, or of a selected one.
-        let mut last = self.last_located.lock().unwrap_or_else(PoisonError::into_inner);
-        let first = last.clone();
-        let types = || core.store.types(self.id).map(|(ty, _)| ty).filter(|ty| first.as_ref() != Some(ty));
+        let mut likely = self.likely_types.lock();
+        let others = || core.store.types(self.id).map(|(ty, _)| ty).filter(|ty| !likely.iter().any(|it| it == *ty));
         let is_selected = |ty: &&TypeName| self.joined.selection.contains(ty) && !ty.is_members();
-        for ty in first.iter().chain(types().filter(is_selected)).chain(types().filter(|ty| !is_selected(ty))) {
+        let mut found = None;
+        for ty in likely.iter().chain(others().filter(is_selected)).chain(others().filter(|ty| !is_selected(ty))) {
             // Only the root says that the tree has this type.
             if let Some(stub) = core.store.stub(self.id, ty, tree)?
                 && core.store.root(self.id, ty, tree)?.is_some()
             {
-                return Ok((last.insert(ty.clone()).clone(), Some(stub)));
+                found = Some((ty.clone(), stub));
+                break;
             }
+        }
+        if let Some((ty, stub)) = found {
+            likely.note_found(&ty);
+            return Ok((ty, Some(stub)));
         }
         Err(match self.is_index_complete(core) {
             true => Error::NotFound("object"),

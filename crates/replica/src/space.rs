@@ -5,7 +5,6 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
-    sync::Mutex,
     time::Duration,
 };
 
@@ -18,6 +17,7 @@ use crate::{
     core::Core,
     meta::{self, Joined, Table, undamaged},
     outbox::{Marks, Offers, Outbox, RefusedList, Seq},
+    read::LikelyTypes,
     reclaim::Reclaim,
     route::{Backoff, Route},
     selection::Pins,
@@ -61,8 +61,7 @@ pub(crate) struct Space {
     pub outbox: Outbox,
     pub marks: Marks,
     pub refused: RefusedList,
-    /// The type of the tree that was last found by its id alone.
-    pub last_located: Mutex<Option<TypeName>>,
+    pub likely_types: LikelyTypes,
 
     pub route: Route,
     pub session: Option<Session>,
@@ -96,7 +95,7 @@ impl Space {
             outbox: Outbox::default(),
             marks: Marks::default(),
             refused: RefusedList::default(),
-            last_located: Mutex::default(),
+            likely_types: LikelyTypes::default(),
             route: Route::new(core, id),
             session: None,
             denied: None,

@@ -26,7 +26,7 @@ pub use long_write::{LongWrite, Stored};
 pub(crate) use marks::Marks;
 pub(crate) use offers::Offers;
 pub(crate) use refused::{Reason, RefusedList};
-pub(crate) use sign::Signed;
+pub(crate) use sign::{Guess, Signed};
 pub use write::{Edit, Target, Written};
 
 use crate::{Error, Result, core::Core, meta::Table, space::Space};

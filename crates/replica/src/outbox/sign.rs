@@ -28,6 +28,14 @@ impl Drop for Placed {
     }
 }
 
+/// An edit of an existing object, signed on the heads that it had a moment ago.
+#[derive(Debug)]
+pub(crate) struct Guess {
+    /// The type that the object was found in then, which spares the write a search.
+    pub ty: Option<TypeName>,
+    pub change: Change,
+}
+
 #[derive(Debug)]
 pub(crate) struct Signed {
     pub space: SpaceId,
@@ -92,15 +100,15 @@ impl Stager {
         Ok(())
     }
 
-    /// Signs the edits that go to existing objects, as if those still had the `held` heads at the write. Calling it is
-    /// optional, and the write signs anew whatever has other parents by then.
-    pub fn sign_edits(&self, edits: &mut [Edit], mut held: HashMap<TreeId, Heads>, time_ms: u64) {
+    /// Signs the edits that go to existing objects, as if those still had the `held` heads at the write, which also give
+    /// their types. Calling it is optional, and the write signs anew whatever has other parents by then.
+    pub fn sign_edits(&self, edits: &mut [Edit], mut held: HashMap<TreeId, (TypeName, Heads)>, time_ms: u64) {
         let mut made = Vec::<Option<(TreeId, _)>>::with_capacity(edits.len());
         for Edit { target, content } in edits {
             let place = match target {
                 Target::Create(_) => None,
                 Target::Append { object, parents } => {
-                    parents.as_ref().or(held.get(object)).map(|it| (*object, it.clone()))
+                    parents.as_ref().or(held.get(object).map(|(_, heads)| heads)).map(|it| (*object, it.clone()))
                 }
                 Target::After(index) => made.get(*index).copied().flatten().map(|(tree, id)| (tree, Heads::one(id))),
             };
@@ -108,11 +116,14 @@ impl Stager {
                 Change::sign(&self.key, tree, parents, time_ms, content.kind, content.payload.clone())
             };
             let change = place.filter(|(_, parents)| parents.len() <= PARENTS).and_then(|place| sign(place).ok());
-            if let Some(change) = &change {
-                held.entry(change.tree()).and_modify(|heads| heads.advance(change));
-            }
             made.push(change.as_ref().map(|change| (change.tree(), change.id())));
-            content.guess = change.map(Box::new);
+            content.guess = change.map(|change| {
+                let ty = held.get_mut(&change.tree()).map(|(ty, heads)| {
+                    heads.advance(&change);
+                    ty.clone()
+                });
+                Box::new(Guess { ty, change })
+            });
         }
     }
 

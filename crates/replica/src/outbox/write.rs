@@ -163,7 +163,8 @@ impl Space {
                 core.stager.sign_first(self.id, ty, &mut content, time_ms)?
             }
             (None, Target::Append { object, parents }) => {
-                let parents = self.parents_for(core, batch, object, parents)?;
+                let likely = content.guess.as_ref().and_then(|guess| guess.ty.as_ref());
+                let parents = self.parents_for(core, batch, (object, likely), parents)?;
                 let parents = self.join(core, batch, object, parents, time_ms)?;
                 self.sign_on(core, (&batch.trees[&object].0, object), parents, &mut content, time_ms)?
             }
@@ -191,12 +192,8 @@ impl Space {
         time_ms: u64,
     ) -> Result<Signed> {
         let is_right = |it: &Change| (it.tree(), &it.parents, it.author) == (tree, &parents, core.config.key.id());
-        if let Some(change) = content.guess.take().filter(|guess| is_right(guess)) {
-            return Ok(Signed {
-                space: self.id,
-                record: Record { ty: ty.clone(), nonce: None, change: *change },
-                placed: None,
-            });
+        if let Some(change) = content.guess.take().map(|guess| guess.change).filter(is_right) {
+            return Ok(Signed { space: self.id, record: Record { ty: ty.clone(), nonce: None, change }, placed: None });
         }
         self.outbox.work.signings += 1;
         core.stager.sign_next(self.id, (ty, tree), parents, content, time_ms)
@@ -247,11 +244,21 @@ impl Space {
     }
 
     /// Adds an existing tree to the batch, and gives the parents of a change to it.
-    fn parents_for(&self, core: &mut Core, batch: &mut Batch, tree: TreeId, chosen: Option<Heads>) -> Result<Heads> {
+    fn parents_for(
+        &self,
+        core: &mut Core,
+        batch: &mut Batch,
+        (tree, likely): (TreeId, Option<&TypeName>),
+        chosen: Option<Heads>,
+    ) -> Result<Heads> {
         let (ty, overlay) = match batch.trees.entry(tree) {
             btree_map::Entry::Occupied(entry) => entry.into_mut(),
             btree_map::Entry::Vacant(entry) => {
-                let (ty, stub) = self.locate(core, tree)?;
+                let stub = likely.map(|ty| core.store.stub(self.id, ty, tree)).transpose()?.flatten();
+                let (ty, stub) = match likely.zip(stub) {
+                    Some((ty, stub)) => (ty.clone(), Some(stub)),
+                    None => self.locate(core, tree)?,
+                };
                 self.check_writable(core, &ty)?;
                 if let Some(stub) = &stub
                     && undamaged(core.store.is_deleted(self.id, &ty, stub.id, &stub.held))? == Some(true)
