@@ -90,8 +90,8 @@ impl Replies {
         }
     }
 
-    pub fn gathered(&mut self, conn: ConnId, space: SpaceId, batch: BatchName, changes: u32) {
-        self.0.push((conn, ToDevice::Gathered { space, batch, changes }));
+    pub fn gathered(&mut self, conn: ConnId, space: SpaceId, batch: BatchName, (changes, bytes): (u32, u32)) {
+        self.0.push((conn, ToDevice::Gathered { space, batch, changes, bytes }));
     }
 
     pub fn recalled(&mut self, conn: ConnId, space: SpaceId, request: RequestId) {

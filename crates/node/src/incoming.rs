@@ -86,6 +86,15 @@ pub(crate) struct Part {
     pub after: u32,
     pub records: Vec<Record>,
     pub is_signed: bool,
+    /// In place of records.
+    pub piece: Option<RecordPiece>,
+}
+
+/// Some bytes of one record.
+pub(crate) struct RecordPiece {
+    pub from: usize,
+    pub bytes: Bytes,
+    pub is_last: bool,
 }
 
 /// Whether a node's frame is a piece of a copy. Those take no parsing, and the copy's own window bounds them.
@@ -109,11 +118,15 @@ pub fn decode(frame: Bytes) -> Result<Incoming, Malformed> {
             let records = records.map(|run| run.map(|run| run.records)).collect::<Result<_, _>>()?;
             Frame::Peer(message, records)
         }
-        Some(_) => match instep_wire::decode(&frame)? {
+        Some(_) => match ToNode::read(&frame)? {
             ToNode::Offer { space, records } => Frame::Offer(verify_offer(space, &records)?),
             ToNode::OfferPart { space, batch, after, records } => {
                 let records = Offered::decode(&records, space, limits::OFFER_CHANGES)?.records;
-                Frame::Part(Part { space, batch, after, is_signed: are_signed(&records), records })
+                Frame::Part(Part { space, batch, after, is_signed: are_signed(&records), records, piece: None })
+            }
+            ToNode::OfferPiece { space, batch, after, from, bytes, is_last } => {
+                let piece = Some(RecordPiece { from: from as usize, bytes, is_last });
+                Frame::Part(Part { space, batch, after, is_signed: true, records: Vec::new(), piece })
             }
             ToNode::Recall { changes, .. }
                 if changes.iter().map(|(_, names)| names.len().max(1)).sum::<usize>() > limits::OFFER_CHANGES =>

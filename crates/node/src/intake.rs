@@ -135,7 +135,8 @@ impl Intake {
     /// Takes a part of a long batch, which is offered once all are here.
     pub fn offer_part(&mut self, shared: &mut Shared, peers: &mut Peers, conn: ConnId, sender: DeviceId, part: Part) {
         let Part { space, batch, .. } = part;
-        shared.counters.offered += part.records.len() as u64;
+        shared.counters.offered +=
+            part.records.len() as u64 + u64::from(part.piece.as_ref().is_some_and(|it| it.is_last));
         let gathered = if is_owner_or_tells(shared, conn, space) {
             let is_member = shared.log.members(space).is_ok_and(|members| members.logged.role(&sender).is_some());
             self.gathering.add(sender, is_member, part, shared.now)
@@ -143,9 +144,9 @@ impl Intake {
             Gathered::NoRoom
         };
         let why = match gathered {
-            Gathered::Some(changes) => return shared.replies.gathered(conn, space, batch, changes),
+            Gathered::Some(changes, bytes) => return shared.replies.gathered(conn, space, batch, (changes, bytes)),
             Gathered::All(all) => {
-                shared.replies.gathered(conn, space, batch, batch.changes);
+                shared.replies.gathered(conn, space, batch, (batch.changes, 0));
                 // Its records have their room already.
                 return self.enqueue(shared, peers, (conn, sender), space, all, weight(0, batch.changes as usize));
             }

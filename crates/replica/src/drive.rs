@@ -50,10 +50,10 @@ impl Replica {
                 space.guarded(&mut self.core, |space, core| space.take_verdicts(core, conn, &verdicts));
             }
             ToDevice::Echo { at_us } => self.core.links.echoed(conn, Duration::from_micros(at_us), now),
-            ToDevice::Gathered { space, batch, changes } => {
+            ToDevice::Gathered { space, batch, changes, bytes: next_bytes } => {
                 let Some(space) = self.spaces.get_mut(&space) else { return };
                 space.meter.received += bytes as u64;
-                space.take_gathered(&self.core, conn, batch, changes as usize);
+                space.take_gathered(&self.core, conn, batch, (changes, next_bytes));
             }
             ToDevice::Recalled { space, request } => {
                 let Some(space) = self.spaces.get_mut(&space) else { return };

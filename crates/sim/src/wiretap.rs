@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use instep_model::{Role, SpaceId};
+use instep_model::{ChangeId, Role, SpaceId};
 use instep_wire::{Fetch, Offered, Record, ToDevice, ToNode, Verdict, decode, encode, limits};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -28,6 +28,8 @@ type Lie = Box<dyn FnMut(&mut ToDevice)>;
 pub(crate) struct Wiretap {
     pub(crate) fingerprint: u64,
     traffic: BTreeMap<Host, Traffic>,
+    /// What has been sent of the records that go in pieces, by their batches and their places there.
+    pieces: BTreeMap<(ChangeId, u32), Vec<u8>>,
     pub(crate) lies: BTreeMap<Host, Lie>,
 }
 
@@ -85,12 +87,18 @@ impl World {
             self.name(device),
             frame.len()
         );
-        let message: ToNode = decode(frame).expect("a device's frames can be decoded");
+        let message = ToNode::read(frame).expect("a device's frames can be decoded");
         let traffic = self.wiretap.traffic.entry(device).or_default();
         traffic.bytes_up += frame.len();
         match &message {
             ToNode::Offer { space, records } | ToNode::OfferPart { space, records, .. } => {
                 return self.overhear_offer(device, node, *space, records);
+            }
+            ToNode::OfferPiece { space, batch, after, from, bytes, is_last } => {
+                let (record, from) = (self.wiretap.pieces.entry((batch.last, *after)).or_default(), *from as usize);
+                record.extend(bytes.iter().skip(record.len().checked_sub(from).expect("pieces leave no gap")));
+                let whole = Bytes::from(if *is_last { record.clone() } else { Vec::new() });
+                self.overhear_offer(device, node, *space, &whole);
             }
             ToNode::Subscribe { space, .. } => {
                 self.record.resubscribed.insert(Tablet { host: device, space: *space });

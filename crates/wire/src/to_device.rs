@@ -148,14 +148,16 @@ pub enum ToDevice {
         /// Whether they complete it.
         is_last: bool,
     },
-    /// Answers `OfferPart`.
+    /// Answers `OfferPart` and `OfferPiece`.
     Gathered {
         /// The space.
         space: SpaceId,
         /// The batch.
         batch: BatchName,
-        /// How many of its first changes the node has now.
+        /// How many of its first changes the node has now,
         changes: u32,
+        /// and how many bytes of the next one's record.
+        bytes: u32,
     },
     /// Ends the answer to `Recall`.
     Recalled {

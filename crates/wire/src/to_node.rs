@@ -1,5 +1,7 @@
 //! What a device sends.
 
+mod packing;
+
 use bytes::Bytes;
 use instep_model::{DeviceId, Prefix, Selection, Since, SpaceId, TreeId, TypeName};
 use serde::{Deserialize, Serialize};
@@ -121,6 +123,23 @@ pub enum ToNode {
         /// The changes, by type. They count as an offer's do.
         changes: Vec<(TypeName, Vec<ShortName>)>,
     },
+    /// An `OfferPart` for a piece of one record, which alone would take long to cross the link.
+    OfferPiece {
+        /// The space.
+        space: SpaceId,
+        /// The batch, which may be of this change alone.
+        batch: BatchName,
+        /// How many of its changes come before this one,
+        after: u32,
+        /// and how many of the record's bytes before these.
+        from: u32,
+        /// The bytes.
+        bytes: Bytes,
+        /// Whether they end the record.
+        is_last: bool,
+    },
+    /// Another message, compressed. [`ToNode::read`] never gives it.
+    Packed(Bytes),
 }
 
 /// How a subscription's first round begins.

@@ -5,11 +5,14 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use instep_model::{ChangeId, DeviceId, SpaceId};
+use instep_model::{
+    ChangeId, DeviceId, SpaceId,
+    limits::{INLINE_PAYLOAD_BYTES, PARENTS},
+};
 use instep_wire::{BatchName, Now, Offered, Record, Verdict, limits};
 
 use super::weight;
-use crate::incoming::Part;
+use crate::incoming::{Part, RecordPiece};
 
 /// The memory for all batches. Each has its room set aside from its first part on, so none can crowd out one that has begun.
 const ROOM_BYTES: usize = 512 << 20;
@@ -21,10 +24,13 @@ const LEAST_ROOM_BYTES: usize = 16 << 10;
 const KEPT: Duration = Duration::from_secs(600);
 const KEPT_IN_A_CROWD: Duration = Duration::from_secs(30);
 
+/// No record is longer.
+const RECORD_BYTES: usize = INLINE_PAYLOAD_BYTES + PARENTS * size_of::<ChangeId>() + 512;
+
 /// What a part has brought its batch to.
 pub(super) enum Gathered {
-    /// So many changes are here, and more are to come.
-    Some(u32),
+    /// So many changes are here, and so many bytes of the next.
+    Some(u32, u32),
     All(Arc<Offered>),
     /// It has been saved.
     Saved,
@@ -37,6 +43,8 @@ enum Stage {
     Arriving {
         records: Vec<Record>,
         bytes: usize,
+        /// The start of the next record.
+        pieces: Vec<u8>,
     },
     Whole(Arc<Offered>),
     /// Kept in case the verdict is lost with its connection.
@@ -57,14 +65,14 @@ pub(super) struct Gathering {
 
 impl Gathering {
     pub fn add(&mut self, sender: DeviceId, is_member: bool, part: Part, now: Now) -> Gathered {
-        let Part { space, batch: name, after, records: new, is_signed } = part;
+        let Part { space, batch: name, after, records: mut new, is_signed, piece } = part;
         let (key, changes, size) = ((space, name, sender), name.changes as usize, name.bytes as usize);
         if !is_signed || changes > limits::BATCH_CHANGES || size > limits::BATCH_BYTES {
             return Gathered::Invalid;
         }
         if !self.batches.contains_key(&key) {
-            if after > 0 || new.is_empty() {
-                return Gathered::Some(0);
+            if after > 0 || piece.as_ref().map_or(new.is_empty(), |piece| piece.from > 0) {
+                return Gathered::Some(0, 0);
             }
             let room = weight(size, changes).max(LEAST_ROOM_BYTES);
             let most = if is_member { ROOM_BYTES } else { STRANGERS_ROOM_BYTES };
@@ -75,34 +83,44 @@ impl Gathering {
                 return Gathered::NoRoom;
             }
             self.room_taken += room;
-            self.batches
-                .insert(key, Entry { stage: Stage::Arriving { records: Vec::new(), bytes: 0 }, room, heard: now });
+            let stage = Stage::Arriving { records: Vec::new(), bytes: 0, pieces: Vec::new() };
+            self.batches.insert(key, Entry { stage, room, heard: now });
         }
         let Some(entry) = self.batches.get_mut(&key) else { return Gathered::NoRoom };
         entry.heard = now;
-        let (records, bytes) = match &mut entry.stage {
-            Stage::Arriving { records, bytes } => (records, bytes),
+        let (records, bytes, pieces) = match &mut entry.stage {
+            Stage::Arriving { records, bytes, pieces } => (records, bytes, pieces),
             Stage::Whole(batch) => return Gathered::All(batch.clone()),
             Stage::Saved => return Gathered::Saved,
         };
+        let joined = piece.filter(|_| after as usize == records.len()).map(|it| join(pieces, &it, space, size));
+        if let Some(Err(Unsound)) = joined {
+            return self.reject(&key);
+        }
+        new.extend(joined.and_then(Result::ok).flatten());
         if let Some(repeated) = records.len().checked_sub(after as usize) {
             for record in new.into_iter().skip(repeated) {
                 *bytes += super::bulk_of(&record);
                 records.push(record);
+                *pieces = Vec::new();
             }
         }
         if *bytes <= size && records.len() < changes {
-            return Gathered::Some(records.len() as u32);
+            return Gathered::Some(records.len() as u32, pieces.len() as u32);
         }
         if *bytes > size || records.len() > changes || records.last().is_none_or(|it| it.change.id() != name.last) {
-            self.room_taken -= self.batches.remove(&key).map_or(0, |entry| entry.room);
-            return Gathered::Invalid;
+            return self.reject(&key);
         }
         let mut batch = Offered::default();
         batch.push(std::mem::take(records));
         let batch = Arc::new(batch);
         entry.stage = Stage::Whole(batch.clone());
         Gathered::All(batch)
+    }
+
+    fn reject(&mut self, key: &(SpaceId, BatchName, DeviceId)) -> Gathered {
+        self.room_taken -= self.batches.remove(key).map_or(0, |entry| entry.room);
+        Gathered::Invalid
     }
 
     /// Frees the records of a batch that has been saved or refused.
@@ -127,4 +145,30 @@ impl Gathering {
     fn forget(&mut self, chosen: impl Fn(&Entry) -> bool) {
         self.room_taken -= self.batches.extract_if(.., |_, entry| chosen(entry)).map(|(_, it)| it.room).sum::<usize>();
     }
+}
+
+/// Pieces that make no signed record.
+struct Unsound;
+
+/// Adds a piece to those of a record in a batch of `batch_bytes`, and gives the record once it is whole.
+///
+/// Only thin links bring pieces, so their signatures are few, and can be checked on this thread.
+fn join(
+    pieces: &mut Vec<u8>,
+    piece: &RecordPiece,
+    space: SpaceId,
+    batch_bytes: usize,
+) -> Result<Option<Record>, Unsound> {
+    let Some(new) = pieces.len().checked_sub(piece.from).and_then(|repeated| piece.bytes.get(repeated..)) else {
+        return Ok(None);
+    };
+    if pieces.len() + new.len() > batch_bytes.min(RECORD_BYTES) {
+        return Err(Unsound);
+    }
+    pieces.extend_from_slice(new);
+    if !piece.is_last {
+        return Ok(None);
+    }
+    let whole = Offered::decode(&bytes::Bytes::copy_from_slice(pieces), space, 1).ok();
+    whole.and_then(|mut it| it.records.pop()).filter(|record| record.change.is_signed()).map(Some).ok_or(Unsound)
 }

@@ -8,6 +8,7 @@ mod links;
 mod many_heads;
 mod retrying;
 mod saving;
+mod sharing;
 mod thin;
 mod values;
 mod within_heads;

@@ -1,13 +1,14 @@
 //! Offering the outbox to an owner: which batch goes next, and in what form.
 //!
-//! A batch is known here by its last number, and a change that stands alone is a batch of one. Unsaved batches go in
-//! order, except that each waits only for what it follows. `hedging` chooses the owner, and `verdicts` takes the answers.
+//! A batch is known here by its last number, and a change that stands alone is a batch of one. Each waits only for what it
+//! follows, and for its type's turn. `hedging` chooses the owner, and `verdicts` takes the answers.
 
 mod aside;
 mod confirming;
 mod hedging;
 mod parts;
 mod probing;
+mod turns;
 mod verdicts;
 mod window;
 
@@ -17,15 +18,17 @@ use std::{
 };
 
 use aside::Aside;
+use bytes::Bytes;
 use confirming::Confirmed;
 use hedging::Hedging;
 use instep_model::{NodeIndex, TypeName};
 use instep_wire::{
-    ConnId, Now, Offered, PayloadKey, RequestId, ShortName, ToNode,
+    ConnId, Now, Offered, PayloadKey, RequestId, ShortName, ToNode, encode,
     limits::{BATCH_PAYLOADS, OFFER_CHANGES, OFFERED_PAYLOADS},
 };
-use parts::Parts;
+use parts::{Parts, goes_in_parts};
 use probing::Probing;
+use turns::Turns;
 use window::Window;
 
 use super::{Outbox, Seq, Size, read_encoded};
@@ -38,8 +41,6 @@ use crate::{
 
 const WINDOW_BATCHES: usize = 4096;
 const WINDOW_UPLOADS: usize = 64;
-/// A batch goes in parts if it is longer than this, and than two frames.
-const UNPARTED_BYTES: usize = 2 << 10;
 /// How many changes one turn looks at for a frame.
 const LOOKS: usize = 4096;
 /// With this many batches waiting for verdicts, later ones are gathered into fewer offers. A node checks one signature in
@@ -93,9 +94,10 @@ impl Sent {
 /// Where each queued batch stands. A number whose change has left the outbox is dropped when it is next met.
 #[derive(Debug, Default)]
 pub(crate) struct Offers {
-    /// The first unsaved change not yet considered.
+    /// The first unsaved change that has not been given to `turns`, and earlier ones that are to be given again.
     fresh: Seq,
     again: BTreeSet<Seq>,
+    turns: Turns,
     /// Batches that wait for `rest`.
     resting: Vec<Seq>,
     rest: Backoff,
@@ -148,6 +150,7 @@ impl Offers {
         self.confirmed = Confirmed::default();
         self.doubted.append(&mut self.saved);
         self.again.clear();
+        self.turns = Turns::default();
         self.resting.clear();
         self.large.clear();
         self.blocked.clear();
@@ -224,6 +227,7 @@ impl Offers {
 
     fn note_decided(&mut self, seq: Seq) {
         self.again.remove(&seq);
+        self.turns.remove(seq);
         self.again.extend(self.aside.note_decided(seq));
         self.orphaned.remove(&seq);
         self.unanswered.remove(&seq);
@@ -239,6 +243,7 @@ impl Offers {
 
     fn has_any_to_send(&self, outbox: &Outbox, may_doubt: bool) -> bool {
         [&self.again, &self.large, &self.unfinished].iter().any(|lasts| !lasts.is_empty())
+            || !self.turns.is_empty()
             || outbox.unsaved.range(self.fresh..).next().is_some()
             || (may_doubt || self.has_seen_loss) && self.doubted.range(self.next_doubted..).next().is_some()
     }
@@ -254,32 +259,54 @@ impl Offers {
         round.takes_uploads && self.uploads < WINDOW_UPLOADS && self.payloads + BATCH_PAYLOADS <= OFFERED_PAYLOADS
     }
 
-    /// A change of the batch whose turn it is.
-    fn next_in_turn(&mut self, outbox: &Outbox, round: &Round) -> Option<Seq> {
-        let pass = |seqs: &BTreeSet<Seq>, next: &mut Seq| {
-            let seq = *seqs.range(*next..).next().filter(|seq| outbox.changes[*seq].commit <= round.durable)?;
-            let (end, _) = outbox.batches.place(seq);
-            *next = end;
-            Some(end - 1)
-        };
-        let has_room = self.may_upload(round);
-        (self.probing.take_newest(outbox))
-            .or_else(|| self.has_seen_loss.then(|| pass(&self.doubted, &mut self.next_doubted)).flatten())
-            .or_else(|| has_room.then(|| self.large.pop_first()).flatten())
-            .or_else(|| self.again.pop_first())
-            .or_else(|| pass(&outbox.unsaved, &mut self.fresh))
-            .or_else(|| round.may_doubt.then(|| pass(&self.doubted, &mut self.next_doubted)).flatten())
+    /// Has up to `most` more batches wait for their turns, and says whether others are left.
+    fn line_up(&mut self, outbox: &Outbox, durable: u64, most: usize) -> bool {
+        for _ in 0..most {
+            let next = self.again.pop_first().or_else(|| outbox.pass(&outbox.unsaved, &mut self.fresh, durable));
+            let Some(last) = next.map(|seq| outbox.batches.last_of(seq)) else { return false };
+            if let Some(edited) = outbox.changes.get(&last).and_then(|queued| outbox.trees.get(&queued.tree)) {
+                self.turns.add(&edited.ty, last);
+            }
+        }
+        true
     }
 
-    /// The next batch that can go now.
+    /// A change of the batch whose turn it is, with the type whose turn that is.
+    fn next_in_turn(&mut self, outbox: &Outbox, round: &Round) -> Option<(Seq, Option<TypeName>)> {
+        let has_room = self.may_upload(round);
+        let ahead = (self.probing.take_newest(outbox))
+            .or_else(|| {
+                outbox.pass(&self.doubted, self.has_seen_loss.then_some(&mut self.next_doubted)?, round.durable)
+            })
+            .or_else(|| has_room.then(|| self.large.pop_first()).flatten());
+        if let Some(seq) = ahead {
+            return Some((seq, None));
+        }
+        // A batch in parts takes a turn for each, and stays with the type that began it.
+        let bytes = |last| outbox.changes.get(&last).map_or(0, |_| outbox.size(last).bytes.min(2 * round.frame_bytes));
+        self.line_up(outbox, round.durable, 1);
+        self.turns.next(bytes).map(|(last, ty)| (last, Some(ty))).or_else(|| {
+            Some((outbox.pass(&self.doubted, round.may_doubt.then_some(&mut self.next_doubted)?, round.durable)?, None))
+        })
+    }
+
+    /// The next batch that can go now, or go on with its next part.
     fn next_batch(&mut self, outbox: &Outbox, round: &mut Round, clock: &mut Clock) -> Option<Seq> {
+        // One long batch would otherwise close the window on all other types for as long as it takes.
+        let unfinished = self.unfinished.iter().filter_map(|last| self.sent.get(last)).filter(|it| !it.is_upload());
+        let unfinished_bytes: usize = unfinished.map(|sent| sent.size.bytes).sum();
         while round.looks < LOOKS
             && self.sent.len() < WINDOW_BATCHES
-            && self.sent_bytes < self.window.bytes
+            && self.sent_bytes < self.window.bytes + unfinished_bytes
             && self.probing.admits(self.sent.len() - self.uploads, clock)
         {
             round.looks += 1;
-            let last = outbox.batches.last_of(self.next_in_turn(outbox, round)?);
+            let (seq, turn) = self.next_in_turn(outbox, round)?;
+            let last = outbox.batches.last_of(seq);
+            if self.unfinished.contains(&last) {
+                turn.inspect(|ty| self.turns.add(ty, last));
+                return Some(last);
+            }
             let Some(queued) =
                 outbox.changes.get(&last).filter(|_| !self.sent.contains_key(&last) && !self.aside.holds(last))
             else {
@@ -293,9 +320,12 @@ impl Offers {
                 self.go_back_to(last);
             } else if let Some(parent) = parents.filter(|parent| !is_ahead(parent)).max() {
                 self.blocked.entry(parent).or_default().push(last);
+                // What it follows may be far back among another type's.
+                turn.filter(|_| self.turns.has(parent)).inspect(|ty| self.turns.add(ty, parent));
             } else if size.payload.is_some() && !self.may_upload(round) {
                 self.large.insert(last);
             } else {
+                turn.filter(|_| goes_in_parts(size, round.frame_bytes)).inspect(|ty| self.turns.add(ty, last));
                 return Some(last);
             }
         }
@@ -314,6 +344,7 @@ struct Round {
     /// Whether the feed has had its chance to show what was saved over earlier connections.
     may_doubt: bool,
     membership_agreed: bool,
+    frame_bytes: usize,
     looks: usize,
 }
 
@@ -324,6 +355,13 @@ impl Round {
 }
 
 impl Outbox {
+    /// Moves `next` past the next run of a batch among `seqs` if that is `durable`, and gives the run's last change.
+    fn pass(&self, seqs: &BTreeSet<Seq>, next: &mut Seq, durable: u64) -> Option<Seq> {
+        let seq = *seqs.range(*next..).next().filter(|seq| self.changes[*seq].commit <= durable)?;
+        (*next, _) = self.batches.place(seq);
+        Some(*next - 1)
+    }
+
     /// The other queued batches that a batch directly follows, with repeats.
     fn batches_before(&self, last: Seq) -> impl Iterator<Item = Seq> {
         let may_follow = self.batches.get(last).is_none_or(|batch| batch.follows_changes);
@@ -350,14 +388,27 @@ impl Space {
             self.offers.hedging.rest();
             return Ok(());
         }
-        let Some(conn) = self.saver(core).filter(|conn| core.links.has_room(*conn)) else { return Ok(()) };
+        let Some(conn) = self.saver(core) else { return Ok(()) };
+        if self.offers.line_up(&self.outbox, core.store.synced(), LOOKS) {
+            core.clock.again();
+        }
+        if !core.links.has_room(conn) {
+            return Ok(());
+        }
         let (now, node) = (core.clock.now, core.links.open[&conn].node);
         // The owner of choice may have most of an upload already, so another does not get it for answering a dial sooner.
         let takes_uploads = !self.is_seeking_node() || node == self.route.owner(0) || self.offers.hedging.has_keeper();
         let (durable, membership_agreed) = (core.store.synced(), self.membership_agreed(core));
-        let mut round = Round { conn, node, now, durable, takes_uploads, may_doubt, membership_agreed, looks: 0 };
+        let frame_bytes = core.links.frame_bytes();
+        let mut round =
+            Round { conn, node, now, durable, takes_uploads, may_doubt, membership_agreed, frame_bytes, looks: 0 };
         self.ask_after_unanswered(core, &round);
-        if self.send_part(core, conn)? || self.send_batches(core, &mut round)? || round.looks >= LOOKS {
+        // A batch that has begun goes on even while no other may begin.
+        let unfinished = self.offers.unfinished.first().copied();
+        if self.send_batches(core, &mut round)?
+            || unfinished.map_or(Ok(false), |last| self.send_part(core, conn, last))?
+            || round.looks >= LOOKS
+        {
             core.clock.again();
         }
         Ok(())
@@ -376,8 +427,9 @@ impl Space {
     }
 
     /// Sends a frame that stands for these batches.
-    fn send_for(&mut self, core: &mut Core, conn: ConnId, message: &ToNode, lasts: impl IntoIterator<Item = Seq>) {
-        self.meter.sent += core.send(conn, message);
+    fn send_for(&mut self, core: &mut Core, conn: ConnId, frame: Bytes, lasts: impl IntoIterator<Item = Seq>) {
+        self.meter.sent += frame.len() as u64;
+        core.send_frame(conn, frame);
         let place = core.links.open.get(&conn).map_or(0, |link| link.place());
         for last in lasts {
             self.offers.sent.entry(last).and_modify(|sent| (sent.at, sent.place) = (core.clock.now, place));
@@ -404,22 +456,20 @@ impl Space {
             self.offers.note_sent(last, round.sent(size, Stage::Recalled(request)));
         }
         let recall = ToNode::Recall { space: self.id, request, changes: changes.into_iter().collect() };
-        self.send_for(core, round.conn, &recall, lasts);
+        self.send_for(core, round.conn, encode(&recall), lasts);
     }
 
-    /// Fills a frame with whole batches, or begins a long one. Says whether there was any.
+    /// Fills a frame with whole batches, and begins or goes on with a long one. Says whether there was any.
     fn send_batches(&mut self, core: &mut Core, round: &mut Round) -> Result<bool> {
         if !core.clock.due(self.offers.gathered_at) {
             return Ok(false);
         }
-        let (frame_bytes, mut records, mut lasts, mut long) = (core.links.frame_bytes(), Vec::new(), Vec::new(), None);
+        let (frame_bytes, mut records, mut lasts, mut long) = (round.frame_bytes, Vec::new(), Vec::new(), None);
         while records.len() < frame_bytes
             && let Some(last) = self.offers.next_batch(&self.outbox, round, &mut core.clock)
         {
             let size = self.outbox.size(last);
-            if size.changes > 1 && size.bytes > UNPARTED_BYTES.max(2 * frame_bytes)
-                || self.offers.begun.contains_key(&last)
-            {
+            if goes_in_parts(size, frame_bytes) || self.offers.begun.contains_key(&last) {
                 long = Some(last);
                 break;
             }
@@ -430,15 +480,19 @@ impl Space {
             self.offers.note_sent(last, round.sent(size, Stage::Offered));
             lasts.push(last);
         }
-        let is_any = !lasts.is_empty() || long.is_some();
+        let is_any = !lasts.is_empty();
         if !lasts.is_empty() {
             if records.len() < frame_bytes && long.is_none() {
                 self.offers.gathered_at = round.now + self.offers.gathering(round.now);
             }
-            self.send_for(core, round.conn, &ToNode::Offer { space: self.id, records: records.into() }, lasts);
+            self.send_for(core, round.conn, ToNode::Offer { space: self.id, records: records.into() }.pack(), lasts);
         }
-        long.into_iter().for_each(|last| self.begin_parts(core, round, last));
-        Ok(is_any)
+        let Some(last) = long else { return Ok(is_any) };
+        if self.offers.sent.contains_key(&last) {
+            return Ok(self.send_part(core, round.conn, last)? || is_any);
+        }
+        self.begin_parts(core, round, last);
+        Ok(true)
     }
 
     /// Offers the resting changes at once, because what they waited for may have come.

@@ -1,27 +1,42 @@
-//! Sending a long batch in parts, and going on from where the node says that it is.
+//! Sending a long batch in parts, and going on from where the node says that it is. A part has whole records, or else a
+//! piece of one that is long for the link.
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use instep_wire::{BatchName, ConnId, ToNode};
+use instep_wire::{BatchName, ConnId, ToNode, encode};
 
-use super::{Round, Seq, Stage, read_encoded};
+use super::{Offers, Round, Seq, Size, Stage, read_encoded};
 use crate::{Result, core::Core, space::Space};
+
+/// A batch goes in parts if it is longer than this many frames,
+const BATCH_FRAMES: usize = 2;
+/// and a record in pieces if it is longer than this many, which take half a second at the least.
+const RECORD_FRAMES: usize = 4;
+/// A piece has one frame's bytes, or so many frames' if those pack into two.
+const PIECE_FRAMES: [usize; 2] = [16, 4];
+
+pub(super) fn goes_in_parts(size: Size, frame_bytes: usize) -> bool {
+    size.bytes > frame_bytes * if size.changes > 1 { BATCH_FRAMES } else { RECORD_FRAMES }
+}
+
+/// So many of a batch's changes, and so many bytes of the next one's record.
+type Reach = (u32, u32);
 
 #[derive(Debug)]
 pub(super) struct Parts {
     name: BatchName,
-    /// How many of its changes the node will have once all that is sent has arrived.
-    next: usize,
+    /// What the node will have once all that is sent has arrived.
+    next: Reach,
     /// The same after each part that is not yet answered.
-    expected: VecDeque<usize>,
-    /// The node has more or fewer than that, so nothing is sent until all is answered.
+    expected: VecDeque<Reach>,
+    /// The node has more or less than that, so nothing is sent until all is answered.
     is_astray: bool,
 }
 
 impl Parts {
     pub fn is_all_sent(&self) -> bool {
-        !self.is_astray && self.next == self.name.changes as usize
+        !self.is_astray && self.next.0 == self.name.changes
     }
 
     /// Whether it is the device's turn.
@@ -30,10 +45,26 @@ impl Parts {
     }
 
     /// Takes the answer to the oldest part.
-    fn answered(&mut self, changes: usize) {
-        self.is_astray |= self.expected.pop_front() != Some(changes);
+    fn answered(&mut self, reach: Reach) {
+        self.is_astray |= self.expected.pop_front() != Some(reach);
         if self.is_astray && self.expected.is_empty() {
-            (self.next, self.is_astray) = (changes.min(self.name.changes as usize), false);
+            (self.next, self.is_astray) = (reach.min((self.name.changes, 0)), false);
+        }
+    }
+}
+
+impl Offers {
+    fn review_parts(&mut self, last: Seq) {
+        let Some(sent @ super::Sent { stage: Stage::InParts(parts), .. }) = self.sent.get(&last) else { return };
+        let is_ahead = sent.is_ahead_on(sent.conn);
+        if parts.is_astray || parts.is_all_sent() {
+            self.unfinished.remove(&last);
+        } else {
+            self.unfinished.insert(last);
+            self.again.extend((!self.turns.has(last)).then_some(last));
+        }
+        if is_ahead {
+            self.unblock(last);
         }
     }
 }
@@ -46,68 +77,72 @@ impl Space {
         let is_begun = begun_at.is_some_and(|node| node == round.node || self.offers.probing.is_on());
         let batch =
             BatchName { last: self.outbox.changes[&last].id, changes: size.changes as u32, bytes: size.bytes as u32 };
-        let parts =
-            Parts { name: batch, next: 0, expected: is_begun.then_some(0).into_iter().collect(), is_astray: is_begun };
+        let expected = is_begun.then_some((0, 0)).into_iter().collect();
+        let parts = Parts { name: batch, next: (0, 0), expected, is_astray: is_begun };
         self.offers.note_sent(last, round.sent(size, Stage::InParts(Box::new(parts))));
+        self.offers.review_parts(last);
         if is_begun {
             let question = ToNode::OfferPart { space: self.id, batch, after: 0, records: Bytes::new() };
-            self.send_for(core, round.conn, &question, [last]);
-        } else {
-            self.offers.unfinished.insert(last);
+            self.send_for(core, round.conn, encode(&question), [last]);
         }
     }
 
-    /// Sends the next part of the first batch that has any left, and says whether there was one. A batch stays on its
-    /// connection, even if others have begun to go to `saver`.
-    pub(super) fn send_part(&mut self, core: &mut Core, saver: ConnId) -> Result<bool> {
-        let Some(&last) = self.offers.unfinished.first() else { return Ok(false) };
-        let Some(super::Sent { conn, stage: Stage::InParts(parts), .. }) = self.offers.sent.get_mut(&last) else {
-            return Ok(false);
-        };
-        let (conn, batch, after, mut records) = (*conn, parts.name, parts.next, Vec::new());
+    /// Sends the next part of a batch that has any left, and says whether it could. A batch stays on its connection,
+    /// even if others have begun to go to `saver`.
+    pub(super) fn send_part(&mut self, core: &mut Core, saver: ConnId, last: Seq) -> Result<bool> {
+        let sent = self.offers.sent.get(&last).filter(|_| self.offers.unfinished.contains(&last));
+        let Some(&super::Sent { conn, stage: Stage::InParts(ref parts), .. }) = sent else { return Ok(false) };
         if conn != saver && !core.links.has_room(conn) {
             return Ok(false);
         }
-        for seq in self.outbox.members(last).skip(after) {
-            records.extend_from_slice(&read_encoded(&core.store, self.id, seq)?);
-            parts.next += 1;
-            if records.len() >= core.links.frame_bytes() {
-                break;
-            }
+        let (frame, reach) = self.make_part(core, last, parts)?;
+        if let Some(super::Sent { stage: Stage::InParts(parts), .. }) = self.offers.sent.get_mut(&last) {
+            parts.next = reach;
+            parts.expected.push_back(reach);
         }
-        parts.expected.push_back(parts.next);
-        self.review_parts(last);
-        self.send_for(
-            core,
-            conn,
-            &ToNode::OfferPart { space: self.id, batch, after: after as u32, records: records.into() },
-            [last],
-        );
+        self.offers.review_parts(last);
+        self.send_for(core, conn, frame, [last]);
         Ok(true)
     }
 
-    /// Takes in how many `changes` of a batch the node has.
-    pub fn take_gathered(&mut self, core: &Core, conn: ConnId, batch: BatchName, changes: usize) {
+    /// The next part of a batch, and how far it reaches.
+    fn make_part(
+        &self,
+        core: &Core,
+        last: Seq,
+        &Parts { name: batch, next: (after, from), .. }: &Parts,
+    ) -> Result<(Bytes, Reach)> {
+        let (space, frame_bytes) = (self.id, core.links.frame_bytes());
+        let is_long = |seq: &Seq| goes_in_parts(Size::of(&self.outbox.changes[seq]), frame_bytes);
+        let mut members = self.outbox.members(last).skip(after as usize).peekable();
+        let Some(seq) = members.next_if(|seq| from > 0 || is_long(seq)) else {
+            let (mut records, mut changes) = (Vec::new(), after);
+            while let Some(seq) = members.next_if(|seq| records.len() < frame_bytes && !is_long(seq)) {
+                records.extend_from_slice(&read_encoded(&core.store, space, seq)?);
+                changes += 1;
+            }
+            return Ok((ToNode::OfferPart { space, batch, after, records: records.into() }.pack(), (changes, 0)));
+        };
+        let record = Bytes::from(read_encoded(&core.store, space, seq)?);
+        let rest = record.slice(record.len().min(from as usize)..);
+        let piece = |frames: usize| {
+            let (bytes, is_last) =
+                (rest.slice(..rest.len().min(frames * frame_bytes)), rest.len() <= frames * frame_bytes);
+            let reach = if is_last { (after + 1, 0) } else { (after, from + bytes.len() as u32) };
+            (ToNode::OfferPiece { space, batch, after, from, bytes, is_last }.pack(), reach)
+        };
+        let fitting = PIECE_FRAMES.into_iter().map(piece).find(|(frame, _)| frame.len() <= 2 * frame_bytes);
+        Ok(fitting.unwrap_or_else(|| piece(1)))
+    }
+
+    /// Takes in how much of a batch the node has.
+    pub fn take_gathered(&mut self, core: &Core, conn: ConnId, batch: BatchName, reach @ (changes, bytes): Reach) {
         let Some((last, _)) = self.outbox.find(&batch.last) else { return };
         let Some(sent) = self.offers.sent.get_mut(&last).filter(|sent| sent.conn == conn) else { return };
         let Stage::InParts(parts) = &mut sent.stage else { return };
-        parts.answered(changes);
-        let gathered_bytes = sent.size.bytes / sent.size.changes * changes;
-        self.offers.hedging.note_gathered(core, conn, gathered_bytes);
-        self.review_parts(last);
-    }
-
-    fn review_parts(&mut self, last: Seq) {
-        let offers = &mut self.offers;
-        let Some(sent @ super::Sent { stage: Stage::InParts(parts), .. }) = offers.sent.get(&last) else { return };
-        let is_ahead = sent.is_ahead_on(sent.conn);
-        if parts.is_astray || parts.is_all_sent() {
-            offers.unfinished.remove(&last)
-        } else {
-            offers.unfinished.insert(last)
-        };
-        if is_ahead {
-            offers.unblock(last);
-        }
+        parts.answered(reach);
+        let gathered_bytes = (sent.size.bytes / sent.size.changes).saturating_mul(changes as usize);
+        self.offers.hedging.note_gathered(core, conn, gathered_bytes.saturating_add(bytes as usize));
+        self.offers.review_parts(last);
     }
 }

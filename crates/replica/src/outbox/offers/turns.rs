@@ -1,0 +1,61 @@
+//! Sharing the link among types, so that one type's backlog does not hold up the others.
+//!
+//! Within a type, batches keep the order of writing. Among types, the one that has had the fewest bytes goes next.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use instep_model::TypeName;
+
+use super::Seq;
+
+/// The batches that wait for nothing but their turn.
+#[derive(Debug, Default)]
+pub(super) struct Turns {
+    waiting: BTreeSet<Seq>,
+    /// Numbers that no longer wait are dropped when they are next met, and so are empty queues.
+    queues: BTreeMap<TypeName, BTreeSet<Seq>>,
+    /// Each queue's type, by when it is due on a clock that counts a type's bytes.
+    order: BTreeSet<(u64, TypeName)>,
+    now: u64,
+}
+
+impl Turns {
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
+    pub fn has(&self, last: Seq) -> bool {
+        self.waiting.contains(&last)
+    }
+
+    /// Has a batch wait among those of `ty`. It may wait among other types' too, and then takes the first turn that comes.
+    pub fn add(&mut self, ty: &TypeName, last: Seq) {
+        self.waiting.insert(last);
+        if let Some(queue) = self.queues.get_mut(ty) {
+            queue.insert(last);
+        } else {
+            // Lost membership goes ahead of all that it permits.
+            self.order.insert((if ty.is_members() { 0 } else { self.now }, ty.clone()));
+            self.queues.insert(ty.clone(), [last].into());
+        }
+    }
+
+    pub fn remove(&mut self, last: Seq) {
+        self.waiting.remove(&last);
+    }
+
+    /// The batch whose turn it is and the type that it goes for, which is charged its `bytes`.
+    pub fn next(&mut self, bytes: impl Fn(Seq) -> usize) -> Option<(Seq, TypeName)> {
+        while let Some((due, ty)) = self.order.pop_first() {
+            let queue = self.queues.get_mut(&ty)?;
+            let Some(last) = std::iter::from_fn(|| queue.pop_first()).find(|last| self.waiting.remove(last)) else {
+                self.queues.remove(&ty);
+                continue;
+            };
+            self.now = self.now.max(due);
+            self.order.insert((if ty.is_members() { 0 } else { due + bytes(last) as u64 }, ty.clone()));
+            return Some((last, ty));
+        }
+        None
+    }
+}
