@@ -1,0 +1,228 @@
+//! A run made up from a seed: apps at work, while faults come and go.
+//!
+//! Each seed turns on a random subset of the kinds of fault. With all of them always on, the system would spend its time
+//! down, and never reach the states that need one fault several times over.
+
+mod strikes;
+mod work;
+
+use std::{collections::BTreeMap, fmt::Debug, time::Duration};
+
+use instep_disk::SimDisk;
+use instep_model::Role;
+use instep_wire::Now;
+use rand::{Rng, seq::IndexedRandom};
+
+use self::strikes::FAULTS;
+pub(crate) use self::strikes::Fault;
+use crate::{Holes, Host, Link, Options, Tablet, World, machine::Kind, ms};
+
+/// What a run that kept every promise did.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Outcome {
+    /// A hash of every frame and its time. A replay has the same one.
+    pub fingerprint: u64,
+    /// How many changes were saved.
+    pub saved: usize,
+    /// How often each kind of fault struck.
+    pub faults: BTreeMap<String, u64>,
+    /// How often streams and replays met holes. Only [`crate::run_log_seed`] counts them.
+    pub holes: Holes,
+    /// The simulated time from the end of the faults until all digests agreed.
+    pub converged_in: Duration,
+    /// The simulated time in all.
+    pub lasted: Duration,
+}
+
+type Undo = Box<dyn FnOnce(&mut World)>;
+
+pub(crate) struct Run {
+    pub(crate) world: World,
+    pub(crate) tablets: Vec<Tablet>,
+    pub(crate) faults: Vec<(Fault, u32)>,
+    large_payloads: bool,
+    /// How many more times a tablet may make enough objects at once for pages and range comparisons.
+    bursts: u32,
+    /// How many times longer the pauses are, so that a long link gets something done between faults.
+    stretch: u32,
+    undos: Vec<(Now, Undo)>,
+    pub(crate) backups: BTreeMap<Host, SimDisk>,
+    cluster_backup: Vec<SimDisk>,
+    struck: BTreeMap<String, u64>,
+}
+
+/// Runs one seed to its end, and panics if a promise is broken. With `trace` it prints all that happens.
+pub fn run_seed(seed: u64, trace: bool) -> Outcome {
+    let nodes = [3, 3, 3, 4, 5][(seed % 5) as usize];
+    let overlay_bytes = [Some(512), Some(2048), Some(8192), None][(seed / 5 % 4) as usize];
+    let usual = instep_node::FeedConfig::default();
+    let usual = match nodes > 3 && seed.is_multiple_of(2) {
+        // So little that owners hand their devices on to relays.
+        true => instep_node::FeedConfig { serve_bytes_per_s: 200, ..usual },
+        false => usual,
+    };
+    let usual = match seed / 19 % 4 {
+        // So low that small spaces take the paths of large ones.
+        0 => instep_node::FeedConfig { sampled_trees: 1, long_round_changes: 1, ..usual },
+        1 => instep_node::FeedConfig { sampled_trees: 1, content_patience: ms(200), ..usual },
+        _ => usual,
+    };
+    let feed = match seed % 3 {
+        0 => usual,
+        1 => instep_node::FeedConfig { frame_bytes: 200, page_bytes: 500, ..usual },
+        _ => instep_node::FeedConfig {
+            frame_bytes: 1,
+            page_bytes: 1,
+            link_bytes: 100,
+            history_bytes: 4096,
+            request_bytes: 2000,
+            ..usual
+        },
+    };
+    let shipment_bytes = [None, None, Some(0), Some(2000), None, None, None][(seed / 7 % 7) as usize];
+    let stash_bytes = [Some(0), Some(0), Some(1000), Some(1000)].get((seed % 11) as usize).copied().flatten();
+    let options = Options { nodes, overlay_bytes, stash_bytes, shipment_bytes, feed, trace, ..Options::small(seed) };
+    let options = Options {
+        always_streams: seed / 13 % 2 == 1,
+        has_parity: seed / 23 % 2 == 1,
+        pledge_after: pledge_after(seed),
+        ..options
+    };
+    let mut run = Run::new(World::new(options));
+    if seed / 3 % 7 == 6 {
+        run.go_to_the_edge();
+    }
+    let steps = run.world.random.random_range(30..160);
+    let fault_percent = run.world.random.random_range(5..30);
+    for _ in 0..steps {
+        if run.chance(fault_percent) {
+            run.strike()
+        } else {
+            run.work()
+        }
+        if run.chance(fault_percent / 2) {
+            run.strike_at_next_save()
+        }
+        run.pass_time();
+    }
+    let world = &mut run.world;
+    let converged_in = world.settle();
+    if seed % 4 == 1 || world.record.lossy_node.is_some() || world.maps.len() > 1 {
+        world.check_content_is_served();
+    }
+    if seed.is_multiple_of(7) {
+        world.verify_disks();
+    }
+    run.outcome(converged_in)
+}
+
+/// Most seeds have nodes pledge after an absence that their faults last for.
+pub(crate) fn pledge_after(seed: u64) -> Option<Duration> {
+    [Some(0), Some(300), Some(2000), None][(seed / 17 % 4) as usize].map(ms)
+}
+
+impl Run {
+    pub(crate) fn new(mut world: World) -> Self {
+        let faults = FAULTS.into_iter().filter(|(_, percent, _)| world.random.random_ratio(*percent, 100));
+        let mut faults: Vec<_> = faults.map(|(fault, _, weight)| (fault, weight)).collect();
+        if faults.iter().any(|(fault, _)| *fault == Fault::RestoredCluster) {
+            // A backup is of use only under the map that it was taken in, and the operator forgets no edit.
+            faults
+                .retain(|(fault, _)| !matches!(fault, Fault::MapChange | Fault::ReplacedDeadNode | Fault::RoleChange));
+            // The backup has to be a sound one.
+            faults.retain(|(fault, _)| {
+                !matches!(fault, Fault::WipedNode | Fault::RestoredNode | Fault::LossBesideAbsence | Fault::CorruptNode)
+            });
+        }
+        let bursts = if world.random.random_ratio(1, 12) { 3 } else { 0 };
+        let large_payloads = world.random.random_ratio(1, 3);
+        let (tablets, undos, backups, cluster_backup, struck) = Default::default();
+        let mut run =
+            Self { world, tablets, faults, large_payloads, bursts, stretch: 1, undos, backups, cluster_backup, struck };
+        let spaces: Vec<_> = (0..run.pick(&[1, 1, 2])).map(|_| run.world.create_space()).collect();
+        let devices: Vec<_> = (0..run.pick(&[2, 3, 3, 4])).map(|_| run.world.add_device(spaces[0]).host).collect();
+        for space in spaces {
+            let tablets: Vec<_> = devices.iter().map(|&host| Tablet { host, space }).collect();
+            let grant = run.world.grant(&tablets, Some(Role::Writer));
+            run.world.wait_saved(grant);
+            run.tablets.extend(tablets);
+        }
+        for host in run.world.nodes.clone().into_iter().chain(devices) {
+            run.shape(host);
+        }
+        // The first tablet joins later, when there is something to catch up on.
+        for tablet in run.tablets.clone().into_iter().skip(1) {
+            run.select(tablet);
+        }
+        run
+    }
+
+    pub(crate) fn outcome(self, converged_in: Duration) -> Outcome {
+        let Self { world, struck, .. } = self;
+        let (fingerprint, saved) = (world.wiretap.fingerprint, world.record.saved.len());
+        let holes = world.tally.map(|tally| tally.holes).unwrap_or_default();
+        Outcome { fingerprint, saved, faults: struck, holes, converged_in, lasted: world.now }
+    }
+
+    pub(crate) fn count(&mut self, fault: impl Debug) {
+        *self.struck.entry(format!("{fault:?}")).or_default() += 1;
+    }
+
+    pub(crate) fn chance(&mut self, percent: u32) -> bool {
+        self.world.random.random_ratio(percent, 100)
+    }
+
+    pub(crate) fn pick<T: Copy>(&mut self, among: &[T]) -> T {
+        *among.choose(&mut self.world.random).expect("something to pick from")
+    }
+
+    /// A time of up to one of these numbers of milliseconds.
+    pub(crate) fn up_to(&mut self, scales_ms: &[u64]) -> Duration {
+        let scale = self.pick(scales_ms);
+        self.world.jitter(0..scale * 1000 + 1)
+    }
+
+    /// Gives a machine its own link, disk speed and clock.
+    pub(crate) fn shape(&mut self, host: Host) {
+        let is_node = self.world.nodes.contains(&host);
+        let link = Link {
+            delay: self.up_to(if is_node { &[1, 1, 10] } else { &[1, 10, 60] }),
+            jitter: self.up_to(&[0, 2, 20]),
+            bits_per_second: self.pick(if is_node { &[5, 100, 10_000] } else { &[2, 20, 1000] }) * 1_000_000,
+        };
+        let (job_time, new_beat) = (self.up_to(&[1, 5, 50]), ms(self.pick(&[50, 300, 1000])));
+        let wall_clock_ms = self.pick(&[0, 1_800_000_000_000, 1_800_086_400_000]);
+        let machine = &mut self.world.machines[host.0];
+        (machine.link, machine.job_time, machine.wall_clock_ms) = (link, job_time, wall_clock_ms);
+        if let Kind::Device { beat, .. } = &mut machine.kind {
+            *beat = new_beat;
+        }
+    }
+
+    /// Puts one or two devices on links of 20 kbit/s to 1 Mbit/s with round trips of up to 5 s, for the whole run.
+    fn go_to_the_edge(&mut self) {
+        for _ in 0..2 {
+            let tablet = self.pick(&self.tablets.clone());
+            let (delay, jitter) =
+                (self.up_to(&[50, 500, 2400]).max(ms(self.pick(&[0, 0, 0, 2400]))), self.up_to(&[0, 100]));
+            let bits_per_second = self.pick(&[20, 20, 64, 250, 1000]) * 1000;
+            self.world.set_link(tablet, Link { delay, jitter, bits_per_second });
+            self.count(format_args!("ThinLink"));
+        }
+        self.stretch = self.pick(&[1, 3, 6]);
+    }
+
+    pub(crate) fn pass_time(&mut self) {
+        let pause = self.stretch * self.up_to(&[0, 1, 1, 10, 10, 50, 50, 200, 200, 1000, 2000]);
+        self.world.run_for(pause);
+        let now = self.world.now;
+        self.undos.extract_if(.., |(at, _)| *at <= now).for_each(|(_, undo)| undo(&mut self.world));
+        self.world.note_recovery();
+        self.world.retire_removed_nodes();
+    }
+
+    pub(crate) fn later(&mut self, undo: impl FnOnce(&mut World) + 'static) {
+        let at = self.world.now + self.up_to(&[20, 500, 3000, 8000, 20_000]);
+        self.undos.push((at, Box::new(undo)));
+    }
+}
