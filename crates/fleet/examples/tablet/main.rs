@@ -24,7 +24,7 @@ use anyhow::{Context, Result, ensure};
 use clap::{Parser, ValueEnum};
 use instep_fleet::cluster::remove_folder;
 use rustix::{
-    process::{Pid, Signal, kill_process},
+    process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid},
     thread::sched_getaffinity,
 };
 use tempfile::TempDir;
@@ -191,6 +191,8 @@ fn hold_to_a_quarter(child: &mut Child) -> Result<()> {
         kill_process(pid, Signal::CONT)?;
         thread::sleep(TURN);
         kill_process(pid, Signal::STOP)?;
+        // Its threads run on until the one that got the signal has had a turn.
+        waitid(WaitId::Pid(pid), WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT)?;
         run += resumed.elapsed();
         thread::sleep((4 * run).saturating_sub(began.elapsed()));
     }
