@@ -29,6 +29,12 @@ impl SetHash {
         self.combine(tree, heads, u16::wrapping_sub);
     }
 
+    /// Gives a tree that was added with `old` heads `new` ones.
+    pub fn replace(&mut self, tree: &TreeId, old: &Heads, new: &Heads) {
+        self.remove(tree, old);
+        self.insert(tree, new);
+    }
+
     /// Adds all the trees of another set.
     pub fn add(&mut self, other: &Self) {
         self.0.iter_mut().zip(other.0.iter()).for_each(|(lane, more)| *lane = lane.wrapping_add(*more));

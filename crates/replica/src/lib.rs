@@ -45,6 +45,6 @@ pub use outbox::{Edit, LongWrite, Stored, Target, Written};
 pub use problem::Problem;
 pub use replica::Replica;
 pub use snapshot::Snapshot;
-pub use stream::PREPARE_JOB;
+pub use stream::{HEADS_JOB, PREPARE_JOB};
 pub use verify::verify;
 pub use view::{ChangeInfo, Counts, Entry, Filter, Link, Object, Page, Progress, Refused, SaveState, State, Status};

@@ -12,7 +12,7 @@ use crate::{
 /// The file without which the folder holds no store.
 pub const FORMAT_PATH: &str = "store/format";
 const MAGIC: u64 = u64::from_le_bytes(*b"instep\0\0");
-const VERSION: u64 = 3;
+const VERSION: u64 = 4;
 /// A history of this many changes is long, and a tree with more than this many heads is crowded.
 const LONG_HISTORY: u64 = 128;
 pub const FEW_HEADS: usize = 16;
@@ -56,10 +56,8 @@ impl Config {
 /// How far a store has come from an earlier format.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Upgrade {
-    /// It is still marked with that, so nothing may be committed.
-    Due,
-    /// Earlier programs refuse it, but its long histories may not be indexed.
-    Marked,
+    /// Its long histories may not be indexed.
+    Begun,
     Done,
 }
 
@@ -72,6 +70,8 @@ pub struct Folder {
     pub overlay_bytes: usize,
     pub recent_bytes: usize,
     pub upgrade: Upgrade,
+    /// Whether it is still marked with an earlier format, so that nothing may be committed.
+    is_marked_earlier: bool,
     _lock: Arc<Lock>,
 }
 
@@ -83,7 +83,7 @@ impl Folder {
             other => Arc::new(other?),
         };
         let stored = read_format(&*disk)?;
-        let (layout, salt, upgrade) = stored.unwrap_or((wanted, config.seed, Upgrade::Done));
+        let (layout, salt, upgrade, version) = stored.unwrap_or((wanted, config.seed, Upgrade::Done, VERSION));
         if layout != wanted {
             return Err(Error::Format(format!("it holds the store of a {layout:?}").to_lowercase()));
         }
@@ -100,9 +100,18 @@ impl Folder {
             }
         }
         let Config { overlay_bytes, recent_bytes, .. } = *config;
-        let mut folder = Self { disk, layout, salt, overlay_bytes, recent_bytes, upgrade, _lock: lock };
+        let mut folder = Self {
+            disk,
+            layout,
+            salt,
+            overlay_bytes,
+            recent_bytes,
+            upgrade,
+            is_marked_earlier: version < VERSION,
+            _lock: lock,
+        };
         // On a full disk the first commit tries again.
-        folder.reach(Upgrade::Marked).ok();
+        folder.reach(Upgrade::Begun).ok();
         Ok((folder, stored.is_none()))
     }
 
@@ -112,11 +121,12 @@ impl Folder {
         write_numbers(&*self.disk, FORMAT_PATH, &numbers)
     }
 
-    /// Records that the upgrade has come this far, unless it had.
+    /// Marks the store with this format, and records that the upgrade has come this far, unless it had.
     pub fn reach(&mut self, upgrade: Upgrade) -> Result<()> {
-        if self.upgrade < upgrade {
+        let upgrade = upgrade.max(self.upgrade);
+        if self.upgrade < upgrade || self.is_marked_earlier {
             self.write_format(upgrade)?;
-            self.upgrade = upgrade;
+            (self.upgrade, self.is_marked_earlier) = (upgrade, false);
         }
         Ok(())
     }
@@ -138,15 +148,17 @@ impl Folder {
     }
 }
 
-/// The layout and salt of the store, and how far its upgrade is, if there is a store.
-pub fn read_format(disk: &dyn Disk) -> Result<Option<(Layout, u64, Upgrade)>> {
-    let found =
-        |layout, salt, upgrade| Ok(Some((if layout == 0 { Layout::Node } else { Layout::Device }, salt, upgrade)));
+/// The layout and salt of the store, how far its upgrade is, and its format, if there is a store.
+pub fn read_format(disk: &dyn Disk) -> Result<Option<(Layout, u64, Upgrade, u64)>> {
+    let found = |layout, salt, upgrade, version| {
+        Ok(Some((if layout == 0 { Layout::Node } else { Layout::Device }, salt, upgrade, version)))
+    };
     match read_numbers(disk, FORMAT_PATH)?.as_deref() {
         None => Ok(None),
-        Some(&[MAGIC, 1..VERSION, layout @ 0..=1, salt]) => found(layout, salt, Upgrade::Due),
-        Some(&[MAGIC, VERSION, layout @ 0..=1, salt, 1]) => found(layout, salt, Upgrade::Marked),
-        Some(&[MAGIC, VERSION, layout @ 0..=1, salt, 0]) => found(layout, salt, Upgrade::Done),
+        Some(&[MAGIC, version @ 1..=2, layout @ 0..=1, salt]) => found(layout, salt, Upgrade::Begun, version),
+        Some(&[MAGIC, version @ 3..=VERSION, layout @ 0..=1, salt, is_begun @ 0..=1]) => {
+            found(layout, salt, if is_begun == 1 { Upgrade::Begun } else { Upgrade::Done }, version)
+        }
         Some(&[MAGIC, version, ..]) if !(1..=VERSION).contains(&version) => {
             Err(Error::Format(format!("it has format {version}, and this program reads formats 1 to {VERSION}")))
         }

@@ -40,7 +40,10 @@ pub use error::{Damage, Error, Result};
 pub use folder::{Config, FORMAT_PATH, Layout};
 pub use harm::{Half, Harm};
 pub use history::StoredChange;
-pub use index::{FSYNC_JOB, Foreseen, LookAhead, Prior, RootRange, RootSeeker, Shard, StubRange, Summary, TreesAhead};
+pub use index::{
+    Candidates, FSYNC_JOB, Foreseen, HeadsRun, HeadsWriter, LookAhead, Prior, RootRange, RootSeeker, Shard, StubRange,
+    Summary, TreesAhead,
+};
 pub use lacking::{Lacking, Stretch};
 pub use node_log::{DurableLog, NodeLog, Store, WARMED_TREES};
 pub use places::Fit;

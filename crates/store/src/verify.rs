@@ -105,7 +105,7 @@ impl Witness for Auditor<'_> {
 /// Checks a stopped node's or device's store in full, and drops what cannot be trusted so that the next sync refills it.
 /// `each` sees every sound change, so that the caller can check large payloads, and returns a problem if there is one.
 pub fn verify(disk: Arc<dyn Disk>, each: Check<'_>) -> Result<Report> {
-    let (layout, salt, _) = read_format(&*disk)?.ok_or_else(|| Error::Format("there is no store in it".into()))?;
+    let (layout, salt, ..) = read_format(&*disk)?.ok_or_else(|| Error::Format("there is no store in it".into()))?;
     let mut report = Report::default();
     if layout == Layout::Device {
         let mut store = device::Store::open(disk, Config::device(salt))?;

@@ -6,11 +6,11 @@
 use std::time::Duration;
 
 use instep_model::{Change, Heads, Root, TypeName};
-use instep_store::{Foreseen, Found, Stub};
+use instep_store::{Foreseen, Found, HeadsRun, Stub};
 use instep_wire::{Item, ToDevice, Told, TreeRef};
 
 use super::{
-    Asked,
+    Asked, brief,
     cover::Cover,
     inbox::{Arrival, SIGNATURE_COST},
     resolve,
@@ -29,6 +29,7 @@ const CHANGE_COST: usize = 2;
 /// For a tree with queued changes, which the commit will have to retire.
 const RETIRING_COST: usize = 8;
 const MESSAGE_COST: usize = 4;
+const HEADS_INSTALLED_PER_COST: usize = 16;
 /// Merges wait until no frame of a catch-up has come for this long.
 const MERGE_PAUSE: Duration = Duration::from_secs(1);
 
@@ -60,7 +61,9 @@ impl Space {
             && let Some(session) = &mut self.session
             && session.inbox.has_work()
         {
-            session.inbox.prepare(core, self.id, &mut slice)?;
+            // Later rounds come back to the same trees too often for runs.
+            let is_bulk = |ty: &TypeName| session.beat.is_none() && !self.joined.selection.contains(ty);
+            session.inbox.prepare(core, self.id, &mut slice, &is_bulk)?;
             let Some(mut arrival) = session.inbox.pop() else { break };
             if self.apply_arrival(core, &mut arrival, &mut slice)? {
                 slice.spent += MESSAGE_COST;
@@ -92,7 +95,7 @@ impl Space {
         if !session.started {
             arrival.steps = Steps::Bad("a frame came before the stream began");
         }
-        let Ready { steps, foreseen, named, cover } = match &mut arrival.steps {
+        let Ready { steps, foreseen, run, cover } = match &mut arrival.steps {
             Steps::Ready(ready) => ready,
             Steps::Bad(why) => {
                 tracing::warn!(space = ?self.id, why, "a node sent something invalid");
@@ -115,8 +118,13 @@ impl Space {
         let cover = cover.get_or_insert_with(|| self.cover_of(&ty, &arrival.message));
         while slice.lasts() {
             let Some(step) = steps.next() else {
-                let Some(named) = named.take() else { break };
-                (*steps, *foreseen) = (named.0.into_iter(), named.1.into_iter());
+                let Some(run) = run.take() else { break };
+                if self.install_heads(core, &ty, &run)? {
+                    slice.spent += run.trees().len() / HEADS_INSTALLED_PER_COST;
+                } else {
+                    let one_by_one = run.trees().iter().map(|(tree, head)| brief::step(tree.prefix(), *head));
+                    (*steps, *foreseen) = (Vec::from_iter(one_by_one).into_iter(), Default::default());
+                }
                 continue;
             };
             let (foreseen, stale) = (foreseen.next().flatten(), self.outbox.stale.len());
@@ -128,7 +136,23 @@ impl Space {
             };
             slice.spent += RETIRING_COST * self.outbox.stale.len().saturating_sub(stale);
         }
-        Ok(steps.len() == 0 && named.is_none())
+        Ok(steps.len() == 0 && run.is_none())
+    }
+
+    /// Shows heads that a job has written, if their trees are still as it found them. Says whether they were.
+    fn install_heads(&mut self, core: &mut Core, ty: &TypeName, run: &HeadsRun) -> Result<bool> {
+        if !core.store.install_heads(run)? {
+            return Ok(false);
+        }
+        self.uncommitted.is_received = true;
+        let is_selected = self.joined.selection.contains(ty);
+        for &(id, head) in run.trees() {
+            self.note_entry(core, ty, id, Some(&Stub { id, known: Heads::one(head), ..Stub::default() }))?;
+            if is_selected || self.pins.has(id) {
+                self.note_pending(ty, id);
+            }
+        }
+        Ok(true)
     }
 
     /// The short way for most of the feed: new heads for a skipped tree that a job has found. Says whether it served.

@@ -3,15 +3,19 @@
 //! Reading, hashing, checking signatures and fetching stubs from the disk happen in jobs. What the feed names briefly may be
 //! in the frames just before it, or too new for the disk, so such a batch takes two jobs, with look-ups in order between them.
 
-use std::collections::VecDeque;
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
 
 use instep_compare::StoredType;
-use instep_model::SpaceId;
+use instep_model::{SpaceId, TypeName};
 use instep_store::Found;
-use instep_wire::{Now, ToDevice};
+use instep_wire::{Codebook, Now, ToDevice};
 
 use super::{
     Asked, Request, Session,
+    brief::{self, Search},
     resolve::RecentIds,
     slice::Slice,
     steps::{Step, Steps},
@@ -20,6 +24,8 @@ use crate::{Result, core::Core, meta::undamaged};
 
 /// The label of the jobs that prepare what has arrived. They only compute and read, and are over in milliseconds.
 pub const PREPARE_JOB: &str = "prepare a batch";
+/// The label of those that also write a run of heads, and wait for its fsync.
+pub const HEADS_JOB: &str = "write heads";
 
 /// How many frames are prepared ahead.
 const READ_AHEAD: usize = 4;
@@ -29,6 +35,8 @@ const FEW_SIGNATURES: usize = 4;
 /// In units of one stub applied.
 const LOOK_UP_COST: usize = 1;
 pub(super) const SIGNATURE_COST: usize = 10;
+
+type IsBulk<'a> = &'a dyn Fn(&TypeName) -> bool;
 
 #[derive(Debug)]
 pub(super) struct Arrival {
@@ -46,6 +54,8 @@ pub(crate) struct Inbox {
     /// Nothing is applied while this is set.
     pub is_held: bool,
     recent: RecentIds,
+    /// The last that has come for each type.
+    codebooks: BTreeMap<TypeName, Arc<Codebook>>,
 }
 
 impl Inbox {
@@ -95,13 +105,19 @@ impl Inbox {
         self.arrivals.push_front(arrival);
     }
 
-    /// Moves the next few batches on while the slice lasts.
-    pub(super) fn prepare(&mut self, core: &mut Core, space: SpaceId, slice: &mut Slice) -> Result<()> {
+    /// Moves the next few batches on while the slice lasts. `is_bulk` says whose heads may be written as runs.
+    pub(super) fn prepare(
+        &mut self,
+        core: &mut Core,
+        space: SpaceId,
+        slice: &mut Slice,
+        is_bulk: IsBulk<'_>,
+    ) -> Result<()> {
         for place in 0..self.arrivals.len().min(READ_AHEAD) {
             if self.may_move(place) {
                 begin(core, space, &mut self.arrivals[place]);
             }
-            if self.may_move(place) && !self.resolve(core, space, place, slice)? {
+            if self.may_move(place) && !self.resolve(core, space, place, slice, is_bulk)? {
                 break;
             }
         }
@@ -109,7 +125,14 @@ impl Inbox {
     }
 
     /// Looks up what is left of a batch that has been read, and has it checked. Says whether the slice sufficed.
-    fn resolve(&mut self, core: &mut Core, space: SpaceId, place: usize, slice: &mut Slice) -> Result<bool> {
+    fn resolve(
+        &mut self,
+        core: &mut Core,
+        space: SpaceId,
+        place: usize,
+        slice: &mut Slice,
+        is_bulk: IsBulk<'_>,
+    ) -> Result<bool> {
         let Arrival { steps, message, .. } = &mut self.arrivals[place];
         let Steps::Read(read) = steps else { return Ok(true) };
         while let Some(step) = read.steps.get_mut(read.next) {
@@ -127,14 +150,19 @@ impl Inbox {
             step.change().into_iter().filter(|_| is_feed).for_each(|change| self.recent.note(change));
             read.next += 1;
         }
+        let is_bulk = |ty| matches!(message, ToDevice::Feed { .. }) && is_bulk(ty);
         let Steps::Read(read) = std::mem::take(steps) else { return Ok(true) };
-        let own = read.brief.as_ref().map(|brief| core.store.stub_range(space, &read.ty, brief.range()));
+        let search = read.brief.as_ref().map(|brief| Search {
+            writer: is_bulk(&read.ty).then(|| core.store.heads_writer()).flatten(),
+            own: core.store.stub_range(space, &read.ty, brief::range(brief, &read.steps)),
+        });
+        let label = if search.as_ref().is_some_and(|search| search.writer.is_some()) { HEADS_JOB } else { PREPARE_JOB };
         *steps = match read.steps.iter().filter_map(Step::change).count() {
-            few @ ..=FEW_SIGNATURES if own.is_none() => {
+            few @ ..=FEW_SIGNATURES if search.is_none() => {
                 slice.spent += few * SIGNATURE_COST;
                 read.checked(None)
             }
-            _ => Steps::Checking(core.spawn(PREPARE_JOB, move || read.checked(own))),
+            _ => Steps::Checking(core.spawn(label, move || read.checked(search))),
         };
         Ok(true)
     }
@@ -144,10 +172,14 @@ impl Inbox {
 fn begin(core: &mut Core, space: SpaceId, Arrival { steps, message, .. }: &mut Arrival) {
     let is_feed = matches!(message, ToDevice::Feed { .. });
     *steps = match std::mem::take(steps) {
-        Steps::Unread(ty, batch) if batch.len() <= SMALL_BATCH_BYTES => Steps::read(space, ty, &batch),
-        Steps::Unread(ty, batch) => {
+        Steps::Unread(ty, batch, codebook) if batch.len() <= SMALL_BATCH_BYTES => {
+            Steps::read(space, ty, &batch, codebook)
+        }
+        Steps::Unread(ty, batch, codebook) => {
             let index = core.store.look_ahead(space, &ty);
-            Steps::Reading(core.spawn(PREPARE_JOB, move || Steps::read(space, ty, &batch).prepared(index, is_feed)))
+            Steps::Reading(
+                core.spawn(PREPARE_JOB, move || Steps::read(space, ty, &batch, codebook).prepared(index, is_feed)),
+            )
         }
         Steps::Answer(ty, answer, awaited) => {
             let own = StoredType { store: &core.store, space, ty: &ty }.range(awaited.range().unwrap_or_default());
@@ -165,13 +197,17 @@ impl Session {
         let mut steps = Steps::default();
         let mut is_content = false;
         match &message {
-            ToDevice::Feed { ty, batch, .. } => steps = Steps::Unread(ty.clone(), batch.clone()),
+            ToDevice::Feed { ty, batch, .. } => {
+                let codebooks = &mut self.inbox.codebooks;
+                codebooks.extend(Codebook::brought_by(batch).map(|codebook| (ty.clone(), Arc::new(codebook))));
+                steps = Steps::Unread(ty.clone(), batch.clone(), codebooks.get(ty).cloned());
+            }
             ToDevice::Page { request, batch, .. } | ToDevice::Pulled { request, batch, .. } => {
                 let Some(request) = self.requests.get_mut(request) else { return false };
                 if let Some(flight) = request.flight.take() {
                     self.window.answered(flight, bytes as u64, now);
                 }
-                (steps, is_content) = (Steps::Unread(request.ty.clone(), batch.clone()), true);
+                (steps, is_content) = (Steps::Unread(request.ty.clone(), batch.clone(), None), true);
             }
             ToDevice::Compared { request, answer } => {
                 let Some(Request { ty, asked, .. }) = self.requests.get(request) else { return false };

@@ -1,10 +1,11 @@
 //! A space's subscription: one ordered stream from one node, and all that the device asks for on it.
 //!
-//! `inbox` queues frames, `steps` reads and checks them, `resolve` works out what they name briefly, `apply` writes them to the store, `compare` mends heads that
+//! `inbox` queues frames, `steps` reads and checks them, `resolve` and `brief` work out what they name briefly, `apply` writes them to the store, `compare` mends heads that
 //! differ, `fill` fetches pending content, `cover` keeps content within the known heads, and `stash` keeps changes that
 //! cannot be stored yet.
 
 mod apply;
+mod brief;
 mod compare;
 mod cover;
 mod fill;
@@ -17,7 +18,7 @@ mod steps;
 use std::{collections::BTreeMap, time::Duration};
 
 pub(crate) use apply::Source;
-pub use inbox::PREPARE_JOB;
+pub use inbox::{HEADS_JOB, PREPARE_JOB};
 use instep_compare::AskId;
 use instep_model::{ChangeId, NodeIndex, Prefix, Selection, TreeId, TypeName};
 use instep_payload::{Flight, Window};

@@ -5,8 +5,8 @@
 
 use foldhash::HashMap;
 use instep_model::{Change, ChangeId, Heads, Prefix, SpaceId, TreeId, TypeName};
-use instep_store::{Foreseen, Stub, StubRange, device::Store};
-use instep_wire::{BriefStubs, Hint, Item, OwnChange, Record, Told, TreeRef};
+use instep_store::{Stub, device::Store};
+use instep_wire::{Hint, Item, OwnChange, Record, TreeRef};
 use smallvec::SmallVec;
 
 use super::steps::Step;
@@ -94,20 +94,4 @@ impl Space {
         let seq = queued.find(|(_, queued)| OwnChange::of(&queued.id) == name).map(|(seq, _)| seq);
         seq.map(|seq| read_record(&core.store, self.id, seq)).transpose()
     }
-}
-
-/// Steps, and what the disk has for each.
-pub(super) type Named = (Vec<Step>, Vec<Option<Foreseen>>);
-
-/// A step for each tree in `own` that fits a brief name. One that is not meant is told nothing.
-pub(super) fn name_trees(brief: &BriefStubs, own: &StubRange) -> Named {
-    // Damage ends the scan. The store has been told, and the digest will differ.
-    let (prefixes, found) = own.find(brief.ranges());
-    let mut heads = vec![None; prefixes.len()];
-    brief.resolve(&prefixes).into_iter().for_each(|(place, head)| heads[place] = Some(head));
-    let step = |(prefix, head): (Prefix, Option<ChangeId>)| {
-        let told = head.map_or(Told::Nothing, |head| Told::Heads(Heads::one(head)));
-        Step::Ready { tree: TreeRef::Prefix(prefix), root: None, change: None, told, is_guess: false }
-    };
-    (prefixes.into_iter().zip(heads).map(step).collect(), found)
 }

@@ -1,18 +1,15 @@
 //! The way from a batch's bytes to steps that can be applied. It needs no access to the replica, so jobs do most of it.
 
-use std::vec;
+use std::{sync::Arc, vec};
 
 use bytes::Bytes;
 use instep_compare::{Awaited, Error as CompareError, Repairs, Sequel, StoredRange};
 use instep_disk::Ticket;
 use instep_model::{Change, Prefix, Root, SpaceId, TreeId, TypeName, verify_changes};
-use instep_store::{Foreseen, LookAhead, StubRange};
-use instep_wire::{BatchReader, BriefStubs, Item, Malformed, Told, TreeRef};
+use instep_store::{Foreseen, HeadsRun, LookAhead};
+use instep_wire::{BatchReader, BriefStubs, Codebook, Item, Malformed, Told, TreeRef};
 
-use super::{
-    cover::Cover,
-    resolve::{Named, RecentIds, name_trees},
-};
+use super::{brief::Search, cover::Cover, resolve::RecentIds};
 
 /// One item of a batch, ready to be applied.
 #[derive(Debug)]
@@ -58,7 +55,7 @@ impl Step {
 
 #[derive(Debug)]
 pub(super) enum Steps {
-    Unread(TypeName, Bytes),
+    Unread(TypeName, Bytes, Option<Arc<Codebook>>),
     /// An unread answer in a comparison.
     Answer(TypeName, Bytes, Box<Awaited>),
     Reading(Ticket<Steps>),
@@ -86,8 +83,8 @@ pub(super) struct Read {
 pub(super) struct Ready {
     pub steps: vec::IntoIter<Step>,
     pub foreseen: vec::IntoIter<Option<Foreseen>>,
-    /// What takes the place of those two at their end: the stubs with brief names.
-    pub named: Option<Box<Named>>,
+    /// Heads that are on the disk already, and are installed after the steps.
+    pub run: Option<Box<HeadsRun>>,
     /// Set when the first step is applied.
     pub cover: Option<Cover>,
 }
@@ -97,8 +94,8 @@ impl Read {
         Self { ty, steps, next: 0, brief: None, foreseen: Vec::new() }
     }
 
-    /// Checks the signatures, and finds the trees of any stubs with brief names in `own`.
-    pub fn checked(mut self, own: Option<StubRange>) -> Steps {
+    /// Checks the signatures, and finds the trees of any stubs with brief names.
+    pub fn checked(mut self, search: Option<Search>) -> Steps {
         if !verify_changes(self.steps.iter().filter_map(Step::change)) {
             let is_signed = |step: &Step| step.change().is_none_or(Change::is_signed);
             self.foreseen.clear();
@@ -107,9 +104,12 @@ impl Read {
                 return Steps::Bad("a change has a wrong signature");
             }
         }
-        let (steps, foreseen) = (self.steps.into_iter(), self.foreseen.into_iter());
-        let named = self.brief.zip(own).map(|(brief, own)| Box::new(name_trees(&brief, &own)));
-        Steps::Ready(Ready { steps, foreseen, named, cover: None })
+        let (foreseen, run) = match self.brief.zip(search) {
+            Some((brief, search)) => search.run(&brief, &mut self.steps),
+            None => (self.foreseen, None),
+        };
+        let (steps, foreseen) = (self.steps.into_iter(), foreseen.into_iter());
+        Steps::Ready(Ready { steps, foreseen, run: run.map(Box::new), cover: None })
     }
 }
 
@@ -120,14 +120,14 @@ impl Default for Steps {
 }
 
 impl Steps {
-    pub fn read(space: SpaceId, ty: TypeName, batch: &Bytes) -> Self {
+    pub fn read(space: SpaceId, ty: TypeName, batch: &Bytes, codebook: Option<Arc<Codebook>>) -> Self {
         let open = |item: Item| match (item.tree, item.body()) {
             _ if item.own_change().is_some() || !item.hints().is_empty() => Ok(Step::Unresolved(Box::new(item))),
             (TreeRef::Id(id), _) => Step::open(item, Some(id), false),
             (TreeRef::Prefix(_), None) => Step::open(item, None, false),
             (TreeRef::Prefix(_), Some(_)) => Ok(Step::Unresolved(Box::new(item))),
         };
-        let read = BatchReader::new(batch, space, &ty).and_then(|mut items| {
+        let read = BatchReader::with_codebook(batch, space, &ty, codebook.as_deref()).and_then(|mut items| {
             let mut steps = Vec::with_capacity(items.size_hint().0);
             items.try_for_each(|item| open(item?).map(|step| steps.push(step)))?;
             Ok((steps, items.brief))
@@ -162,7 +162,8 @@ impl Steps {
     /// signatures, unless something is left to look up, or they are in the `feed`, whose later frames need their ids.
     pub fn prepared(self, index: Option<LookAhead>, is_feed: bool) -> Self {
         let Self::Read(mut read) = self else { return self };
-        if let Some(index) = index {
+        // The search for brief names finds the other stubs too.
+        if let Some(index) = index.filter(|_| read.brief.is_none()) {
             read.foreseen = index.find(read.steps.iter().map_while(Step::prefix));
             let mut recent = RecentIds::default();
             for (step, found) in read.steps.iter_mut().zip(&read.foreseen) {

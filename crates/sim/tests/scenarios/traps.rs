@@ -1,5 +1,7 @@
 //! Designs that look simpler and are wrong. Each test is the story in which one of them fails.
 
+mod runs_of_heads;
+
 use instep_model::{ChangeId, Heads, Role, SpaceId};
 use instep_replica::SaveState;
 use instep_sim::{Crash, Host, Link, Options, Tablet, World, ms, secs};

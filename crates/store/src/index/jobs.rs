@@ -1,6 +1,6 @@
 //! The index's background work: flushing overlays to runs, merging runs, syncing commits, and deleting files.
 
-use std::{collections::BTreeMap, io, ops::Range, sync::Arc, sync::atomic::Ordering};
+use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
 
 use instep_disk::{Job, Ticket};
 
@@ -147,7 +147,7 @@ pub fn copy_content(
         let Some(body) = record.body else { continue };
         operation::for_each(body, |operation| match operation {
             Operation::Content(number, offset, bytes) => Ok(write(number, offset, bytes)?),
-            Operation::Put(..) | Operation::Amend(..) => Ok(()),
+            Operation::Put(..) | Operation::Amend(..) | Operation::Slab(_) => Ok(()),
         })?;
     }
     Ok(())
@@ -169,13 +169,15 @@ pub struct Jobs {
     flush: Option<Flush>,
     flushing: Option<Ticket<Result<Vec<Run>>>>,
     flush_backoff: Backoff,
+    /// How many damaged blocks of stubs had been met when the last flush began, and are not merged away.
+    holes_at_flush: usize,
     /// The types at the last flush to succeed. Keys of any other type in a run are dead for good.
     live: LiveTypes,
     runs_changed: bool,
     merging: Option<Ticket<Result<(TableId, Run)>>>,
     merge_backoff: Backoff,
-    /// The generation at which merges were put off, while they are.
-    merges_put_off_at: Option<u64>,
+    /// While merges are put off, how many flushes have begun since.
+    merges_put_off_for: Option<u64>,
     syncing: SyncJob,
     cleanup: Vec<Cleanup>,
     cleaning: Option<Ticket<(Result<()>, Vec<Cleanup>)>>,
@@ -214,6 +216,11 @@ impl Index {
         self.jobs.flush.is_none()
     }
 
+    /// The generation that follows the checkpoint's, if no flush has taken it.
+    pub(super) fn next_generation(&self) -> Option<u64> {
+        self.can_ingest().then_some(self.jobs.generation + 1)
+    }
+
     /// How full the overlay is.
     pub fn load_bytes(&self) -> usize {
         let commit_bytes = (self.commits.end() - self.jobs.flushed) as usize + self.draft.bytes.len();
@@ -223,8 +230,17 @@ impl Index {
         (held_bytes + self.crowded.bytes).max(commit_bytes / COMMIT_BYTES_PER_OVERLAY_BYTE)
     }
 
+    /// Whether a device has met damage among its stubs since the last flush began. The merge that drops those has to
+    /// follow a flush: commits may amend them, and no merge can take the growing run.
+    fn has_unflushed_holes(&self) -> bool {
+        !self.folder.is_node() && self.table(TableId::Stubs).holes() > self.jobs.holes_at_flush
+    }
+
     pub(super) fn is_flush_due(&self, wanted: bool) -> bool {
-        let due = wanted || self.jobs.flush_wanted || self.load_bytes() >= self.folder.overlay_bytes;
+        let due = wanted
+            || self.jobs.flush_wanted
+            || self.has_unflushed_holes()
+            || self.load_bytes() >= self.folder.overlay_bytes;
         // A flush would retire the lost commit that the doubt comes from.
         due && self.jobs.flush.is_none() && !self.doubts_places
     }
@@ -238,10 +254,14 @@ impl Index {
             let jobs = &mut self.jobs;
             let starts = self.catalog.from(0).map(|(number, state)| (number, state.content.start));
             let live = Some(Arc::new(starts.chain([(AUTHORS_NUMBER, 0)]).collect()));
-            jobs.generation += 1;
+            let first = jobs.generation + 1;
+            jobs.generation = first + u64::from(self.tables[TableId::Stubs as usize].growing_run().is_some());
             jobs.unsynced_content_bytes = 0;
+            jobs.holes_at_flush = self.tables[TableId::Stubs as usize].holes();
+            jobs.merges_put_off_for.iter_mut().for_each(|flushes| *flushes += 1);
             let freeze = |table: TableId| {
-                self.tables[table as usize].freeze(jobs.generation, live.clone().filter(|_| table != TableId::Meta))
+                self.tables[table as usize]
+                    .freeze((first, jobs.generation), live.clone().filter(|_| table != TableId::Meta))
             };
             jobs.flush = Some(Flush {
                 rewrites: TableId::ALL.map(freeze).into(),
@@ -293,6 +313,7 @@ impl Index {
         for (table, run) in new_runs {
             self.era += u64::from(table == TableId::Stubs);
             jobs.cleanup.push(Cleanup::Remains(self.tables[table as usize].install(run)));
+            jobs.holes_at_flush = jobs.holes_at_flush.min(self.tables[TableId::Stubs as usize].holes());
         }
         if let Some(result) = finished(&mut jobs.syncing) {
             jobs.chore_backoff.note(result.map_err(Error::from), 16, &mut jobs.error);
@@ -376,23 +397,23 @@ impl Index {
     }
 
     pub fn put_off_merges(&mut self, put_off: bool) {
-        self.jobs.merges_put_off_at = put_off.then(|| self.jobs.merges_put_off_at.unwrap_or(self.jobs.generation));
+        self.jobs.merges_put_off_for = put_off.then(|| self.jobs.merges_put_off_for.unwrap_or(0));
     }
 
     fn merge_job(&mut self, mended: bool) -> Option<Job> {
-        let is_put_off =
-            self.jobs.merges_put_off_at.is_some_and(|at| self.jobs.generation < at + FLUSHES_WITHOUT_MERGES);
+        let is_put_off = self.jobs.merges_put_off_for.is_some_and(|flushes| flushes < FLUSHES_WITHOUT_MERGES);
         if self.jobs.merging.is_some() || is_put_off && self.holes() == 0 || !self.jobs.merge_backoff.is_over() {
             return None;
         }
-        let mended = mended && !self.folder.is_node() && !self.alarm.load(Ordering::Acquire);
+        let mended = mended && !self.folder.is_node() && !self.is_alarmed();
         // Jobs are asked for all the time, and the answer only changes with the runs.
         if !(std::mem::take(&mut self.jobs.runs_changed) || (mended && self.holes() > 0)) {
             return None;
         }
         let trees = self.catalog.from(0).map(|(_, state)| state.summary.trees).sum();
         let (id, rewrite) = TableId::ALL.into_iter().find_map(|id| {
-            let table = Some(self.table(id)).filter(|table| mended || table.holes() == 0)?;
+            let is_flushed = id != TableId::Stubs || self.jobs.flush.is_none() && !self.has_unflushed_holes();
+            let table = Some(self.table(id)).filter(|table| mended && is_flushed || table.holes() == 0)?;
             let live = self.jobs.live.clone().filter(|_| id != TableId::Meta);
             Some((id, table.plan_merge(matches!(id, TableId::Stubs | TableId::Roots).then_some(trees), live)?))
         })?;

@@ -1,6 +1,6 @@
 //! Reading stubs on another thread: lookups ahead of the calls that will need them, and scans of one range.
 
-use std::{ops::RangeInclusive, sync::atomic::Ordering};
+use std::ops::RangeInclusive;
 
 use instep_model::{Heads, Prefix, SpaceId, TreeId, TypeName};
 
@@ -8,7 +8,7 @@ use super::{Index, TableId, crowded::Crowded};
 use crate::{
     Offset, Result, Side, Store, StoreOf, Stub, Tip, locked,
     stub::{prefix_key, tree_of},
-    table::{Excerpt, Snapshot},
+    table::{Excerpt, Gathered, Snapshot},
 };
 
 /// The part of one type's index that is on the disk, as it was at [`Store::look_ahead`].
@@ -41,7 +41,8 @@ impl Foreseen {
 
     /// Whether it is still what the runs would say.
     pub(super) fn is_current(&self, index: &Index) -> bool {
-        self.era == index.era && !index.alarm.load(Ordering::Acquire)
+        let rank = u128::from_be_bytes(prefix_key(self.number, self.prefix));
+        index.runs_are_as_in(self.era, &(rank..=rank)) && !index.is_alarmed()
     }
 }
 
@@ -141,37 +142,22 @@ impl StubRange {
     }
 
     /// Shows `visit` the stubs whose prefixes are in the `wanted` parts of the range, which ascend.
-    pub fn visit(
-        &self,
-        wanted: impl Iterator<Item = RangeInclusive<Prefix>>,
-        mut visit: impl FnMut(Stub),
-    ) -> Result<()> {
-        let Some(&(ref excerpt, number, _)) = self.entries.as_ref() else { return Ok(()) };
-        let rank = |prefix: &Prefix| u128::from_be_bytes(prefix_key(number, *prefix));
-        let ranks: Vec<_> = wanted.map(|part| rank(part.start())..=rank(part.end())).collect();
-        let Some(first) = ranks.first() else { return Ok(()) };
-        let mut entries = excerpt.scan(&number.to_be_bytes(), &first.start().to_be_bytes()).only(&ranks);
-        while entries.advance()? {
-            entries.value().and_then(|value| self.decode(entries.key(), value)).into_iter().for_each(&mut visit);
-        }
+    pub fn visit(&self, wanted: impl Iterator<Item = RangeInclusive<Prefix>>, visit: impl FnMut(Stub)) -> Result<()> {
+        let found = self.find(wanted)?;
+        (0..found.entries.ranks().len()).filter_map(|place| found.stub(place)).for_each(visit);
         Ok(())
     }
 
-    /// [`StubRange::visit`], which gives each tree's prefix, and its stub for [`Store::prime`]. A failure ends them.
-    pub fn find(&self, wanted: impl Iterator<Item = RangeInclusive<Prefix>>) -> (Vec<Prefix>, Vec<Option<Foreseen>>) {
-        let Some(&(_, number, _)) = self.entries.as_ref() else { return Default::default() };
-        // A few parts have more than one tree.
-        let room = wanted.size_hint().0 * 33 / 32;
-        let (mut prefixes, mut found) = (Vec::with_capacity(room), Vec::with_capacity(room));
-        let read = self.visit(wanted, |stub| {
-            let prefix = stub.id.prefix();
-            prefixes.push(prefix);
-            found.push(self.era.map(|era| Foreseen { era, number, prefix, stub: Some(stub) }));
-        });
-        if let Err(error) = read {
-            tracing::debug!(%error, "cannot look ahead in the index");
-        }
-        (prefixes, found)
+    /// The trees whose prefixes are in the `wanted` parts of the range, which come in order of their starts.
+    pub fn find(&self, wanted: impl Iterator<Item = RangeInclusive<Prefix>>) -> Result<Candidates<'_>> {
+        let Some(&(ref excerpt, number, _)) = self.entries.as_ref() else { return Ok(self.none()) };
+        let rank = |prefix: &Prefix| u128::from_be_bytes(prefix_key(number, *prefix));
+        let ranks: Vec<_> = wanted.map(|part| rank(part.start())..=rank(part.end())).collect();
+        Ok(Candidates { range: self, entries: excerpt.gather(&number.to_be_bytes(), &ranks)? })
+    }
+
+    fn none(&self) -> Candidates<'_> {
+        Candidates { range: self, entries: Gathered::default() }
     }
 
     #[inline]
@@ -182,6 +168,46 @@ impl StubRange {
             excerpt.raise_alarm();
         }
         stub
+    }
+}
+
+/// The trees that [`StubRange::find`] has found, in order. A stub is decoded only when it is asked for.
+#[derive(Debug)]
+pub struct Candidates<'a> {
+    range: &'a StubRange,
+    entries: Gathered,
+}
+
+impl Candidates<'_> {
+    /// Each one's prefix.
+    pub fn prefixes(&self) -> impl ExactSizeIterator<Item = Prefix> {
+        self.entries.ranks().map(|rank| Prefix(rank as u64))
+    }
+
+    /// For [`StoreOf::prime`]: that a wanted `prefix` is that of the tree at `place`, or of none.
+    pub fn foresee(&self, prefix: Prefix, place: Option<usize>) -> Option<Foreseen> {
+        let stub = place.map_or(Some(None), |place| self.stub(place).map(Some))?;
+        Some(Foreseen { era: self.era()?, number: self.number()?, prefix, stub })
+    }
+
+    pub(super) fn era(&self) -> Option<u64> {
+        self.range.era
+    }
+
+    pub(super) fn number(&self) -> Option<u64> {
+        self.range.entries.as_ref().map(|(_, number, _)| *number)
+    }
+
+    #[inline]
+    fn stub(&self, place: usize) -> Option<Stub> {
+        let (key, value) = self.entries.entry(place);
+        self.range.decode(key, value)
+    }
+
+    /// The stub at this place, unless the overlay has it.
+    #[inline]
+    pub(super) fn stub_in_run(&self, place: usize) -> Option<Stub> {
+        self.entries.is_from_run(place).then(|| self.stub(place))?
     }
 }
 

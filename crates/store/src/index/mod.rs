@@ -7,6 +7,7 @@ mod authors;
 mod catalog;
 mod crowded;
 mod hashing;
+mod heads_run;
 mod ingest;
 mod jobs;
 mod lending;
@@ -18,18 +19,26 @@ mod recent;
 mod root_range;
 mod roots;
 
-use std::sync::{Arc, Mutex, OnceLock, PoisonError, atomic::AtomicBool};
+use std::{
+    collections::VecDeque,
+    ops::RangeInclusive,
+    sync::{
+        Arc, Mutex, OnceLock, PoisonError,
+        atomic::{AtomicBool, Ordering},
+    },
+};
 
 use catalog::{Catalog, in_order, moves_digest};
 pub use catalog::{Recount, Summary, Tally, TypeState};
 use crowded::Crowded;
 use foldhash::HashSet;
 use hashing::LazyHash;
+pub use heads_run::{HeadsRun, HeadsWriter};
 use instep_model::{Prefix, SetHash, SpaceId, TreeId, TypeName};
 use jobs::{Cleanup, Jobs};
 pub use jobs::{FSYNC_JOB, SyncJob, sync_job};
 pub use lending::Shard;
-pub use look_ahead::{Foreseen, LookAhead, StubRange, TreesAhead};
+pub use look_ahead::{Candidates, Foreseen, LookAhead, StubRange, TreesAhead};
 use operation::{Draft, Operation};
 pub use operation::{counted, put_counted};
 use prior::AtHand;
@@ -144,6 +153,8 @@ pub struct Index {
     pub revision: u64,
     /// Grows whenever what was read from the runs, and is not in an overlay, may have stopped being true.
     pub era: u64,
+    /// The latest eras that began with a run of heads, and so changed only these ranks.
+    installs: VecDeque<(u64, RangeInclusive<u128>)>,
     authors: Mutex<authors::Cache>,
     scratch: Vec<u8>,
     /// Whether anything has been committed since opening.
@@ -167,6 +178,11 @@ impl Index {
 
     pub fn number(&self, section: Section, number: u64) -> Result<Option<u64>> {
         self.table(TableId::Meta).get(&section.key(number), last_number)
+    }
+
+    /// Whether damage has been met and not yet heeded.
+    fn is_alarmed(&self) -> bool {
+        self.alarm.load(Ordering::Acquire)
     }
 
     pub fn forget_recent(&mut self) {
@@ -269,7 +285,7 @@ impl Index {
         // An empty type's cannot be lost. Counting it again would find nothing to mend, and so never end the alarm.
         let mut candidates = stored.into_iter().chain([SetHash::default()]);
         candidates.find(|hash| hash.digest() == state.digest()).map(Ok).unwrap_or_else(|| {
-            self.alarm.store(true, std::sync::atomic::Ordering::Release);
+            self.alarm.store(true, Ordering::Release);
             if self.folder.is_node() { Err(Error::Damaged("a type's hash is lost")) } else { Ok(SetHash::default()) }
         })
     }
@@ -364,7 +380,7 @@ impl Index {
             return Err(Error::Full);
         }
         if self.has_writes() {
-            self.folder.reach(Upgrade::Marked)?;
+            self.folder.reach(Upgrade::Begun)?;
         }
         self.write_content()?;
         let flush = self.has_writes() && self.is_flush_due(self.uncommitted.must_flush);

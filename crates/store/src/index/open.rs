@@ -107,9 +107,10 @@ impl Index {
         let mut index = Self {
             folder, edition, tables, commits, catalog, draft, uncommitted, unsettled, unsettled_stubs: 0, jobs, alarm,
             recent, era: 0, authors, scratch, written: false, first_of_changes, doubts_places: false, crowded,
-            at_hand: None, revision: 0,
+            at_hand: None, revision: 0, installs: Default::default(),
         };
-        let lost = index.replay(flushed, last_settled)?;
+        let lost = index.replay(generation + 1, flushed, last_settled)?;
+        index.tables.iter().for_each(|table| table.end_replay(generation + 1));
         if !index.folder.is_node() {
             index.restore_content(flushed)?;
         }
@@ -117,7 +118,7 @@ impl Index {
         Ok((index, lost))
     }
 
-    fn replay(&mut self, from: Offset, last_settled: Option<Offset>) -> Result<bool> {
+    fn replay(&mut self, generation: u64, from: Offset, last_settled: Option<Offset>) -> Result<bool> {
         let commits = self.commits.snapshot();
         let (mut records, mut lost, mut counting) = (commits.view().records(from), false, false);
         while let Some(record) = records.next()? {
@@ -138,6 +139,9 @@ impl Index {
                     }
                     Operation::Amend(key, _) => (TableId::Stubs, key, None),
                     Operation::Content(..) => return Ok(()),
+                    Operation::Slab(slab) => {
+                        return self.tables[TableId::Stubs as usize].replay_slab(generation, slab);
+                    }
                 };
                 if counting && table == TableId::Stubs {
                     let number = number_of(key);

@@ -12,6 +12,7 @@ use crate::{
 pub const SETTLED: u8 = 1;
 const CONTENT: u8 = 6;
 const AMEND: u8 = 7;
+const SLAB: u8 = 10;
 /// By table, the code that sets a key. One more removes it.
 const SET: [u8; 4] = [0, 2, 4, 8];
 
@@ -22,6 +23,8 @@ pub enum Operation<'a> {
     Amend(&'a [u8], &'a [u8]),
     /// Bytes of a type's content.
     Content(u64, Offset, &'a [u8]),
+    /// Adds a slab to the growing run of stubs.
+    Slab(&'a [u8]),
 }
 
 /// The operations of the commit being made.
@@ -55,6 +58,10 @@ impl Draft {
                 put_varint(out, number);
                 put_varint(out, offset);
                 Some(bytes)
+            }
+            Operation::Slab(slab) => {
+                out.push(SLAB);
+                Some(slab)
             }
         };
         bytes.inspect(|bytes| put_counted(out, bytes));
@@ -91,6 +98,10 @@ pub fn for_each(body: &[u8], mut each: impl FnMut(Operation<'_>) -> crate::Resul
         let code = input.byte()?;
         if code == CONTENT {
             each(Operation::Content(input.varint()?, plausible(input.varint()?)?, counted(input)?))?;
+            continue;
+        }
+        if code == SLAB {
+            each(Operation::Slab(counted(input)?))?;
             continue;
         }
         key.truncate(input.varint()? as usize);

@@ -1,6 +1,9 @@
 //! A block: sorted keys and values under one checksum. Runs keep both their entries and their indexes in blocks.
 
-use std::{cmp::Ordering, ops::Range};
+use std::{
+    cmp::Ordering,
+    ops::{Deref, Range},
+};
 
 use instep_model::codec::{Reader, put_varint};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -86,8 +89,8 @@ impl BlockBuilder {
 }
 
 #[derive(Debug, Clone, Default)]
-pub struct Block {
-    bytes: Vec<u8>,
+pub struct Block<B = Vec<u8>> {
+    bytes: B,
     /// Where the shared start of the keys, the extra bytes, the entries' ends and the entries begin.
     shared: usize,
     extra: usize,
@@ -97,9 +100,9 @@ pub struct Block {
     wide: bool,
 }
 
-impl Block {
+impl<B: Deref<Target = [u8]>> Block<B> {
     /// `None` if the bytes are damaged.
-    pub fn parse(bytes: Vec<u8>, seed: u64) -> Option<Self> {
+    pub fn parse(bytes: B, seed: u64) -> Option<Self> {
         let body = unseal(&bytes, seed)?;
         let mut input = Reader::new(body);
         let mut number = || input.varint().ok().filter(|&n| n <= body.len() as u64).map(|n| n as usize);
@@ -123,8 +126,13 @@ impl Block {
     }
 
     /// The buffer, for the next block.
-    pub fn into_bytes(self) -> Vec<u8> {
+    pub fn into_bytes(self) -> B {
         self.bytes
+    }
+
+    /// All of it, as it is stored.
+    pub fn stored(&self) -> &[u8] {
+        &self.bytes
     }
 
     /// The start that all the keys share.
@@ -175,14 +183,16 @@ impl Block {
         (self.at(key), value.map(|value| self.at(value)))
     }
 
-    /// The first index from `index` on whose key may not be less than `key`. Quicker than a search over a few entries.
+    /// The rank of each key, without putting the key together.
     #[inline]
-    pub fn pass(&self, index: usize, key: &[u8]) -> usize {
-        let Some(rest) = key.strip_prefix(self.shared()) else {
-            return if key < self.shared() { index } else { self.len };
-        };
-        let least = rank(rest);
-        (index..self.len).find(|index| rank(self.entry(*index).0) >= least).unwrap_or(self.len)
+    pub fn ranks(&self) -> impl Iterator<Item = u128> {
+        let (shared, shared_bits) = (rank(self.shared()), 8 * self.shared().len().min(16) as u32);
+        (0..self.len).map(move |index| {
+            let key = self.locate(index).0;
+            // Reading on past a short key, and clearing those bits, spares a copy.
+            let beyond = u128::MAX.unbounded_shr(8 * key.len().min(16) as u32);
+            shared | (rank(&self.bytes[key.start..]) & !beyond).unbounded_shr(shared_bits)
+        })
     }
 
     /// The index of the first key that is not less than `key`, or with `beyond`, greater than it.

@@ -10,7 +10,7 @@ use instep_model::codec::Reader;
 use instep_disk::File;
 
 use super::{
-    Cursor, Shape, Table,
+    Cursor, GrowingFile, Shape, Table,
     run::{Run, RunFile},
     shards::Shards,
     writer::RunWriter,
@@ -38,6 +38,8 @@ pub struct Remains {
 pub struct Rewrite {
     shape: Arc<Shape>,
     overlay: Option<Arc<Shards>>,
+    /// The file that a flush has to seal first, and the run that it holds if it has any slab.
+    growing: Option<(Arc<GrowingFile>, Option<Arc<RunFile>>)>,
     /// Newest first.
     runs: Vec<((u64, u64), Arc<RunFile>)>,
     generations: (u64, u64),
@@ -50,6 +52,7 @@ impl Rewrite {
     /// Writes the run under its final name. The folder is not synced.
     pub fn run(&self) -> Result<Run> {
         let (disk, path) = (&self.shape.disk, self.shape.path(self.generations));
+        self.growing.iter().try_for_each(|(file, run)| file.seal(run.as_deref()))?;
         let draft = format!("{path}.new");
         let written = self.write(&draft).and_then(|()| Ok(disk.rename(&draft, &path)?));
         if written.is_err() {
@@ -102,13 +105,16 @@ impl Rewrite {
 }
 
 impl Table {
-    /// Sets the overlay aside, to become the run of `generation`. Nothing may be uncommitted or set aside already.
-    pub fn freeze(&mut self, generation: u64, live: LiveTypes) -> Rewrite {
+    /// Sets the overlay aside, to become the run of these generations, of which a growing run has the first.
+    /// Nothing may be uncommitted or set aside already.
+    pub fn freeze(&mut self, (first, last): (u64, u64), live: LiveTypes) -> Rewrite {
         self.frozen = Some(Arc::new(self.overlay.take()));
-
+        let grown = self.growing_run().map(|run| run.file.clone());
+        let generations = (first + u64::from(grown.is_some()), last);
+        let growing = self.growing.as_ref().map(|growing| (growing.file.clone(), grown));
         self.runs.iter_mut().filter_map(Arc::get_mut).for_each(Run::evict);
         let (shape, overlay) = (self.shape.clone(), self.frozen.clone());
-        Rewrite { shape, overlay, runs: Vec::new(), generations: (generation, generation), live, known_holes: 0 }
+        Rewrite { shape, overlay, growing, runs: Vec::new(), generations, live, known_holes: 0 }
     }
 
     /// A writer of a run for [`Table::adopt`].
@@ -135,25 +141,27 @@ impl Table {
             self.shape.alarm.store(true, Ordering::Release);
         }
         let frozen = self.frozen.take_if(|_| replaced.is_empty());
+        self.growing.take_if(|_| frozen.is_some());
         self.runs.insert(self.runs.partition_point(|other| other.generations.0 > last), Arc::new(run));
         Remains { _runs: replaced, _overlay: frozen }
     }
 
     /// The merge that is due, if any. `live_entries` is how many keys have values, where that is known.
     pub fn plan_merge(&self, live_entries: Option<u64>, live: LiveTypes) -> Option<Rewrite> {
-        let total = |of: fn(&RunFile) -> u64| self.runs.iter().map(|run| of(&run.file)).sum::<u64>();
-        let known_holes = self.holes();
+        // No checkpoint counts the growing run, so none would count a run that was made from it.
+        let runs = &self.runs[usize::from(self.growing_run().is_some())..];
+        let total = |of: fn(&RunFile) -> u64| runs.iter().map(|run| of(&run.file)).sum::<u64>();
+        let known_holes = runs.iter().map(|run| run.file.holes()).sum();
         let wasteful = match live_entries {
             Some(live) => 2 * total(|run| run.entries) > ENTRIES_PER_TWO_LIVE * live,
             None => {
-                let outgrown = 2 * total(|run| run.bytes) > ENTRIES_PER_TWO_LIVE * self.runs.last()?.file.bytes;
-                (outgrown && self.runs.len() >= FEWEST_MERGED)
-                    || 4 * total(|run| run.removals) > total(|run| run.entries)
+                let outgrown = 2 * total(|run| run.bytes) > ENTRIES_PER_TWO_LIVE * runs.last()?.file.bytes;
+                (outgrown && runs.len() >= FEWEST_MERGED) || 4 * total(|run| run.removals) > total(|run| run.entries)
             }
         };
-        let count = if known_holes > 0 || (wasteful && self.runs.len() > 1) {
-            self.runs.len()
-        } else if self.runs.len() > self.shape.most_runs {
+        let count = if known_holes > 0 || (wasteful && runs.len() > 1) {
+            runs.len()
+        } else if runs.len() > self.shape.most_runs {
             // The newest runs, up to one that is much larger than they are.
             let mut bytes = 0;
             let joins = |(index, run): &(usize, &Arc<Run>)| {
@@ -161,12 +169,12 @@ impl Table {
                 bytes += run.file.bytes;
                 joins
             };
-            self.runs.iter().enumerate().take_while(joins).count()
+            runs.iter().enumerate().take_while(joins).count()
         } else {
             return None;
         };
-        let runs: Vec<_> = self.runs[..count].iter().map(|run| (run.generations, run.file.clone())).collect();
+        let runs: Vec<_> = runs[..count].iter().map(|run| (run.generations, run.file.clone())).collect();
         let generations = (runs.last()?.0.0, runs.first()?.0.1);
-        Some(Rewrite { shape: self.shape.clone(), overlay: None, runs, generations, live, known_holes })
+        Some(Rewrite { shape: self.shape.clone(), overlay: None, growing: None, runs, generations, live, known_holes })
     }
 }

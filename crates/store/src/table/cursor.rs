@@ -1,6 +1,6 @@
 //! One ordered view of overlays and runs, in which the newest entry for a key wins.
 
-use std::{io, ops::RangeInclusive, sync::Arc};
+use std::{io, sync::Arc};
 
 use super::{
     key::{Key, rank},
@@ -19,8 +19,6 @@ enum Layer<'a> {
 struct Source<'a> {
     layer: Layer<'a>,
     key: Vec<u8>,
-    /// The ranks that are still to be visited, unless all are.
-    wanted: Option<&'a [RangeInclusive<u128>]>,
 }
 
 impl Source<'_> {
@@ -35,9 +33,6 @@ impl Source<'_> {
                 Ok(true)
             }
             Layer::Run(run) => loop {
-                if let Some([next, ..]) = self.wanted {
-                    run.pass(&next.start().to_be_bytes());
-                }
                 match run.step(&mut self.key, within)? {
                     Step::Entry => return Ok(true),
                     Step::Hole(hole) => note(*hole),
@@ -90,22 +85,12 @@ impl<'a> Cursor<'a> {
 
     /// Adds an overlay that is older than all added so far.
     pub fn add_overlay(&mut self, overlay: &'a Overlay, from: &[u8]) {
-        self.sources.push(Source {
-            layer: Layer::Overlay(overlay, overlay.seek(from), None),
-            key: Vec::new(),
-            wanted: None,
-        });
+        self.sources.push(Source { layer: Layer::Overlay(overlay, overlay.seek(from), None), key: Vec::new() });
     }
 
     /// Adds a run that is older than all added so far.
     pub fn add_run(&mut self, run: &'a Run, from: &[u8]) {
-        self.sources.push(Source { layer: Layer::Run(RunCursor::new(run, from)), key: Vec::new(), wanted: None });
-    }
-
-    /// Visits only keys of these ranks, which ascend. Each layer passes over its others, so they are never merged.
-    pub fn only(mut self, ranks: &'a [RangeInclusive<u128>]) -> Self {
-        self.sources.iter_mut().for_each(|source| source.wanted = Some(ranks));
-        self
+        self.sources.push(Source { layer: Layer::Run(RunCursor::new(run, from)), key: Vec::new() });
     }
 
     #[inline]
@@ -126,19 +111,10 @@ impl<'a> Cursor<'a> {
     #[inline]
     fn step(&mut self, index: usize) -> io::Result<()> {
         let source = &mut self.sources[index];
-        let own = loop {
-            if !source.step(&self.within, |hole| self.holes.push((index, hole)))? {
-                return Ok(());
-            }
-            let own = rank(&source.key);
-            let Some(wanted) = &mut source.wanted else { break own };
-            *wanted = &wanted[wanted.iter().take_while(|ranks| *ranks.end() < own).count()..];
-            match wanted.first() {
-                Some(ranks) if *ranks.start() <= own => break own,
-                Some(_) => {}
-                None => return Ok(()),
-            }
-        };
+        if !source.step(&self.within, |hole| self.holes.push((index, hole)))? {
+            return Ok(());
+        }
+        let own = rank(&source.key);
         if self.inner_ranks.contains(&own) || source.key.starts_with(&self.within) {
             let key = &self.sources[index].key;
             let earlier = |&(rank, other): &(u128, usize)| {

@@ -6,6 +6,8 @@ mod block;
 mod compaction;
 mod cursor;
 mod filter;
+mod gather;
+mod growing;
 mod key;
 mod overlay;
 mod run;
@@ -23,6 +25,9 @@ use std::{
 pub use block::{seal, unseal};
 pub use compaction::{LiveTypes, Remains, Rewrite};
 pub use cursor::Cursor;
+pub use gather::Gathered;
+use growing::Growing;
+pub use growing::{GrowingFile, Slab, overlap};
 use instep_disk::Disk;
 use key::Key;
 pub use key::shared_len;
@@ -83,6 +88,7 @@ pub struct Table {
     frozen: Option<Arc<Shards>>,
     /// Newest first.
     runs: Vec<Arc<Run>>,
+    growing: Option<Growing>,
 }
 
 impl Table {
@@ -95,6 +101,8 @@ impl Table {
                 Some((Ok(first), Ok(last))) if first <= last && last <= generation => {
                     stored.push((first, Reverse(last)))
                 }
+                // The commits tell whether it is a growing run.
+                Some((Ok(first), Ok(last))) if first == last && last == generation + 1 => {}
                 _ => stale.push(format!("{}/{name}", shape.dir)),
             }
         }
@@ -123,7 +131,7 @@ impl Table {
             disk.sync_dir(&shape.dir)?;
             stale.iter().try_for_each(|path| disk.remove(path))?;
         }
-        Ok(Self { overlay: Shards::new(shape.is_split), shape: Arc::new(shape), frozen: None, runs })
+        Ok(Self { overlay: Shards::new(shape.is_split), shape: Arc::new(shape), frozen: None, runs, growing: None })
     }
 
     /// The memory that the overlay takes, without one that is set aside.
@@ -221,9 +229,11 @@ impl Table {
     /// Keeps the writes so far, whatever is rolled back later.
     pub fn commit(&mut self) {
         self.overlay.iter_mut().for_each(Overlay::commit);
+        self.commit_slabs();
     }
 
     pub fn rollback(&mut self) {
         self.overlay.iter_mut().for_each(Overlay::rollback);
+        self.roll_back_slabs();
     }
 }

@@ -4,7 +4,7 @@
 use std::{
     collections::BTreeSet,
     io::{self, ErrorKind},
-    ops::{DerefMut, Range},
+    ops::{Deref, DerefMut, Range},
     sync::{
         Arc, Mutex, OnceLock,
         atomic::{AtomicBool, Ordering},
@@ -91,6 +91,24 @@ impl RunFile {
         Ok(lost)
     }
 
+    /// A run whose top index is not in its file yet. It has the damaged blocks of the shorter one `before` it.
+    pub fn growing(
+        shape: &Shape,
+        file: Option<Arc<dyn File>>,
+        top: Block,
+        (entries, bytes): (u64, u64),
+        before: Option<&Self>,
+    ) -> Self {
+        let holes = before.map(|before| locked(&before.holes).clone()).unwrap_or_default();
+        let (holed, holes) = ((!holes.is_empty()).into(), holes.into());
+        Self { file, salt: shape.salt, top, bytes, entries, removals: 0, holes, holed, alarm: shape.alarm.clone() }
+    }
+
+    /// The first key beyond a group. The last group ends just after the last key.
+    pub fn group_end(&self, at: usize) -> Key {
+        fence(&self.top, at + 1).unwrap_or_else(|| [self.top.extra(), &[0]].concat().into())
+    }
+
     pub fn is_lost(&self) -> bool {
         self.file.is_none()
     }
@@ -130,7 +148,7 @@ impl RunFile {
     }
 
     /// The block that was read from `offset`, or `None` if it is damaged.
-    pub fn parse(&self, offset: u64, bytes: Vec<u8>) -> Option<Block> {
+    pub fn parse<B: Deref<Target = [u8]>>(&self, offset: u64, bytes: B) -> Option<Block<B>> {
         let block = Block::parse(bytes, self.salt ^ offset).filter(|_| !self.is_hole(offset));
         if block.is_none() {
             self.note_hole(offset);

@@ -75,12 +75,6 @@ impl<'a> RunCursor<'a> {
         Ok(Step::Entry)
     }
 
-    /// Leaves out entries of the present block that are less than `key`.
-    #[inline]
-    pub fn pass(&mut self, key: &[u8]) {
-        self.next_entry = self.block.pass(self.next_entry, key);
-    }
-
     /// Moves to the next block or group, or says why it did not.
     fn load_block(&mut self, within: &[u8]) -> io::Result<Option<Step>> {
         let (file, top) = (&self.run.file, &self.run.file.top);
@@ -90,8 +84,6 @@ impl<'a> RunCursor<'a> {
         if file.is_lost() {
             return Ok(Some(self.seeking.take().map_or(Step::End, |_| hole(Key::new(), None))));
         }
-        // A hole in the last block ends after the last key.
-        let group_end = |at| fence(top, at).unwrap_or_else(|| [top.extra(), &[0]].concat().into());
         if let Some(group) = &self.group
             && let Some(from) = fence(group, self.next_block)
         {
@@ -99,7 +91,8 @@ impl<'a> RunCursor<'a> {
                 return Ok(Some(Step::End));
             }
             let range = place(group, self.next_block);
-            if range.end > self.ahead_start + self.ahead.len() as u64 {
+            // The groups of a growing run lie in the file in any order.
+            if range.start < self.ahead_start || range.end > self.ahead_start + self.ahead.len() as u64 {
                 let last = group.len().min(self.next_block + self.blocks_ahead) - 1;
                 file.read(range.start..place(group, last).end, &mut self.ahead)?;
                 (self.ahead_start, self.blocks_ahead) = (range.start, MOST_BLOCKS_AHEAD.min(2 * self.blocks_ahead));
@@ -109,7 +102,7 @@ impl<'a> RunCursor<'a> {
             self.next_block += 1;
             let seeking = self.seeking.take();
             let Some(block) = file.parse(range.start, buffer) else {
-                let to = fence(group, self.next_block).unwrap_or_else(|| group_end(self.next_group));
+                let to = fence(group, self.next_block).unwrap_or_else(|| file.group_end(self.next_group - 1));
                 return Ok(Some(hole(from, Some(to))));
             };
             (self.next_entry, self.block) = (seeking.map_or(0, |key| block.seek(&key, false)), block);
@@ -124,6 +117,6 @@ impl<'a> RunCursor<'a> {
         self.next_group += 1;
         let seeking = self.group.as_ref().zip(self.seeking.as_ref());
         self.next_block = seeking.map_or(0, |(group, key)| group.seek(key, true).saturating_sub(1));
-        Ok(self.group.is_none().then(|| hole(from, Some(group_end(self.next_group)))))
+        Ok(self.group.is_none().then(|| hole(from, Some(file.group_end(self.next_group - 1)))))
     }
 }

@@ -5,16 +5,18 @@
 
 use std::{
     io,
+    ops::RangeInclusive,
     sync::{Arc, atomic::Ordering},
 };
 
 use super::{
-    Cursor, Shape, Table,
+    Cursor, Gathered, Shape, Table,
     key::Key,
     overlay::Overlay,
     run::{Probe, Run},
     shards::Shards,
 };
+use crate::Result;
 
 #[derive(Debug)]
 pub struct Snapshot {
@@ -34,9 +36,17 @@ pub struct Excerpt {
 impl Excerpt {
     /// [`Table::scan`]. Entries beyond the range may be out of date.
     pub fn scan<'a>(&'a self, within: &[u8], from: &[u8]) -> Cursor<'a> {
-        let overlays =
-            std::iter::once(&self.overlay).chain(self.frozen.iter().flat_map(|shards| shards.within(within)));
-        Cursor::over(overlays, &self.snapshot.runs, (within, from), self.snapshot.shape.strict)
+        Cursor::over(self.overlays(within), &self.snapshot.runs, (within, from), self.snapshot.shape.strict)
+    }
+
+    /// The entries whose ranks are `wanted`, which are in the range and in order of their starts.
+    pub fn gather(&self, within: &[u8], wanted: &[RangeInclusive<u128>]) -> Result<Gathered> {
+        let Snapshot { shape, runs } = &self.snapshot;
+        Gathered::from(self.overlays(within), runs.iter().map(|run| &*run.file), wanted, shape.strict)
+    }
+
+    fn overlays(&self, within: &[u8]) -> impl Iterator<Item = &Overlay> + use<'_> {
+        std::iter::once(&self.overlay).chain(self.frozen.as_ref().map_or(&[][..], |shards| shards.within(within)))
     }
 
     /// Reports damage that only the reader can see.

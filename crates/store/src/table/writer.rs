@@ -26,6 +26,8 @@ struct Output {
     file: Arc<dyn File>,
     salt: u64,
     buffer: Vec<u8>,
+    /// Room for what an index says of a block.
+    place: Vec<u8>,
     written: u64,
     synced: u64,
     sync_bytes: u64,
@@ -46,10 +48,10 @@ impl Output {
     ) -> io::Result<()> {
         let offset = self.end();
         block.finish(extra, &mut self.buffer, self.salt ^ offset);
-        let mut place = Vec::new();
-        put_varint(&mut place, offset);
-        put_varint(&mut place, self.end() - offset);
-        index.push(fence, Some(&place));
+        let len = self.end() - offset;
+        self.place.clear();
+        [offset, len].into_iter().for_each(|number| put_varint(&mut self.place, number));
+        index.push(fence, Some(&self.place));
         if self.buffer.len() >= BUFFER_BYTES {
             self.write(self.written - self.synced >= self.sync_bytes)
         } else {
@@ -86,7 +88,15 @@ impl RunWriter {
     pub fn new(file: Arc<dyn File>, shape: Arc<Shape>, filtered: bool) -> Self {
         let sync_bytes = if shape.strict { SYNC_BYTES } else { DEVICE_SYNC_BYTES };
         Self {
-            out: Output { file, salt: shape.salt, buffer: Vec::new(), written: 0, synced: 0, sync_bytes },
+            out: Output {
+                file,
+                salt: shape.salt,
+                buffer: Vec::new(),
+                place: Vec::new(),
+                written: 0,
+                synced: 0,
+                sync_bytes,
+            },
             shape,
             block: BlockBuilder::default(),
             group: BlockBuilder::default(),
@@ -96,6 +106,12 @@ impl RunWriter {
             entries: 0,
             removals: 0,
         }
+    }
+
+    /// Leaves the file's first bytes as they are.
+    pub(super) fn at(mut self, start: u64) -> Self {
+        (self.out.written, self.out.synced) = (start, start);
+        self
     }
 
     pub fn push(&mut self, key: &[u8], value: Option<&[u8]>) -> io::Result<()> {
@@ -115,9 +131,11 @@ impl RunWriter {
     }
 
     /// A block's fence is the shortest start of its first key that is greater than every earlier key.
+    /// The first is no longer than what a lookup asks for, which would otherwise go to the slab before.
     fn end_block(&mut self) -> io::Result<()> {
         let first = self.block.first_key();
-        let len = if self.last_key.is_empty() { first.len() } else { shared_len(&self.last_key, first) + 1 };
+        let len =
+            if self.last_key.is_empty() { self.shape.filtered_bytes } else { shared_len(&self.last_key, first) + 1 };
         let fence = Key::from_slice(&first[..len.min(first.len())]);
         self.last_key = Key::from_slice(self.block.last_key());
         self.out.put(&mut self.block, &[], &fence, &mut self.group)
@@ -129,21 +147,36 @@ impl RunWriter {
         self.out.put(&mut self.group, &filter, &fence, &mut self.top)
     }
 
-    /// Ends the file and makes its bytes durable. The top index and the trailer go in twice, as all depends on them.
-    pub fn finish(mut self) -> io::Result<()> {
+    /// Ends the last group, and gives the top index.
+    fn end_groups(&mut self) -> io::Result<Vec<u8>> {
         if self.block.len() > 0 {
             self.end_block()?;
         }
         if self.group.len() > 0 {
             self.end_group()?;
         }
-        let (mut top, mut trailer) = (Vec::new(), Vec::new());
+        let mut top = Vec::new();
         self.top.finish(&self.last_key, &mut top, self.shape.salt);
-        for number in [top.len() as u64, self.entries, self.removals] {
-            trailer.extend_from_slice(&number.to_le_bytes());
-        }
-        seal(&mut trailer, 0, self.shape.salt);
-        self.out.buffer.extend([&top, &top, &trailer, &trailer].into_iter().flatten());
+        Ok(top)
+    }
+
+    /// Ends the file and makes its bytes durable.
+    pub fn finish(mut self) -> io::Result<()> {
+        let top = self.end_groups()?;
+        put_ending(&mut self.out.buffer, &top, [self.entries, self.removals], self.shape.salt);
         self.out.write(true)
     }
+
+    /// Makes the groups durable, and leaves the file unfinished. Gives their top index, their entries and their end.
+    pub(super) fn finish_slab(mut self) -> io::Result<(Vec<u8>, (u64, u64))> {
+        let top = self.end_groups()?;
+        self.out.write(true).map(|()| (top, (self.entries, self.out.end())))
+    }
+}
+
+/// Appends the top index and the trailer, twice each, as all depends on them.
+pub fn put_ending(out: &mut Vec<u8>, top: &[u8], [entries, removals]: [u64; 2], salt: u64) {
+    let mut trailer = [top.len() as u64, entries, removals].map(u64::to_le_bytes).concat();
+    seal(&mut trailer, 0, salt);
+    out.extend([top, top, &trailer, &trailer].into_iter().flatten());
 }

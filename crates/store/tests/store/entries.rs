@@ -273,9 +273,10 @@ fn a_range_of_stubs_stays_as_it_was_taken() {
         // Around every third tree, and once more for the first.
         let around = |stub: &Stub| Prefix(stub.id.prefix().0 - 1)..=Prefix(stub.id.prefix().0 + 1);
         let wanted: Vec<_> = expected.iter().step_by(3).collect();
-        let (prefixes, found) = range.find(wanted.first().into_iter().chain(&wanted).map(|stub| around(stub)));
-        assert!(found.iter().map(|found| found.as_ref().unwrap().stub().unwrap()).eq(wanted.iter().copied()));
-        assert!(prefixes.into_iter().eq(wanted.iter().map(|stub| stub.id.prefix())));
+        let found = range.find(wanted.first().into_iter().chain(&wanted).map(|stub| around(stub))).unwrap();
+        let stub = |(place, prefix)| found.foresee(prefix, Some(place)).unwrap().stub().unwrap().clone();
+        assert!(found.prefixes().enumerate().map(stub).eq(wanted.iter().copied().cloned()));
+        assert!(found.prefixes().eq(wanted.iter().map(|stub| stub.id.prefix())));
         seen += expected.len();
     }
     assert!(seen > 1000, "{seen}");

@@ -101,7 +101,7 @@ fn tombstones_of_an_earlier_format_are_known_before_and_after_the_upgrade() {
             store.is_deleted(SPACE, &root.ty, root.id(), &age::stub(&store, &root).held).unwrap()
         });
         assert_eq!(deleted, [false, true, true]);
-        assert_eq!(stored_format(&disk), if capacity.is_some() { 2 } else { 3 });
+        assert_eq!(stored_format(&disk), if capacity.is_some() { 2 } else { 4 });
     }
 }
 
@@ -114,7 +114,7 @@ fn a_device_of_format_1_is_marked_with_this_format_before_its_first_commit_and_m
     let (disk, photo) = (SimDisk::new(0), ty("photo"));
     load(&fixture_dir(1, "device"), "store", &disk);
     disk.set_capacity(Some(disk.used_bytes()));
-    for (format, numbers) in [(1, 10..40), (3, 30..300)] {
+    for (format, numbers) in [(1, 10..40), (4, 30..300)] {
         let mut store = device(&disk, 4 << 10);
         assert_eq!(stored_format(&disk), format);
         disk.set_capacity(None);
@@ -126,7 +126,7 @@ fn a_device_of_format_1_is_marked_with_this_format_before_its_first_commit_and_m
         }
         let model = Model::read(&store);
         disk.power_loss();
-        assert_eq!(stored_format(&disk), 3);
+        assert_eq!(stored_format(&disk), 4);
         assert_eq!(Model::read(&device(&disk.snapshot(), 4 << 10)), model);
     }
     disk.set_capacity(None);
@@ -160,10 +160,10 @@ fn a_folder_of_another_kind_is_refused_and_left_alone() {
     assert!(refusal::<NodeLog>(&disk).ends_with("it holds the store of a device"));
 
     let mut format = disk.shared().read("store/format").unwrap().unwrap()[..32].to_vec();
-    format[8] = 4;
+    format[8] = 5;
     format.extend(xxhash_rust::xxh3::xxh3_64(&format).to_le_bytes());
     disk.shared().replace("store/format", &format.repeat(8)).unwrap();
-    assert!(refusal::<ContentFiles>(&disk).ends_with("it has format 4, and this program reads formats 1 to 3"));
+    assert!(refusal::<ContentFiles>(&disk).ends_with("it has format 5, and this program reads formats 1 to 4"));
 
     disk.shared().remove("store/format").unwrap();
     assert!(refusal::<ContentFiles>(&disk).ends_with("store/format is missing"));

@@ -7,6 +7,7 @@ mod crash;
 mod damage;
 mod entries;
 mod format;
+mod heads_runs;
 mod history;
 mod node;
 mod parity;

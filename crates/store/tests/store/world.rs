@@ -7,7 +7,7 @@ use instep_model::{
     Change, ChangeId, Heads, Kind, Payload, Prefix, Root, SecretKey, SetHash, SpaceId, TreeId, TypeName,
 };
 use instep_store::{
-    Config, Fit, Found, Logged, NodeLog, Result, Side, Store, StoreOf, Stub, Tip,
+    Config, Fit, Found, HeadsRun, Logged, NodeLog, Result, Side, Store, StoreOf, Stub, Tip,
     device::{ContentFiles, Store as DeviceStore},
 };
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -181,20 +181,56 @@ impl Model {
     }
 }
 
+/// Writes a run that gives the trees from `first` to `last` this head.
+pub fn write_heads(
+    store: &mut DeviceStore,
+    ty: &TypeName,
+    (first, last): (Prefix, Prefix),
+    number: u64,
+) -> Option<HeadsRun> {
+    let (writer, range) = (store.heads_writer()?, store.stub_range(SPACE, ty, (first, last)));
+    let found = range.find([first..=last].into_iter()).ok()?;
+    writer.write(&found, &mut (0..found.prefixes().len()).map(|place| (place, head(number)[0])).collect())
+}
+
 /// Random writes to a device.
 pub struct Workload {
     pub random: SmallRng,
     trees_per_type: u64,
+    /// Heads that were written some commits ago, and their type.
+    run: Option<(TypeName, HeadsRun)>,
+    /// How many runs of heads have been installed.
+    pub installed: usize,
 }
 
 impl Workload {
     pub fn new(seed: u64, trees_per_type: u64) -> Self {
-        Self { random: SmallRng::seed_from_u64(seed), trees_per_type }
+        Self { random: SmallRng::seed_from_u64(seed), trees_per_type, run: None, installed: 0 }
     }
 
     /// Makes a few writes to both, and commits nothing.
     pub fn write(&mut self, store: &mut DeviceStore, model: &mut Model) -> Result<()> {
-        (0..self.random.random_range(1..12)).try_for_each(|_| self.write_one(store, model))
+        (0..self.random.random_range(1..12)).try_for_each(|_| self.write_one(store, model))?;
+        if self.run.is_none() {
+            self.run = self.write_heads(store);
+        }
+        if let Some((ty, run)) = self.run.take_if(|_| self.random.random())
+            && store.install_heads(&run)?
+        {
+            self.installed += 1;
+            for &(tree, head) in run.trees() {
+                model.trees.get_mut(&(ty.clone(), tree)).unwrap().known = Heads::one(head);
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes new heads for what it can of a range of trees.
+    fn write_heads(&mut self, store: &mut DeviceStore) -> Option<(TypeName, HeadsRun)> {
+        let ty = ty(["order", "photo", "plan"][self.random.random_range(0..3)]);
+        let first = self.random.random::<u64>();
+        let ends = (Prefix(first.saturating_sub(1 << 62)), Prefix(first.saturating_add(1 << 62)));
+        write_heads(store, &ty, ends, self.random.random()).map(|run| (ty, run))
     }
 
     fn write_one(&mut self, store: &mut DeviceStore, model: &mut Model) -> Result<()> {

@@ -1,0 +1,113 @@
+//! A catch-up's heads go straight into a run. That run, its digest and its cursor must still appear as one.
+
+use instep_model::TreeId;
+use instep_node::FeedConfig;
+use instep_replica::{HEADS_JOB, State};
+use instep_sim::{Crash, Options, Tablet, World, ms, secs};
+
+use crate::{cluster, fill, link};
+
+const PHOTOS: usize = 1000;
+
+/// A reader who skips photos, and has most of them in runs and the rest in its overlay.
+struct Story {
+    world: World,
+    writer: Tablet,
+    reader: Tablet,
+    photos: Vec<TreeId>,
+}
+
+impl Story {
+    fn new(seed: u64) -> Self {
+        let feed = FeedConfig { frame_bytes: 8192, link_bytes: 8192, ..FeedConfig::default() };
+        let (mut world, space, _) = cluster(Options { feed, overlay_bytes: Some(64 << 10), ..Options::large(seed) });
+        let (writer, reader) = (world.join(space, &["photo"]), world.join(space, &[]));
+        let photos = fill(&mut world, writer, "photo", PHOTOS, None);
+        world.sync(reader);
+        world.set_link(reader, link(5.0, 20));
+        Self { world, writer, reader, photos }
+    }
+
+    /// The reader is stopped while every photo is edited, and started again.
+    fn miss_edits(&mut self) {
+        let Self { world, writer, reader, photos } = self;
+        world.crash(*reader, Crash::Kill);
+        photos.iter().for_each(|photo| _ = world.edit(*writer, *photo));
+        world.sync(*writer);
+        world.start(*reader);
+    }
+
+    fn commit_bytes(&mut self) -> u64 {
+        self.world.call(self.reader, |replica, _| replica.store_mut().committed())
+    }
+
+    /// The reader gets every head from the feed, with no comparison or repair to cover for a mistake.
+    fn check_catch_up(&mut self, comparisons_before: u64) {
+        let Self { world, writer, reader, photos } = self;
+        world.sync(*reader);
+        assert!(photos.iter().all(|photo| world.heads(*reader, *photo) == world.heads(*writer, *photo)));
+        assert_eq!(world.traffic(*reader).comparisons as u64, comparisons_before);
+        world.crash(*reader, Crash::WorstPowerLoss);
+        assert_eq!(world.verify_disk(*reader), [""; 0]);
+        world.start(*reader);
+        assert_eq!(world.status(*reader).digest, world.status(*writer).digest);
+    }
+
+    fn comparisons(&self) -> u64 {
+        self.world.traffic(self.reader).comparisons as u64
+    }
+}
+
+#[test]
+fn heads_pass_by_the_commit_log_unless_the_overlay_has_an_older_entry() {
+    let mut story = Story::new(1);
+    story.miss_edits();
+    let (comparisons, before) = (story.comparisons(), story.commit_bytes());
+    story.world.sync(story.reader);
+    // In a commit a head takes 68 bytes.
+    let logged = story.commit_bytes() - before;
+    assert!(logged < 40 * PHOTOS as u64, "{logged} bytes");
+    story.check_catch_up(comparisons);
+    story.world.settle();
+}
+
+#[test]
+fn a_crash_anywhere_between_a_run_of_heads_and_its_cursor_loses_no_head() {
+    for (first, how) in [Crash::WorstPowerLoss, Crash::PowerLoss, Crash::Kill].into_iter().enumerate() {
+        for writes in (first as u64..30).step_by(3) {
+            let mut story = Story::new(writes);
+            story.miss_edits();
+            let (comparisons, reader) = (story.comparisons(), story.reader);
+            story.world.crash_after_writes(reader, writes, how, ms(50));
+            story.world.run_for(secs(2));
+            story.world.disk(reader).crash_after(1 << 40);
+            story.check_catch_up(comparisons);
+        }
+    }
+}
+
+#[test]
+fn a_run_of_heads_is_not_installed_beneath_a_newer_entry() {
+    let mut story = Story::new(2);
+    // The first frame has the least ids, and the first photos written are the surest to be in runs.
+    let pinned = *story.photos[..PHOTOS / 4].iter().min().unwrap();
+    story.miss_edits();
+    let (comparisons, reader) = (story.comparisons(), story.reader);
+    story.world.hold_jobs(reader.host, Some(HEADS_JOB));
+    story.world.run_for(ms(500));
+    assert_ne!(story.world.heads(reader, pinned), story.world.heads(story.writer, pinned), "no job was held");
+
+    // Written again as it is, the tree's entry moves to the overlay, where it would hide the run's.
+    let heads = story.world.heads(reader, pinned);
+    story.world.call(reader, |replica, now| {
+        let (store, ty) = (replica.store_mut(), "photo".parse().unwrap());
+        let root = store.root(reader.space, &ty, pinned).unwrap().unwrap();
+        store.remove(reader.space, &ty, pinned).and_then(|()| store.insert(&root, heads)).unwrap();
+        replica.pin(reader.space, pinned, true, now).unwrap();
+    });
+    story.world.hold_jobs(reader.host, None);
+    story.check_catch_up(comparisons);
+    let entries = story.world.list(reader).unwrap();
+    assert!(entries.iter().all(|entry| (entry.state == State::Present) == (entry.id == pinned)));
+    story.world.settle();
+}
