@@ -77,6 +77,11 @@ pub struct SpacePlan {
 }
 
 impl SpacePlan {
+    /// Whether loading and reading it take long enough to be worth sharing out.
+    pub fn is_large(&self) -> bool {
+        self.objects.iter().sum::<u64>() > 100_000
+    }
+
     /// Whether every change to this tree is followed to every device.
     pub fn watches(&self, tree: Prefix) -> bool {
         tree.0.is_multiple_of(self.watched_one_in)

@@ -78,14 +78,8 @@ impl Cache {
     pub(super) fn make(&self, stage: &Stage) -> Result<()> {
         remove_folder(&self.folder)?;
         fs::create_dir_all(&self.folder).with_context(|| format!("cannot create {}", self.folder.display()))?;
-        let (plan, map) = (&stage.plan, stage.cluster.map_in_force());
-        patterns(plan).into_par_iter().try_for_each(|(name, device)| {
-            let folder = self.folder.join(name);
-            Device::init_with(&folder, &map, &plan.device_key(device.index))?;
-            let open = Device::open_with(&folder, Options::default())?;
-            open.join(plan.spaces[device.space].id, plan.selection(device.types))?.sync(LOAD_LIMIT)?;
-            open.close()
-        })?;
+        let plan = &stage.plan;
+        patterns(plan).into_par_iter().try_for_each(|(name, device)| join(stage, device, &self.folder.join(name)))?;
         stage.cluster.processes().for_each(|(_, process)| process.stop());
         for (node, process) in stage.cluster.processes().filter(|(node, _)| *node < plan.workload.nodes) {
             clone_folder(process.data(), &self.node(node))?;
@@ -95,23 +89,51 @@ impl Cache {
 
     /// Gives the stopped nodes their disks, and the real devices that start in step their stores.
     pub(super) fn hand_out(&self, stage: &Stage) -> Result<()> {
-        let (plan, map) = (&stage.plan, stage.cluster.map_in_force());
+        let plan = &stage.plan;
         let nodes: Vec<_> = stage.cluster.processes().filter(|(node, _)| *node < plan.workload.nodes).collect();
         nodes.into_par_iter().try_for_each(|(node, process)| {
             process.wipe()?;
             clone_folder(&self.node(node), process.data())
         })?;
-        stored_devices(plan).collect::<Vec<_>>().into_par_iter().try_for_each(|device| {
-            let (pattern, folder) = (self.folder.join(pattern_name(device)), stage.device_folder(device.index));
-            Device::init_with(&folder, &map, &plan.device_key(device.index))?;
-            let mut parts = DEVICE_DATA.iter().filter(|part| pattern.join(part).exists());
-            Ok(parts.try_for_each(|part| clone_folder(&pattern.join(part), &folder.join(part)))?)
-        })
+        let devices: Vec<_> = stored_devices(plan).collect();
+        devices.into_par_iter().try_for_each(|device| copy(stage, device, &self.folder.join(pattern_name(device))))
     }
 
     fn node(&self, node: usize) -> PathBuf {
         self.folder.join(format!("node-{node}"))
     }
+}
+
+/// Has one of a part's devices join a large space for all that select the same, and gives the others copies of its store.
+/// Listing such a space for every device takes its owners longer than most plays last.
+pub(super) fn share_joins(stage: &Stage) -> Result<()> {
+    let mut alike = BTreeMap::<_, Vec<_>>::new();
+    for device in stored_devices(&stage.plan).filter(|device| stage.part.has(device.index)) {
+        alike.entry(pattern_name(device)).or_default().push(device);
+    }
+    alike.retain(|_, devices| devices.len() > 1 && stage.plan.spaces[devices[0].space].is_large());
+    alike.into_par_iter().try_for_each(|(_, devices)| {
+        let pattern = stage.device_folder(devices[0].index);
+        join(stage, devices[0], &pattern)?;
+        devices[1..].iter().try_for_each(|device| copy(stage, device, &pattern))
+    })
+}
+
+/// Leaves in `folder` a closed device that is in step.
+fn join(stage: &Stage, device: &DevicePlan, folder: &Path) -> Result<()> {
+    let plan = &stage.plan;
+    Device::init_with(folder, &stage.cluster.map_in_force(), &plan.device_key(device.index))?;
+    let open = Device::open_with(folder, Options::default())?;
+    open.join(plan.spaces[device.space].id, plan.selection(device.types))?.sync(LOAD_LIMIT)?;
+    Ok(open.close()?)
+}
+
+/// Gives `device` a folder with its own key and the store of `pattern`.
+fn copy(stage: &Stage, device: &DevicePlan, pattern: &Path) -> Result<()> {
+    let folder = stage.device_folder(device.index);
+    Device::init_with(&folder, &stage.cluster.map_in_force(), &stage.plan.device_key(device.index))?;
+    let mut parts = DEVICE_DATA.iter().filter(|part| pattern.join(part).exists());
+    Ok(parts.try_for_each(|part| clone_folder(&pattern.join(part), &folder.join(part)))?)
 }
 
 /// The devices that have a store when play begins.

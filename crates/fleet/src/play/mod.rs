@@ -45,8 +45,6 @@ const LINGER_LIMIT: Duration = Duration::from_secs(900);
 /// A part watches its devices from this long before play, since a part with a faster clock may already be writing.
 const WATCH_AHEAD: Duration = Duration::from_secs(2);
 const NODES_READ_AT_ONCE: usize = 12;
-/// A space with more objects than this has its types read side by side.
-const LARGE_SPACE: u64 = 100_000;
 
 /// What one process is to play.
 pub struct Role<'a> {
@@ -399,7 +397,7 @@ fn read_replicas(stage: &Stage, fleet: Fleet, writes: &Writes, recorded: Option<
     let map = stage.cluster.map_in_force();
     let spaces = (0..plan.spaces.len()).filter(|&space| stage.part.has(space));
     let shares = spaces.flat_map(|space| {
-        let step = if plan.spaces[space].objects.iter().sum::<u64>() > LARGE_SPACE { 1 } else { plan.types.len() };
+        let step = if plan.spaces[space].is_large() { 1 } else { plan.types.len() };
         (0..plan.types.len()).step_by(step).map(move |first| (space, first..first + step))
     });
     let readings = shares.flat_map(|(space, kinds)| {
