@@ -8,9 +8,12 @@ use std::fs;
 use std::io;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use instep_device::{Device, Options};
+use instep_disk::RealDisk;
+use instep_store::{Config, device::Store};
 use rayon::prelude::*;
 
 use super::station::starts_in_step;
@@ -22,6 +25,8 @@ use crate::plan::{DevicePlan, Plan};
 const ADDRESSES: &str = "addresses";
 /// The parts of a device's folder that do not depend on its key.
 const DEVICE_DATA: [&str; 2] = ["store", "payloads"];
+/// The record in which a device's store names its key.
+const OWNER_RECORD: &[u8] = b"k";
 
 /// The entry of one preload in a cache folder. It may not exist yet.
 pub struct Cache {
@@ -132,8 +137,16 @@ fn join(stage: &Stage, device: &DevicePlan, folder: &Path) -> Result<()> {
 fn copy(stage: &Stage, device: &DevicePlan, pattern: &Path) -> Result<()> {
     let folder = stage.device_folder(device.index);
     Device::init_with(&folder, &stage.cluster.map_in_force(), &stage.plan.device_key(device.index))?;
-    let mut parts = DEVICE_DATA.iter().filter(|part| pattern.join(part).exists());
-    Ok(parts.try_for_each(|part| clone_folder(&pattern.join(part), &folder.join(part)))?)
+    copy_store(pattern, &folder)
+}
+
+/// A store opens only with the key that it names. The copy names none, so the first to open it adopts it.
+fn copy_store(from: &Path, to: &Path) -> Result<()> {
+    let mut parts = DEVICE_DATA.iter().filter(|part| from.join(part).exists());
+    parts.try_for_each(|part| clone_folder(&from.join(part), &to.join(part)))?;
+    let mut store = Store::open(Arc::new(RealDisk::open(to)?), Config::device(rand::random()))?;
+    store.remove_meta(OWNER_RECORD)?;
+    Ok(store.commit_durably()?)
 }
 
 /// The devices that have a store when play begins.
@@ -182,7 +195,29 @@ fn is_finished(file: &Path) -> bool {
 mod tests {
     use std::os::unix::fs::MetadataExt;
 
+    use instep_model::{ClusterMap, NodeInfo, SecretKey, Selection, SpaceId};
+
     use super::*;
+
+    #[test]
+    fn a_copied_store_opens_with_another_key() {
+        let key = |seed| SecretKey::from_seed([seed; 32]);
+        let node =
+            |index| NodeInfo { index, id: key(index as u8).id(), address: format!("n{index}:1"), zone: String::new() };
+        let map = ClusterMap::new(&key(7), (0..3).map(node).collect()).unwrap();
+        let (folder, space) = (tempfile::tempdir().unwrap(), SpaceId([1; 32]));
+        let [from, to] = [8, 9].map(|seed| {
+            let path = folder.path().join(seed.to_string());
+            Device::init_with(&path, &map, &key(seed)).unwrap();
+            path
+        });
+        let open = |path| Device::open_with(path, Options { offline: true, ..Options::default() }).unwrap();
+        let pattern = open(&from);
+        pattern.join(space, Selection::All).unwrap();
+        pattern.close().unwrap();
+        copy_store(&from, &to).unwrap();
+        assert_eq!(open(&to).spaces().unwrap().len(), 1);
+    }
 
     #[test]
     fn only_finished_files_are_shared() {
