@@ -235,7 +235,7 @@ fn every_relay_keeps_its_devices_while_each_owner_in_turn_dies_or_falls_silent_a
 }
 
 /// Two writers on different owners edit the same orders at once, over links that keep the owners' logs in different orders.
-/// A relay's owner then fails at many moments.
+/// A relay's owner then fails at many moments, and at last each relay goes back to its first while the other still sends.
 #[test]
 fn a_relay_that_changes_owner_takes_no_device_backwards_and_has_none_compare() {
     let mut hot = HotSpace::new();
@@ -247,11 +247,12 @@ fn a_relay_that_changes_owner_takes_no_device_backwards_and_has_none_compare() {
     hot.world.reach_only(hot.writer, owners[0]);
     hot.world.reach_only(rival, owners[1]);
     owners.iter().for_each(|owner| hot.world.set_link(*owner, Link { delay: ms(15), ..Link::LAN }));
-    for moment in 0..600 {
+    for moment in 0..2100 {
         let order = hot.objects[2 * (moment % 7)];
         [hot.writer, rival].into_iter().for_each(|writer| _ = hot.world.edit(writer, order));
+        hot.world.edit(hot.writer, hot.objects[1]);
         hot.world.run_for(ms(23));
-        for relay in relays.iter().filter(|node| moment % 20 == 19 && !owners.contains(node)) {
+        for relay in relays.iter().filter(|node| moment < 580 && moment % 20 == 19 && !owners.contains(node)) {
             hot.world.drop_connections(*relay, Some(owners[moment / 20 % 3]));
         }
     }

@@ -5,7 +5,7 @@ use instep_wire::{End, Malformed, Now, PayloadMessage, ToDevice};
 
 use super::{
     Forwarded, Mirror, StreamId,
-    load::{Duty, Load},
+    load::Load,
     mirror::Event,
     note::{Down, Note, Up},
     pool::Pool,
@@ -44,7 +44,7 @@ impl Feed {
         }
         let pool = self.relays.pools.entry(space).or_insert_with(|| Pool::new(source.me()));
         // An owner that has just started knows less than the others.
-        if roster.iter().any(|(node, load)| *node == source.me() && load.duty != Duty::Invited) {
+        if roster.iter().any(|(node, load)| *node == source.me() && *load != Load::default()) {
             pool.hear_roster(roster, count, now);
         }
     }
