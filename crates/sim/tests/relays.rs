@@ -235,9 +235,9 @@ fn every_relay_keeps_its_devices_while_each_owner_in_turn_dies_or_falls_silent_a
 }
 
 /// Two writers on different owners edit the same orders at once, over links that keep the owners' logs in different orders.
-/// A relay's owner then fails at many moments, and at last each relay goes back to its first while the other still sends.
+/// A relay's owner then fails at many moments.
 #[test]
-fn a_relay_that_changes_owner_takes_no_device_backwards_and_has_none_compare() {
+fn a_relay_that_changes_to_an_owner_with_another_order_has_no_device_compare() {
     let mut hot = HotSpace::new();
     let (owners, rival) = (hot.world.owners(hot.space), hot.world.join(hot.space, &["order"]));
     hot.world.sync(rival);
@@ -247,18 +247,35 @@ fn a_relay_that_changes_owner_takes_no_device_backwards_and_has_none_compare() {
     hot.world.reach_only(hot.writer, owners[0]);
     hot.world.reach_only(rival, owners[1]);
     owners.iter().for_each(|owner| hot.world.set_link(*owner, Link { delay: ms(15), ..Link::LAN }));
-    for moment in 0..2100 {
-        let order = hot.objects[2 * (moment % 7)];
-        [hot.writer, rival].into_iter().for_each(|writer| _ = hot.world.edit(writer, order));
-        hot.world.edit(hot.writer, hot.objects[1]);
+    for moment in 0..1500 {
+        hot.world.edit(hot.writer, hot.objects[2 * (moment % 20)]);
+        hot.world.edit(rival, hot.objects[2 * ((moment + 19) % 20)]);
         hot.world.run_for(ms(23));
-        for relay in relays.iter().filter(|node| moment < 580 && moment % 20 == 19 && !owners.contains(node)) {
-            hot.world.drop_connections(*relay, Some(owners[moment / 20 % 3]));
+        for relay in relays.iter().filter(|node| moment % 15 == 14 && !owners.contains(node)) {
+            hot.world.drop_connections(*relay, Some(owners[moment / 15 % 3]));
         }
     }
     hot.world.heal();
     relayed.iter().for_each(|reader| _ = hot.world.sync(*reader));
     assert_eq!(comparisons(&hot), before);
+    hot.world.settle();
+}
+
+/// The first cut of a distant owner is older than what the relay has shown from a near one meanwhile.
+#[test]
+fn a_relay_that_changes_to_an_owner_who_is_behind_takes_no_device_backwards() {
+    let mut hot = HotSpace::new();
+    let (distant, relayed, comparisons) = (hot.world.owners(hot.space)[0], hot.relayed(), hot.comparisons());
+    hot.world.crash(distant, Crash::Kill);
+    hot.write_for(2);
+    hot.world.set_link(distant, Link { delay: ms(100), ..Link::LAN });
+    hot.world.start(distant);
+    for _ in 0..2000 {
+        hot.world.edit(hot.writer, hot.objects[0]);
+        hot.world.edit(hot.writer, hot.objects[1]);
+        hot.world.run_for(ms(20));
+    }
+    assert_eq!((hot.relayed(), hot.comparisons()), (relayed, comparisons));
     hot.world.settle();
 }
 

@@ -32,7 +32,7 @@ pub(crate) struct Load {
     pub devices: u64,
     /// What it takes to keep them all in step, or what it sends them if that is more.
     pub bytes_per_s: u64,
-    /// How near the whole node is to its limit, by its processors or by how late it serves.
+    /// How near the whole node is to its limit, by its processors, its timers or its devices that are behind.
     pub busy_percent: u8,
 }
 
@@ -61,6 +61,13 @@ impl Meter {
             self.in_step += 1;
             self.in_step_bytes += live_bytes;
         }
+    }
+
+    /// How overloaded the node looks by its devices: fully with a quarter of them behind, beyond a few. That shows a full
+    /// link, which its processors and timers do not.
+    pub fn late_percent(&self) -> u8 {
+        let behind = (self.devices - self.in_step).saturating_sub(DEVICES_WORTH_A_NODE);
+        (400 * behind / self.devices.max(1)).min(100) as u8
     }
 
     /// An overloaded node sends less than is wanted, so each device that is behind counts as much as one in step.

@@ -22,7 +22,7 @@ const COOLING: Duration = Duration::from_secs(10);
 const STAY: Duration = Duration::from_secs(15);
 /// A node is hot if it is this busy, and this far above the pool's mean. It then takes no devices, and if that lasts it sheds some.
 const HOT_FOR: Duration = Duration::from_secs(2);
-const HOT_PERCENT: u64 = 75;
+const HOT_PERCENT: u64 = 60;
 const HOT_ABOVE_MEAN: u64 = 15;
 
 /// A count of a space's changes, from any start. Unlike an offset, a difference of two means the same on every node.
@@ -37,7 +37,8 @@ struct Member {
     /// About how many devices have been sent to it and not yet arrived.
     coming: u64,
     hot_since: Option<Now>,
-    is_shedding: bool,
+    /// How many in a thousand of its devices it hands on at each report.
+    shedding: u64,
 }
 
 impl Member {
@@ -52,8 +53,9 @@ pub(crate) struct Pool {
     members: BTreeMap<NodeIndex, Member>,
     /// The types that the pool's devices select.
     pub selected: Selection,
-    /// What this node sent at its last measurement.
+    /// This node's last measurement of the space's sessions.
     pub own_bytes_per_s: u64,
+    pub own_late_percent: u8,
     /// The relays that are wanted, and how many there should be.
     wanted: Vec<NodeIndex>,
     size: usize,
@@ -66,12 +68,14 @@ pub(crate) struct Pool {
 
 impl Pool {
     pub fn new(me: NodeIndex) -> Self {
-        let (members, own_bytes_per_s, wanted, size, cool_since, resting, kept, share) = Default::default();
+        let (members, own_bytes_per_s, own_late_percent, wanted, size, cool_since, resting, kept, share) =
+            Default::default();
         Self {
             me,
             members,
             selected: Selection::from_iter([]),
             own_bytes_per_s,
+            own_late_percent,
             wanted,
             size,
             cool_since,
@@ -191,7 +195,8 @@ impl Pool {
         for member in self.members.values_mut() {
             member.hot_since =
                 (u64::from(member.load.busy_percent) >= hot_from).then(|| member.hot_since.unwrap_or(now));
-            member.is_shedding = member.hot_since.is_some_and(|since| now >= since + HOT_FOR);
+            let has_lasted = member.hot_since.is_some_and(|since| now >= since + HOT_FOR);
+            member.shedding = if has_lasted { 5 + 2 * (u64::from(member.load.busy_percent) - hot_from) } else { 0 };
         }
         let (owner, relay) = self.owners_part();
         let cool = self.serving().filter(|(_, it)| !it.is_hot() && now < it.heard_at + DOUBT);
@@ -204,7 +209,7 @@ impl Pool {
     fn excess(&self, member: &Member) -> u64 {
         let (owner, relay) = self.owners_part();
         member.load.devices.saturating_sub(match member.load.duty {
-            _ if member.is_shedding => member.load.devices - member.load.devices.div_ceil(32),
+            _ if member.shedding > 0 => member.load.devices.saturating_mul(1000 - member.shedding) / 1000,
             Duty::Owner => self.share.saturating_mul(owner).div_ceil(relay),
             _ => self.share.saturating_add(self.share / 4 + 1),
         })
@@ -215,17 +220,19 @@ impl Pool {
         self.members.get(&self.me).map_or(0, |own| self.excess(own))
     }
 
-    /// A device has arrived here.
-    pub fn arrive(&mut self) {
+    /// A device has arrived here. Says whether it should go on to a relay. A hot node passes on all who come, since a crowd
+    /// would be over before it began to shed.
+    pub fn arrive(&mut self) -> bool {
         self.members.entry(self.me).and_modify(|own| own.load.devices += 1);
+        self.spare() > 0 || self.members.get(&self.me).is_some_and(Member::is_hot)
     }
 
-    /// Takes a device off this node, if it has one to spare, and names the relay for it. That is the one with the fewest,
+    /// Takes a device off this node, and names the relay for it. That is the one with the least to do,
     /// among those whose copy reaches back to the `count` of changes that the device has had.
     ///
     /// A node that `is_swamped` also uses relays that are still filling. Its link then has room for their copies.
     pub fn hand(&mut self, device: DeviceId, count: Count, is_swamped: bool, now: Now) -> Option<NodeIndex> {
-        if self.spare() == 0 || self.kept.contains_key(&device) {
+        if self.kept.contains_key(&device) {
             return None;
         }
         let most = self.share.saturating_add(self.share / 8);
@@ -233,12 +240,13 @@ impl Pool {
             let Duty::Relay { is_filled, .. } = it.load.duty else { return None };
             let devices = it.load.devices.saturating_add(it.coming);
             let has_room = node != self.me && !it.is_hot() && devices < most && now < it.heard_at + DOUBT;
-            (has_room && it.begins <= count && (is_filled || is_swamped)).then_some((!is_filled, devices, node))
+            let burden = devices.saturating_add(1).saturating_mul(100 + u64::from(it.load.busy_percent));
+            (has_room && it.begins <= count && (is_filled || is_swamped)).then_some((!is_filled, burden, node))
         });
         let (.., node) = open.min()?;
         // The others that have too many choose alike.
         let handing = self.members.values().filter(|member| self.excess(member) > 0).count() as u64;
-        self.members.entry(node).and_modify(|member| member.coming += handing.min(OWNERS as u64));
+        self.members.entry(node).and_modify(|member| member.coming += handing.clamp(1, OWNERS as u64));
         self.members.entry(self.me).and_modify(|own| own.load.devices -= 1);
         Some(node)
     }
@@ -282,7 +290,8 @@ mod tests {
                 let roster = self.pools[0].roster(self.now);
                 self.pools[3..].iter_mut().for_each(|pool| pool.hear_roster(&roster, 0, self.now));
                 for (node, pool) in self.pools.iter_mut().enumerate() {
-                    while let Some(to) = pool.hand(DeviceId::default(), 0, false, self.now) {
+                    for _ in 0..pool.spare() {
+                        let Some(to) = pool.hand(DeviceId::default(), 0, false, self.now) else { break };
                         (self.devices[node], moves) = (self.devices[node] - 1, moves + 1);
                         self.devices[to as usize] += 1;
                     }

@@ -70,7 +70,7 @@ impl Feed {
             if self.relays.pools.contains_key(&space) {
                 let selected = self.selected(space);
                 self.relays.pools.entry(space).and_modify(|pool| {
-                    pool.own_bytes_per_s = bytes_per_s;
+                    (pool.own_bytes_per_s, pool.own_late_percent) = (bytes_per_s, meter.late_percent());
                     pool.selected.widen(&selected);
                 });
             }
@@ -131,7 +131,8 @@ impl Feed {
         let Some(pool) = relays.pools.get_mut(&id) else { return };
         let (space, mirror) = (self.shared.spaces.peek(id), relays.mirrors.get(&id));
         let duty = mirror.map_or(Duty::Owner, |mirror| space.map_or(Duty::Invited, |space| mirror.duty(space)));
-        let busy_percent = if mirror.is_some_and(Mirror::is_late) { 100 } else { relays.strain.percent() };
+        let busy_percent =
+            if mirror.is_some_and(Mirror::is_late) { 100 } else { relays.strain.percent().max(pool.own_late_percent) };
         let load = Load { duty, devices, bytes_per_s: pool.own_bytes_per_s, busy_percent };
         pool.hear(me, load, 0, now);
         let ranking = self.shared.map.ranking(&id);
@@ -176,7 +177,7 @@ impl Feed {
         (id, device): (SpaceId, DeviceId),
         cursors: &[(TypeName, Cursor)],
     ) -> Option<NodeIndex> {
-        self.relays.pools.get_mut(&id)?.arrive();
+        self.relays.pools.get_mut(&id)?.arrive().then_some(())?;
         let (is_swamped, space) = (self.is_swamped(id), self.shared.spaces.peek(id)?);
         let origin = Origin { node: source, relays: &mut self.relays };
         let reached = |(ty, cursor): &(TypeName, Cursor)| {
