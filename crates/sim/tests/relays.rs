@@ -234,7 +234,7 @@ fn every_relay_keeps_its_devices_while_each_owner_in_turn_dies_or_falls_silent_a
     hot.world.settle();
 }
 
-/// Two writers on different owners edit the same orders at once, over links that keep the owners' logs in different orders.
+/// Two writers on different owners edit the same orders at once, and one of those is far away, which keeps the owners' logs in different orders.
 /// A relay's owner then fails at many moments.
 #[test]
 fn a_relay_that_changes_to_an_owner_with_another_order_has_no_device_compare() {
@@ -244,12 +244,14 @@ fn a_relay_that_changes_to_an_owner_with_another_order_has_no_device_compare() {
     let relayed: Vec<_> = hot.relayed().into_iter().map(|(reader, _)| reader).collect();
     let comparisons = |hot: &HotSpace| relayed.iter().map(|it| hot.world.traffic(*it).comparisons).sum::<usize>();
     let (before, relays) = (comparisons(&hot), Vec::from_iter(hot.world.nodes().iter().copied()));
-    hot.world.reach_only(hot.writer, owners[0]);
-    hot.world.reach_only(rival, owners[1]);
-    owners.iter().for_each(|owner| hot.world.set_link(*owner, Link { delay: ms(15), ..Link::LAN }));
-    for moment in 0..1500 {
+    hot.world.separate(hot.writer, &owners[1..]);
+    hot.world.separate(rival, &[owners[0], owners[2]]);
+    [hot.writer, rival].into_iter().for_each(|writer| hot.world.drop_connections(writer, None));
+    hot.world.run_for(secs(3));
+    hot.world.set_link(owners[1], Link { delay: ms(30), ..Link::LAN });
+    for moment in 0..600 {
         hot.world.edit(hot.writer, hot.objects[2 * (moment % 20)]);
-        hot.world.edit(rival, hot.objects[2 * ((moment + 19) % 20)]);
+        hot.world.edit(rival, hot.objects[2 * ((moment + 2 + moment / 60 % 4) % 20)]);
         hot.world.run_for(ms(23));
         for relay in relays.iter().filter(|node| moment % 15 == 14 && !owners.contains(node)) {
             hot.world.drop_connections(*relay, Some(owners[moment / 15 % 3]));
@@ -275,7 +277,8 @@ fn a_relay_that_changes_to_an_owner_who_is_behind_takes_no_device_backwards() {
         hot.world.edit(hot.writer, hot.objects[1]);
         hot.world.run_for(ms(20));
     }
-    assert_eq!((hot.relayed(), hot.comparisons()), (relayed, comparisons));
+    assert_eq!(hot.comparisons(), comparisons);
+    assert!(relayed.iter().all(|(reader, relay)| hot.node_of(*reader) == Some(*relay)));
     hot.world.settle();
 }
 

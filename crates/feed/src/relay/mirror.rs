@@ -247,8 +247,9 @@ impl Mirror {
         // It grows, so that a slow link is not taken for one silent owner after another.
         let patience = (QUIET + 2 * self.barriers.took) * self.attempts.max(1);
         let is_flowing = self.stream.as_ref().is_some_and(|it| !self.is_filled() || now < it.progress_at + patience);
-        let is_in_vain =
-            |(rival, is_home): &mut (Stream, bool)| is_flowing && !*is_home || now >= rival.progress_at + patience;
+        let is_in_vain = |(rival, is_home): &mut (Stream, bool)| {
+            is_flowing && !*is_home || now >= rival.progress_at + if is_flowing { STALE } else { patience }
+        };
         if let Some((rival, _)) = self.rival.take_if(is_in_vain) {
             outbox.push_back((rival.owner, self.space, Note::Up(rival.id, Up::Leave)));
         }
