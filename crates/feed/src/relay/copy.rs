@@ -1,4 +1,7 @@
 //! A relay's copy of a space's recent history. It grows from cut to cut, whichever owner sends the entries.
+//!
+//! A new owner has the latest changes in another order, and sends some of them again. They are simply appended, so the copy
+//! is what a device would be sent that moved from one owner to the other. Of a tree's heads only the last entry counts.
 
 use std::collections::BTreeMap;
 
@@ -8,16 +11,12 @@ use instep_wire::{BootId, Cut, Malformed, Now, Position, TypeState};
 
 use super::{
     note::{Part, Reached},
-    splice,
     stints::{Stint, Stints},
 };
 use crate::{
-    history::{Detail, Entry, copy_in},
+    history::{Entry, copy_in},
     space::Space,
 };
-
-/// A new owner is taken to send again no change that lies further back than this many in its type, or than twice what it sends.
-const REPEATS: u64 = 4096;
 
 /// What has come of one type since the last cut.
 #[derive(Debug, Default)]
@@ -63,8 +62,8 @@ impl Copy {
     pub(super) fn begin(&mut self, space: &Space, owner: NodeIndex, from: Offset, boots: Vec<(BootId, Offset)>) {
         self.pending.clear();
         match space.cuts.newest() {
-            Some(last) => self.next = Some(Stint { owner, boots, from, base: last.offset + 1, ordered_from: from }),
-            None => self.stints.push(Stint { owner, boots, from: 0, base: 0, ordered_from: 0 }),
+            Some(last) => self.next = Some(Stint { owner, boots, from, base: last.offset + 1 }),
+            None => self.stints.push(Stint { owner, boots, from: 0, base: 0 }),
         }
     }
 
@@ -101,8 +100,7 @@ impl Copy {
         let mut is_reordered = false;
         if let Some(next) = self.next.take() {
             is_reordered = self.stints.last().is_some_and(|last| last.owner != next.owner);
-            self.stints.push(Stint { ordered_from: reached.offset, ..next });
-            self.splice(space);
+            self.stints.push(next);
         }
         self.add_pending(space)?;
         let stint = self.stints.last().ok_or(Malformed("a cut before the stream began"))?;
@@ -117,15 +115,6 @@ impl Copy {
             space.reordered_at = offset;
         }
         Ok(is_reordered)
-    }
-
-    fn splice(&mut self, space: &Space) {
-        for (ty, pending) in self.pending.iter_mut().filter(|(_, pending)| pending.bare_through == 0) {
-            let Some(history) = space.place(ty).map(|place| &space.types[place]) else { continue };
-            let repeats = REPEATS.max(2 * pending.entries.len() as u64);
-            let recent = history.excerpt(history.earlier(Offset::MAX, repeats, Detail::Content), Offset::MAX);
-            pending.entries = splice::reorder(recent.iter(), std::mem::take(&mut pending.entries));
-        }
     }
 
     fn add_pending(&mut self, space: &mut Space) -> Result<(), Malformed> {

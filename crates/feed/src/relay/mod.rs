@@ -14,7 +14,6 @@ mod note;
 mod owning;
 mod pool;
 mod relaying;
-mod splice;
 mod spreading;
 mod stints;
 mod supply;

@@ -20,8 +20,6 @@ pub(super) struct Stint {
     /// Where it begins: in the owner's log, and in the copy.
     pub from: Offset,
     pub base: Offset,
-    /// From here on in the owner's log, the copy has the owner's order. Before, it leaves out what it had already.
-    pub ordered_from: Offset,
 }
 
 impl Stint {
@@ -59,7 +57,7 @@ impl Stints {
             let last = std::mem::replace(&mut end, stint.base.saturating_sub(1));
             let position = cursor.position(stint.owner)?;
             let offset = position.offset.min(stint.boots.iter().find(|(boot, _)| *boot == position.boot)?.1);
-            (offset >= stint.ordered_from).then(|| stint.shift(offset).min(last))
+            (offset >= stint.from).then(|| stint.shift(offset).min(last))
         })
     }
 
@@ -76,14 +74,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_cursor_is_found_in_the_latest_stint_that_has_its_order_and_its_boot() {
+    fn a_cursor_is_found_in_the_latest_stint_that_reaches_it_and_knows_its_boot() {
         let mut stints = Stints::default();
-        for (owner, from, base, ordered_from) in [(1, 0, 0, 0), (2, 5000, 1001, 5100)] {
-            stints.push(Stint { owner, boots: vec![(BootId(7), Offset::MAX)], from, base, ordered_from });
+        for (owner, from, base) in [(1, 0, 0), (2, 5000, 1001)] {
+            stints.push(Stint { owner, boots: vec![(BootId(7), Offset::MAX)], from, base });
         }
         let at = |node, boot, offset| Position { node, boot: BootId(boot), offset };
         let locate = |first, second, boot| stints.locate(&Cut(vec![at(1, 7, first), at(2, boot, second)]));
-        assert_eq!([locate(900, 4000, 7), locate(900, 5099, 7), locate(900, 5100, 7)], [900, 900, 1101].map(Some));
+        assert_eq!([locate(900, 4000, 7), locate(900, 4999, 7), locate(900, 5100, 7)], [900, 900, 1101].map(Some));
         assert_eq!([locate(2000, 4000, 7), locate(900, 5100, 8)], [1000, 900].map(Some));
         assert_eq!(stints.locate(&Cut(vec![at(3, 7, 900)])), None);
         assert_eq!([1000, 1101].map(|offset| stints.position(offset)), [Some(at(1, 7, 1000)), Some(at(2, 7, 5100))]);
