@@ -15,7 +15,7 @@ use std::collections::VecDeque;
 use chunks::Chunks;
 pub(crate) use chunks::{Excerpt, SLICE_BITS};
 pub(crate) use copying::{copy_in, copy_out};
-pub(crate) use entry::{Entry, FEW_HEADS, Tips};
+pub(crate) use entry::{Entry, Tips};
 use instep_model::{SpaceId, TypeName};
 use instep_store::Offset;
 use instep_wire::TypeState;
