@@ -1,0 +1,50 @@
+# Relays as a pool
+
+**Problem.** In Larkspur, half of a crowd was in step after 6 to 9 s, and its slowest after 28 to 59 s. The report could not say why. The runner now
+records each return's nodes, redirects and idle time. One run of 0.6.0's feed with those records (31 nodes of 4 cores, 80 fleet machines, cut at 204 s, so two
+crowds; promises not checked) gave these causes, by weight. The fleet's machines were 60% busy, and waits did not vary with that.
+
+| cause | evidence |
+|---|---|
+| A sick relay keeps its tablets, and is sent more | 75 of the 78 returns over 60 s went through one node, whose host took 2.3 of its 4 cores. It sent 0.05 to 0.2 Gbit/s for 90 s. Load was counted in bytes and devices, so it looked idle |
+| Equal tablets on unequal nodes | at the same load, relays whose serving thread was under 70% busy gave a median of 6.1 to 6.3 s, and those over 90% gave 7.6 to 23 s |
+| An owner's death moves a third of the tablets twice | 415 of 980 returns were redirected, with a median of 10.5 s against 7.1: 1 s until the relay gave up, 1.35 s at a full owner for a redirect, 1.7 s at the new relay. The dead owner's nine relays then stood idle, even 100 s later |
+| A slow owner starves its relays | one owner's serving thread was full all run. Its relays sent half of what the others did, and lagged by up to 45 s |
+| Even the best return took 5.87 s | 5.50 s for the bytes, 0.14 s to dial, and 0.38 s until the first byte of the feed |
+
+The roofline there: plain TCP from such a machine gave 1.4 to 9.8 Gbit/s (median 4.2). Paced like 320 tablets it cost 0.85 cores with no product at all. So all 27 other nodes are needed.
+
+## How a relay can outlive its owner
+
+| option | |
+|---|---|
+| a follower with a store of its own | measured earlier ([relays.md](relays.md)): four times the CPU, and a start that grows with the space |
+| build a second copy from the new owner, and move the sessions over | not built: a minute of history is 30 to 70 MB for each relay, from owners that have just lost a third of their number, and every session, run and ring would have to be translated |
+| subscribe to two owners all the time | not built: twice the streams and memory, and the same translation |
+| **append the new owner's entries, with shifted offsets** | kept. Sessions, runs and the ring see only more entries and more cuts |
+
+Appending is right because the copy is then exactly what a device is sent that moves from one owner to the other, which already worked. Heads come from a tree's last entry before a cut, and
+the first cut after the change follows a fresh barrier, so it holds all that the old owner showed.
+
+## What else changed, and what each gains
+
+| change | by itself |
+|---|---|
+| a relay turns to the next owner | in the simulator, nine nodes and six owner failures move no device on a relay. Before, each moved a third of them twice |
+| one pool for three owners | after an owner's death all 6 relays serve, where 4 did |
+| an owner redirects at the subscription | a dead relay's devices start one stream each, not two, and the owner passes no barrier and encodes nothing for them |
+| hot nodes pass arrivals on, and shed | one relay on a starved link has handed on all its devices 7 s later. Before, they stayed for 20 s with no beat |
+| a stream of its own, one note a flush | it was a device's session, with a frame for each type: 14 notes a flush for 12 types |
+| content only for selected types | by arithmetic, about 1 MB/s of a relay's memory in place of 3.1, so 512 MB reach back 8 minutes and not 170 s |
+| no brake | a swamped owner hands devices to relays that are still filling, which frees its link sooner than holding it to a rate did. Sessions lost about fifteen special cases for relays |
+
+## Wrong guesses
+
+- **That the new owner's entries must be put into the copy's order** (0cb7ee1, `splice.rs`; removed again). A change carries what its tree's heads come to, in its owner's order. I reasoned that a device would pass over one
+  that does not fit, and that a relay's devices would then all compare at once. A scenario that produced such entries passed with the reordering switched off: a device stores a change to a present tree in any order, and moves the heads itself.
+- **That a barrier at the new owner's start is enough.** It is when the old stream is dead. When a relay goes back to its first choice, the old stream flows until the new one starts, and shows more meanwhile. A planted bug
+  shows it: four more comparisons among twelve devices. The barrier is now asked for after the change.
+- **That silence means a dead owner.** On a link of 2 Mbit/s one note took longer than the patience. The relay went round all three owners, began again at each, and filled all three links. The patience now grows with each attempt, and notes are half the size.
+- **That a roster is current when it arrives.** Behind a late stream it was 10 s old, said that the others were well, and had late relays pass devices round among themselves. Such rosters are ignored, and a lease runs out only by barriers that passed.
+- **That a dead relay can be left in the sums until it times out.** Its share kept the others from having room for its devices, so owners started their streams, and moved them a moment later.
+- A relay of 0.6.0 took a cursor's offset on trust, whatever its boot. After a wiped owner that is a wrong place. The owner now sends its boots.
