@@ -15,6 +15,9 @@ const EPOCH_ROUND_TRIPS: u32 = 4;
 /// The path is measured afresh after this many times what an answer takes. That idles the link for one round trip.
 const PROBE_ROUND_TRIPS: u32 = 64;
 
+/// The next answers may be full ones, so short ones count as no less than this share of what was expected.
+const LEAST_FULLNESS: f64 = 0.4;
+
 /// Limits the answers outstanding on one connection to about twice its bandwidth-delay product.
 ///
 /// The bandwidth is the best recent rate of delivery, and the delay is the quickest answer. Until the link is full, each
@@ -26,6 +29,9 @@ pub struct Window {
     max_bytes: u64,
     requests: usize,
     expected_bytes: u64,
+    /// How much of what was expected the last answers have had. The rate is of what arrives, so without this a window
+    /// of short answers would never grow.
+    fullness: f64,
     delivered_bytes: u64,
     quickest: Option<Duration>,
     /// The best bytes per second in this epoch and the one before.
@@ -58,6 +64,7 @@ impl Window {
             max_bytes,
             requests: 0,
             expected_bytes: 0,
+            fullness: 1.0,
             delivered_bytes: 0,
             quickest: None,
             rates: [0.0; 2],
@@ -95,7 +102,8 @@ impl Window {
         if self.probed_at.is_none() {
             return self.requests == 0;
         }
-        self.requests < 2 || (self.requests < MAX_REQUESTS && self.expected_bytes < self.limit_bytes())
+        let limit_bytes = ((self.limit_bytes() as f64 / self.fullness) as u64).min(self.max_bytes);
+        self.requests < 2 || (self.requests < MAX_REQUESTS && self.expected_bytes < limit_bytes)
     }
 
     /// Counts a request whose answer should be about `expected_bytes` long.
@@ -113,6 +121,8 @@ impl Window {
     /// Takes in an answer of `bytes`, and learns from it.
     pub fn answered(&mut self, flight: Flight, bytes: u64, now: Now) {
         self.delivered_bytes += bytes;
+        let fullness = (bytes as f64 / flight.expected_bytes.max(1) as f64).clamp(LEAST_FULLNESS, 1.0);
+        self.fullness = fullness.max((self.fullness + fullness) / 2.0);
         let took = now.saturating_sub(flight.sent_at).max(Duration::from_micros(10));
         self.probed_at.take_if(|at| now.saturating_sub(*at) > PROBE_ROUND_TRIPS * (took + SLACK));
         self.quickest = Some(match self.quickest {

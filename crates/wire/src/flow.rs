@@ -16,6 +16,10 @@ const FRAME_TIME: Duration = Duration::from_millis(250);
 const LEAST_FRAME_BYTES: usize = 2 << 10;
 /// The window's allowance for a renewal that waits at either end.
 const SLACK: Duration = Duration::from_millis(500);
+/// A busy node's round trips are longer by up to this. Allowing for it delays no verdict where a frame is quickly over the
+/// link, so it applies to what the rate has beyond 4 Mbit/s.
+const BUSY_NODE_SLACK: Duration = Duration::from_millis(400);
+const BROAD_BYTES_PER_S: f64 = 500e3;
 /// 1 Gbit/s over 60 ms.
 const MOST_WINDOW_BYTES: usize = 10 << 20;
 /// About the most that a node puts ahead of a verdict, whatever the credit.
@@ -29,6 +33,11 @@ const TOGETHER: Duration = Duration::from_millis(2);
 /// The rate is lowered once frames have been arriving for this long, and then by this factor at most: it may be a hiccup.
 const SLOW_SPAN: Duration = Duration::from_millis(400);
 const STEEPEST_FALL: f64 = 8.0;
+/// Each byte that arrives widens the window by one at most, as in TCP's slow start. It may be by this many once
+/// more has come at that pace than a stall could have held back, and in the first window after a light handshake.
+const QUICK_GROWTH: f64 = 8.0;
+/// What the bytes of a handshake add to its round trips on a link of 400 kbit/s.
+const HANDSHAKE_SENDING: Duration = Duration::from_millis(10);
 
 /// How many seconds of the link a window covers.
 fn window_span(round_trip: Duration) -> f64 {
@@ -37,8 +46,9 @@ fn window_span(round_trip: Duration) -> f64 {
 
 /// The rate at which a device can receive.
 ///
-/// Whatever has arrived in some time shows that the link is at least that fast. Only a frame that is seen arriving bit
-/// by bit shows that it is slower, since a pause between frames may be the node's.
+/// What has arrived in some time suggests that the link is at least that fast. But after a lost packet, TCP lets out at once
+/// all that it has held back, so the rate rises only by steps that one window cannot make large. Only a frame that is
+/// seen arriving bit by bit shows that the link is slower, since a pause between frames may be the node's.
 #[derive(Debug, Clone, Default)]
 pub struct Downlink {
     /// Half of the quickest dial.
@@ -49,7 +59,21 @@ pub struct Downlink {
     arrived_at: Now,
     /// What has arrived within frames, and how long that took.
     slow: (usize, Duration),
+    /// When the first of that began to, and all that has arrived since.
+    slow_since: (Now, usize),
     busy_at: Option<Now>,
+    rise: Option<Rise>,
+    best_bytes_per_s: f64,
+    received_bytes: u64,
+}
+
+/// A time in which arrivals suggest a much higher rate than is yet believed.
+#[derive(Debug, Clone, Copy)]
+struct Rise {
+    /// What is left of all that could have been on its way when it began.
+    doubtful_bytes: usize,
+    /// What has arrived since they last did.
+    calm_bytes: usize,
 }
 
 #[derive(Debug, Clone, Default)]
@@ -71,9 +95,29 @@ impl Downlink {
         if self.handshake.is_some_and(|time| time < Duration::from_millis(100)) { 64 << 10 } else { 16 << 10 }
     }
 
+    /// What to take the round trip for when judging a silence. Until the rate is known, packets may be as slow as the dial.
+    pub fn doubtful_round_trip(&self, round_trip: Duration) -> Duration {
+        self.handshake.filter(|_| self.bytes_per_s.is_none()).unwrap_or_default().max(round_trip)
+    }
+
     /// The measured bytes per second, once enough has arrived to tell.
     pub fn bytes_per_s(&self) -> Option<f64> {
         self.bytes_per_s
+    }
+
+    /// The highest that this has been since [`Downlink::forget_best`], if that was not thin.
+    pub fn best_bytes_per_s(&self) -> Option<f64> {
+        Some(self.best_bytes_per_s).filter(|rate| *rate >= BROAD_BYTES_PER_S)
+    }
+
+    /// Expects no more of the link than it does now.
+    pub fn forget_best(&mut self) {
+        self.best_bytes_per_s = 0.0;
+    }
+
+    /// All that has arrived.
+    pub fn received_bytes(&self) -> u64 {
+        self.received_bytes
     }
 
     /// How long a message from a node now waits behind feed and content.
@@ -97,13 +141,18 @@ impl Downlink {
 
     /// What a node may have on its way.
     pub fn window_bytes(&self, round_trip: Duration) -> usize {
-        let measured = self.bytes_per_s.map(|rate| (rate * window_span(round_trip)) as usize);
+        let spare = |rate: f64| (rate - BROAD_BYTES_PER_S).max(0.0) * BUSY_NODE_SLACK.as_secs_f64();
+        let measured = self.bytes_per_s.map(|rate| (rate * window_span(round_trip) + spare(rate)) as usize);
         measured.unwrap_or(self.first_window_bytes()).clamp(3 * LEAST_FRAME_BYTES, MOST_WINDOW_BYTES)
     }
 
     fn arrived(&mut self, bytes: usize, round_trip: Duration, now: Now) {
         let (first_bytes, window_span) = (self.first_window_bytes(), window_span(round_trip));
         let before = std::mem::replace(&mut self.arrived_at, now);
+        self.slow_since.1 += bytes;
+        self.received_bytes += bytes as u64;
+        self.best_bytes_per_s = self.best_bytes_per_s.max(self.bytes_per_s.unwrap_or(0.0));
+        let (rise, most) = self.allowed_rise(bytes, round_trip);
         let lengths = [SHORT_SPAN.max(round_trip / 16), LONG_SPAN];
         for (Span { since, total, ended_at }, span) in self.spans.iter_mut().zip(lengths) {
             if ended_at.take_if(|at| now > *at + TOGETHER).is_some() {
@@ -117,7 +166,8 @@ impl Downlink {
             let is_full = self.busy_at.is_some_and(|at| at > *since) && span == LONG_SPAN && took >= span;
             let is_telling = is_full && *total >= first_bytes / 4 || least * window_span >= first_bytes as f64;
             if self.bytes_per_s.map_or(is_telling, |rate| least > rate) {
-                self.bytes_per_s = Some(least.max(LEAST_BYTES_PER_S));
+                self.bytes_per_s = Some(least.min(most).max(LEAST_BYTES_PER_S));
+                self.rise = if least > most { Some(rise) } else { self.rise };
             }
             if took >= span {
                 ended_at.get_or_insert(now);
@@ -125,14 +175,35 @@ impl Downlink {
         }
     }
 
+    /// The highest rate that `bytes` more can show, and the rise that is under way if they suggest more than that.
+    fn allowed_rise(&mut self, bytes: usize, round_trip: Duration) -> (Rise, f64) {
+        let (window_bytes, span) = (self.window_bytes(round_trip), window_span(round_trip));
+        let is_trusted = self.bytes_per_s.is_none() && self.handshake < Some(round_trip + HANDSHAKE_SENDING);
+        let held_bytes = if is_trusted { 0 } else { window_bytes + self.frame_bytes() };
+        let doubtful_bytes = self.rise.map_or(held_bytes, |rise| rise.doubtful_bytes);
+        let growth = if doubtful_bytes == 0 { QUICK_GROWTH } else { 1.0 };
+        let doubtful_bytes = doubtful_bytes.saturating_sub(bytes);
+        let goes_on = self.rise.map(|rise| Rise { doubtful_bytes, calm_bytes: rise.calm_bytes + bytes });
+        self.rise = goes_on.filter(|rise| rise.calm_bytes < window_bytes / 2);
+        let so_far = self.bytes_per_s.unwrap_or(self.first_window_bytes() as f64 / span);
+        (Rise { doubtful_bytes, calm_bytes: 0 }, so_far + growth * bytes as f64 / span)
+    }
+
     /// Takes in that `bytes` in the middle of a frame `took` this long.
     fn arrived_slowly(&mut self, bytes: usize, took: Duration, now: Now) {
         self.busy_at = Some(now);
+        if self.slow.1.is_zero() {
+            self.slow_since = (now.saturating_sub(took), bytes);
+        }
         self.slow = (self.slow.0 + bytes, self.slow.1 + took);
         if self.slow.1 >= SLOW_SPAN {
             let (bytes, took) = std::mem::take(&mut self.slow);
+            self.rise = None;
             let least = self.bytes_per_s.map_or(0.0, |rate| rate / STEEPEST_FALL).max(LEAST_BYTES_PER_S);
-            self.bytes_per_s = Some(least.max(bytes as f64 / took.as_secs_f64()));
+            // Where packets are lost, some frames are slow and those behind them make up for it.
+            let overall = self.slow_since.1 as f64 / now.saturating_sub(self.slow_since.0).max(took).as_secs_f64();
+            let slow = bytes as f64 / took.as_secs_f64();
+            self.bytes_per_s = Some(least.max(slow).max(overall.min(self.bytes_per_s.unwrap_or(slow))));
         }
     }
 }
@@ -281,6 +352,19 @@ mod tests {
             }
         }
         assert_eq!(downlink.bytes_per_s(), Some(LEAST_BYTES_PER_S));
+    }
+
+    #[test]
+    fn what_a_stall_has_held_back_does_not_pass_for_a_fast_link() {
+        for bytes_per_s in [2500.0, 25e3, 250e3] {
+            let (mut downlink, round_trip) = (Downlink::default(), Duration::from_millis(100));
+            downlink.bytes_per_s = Some(bytes_per_s);
+            let (window_bytes, mut credit) = (downlink.window_bytes(round_trip), Credit::default());
+            for packet in 0..window_bytes / PACKET_BYTES {
+                credit.received(&mut downlink, PACKET_BYTES, round_trip, Now::from_millis(2500 + packet as u64));
+            }
+            assert!(downlink.window_bytes(round_trip) <= 2 * window_bytes, "{bytes_per_s}: {downlink:?}");
+        }
     }
 
     #[test]
