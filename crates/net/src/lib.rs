@@ -30,6 +30,7 @@ pub use files::{
     write_key, write_token,
 };
 pub use hello::{Mismatch, VERSIONS};
+pub use instep_wire::Approach;
 pub use link::{Connection, Link, LinkEvent, Outgoing};
 pub use meter::Traffic;
 pub use shared::SharedStream;

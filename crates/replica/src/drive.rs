@@ -88,7 +88,7 @@ impl Replica {
         self.stir(now);
         self.agenda.stir_all();
         let core = &mut self.core;
-        core.close_quiet("it was quiet while the network was away");
+        core.test_links();
         for space in self.spaces.values_mut() {
             if space.session.as_ref().is_none_or(|session| !core.links.open.contains_key(&session.conn)) {
                 space.end_session(core);
@@ -191,6 +191,7 @@ impl Replica {
         }
         let (others_wake, outputs) = (core.clock.wake_at.take(), core.outputs.len());
         space.take_turn(core);
+        space.watch_for_stall(core);
         if let Some(session) = space.session.as_ref().filter(|session| session.started && !session.covers(0)) {
             space.route.stand_by(core, session.node);
         }

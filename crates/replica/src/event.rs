@@ -14,6 +14,8 @@ pub enum Output {
         conn: ConnId,
         /// Where to connect.
         node: NodeInfo,
+        /// How.
+        approach: instep_wire::Approach,
     },
     /// Send a frame, and report it with `sent` once the socket has taken it.
     Send {

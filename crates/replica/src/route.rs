@@ -3,7 +3,7 @@
 use std::{ops::Range, time::Duration};
 
 use instep_model::{NodeIndex, OWNERS, SpaceId};
-use instep_wire::{ConnId, Now};
+use instep_wire::{ConnId, Now, StallWatch};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IteratorRandom};
 
 use crate::core::Core;
@@ -48,8 +48,11 @@ pub(crate) struct Route {
     /// Attempts since the last that worked. Each owner gets one before there is any pause.
     attempts: usize,
     pub backoff: Backoff,
+    pub stall: StallWatch,
     /// The dials to the next owners that run beside a first attempt.
     rivals: Vec<ConnId>,
+    /// The same beside the dial of this relay.
+    detour_rival: Option<(NodeIndex, ConnId)>,
     /// When to try the owner of choice again, and the dial that does.
     homing: Option<(Now, Option<ConnId>)>,
     /// Whether a node has been dialled again since things last worked.
@@ -72,7 +75,9 @@ impl Route {
             host: None,
             attempts: 0,
             backoff: Backoff::default(),
+            stall: StallWatch::default(),
             rivals: Vec::new(),
+            detour_rival: None,
             homing: None,
             has_redialled: false,
             has_stood_by: false,
@@ -88,6 +93,20 @@ impl Route {
     /// The owner whose turn it is, or the one `ahead` of it.
     pub fn owner(&self, ahead: usize) -> NodeIndex {
         self.owners[(self.turn + ahead) % OWNERS]
+    }
+
+    /// The nodes that could take over from `node`, in the order in which they would be tried.
+    pub fn alternatives(&self, node: NodeIndex) -> Vec<NodeIndex> {
+        let relays = self.detour.iter().rev().copied().filter(|other| !self.owners.contains(other));
+        relays.chain((0..OWNERS).map(|ahead| self.owner(ahead))).filter(|other| *other != node).collect()
+    }
+
+    /// Goes on at one of those, which has been heard.
+    pub fn turn_to(&mut self, node: NodeIndex) {
+        match self.owners.iter().position(|owner| *owner == node) {
+            Some(turn) => (self.turn, self.detour) = (turn, Vec::new()),
+            None => self.detour.truncate(self.detour.iter().rposition(|other| *other == node).map_or(0, |at| at + 1)),
+        }
     }
 
     /// Takes the owners from a new map, staying with `current` if it is still one of them.
@@ -130,8 +149,10 @@ impl Route {
     /// raced, so a device without a network dials no more often for it.
     pub fn is_overtaken(&mut self, core: &mut Core, conn: ConnId) -> bool {
         let is_slow = core.links.open.get(&conn).is_some_and(|link| core.clock.due(link.doubtful_at()));
-        if !is_slow || !self.detour.is_empty() {
+        if !is_slow {
             return false;
+        } else if !self.detour.is_empty() {
+            return self.attempts < OWNERS && self.is_detour_overtaken(core);
         }
         self.dial_rival(core);
         let open = &core.links.open;
@@ -143,6 +164,19 @@ impl Route {
         let mut rivals = self.rivals.iter().filter_map(|rival| core.links.open.get(rival));
         let ahead = 1..OWNERS.saturating_sub(self.attempts);
         rivals.any(|link| ahead.clone().any(|ahead| link.node == self.owner(ahead)) && !link.is_quiet(core.clock.now))
+    }
+
+    /// Races the slow dial of a relay with one to the next node. An owner would hand the device on once more.
+    fn is_detour_overtaken(&mut self, core: &mut Core) -> bool {
+        let (relay, now) = (self.node(), core.clock.now);
+        let next = self.alternatives(relay)[0];
+        let rival = self.detour_rival.filter(|(of, _)| *of == relay).map(|(_, conn)| conn).or_else(|| core.dial(next));
+        self.detour_rival = rival.map(|conn| (relay, conn));
+        let has_won = rival.and_then(|conn| core.links.open.get(&conn)).is_some_and(|link| !link.is_quiet(now));
+        if has_won {
+            core.links.doubts.suspect(relay, now);
+        }
+        has_won
     }
 
     /// Turns to the owner that a dial has just reached after it was passed over, unless the space `is_connected`.
@@ -186,13 +220,14 @@ impl Route {
     /// Forgets past failures.
     pub fn worked(&mut self) {
         (self.attempts, self.backoff, self.rivals) = (0, Backoff::default(), Vec::new());
-        self.has_redialled = false;
+        (self.has_redialled, self.detour_rival) = (false, None);
     }
 
     /// Moves on from `node`, unless the route has moved on already.
     pub fn failed(&mut self, core: &mut Core, node: NodeIndex) {
-        // On a thin link, the link is the likelier cause, and the same node can go on where it was.
-        let is_cut = core.links.is_thin() && core.links.to(node).is_none() && self.host == Some(node);
+        // On a thin link or a new network, the link is the likelier cause, and the same node can go on where it was.
+        let is_shaky = core.links.is_thin() || core.links.doubts.is_moving(core.clock.now);
+        let is_cut = is_shaky && core.links.to(node).is_none() && self.host == Some(node);
         if is_cut && self.attempts == 0 && self.rivals.is_empty() && !std::mem::replace(&mut self.has_redialled, true) {
             return;
         }
@@ -215,6 +250,7 @@ impl Route {
         }
         let first = core.rng.random_range(0..detour.len());
         detour.rotate_left(first);
+        detour.sort_by_key(|node| !core.links.doubts.is_suspect(*node, core.clock.now));
         match self.owners.iter().position(|owner| detour.last() == Some(owner)) {
             Some(turn) => (self.turn, self.detour) = (turn, Vec::new()),
             None => self.detour = detour,

@@ -1,7 +1,7 @@
 //! Connections that behave like TCP: ordered, shaped, with backpressure, and silent rather than broken in a partition.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -67,6 +67,8 @@ struct Pipe {
     busy_until: Now,
     buffer_full_until: Now,
     delivery_scheduled: bool,
+    /// One end has another address now, so nothing arrives any more, and nobody is told.
+    is_astray: bool,
 }
 
 impl Pipe {
@@ -82,6 +84,8 @@ pub(crate) struct Network {
     pipes: Vec<Pipe>,
     /// Directions in which nothing passes.
     pub(crate) cuts: BTreeSet<(Host, Host)>,
+    /// Until when a machine's link lets nothing through, and how far apart what it has held back then arrives.
+    stalls: BTreeMap<Host, (Now, Duration)>,
 }
 
 impl World {
@@ -109,6 +113,10 @@ impl World {
         }
         let cut = self.network.cuts.contains(&(from, to)) || self.network.cuts.contains(&(to, from));
         let silent = cut || self.machines[to.0].paused || self.machines[from.0].paused;
+        if let Some(&(until, _)) = self.network.stalls.get(&from).filter(|(until, _)| self.now < *until) {
+            let at = until + 2 * self.path(from, to).delay;
+            return self.schedule(at, Event::Handshake { from, life, dial, to, deadline });
+        }
         if silent && self.now < deadline {
             return self.schedule(self.now + ms(500), Event::Handshake { from, life, dial, to, deadline });
         }
@@ -131,6 +139,7 @@ impl World {
                 busy_until: self.now,
                 buffer_full_until: self.now,
                 delivery_scheduled: false,
+                is_astray: false,
             });
             self.input(host, Input::Connected { conn, peer: self.machines[peer.0].key.id(), dial });
         }
@@ -209,11 +218,33 @@ impl World {
         }
     }
 
+    /// Holds back all frames to and from a machine for `time`, as TCP does behind a lost packet. They then arrive in a
+    /// burst, `apart` from each other, however thin the link is.
+    pub fn stall(&mut self, host: impl Into<Host>, time: Duration, apart: Duration) {
+        let host = host.into();
+        self.trace(host, format_args!("LINK STALLS for {time:?}"));
+        self.network.stalls.insert(host, (self.now + time, apart));
+    }
+
+    /// Moves a machine to another network. Its connections fall silent for good, and new ones work.
+    pub fn change_address(&mut self, host: impl Into<Host>) {
+        let host = host.into();
+        self.trace(host, format_args!("CHANGES ITS ADDRESS"));
+        for pipe in self.machines[host.0].conns.values().flat_map(|pipe| [*pipe, pipe.reverse()]) {
+            self.network.pipes[pipe.0].is_astray = true;
+        }
+    }
+
     pub(crate) fn deliver(&mut self, id: PipeId) {
         let (from, to) = self.ends(id);
         self.network.pipes[id.0].delivery_scheduled = false;
-        if self.network.cuts.contains(&(from, to)) || self.machines[to.0].paused {
+        if self.network.cuts.contains(&(from, to)) || self.machines[to.0].paused || self.network.pipes[id.0].is_astray {
             return;
+        }
+        let stall = [from, to].iter().filter_map(|host| self.network.stalls.get(host)).max().copied();
+        let (stalled_until, apart) = stall.unwrap_or_default();
+        if self.now < stalled_until {
+            return self.schedule_delivery(id, stalled_until);
         }
         let Some(conn) = self.network.pipes[id.reverse().0].conn else {
             // Nobody listens any more. A machine that is running says so.
@@ -232,6 +263,9 @@ impl World {
             }
             Some((_, Arrival::End)) => self.break_end(id.reverse()),
             None => {}
+        }
+        if self.network.pipes[id.0].flying.front().is_some_and(|(at, _)| *at < stalled_until) {
+            self.schedule_delivery(id, self.now + apart);
         }
         self.transmit(id);
     }

@@ -84,7 +84,7 @@ impl Process {
             Self::Device(replica) => match replica.poll(now)? {
                 instep_replica::Output::Send { conn, frame } => Action::Send(conn, frame),
                 instep_replica::Output::Close { conn } => Action::Close(conn),
-                instep_replica::Output::Dial { conn, node } => Action::Dial(conn.0, node.index),
+                instep_replica::Output::Dial { conn, node, .. } => Action::Dial(conn.0, node.index),
                 instep_replica::Output::Job(job) => Action::Job(job),
                 instep_replica::Output::Event(event) => Action::Tell(event),
             },

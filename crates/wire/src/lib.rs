@@ -23,7 +23,7 @@ use std::time::Duration;
 pub use batch::*;
 use bytes::Bytes;
 pub use cut::{BootId, Cursor, Cut, Goal, Position};
-pub use failover::{Approach, Remedy, StallWatch};
+pub use failover::{Approach, Remedy, Signs, StallWatch};
 pub use flow::{Credit, Downlink, Fragments};
 pub use frame::Frame;
 pub use instep_model::codec::Malformed;

@@ -39,7 +39,9 @@ impl Core {
     }
 
     pub(crate) fn status(&self, space: SpaceId, now: Now) -> Result<Status> {
-        Ok(Status::new(self.replica.status(space, now)?, self.links.traffic(), self.links.last_failure()))
+        let status = self.replica.status(space, now)?;
+        let failure = self.links.failure(status.problem.as_ref());
+        Ok(Status::new(status, self.links.traffic(), failure.as_deref()))
     }
 
     pub(crate) fn when_durable(&mut self, commit: Commit, then: OnDurable) {
@@ -72,7 +74,7 @@ impl Core {
         let mut fsync = None;
         while let Some(output) = self.replica.poll(now) {
             match output {
-                Output::Dial { conn, node } => self.links.dial(conn, node),
+                Output::Dial { conn, node, approach } => self.links.dial(conn, node, approach),
                 Output::Send { conn, frame } => self.links.send(conn, frame),
                 Output::Close { conn } => self.links.close(conn),
                 Output::Event(event) => self.waiters.tell(event, &self.replica, now),

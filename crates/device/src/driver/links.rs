@@ -4,8 +4,8 @@ use std::{collections::HashMap, sync::Arc};
 
 use bytes::Bytes;
 use instep_model::NodeInfo;
-use instep_net::{Dialer, Endpoint, Link, LinkEvent, TcpDialer, Traffic};
-use instep_replica::ConnId;
+use instep_net::{Approach, Dialer, Endpoint, Link, LinkEvent, TcpDialer, Traffic};
+use instep_replica::{ConnId, Problem};
 use tokio::{
     runtime::Handle,
     sync::{Semaphore, mpsc},
@@ -63,21 +63,22 @@ impl Links {
         (links, received)
     }
 
-    pub(super) fn dial(&mut self, conn: ConnId, node: NodeInfo) {
+    pub(super) fn dial(&mut self, conn: ConnId, node: NodeInfo, approach: Approach) {
         // Left unanswered, a dial times out in the replica.
         let Some(dialer) = self.dialer.clone() else { return };
         let (inbox, window) = (self.inbox.clone(), self.window.clone());
-        let (link, task) = self.endpoint.open(dialer, node.address.clone(), node.id, move |event| {
-            let (inbox, window) = (inbox.clone(), window.clone());
-            async move {
-                if let LinkEvent::Frame(frame) = &event
-                    && let Ok(room) = window.acquire_many(cost(frame) as u32).await
-                {
-                    room.forget();
+        let (link, task) =
+            self.endpoint.with_approach(approach).open(dialer, node.address.clone(), node.id, move |event| {
+                let (inbox, window) = (inbox.clone(), window.clone());
+                async move {
+                    if let LinkEvent::Frame(frame) = &event
+                        && let Ok(room) = window.acquire_many(cost(frame) as u32).await
+                    {
+                        room.forget();
+                    }
+                    let _ = inbox.send((conn, event));
                 }
-                let _ = inbox.send((conn, event));
-            }
-        });
+            });
         let task = self.runtime.spawn(task).abort_handle();
         self.open.insert(conn, OpenLink { link, address: node.address, task });
     }
@@ -112,9 +113,13 @@ impl Links {
         self.endpoint.traffic()
     }
 
-    /// Why the last link ended, unless another has connected since.
-    pub(super) fn last_failure(&self) -> Option<&str> {
-        self.last_failure.as_deref()
+    /// Why the last link ended, unless another has connected since. If none has ended, but the replica has the `problem`
+    /// that its dials get no answer, the dialer may know why.
+    pub(super) fn failure(&self, problem: Option<&Problem>) -> Option<String> {
+        self.last_failure.clone().or_else(|| match problem? {
+            Problem::NoLink(why) => Some(format!("{why}; {}", self.dialer.as_ref()?.obstacle()?)),
+            _ => None,
+        })
     }
 }
 

@@ -2,6 +2,8 @@
 //!
 //! Every time-out here follows the measured round trip, and counts from the last byte that came, not the last frame.
 
+mod doubts;
+mod stall;
 mod uplink;
 
 use std::{
@@ -12,11 +14,14 @@ use std::{
 use bytes::Bytes;
 use instep_model::{NodeIndex, SpaceId};
 use instep_wire::{
-    ConnId, Credit, Downlink, Fragments, Now, PayloadKey, PayloadPart, RequestId, ToNode,
+    Approach, ConnId, Credit, Downlink, Fragments, Now, PayloadKey, PayloadPart, RequestId, ToNode,
     limits::{HEARTBEAT, LEAST_BYTES_PER_S, LONGEST_DIAL, PACKET_BYTES, node_silence},
 };
 
-use self::uplink::{Path, Uplink};
+use self::{
+    doubts::Doubts,
+    uplink::{Path, Uplink},
+};
 use crate::{Output, core::Core};
 
 /// A dial is passed over after this long, or after four round trips, so that a frozen node holds nothing up.
@@ -51,6 +56,8 @@ pub(crate) struct Connection {
     trust: Duration,
     spoke: Now,
     used: Now,
+    /// When the app said that the network has changed, unless the node has answered since.
+    woken_at: Option<Now>,
     path: Path,
     credit: Credit,
     pub fragments: Fragments,
@@ -76,6 +83,7 @@ impl Connection {
             trust: SLOW_DIAL.max(3 * round_trip),
             spoke: now,
             used: now,
+            woken_at: None,
             path: Path::default(),
             credit: Credit::default(),
             fragments: Fragments::default(),
@@ -132,6 +140,7 @@ pub(crate) struct Links {
     queue: Duration,
     uplink: Uplink,
     downlink: Downlink,
+    pub doubts: Doubts,
 }
 
 impl Links {
@@ -247,6 +256,7 @@ impl Links {
     pub fn echoed(&mut self, conn: ConnId, arrived_at: Duration, now: Now) {
         if let Some(link) = self.open.get_mut(&conn) {
             link.path.echoed(&mut self.uplink, arrived_at, self.queue, now);
+            link.woken_at.take_if(|at| link.path.called_at() < Some(*at));
             self.review(now);
         }
     }
@@ -266,6 +276,10 @@ impl Links {
 impl Core {
     /// The connection to `node`, which may still be dialling. `None` if the map has no such node.
     pub fn dial(&mut self, node: NodeIndex) -> Option<ConnId> {
+        self.dial_with(node, self.links.approach(self.clock.now))
+    }
+
+    fn dial_with(&mut self, node: NodeIndex, approach: Approach) -> Option<ConnId> {
         if let Some((conn, _)) = self.links.to(node) {
             return Some(conn);
         }
@@ -273,7 +287,7 @@ impl Core {
         self.links.last += 1;
         let conn = ConnId(self.links.last);
         self.links.open.insert(conn, Connection::dialling(node, self.links.round_trip, self.clock.now));
-        self.outputs.push_back(Output::Dial { conn, node: info });
+        self.outputs.push_back(Output::Dial { conn, node: info, approach });
         Some(conn)
     }
 
@@ -292,6 +306,7 @@ impl Core {
         let Some(link) = self.links.open.get_mut(&conn) else { return };
         let round_trip = now.saturating_sub(link.heard) / 2;
         (link.up, link.heard, link.used, link.path) = (true, now + 2 * round_trip, now, Path::new(round_trip));
+        self.links.doubts.clear(link.node);
         (self.links.changes, self.links.failure) = (self.links.changes + 1, None);
         self.links.downlink.dialled(round_trip);
         self.links.uplink.first_bytes = self.links.uplink.first_bytes.max(self.links.downlink.first_window_bytes());
@@ -344,6 +359,9 @@ impl Core {
     pub fn forget_link(&mut self, conn: ConnId) {
         if let Some(link) = self.links.open.remove(&conn) {
             self.links.changes += 1;
+            if link.is_stuck(self.clock.now) {
+                self.links.doubts.note_stall(self.clock.now);
+            }
             link.path.ended(&mut self.links.uplink, link.heard.saturating_sub(self.links.queue));
         }
         self.links.overdue.remove(&conn);
@@ -359,17 +377,11 @@ impl Core {
         }
     }
 
-    /// Closes the dials, and the connections that have missed a heartbeat.
-    pub fn close_quiet(&mut self, why: &str) {
-        let links = self.links.open.iter().chain(&self.links.overdue);
-        let quiet: Vec<_> = links.filter(|(_, link)| link.is_quiet(self.clock.now)).map(|(conn, _)| *conn).collect();
-        quiet.into_iter().for_each(|conn| self.close(conn, why));
-    }
-
     /// Has the spaces go on without a dial, which itself goes on unless an older one to its node does.
     fn pass_over(&mut self, conn: ConnId) {
         let Some(node) = self.links.open.get(&conn).map(|link| link.node) else { return };
         self.links.note_failure(conn, "no answer while connecting");
+        self.links.doubts.suspect(node, self.clock.now);
         if self.links.overdue.values().any(|link| link.node == node) {
             return self.close(conn, "the dial took too long");
         }
@@ -391,8 +403,10 @@ impl Core {
                     self.pass_over(conn);
                 }
             } else if self.clock.due(link.heard + silence) {
-                self.links.note_failure(conn, "it has fallen silent");
-                self.close(conn, "the node is silent");
+                self.close_silent(conn);
+            } else if self.links.answer_by(link).is_some_and(|at| self.clock.due(at)) {
+                self.links.doubts.note_move(now);
+                self.close(conn, "it has not survived the change of network");
             } else if self.clock.due(link.used + UNUSED) {
                 self.close(conn, "no space needs it");
             } else {

@@ -79,6 +79,8 @@ struct Mark {
     at: Now,
     /// The length of the frame that it follows. A probe follows none.
     frame_bytes: u64,
+    /// It only asks whether the node is there, and may wait behind anything, so it measures nothing.
+    is_call: bool,
 }
 
 /// One connection's way to its node.
@@ -116,7 +118,8 @@ impl Path {
     }
 
     pub fn has_room(&self, window_bytes: usize) -> bool {
-        !self.is_draining && (self.marks.is_empty() || self.sent < self.confirmed + window_bytes as u64)
+        !self.is_draining
+            && (self.marks.iter().all(|mark| mark.is_call) || self.sent < self.confirmed + window_bytes as u64)
     }
 
     /// Counts a frame, and says whether a mark has to follow it.
@@ -128,9 +131,10 @@ impl Path {
             self.confirmed = self.sent;
         }
         (self.sent, self.sent_at) = (self.sent + frame_bytes, now);
-        let unmarked = self.sent - self.marks.back().map_or(self.confirmed, |mark| mark.place);
+        let unmarked =
+            self.sent - self.marks.iter().rfind(|mark| !mark.is_call).map_or(self.confirmed, |mark| mark.place);
         let is_due = unmarked >= self.marked_bytes(uplink);
-        self.marks.extend(is_due.then_some(Mark { place: self.sent, at: now, frame_bytes }));
+        self.marks.extend(is_due.then_some(Mark { place: self.sent, at: now, frame_bytes, is_call: false }));
         is_due
     }
 
@@ -144,15 +148,25 @@ impl Path {
     pub fn probe(&mut self, is_idle: bool, now: Now) -> bool {
         let is_due = self.marks.is_empty() && (self.is_draining || is_idle && now >= self.probe_at);
         if is_due {
-            self.marks.push_back(Mark { place: self.sent, at: now, frame_bytes: 0 });
+            self.marks.push_back(Mark { place: self.sent, at: now, frame_bytes: 0, is_call: false });
             self.probe_at = now + PROBE_EVERY;
         }
         is_due
     }
 
+    /// Counts a mark that asks whether the node is there.
+    pub fn call(&mut self, now: Now) {
+        self.marks.push_back(Mark { place: self.sent, at: now, frame_bytes: 0, is_call: true });
+    }
+
+    /// When the newest such mark that has no echo yet was sent.
+    pub fn called_at(&self) -> Option<Now> {
+        self.marks.iter().rfind(|mark| mark.is_call).map(|mark| mark.at)
+    }
+
     /// Takes in the echo of the oldest mark, which reached the node when its clock read `arrived_at`.
     pub fn echoed(&mut self, uplink: &mut Uplink, arrived_at: Duration, queue: Duration, now: Now) {
-        let Some(mark) = self.marks.pop_front() else { return };
+        let Some(mark) = self.marks.pop_front().filter(|mark| !mark.is_call) else { return };
         let (took, round_trip) = (now.saturating_sub(mark.at), self.round_trip());
         let gap = arrived_at.saturating_sub(std::mem::replace(&mut self.arrived_at, arrived_at));
         let bytes = mark.place - std::mem::replace(&mut self.confirmed, mark.place);

@@ -99,7 +99,7 @@ impl Script {
             while let Some(output) = self.replica.poll(self.now) {
                 match output {
                     Output::Job(job) => job.run(),
-                    Output::Dial { conn, node } => {
+                    Output::Dial { conn, node, .. } => {
                         self.dialled.push((conn, node.index));
                         self.replica.connected(conn, self.now);
                     }

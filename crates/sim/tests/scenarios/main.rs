@@ -9,6 +9,7 @@ mod comparing;
 mod copying;
 mod dead_ends;
 mod field_cases;
+mod links;
 mod maps;
 mod rebuilding;
 mod recovery;

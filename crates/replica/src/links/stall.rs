@@ -1,0 +1,53 @@
+//! Racing a stream that has stalled against another node. [`StallWatch`] has the rule.
+
+use instep_wire::{Remedy, Signs, StallWatch};
+
+use crate::{core::Core, space::Space};
+
+/// While more than this waits to be applied, it may be the device that sets the pace.
+const HUNGRY_BYTES: usize = 256 << 10;
+
+impl Space {
+    /// Acts on the silence of a node that owes more than a heartbeat.
+    pub fn watch_for_stall(&mut self, core: &mut Core) {
+        let Some(session) = self.session.as_ref().filter(|session| session.subscribed) else {
+            return self.route.stall.suspend();
+        };
+        let (node, conn) = (session.node, session.conn);
+        let has_round = session.beat.is_some_and(|(covered, _)| covered >= session.token);
+        if has_round && !self.syncs.are_waiting() {
+            return self.route.stall = StallWatch::default();
+        }
+        let (now, Some(heard_at)) = (core.clock.now, core.links.silent_since(conn)) else { return };
+        let others = self.route.alternatives(node);
+        let heard = |other| Some(core.links.to(other).filter(|(_, link)| link.up)?.1.heard);
+        let heard = Vec::from_iter(others.iter().filter_map(|other| Some((*other, heard(*other)?))));
+        let is_hungry = session.started && !has_round && session.inbox.bytes < HUNGRY_BYTES && heard_at <= now;
+        loop {
+            let downlink = &core.links.downlink;
+            let signs = Signs {
+                heard_at,
+                other_heard_at: heard.iter().map(|(_, at)| *at).max(),
+                round_trip: core.links.doubtful_round_trip(),
+                received_bytes: downlink.received_bytes(),
+                expected_bytes_per_s: downlink.best_bytes_per_s().filter(|_| is_hungry),
+                is_thin: core.links.is_thin(),
+            };
+            let asked_at = self.route.stall.asked_at().unwrap_or_default();
+            match self.route.stall.remedy(signs, now) {
+                Remedy::Wait(until) => return until.into_iter().for_each(|at| core.clock.wake(at)),
+                Remedy::Ask => [node].iter().chain(others.first()).for_each(|node| core.call(*node)),
+                Remedy::Redial => others.iter().take(2).for_each(|other| core.dial_afresh(*other, asked_at)),
+                Remedy::Leave => {
+                    core.close_silent(conn);
+                    self.end_session(core);
+                    let next = heard.iter().find(|(_, at)| *at > asked_at);
+                    return next.into_iter().for_each(|(next, _)| self.route.turn_to(*next));
+                }
+            }
+            if self.route.stall.is_trickling() {
+                core.links.downlink.forget_best();
+            }
+        }
+    }
+}
