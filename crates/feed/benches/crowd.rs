@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use instep_disk::SimDisk;
-use instep_feed::{Config, Feed, Output, Recorder, Source, Standing};
+use instep_feed::{Action, Config, Feed, Recorder, Source, Standing, Switchboard};
 use instep_model::{
     Body, Change, ClusterMap, DeviceId, Heads, Kind, NodeInfo, Payload, Role, Root, SecretKey, Signature, SpaceId,
     TreeId, TypeName,
@@ -27,6 +27,7 @@ const LINK_BYTES_PER_STEP: usize = 5000;
 struct Node {
     store: Store,
     recorder: Recorder,
+    ports: Switchboard,
     types: [(TypeName, Vec<TreeId>); 2],
     rng: StdRng,
     now: Now,
@@ -132,21 +133,21 @@ fn step(node: &mut Node, feed: &mut Feed, devices: &mut [Device], jobs: &mut Vec
     for (conn, device) in (0..).map(ConnId).zip(devices.iter_mut()).filter(|(_, device)| device.on_link > 0) {
         let bytes = device.on_link.min(LINK_BYTES_PER_STEP);
         device.on_link -= bytes;
-        feed.heard(conn, now);
-        feed.sent(conn, bytes);
+        node.ports.heard(conn, now);
+        node.ports.sent(conn, bytes);
     }
     let mut busy = began.elapsed();
     loop {
         let began = Instant::now();
-        let mut output = feed.poll(now);
+        let mut output = node.ports.poll(feed, now);
         while output.is_none() && feed.wants_visit() {
             feed.visit(node, now);
-            output = feed.poll(now);
+            output = node.ports.poll(feed, now);
         }
         busy += began.elapsed();
         let (conn, frame) = match output {
-            Some(Output::Send(conn, frame)) => (conn, frame),
-            Some(Output::Job(job)) => {
+            Some(Action::Send(conn, frame)) => (conn, frame),
+            Some(Action::Job(job)) => {
                 let began = Instant::now();
                 job.run();
                 jobs.push(began.elapsed());
@@ -156,7 +157,7 @@ fn step(node: &mut Node, feed: &mut Feed, devices: &mut [Device], jobs: &mut Vec
         };
         let device = &mut devices[conn.0 as usize];
         (device.on_link, device.bytes) = (device.on_link + frame.len(), device.bytes + frame.len());
-        match decode(&frame.joined()) {
+        match decode(&frame) {
             Ok(ToDevice::Beat { .. }) => device.in_step_at = device.in_step_at.or(Some(now)),
             Ok(ToDevice::Feed { ty, state: Some(state), .. }) if !ty.is_members() => {
                 device.digests[usize::from(ty != node.types[0].0)] = state.digest
@@ -178,6 +179,7 @@ fn main() {
     let node = &mut Node {
         store: Store::open(SimDisk::new(0).shared(), instep_store::Config::node(0)).unwrap(),
         recorder: Recorder::default(),
+        ports: Switchboard::default(),
         now: Now::ZERO,
         types: ["order", "log"].map(|name| (TypeName::new(name).unwrap(), Vec::new())),
         rng: StdRng::seed_from_u64(1),
@@ -207,7 +209,7 @@ fn main() {
             let selection = [node.types[0].0.clone()].into_iter().collect();
             let cut = node.cut(SPACE, left_at.pop().unwrap());
             let cursors = node.types.iter().map(|(ty, _)| (ty.clone(), cut.clone().into())).collect();
-            feed.open(conn, DeviceId::default(), now);
+            node.ports.open(feed, conn, DeviceId::default(), now);
             feed.received(
                 conn,
                 ToNode::Subscribe {

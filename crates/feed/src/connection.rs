@@ -1,12 +1,14 @@
 //! One device's connection: its sessions and requests, and the order in which they use the link.
 //!
-//! First come short messages such as verdicts, then the selected types. Skipped heads and requested content share the rest.
+//! Its [port](crate::port) puts verdicts first. Of the frames made here, the selected types come first. Skipped heads and requested content share the rest.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
 
-use bytes::Bytes;
-use instep_model::{ClusterMap, DeviceId};
-use instep_wire::{Channel, ConnId, End, Fetch, Frame, Now, PayloadMessage, ToDevice, limits::FRAME_BYTES};
+use instep_model::{ClusterMap, DeviceId, SpaceId};
+use instep_wire::{Channel, ConnId, End, Fetch, Frame, Now, PayloadMessage, ToDevice, ToNode};
 
 use crate::{
     Config, Totals,
@@ -18,17 +20,15 @@ use crate::{
     paging::Paging,
     parts::Parts,
     placing::Placing,
+    port::{Gauge, Port, WHOLE_FRAMES},
     request::{Failure, Request, Stop, Want, soon},
+    ring::Rings,
     runs::Runs,
     scheduler::Class,
-    session::{Session, Turn},
+    session::Session,
     space::Spaces,
+    turn::Turn,
 };
-
-/// A link that asks for frames shorter than a TLS record would take too long over a full one.
-const THIN_FRAME_BYTES: usize = 16 << 10;
-/// A frame goes in fragments if it is longer than this many of those that the device has asked for.
-const WHOLE_FRAMES: usize = 4;
 
 /// What all connections share.
 #[derive(Debug)]
@@ -38,6 +38,7 @@ pub(crate) struct Shared {
     pub spaces: Spaces,
     pub pages: Pages,
     pub runs: Runs,
+    pub rings: Rings,
     pub answering: Jobs<Answering>,
     pub paging: Jobs<Paging>,
     pub parts: Jobs<Parts>,
@@ -57,6 +58,7 @@ impl Shared {
             spaces,
             pages,
             runs,
+            rings: Rings::default(),
             answering,
             paging,
             parts,
@@ -70,21 +72,17 @@ impl Shared {
 
 #[derive(Debug)]
 pub(crate) struct Connection {
+    pub id: ConnId,
     pub device: DeviceId,
+    pub port: Arc<Port>,
+    /// How that stood when it was last read.
+    pub gauge: Gauge,
     /// The latest map that it is known to have.
     map_version: u64,
     pub sessions: BTreeMap<Channel, Session>,
-    /// Frames that belong to no stream. They go out before all else, and need no credit.
-    urgent: VecDeque<Frame>,
-    /// What is left of a frame that is going out in fragments.
-    unfinished: Bytes,
-    unfinished_class: Class,
-    /// Frames of streams that are made already, and go out next.
-    messages: VecDeque<Frame>,
-    pub message_bytes: usize,
     /// In order of rank.
     pub requests: VecDeque<Request>,
-    /// The steps of comparisons that jobs are answering. While there are any, only `messages` go out.
+    /// The steps of comparisons that jobs are answering. While there are any, it makes no frames.
     pub answers: Vec<(Channel, u64)>,
     /// Whether its comparisons wait for a job to be free.
     pub is_in_line: bool,
@@ -94,66 +92,41 @@ pub(crate) struct Connection {
     round_lead: isize,
     /// The session that made the last frame, so that they take turns.
     last_channel: Channel,
-    /// Bytes handed to the driver and not yet on the socket.
-    pub link_bytes: usize,
-    /// Bytes of all frames so far, and how far the device lets them go with streams and answers.
-    pub sent_bytes: u64,
-    pub credit_bytes: u64,
-    /// The longest frame that the device's link takes in good time.
-    pub frame_bytes: usize,
     /// For each class, whether it has a place in the queue of a scheduler. It never has two.
-    pub queued: [bool; 4],
-    pub heard_at: Now,
-    pub sent_at: Now,
+    pub queued: [bool; 3],
     pub paged_at: Option<Now>,
     pub compared_at: Option<Now>,
 }
 
 impl Connection {
-    pub fn new(device: DeviceId, now: Now) -> Self {
+    pub fn new(id: ConnId, device: DeviceId, port: Arc<Port>) -> Self {
         Self {
+            id,
             device,
+            port,
+            gauge: Gauge::default(),
             map_version: 1,
             sessions: BTreeMap::new(),
-            urgent: VecDeque::new(),
-            unfinished: Bytes::new(),
-            unfinished_class: Class::Urgent,
-            messages: VecDeque::new(),
-            message_bytes: 0,
             requests: VecDeque::new(),
             answers: Vec::new(),
             is_in_line: false,
             awaits_part: false,
             round_lead: 0,
             last_channel: 0,
-            link_bytes: 0,
-            sent_bytes: 0,
-            credit_bytes: u64::MAX,
-            frame_bytes: FRAME_BYTES,
-            queued: [false; 4],
-            heard_at: now,
-            sent_at: now,
+            queued: [false; 3],
             paged_at: None,
             compared_at: None,
         }
     }
 
-    /// Queues a frame that may overtake all streams.
-    pub fn push_frame(&mut self, frame: Frame) {
-        self.message_bytes += frame.len();
-        self.urgent.push_back(frame);
+    pub fn push(&mut self, message: &ToDevice) {
+        self.port.push(message);
     }
 
-    pub fn push(&mut self, message: &ToDevice) {
-        let frame = Frame::of(message);
-        if matches!(
-            message,
-            ToDevice::Verdicts { .. } | ToDevice::Echo { .. } | ToDevice::Payload(PayloadMessage::Want { .. })
-        ) {
-            return self.push_frame(frame);
-        }
-        self.message_bytes += frame.len();
-        self.messages.push_back(frame);
+    /// Finds out how its port stands. What has been queued there adds up until it is taken.
+    pub fn read_gauge(&mut self) {
+        let gauge = self.port.gauge();
+        self.gauge = Gauge { new_bytes: self.gauge.new_bytes + gauge.new_bytes, ..gauge };
     }
 
     /// Keeps a device's map current, so that it is not left knowing only nodes that have gone. Call it once the caller has
@@ -168,6 +141,22 @@ impl Connection {
     /// The session that has had the last turn.
     pub fn last_session(&self) -> Option<&Session> {
         self.sessions.get(&self.last_channel)
+    }
+
+    /// The session that `message` asks something of.
+    pub fn channel_of(&self, message: &ToNode) -> Option<Channel> {
+        match message {
+            ToNode::Select { channel, .. }
+            | ToNode::Sync { channel, .. }
+            | ToNode::Pause { channel, .. }
+            | ToNode::Fetch { channel, .. } => Some(*channel),
+            ToNode::Payload(PayloadMessage::Want { key, .. }) => self.channel_for(key.space),
+            _ => None,
+        }
+    }
+
+    pub fn channel_for(&self, space: SpaceId) -> Option<Channel> {
+        self.sessions.iter().find(|(_, session)| session.space == space).map(|(channel, _)| *channel)
     }
 
     pub fn open_requests(&self) -> usize {
@@ -196,6 +185,7 @@ impl Connection {
 
     /// Forgets a session and its requests.
     pub fn remove_session(&mut self, shared: &mut Shared, channel: Channel) {
+        self.alight(shared, channel, Now::ZERO);
         self.sessions.remove(&channel);
         self.answers.retain(|(asking, _)| *asking != channel);
         for request in std::mem::take(&mut self.requests) {
@@ -211,6 +201,8 @@ impl Connection {
     }
 
     pub fn end_session(&mut self, shared: &mut Shared, channel: Channel, why: End) {
+        // Nothing of its ring may follow the end.
+        self.alight(shared, channel, Now::ZERO);
         if matches!(why, End::Redirect(_)) {
             self.push(&ToDevice::Map(shared.map.clone()));
         }
@@ -219,16 +211,8 @@ impl Connection {
     }
 
     /// The most urgent kind of work for which the link has room.
-    pub fn class(&self, config: &Config, now: Now) -> Option<Class> {
-        let window = config.link_bytes;
-        let has_credit = self.sent_bytes < self.credit_bytes;
-        let is_made = !self.messages.is_empty() || !self.unfinished.is_empty();
-        if (!self.urgent.is_empty() || is_made && has_credit) && self.link_bytes < 4 * window {
-            // The rest of a long frame counts against the same budget as its start.
-            let is_rest = self.urgent.is_empty() && !self.unfinished.is_empty();
-            return Some(if is_rest { self.unfinished_class } else { Class::Urgent });
-        }
-        if is_made || !self.urgent.is_empty() || !self.answers.is_empty() || self.link_bytes >= window || !has_credit {
+    pub fn class(&self, now: Now) -> Option<Class> {
+        if self.sessions.is_empty() || !self.answers.is_empty() || !self.gauge.has_room {
             return None;
         }
         let due = self.sessions.values().filter(|session| session.has_selected_due() || session.has_round_due(now));
@@ -256,37 +240,6 @@ impl Connection {
         class: Class,
         now: Now,
     ) -> Result<Option<Frame>, Stop> {
-        if let Some(frame) = self.urgent.pop_front() {
-            self.message_bytes -= frame.len();
-            return Ok(Some(frame));
-        }
-        let is_apart = self.frame_bytes < THIN_FRAME_BYTES;
-        if self.unfinished.is_empty() {
-            let Some(mut frame) = self.next_whole_frame(conn, visit, shared, class, now)? else { return Ok(None) };
-            if frame.len() <= WHOLE_FRAMES * self.frame_bytes {
-                frame.is_apart = is_apart && frame.len() > self.frame_bytes / 4;
-                return Ok(Some(frame));
-            }
-            (self.unfinished, self.unfinished_class) = (frame.joined(), class);
-        }
-        let bytes = self.unfinished.split_to(self.unfinished.len().min(self.frame_bytes));
-        let mut frame = Frame::of(&ToDevice::Fragment { bytes, is_last: self.unfinished.is_empty() });
-        frame.is_apart = is_apart;
-        Ok(Some(frame))
-    }
-
-    fn next_whole_frame(
-        &mut self,
-        conn: ConnId,
-        visit: &mut Visit<'_>,
-        shared: &mut Shared,
-        class: Class,
-        now: Now,
-    ) -> Result<Option<Frame>, Stop> {
-        if let Some(frame) = self.messages.pop_front() {
-            self.message_bytes -= frame.len();
-            return Ok(Some(frame));
-        }
         let (channel, step) = if let Some(channel) = self.next_session(Session::has_selected_due) {
             (channel, Step::Selected)
         } else {
@@ -327,7 +280,7 @@ impl Connection {
     /// Cuts a part of a payload to the size of a frame, and leaves the rest first in line.
     fn first_piece(&mut self, shared: &mut Shared, channel: Channel, message: ToDevice) -> ToDevice {
         let ToDevice::Payload(PayloadMessage::Part { request: id, mut bytes }) = message else { return message };
-        let piece = PayloadMessage::next_of(id, &mut bytes, self.frame_bytes);
+        let piece = PayloadMessage::next_of(id, &mut bytes, self.gauge.frame_bytes);
         if !bytes.is_empty() {
             let rest = ToDevice::Payload(PayloadMessage::Part { request: id, bytes });
             self.add_first(shared, Request { channel, id, want: Want::Answered(Box::new(rest)) });
@@ -357,8 +310,9 @@ impl Connection {
         }
         let session = self.sessions.get_mut(&channel).ok_or(End::Unavailable)?;
         let space = shared.spaces.get(session.space).ok_or(End::Unavailable)?;
-        let config = &Config { frame_bytes: shared.config.frame_bytes.min(self.frame_bytes), ..shared.config.clone() };
-        let turn = &mut Turn { visit, space, device: self.device, config, runs: &mut shared.runs, conn, now };
+        let config =
+            &Config { frame_bytes: shared.config.frame_bytes.min(self.gauge.frame_bytes), ..shared.config.clone() };
+        let turn = &mut Turn { visit, space, reader: Some(self.device), config, runs: &mut shared.runs, now };
         let members = session.members_frame(turn)?;
         if members.is_some() || !session.is_flowing() {
             return Ok(members);
@@ -399,7 +353,7 @@ impl Connection {
             shared.parts.wait((conn, request.id), (request, Some(part)));
             return Ok(None);
         }
-        request.answer((conn, self.device), origin, shared, (space, 2 * WHOLE_FRAMES * self.frame_bytes))
+        request.answer((conn, self.device), origin, shared, (space, 2 * WHOLE_FRAMES * self.gauge.frame_bytes))
     }
 }
 

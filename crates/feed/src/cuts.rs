@@ -8,6 +8,8 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use instep_store::Offset;
 use instep_wire::{Cut, Now};
 
+/// Changes to selected types gather for at most this long, so that a busy space costs few frames.
+pub(crate) const FLUSH: Duration = Duration::from_millis(60);
 /// Long rounds end only at the last cut in each span of time this long, so that a crowd shares their frames.
 const SLOT: Duration = Duration::from_millis(500);
 /// How long a cut is kept after its last use, for a device that comes back to finish its round.

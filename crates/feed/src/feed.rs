@@ -1,20 +1,20 @@
 //! The feed's inputs, timers and outputs.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
     time::Duration,
 };
 
 use instep_model::{ClusterMap, DeviceId, SpaceId};
-use instep_wire::{
-    Channel, ConnId, End, Frame, Now, ToDevice, ToNode,
-    limits::{DEVICE_SILENCE, HEARTBEAT},
-};
+use instep_wire::{Channel, ConnId, End, Now, ToDevice, ToNode};
 
 use crate::{
     Config, Notice, Output, Source, Stats,
     connection::{Connection, Shared},
+    cuts::FLUSH,
     origin::{Origin, Visit},
+    port::{PULSE, Port, Ports},
     relay::{Forwarded, Relays},
     request::{Request, Stop, Want},
     scheduler::{Class, Scheduler},
@@ -22,14 +22,8 @@ use crate::{
     waiting::Waiting,
 };
 
-/// Changes to selected types gather for at most this long, so that a busy space costs few frames.
-pub(crate) const FLUSH: Duration = Duration::from_millis(60);
 /// How often memory is measured and freed.
 const TIDY: Duration = Duration::from_secs(1);
-/// A device that lets this many bytes of verdicts and the like pile up is disconnected.
-const MOST_MESSAGE_BYTES: usize = 32 << 20;
-/// A device that asks for shorter frames gets these.
-const LEAST_FRAME_BYTES: usize = 1 << 10;
 /// A device in step gets all of a flush in one turn, up to this many frames, so that they share a write to its socket.
 const LIVE_FRAMES: usize = 16;
 /// With this many connections of one class waiting for a visit, the others wait in line. They mostly need the same run.
@@ -43,6 +37,11 @@ pub struct Feed {
     pub(crate) shared: Shared,
     pub(crate) relays: Relays,
     pub(crate) connections: BTreeMap<ConnId, Connection>,
+    pub(crate) ports: Arc<Ports>,
+    /// The connections that a flush looks at. The others have no session that has started and is in no ring.
+    awake: BTreeSet<ConnId>,
+    /// The sessions whose rings have closed, each with why it is to end, if it is.
+    pub(crate) leavers: VecDeque<(ConnId, Channel, Option<End>)>,
     scheduler: Scheduler,
     /// The connections whose next frame needs the node.
     pub(crate) visitors: Scheduler,
@@ -50,8 +49,7 @@ pub struct Feed {
     /// Whether a barrier, a job or a timer is to be looked at.
     pub(crate) is_stirred: bool,
     pub(crate) waiting: Waiting,
-    outputs: VecDeque<Output>,
-    all_links_bytes: usize,
+    pub(crate) outputs: VecDeque<Output>,
     /// The time of the last input that told it.
     pub(crate) now: Now,
     pub(crate) flushed_at: Now,
@@ -66,9 +64,10 @@ impl Feed {
     /// A feed with no connections.
     pub fn new(config: Config, map: ClusterMap) -> Self {
         let (relays, connections, scheduler, visitors, errands) = Default::default();
-        let (waiting, outputs, all_links_bytes, now, flushed_at, next_flush, tidied_at) = Default::default();
+        let (awake, leavers, waiting, outputs, now, flushed_at, next_flush, tidied_at) = Default::default();
         let (is_stirred, is_flush_due, is_tidying_due) = Default::default();
         Self {
+            ports: Ports::new(config.link_bytes),
             shared: Shared::new(config, map),
             relays,
             connections,
@@ -78,7 +77,8 @@ impl Feed {
             is_stirred,
             waiting,
             outputs,
-            all_links_bytes,
+            awake,
+            leavers,
             now,
             flushed_at,
             next_flush,
@@ -88,51 +88,30 @@ impl Feed {
         }
     }
 
+    /// What opens its connections' ports.
+    pub fn ports(&self) -> &Arc<Ports> {
+        &self.ports
+    }
+
     /// A device has connected.
-    pub fn open(&mut self, conn: ConnId, device: DeviceId, now: Now) {
-        self.connections.insert(conn, Connection::new(device, now));
-        self.flush_by(now + HEARTBEAT / 2);
+    pub fn open(&mut self, conn: ConnId, device: DeviceId, port: Arc<Port>) {
+        self.connections.insert(conn, Connection::new(conn, device, port));
     }
 
     /// A connection is gone.
     pub fn close(&mut self, conn: ConnId) {
         let Some(mut connection) = self.connections.remove(&conn) else { return };
-        self.all_links_bytes -= connection.link_bytes;
         while let Some((&channel, _)) = connection.sessions.first_key_value() {
             connection.remove_session(&mut self.shared, channel);
         }
+        connection.port.close();
     }
 
-    /// Some frame has come from a device.
-    pub fn heard(&mut self, conn: ConnId, now: Now) {
-        self.now = now;
-        if let Some(connection) = self.connections.get_mut(&conn) {
-            connection.heard_at = now;
-        }
-    }
-
-    /// `bytes` of the frames from [`Feed::poll`] have left for the socket.
-    pub fn sent(&mut self, conn: ConnId, bytes: usize) {
-        let Some(connection) = self.connections.get_mut(&conn) else { return };
-        let bytes = bytes.min(connection.link_bytes);
-        connection.link_bytes -= bytes;
-        self.all_links_bytes -= bytes;
-        self.schedule(conn);
-    }
-
-    /// Takes a device's message. Offers, operators' requests and answers about payloads are not the feed's.
+    /// Takes a device's message that [its port](Port::received) has given back. Offers, operators' requests and answers
+    /// about payloads are not the feed's.
     pub fn received(&mut self, conn: ConnId, message: ToNode, now: Now) {
-        self.heard(conn, now);
-        let Some(connection) = self.connections.get_mut(&conn) else { return };
-        match message {
-            ToNode::Credit { until, frame_bytes } => {
-                (connection.credit_bytes, connection.frame_bytes) =
-                    (until, LEAST_FRAME_BYTES.max(frame_bytes as usize));
-            }
-            ToNode::Mark => connection.push(&ToDevice::Echo { at_us: now.as_micros() as u64 }),
-            message => return self.errands.push_back(Errand::Asked(conn, message.into())),
-        }
-        self.schedule(conn);
+        self.now = now;
+        self.errands.push_back(Errand::Asked(conn, message.into()));
     }
 
     /// Takes the saving side's next notice.
@@ -150,7 +129,6 @@ impl Feed {
             }
             Notice::Send(conn, message) => self.send(conn, &message),
             Notice::Heard { conn, is_offer } => {
-                self.heard(conn, now);
                 if let Some(connection) = self.connections.get_mut(&conn).filter(|_| is_offer) {
                     connection.tell_map(&self.shared.map);
                     self.schedule(conn);
@@ -224,6 +202,7 @@ impl Feed {
     /// Queues a request that had been passed on, as what is now wanted for it. Says whether its session is still open.
     pub(crate) fn take_back(&mut self, request: &Forwarded, want: Want) -> bool {
         let (&Forwarded { conn, channel, request: id, .. }, is_open) = (request, self.has_session(request));
+        self.alight(conn, channel, self.now);
         if let Some(connection) = self.connections.get_mut(&conn).filter(|_| is_open) {
             connection.add_request(&mut self.shared, Request { channel, id, want });
             self.schedule(conn);
@@ -236,13 +215,21 @@ impl Feed {
         self.outputs.push_back(Output::Close(conn, reason));
     }
 
-    /// Queues a connection for the scheduler, if it has work that its link has room for.
+    /// Tells the driver of a connection's new frames, and queues it for the scheduler if it has work that its link has
+    /// room for.
     pub(crate) fn schedule(&mut self, conn: ConnId) {
         let Some(connection) = self.connections.get_mut(&conn) else { return };
-        if connection.message_bytes > MOST_MESSAGE_BYTES {
-            return self.disconnect(conn, "the device does not read");
+        connection.read_gauge();
+        if let bytes @ 1.. = std::mem::take(&mut connection.gauge.new_bytes) {
+            self.shared.totals.sent_bytes += bytes as u64;
+            self.outputs.push_back(Output::Ready(conn));
         }
-        enqueue(&mut self.scheduler, conn, connection, &self.shared.config, self.now);
+        if let Some(class) = connection.class(self.now)
+            && !std::mem::replace(&mut connection.queued[class as usize], true)
+        {
+            self.scheduler.push(class, conn);
+        }
+        self.awake.insert(conn);
     }
 
     pub(crate) fn flush_by(&mut self, time: Now) {
@@ -261,7 +248,8 @@ impl Feed {
         let needs_tidying = spaces.memory_bytes + pages.memory_bytes + runs.memory_bytes > 0;
         let relays = self.relays.next_wake();
         let tidying = (needs_tidying || relays.is_some()).then_some(self.tidied_at + TIDY);
-        [self.next_flush, relays, tidying].into_iter().flatten().min()
+        let pulse = (!self.connections.is_empty()).then(|| self.ports.pulse_at() + PULSE);
+        [self.next_flush, relays, tidying, pulse].into_iter().flatten().min()
     }
 
     /// It is time for [`Feed::next_wake`], or one of its jobs has run.
@@ -284,34 +272,28 @@ impl Feed {
         pages.tidy(config.page_cache_bytes, self.now);
     }
 
-    /// Wakes every connection that has something due, and finds when that is next needed.
+    /// Lets out what has gathered, for the sessions that are in no ring and then for the rings. Finds when that is next
+    /// needed.
     fn flush(&mut self) {
-        let now = self.now;
-        let (mut next, mut silent) = (None::<Now>, Vec::new());
-        for (conn, connection) in &mut self.connections {
-            if now >= connection.heard_at + DEVICE_SILENCE {
-                silent.push(*conn);
-                continue;
+        let (now, mut next) = (self.now, None::<Now>);
+        for conn in std::mem::take(&mut self.awake) {
+            let Some(connection) = self.connections.get_mut(&conn) else { continue };
+            if connection.board(&mut self.shared, now) {
+                self.outputs.push_back(Output::Ready(conn));
             }
-            let mut due = now + HEARTBEAT;
-            for session in connection.sessions.values_mut().filter(|session| session.is_started()) {
+            let mut is_awake = false;
+            for session in connection.sessions.values_mut().filter(|it| it.is_started() && it.ring().is_none()) {
                 if let Some(space) = self.shared.spaces.get(session.space) {
                     session.flush(space, &self.shared.config, now);
                 }
-                due = due.min(session.next_flush(now));
+                (next, is_awake) = (next.into_iter().chain([session.next_flush(now)]).min(), true);
             }
-            if now < connection.sent_at + HEARTBEAT {
-                due = due.min(connection.sent_at + HEARTBEAT);
-            } else if connection.link_bytes == 0
-                && connection.class(&self.shared.config, now).is_none_or(|class| class > Class::Live)
-            {
-                connection.push_frame(Frame::default());
+            if is_awake {
+                self.schedule(conn);
             }
-            enqueue(&mut self.scheduler, *conn, connection, &self.shared.config, now);
-            next = Some(next.map_or(due, |next| next.min(due)));
         }
-        silent.into_iter().for_each(|conn| self.disconnect(conn, "the device is silent"));
-        next.into_iter().for_each(|next| self.flush_by(next));
+        let for_rings = self.shared.rings.flush(&mut self.shared.spaces, now);
+        next.into_iter().chain(for_rings).for_each(|next| self.flush_by(next.min(now + TIDY)));
         // The line moves as answers come, unless the devices that they were for have gone.
         self.call_next_in_line();
         if self.shared.answering.has_line() {
@@ -342,7 +324,14 @@ impl Feed {
             if let Some(output) = self.outputs.pop_front().or_else(job) {
                 return Some(output);
             }
+            if self.see_off_leaver() {
+                continue;
+            }
             let lowest = self.lowest_class();
+            if lowest < Class::Bulk {
+                // Nothing tells when the links have taken enough.
+                self.flush_by(now);
+            }
             let (class, conn) =
                 self.scheduler.pop(|class| class <= lowest && self.visitors.len(class) < MOST_VISITORS)?;
             let bytes = self.serve(class, conn, None);
@@ -352,7 +341,7 @@ impl Feed {
 
     /// The least urgent kind of work for which there is room on all links together.
     pub(crate) fn lowest_class(&self) -> Class {
-        match self.all_links_bytes / self.shared.config.all_links_bytes.div_ceil(2).max(1) {
+        match self.ports.held_bytes() / self.shared.config.all_links_bytes.div_ceil(2).max(1) {
             0 => Class::Bulk,
             1 => Class::CatchUp,
             _ => Class::Live,
@@ -364,8 +353,9 @@ impl Feed {
         let (now, Some(connection)) = (self.now, self.connections.get_mut(&conn)) else { return 0 };
         let (visit, mut bytes) = (&mut Visit(node.map(|node| Origin { node, relays: &mut self.relays })), 0);
         let mut stop = None;
+        connection.read_gauge();
         for _ in 0..if class == Class::Live { LIVE_FRAMES } else { 1 } {
-            if connection.class(&self.shared.config, now) != Some(class) {
+            if connection.class(now) != Some(class) {
                 break;
             }
             let frame = match connection.next_frame(conn, visit, &mut self.shared, class, now) {
@@ -377,14 +367,10 @@ impl Feed {
                 }
             };
             bytes += frame.len();
-            connection.link_bytes += frame.len();
-            connection.sent_bytes += frame.len() as u64;
-            connection.sent_at = now;
-            self.outputs.push_back(Output::Send(conn, frame));
+            connection.port.push_frame(frame, false);
+            connection.read_gauge();
         }
-        self.all_links_bytes += bytes;
-        self.shared.totals.sent_bytes += bytes as u64;
-        let made_bytes = bytes + connection.message_bytes;
+        self.shared.totals.turns += 1;
         match stop {
             Some(Stop::Protocol(reason)) => self.disconnect(conn, reason),
             Some(Stop::NeedsNode) => {
@@ -396,12 +382,14 @@ impl Feed {
                 self.after_turn(conn);
             }
         }
-        made_bytes
+        bytes
     }
 
     fn after_turn(&mut self, conn: ConnId) {
         let session = self.connections.get(&conn).and_then(Connection::last_session);
-        if let Some(time) = session.filter(|session| session.is_started()).map(|session| session.next_flush(self.now)) {
+        if let Some(time) =
+            session.filter(|it| it.is_started() && it.ring().is_none()).map(|session| session.next_flush(self.now))
+        {
             self.flush_by(time);
         }
         self.schedule(conn);
@@ -430,6 +418,7 @@ impl Feed {
         Stats {
             connections: self.connections.len(),
             subscriptions: sessions().count(),
+            in_rings: self.shared.rings.seats(),
             catching_up: sessions().filter(|session| session.behind).count(),
             relayed_spaces: self.relays.relayed_spaces(),
             widening: self.connections.values().filter(is_widening).count(),
@@ -437,15 +426,8 @@ impl Feed {
                 + pages.memory_bytes
                 + runs.memory_bytes
                 + request_bytes
-                + self.all_links_bytes,
+                + self.ports.held_bytes(),
             totals: *totals,
         }
-    }
-}
-
-fn enqueue(scheduler: &mut Scheduler, conn: ConnId, connection: &mut Connection, config: &Config, now: Now) {
-    let Some(class) = connection.class(config, now) else { return };
-    if !std::mem::replace(&mut connection.queued[class as usize], true) {
-        scheduler.push(class, conn);
     }
 }

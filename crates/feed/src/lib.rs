@@ -19,25 +19,33 @@ mod origin;
 mod paging;
 mod parts;
 mod placing;
+mod port;
 mod relay;
 mod request;
+mod riding;
+mod ring;
 mod round;
 mod runs;
 mod scheduler;
 mod session;
 mod source;
 mod space;
+mod switchboard;
 mod track;
+mod turn;
 mod visit;
 mod waiting;
+mod writers;
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 pub use feed::Feed;
 use instep_disk::Job;
-use instep_wire::{ConnId, Frame};
+use instep_wire::ConnId;
 pub use notice::{Notice, Recorder, Shown};
+pub use port::{Load, Port, Ports};
 pub use source::{Source, Standing, last_changes};
+pub use switchboard::{Action, Switchboard};
 
 /// Sizes and budgets. The defaults suit a node with 2 GB of memory.
 #[derive(Debug, Clone)]
@@ -96,8 +104,10 @@ impl Default for Config {
 /// What the driver is to do.
 #[derive(Debug)]
 pub enum Output {
-    /// Send this frame, and report it to [`Feed::sent`] when it has left.
-    Send(ConnId, Frame),
+    /// Look at this connection's [`Port`], which has frames of its own.
+    Ready(ConnId),
+    /// Look at these connections' ports, since their ring has published. Other threads should go through the list.
+    Published(Arc<[ConnId]>),
     /// Close this connection, for this reason. The feed has forgotten it.
     Close(ConnId, &'static str),
     /// Run this on another thread, then call [`Feed::tick`].
@@ -111,6 +121,8 @@ pub struct Stats {
     pub connections: usize,
     /// Open subscriptions.
     pub subscriptions: usize,
+    /// Subscriptions that have a seat in a ring.
+    pub in_rings: usize,
     /// Subscriptions that are catching up.
     pub catching_up: usize,
     /// Spaces that this node relays for an owner.
@@ -140,7 +152,9 @@ pub struct Totals {
     pub runs_encoded: u64,
     /// Trees in pages and pulls.
     pub trees_served: u64,
-    /// Turns of connections that needed a visit.
+    /// Turns in which the serving thread has made frames for one connection.
+    pub turns: u64,
+    /// Those that needed a visit.
     pub visiting_turns: u64,
     /// Requests told to come back later.
     pub deferred: u64,

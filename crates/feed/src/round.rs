@@ -4,7 +4,10 @@ use std::{sync::Arc, time::Duration};
 
 use instep_wire::Now;
 
-use crate::{cuts::Mark, feed::FLUSH, track::Aim};
+use crate::{
+    cuts::{FLUSH, Mark},
+    track::Aim,
+};
 
 /// About what one entry of a skipped type takes in a frame.
 const STUB_BYTES: u64 = 40;

@@ -15,9 +15,7 @@ const TURN_BYTES: u64 = 64 << 10;
 /// Kinds of work, most urgent first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Class {
-    /// Short messages such as verdicts.
-    Urgent,
-    /// The feeds of devices that are in step.
+    /// The feeds of devices that are in step, and in no ring.
     Live,
     /// Feeds of devices that are behind, and comparisons.
     CatchUp,
@@ -26,20 +24,19 @@ pub(crate) enum Class {
 }
 
 impl Class {
-    pub const ALL: [Self; 4] = [Self::Urgent, Self::Live, Self::CatchUp, Self::Bulk];
-    const SHARING: [Self; 3] = [Self::Live, Self::CatchUp, Self::Bulk];
+    pub const ALL: [Self; 3] = [Self::Live, Self::CatchUp, Self::Bulk];
 
     /// When all three have work, they get bytes in the ratio 16 : 4 : 1.
     fn weigh(self, cost: u64) -> u64 {
-        cost << (2 * (self as u32).saturating_sub(1))
+        cost << (2 * self as u32)
     }
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct Scheduler {
-    queues: [VecDeque<ConnId>; 4],
+    queues: [VecDeque<ConnId>; 3],
     /// What each class has used. The one that has used least goes next.
-    used: [u64; 4],
+    used: [u64; 3],
     /// What the class served last had used by then. A class that was idle saves up nothing beyond it.
     floor: u64,
     /// The connection whose turn it is, in which class, and what that has cost so far.
@@ -55,18 +52,14 @@ impl Scheduler {
         }
     }
 
-    /// The next connection among the classes that `may_go`. What is urgent always may.
+    /// The next connection among the classes that `may_go`.
     pub fn pop(&mut self, may_go: impl Fn(Class) -> bool) -> Option<(Class, ConnId)> {
-        if let Some(conn) = self.queues[Class::Urgent as usize].pop_front() {
-            return Some((Class::Urgent, conn));
-        }
         if let Some((conn, class, _)) = self.turn.filter(|(_, class, _)| may_go(*class))
             && self.queues[class as usize].pop_front_if(|first| *first == conn).is_some()
         {
             return Some((class, conn));
         }
-        let waiting =
-            Class::SHARING.into_iter().filter(|class| may_go(*class) && !self.queues[*class as usize].is_empty());
+        let waiting = Class::ALL.into_iter().filter(|class| may_go(*class) && !self.queues[*class as usize].is_empty());
         let class = waiting.min_by_key(|class| self.used[*class as usize].max(self.floor))?;
         self.floor = self.floor.max(self.used[class as usize]);
         let conn = self.queues[class as usize].pop_front()?;
@@ -98,15 +91,6 @@ mod tests {
     use super::*;
 
     #[test]
-    fn what_is_urgent_goes_first_and_is_never_held_back() {
-        let mut scheduler = Scheduler::default();
-        scheduler.push(Class::Live, ConnId(0));
-        scheduler.push(Class::Urgent, ConnId(1));
-        assert_eq!(scheduler.pop(|_| false), Some((Class::Urgent, ConnId(1))));
-        assert_eq!(scheduler.pop(|_| false), None);
-    }
-
-    #[test]
     fn a_device_with_small_frames_keeps_up_with_a_crowd_with_large_ones() {
         let mut scheduler = Scheduler::default();
         (0..100).for_each(|conn| scheduler.push(Class::CatchUp, ConnId(conn)));
@@ -123,14 +107,14 @@ mod tests {
     #[test]
     fn every_class_keeps_its_share_under_overload() {
         let mut scheduler = Scheduler::default();
-        Class::SHARING.into_iter().for_each(|class| scheduler.push(class, ConnId(0)));
-        let mut frames = [0; 4];
+        Class::ALL.into_iter().for_each(|class| scheduler.push(class, ConnId(0)));
+        let mut frames = [0; 3];
         for _ in 0..2100 {
             let (class, conn) = scheduler.pop(|_| true).unwrap();
             scheduler.charge(class, 50_000);
             scheduler.push(class, conn);
             frames[class as usize] += 1;
         }
-        assert_eq!(frames, [0, 1600, 400, 100]);
+        assert_eq!(frames, [1600, 400, 100]);
     }
 }

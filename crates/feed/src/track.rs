@@ -7,16 +7,16 @@
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use instep_model::Prefix;
+use instep_model::{Prefix, TypeName};
 use instep_store::Offset;
-use instep_wire::{Codebook, Cursor, End, TypeState};
+use instep_wire::{Channel, Cursor, Cut, End, ToDevice, TypeState};
 
 use crate::{
     cuts::Mark,
     history::{Detail, History},
     request::Failure,
     runs::{Form, Key, Piece, Run, Slice},
-    session::Turn,
+    turn::Turn,
 };
 
 /// A selected type that is at most this many changes behind keeps its content with its heads.
@@ -45,17 +45,34 @@ impl<F: Into<Failure>> From<F> for Halt {
     }
 }
 
-/// The parts of a [`instep_wire::ToDevice::Feed`].
+/// The parts of a [`ToDevice::Feed`].
 #[derive(Debug)]
 pub(crate) struct Fed {
     pub batch: Bytes,
     pub cursor: Cursor,
     pub behind: u64,
     pub state: Option<TypeState>,
+    /// The run that it is a piece of, if it is content.
+    pub content: Option<Arc<Run>>,
+}
+
+impl Fed {
+    /// Adds the codebook that it needs, unless that is the one which the reader `has`.
+    pub fn bring_codebook(&mut self, has: &mut Option<[u8; 4]>) {
+        let needed = self.content.as_ref().and_then(|run| run.codebook.as_ref());
+        if let Some(codebook) = needed.filter(|codebook| has.replace(codebook.name()) != Some(codebook.name())) {
+            self.batch = codebook.send_with(&self.batch);
+        }
+    }
+
+    pub fn message(self, channel: Channel, ty: &TypeName) -> ToDevice {
+        let Self { batch, cursor, behind, state, .. } = self;
+        ToDevice::Feed { channel, ty: ty.clone(), batch, cursor, behind, state, is_for_goal: false }
+    }
 }
 
 /// Heads on their way.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 struct Span {
     goal: Arc<Mark>,
     /// If the device had the trees before some prefix at a later cut than the others: that prefix, and whether the
@@ -65,7 +82,7 @@ struct Span {
     bounds: Option<(Offset, Offset, u64)>,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug, Clone, Default)]
 pub(crate) struct Track {
     /// The parts of `cursor`, as offsets here.
     pub heads: Offset,
@@ -89,8 +106,18 @@ impl Track {
         Self { heads, selected, ..Self::default() }
     }
 
+    /// One that has reached a cut.
+    pub fn at(heads: Offset, cut: &Cut, selected: bool) -> Self {
+        Self { cursor: cut.clone().into(), stated: true, shared: true, ..Self::new(heads, selected) }
+    }
+
+    /// Whether its heads and its content have reached a cut.
+    pub fn is_at_rest(&self) -> bool {
+        self.stated && self.span.is_none() && self.partial.is_none() && self.trailing.is_none()
+    }
+
     /// Goes on from a device's `cursor`, if `locate` finds it.
-    pub fn resume(&mut self, mut cursor: Cursor, locate: impl Fn(&instep_wire::Cut) -> Option<Offset>) {
+    pub fn resume(&mut self, mut cursor: Cursor, locate: impl Fn(&Cut) -> Option<Offset>) {
         let Some(heads) = locate(&cursor.heads) else { return };
         self.partial = cursor.partial.as_ref().and_then(|(prefix, cut)| Some((*prefix, locate(cut)?.max(heads))));
         self.trailing = cursor.content.as_ref().and_then(locate).filter(|_| self.selected).map(|at| at.min(heads));
@@ -139,9 +166,9 @@ impl Track {
             }
             None => has_content(self.heads),
         };
-        let mut needed = None;
+        let mut content = None;
         let (batch, stated) = match is_content {
-            true => self.content(turn, (place, goal), piece_bytes, &mut needed)?,
+            true => self.content(turn, (place, goal), piece_bytes, &mut content)?,
             false => self.heads(turn, place, goal, piece_bytes)?,
         };
         let history = &turn.space.types[place];
@@ -151,19 +178,16 @@ impl Track {
             None => history.count(self.trailing.unwrap_or(self.heads), goal.offset.max(self.heads)),
         };
         self.shared = true;
-        let state = state.transpose()?;
-        let unsent = needed.filter(|codebook| self.codebook.replace(codebook.name()) != Some(codebook.name()));
-        let batch = unsent.map(|codebook| codebook.send_with(&batch)).unwrap_or(batch);
-        Ok(Fed { batch, cursor: self.cursor.clone(), behind, state })
+        Ok(Fed { batch, cursor: self.cursor.clone(), behind, state: state.transpose()?, content })
     }
 
-    /// The next piece of content, and the offset of the state that goes with it. Sets the `codebook` that it needs.
+    /// The next piece of content, and the offset of the state that goes with it. Sets the run that is its `source`.
     fn content(
         &mut self,
         turn: &mut Turn<'_, '_>,
         (place, goal): (usize, &Mark),
         piece_bytes: usize,
-        codebook: &mut Option<Arc<Codebook>>,
+        source: &mut Option<Arc<Run>>,
     ) -> Result<(Bytes, Option<Offset>), Halt> {
         let history = &turn.space.types[place];
         let (from, to) = self.trailing.map_or((self.heads, goal.offset), |trailing| (trailing, self.heads));
@@ -180,11 +204,12 @@ impl Track {
         let mut key =
             begun.cloned().unwrap_or(Key { space, place, form, from: history.least(from), to: end, piece_bytes });
         let mut run = self.run(turn, &key)?;
-        if key.form == Form::Content(None) && run.writers.contains(&turn.device) {
-            key.form = Form::Content(Some(turn.device));
+        if key.form == Form::Content(None) && turn.reader.is_some_and(|reader| run.writers.has(reader, key.piece_bytes))
+        {
+            key.form = Form::Content(turn.reader);
             run = self.run(turn, &key)?;
         }
-        codebook.clone_from(&run.codebook);
+        *source = Some(run.clone());
         let piece = piece_after(&run, from);
         let (batch, through) = (piece.batch.clone(), piece.through);
         let is_last = !turn.space.types[place].has_changed(through.max(from), to);

@@ -34,6 +34,7 @@ impl Feed {
         self.is_stirred
             || self.waiting.has_more
             || !self.errands.is_empty()
+            || self.shared.rings.has_due()
             || self.shared.runs.jobs.has_line() && !self.shared.runs.jobs.is_full()
             || self.relays.wants_visit()
             || Class::ALL.into_iter().any(|class| class <= self.lowest_class() && self.visitors.len(class) > 0)
@@ -43,6 +44,8 @@ impl Feed {
     /// [`Feed::poll`] after it.
     pub fn visit(&mut self, source: &mut impl Source, now: Now) {
         self.now = now;
+        self.ports.pulse(now);
+        self.tend_rings(source);
         let is_stirred = std::mem::take(&mut self.is_stirred) || self.waiting.has_more || !self.errands.is_empty();
         while let Some(errand) = self.errands.pop_front() {
             match errand {
@@ -113,6 +116,9 @@ impl Feed {
     }
 
     pub(crate) fn handle(&mut self, source: &mut impl Source, conn: ConnId, message: ToNode) {
+        if let Some(channel) = self.connections.get(&conn).and_then(|connection| connection.channel_of(&message)) {
+            self.alight(conn, channel, self.now);
+        }
         match self.accept(source, conn, message) {
             Ok(()) => self.schedule(conn),
             Err(reason) => self.disconnect(conn, reason),
@@ -153,7 +159,7 @@ impl Feed {
                 }
                 origin.relays.carry(space, &selection);
                 let (beat, barrier) = (Duration::from_millis(beat_ms.into()), origin.barrier(space));
-                let subscription = Subscription { channel, space, selection, beat, cursors, opening };
+                let subscription = Subscription { conn, device, channel, space, selection, beat, cursors, opening };
                 let session = Session::new(subscription, barrier, &self.shared.config);
                 connection.sessions.insert(channel, session);
                 self.waiting.add(space, barrier, conn);
@@ -212,8 +218,7 @@ impl Feed {
                 Request { channel, id: request, want: Want::Fetch(ty, what) }
             }
             ToNode::Payload(PayloadMessage::Want { request, key, part }) => {
-                let Some((&channel, _)) = connection.sessions.iter().find(|(_, session)| session.space == key.space)
-                else {
+                let Some(channel) = connection.channel_for(key.space) else {
                     connection.push(&ToDevice::Payload(PayloadMessage::Missing { request }));
                     return Ok(());
                 };

@@ -89,7 +89,7 @@ fn a_waiting_crowd_is_not_looked_at_in_every_turn_and_still_gets_its_answer() {
         let (space, selection, cursors) = (SpaceId([1; 32]), Selection::All, Vec::new());
         let subscribe =
             ToNode::Subscribe { channel: 1, space, selection, beat_ms: 1000, cursors, opening: Default::default() };
-        feed.open(conn, key(8).id(), Duration::ZERO);
+        feed.open(conn, key(8).id(), feed.ports().open(Duration::ZERO));
         feed.received(conn, subscribe, Duration::ZERO);
     }
     let turn = |feed: &mut Feed, node: &mut Node, ms| {

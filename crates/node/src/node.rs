@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use instep_disk::Disk;
-use instep_feed::Feed;
+use instep_feed::{Action, Feed, Switchboard};
 use instep_model::{DeviceId, SpaceId};
 use instep_store::Store;
 use instep_wire::{ConnId, Now};
@@ -14,19 +14,20 @@ use crate::{Config, DialId, Error, Incoming, Output, Report, Saver, SpaceStatus,
 pub struct Node {
     saver: Saver,
     feed: Feed,
+    ports: Switchboard,
 }
 
 impl Node {
     /// [`Saver::open`].
     pub fn open(disk: Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result<Self, Error> {
         let (saver, feed) = Saver::open(disk, config, seed, now)?;
-        Ok(Self { saver, feed })
+        Ok(Self { saver, feed, ports: Switchboard::default() })
     }
 
     /// [`Saver::connected`].
     pub fn connected(&mut self, conn: ConnId, peer: DeviceId, dial: Option<DialId>, now: Now) {
         if dial.is_none() {
-            self.feed.open(conn, peer, now);
+            self.ports.open(&mut self.feed, conn, peer, now);
         }
         self.saver.connected(conn, peer, dial, now);
     }
@@ -38,15 +39,18 @@ impl Node {
 
     /// A frame has arrived. Those of one connection must come in order.
     pub fn received(&mut self, conn: ConnId, incoming: Incoming, now: Now) {
+        if self.ports.heard(conn, now) && incoming.is_heartbeat() {
+            return;
+        }
         match incoming.sides() {
             Sides::Saver(incoming) => self.saver.received(conn, incoming, now),
-            Sides::Feed(message) => self.feed.received(conn, *message, now),
+            Sides::Feed(message) => self.ports.received(&mut self.feed, conn, message, now),
         }
     }
 
     /// The socket has taken this many more bytes of frames.
     pub fn sent(&mut self, conn: ConnId, bytes: usize, _now: Now) {
-        self.feed.sent(conn, bytes);
+        self.ports.sent(conn, bytes);
     }
 
     /// [`Saver::closed`].
@@ -62,8 +66,8 @@ impl Node {
 
     /// When to call [`Node::tick`] at the latest. It may be now.
     pub fn next_wake(&self) -> Now {
-        let wake = self.saver.next_wake();
-        if self.feed.wants_visit() { Now::ZERO } else { self.feed.next_wake().map_or(wake, |other| other.min(wake)) }
+        let others = [self.feed.next_wake(), self.ports.next_wake(), self.feed.wants_visit().then_some(Now::ZERO)];
+        others.into_iter().flatten().fold(self.saver.next_wake(), Now::min)
     }
 
     /// [`Saver::prepare_to_stop`].
@@ -89,10 +93,10 @@ impl Node {
                 return output;
             }
             self.saver.take_notices().for_each(|notice| self.feed.hear(notice, now));
-            match self.feed.poll(now) {
-                Some(instep_feed::Output::Send(conn, frame)) => return Some(Output::Send { conn, frame }),
-                Some(instep_feed::Output::Job(job)) => return Some(Output::Job(job)),
-                Some(instep_feed::Output::Close(conn, _)) => {
+            match self.ports.poll(&mut self.feed, now) {
+                Some(Action::Send(conn, frame)) => return Some(Output::Send { conn, frame: frame.into() }),
+                Some(Action::Job(job)) => return Some(Output::Job(job)),
+                Some(Action::Close(conn)) => {
                     self.saver.closed(conn, now);
                     return Some(Output::Close { conn });
                 }

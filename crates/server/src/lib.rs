@@ -11,9 +11,9 @@ mod inbox;
 mod links;
 mod metrics;
 mod movable;
-mod outlet;
 mod saving;
 mod serving;
+mod sockets;
 mod state;
 #[cfg(feature = "testing")]
 pub mod testing;
@@ -41,9 +41,10 @@ use crate::links::{Inboxes, Links};
 use crate::metrics::Timings;
 use crate::saving::Saving;
 use crate::serving::Serving;
+use crate::sockets::Sockets;
 use crate::threads::Threads;
 
-/// TLS at this many threads already outruns what one serving thread can feed.
+/// This many threads fill a link of 50 Gbit/s.
 const DEFAULT_THREADS_MAX: NonZeroUsize = NonZeroUsize::new(8).expect("it is not zero");
 
 /// What a node runs with.
@@ -113,7 +114,6 @@ impl Server {
         let address = listener.local_addr()?;
         let http_address = http.as_ref().map(TcpListener::local_addr).transpose()?;
         let peers = config.map.nodes.iter().map(|node| node.id).collect();
-        let window_bytes = config.feed.link_bytes;
         let (saver, feed) = Saver::open(disk.clone(), config, rand::random(), Duration::ZERO)?;
         let span = tracing::info_span!("node", index = Report { saver: &saver, feed: &feed }.status().index);
 
@@ -124,6 +124,9 @@ impl Server {
         let inboxes = Inboxes { saving: saving.clone(), serving: serving.clone() };
         let endpoint = Endpoint::new(&key);
         let timings = Timings::new();
+        let started = Instant::now();
+        let sockets = Arc::new(Sockets::new(feed.ports().clone(), serving.clone(), threads.get(), started));
+        (0..threads.get()).for_each(|_| drop(for_devices.spawn(sockets.clone().keep_sweeping())));
         let links = Arc::new(Links::new(
             endpoint.clone(),
             dialer,
@@ -131,7 +134,7 @@ impl Server {
             peers,
             for_peers.iter().map(|it| it.handle().clone()).collect(),
             threads,
-            window_bytes,
+            sockets.clone(),
         ));
         {
             let _in_runtime = for_devices.enter();
@@ -152,7 +155,7 @@ impl Server {
         let (alive, running) = watch::channel(());
         let (saver, runtime) = (Arc::new(saver.into()), for_peers[0].handle().clone());
         let crew_size = threads.get().div_ceil(2);
-        let threads = Threads { saver, saving, serving, started: Instant::now(), runtime, timings };
+        let threads = Threads { saver, saving, serving, started, runtime, timings };
         let core = thread::Builder::new().name("instep-saving".into()).spawn(move || {
             let _in_span = span.enter();
             tracing::info!(%address, http = http_address.map(tracing::field::display), "listening");
@@ -160,7 +163,8 @@ impl Server {
             let (_alive, threads, _runtimes) = (alive, threads, (for_devices, for_peers, measuring));
             let _crew = crew(crew_size)?;
             thread::scope(|scope| {
-                let serve = || span.in_scope(|| threads.guard(|| Serving::new(threads.clone(), feed, to_serve).run()));
+                let serve =
+                    || span.in_scope(|| threads.guard(|| Serving::new(threads.clone(), feed, to_serve, sockets).run()));
                 thread::Builder::new().name("instep-serving".into()).spawn_scoped(scope, serve)?;
                 let saved = catch_unwind(AssertUnwindSafe(|| Saving::new(threads.clone(), to_save, links).run()));
                 threads.serving.post(Lane::Peers, serving::Input::Stop);

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use foldhash::HashMap;
 use instep_model::{DeviceId, NodeInfo};
-use instep_net::{Connection, Dialer, Endpoint, Link, LinkError, LinkEvent, Mismatch, Turnstile};
+use instep_net::{Connection, Dialer, Endpoint, Link, LinkError, LinkEvent, Mismatch};
 use instep_node::{DialId, Sides};
 use instep_wire::{ConnId, limits::DEVICE_FRAME_BYTES};
 use tokio::net::TcpStream;
@@ -22,7 +22,7 @@ use tracing::{Instrument, debug, warn};
 
 use crate::inbox::{Inbox, Lane, Room};
 use crate::movable::Movable;
-use crate::outlet::{Outlet, Pressure};
+use crate::sockets::{Socket, Sockets};
 use crate::{saving, serving};
 
 /// A frame up to this long holds a few signatures at most, and is checked on the spot.
@@ -40,6 +40,9 @@ const LANE_BYTES: usize = 32 << 20;
 /// A fleet that has not been upgraded calls thousands of times a second.
 const COMPLAINT_PAUSE: Duration = Duration::from_secs(10);
 
+/// Both threads hold a link that another has opened, until it is known who has. It closes when both have let go.
+pub(crate) type SharedLink = Arc<parking_lot::Mutex<Link>>;
+
 #[derive(Clone)]
 pub(crate) struct Inboxes {
     pub(crate) saving: Inbox<saving::Input>,
@@ -50,18 +53,17 @@ pub(crate) struct Inboxes {
 type Input = Option<(Sides, Room)>;
 
 impl Inboxes {
-    fn post(&self, conn: ConnId, lane: Lane, input: Input) {
+    fn post(&self, conn: ConnId, lane: Lane, socket: Option<&Socket>, input: Input) {
         match input {
             Some((Sides::Feed(message), room)) => {
-                self.serving.post(Lane::Devices, serving::Input::Received(conn, message, room));
+                if let Some(message) = socket.and_then(|socket| socket.received(message)) {
+                    self.serving.post(Lane::Devices, serving::Input::Received(conn, message, room));
+                }
             }
             Some((Sides::Saver(incoming), room)) => {
-                // A device's heartbeat can wait for the saver's own.
-                let (can_wait, is_urgent) = (incoming.is_offer(), lane == Lane::Peers || !incoming.is_heartbeat());
+                let can_wait = incoming.is_offer();
                 self.saving.leave(lane, saving::Input::Received(conn, incoming, room));
-                if is_urgent {
-                    self.saving.wake(can_wait);
-                }
+                self.saving.wake(can_wait);
             }
             None => self.saving.post(lane, saving::Input::Closed(conn)),
         }
@@ -81,11 +83,9 @@ pub(crate) struct Links {
     other_versions: Mutex<(Option<Instant>, u64)>,
     /// One thread each: the workers of a larger runtime wake each other for every frame.
     for_peers: Vec<Handle>,
-    turnstile: Turnstile,
+    sockets: Arc<Sockets>,
     next_conn: AtomicU64,
     budgets: [LaneBudget; 2],
-    /// How much the node sends to a device before it waits for the socket.
-    window_bytes: usize,
 }
 
 struct LaneBudget {
@@ -101,7 +101,7 @@ impl Links {
         peers: Vec<DeviceId>,
         for_peers: Vec<Handle>,
         threads: NonZeroUsize,
-        window_bytes: usize,
+        sockets: Arc<Sockets>,
     ) -> Self {
         let budget =
             || LaneBudget { bytes: Semaphore::new(LANE_BYTES).into(), decoders: Semaphore::new(threads.get()).into() };
@@ -113,10 +113,9 @@ impl Links {
             complained_of: Mutex::default(),
             other_versions: Mutex::default(),
             for_peers,
-            turnstile: Turnstile::new(threads.get()),
+            sockets,
             next_conn: AtomicU64::new(1),
             budgets: [budget(), budget()],
-            window_bytes,
         }
     }
 
@@ -175,7 +174,6 @@ impl Links {
             runtime.spawn(async move { self.run(connection, Lane::Peers, None).await });
         } else {
             connection.limit_frames(DEVICE_FRAME_BYTES);
-            connection.take_turns(self.turnstile.clone());
             self.run(connection, Lane::Devices, None).await;
         }
     }
@@ -192,35 +190,38 @@ impl Links {
     async fn run(&self, connection: Connection, lane: Lane, dial: Option<DialId>) {
         let (conn, peer) = (ConnId(self.next_conn.fetch_add(1, Relaxed)), connection.peer());
         let (link, outgoing) = Link::new();
-        let (link, mut pressure) = (Arc::new(parking_lot::Mutex::new(link)), Pressure::default());
-        let Inboxes { saving, serving } = &self.inboxes;
-        if dial.is_none() {
-            let outlet;
-            (outlet, pressure) = Outlet::new(link.clone(), self.window_bytes);
-            serving.post(Lane::Peers, serving::Input::Connected { conn, peer, outlet });
+        let (link, Inboxes { saving, serving }) = (Arc::new(parking_lot::Mutex::new(link)), &self.inboxes);
+        let opened = dial.is_none().then(|| self.sockets.open(conn, connection.share()));
+        let socket = opened.as_ref().map(|opened| opened.socket.clone());
+        if let Some(port) = socket.as_ref().map(|socket| socket.port.clone()) {
+            serving.post(Lane::Peers, serving::Input::Connected { conn, peer, port, link: link.clone() });
         }
         saving.post(lane, saving::Input::Connected { conn, peer, dial, link });
-        let pressure = &pressure;
         let bytes = Semaphore::new(CONNECTION_BYTES).into();
-        let relay = &Relay { links: self, conn, lane, bytes, last_posting: Mutex::new(None) };
+        let relay = &Relay { links: self, conn, lane, socket, bytes, last_posting: Mutex::new(None) };
         let report = |event| async move {
             match event {
                 LinkEvent::Connected(_) => debug!(conn = conn.0, %peer, "connected"),
                 LinkEvent::Frame(frame) => relay.frame(frame).await,
                 LinkEvent::Arriving(_) => relay.frame(Bytes::new()).await,
-                LinkEvent::Flushed(0) => {}
-                LinkEvent::Flushed(bytes) => match pressure.is_high() {
-                    Some(true) => serving.post(Lane::Devices, serving::Input::Sent(conn, bytes)),
-                    Some(false) => serving.leave(Lane::Devices, serving::Input::Sent(conn, bytes)),
-                    None => {}
-                },
+                LinkEvent::Flushed(_) => {}
                 LinkEvent::Closed(cause) => {
                     debug!(conn = conn.0, %cause, "disconnected");
                     relay.post(None);
                 }
             }
         };
-        connection.run(outgoing, report).await;
+        let writing = async {
+            if let Some(opened) = opened {
+                opened.keep_writing().await;
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            () = connection.run(outgoing, report) => {}
+            () = writing => {}
+        }
     }
 }
 
@@ -230,12 +231,18 @@ struct Relay<'a> {
     links: &'a Links,
     conn: ConnId,
     lane: Lane,
+    /// Unless this node has dialled.
+    socket: Option<Arc<Socket>>,
     bytes: Arc<Semaphore>,
     last_posting: Mutex<Option<JoinHandle<()>>>,
 }
 
 impl Relay<'_> {
     async fn frame(&self, frame: Bytes) {
+        let is_device = self.socket.as_ref().is_some_and(|socket| socket.heard()) && self.lane == Lane::Devices;
+        if is_device && frame.is_empty() {
+            return;
+        }
         let budget = &self.links.budgets[self.lane as usize];
         // Or else a copy would move only so far in each turn of the core.
         let len = if self.lane == Lane::Peers && instep_node::is_piece(&frame) { 0 } else { frame.len() };
@@ -257,7 +264,7 @@ impl Relay<'_> {
     fn post(&self, input: Input) {
         if self.last_posting.lock().unwrap_or_else(PoisonError::into_inner).as_ref().is_none_or(JoinHandle::is_finished)
         {
-            self.links.inboxes.post(self.conn, self.lane, input);
+            self.links.inboxes.post(self.conn, self.lane, self.socket.as_deref(), input);
         } else {
             self.post_later(std::future::ready(input));
         }
@@ -266,11 +273,12 @@ impl Relay<'_> {
     fn post_later(&self, input: impl Future<Output = Input> + Send + 'static) {
         let mut last_posting = self.last_posting.lock().unwrap_or_else(PoisonError::into_inner);
         let (previous, inboxes, conn, lane) = (last_posting.take(), self.links.inboxes.clone(), self.conn, self.lane);
+        let socket = self.socket.clone();
         *last_posting = Some(tokio::spawn(async move {
             if let Some(previous) = previous {
                 let _ = previous.await;
             }
-            inboxes.post(conn, lane, input.await);
+            inboxes.post(conn, lane, socket.as_deref(), input.await);
         }));
     }
 }

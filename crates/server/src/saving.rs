@@ -11,8 +11,7 @@ use instep_wire::{ConnId, Now};
 
 use crate::Error;
 use crate::inbox::{Inputs, Lane, Room};
-use crate::links::Links;
-use crate::outlet::SharedLink;
+use crate::links::{Links, SharedLink};
 use crate::serving;
 use crate::threads::{SLICE, Threads};
 

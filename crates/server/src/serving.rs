@@ -1,17 +1,19 @@
-//! The serving thread: gives the feed its inputs, sends its frames, and takes it to visit the saver.
+//! The serving thread: gives the feed its inputs, tells the sockets of its frames, and takes it to visit the saver.
 
 use std::ops::ControlFlow::{self, Break, Continue};
+use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use instep_feed::{Feed, Notice, Output};
+use instep_feed::{Feed, Notice, Output, Port};
 use instep_model::DeviceId;
 use instep_node::Report;
 use instep_wire::{ConnId, Now, ToNode};
 
 use crate::inbox::{Inputs, Lane, Room};
-use crate::outlet::Outlet;
+use crate::links::SharedLink;
 use crate::saving;
+use crate::sockets::Sockets;
 use crate::state::StateLog;
 use crate::threads::{SLICE, Threads};
 
@@ -20,12 +22,12 @@ const VISIT_SHARE: u32 = 2;
 
 pub(crate) type Look = Box<dyn FnOnce(Report<'_>) + Send>;
 
-/// A device's frames, and what its socket has taken, come in the devices' lane, and all else in the other.
+/// A device's frames, and its port's calls, come in the devices' lane, and all else in the other.
 pub(crate) enum Input {
-    Connected { conn: ConnId, peer: DeviceId, outlet: Outlet },
+    Connected { conn: ConnId, peer: DeviceId, port: Arc<Port>, link: SharedLink },
     Notice(Notice),
     Received(ConnId, Box<ToNode>, Room),
-    Sent(ConnId, usize),
+    Called(ConnId),
     JobDone,
     Inspect(Look),
     Stop,
@@ -35,15 +37,17 @@ pub(crate) struct Serving {
     threads: Threads,
     feed: Feed,
     inputs: Inputs<Input>,
-    open: HashMap<ConnId, Outlet>,
+    sockets: Arc<Sockets>,
+    /// The links that it keeps open.
+    open: HashMap<ConnId, SharedLink>,
     looks: Vec<Look>,
     state_log: StateLog,
 }
 
 impl Serving {
-    pub(crate) fn new(threads: Threads, feed: Feed, inputs: Inputs<Input>) -> Self {
+    pub(crate) fn new(threads: Threads, feed: Feed, inputs: Inputs<Input>, sockets: Arc<Sockets>) -> Self {
         let (open, looks, state_log) = Default::default();
-        Self { threads, feed, inputs, open, looks, state_log }
+        Self { threads, feed, inputs, sockets, open, looks, state_log }
     }
 
     /// Runs until it is told to stop, or the saver has failed.
@@ -85,7 +89,7 @@ impl Serving {
         let until = self.threads.now() + SLICE;
         while let Some(input) = self.inputs.take(Lane::Devices) {
             // Its connection may have been announced since the other lane was looked at.
-            if matches!(&input, Input::Received(conn, ..) if !self.open.contains_key(conn)) {
+            if matches!(&input, Input::Received(conn, ..) | Input::Called(conn) if !self.open.contains_key(conn)) {
                 self.take_notices()?;
             }
             let now = self.threads.now();
@@ -99,9 +103,9 @@ impl Serving {
 
     fn apply(&mut self, input: Input, now: Now) -> ControlFlow<()> {
         match input {
-            Input::Connected { conn, peer, outlet } => {
-                self.open.insert(conn, outlet);
-                self.feed.open(conn, peer, now);
+            Input::Connected { conn, peer, port, link } => {
+                self.open.insert(conn, link);
+                self.feed.open(conn, peer, port);
             }
             Input::Notice(notice) => {
                 if let Notice::Closed(conn) = &notice {
@@ -110,12 +114,7 @@ impl Serving {
                 self.feed.hear(notice, now);
             }
             Input::Received(conn, message, _room) => self.feed.received(conn, *message, now),
-            Input::Sent(conn, bytes) => {
-                if let Some(outlet) = self.open.get_mut(&conn) {
-                    outlet.reported(bytes);
-                    self.feed.sent(conn, bytes);
-                }
-            }
+            Input::Called(conn) => self.feed.called(conn, now),
             Input::JobDone => self.feed.tick(now),
             Input::Inspect(look) => self.looks.push(look),
             Input::Stop => return Break(()),
@@ -155,7 +154,8 @@ impl Serving {
         while now < until {
             match self.feed.poll(now) {
                 None => return true,
-                Some(Output::Send(conn, frame)) => drop(self.open.entry(conn).and_modify(|outlet| outlet.send(frame))),
+                Some(Output::Ready(conn)) => self.sockets.wake(conn),
+                Some(Output::Published(conns)) => self.sockets.sweep(conns),
                 Some(Output::Close(conn, reason)) => {
                     tracing::debug!(?conn, reason, "closing a device's connection");
                     self.open.remove(&conn);

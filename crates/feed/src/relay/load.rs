@@ -70,6 +70,12 @@ impl Meter {
         (400 * behind / self.devices.max(1)).min(100) as u8
     }
 
+    /// Adds what the space's rings have sent to their seats, whose sessions count nothing.
+    pub fn add_ring(&mut self, bytes: usize) {
+        self.bytes += bytes;
+        self.in_step_bytes += bytes;
+    }
+
     /// An overloaded node sends less than is wanted, so each device that is behind counts as much as one in step.
     pub fn bytes_per_s(&self, elapsed: Duration) -> u64 {
         let wanted = self.in_step_bytes as f64 * self.devices as f64 / self.in_step.max(1) as f64;

@@ -61,6 +61,9 @@ impl Feed {
             let [live, late] = [&mut session.live_bytes, &mut session.late_bytes].map(std::mem::take);
             meters.entry(session.space).or_default().add(session.behind, live, late);
         }
+        for (space, bytes) in std::mem::take(&mut self.shared.rings.sent_bytes) {
+            meters.entry(space).and_modify(|meter| meter.add_ring(bytes));
+        }
         self.relays.bytes_per_s = meters.values().map(|meter| meter.bytes_per_s(elapsed)).sum();
         for (space, meter) in meters {
             let (bytes_per_s, has_others) = (meter.bytes_per_s(elapsed), self.shared.map.nodes.len() > OWNERS);

@@ -1,20 +1,19 @@
 //! The changes between two places in the log, in order, for a device that selects their type.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use instep_model::{Change, DeviceId, Payload};
 use instep_store::{Offset, StoredChange};
 use instep_wire::{BatchWriter, Codebook, Effort, Parents};
 
 use super::{Form, Key, Piece, Run};
-use crate::history::{Entry, Excerpt};
+use crate::{
+    history::{Entry, Excerpt},
+    writers::Writers,
+};
 
 /// A piece takes in up to this many times its size, if that compresses.
 const MOST_SHRINKING: usize = 4;
-/// The author of one part in this many of a run's content is not sent its own.
-const WRITER_SHARE: usize = 6;
-/// Less than this is not worth a second run, unless the link is so thin that it is a quarter of a piece.
-const LEAST_WRITTEN_BYTES: usize = 4 << 10;
 /// A codebook is learned from at most this much content.
 const SAMPLE_BYTES: usize = 4 << 20;
 
@@ -54,7 +53,7 @@ pub(super) fn encode(
     let whole = batch(&loaded, Effort::Quick, codebook.clone().filter(|_| effort == Effort::Quick));
     let content_bytes: usize = entries.iter().map(Entry::content_bytes).sum();
     let count = whole.len().max(content_bytes / MOST_SHRINKING).div_ceil(key.piece_bytes);
-    let mut run = Run { pieces: Vec::new(), writers: writers(&loaded, content_bytes, key.piece_bytes), codebook };
+    let mut run = Run { pieces: Vec::new(), writers: writers(&loaded, content_bytes), codebook };
     if loaded.is_empty() || count <= 1 && effort == Effort::Quick {
         run.pieces.push(Piece::new(whole, key.to));
         return run;
@@ -70,13 +69,9 @@ pub(super) fn encode(
     run
 }
 
-fn writers(loaded: &[Loaded<'_>], content_bytes: usize, piece_bytes: usize) -> Vec<DeviceId> {
-    let mut written = BTreeMap::<_, usize>::new();
-    for (entry, change) in loaded {
-        change.iter().for_each(|change| *written.entry(change.author).or_default() += entry.content_bytes());
-    }
-    let least_bytes = (content_bytes / WRITER_SHARE).max(LEAST_WRITTEN_BYTES.min(piece_bytes / 4));
-    written.into_iter().filter(|(_, bytes)| *bytes >= least_bytes).map(|(author, _)| author).collect()
+fn writers(loaded: &[Loaded<'_>], content_bytes: usize) -> Writers {
+    let changes = loaded.iter().filter_map(|(entry, change)| Some((change.as_ref()?.author, entry.content_bytes())));
+    Writers::of(changes, content_bytes)
 }
 
 /// What cannot be read is left out. The device's digest then differs, and it compares and pulls.

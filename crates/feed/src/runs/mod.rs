@@ -26,6 +26,7 @@ use crate::{
     jobs::{Ended, Jobs, Work},
     origin::Visit,
     request::Failure,
+    writers::Writers,
 };
 
 /// How long a run is kept: one that was made on the spot, and one that took a job.
@@ -87,8 +88,7 @@ impl Piece {
 pub(crate) struct Run {
     /// Never empty.
     pub pieces: Vec<Piece>,
-    /// The authors of so much of its content that they get a run of their own.
-    pub writers: Vec<DeviceId>,
+    pub writers: Writers,
     /// What a reader of its pieces must have.
     pub codebook: Option<Arc<Codebook>>,
 }
@@ -232,6 +232,7 @@ impl Feed {
                 continue;
             }
             self.shared.totals.runs_encoded += 1;
+            self.shared.rings.retry();
             self.shared.runs.tidy(self.shared.config.run_cache_bytes, self.now);
             let run = self.shared.runs.keep(key.clone(), run, 1, self.now);
             for (conn, channel) in waiters {

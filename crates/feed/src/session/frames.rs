@@ -7,14 +7,14 @@ use std::{sync::Arc, time::Duration};
 use instep_model::TypeName;
 use instep_wire::{End, Goal, Now, ToDevice};
 
-use super::{ECHO, QUIET, Session, Turn};
+use super::{ECHO, QUIET, Session};
 use crate::{
-    cuts::Mark,
-    feed::FLUSH,
+    cuts::{FLUSH, Mark},
     request::Failure,
     round::{Round, Walk},
     space::{MEMBERS, Space},
-    track::{Aim, Fed, Halt},
+    track::{Aim, Halt},
+    turn::Turn,
 };
 
 /// How many different times within a beat its rounds can begin at.
@@ -25,11 +25,12 @@ type Framed = Result<Option<ToDevice>, Failure>;
 impl Session {
     /// What must come before any other frame: the end, for a device that is no longer a member, or else new members.
     pub fn members_frame(&mut self, turn: &mut Turn<'_, '_>) -> Framed {
+        assert!(self.ring.is_none(), "a session on a ring makes no frames");
         self.add_tracks(turn.space, |_| 0);
         let history = &turn.space.types[MEMBERS];
         let changed = history.changed;
         if self.admitted_at != changed {
-            self.admit(turn.visit.origin()?, turn.device)?;
+            self.admit(turn.visit.origin()?, self.device)?;
             self.admitted_at = changed;
         }
         if !self.tracks[MEMBERS].has_news(history, changed, Aim::Content) {
@@ -186,6 +187,7 @@ impl Session {
         let (due, age) = (round.began + beat, turn.space.cuts.age(goal, now));
         // Beats keep to a few phases, so that devices in step share their runs.
         let due = due - Duration::from_nanos((due.as_nanos() % (self.beat / PHASES).as_nanos()) as u64);
+        self.rounded = goal.offset;
         self.told_token = (!round.is_resumed).then_some(round.token);
         self.behind = !is_ready || age > self.beat + self.beat.max(FLUSH * 4);
         // Otherwise a later barrier has passed, or a save is to be shown, and the next round is due.
@@ -210,16 +212,16 @@ impl Session {
             self.furthest = self.furthest.max(step.1.offset);
         }
         match track.frame(turn, step, piece_bytes) {
-            Ok(Fed { batch, cursor, behind, state }) => {
+            Ok(mut fed) => {
+                fed.bring_codebook(&mut track.codebook);
                 if track.trailing.is_some() {
                     self.content_owed_since.get_or_insert(turn.now);
                 }
-                *(if self.behind { &mut self.late_bytes } else { &mut self.live_bytes }) += batch.len();
-                let ty = turn.space.types[place].ty.clone();
-                Ok(Some(ToDevice::Feed { channel: self.channel, ty, batch, cursor, behind, state, is_for_goal: false }))
+                *(if self.behind { &mut self.late_bytes } else { &mut self.live_bytes }) += fed.batch.len();
+                Ok(Some(fed.message(self.channel, &turn.space.types[place].ty)))
             }
             Err(Halt::Waits(key)) if !turn.runs.jobs.is_crowded() => {
-                turn.runs.jobs.wait(key, (turn.conn, self.channel));
+                turn.runs.jobs.wait(key, (self.conn, self.channel));
                 self.waiting = Some(place);
                 Ok(None)
             }

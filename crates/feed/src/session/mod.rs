@@ -5,23 +5,22 @@
 //! during those that are short or that nobody waits for, the selected types go on to the newest cut at each flush.
 
 mod frames;
+mod riding;
 mod starting;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use instep_model::{DeviceId, Selection, SpaceId, TypeName};
 use instep_store::Offset;
-use instep_wire::{Channel, Cursor, Cut, Now, Opening, limits::SHORTEST_BEAT};
+use instep_wire::{Channel, ConnId, Cursor, Now, Opening, limits::SHORTEST_BEAT};
 
 use self::starting::Sampling;
 use crate::{
-    Config, Standing,
-    feed::FLUSH,
+    Config,
     history::History,
-    origin::Visit,
-    request::Failure,
+    ring::RingId,
     round::{Round, Walk},
-    runs::{Key, Piece, Run, Runs},
+    runs::{Key, Run},
     space::Space,
     track::{Aim, Track},
 };
@@ -35,6 +34,8 @@ const QUIET: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub(crate) struct Session {
+    conn: ConnId,
+    device: DeviceId,
     channel: Channel,
     pub space: SpaceId,
     pub selection: Selection,
@@ -71,6 +72,11 @@ pub(crate) struct Session {
     round: Option<Round>,
     /// When the next round is due, and whether it is a regular beat after a round that ended in time.
     next_round: (Now, bool),
+    /// The goal of the last round that ended.
+    rounded: Offset,
+    /// The ring that it has a seat in, and until when it takes none.
+    ring: Option<RingId>,
+    rests_until: Option<Now>,
     /// The type whose next frame waits for a job.
     waiting: Option<usize>,
     /// Whether the device is catching up, rather than being kept in step.
@@ -82,6 +88,8 @@ pub(crate) struct Session {
 
 /// A device's request for a stream.
 pub(crate) struct Subscription {
+    pub conn: ConnId,
+    pub device: DeviceId,
     pub channel: Channel,
     pub space: SpaceId,
     pub selection: Selection,
@@ -92,8 +100,10 @@ pub(crate) struct Subscription {
 
 impl Session {
     pub fn new(subscription: Subscription, barrier: u64, config: &crate::Config) -> Self {
-        let Subscription { channel, space, selection, beat, cursors, opening } = subscription;
+        let Subscription { conn, device, channel, space, selection, beat, cursors, opening } = subscription;
         Self {
+            conn,
+            device,
             channel,
             space,
             selection,
@@ -117,6 +127,9 @@ impl Session {
             furthest: 0,
             round: None,
             next_round: (Now::ZERO, false),
+            rounded: 0,
+            ring: None,
+            rests_until: None,
             waiting: None,
             behind: true,
             live_bytes: 0,
@@ -141,6 +154,7 @@ impl Session {
     }
 
     pub fn select(&mut self, space: Option<&mut Space>, selection: Selection) {
+        assert!(self.ring.is_none(), "a seat is for one selection");
         for (track, history) in self.tracks.iter_mut().zip(space.iter().flat_map(|space| &space.types)) {
             track.select(selection.contains(&history.ty));
         }
@@ -175,6 +189,9 @@ impl Session {
 
     /// The latest offset after which follows all that the device lacks, if another node could go on from its cursors.
     pub fn reached(&self, space: &Space) -> Option<Offset> {
+        if self.ring.is_some() {
+            return space.cuts.newest().map(|newest| newest.offset);
+        }
         let reached = |(track, history): (&Track, &History)| {
             track.shared.then(|| history.greatest(track.trailing.unwrap_or(track.heads)))
         };
@@ -189,6 +206,7 @@ impl Session {
 
     /// Lets out what has gathered in the selected types, and the next part of a paced round.
     pub fn flush(&mut self, space: &mut Space, config: &Config, now: Now) {
+        assert!(self.ring.is_none(), "a ring flushes for its seats");
         space.note_followed(now);
         let Some(newest) = space.cuts.newest().cloned() else { return };
         let has_news = newest.offset > self.flushed;
@@ -242,39 +260,5 @@ impl Session {
     pub fn has_round_due(&self, now: Now) -> bool {
         self.is_flowing()
             && self.round.as_ref().map_or(now >= self.next_round.0 && !self.is_routine(), |round| round.is_due(now))
-    }
-}
-
-/// What a session needs to make a frame.
-pub(crate) struct Turn<'a, 'o> {
-    pub visit: &'a mut Visit<'o>,
-    pub space: &'a mut Space,
-    pub runs: &'a mut Runs,
-    pub conn: instep_wire::ConnId,
-    pub device: DeviceId,
-    pub config: &'a Config,
-    pub now: Now,
-}
-
-impl Turn<'_, '_> {
-    /// The cursor for the end of a piece of content, which may lie between cuts.
-    pub fn cut_after(&mut self, piece: &Piece) -> Result<Cut, Failure> {
-        if let Some(cut) = piece.cut.get() {
-            return Ok(cut.clone());
-        }
-        let cut = self.visit.origin()?.cut_between(self.space, piece.through);
-        Ok(piece.cut.get_or_init(|| cut).clone())
-    }
-
-    /// Whether the space may be served. A yes holds for one flush.
-    pub fn is_ready(&mut self) -> Result<bool, Failure> {
-        if self.now >= self.space.ready_until {
-            match self.visit.origin()?.standing(self.space.id, None) {
-                Standing::Ended(why) => return Err(why.into()),
-                Standing::Waiting => return Ok(false),
-                Standing::Ready => self.space.ready_until = self.now + FLUSH,
-            }
-        }
-        Ok(true)
     }
 }

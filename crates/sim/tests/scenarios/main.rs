@@ -13,6 +13,7 @@ mod links;
 mod maps;
 mod rebuilding;
 mod recovery;
+mod rings;
 mod salvage;
 mod seeds;
 mod stalls;

@@ -1,0 +1,357 @@
+//! A connection's port: all that the feed does for a device on the thread that owns its socket.
+//!
+//! The port takes the device's credit, keeps its heartbeat, and decides which frame leaves next. Verdicts and echoes go
+//! first, and need no credit. Then come the pieces of the rings in which the device has seats, and last the frames that the
+//! serving thread has made for it alone. So a device in step needs no other thread, until its port [calls](Port::calls).
+
+mod load;
+mod seat;
+mod slot;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc, Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use instep_wire::{
+    Channel, Frame, Now, PayloadMessage, ToDevice, ToNode,
+    limits::{DEVICE_SILENCE, FRAME_BYTES, HEARTBEAT},
+};
+pub use load::Load;
+pub(crate) use seat::{Pass, Seat};
+pub(crate) use slot::{Audience, Piece, Slot};
+
+/// A device that lets this many bytes of verdicts and the like pile up is disconnected.
+const MOST_QUEUED_BYTES: usize = 32 << 20;
+/// A device that asks for shorter frames gets these.
+const LEAST_FRAME_BYTES: usize = 1 << 10;
+/// A link that asks for frames shorter than a TLS record would take too long over a full one.
+const THIN_FRAME_BYTES: usize = 16 << 10;
+/// A frame goes in fragments if it is longer than this many of those that the device has asked for.
+pub(crate) const WHOLE_FRAMES: usize = 4;
+/// A ring's beat may come this much after a heartbeat would, and then stands in for it.
+const BEAT_SLACK: Duration = Duration::from_millis(100);
+/// The feed shows this often that the node is at work. Without that there are no heartbeats, so devices leave a node that hangs.
+pub(crate) const PULSE: Duration = Duration::from_millis(250);
+/// How soon a heartbeat that was held back is tried again.
+const RETRY: Duration = Duration::from_millis(100);
+
+/// What a feed's ports have in common. It opens them.
+#[derive(Debug)]
+pub struct Ports {
+    /// How much may be on its way to one socket.
+    window_bytes: usize,
+    /// The frames of all ports that their sockets have not taken.
+    held_bytes: AtomicUsize,
+    pulse_at_ms: AtomicU64,
+}
+
+impl Ports {
+    pub(crate) fn new(window_bytes: usize) -> Arc<Self> {
+        Arc::new(Self { window_bytes, held_bytes: AtomicUsize::new(0), pulse_at_ms: AtomicU64::new(0) })
+    }
+
+    /// A port for a new connection. Give it to [`crate::Feed::open`].
+    pub fn open(self: &Arc<Self>, now: Now) -> Arc<Port> {
+        let flow = Flow { credit_bytes: u64::MAX, frame_bytes: FRAME_BYTES, ..Flow::default() };
+        let state = State { flow, heard_at: now, sent_at: now, ..State::default() };
+        Arc::new(Port { all: self.clone(), state: Mutex::new(state) })
+    }
+
+    pub(crate) fn held_bytes(&self) -> usize {
+        self.held_bytes.load(Relaxed)
+    }
+
+    pub(crate) fn pulse(&self, now: Now) {
+        self.pulse_at_ms.store(now.as_millis() as u64, Relaxed);
+    }
+
+    pub(crate) fn pulse_at(&self) -> Now {
+        Now::from_millis(self.pulse_at_ms.load(Relaxed))
+    }
+}
+
+/// One connection's end of the feed, which the serving thread shares with the socket's.
+///
+/// After any input, and at [`Port::next_wake`], the driver writes what it can [take](Port::take), and then asks whether the
+/// port [calls](Port::calls). It does the same when the feed says that the port is [ready](crate::Output::Ready).
+#[derive(Debug)]
+pub struct Port {
+    all: Arc<Ports>,
+    state: Mutex<State>,
+}
+
+/// What the device has allowed, and how much of that is used.
+#[derive(Debug, Default)]
+struct Flow {
+    /// The bytes of all frames so far, and how far the device lets them go with streams and answers.
+    sent_bytes: u64,
+    credit_bytes: u64,
+    /// The longest frame that the device's link takes in good time.
+    frame_bytes: usize,
+    /// Bytes that the driver has taken, and the socket has not.
+    unflushed_bytes: usize,
+}
+
+impl Flow {
+    fn may_send(&self, window_bytes: usize) -> bool {
+        self.sent_bytes < self.credit_bytes && self.unflushed_bytes < window_bytes
+    }
+
+    fn count(&mut self, bytes: usize) {
+        self.sent_bytes += bytes as u64;
+        self.unflushed_bytes += bytes;
+    }
+}
+
+#[derive(Debug, Default)]
+struct State {
+    flow: Flow,
+    seats: Vec<Seat>,
+    /// Frames that belong to no stream.
+    urgent: VecDeque<Frame>,
+    /// All others, in order, and how many have been begun before them.
+    queued: VecDeque<Frame>,
+    begun: u64,
+    /// What is left of a frame that is going out in fragments.
+    unfinished: Bytes,
+    /// The size of those three, and how much of that the feed has not been told of.
+    queued_bytes: usize,
+    new_bytes: usize,
+    /// Its part of [`Ports::held_bytes`].
+    counted_bytes: usize,
+    heard_at: Now,
+    sent_at: Now,
+    /// The feed has found no room, and waits to be called when there is.
+    awaits_room: bool,
+    /// A call is on its way to the feed.
+    has_called: bool,
+    is_closed: bool,
+}
+
+/// How a port stands, for the feed.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Gauge {
+    /// Whether to make more frames. If not, the port calls when that has changed.
+    pub has_room: bool,
+    pub frame_bytes: usize,
+    /// What has been queued since the last reading. The driver has to be told of it.
+    pub new_bytes: usize,
+}
+
+/// Why a port has called, unless it only has room again.
+#[derive(Debug)]
+pub(crate) enum Call {
+    Close(&'static str),
+    /// These sessions cannot go on in their rings.
+    Unseat(Vec<Channel>),
+}
+
+impl Port {
+    /// Some bytes have come from the device. Says whether the connection is still the feed's: it may have turned out to be
+    /// a node's.
+    pub fn heard(&self, now: Now) -> bool {
+        let mut state = self.lock();
+        state.heard_at = now;
+        !state.is_closed
+    }
+
+    /// Takes a device's message, or gives it back for [`crate::Feed::received`].
+    pub fn received(&self, message: Box<ToNode>, now: Now) -> Option<Box<ToNode>> {
+        match *message {
+            ToNode::Credit { until, frame_bytes } => {
+                let flow = &mut self.lock().flow;
+                (flow.credit_bytes, flow.frame_bytes) = (until, LEAST_FRAME_BYTES.max(frame_bytes as usize));
+            }
+            ToNode::Mark => self.push(&ToDevice::Echo { at_us: now.as_micros() as u64 }),
+            _ => return Some(message),
+        }
+        None
+    }
+
+    /// The frames for the next write, if there are any. Report them to [`Port::flushed`].
+    pub fn take(&self, now: Now) -> Option<Load> {
+        let (state, window_bytes, mut load) = (&mut *self.lock(), self.all.window_bytes, Load::default());
+        while state.flow.unflushed_bytes < 4 * window_bytes
+            && let Some(frame) = state.urgent.pop_front()
+        {
+            state.queued_bytes -= frame.len();
+            state.send(frame, &mut load);
+        }
+        // A write is one TLS record or more, and a record is of no use until all of it has come.
+        let is_thin = state.flow.frame_bytes < THIN_FRAME_BYTES;
+        let thin_bytes = if is_thin { state.flow.frame_bytes / 4 } else { usize::MAX };
+        let mut seat = 0;
+        while load.bytes() < thin_bytes && state.urgent.is_empty() && state.flow.may_send(window_bytes) {
+            if let Some(next) = state.seats.get_mut(seat).filter(|_| state.unfinished.is_empty()) {
+                match next.take(state.begun, state.flow.frame_bytes, &mut load, now) {
+                    Some(bytes) => state.flow.count(bytes),
+                    None => seat += 1,
+                }
+            } else if let Some(frame) = state.next_frame() {
+                state.send(frame, &mut load);
+                // A seat may have been waiting for that frame.
+                seat = 0;
+            } else {
+                break;
+            }
+        }
+        let is_idle = load.is_empty() && state.flow.unflushed_bytes == 0 && !state.is_closed;
+        if is_idle && now >= state.heartbeat_at() && now < self.all.pulse_at() + 2 * PULSE {
+            load.add_frame(Frame::default());
+        }
+        (!load.is_empty()).then(|| {
+            state.sent_at = now;
+            load
+        })
+    }
+
+    /// The socket has taken so many `bytes` of frames.
+    pub fn flushed(&self, bytes: usize) {
+        let flow = &mut self.lock().flow;
+        flow.unflushed_bytes = flow.unflushed_bytes.saturating_sub(bytes);
+    }
+
+    /// Whether to pass the connection to [`crate::Feed::called`]. It says so once for each such call.
+    pub fn calls(&self, now: Now) -> bool {
+        let state = &mut *self.lock();
+        self.recount(state);
+        let calls = !state.has_called
+            && !state.is_closed
+            && (state.awaits_room && state.has_room(self.all.window_bytes)
+                || state.complaint(now).is_some()
+                || state.stranded(self.all.window_bytes, now).next().is_some());
+        state.has_called |= calls;
+        calls
+    }
+
+    /// The size of the frames that wait in it, without those of rings.
+    pub fn queued_bytes(&self) -> usize {
+        self.lock().queued_bytes
+    }
+
+    /// When to look at it again if nothing happens, unless it is closed. That time only ever moves on.
+    pub fn next_wake(&self, now: Now) -> Option<Now> {
+        let state = self.lock();
+        let wake = state.heartbeat_at().min(state.heard_at + DEVICE_SILENCE);
+        (!state.is_closed).then_some(if wake > now { wake } else { now + RETRY })
+    }
+
+    /// Queues a message behind all streams' frames so far, or ahead of them if it belongs to none.
+    pub(crate) fn push(&self, message: &ToDevice) {
+        let is_urgent = matches!(
+            message,
+            ToDevice::Verdicts { .. } | ToDevice::Echo { .. } | ToDevice::Payload(PayloadMessage::Want { .. })
+        );
+        self.push_frame(Frame::of(message), is_urgent);
+    }
+
+    pub(crate) fn push_frame(&self, frame: Frame, is_urgent: bool) {
+        let state = &mut *self.lock();
+        if !state.is_closed {
+            state.queued_bytes += frame.len();
+            state.new_bytes += frame.len();
+            if is_urgent { &mut state.urgent } else { &mut state.queued }.push_back(frame);
+            self.recount(state);
+        }
+    }
+
+    pub(crate) fn gauge(&self) -> Gauge {
+        let state = &mut *self.lock();
+        let has_room = state.has_room(self.all.window_bytes);
+        state.awaits_room = !has_room;
+        Gauge { has_room, frame_bytes: state.flow.frame_bytes, new_bytes: std::mem::take(&mut state.new_bytes) }
+    }
+
+    pub(crate) fn answer(&self, now: Now) -> Call {
+        let state = &mut *self.lock();
+        state.has_called = false;
+        state
+            .complaint(now)
+            .map_or_else(|| Call::Unseat(state.stranded(self.all.window_bytes, now).collect()), Call::Close)
+    }
+
+    /// Lets a session follow a ring from the slot after `last`, once its frames so far have gone.
+    pub(crate) fn seat(&self, pass: Pass, last: Arc<Slot>) {
+        let state = &mut *self.lock();
+        assert!(state.seats.iter().all(|seat| seat.pass.channel != pass.channel), "a session has one seat");
+        state.seats.push(Seat::new(pass, last, state.begun + state.queued.len() as u64));
+    }
+
+    /// Takes a session's seat away. All that the seat has been given leaves before any frame that is queued after this.
+    pub(crate) fn unseat(&self, channel: Channel) -> Option<Seat> {
+        let seats = &mut self.lock().seats;
+        Some(seats.swap_remove(seats.iter().position(|seat| seat.pass.channel == channel)?))
+    }
+
+    /// Drops all that waits. Nothing is sent after this.
+    pub(crate) fn close(&self) {
+        let closed = std::mem::replace(&mut *self.lock(), State { is_closed: true, ..State::default() });
+        self.all.held_bytes.fetch_sub(closed.counted_bytes, Relaxed);
+    }
+
+    /// Brings its part of the sum over all ports up to date. A write that the socket takes at once never shows there.
+    fn recount(&self, state: &mut State) {
+        let bytes = state.queued_bytes + state.flow.unflushed_bytes;
+        if bytes != state.counted_bytes {
+            self.all.held_bytes.fetch_add(bytes.wrapping_sub(state.counted_bytes), Relaxed);
+            state.counted_bytes = bytes;
+        }
+    }
+
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl State {
+    fn send(&mut self, frame: Frame, load: &mut Load) {
+        self.flow.count(frame.len());
+        load.add_frame(frame);
+    }
+
+    /// The next of the queued frames, or of the fragments of one.
+    fn next_frame(&mut self) -> Option<Frame> {
+        if self.unfinished.is_empty() {
+            let frame = self.queued.pop_front()?;
+            self.begun += 1;
+            if frame.len() <= WHOLE_FRAMES * self.flow.frame_bytes {
+                self.queued_bytes -= frame.len();
+                return Some(frame);
+            }
+            self.unfinished = frame.joined();
+        }
+        let bytes = self.unfinished.split_to(self.unfinished.len().min(self.flow.frame_bytes));
+        self.queued_bytes -= bytes.len();
+        Some(Frame::of(&ToDevice::Fragment { bytes, is_last: self.unfinished.is_empty() }))
+    }
+
+    fn has_room(&self, window_bytes: usize) -> bool {
+        let Flow { sent_bytes, credit_bytes, unflushed_bytes, .. } = self.flow;
+        self.queued_bytes + unflushed_bytes < window_bytes && sent_bytes + (self.queued_bytes as u64) < credit_bytes
+    }
+
+    fn heartbeat_at(&self) -> Now {
+        self.sent_at + HEARTBEAT + if self.seats.is_empty() { Duration::ZERO } else { BEAT_SLACK }
+    }
+
+    fn complaint(&self, now: Now) -> Option<&'static str> {
+        let is_silent = now >= self.heard_at + DEVICE_SILENCE;
+        let is_deaf = self.queued_bytes > MOST_QUEUED_BYTES;
+        is_silent.then_some("the device is silent").or(is_deaf.then_some("the device does not read"))
+    }
+
+    /// The sessions that their cursors would serve better than their rings.
+    fn stranded(&self, window_bytes: usize, now: Now) -> impl Iterator<Item = Channel> {
+        let is_blocked = self.flow.unflushed_bytes > 0 || !self.flow.may_send(window_bytes);
+        let is_stranded = move |seat: &&Seat| seat.is_refused || is_blocked && seat.is_late(now);
+        self.seats.iter().filter(is_stranded).map(|seat| seat.pass.channel)
+    }
+}

@@ -1,0 +1,117 @@
+//! A session's place in a ring, and the choice of the pieces that it gets.
+
+use std::{sync::Arc, time::Duration};
+
+use instep_model::DeviceId;
+use instep_wire::{Channel, Codebook, Frame, Now, ToDevice};
+
+use super::{
+    load::Load,
+    slot::{Audience, Piece, Slot},
+};
+
+/// A link that has had no room for a piece this long goes on from its cursors, which put the selected types first and
+/// send each tree's heads once however far behind it is.
+const LATE: Duration = Duration::from_millis(250);
+
+/// What is particular to one session in a ring.
+#[derive(Debug)]
+pub(crate) struct Pass {
+    pub channel: Channel,
+    pub device: DeviceId,
+    /// Its last barrier's, for its beats.
+    pub token: u64,
+    /// For each type of the space.
+    pub selected: Vec<bool>,
+    /// The name of the last one that the device has been sent for each.
+    pub codebooks: Vec<Option<[u8; 4]>>,
+    /// The first of the ring's rounds that it gets.
+    pub first_round: u64,
+}
+
+impl Pass {
+    pub fn is_in(&self, audience: Audience) -> bool {
+        match audience {
+            Audience::Selecting { place } => self.selected[place],
+            Audience::Skipping { place, round } => !self.selected[place] && round >= self.first_round,
+            Audience::Round(round) => round >= self.first_round,
+        }
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Seat {
+    pub pass: Pass,
+    /// The slot that it is in or has just left, and how many of that one's pieces are behind it.
+    slot: Arc<Slot>,
+    passed: usize,
+    /// The number of the first piece that was not behind it when it began.
+    began: u64,
+    /// It gets nothing until the port has begun this many of its queued frames.
+    after_frames: u64,
+    /// Whether it has stopped at a piece that does not suit it.
+    pub(super) is_refused: bool,
+}
+
+impl Seat {
+    pub(super) fn new(pass: Pass, last: Arc<Slot>, after_frames: u64) -> Self {
+        Self { pass, passed: last.pieces.len(), began: last.end(), slot: last, after_frames, is_refused: false }
+    }
+
+    /// The numbers of the pieces that it has been through. It was given those that its pass is for.
+    pub fn pieces(&self) -> std::ops::Range<u64> {
+        self.began..self.slot.first + self.passed as u64
+    }
+
+    /// Adds its next piece to `load`, and gives that one's size.
+    pub(super) fn take(&mut self, begun_frames: u64, frame_bytes: usize, load: &mut Load, now: Now) -> Option<usize> {
+        if begun_frames < self.after_frames || self.is_refused {
+            return None;
+        }
+        let (audience, piece) = loop {
+            match self.slot.pieces.get(self.passed) {
+                Some((audience, piece)) if self.pass.is_in(*audience) => break (*audience, piece),
+                Some(_) => self.passed += 1,
+                None => (self.slot, self.passed) = (self.slot.next.get()?.clone(), 0),
+            }
+        };
+        let (Pass { channel, device, token, codebooks, .. }, before) = (&mut self.pass, load.bytes());
+        match *piece {
+            Piece::Feed { ref frame, ref writers, ref codebook } => {
+                let needed = codebook.as_ref().zip(audience.place());
+                let lacked = needed.filter(|(codebook, place)| codebooks[*place] != Some(codebook.name()));
+                let own = lacked.map(|(codebook, _)| bringing(frame, codebook, *channel));
+                if own.as_ref().unwrap_or(frame).len() > frame_bytes || writers.has(*device, frame_bytes) {
+                    self.is_refused = true;
+                    return None;
+                }
+                lacked.into_iter().for_each(|(codebook, place)| codebooks[place] = Some(codebook.name()));
+                match own {
+                    Some(frame) => load.add_frame(frame),
+                    None => load.add_piece(&self.slot, self.passed, *channel),
+                }
+            }
+            Piece::Beat { age, is_level } => {
+                let age = age + now.saturating_sub(self.slot.made_at);
+                let age_ms = age.as_millis().try_into().unwrap_or(u32::MAX);
+                load.add_frame(Frame::of(&ToDevice::Beat { channel: *channel, token: *token, age_ms, is_level }));
+            }
+        }
+        self.passed += 1;
+        Some(load.bytes() - before)
+    }
+
+    pub(super) fn is_late(&self, now: Now) -> bool {
+        let waiting = if self.passed < self.slot.pieces.len() { Some(&self.slot) } else { self.slot.next.get() };
+        waiting.is_some_and(|slot| now >= slot.made_at + LATE)
+    }
+}
+
+/// A piece's `frame` for one `channel`, made to bring its `codebook`.
+fn bringing(frame: &Frame, codebook: &Codebook, channel: Channel) -> Frame {
+    let mut message = instep_wire::decode(&frame.clone().joined()).expect("a ring's own frames parse");
+    if let ToDevice::Feed { channel: own, batch, .. } = &mut message {
+        (*own, *batch) = (channel, codebook.send_with(batch));
+    }
+    Frame::of(&message)
+}

@@ -1,0 +1,113 @@
+use instep_model::{DeviceId, SpaceId, TypeName};
+use instep_wire::{Cursor, decode};
+
+use super::*;
+
+const NOW: Now = Now::ZERO;
+
+fn feed(channel: Channel, bytes: usize) -> ToDevice {
+    let (ty, batch) = (TypeName::new("order").unwrap(), vec![7; bytes].into());
+    ToDevice::Feed { channel, ty, batch, cursor: Cursor::default(), behind: 0, state: None, is_for_goal: false }
+}
+
+fn verdicts() -> ToDevice {
+    ToDevice::Verdicts { space: SpaceId::default(), verdicts: Vec::new() }
+}
+
+/// Publishes a piece of so many bytes for each audience.
+fn publish(last: &Slot, pieces: &[(Audience, usize)]) -> Arc<Slot> {
+    let piece = |bytes| Piece::Feed { frame: Frame::of(&feed(0, bytes)), writers: Default::default(), codebook: None };
+    let slot = Slot::new(last.end(), pieces.iter().map(|(to, bytes)| (*to, piece(*bytes))).collect(), NOW);
+    last.next.set(slot.clone()).unwrap();
+    slot
+}
+
+/// A port whose seat selects type 0 and skips type 1, from round 2 on.
+fn seated(channel: Channel) -> (Arc<Port>, Arc<Slot>) {
+    let (port, first) = (Ports::new(1 << 20).open(NOW), Slot::new(0, Vec::new(), NOW));
+    let pass = Pass {
+        channel,
+        device: DeviceId::default(),
+        token: 0,
+        selected: vec![true, false],
+        codebooks: vec![None; 2],
+        first_round: 2,
+    };
+    port.seat(pass, first.clone());
+    (port, first)
+}
+
+fn allow(port: &Port, until: u64, frame_bytes: u32) {
+    assert!(port.received(ToNode::Credit { until, frame_bytes }.into(), NOW).is_none());
+}
+
+fn written(port: &Port) -> Vec<ToDevice> {
+    let mut messages = Vec::new();
+    while let Some(load) = port.take(NOW) {
+        let frames = Vec::from_iter(load.frames().map(|parts| parts.concat()));
+        assert_eq!(frames.iter().map(Vec::len).sum::<usize>(), load.bytes());
+        messages.extend(frames.iter().map(|frame| decode::<ToDevice>(frame).unwrap()));
+        port.flushed(load.bytes());
+    }
+    messages
+}
+
+const CONTENT: Audience = Audience::Selecting { place: 0 };
+
+#[test]
+fn a_seat_gets_the_pieces_for_its_selection_under_its_own_channel() {
+    for channel in [0, 1, 127, 128, 70_000, Channel::MAX] {
+        let (port, first) = seated(channel);
+        let skipping = |place, round| Audience::Skipping { place, round };
+        let second = publish(&first, &[(CONTENT, 1), (Audience::Selecting { place: 1 }, 2), (skipping(1, 1), 3)]);
+        publish(&second, &[(skipping(0, 2), 4), (skipping(1, 2), 5000)]);
+        assert_eq!(written(&port), [feed(channel, 1), feed(channel, 5000)]);
+    }
+}
+
+#[test]
+fn a_ring_waits_for_credit_and_a_verdict_does_not() {
+    let (port, first) = seated(1);
+    allow(&port, 150, 1 << 20);
+    publish(&first, &[(CONTENT, 100), (CONTENT, 101), (CONTENT, 102)]);
+    assert_eq!(written(&port), [feed(1, 100), feed(1, 101)]);
+    port.push(&verdicts());
+    assert_eq!(written(&port), [verdicts()]);
+    assert!(!port.calls(NOW) && port.calls(NOW + HEARTBEAT) && !port.calls(NOW + HEARTBEAT));
+    assert!(matches!(port.answer(NOW + HEARTBEAT), Call::Unseat(channels) if channels == [1]));
+    assert_eq!(port.unseat(1).unwrap().pieces(), 0..2);
+}
+
+#[test]
+fn a_seat_follows_the_frames_that_were_made_before_it_and_overtakes_later_ones() {
+    let (port, first) = seated(1);
+    let pass = port.unseat(1).unwrap().pass;
+    port.push(&feed(1, 1));
+    port.seat(pass, first.clone());
+    port.push(&feed(2, 3));
+    publish(&first, &[(CONTENT, 2)]);
+    assert_eq!(written(&port), [feed(1, 1), feed(1, 2), feed(2, 3)]);
+}
+
+#[test]
+fn nothing_of_a_ring_comes_between_fragments_and_a_thin_link_refuses_a_long_piece() {
+    let (port, first) = seated(1);
+    allow(&port, 1, 1024);
+    port.push(&feed(2, 5000));
+    assert!(matches!(written(&port)[..], [ToDevice::Fragment { is_last: false, .. }]));
+    publish(&first, &[(CONTENT, 10), (CONTENT, 2000), (CONTENT, 10)]);
+    allow(&port, u64::MAX, 1024);
+    assert!(
+        matches!(&written(&port)[..], [.., ToDevice::Fragment { is_last: true, .. }, last] if *last == feed(1, 10))
+    );
+    assert!(port.calls(NOW));
+    assert_eq!((port.all.held_bytes(), port.unseat(1).unwrap().pieces()), (0, 0..1));
+}
+
+#[test]
+fn heartbeats_stop_while_the_feed_hangs() {
+    let port = Ports::new(1 << 20).open(NOW);
+    assert!(port.take(HEARTBEAT).is_none());
+    port.all.pulse(HEARTBEAT);
+    assert_eq!(port.take(HEARTBEAT).map(|load| (load.frames().len(), load.bytes())), Some((1, 0)));
+}

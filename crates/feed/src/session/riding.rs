@@ -1,0 +1,52 @@
+//! A session's way onto a ring and off it. While it has a seat, its own tracks stand still.
+
+use instep_wire::Now;
+
+use super::Session;
+use crate::{
+    ring::{Effect, Ridden, Rider, RingId},
+    space::{MEMBERS, Space},
+    track::Aim,
+};
+
+impl Session {
+    /// The ring that it has a seat in.
+    pub fn ring(&self) -> Option<RingId> {
+        self.ring
+    }
+
+    /// What a ring needs to know of it, if it has nothing to do but to follow the space.
+    pub fn rider(&self, space: &Space, now: Now) -> Option<Rider<'_>> {
+        let members = space.types.get(MEMBERS)?;
+        let is_idle = self.is_flowing() && self.round.is_none() && self.flushing.is_none() && self.barriers.is_empty();
+        let is_in_step = self.is_routine() && self.next_round.1 && !self.behind && self.content_owed_since.is_none();
+        let is_free = self.paused_at.is_none() && self.echo_until.max(self.rests_until).is_none_or(|time| now >= time);
+        let has_members = || !self.tracks[MEMBERS].has_news(members, members.changed, Aim::Content);
+        (is_idle && is_in_step && is_free && self.admitted_at == members.changed && has_members()).then(|| Rider {
+            channel: self.channel,
+            token: self.token,
+            beat: self.beat,
+            next_round: self.next_round.0,
+            tracks: &self.tracks,
+            flushed: self.flushed,
+            rounded: self.rounded,
+        })
+    }
+
+    pub fn board(&mut self, ring: RingId) {
+        assert!(self.ring.replace(ring).is_none(), "a session has one seat");
+    }
+
+    /// Goes on from where its seat has left it. It takes no other before `rests_until`.
+    pub fn alight(&mut self, Ridden { effects, codebooks, furthest }: Ridden, rests_until: Now) {
+        assert!(self.ring.take().is_some(), "it had a seat");
+        (self.furthest, self.rests_until) = (self.furthest.max(furthest), Some(rests_until));
+        for effect in effects {
+            match effect {
+                Effect::Track(place, track) => self.tracks[place] = *track,
+                Effect::Beat { goal, next_round } => (self.rounded, self.next_round) = (goal, (next_round, true)),
+            }
+        }
+        self.tracks.iter_mut().zip(codebooks).for_each(|(track, name)| track.codebook = name);
+    }
+}

@@ -1,0 +1,194 @@
+//! The devices' sockets: writing what their ports give out, on the threads of the devices' runtime.
+//!
+//! Each connection's task does that for its own frames and timers. When a ring has published, a few sweepers go through its
+//! connections and write to each on the spot, since waking thousands of tasks would cost a tenth as much again, and put
+//! them all ahead of the next verdict.
+
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::io;
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker, ready};
+use std::time::Instant;
+
+use foldhash::HashMap;
+use instep_feed::{Port, Ports};
+use instep_net::{SharedStream, Turnstile};
+use instep_wire::{ConnId, Now, ToNode};
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::Notify;
+use tokio::time::sleep_until;
+
+use crate::inbox::{Inbox, Lane};
+use crate::serving;
+
+/// A sweeper lets other tasks run after this many connections, which take about half a millisecond.
+const SWEEP: usize = 32;
+
+/// All connections that others have opened.
+pub(crate) struct Sockets {
+    ports: Arc<Ports>,
+    open: RwLock<HashMap<ConnId, Arc<Socket>>>,
+    /// The connections of the rings that have published, and how many of the first ring's have been taken.
+    published: Mutex<(VecDeque<Arc<[ConnId]>>, usize)>,
+    sweepers: Notify,
+    turnstile: Turnstile,
+    serving: Inbox<serving::Input>,
+    started: Instant,
+}
+
+pub(crate) struct Socket {
+    conn: ConnId,
+    pub(crate) port: Arc<Port>,
+    /// With the bytes that it has taken from the port and not passed on. The lock keeps them in order.
+    stream: Mutex<(SharedStream, Option<usize>)>,
+    task: Notify,
+    started: Instant,
+}
+
+/// Keeps a socket among the open ones.
+pub(crate) struct Opened<'a> {
+    sockets: &'a Sockets,
+    pub(crate) socket: Arc<Socket>,
+}
+
+impl Sockets {
+    pub(crate) fn new(ports: Arc<Ports>, serving: Inbox<serving::Input>, threads: usize, started: Instant) -> Self {
+        let (open, published, sweepers) = Default::default();
+        Self { ports, open, published, sweepers, turnstile: Turnstile::new(threads), serving, started }
+    }
+
+    fn now(&self) -> Now {
+        self.started.elapsed()
+    }
+
+    pub(crate) fn open(&self, conn: ConnId, stream: SharedStream) -> Opened<'_> {
+        let (port, stream) = (self.ports.open(self.now()), Mutex::new((stream, None)));
+        let socket = Arc::new(Socket { conn, port, stream, task: Notify::new(), started: self.started });
+        self.open.write().insert(conn, socket.clone());
+        Opened { sockets: self, socket }
+    }
+
+    /// A connection's port has frames of its own.
+    pub(crate) fn wake(&self, conn: ConnId) {
+        self.open.read().get(&conn).into_iter().for_each(|socket| socket.wake());
+    }
+
+    /// A ring has published, and these connections have seats in it.
+    pub(crate) fn sweep(&self, conns: Arc<[ConnId]>) {
+        let mut published = self.published.lock();
+        published.0.push_back(conns);
+        if published.0.len() == 1 {
+            self.sweepers.notify_one();
+        }
+    }
+
+    /// One sweeper's task. Run as many as the runtime has threads.
+    pub(crate) async fn keep_sweeping(self: Arc<Self>) {
+        let mut sockets = Vec::new();
+        loop {
+            let has_more = self.next_to_sweep(&mut sockets);
+            if has_more {
+                self.sweepers.notify_one();
+            }
+            let now = self.now();
+            for socket in sockets.drain(..) {
+                // Its task waits for a socket that is full, and finds out if it has failed.
+                if !matches!(self.write(&socket, &mut Context::from_waker(Waker::noop()), now), Poll::Ready(Ok(()))) {
+                    socket.wake();
+                }
+            }
+            if has_more { tokio::task::yield_now().await } else { self.sweepers.notified().await }
+        }
+    }
+
+    /// Takes the next few connections that have something published, and says whether others are left.
+    fn next_to_sweep(&self, sockets: &mut Vec<Arc<Socket>>) -> bool {
+        let ((rings, taken), open) = (&mut *self.published.lock(), self.open.read());
+        while let Some(conns) = rings.front().filter(|_| sockets.len() < SWEEP) {
+            let conns = &conns[*taken..];
+            let count = conns.len().min(SWEEP - sockets.len());
+            sockets.extend(conns[..count].iter().filter_map(|conn| open.get(conn).cloned()));
+            *taken += count;
+            if count == conns.len() {
+                (_, *taken) = (rings.pop_front(), 0);
+            }
+        }
+        !rings.is_empty()
+    }
+
+    /// Writes all that the port gives out, as far as the socket takes it, and passes on the port's call.
+    fn write(&self, socket: &Socket, context: &mut Context<'_>, now: Now) -> Poll<io::Result<()>> {
+        let written = socket.write(context, now);
+        if socket.port.calls(now) {
+            self.serving.post(Lane::Devices, serving::Input::Called(socket.conn));
+        }
+        written
+    }
+}
+
+impl Socket {
+    /// [`Port::heard`].
+    pub(crate) fn heard(&self) -> bool {
+        self.port.heard(self.started.elapsed())
+    }
+
+    /// [`Port::received`].
+    pub(crate) fn received(&self, message: Box<ToNode>) -> Option<Box<ToNode>> {
+        let left = self.port.received(message, self.started.elapsed());
+        if left.is_none() {
+            self.wake();
+        }
+        left
+    }
+
+    /// Has its task look at the port.
+    fn wake(&self) {
+        self.task.notify_one();
+    }
+
+    fn write(&self, context: &mut Context<'_>, now: Now) -> Poll<io::Result<()>> {
+        let (stream, unflushed_bytes) = &mut *self.stream.lock();
+        loop {
+            if let Some(bytes) = *unflushed_bytes {
+                ready!(stream.poll_flush(context))?;
+                self.port.flushed(bytes);
+                *unflushed_bytes = None;
+            }
+            let Some(load) = self.port.take(now) else { return Poll::Ready(Ok(())) };
+            stream.put(load.frames())?;
+            *unflushed_bytes = Some(load.bytes());
+        }
+    }
+}
+
+impl Opened<'_> {
+    /// The connection's own part of the writing. It ends with the port, or with the socket, whose reader finds out why.
+    pub(crate) async fn keep_writing(&self) {
+        let (Self { sockets, socket }, mut timer) = (self, pin!(sleep_until(Instant::now().into())));
+        let mut is_full = false;
+        loop {
+            let write = |context: &mut Context<'_>| sockets.write(socket, context, sockets.now());
+            tokio::select! {
+                biased;
+                () = socket.task.notified() => sockets.turnstile.pass(socket.port.queued_bytes()).await,
+                () = &mut timer => match socket.port.next_wake(sockets.now()) {
+                    Some(time) => timer.as_mut().reset((sockets.started + time).into()),
+                    None => return,
+                },
+                _ = poll_fn(write), if is_full => {}
+            }
+            is_full = match poll_fn(|context| Poll::Ready(write(context))).await {
+                Poll::Ready(Err(_)) => return,
+                written => written.is_pending(),
+            };
+        }
+    }
+}
+
+impl Drop for Opened<'_> {
+    fn drop(&mut self) {
+        self.sockets.open.write().remove(&self.socket.conn);
+    }
+}

@@ -1,0 +1,175 @@
+//! Tablets in step, which follow a ring: what they cost, what is still checked, and how they get off it.
+
+use std::{cell::Cell, rc::Rc};
+
+use instep_model::TreeId;
+use instep_replica::Link;
+use instep_sim::{Host, Options, Tablet, World, ms, secs};
+use instep_wire::ToDevice;
+
+use crate::{cluster, fill, link};
+
+/// A tablet that selects orders and has a seat on `node`, and a writer on another node.
+struct Story {
+    world: World,
+    node: Host,
+    others: [Host; 2],
+    tablet: Tablet,
+    writer: Tablet,
+    /// Orders and photos in turn.
+    objects: Vec<TreeId>,
+}
+
+impl Story {
+    fn new(seed: u64) -> Self {
+        let (mut world, space, [node, b, c]) = cluster(Options::large(seed));
+        let (writer, tablet) = (world.join(space, &["order", "photo"]), world.join(space, &["order"]));
+        for (device, node) in [(writer, b), (tablet, node)] {
+            world.reach_only(device, node);
+            world.drop_connections(device, None);
+        }
+        let [orders, photos] = ["order", "photo"].map(|ty| fill(&mut world, writer, ty, 200, None));
+        let objects = orders.into_iter().zip(photos).flat_map(<[_; 2]>::from).collect();
+        world.sync(tablet);
+        let mut story = Self { world, node, others: [b, c], tablet, writer, objects };
+        story.wait_for_seats(1);
+        story
+    }
+
+    fn wait_for_seats(&mut self, seats: usize) {
+        let node = self.node;
+        self.world.wait_until("seats are taken or left", secs(20), |it| it.node(node).feed_stats().in_rings == seats);
+    }
+
+    fn edit(&mut self, count: usize) {
+        self.objects.rotate_left(count);
+        self.objects[..count].iter().for_each(|object| _ = self.world.edit(self.writer, *object));
+    }
+
+    /// Counts the chosen messages to the tablet from now on.
+    fn count(&mut self, is_chosen: fn(&ToDevice) -> bool) -> Rc<Cell<usize>> {
+        let count = Rc::new(Cell::new(0));
+        let counted = count.clone();
+        self.world.intercept(self.tablet, move |it| counted.set(counted.get() + usize::from(is_chosen(it))));
+        count
+    }
+
+    /// Checks that the tablet gets in step after `meanwhile` without a comparison, and gives its number of pulls.
+    fn pulls_after(&mut self, meanwhile: impl FnOnce(&mut Self)) -> usize {
+        let before = self.world.traffic(self.tablet);
+        meanwhile(self);
+        self.world.sync(self.writer);
+        self.world.try_sync(self.tablet, secs(60)).expect("it gets in step");
+        let after = self.world.traffic(self.tablet);
+        assert_eq!(after.comparisons, before.comparisons);
+        after.pulls - before.pulls
+    }
+}
+
+#[test]
+fn tablets_in_step_take_no_turns_of_the_serving_thread_whatever_they_select() {
+    let mut story = Story::new(1);
+    let (space, node) = (story.tablet.space, story.node);
+    let crowd = [&[][..], &["order"], &["photo"], &["order", "photo"]].repeat(6).into_iter().map(|types| {
+        let tablet = story.world.join(space, types);
+        story.world.reach_only(tablet, node);
+        story.world.drop_connections(tablet, None);
+        story.edit(10);
+        story.world.run_for(ms(130));
+        tablet
+    });
+    let crowd: Vec<_> = crowd.collect();
+    story.wait_for_seats(crowd.len() + 1);
+    let look = |world: &World| {
+        let asked = crowd.iter().map(|tablet| world.traffic(*tablet)).map(|it| it.comparisons + it.pulls);
+        (world.node(node).feed_stats().totals.turns, asked.sum::<usize>())
+    };
+    let before = look(&story.world);
+    for _ in 0..100 {
+        story.edit(10);
+        story.world.run_for(ms(40));
+    }
+    story.world.run_for(secs(2));
+    assert_eq!(look(&story.world), before);
+    let digest = story.world.node(node).store().space_digest(space);
+    for status in crowd.iter().map(|tablet| story.world.status(*tablet)) {
+        assert!(status.in_step && status.digest == digest && status.counts.pending == 0, "{status:?}");
+    }
+}
+
+#[test]
+fn a_tablet_that_is_revoked_in_its_seat_is_not_sent_the_next_flush() {
+    let mut story = Story::new(2);
+    let frames = story.count(|message| matches!(message, ToDevice::Feed { .. }));
+    let revocation = story.world.grant(&[story.tablet], None);
+    story.world.wait_saved(revocation);
+    story.edit(10);
+    story.world.run_for(secs(2));
+    assert_eq!(frames.get(), 0);
+    assert!(matches!(story.world.status(story.tablet).link, Link::Denied(_)));
+}
+
+#[test]
+fn a_grant_to_another_device_costs_a_tablet_no_seat() {
+    let mut story = Story::new(3);
+    let turns = |story: &Story| story.world.node(story.node).feed_stats().totals.turns;
+    let (before, newcomer) = (turns(&story), story.world.join(story.tablet.space, &["order"]));
+    story.world.reach_only(newcomer, story.others[0]);
+    story.world.drop_connections(newcomer, None);
+    let order = fill(&mut story.world, newcomer, "order", 1, None)[0];
+    story.world.run_for(ms(500));
+    assert_eq!(story.world.heads(story.tablet, order), story.world.heads(newcomer, order));
+    assert_eq!(turns(&story), before);
+}
+
+#[test]
+fn a_ring_gives_no_beats_on_a_node_that_passes_no_barrier() {
+    let mut story = Story::new(4);
+    story.world.separate(story.node, &story.others);
+    story.world.run_for(secs(6));
+    let beats = story.count(|message| matches!(message, ToDevice::Beat { .. }));
+    story.edit(10);
+    story.world.run_for(secs(6));
+    assert_eq!(beats.get(), 0);
+    assert!(!story.world.status(story.tablet).in_step);
+}
+
+#[test]
+fn a_tablet_that_falls_behind_its_ring_goes_on_from_the_last_piece_that_it_was_given() {
+    for seed in 0..8 {
+        let mut story = Story::new(seed);
+        story.world.set_link(story.tablet, link(0.4, 40));
+        story.world.run_for(ms(125) * seed as u32);
+        let pulls = story.pulls_after(|story| {
+            let node = story.node;
+            let has_left = (0..100).any(|_| {
+                story.edit(100);
+                story.world.run_for(ms(50));
+                story.world.node(node).feed_stats().in_rings == 0
+            });
+            assert!(has_left);
+        });
+        assert_eq!(pulls, 0);
+        story.wait_for_seats(1);
+    }
+}
+
+#[test]
+fn a_tablet_that_changes_its_selection_in_its_seat_gets_the_new_one_from_there_on() {
+    for seed in 0..8 {
+        let mut story = Story::new(seed);
+        let write_for = |story: &mut Story, steps| {
+            for _ in 0..steps {
+                story.edit(40);
+                story.world.run_for(ms(25));
+            }
+        };
+        story.pulls_after(|story| {
+            write_for(story, 40 + 5 * seed);
+            story.world.select(story.tablet, &["photo"]);
+            write_for(story, 10);
+        });
+        story.wait_for_seats(1);
+        assert_eq!(story.pulls_after(|story| write_for(story, 50)), 0);
+    }
+}
