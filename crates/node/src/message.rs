@@ -14,7 +14,7 @@ use crate::{
     agreement::Agreement,
     audit, copying,
     layout::{Lane, Layout, Placement},
-    peers::{Floors, Stamp, Word},
+    peers::{Floors, Stamp, Words},
     standing::Standing,
 };
 
@@ -60,7 +60,7 @@ pub(crate) enum Message {
     /// Both: a step in comparing digests.
     Audit(audit::Note),
     /// Shipper: its pledges to the follower, and the notes that it holds for it.
-    Word(Box<Word>),
+    Words(Box<Words>),
     /// Shipper, before `Welcome`: the answer to a `Follow` that asks for it. Another `Follow` then starts the stream.
     Inventory(Inventory),
     /// Both, on the connection of a copy.
@@ -116,7 +116,7 @@ pub(crate) struct Pong {
     pub number: u64,
     /// As it was when the `Ping` arrived.
     pub standing: Standing,
-    /// The shipper's last [`Word`] at that time.
+    /// The shipper's last [`Words`] at that time.
     pub after: Stamp,
     /// On [`Lane::Copy`]: how far the stream covers the other owners' logs.
     pub covers: Vec<Position>,

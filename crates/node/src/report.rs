@@ -33,6 +33,14 @@ impl Report<'_> {
         self.saver.disk_watch.health() == Health::Hung
     }
 
+    /// Whether the node serves a space, and holds the note of a co-owner there. Checks expect it to have all that is saved.
+    pub fn holds_note(&self, space: SpaceId) -> bool {
+        let Saver { shared, peers, .. } = self.saver;
+        let place = shared.peek_place(space);
+        let is_here = |(pledger, third): &(_, _)| place.is_owner(*pledger) && place.is_owner(*third);
+        peers.is_clear(shared, &place) && shared.ledger.pledges.notes.iter().any(is_here)
+    }
+
     /// The node's state.
     pub fn status(&self) -> Status {
         let (shared, ledger, feed) = (&self.saver.shared, &self.saver.shared.ledger, self.feed.stats());
@@ -61,7 +69,7 @@ impl Report<'_> {
                 && !self.saver.intake.paused,
             recovering: !ledger.owed.is_empty() || ledger.lossy || shared.doubts_its_log(),
             awaited: self.saver.peers.standing.awaited.clone(),
-            waits: self.saver.peers.waits(shared),
+            waits: self.saver.peers.waits(),
             can_restart_without: self.saver.peers.noted_absentees(shared),
             storage_full: self.saver.timers.is_disk_failing(),
             storage_stalled: self.saver.disk_watch.health() > Health::Sound,

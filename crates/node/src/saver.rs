@@ -220,7 +220,7 @@ impl Saver {
                 sender.into_iter().for_each(|sender| _ = self.compare_views(sender, &view));
             }
             Message::Agreement(agreement) => self.hear(agreement),
-            Message::Word(word) if lane.1 == Lane::Kept => peers.hear_word(conn, lane.0, *word),
+            Message::Words(words) if lane.1 == Lane::Kept => peers.hear_words(shared, lane.0, *words),
             Message::Uploading(key) => self.payloads.follow(shared, conn, &key),
             Message::Hold(key) => self.payloads.hold(shared, conn, key),
             Message::Payload(answer) => self.payloads.fetcher.received(conn, answer, shared.now),
@@ -315,7 +315,7 @@ impl Saver {
     /// Gets ready for a clean stop: where a third owner is missing, the node pledges now, so that it can start again
     /// without that one. Go on driving it for a moment, until [`Saver::may_stop`].
     pub fn prepare_to_stop(&mut self) {
-        self.peers.prepare_to_stop();
+        self.peers.prepare_to_stop(self.shared.now);
         self.stirred = true;
     }
 

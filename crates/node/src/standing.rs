@@ -4,10 +4,10 @@
 //! each space, so it also answers for spaces that the node has never heard of.
 
 use instep_model::{ClusterMap, NodeIndex, OWNERS, SpaceId};
-use instep_store::Offset;
+use instep_rules::Side;
 use serde::{Deserialize, Serialize};
 
-use crate::layout::{Lane, Owners, Placement};
+use crate::layout::{Lane, Layout, Owners, Placement};
 
 /// How many owners make a change saved.
 pub(crate) const QUORUM: usize = OWNERS / 2 + 1;
@@ -39,42 +39,26 @@ impl Pair {
         [me, self.0[0], self.0[1]].iter().all(|node| map.node(*node).is_some())
     }
 
-    /// Each of the two, with the other.
-    pub fn sides(self) -> [(NodeIndex, NodeIndex); 2] {
-        [(self.0[0], self.0[1]), (self.0[1], self.0[0])]
+    /// Whether it is under either map of a layout.
+    pub fn is_in(self, layout: &Layout, me: NodeIndex) -> bool {
+        !self.0.contains(&me) && (self.is_under(layout.origin(), me) || self.is_under(layout.target(), me))
+    }
+
+    pub fn on(self, side: Side) -> NodeIndex {
+        self.0[side as usize]
+    }
+
+    pub fn side_of(self, node: NodeIndex) -> Option<Side> {
+        Side::BOTH.into_iter().find(|side| self.on(*side) == node)
+    }
+
+    /// Each side, with its node and the other.
+    pub fn sides(self) -> [(Side, NodeIndex, NodeIndex); 2] {
+        Side::BOTH.map(|side| (side, self.on(side), self.on(side.other())))
     }
 
     pub fn other(self, one: NodeIndex) -> NodeIndex {
         if self.0[0] == one { self.0[1] } else { self.0[0] }
-    }
-}
-
-/// How far a node has come towards voting beside one pair.
-///
-/// ```text
-/// start ─▶ Asking ─▶ Reading ─▶ Fetching ─▶ Confirming ─▶ Whole
-///            ▲                                              │
-///            └────── it loses data, or misses a map ────────┘
-/// ```
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Vote {
-    /// It does not know whether it is pledged, so not even its acknowledgements count.
-    Asking,
-    /// It reads the logs of both, or of its `partner` alone, which holds its note. It serves nobody, and so may index
-    /// on any acknowledgement.
-    Reading { partner: Option<NodeIndex> },
-    /// It fetches the large payloads of its log before this offset. Beside a peer that has lost data it also
-    /// salvages what fits that much of it.
-    Fetching(Offset),
-    /// It waits for an acknowledgement that counts, of all that it may have indexed on others.
-    Confirming(Offset),
-    /// It votes and serves.
-    Whole,
-}
-
-impl Vote {
-    pub fn has_read(self) -> bool {
-        !matches!(self, Self::Asking | Self::Reading { .. })
     }
 }
 

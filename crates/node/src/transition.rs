@@ -14,7 +14,7 @@ use crate::{
     layout::{Lane, Layout, Phase},
     message::{Message, View},
     peers::{Follower, LINKS_UP},
-    standing::{Pair, Past, QUORUM},
+    standing::{Past, QUORUM},
 };
 
 /// How long a step waits for one node that cannot be reached. That node later recovers as if it had lost its disk.
@@ -176,7 +176,11 @@ impl Saver {
                 agreement.chosen(&map).cloned().map(|next| Layout { map, phase: Phase::Copying { next } })
             }
             Phase::Copying { next } => {
-                may_go_on.then(|| Layout { map: next.clone(), phase: Phase::Sealed { previous: map } })
+                // A node that starts around the seal does not count for the spaces that it leaves. With a second one
+                // away, those would stop, where before the seal they can go on.
+                let unfit = map.nodes.iter().filter(|node| !self.peers.is_fit_to_seal(&self.shared, node.index));
+                let may_seal = may_go_on && unfit.count() <= 1;
+                may_seal.then(|| Layout { map: next.clone(), phase: Phase::Sealed { previous: map } })
             }
             Phase::Sealed { .. } if map.node(self.shared.me()).is_none() => None,
             Phase::Sealed { .. } => may_go_on.then(|| Layout::steady(map, waiting.is_empty())),
@@ -232,10 +236,6 @@ impl Saver {
         ledger.owed.retain(|peer| peers.contains(peer));
         ledger.review_loss();
         ledger.cursors.retain(|(peer, _), _| peers.contains(peer));
-        let maps = [ledger.layout.origin(), ledger.layout.target()];
-        let is_kept = |pair: Pair| maps.iter().any(|map| pair.is_under(map, me));
-        ledger.pledges.given.retain(|pair, _| is_kept(*pair));
-        ledger.pledges.notes.retain(|(pledger, third)| is_kept(Pair::new(*pledger, *third)));
         ledger.witnessed.retain(|peer, _| peers.contains(peer));
         ledger.dropped.extend(dropped.iter().map(|space| (*space, log_end)));
         if !in_step || !dropped.is_empty() {

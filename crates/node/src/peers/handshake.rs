@@ -148,7 +148,7 @@ impl Peers {
         }
         self.shippers.insert(lane, Shipper::start(shared, conn, lane.0, follow));
         self.conns.insert(conn, (lane, false));
-        self.pledging.has_news = true;
+        self.has_news = true;
         shared.send(conn, &Message::Agreement(shared.ledger.agreement.clone()));
     }
 

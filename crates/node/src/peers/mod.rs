@@ -12,10 +12,12 @@ mod parts;
 mod pledges;
 mod read_back;
 mod restore;
+mod review;
 mod shipper;
 mod standby;
 mod votes;
 mod withholding;
+mod words;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -29,13 +31,15 @@ use instep_model::{NodeIndex, SpaceId};
 use instep_store::Offset;
 use instep_wire::{ConnId, Cut, Now, Position};
 use pace::Pace;
-use pledges::Pledging;
-pub(crate) use pledges::{LINKS_UP, Pledges, Stamp, Word};
+use pledges::Stopping;
+pub(crate) use pledges::{LINKS_UP, Pledges};
 pub(crate) use restore::{Restore, Source};
 use shipper::Shipper;
 use standby::Standby;
 use votes::Votes;
 pub(crate) use withholding::{Floors, Spliced};
+use words::Exchange;
+pub(crate) use words::{Stamp, Words};
 
 use crate::{
     Output,
@@ -73,10 +77,17 @@ pub(crate) struct Peers {
     conns: BTreeMap<ConnId, (LaneOf, bool)>,
     /// Connections that have ended, for the other parts to forget.
     pub ended: Vec<(ConnId, LaneOf)>,
-    /// Derived from the next two.
+    /// Derived from the next three.
     pub standing: Standing,
     votes: Votes,
-    pledging: Pledging,
+    exchange: Exchange,
+    /// Whether the node had read its old co-owners by the seal.
+    past: Past,
+    /// Whether it was whole in every space when the stage began.
+    pub has_entered_whole: bool,
+    /// Something has happened that may let a pact take a step.
+    has_news: bool,
+    stopping: Option<Stopping>,
     /// The spaces that wait for a copy.
     withheld: BTreeSet<SpaceId>,
     /// What the followers have done in this turn.
@@ -110,7 +121,11 @@ impl Peers {
             absorbed: Absorbed::default(),
             read: BTreeSet::new(),
             votes: Votes::default(),
-            pledging: Pledging::default(),
+            exchange: Exchange::default(),
+            past: Past::Unproven,
+            has_entered_whole: false,
+            has_news: true,
+            stopping: None,
             withheld: BTreeSet::new(),
             suspects_loss: false,
             has_heard_of_loss: false,
@@ -132,8 +147,13 @@ impl Peers {
         let lanes = || [Some(Lane::Kept), shared.ledger.layout.extra_lane()].into_iter().flatten();
         let peers: BTreeSet<_> = shared.ledger.peers().filter(|_| !shared.ledger.is_removed()).collect();
         let all = peers.iter().flat_map(|peer| lanes().map(move |lane| (*peer, lane)));
-        self.followers = all.map(|(peer, lane)| ((peer, lane), Follower::new(shared, peer, lane))).collect();
-        self.pledging.leave_stage();
+        let follower = |(peer, lane)| {
+            let away_since = self.followers.get(&(peer, Lane::Kept)).map_or(shared.now, |it| it.away_since);
+            ((peer, lane), Follower { away_since, ..Follower::new(shared, peer, lane) })
+        };
+        self.followers = all.map(follower).collect();
+        self.exchange.leave_stage();
+        self.has_news = true;
         self.withheld.clear();
         self.stage_began = shared.now;
         self.read.clear();
@@ -271,7 +291,7 @@ impl Peers {
     fn is_old_quorum_sealed(&self, me: NodeIndex, place: &Placement) -> bool {
         let has_sealed = |old: &&NodeIndex| match **old == me {
             true => self.standing.seal.is_firm,
-            false => self.pledging.has_firm_seal(**old),
+            false => self.exchange.has_firm_seal(**old),
         };
         place.old.iter().filter(has_sealed).count() >= QUORUM
     }
@@ -327,7 +347,7 @@ impl Peers {
         };
         let (abstains, lacks) = (self.votes.pongs_barred(lane.0).to_vec(), self.votes.lacked_beside(lane.0).to_vec());
         let standing = Standing { abstains, lacks, ..self.standing.clone() };
-        let pong = Pong { number, standing, after: self.pledging.stamp(lane.0), covers };
+        let pong = Pong { number, standing, after: self.exchange.stamp(lane.0), covers };
         self.shippers.entry(lane).and_modify(|shipper| shipper.pinged(after, pong, absorbed));
     }
 
@@ -366,11 +386,11 @@ impl Peers {
         self.has_heard_of_loss |= pong.standing.seal.past == Past::Lost;
         if let Some(withheld) = self.followers.get(&lane).map(|it| &it.withheld).filter(|it| !it.is_empty()) {
             if lane.1 == Lane::Kept && withheld.len() <= NAMED_SPACES {
-                self.pledging.has_news |= self.votes.note_read(lane.0, withheld);
+                self.has_news |= self.votes.note_read(lane.0, withheld);
             }
             return;
         }
-        self.pledging.note_read(shared, lane, &pong);
+        self.tell_pacts_of_read(shared, lane, &pong);
         let theirs = pong.standing;
         let (layout, peer, seal) = (&shared.ledger.layout, lane.0, &mut self.standing.seal);
         let is_old = |node: &NodeIndex| layout.origin().node(*node).is_some();
@@ -384,7 +404,7 @@ impl Peers {
         shared.ledger.floors.remove(&lane);
         if self.read.insert(lane) && shared.ledger.layout.voting_lanes().all(|lane| self.read.contains(&(peer, lane))) {
             self.votes.note_read(peer, &BTreeSet::new());
-            self.pledging.has_news = true;
+            self.has_news = true;
         }
     }
 
@@ -478,10 +498,21 @@ impl Peers {
         away.map_or(Duration::ZERO, |follower| now.saturating_sub(follower.away_since))
     }
 
+    /// Whether a node is there, and has read all of the old map's nodes that it has to.
+    pub fn is_fit_to_seal(&self, shared: &Shared, node: NodeIndex) -> bool {
+        let theirs = self.followers.get(&(node, Lane::Kept)).filter(|follower| follower.is_lively(shared.now));
+        let standing = if node == shared.me() {
+            Some(&self.standing)
+        } else {
+            theirs.and_then(|it| Some(&it.pong.as_ref()?.standing))
+        };
+        standing.is_some_and(|it| it.awaited.iter().all(|peer| shared.ledger.layout.origin().node(*peer).is_none()))
+    }
+
     /// Whether the peer has had time to see the other old owners sealed, and has not.
     pub fn is_cut_off_at_seal(&self, shared: &Shared, peer: NodeIndex) -> bool {
         let has_had_time = shared.ledger.layout.is_sealed() && shared.now >= self.stage_began + LINKS_UP;
-        has_had_time && !self.pledging.has_firm_seal(peer)
+        has_had_time && !self.exchange.has_firm_seal(peer)
     }
 
     pub fn close(&mut self, shared: &mut Shared, conn: ConnId) {
@@ -499,7 +530,7 @@ impl Peers {
     pub fn closed(&mut self, shared: &Shared, conn: ConnId) {
         let Some((lane, following)) = self.conns.remove(&conn) else { return };
         self.ended.push((conn, lane));
-        self.pledging.has_news = true;
+        self.has_news = true;
         if !following {
             self.shippers.remove(&lane);
         } else if let Some(follower) = self.followers.get_mut(&lane) {
@@ -507,6 +538,10 @@ impl Peers {
                 follower.away_since = shared.now;
             }
             follower.dial_at = shared.now + handshake::REDIAL;
+            self.exchange.lose_link(lane);
+            if lane.1 == Lane::Kept {
+                self.votes.lose_link(lane.0);
+            }
         }
     }
 }

@@ -51,7 +51,8 @@ impl Peers {
         if shared.ledger.restore.source == Source::Kept {
             return;
         }
-        let sources: Vec<_> = shared.ledger.peers().map(|peer| (peer, self.source_of(peer))).collect();
+        let sources: Vec<_> =
+            shared.ledger.peers().map(|peer| (peer, self.exchange.current(peer).map(|said| said.source))).collect();
         let restore = &mut shared.ledger.restore;
         for (peer, source) in &sources {
             match source {

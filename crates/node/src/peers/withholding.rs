@@ -84,7 +84,7 @@ impl Peers {
     /// Has the streams leave out a space that the node has nothing of. Call [`Peers::relink`] before they bring more.
     pub fn withhold(&mut self, shared: &Shared, space: SpaceId) {
         if self.withheld.insert(space) {
-            self.votes.put_off(shared, space);
+            self.votes.put_off(shared.me(), &shared.peek_place(space));
         }
     }
 
@@ -112,7 +112,7 @@ impl Peers {
             asked.into_iter().for_each(|conn| self.close(shared, conn));
             self.followers.entry(lane).and_modify(|follower| follower.start_again(shared, withheld));
         }
-        self.pledging.has_news = true;
+        self.has_news = true;
         self.update_standing(shared);
     }
 

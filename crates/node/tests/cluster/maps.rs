@@ -324,10 +324,18 @@ fn a_node_that_slept_through_its_removal_does_not_leave_on_the_word_of_one() {
     cluster.stop(2);
     cluster.propose(0, &[0, 1, 3]);
     cluster.start(3);
-    cluster.until("sealed", seconds(60), |it| it.status(0).transition.is_some_and(|step| step.sealed));
-    cluster.run(seconds(1));
+    while !cluster.status(0).transition.is_some_and(|step| step.sealed) {
+        cluster.step();
+    }
+    // It is the last to finish the step, and so the first to know that all have.
+    cluster.slow = Some((1, 0));
+    while cluster.status(0).transition.is_some() {
+        assert!(cluster.now < seconds(70));
+        cluster.step();
+    }
     cluster.blocked.extend([(0, 1), (0, 3)]);
-    cluster.until("node 0 is done", seconds(5), |it| it.status(0).transition.is_none());
+    cluster.slow = None;
+    cluster.run(seconds(1));
     assert!([1, 3].iter().all(|node| cluster.status(*node).transition.is_some()));
     [1, 3].into_iter().for_each(|node| cluster.cut(2, node));
     cluster.start(2);

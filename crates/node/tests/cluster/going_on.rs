@@ -1,0 +1,130 @@
+//! Two sound owners go on unattended, whatever has happened to the third.
+
+use instep_model::SpaceId;
+
+use crate::network::{Cluster, seconds};
+
+fn with_space() -> (Cluster, SpaceId) {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    cluster.write(0, space, 2, 100_000);
+    cluster.run(seconds(2));
+    (cluster, space)
+}
+
+#[track_caller]
+fn assert_saves(cluster: &mut Cluster, node: usize, space: SpaceId) {
+    cluster.until("it is ready", seconds(10), |it| it.status(node).ready);
+    cluster.write(node, space, 1, 100_000);
+}
+
+#[test]
+fn a_clean_stop_finds_out_that_a_peer_has_died_silently() {
+    // The partner may lose sight of the third later than the node that stops, or sooner.
+    for (pause_ms, partners_lag_ms) in [(0, 0), (500, 0), (2900, 0), (3100, 1500)] {
+        let (mut cluster, space) = with_space();
+        cluster.cut(0, 2);
+        cluster.run(seconds(partners_lag_ms) / 1000);
+        cluster.isolate(2);
+        cluster.run(seconds(pause_ms - partners_lag_ms) / 1000);
+        cluster.machines[0].node.as_mut().unwrap().prepare_to_stop();
+        cluster.until("it may stop", seconds(4), |it| it.node(0).may_stop());
+        cluster.stop(0);
+        cluster.start(0);
+        assert_saves(&mut cluster, 0, space);
+    }
+}
+
+#[test]
+fn a_clean_stop_among_sound_peers_takes_a_round_trip_and_pledges_nothing() {
+    let (mut cluster, space) = with_space();
+    cluster.machines[0].node.as_mut().unwrap().prepare_to_stop();
+    cluster.until("it may stop", seconds(1) / 50, |it| it.node(0).may_stop());
+    cluster.stop(0);
+    cluster.write(1, space, 1, 100);
+}
+
+#[test]
+fn a_partner_whose_disk_is_full_lets_the_other_go_on_with_the_third() {
+    for restarts in [&[][..], &[0], &[1]] {
+        let (mut cluster, space) = with_space();
+        cluster.stop_for_long(2);
+        cluster.write(0, space, 1, 100_000);
+        restarts.iter().for_each(|node| cluster.stop(*node));
+        restarts.iter().for_each(|node| cluster.start(*node));
+        cluster.until_ready();
+        let disk = cluster.machines[1].disk.clone();
+        disk.set_capacity(Some(disk.used_bytes()));
+        let stuck: Vec<_> = (0..200).map(|_| cluster.client.create(&crate::client::writer(), space, 15_000)).collect();
+        cluster.offer(0, space, &stuck);
+        cluster.run(seconds(3));
+        assert!(cluster.status(0).unsaved > 0 && cluster.status(1).storage_full);
+
+        cluster.start(2);
+        assert_saves(&mut cluster, 2, space);
+        assert_saves(&mut cluster, 0, space);
+    }
+}
+
+#[test]
+fn partners_pledge_again_if_the_third_is_back_for_one_of_them_and_then_dies() {
+    let (mut cluster, space) = with_space();
+    cluster.freeze(2);
+    cluster.wait_for_notes(2);
+    cluster.cut(1, 2);
+    cluster.thaw(2);
+    cluster.until("node 0 has lost its note", seconds(5), |it| it.status(0).can_restart_without.is_empty());
+    cluster.stop_for_long(2);
+    cluster.stop(0);
+    cluster.start(0);
+    assert_saves(&mut cluster, 0, space);
+}
+
+/// Node 2 has been dead for long. Gives spaces that it owns and that it does not.
+fn beside_the_dead() -> (Cluster, Vec<SpaceId>) {
+    let mut cluster = Cluster::new(3);
+    let spaces: Vec<_> = (0..16).map(|number| cluster.create_space(&format!("s{number}"))).collect();
+    cluster.stop_for_long(2);
+    (cluster, spaces)
+}
+
+#[track_caller]
+fn assert_all_save(cluster: &mut Cluster, spaces: &[SpaceId]) {
+    let is_done = |it: &Cluster, node| it.status(node).transition.is_none() && it.status(node).map == it.map;
+    cluster.until("the map has changed", seconds(40), |it| [0, 1, 3].into_iter().all(|node| is_done(it, node)));
+    for space in spaces {
+        let node = cluster.owners(*space).into_iter().find(|node| *node != 2).unwrap();
+        assert_saves(cluster, node, *space);
+    }
+}
+
+#[test]
+fn a_node_that_is_added_beside_a_dead_one_is_pledged_to_at_once() {
+    for crashing in [0, 1, 3] {
+        let (mut cluster, spaces) = beside_the_dead();
+        // Neither has been up for long enough to pledge by its own clock.
+        (0..2).for_each(|node| cluster.stop(node));
+        (0..2).for_each(|node| cluster.start(node));
+        cluster.until_ready();
+        cluster.propose(0, &[0, 1, 2, 3]);
+        cluster.start(3);
+        cluster.until("the map has changed", seconds(70), Cluster::has_changed_map);
+        cluster.run(seconds(1));
+        cluster.stop(crashing);
+        cluster.start(crashing);
+        assert_all_save(&mut cluster, &spaces);
+    }
+}
+
+#[test]
+fn a_map_is_not_sealed_while_a_second_node_is_down() {
+    let (mut cluster, spaces) = beside_the_dead();
+    cluster.propose(0, &[0, 1, 2, 3]);
+    cluster.run(seconds(3));
+    cluster.start(3);
+    cluster.run(seconds(1));
+    cluster.stop(0);
+    cluster.run(seconds(45));
+    cluster.start(0);
+    assert_all_save(&mut cluster, &spaces);
+}
