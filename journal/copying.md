@@ -19,7 +19,7 @@ The CPU is the thread's own, on a busy machine. The disk to fit has 3,000 operat
 
 The first shape was built naively, with a write for each change. One that buffered behind the shared log would need fewer, and was not measured.
 
-So the log stayed shared, and a copy is [spliced into it](../docs/replication.md#copying-a-space) as one extent. Index keys begin with the type,
+So the log stayed shared, and a copy is [spliced into it](../docs/copying.md) as one extent. Index keys begin with the type,
 so a space's index already was a few ranges. The price is that the log is still never truncated, and that a large space's giver reads all of its log.
 
 ## Rejected

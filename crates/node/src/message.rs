@@ -1,4 +1,4 @@
-//! What nodes say to each other. `docs/replication.md` tells the story.
+//! What nodes say to each other. `docs/node-messages.md` tells the story.
 //!
 //! The node that dials is the follower, and the one that answers ships its log. A frame is [`MARK`] and one message.
 
@@ -87,8 +87,7 @@ pub(crate) struct Follow {
     pub floors: Floors,
     /// The spaces that it is copying. It gets nothing of them, and its answers say nothing about them.
     pub withheld: BTreeSet<SpaceId>,
-    /// How far it has the other nodes' logs. It names its own too if it knows [`Message::Audit`], which would make an
-    /// older node close the link.
+    /// How far it has the other nodes' logs.
     pub absorbed: Vec<Position>,
     /// On [`Lane::Moving`]: how far the spaces copied from each source cover the shipper's log.
     pub copied: Vec<(NodeIndex, Position)>,

@@ -80,7 +80,7 @@ impl Audit {
         if shared.ledger.layout.extra_lane().is_some() || !peers.standing.awaited.is_empty() {
             return self.greeted.clear();
         }
-        for shipper in peers.shippers.values().filter(|shipper| shipper.takes_digests) {
+        for shipper in peers.shippers.values() {
             let all = self.greeted.insert(shipper.conn).then(|| shared.log.spaces());
             let (me, follower) = (shared.me(), shipper.need.follower);
             let is_due = |space: &&SpaceId| {

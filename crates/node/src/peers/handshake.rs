@@ -102,7 +102,7 @@ impl Peers {
             wants_inventory,
             floors: shared.ledger.floors.get(&(peer, lane)).cloned().unwrap_or_default(),
             withheld,
-            absorbed: self.whole_positions().into_iter().chain([shared.position(0)]).collect(),
+            absorbed: self.whole_positions(),
             copied: copies
                 .filter_map(|(source, covers)| Some((*source, *covers.iter().find(|upto| upto.node == peer)?)))
                 .collect(),

@@ -48,7 +48,6 @@ pub(crate) struct Shipper {
     pub need: Need,
     pub parts: Parts,
     pub heard: Now,
-    pub takes_digests: bool,
     /// The follower durably has all that it needs of the log before this.
     pub acked: Offset,
     /// The third owners of the spaces in which that does not count.
@@ -100,7 +99,6 @@ impl Shipper {
             need: Need::new(shared, follower, follow),
             parts: Parts::default(),
             heard: shared.now,
-            takes_digests: follow.absorbed.iter().any(|position| position.node == follower),
             acked: 0,
             barred: Vec::new(),
             is_held_back: true,
