@@ -14,6 +14,7 @@ mod machine;
 mod network;
 mod operator;
 mod process;
+mod progress;
 mod random;
 mod record;
 mod settle;

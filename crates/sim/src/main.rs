@@ -118,6 +118,8 @@ fn summarise(mut passed: Vec<(u64, Outcome)>) {
         *faults.entry(fault).or_default() += count;
     }
     println!("faults: {faults:?}");
+    let total = |count: fn(&Outcome) -> usize| passed.iter().map(|(_, outcome)| count(outcome)).sum::<usize>();
+    println!("during faults, devices went on {} times and waited {}", total(|it| it.went_on), total(|it| it.waited));
     let met = || passed.iter().map(|(_, outcome)| outcome.holes).filter(|holes| *holes != Holes::default());
     if met().count() > 0 {
         println!("holes were met in {} seeds: {:?}", met().count(), met().sum::<Holes>());

@@ -163,6 +163,11 @@ impl SimDisk {
         (state.capacity_bytes, state.is_quota) = (Some(bytes), true);
     }
 
+    /// Whether it has a capacity or a quota.
+    pub fn is_limited(&self) -> bool {
+        locked(&self.0).capacity_bytes.is_some()
+    }
+
     /// The sum of the files' lengths.
     pub fn used_bytes(&self) -> u64 {
         locked(&self.0).used_bytes()

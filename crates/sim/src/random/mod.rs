@@ -14,7 +14,7 @@ use instep_wire::Now;
 use rand::{Rng, seq::IndexedRandom};
 
 use self::strikes::FAULTS;
-pub(crate) use self::strikes::Fault;
+pub(crate) use self::{strikes::Fault, work::TYPES};
 use crate::{Holes, Host, Link, Options, Tablet, World, machine::Kind, ms};
 
 /// What a run that kept every promise did.
@@ -26,6 +26,10 @@ pub struct Outcome {
     pub saved: usize,
     /// How often each kind of fault struck.
     pub faults: BTreeMap<String, u64>,
+    /// How often a device was seen to go on while faults lasted.
+    pub went_on: usize,
+    /// How often one that could not was seen to wait quietly.
+    pub waited: usize,
     /// How often streams and replays met holes. Only [`crate::run_log_seed`] counts them.
     pub holes: Holes,
     /// The simulated time from the end of the faults until all digests agreed.
@@ -49,6 +53,8 @@ pub(crate) struct Run {
     pub(crate) backups: BTreeMap<Host, SimDisk>,
     cluster_backup: Vec<SimDisk>,
     struck: BTreeMap<String, u64>,
+    went_on: usize,
+    waited: usize,
 }
 
 /// Runs one seed to its end, and panics if a promise is broken. With `trace` it prints all that happens.
@@ -94,7 +100,11 @@ pub fn run_seed(seed: u64, trace: bool) -> Outcome {
     }
     let steps = run.world.random.random_range(30..160);
     let fault_percent = run.world.random.random_range(5..30);
+    // A check lets the system come to rest, so most seeds make few, and their faults meet what earlier ones have left.
+    let check_percent = run.pick(&[100, 10, 10]);
+    let mut dwells = run.pick(&[0, 1]);
     for _ in 0..steps {
+        let struck: u64 = run.struck.values().sum();
         if run.chance(fault_percent) {
             run.strike()
         } else {
@@ -102,6 +112,13 @@ pub fn run_seed(seed: u64, trace: bool) -> Outcome {
         }
         if run.chance(fault_percent / 2) {
             run.strike_at_next_save()
+        }
+        if run.struck.values().sum::<u64>() > struck && run.chance(check_percent) {
+            run.went_on += run.world.check_progress();
+            if dwells > 0 && run.chance(30) {
+                let waited = run.world.check_waiting();
+                (run.waited, dwells) = (run.waited + waited, dwells - u32::from(waited > 0));
+            }
         }
         run.pass_time();
     }
@@ -136,9 +153,21 @@ impl Run {
         }
         let bursts = if world.random.random_ratio(1, 12) { 3 } else { 0 };
         let large_payloads = world.random.random_ratio(1, 3);
-        let (tablets, undos, backups, cluster_backup, struck) = Default::default();
-        let mut run =
-            Self { world, tablets, faults, large_payloads, bursts, stretch: 1, undos, backups, cluster_backup, struck };
+        let (tablets, undos, backups, cluster_backup, struck, went_on, waited) = Default::default();
+        let mut run = Self {
+            world,
+            tablets,
+            faults,
+            large_payloads,
+            bursts,
+            stretch: 1,
+            undos,
+            backups,
+            cluster_backup,
+            struck,
+            went_on,
+            waited,
+        };
         let spaces: Vec<_> = (0..run.pick(&[1, 1, 2])).map(|_| run.world.create_space()).collect();
         let devices: Vec<_> = (0..run.pick(&[2, 3, 3, 4])).map(|_| run.world.add_device(spaces[0]).host).collect();
         for space in spaces {
@@ -158,10 +187,10 @@ impl Run {
     }
 
     pub(crate) fn outcome(self, converged_in: Duration) -> Outcome {
-        let Self { world, struck, .. } = self;
+        let Self { world, struck, went_on, waited, .. } = self;
         let (fingerprint, saved) = (world.wiretap.fingerprint, world.record.saved.len());
         let holes = world.tally.map(|tally| tally.holes).unwrap_or_default();
-        Outcome { fingerprint, saved, faults: struck, holes, converged_in, lasted: world.now }
+        Outcome { fingerprint, saved, faults: struck, went_on, waited, holes, converged_in, lasted: world.now }
     }
 
     pub(crate) fn count(&mut self, fault: impl Debug) {

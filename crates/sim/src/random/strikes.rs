@@ -211,7 +211,10 @@ impl Run {
             }
             Fault::FullDisk => {
                 let free = self.pick(&[0, 100, 3000, 50_000]);
-                self.world.set_free_bytes(host, Some(free));
+                match self.chance(30) {
+                    true => self.world.set_quota(host, free),
+                    false => self.world.set_free_bytes(host, Some(free)),
+                }
                 self.later(move |world| world.set_free_bytes(host, None));
             }
             Fault::WipedNode | Fault::RestoredNode | Fault::CorruptNode | Fault::ReplacedDeadNode

@@ -10,7 +10,7 @@ use crate::{
     app::{Body, type_name},
 };
 
-const TYPES: [&str; 3] = ["order", "photo", "log"];
+pub(crate) const TYPES: [&str; 3] = ["order", "photo", "log"];
 
 impl Run {
     pub(crate) fn work(&mut self) {

@@ -1,0 +1,137 @@
+//! Checks made while faults last: what can go on does, and what cannot waits quietly and says so.
+//!
+//! What can go on follows from the faults that were dealt. The one thing taken from the product is a node's word that it
+//! waits for its third owner, and that is no excuse once all three are sound.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use instep_model::Role;
+
+use crate::{Host, Tablet, Traffic, World, app::type_name, random::TYPES, secs};
+
+/// Covers a hung node's falling silent, the time-outs of a link and the longest pause between retries.
+const PROGRESS: Duration = secs(45);
+/// A device has this long to find out that it has to wait, and is then watched for as long.
+const WATCH: Duration = secs(25);
+/// What it may send and be sent meanwhile, in each space.
+const WAITING_BYTES: usize = 200_000;
+
+impl World {
+    /// Whether a machine is up, and nothing is wrong with its disk.
+    fn is_sound(&self, host: Host) -> bool {
+        let machine = &self.machines[host.0];
+        self.is_up(host) && !machine.disk_stalled && !machine.corrupted && !machine.disk.is_limited()
+    }
+
+    fn are_linked(&self, a: Host, b: Host) -> bool {
+        !self.network.cuts.contains(&(a, b)) && !self.network.cuts.contains(&(b, a))
+    }
+
+    /// Whether two owners can save, and the tablet is a writer that can reach one of them.
+    fn can_save(&self, tablet: Tablet) -> bool {
+        let [a, b, c] = self.owners(tablet.space);
+        let is_pair = |(a, b)| self.is_sound(a) && self.is_sound(b) && self.are_linked(a, b);
+        let pairs = [(a, b), (b, c), (a, c)];
+        let is_free = |node: Host| {
+            let status = self.node(node).status();
+            pairs.into_iter().all(is_pair) || status.waits.is_empty() && !status.recovering
+        };
+        let serves = |(a, b): (Host, Host)| {
+            is_pair((a, b))
+                && [a, b].into_iter().all(is_free)
+                && [a, b].iter().any(|it| self.are_linked(tablet.host, *it))
+        };
+        let is_writer = |(grant, role): &(_, Option<Role>)| *role >= Some(Role::Writer) && self.is_saved(*grant);
+        self.is_up(tablet)
+            && !self.machines[tablet.host.0].corrupted
+            && self.replica(tablet).map().version == self.map().version
+            && self.record.roles_of(tablet).iter().all(is_writer)
+            && pairs.into_iter().any(serves)
+    }
+
+    /// A tablet whose disk is full or hung still has to get its durable writes saved.
+    fn has_gone_on(&self, tablet: Tablet) -> bool {
+        self.record.owed().all(|(_, change)| change.author != tablet)
+            && (!self.is_sound(tablet.host) || self.status(tablet).in_step)
+    }
+
+    fn tablets_to_watch(&self) -> Vec<Tablet> {
+        let joined = self.apps.iter().filter(|(_, app)| app.selection().is_some()).map(|(tablet, _)| *tablet);
+        joined.filter(|tablet| self.is_up(*tablet) && !self.is_on_thin_link(tablet.host)).collect()
+    }
+
+    /// Has a tablet write to a type that it selects. A faulty disk may refuse.
+    fn write_any(&mut self, tablet: Tablet, bytes: Option<usize>) {
+        let selection = self.apps[&tablet].selection().cloned();
+        let is_selected = |ty: &&str| selection.as_ref().is_some_and(|types| types.contains(&type_name(ty)));
+        if let Some(ty) = TYPES.into_iter().find(is_selected).filter(|_| self.is_up(tablet)) {
+            drop(self.try_create(tablet, ty, bytes));
+        }
+    }
+
+    /// Has each tablet that can be served write, and runs until that is saved and it is in step. No fault ends meanwhile,
+    /// but for machines that come back by themselves. Returns how many tablets went on.
+    pub fn check_progress(&mut self) -> usize {
+        if self.record.cluster_restored || !self.is_map_in_force() {
+            return 0;
+        }
+        let mut bound = self.tablets_to_watch();
+        bound.retain(|tablet| self.can_save(*tablet));
+        bound.iter().for_each(|tablet| self.write_any(*tablet, None));
+        let (mut gone_on, lives) = (0, self.sound_lives());
+        let ended = self.run_until(PROGRESS, |world| {
+            bound.retain(|tablet| world.can_save(*tablet));
+            gone_on += bound.extract_if(.., |tablet| world.has_gone_on(*tablet)).count();
+            bound.is_empty()
+        });
+        // A restart takes time of its own.
+        if ended.is_none() && lives != self.sound_lives() {
+            return gone_on + self.check_progress();
+        }
+        let stuck = Vec::from_iter(bound.iter().map(|tablet| (self.name(*tablet), tablet.space)));
+        assert!(stuck.is_empty(), "could go on, and did not: {stuck:?}\n{}", self.describe());
+        gone_on
+    }
+
+    fn sound_lives(&self) -> Vec<Option<u64>> {
+        (0..self.machines.len()).map(|at| self.is_sound(Host(at)).then_some(self.machines[at].life)).collect()
+    }
+
+    /// Gives the tablets that cannot be served a backlog, lets the faults last, and checks their traffic and what nodes
+    /// with hung disks say. Returns how many devices waited throughout.
+    pub fn check_waiting(&mut self) -> usize {
+        let mut waiting = self.tablets_to_watch();
+        waiting.retain(|tablet| !self.can_save(*tablet) || !self.is_sound(tablet.host));
+        let is_hung = |world: &Self, node: &Host| world.is_up(*node) && world.machines[node.0].disk_stalled;
+        if waiting.is_empty() && !self.nodes.iter().any(|node| is_hung(self, node)) {
+            return 0;
+        }
+        waiting.iter().for_each(|tablet| (0..12).for_each(|_| self.write_any(*tablet, Some(8000))));
+        self.run_for(WATCH);
+        let hosts = BTreeSet::from_iter(waiting.iter().map(|tablet| tablet.host));
+        let before = Vec::from_iter(hosts.iter().map(|host| (self.standstill(*host), self.traffic(*host))));
+        let hung = Vec::from_iter(self.nodes.iter().copied().filter(|node| is_hung(self, node)));
+        self.run_for(WATCH);
+        for node in hung.into_iter().filter(|node| is_hung(self, node) && self.clock(*node) >= WATCH) {
+            let status = self.node(node).status();
+            assert!(!status.ready && status.devices <= 1, "{} hides that its disk has hung", self.name(node));
+        }
+        let still = hosts.into_iter().zip(before).filter(|(host, (state, _))| *state == self.standstill(*host));
+        let check = |(host, (_, before)): (Host, (_, Traffic))| {
+            let after = self.traffic(host);
+            let bytes = after.bytes_up - before.bytes_up + after.bytes_down - before.bytes_down;
+            let most = WAITING_BYTES * self.tablets_on(host).len();
+            assert!(bytes <= most, "{} moved {bytes} bytes while it waited\n{}", self.name(host), self.describe());
+        };
+        still.map(check).count()
+    }
+
+    /// What would show that a device has got anywhere.
+    fn standstill(&self, host: Host) -> (u64, Vec<Option<(u64, u64, u64)>>) {
+        let counts = |tablet: Tablet| {
+            let status = self.try_replica(host)?.status(tablet.space, self.clock(host)).ok()?;
+            Some((status.unsaved, status.counts.present, status.counts.skipped))
+        };
+        (self.machines[host.0].life, self.tablets_on(host).into_iter().map(counts).collect())
+    }
+}
