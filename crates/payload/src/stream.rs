@@ -84,8 +84,11 @@ impl io::Write for Writer {
 
 impl Files {
     /// Durably stores whole payloads, with one sync of each folder. Bytes that do not fit their key are
-    /// [`ErrorKind::InvalidData`], and then none is stored.
+    /// [`ErrorKind::InvalidData`], and then none is stored. They leave the disk its headroom.
     pub fn store_all(&self, payloads: &[(PayloadKey, &[u8])]) -> io::Result<()> {
+        if payloads.iter().map(|(_, bytes)| bytes.len() as u64).sum::<u64>() > self.disk.room().spare_bytes() {
+            return Err(ErrorKind::StorageFull.into());
+        }
         let write = |(key, bytes): &(PayloadKey, &[u8])| {
             let hashes: Vec<_> = bytes.chunks(CHUNK_BYTES).map(chunk_hash).collect();
             if (key.len, key.hash) != (bytes.len() as u64, large_payload_hash(key.len, &hashes)) {

@@ -15,7 +15,10 @@ mod slice;
 mod stash;
 mod steps;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 pub(crate) use apply::Source;
 pub use inbox::{HEADS_JOB, PREPARE_JOB};
@@ -26,7 +29,13 @@ use instep_wire::{Channel, ConnId, Cut, End, Fetch, Now, RequestId, Sample, ToNo
 pub(crate) use stash::Stash;
 
 use self::{compare::Comparing, fill::Filler, inbox::Inbox};
-use crate::{Result, core::Core, outbox::Lane, route::Backoff, space::Space};
+use crate::{
+    Result,
+    core::{Core, Level},
+    outbox::Lane,
+    route::Backoff,
+    space::Space,
+};
 
 /// A node that has not begun the stream in this time is passed over.
 const START_PATIENCE: Duration = Duration::from_secs(8);
@@ -157,6 +166,12 @@ impl Session {
     }
 }
 
+/// The types whose changes the node is to send. Without room for content, heads alone keep the digest right.
+fn followed<'a>(selection: &'a Selection, core: &Core) -> &'a Selection {
+    static HEADS_ONLY: Selection = Selection::Only(BTreeSet::new());
+    if core.room.level() == Level::Content { selection } else { &HEADS_ONLY }
+}
+
 impl Space {
     /// Dials, subscribes, and moves on to another node when this one fails.
     pub fn keep_session(&mut self, core: &mut Core) {
@@ -232,7 +247,7 @@ impl Space {
         let Some(session) = &mut self.session else { return };
         // Changes to trees that are not listed yet would be thrown away, so a new device begins with heads alone.
         if self.joined.index_complete || self.members.name().is_some() {
-            session.selection = self.joined.selection.clone();
+            session.selection = followed(&self.joined.selection, core).clone();
         }
         (session.subscribed, session.since) = (true, core.clock.now);
         core.clock.wake(session.start_by(core));
@@ -277,7 +292,7 @@ impl Space {
 
     fn tell_selection(&mut self, core: &mut Core) {
         let Some(session) = &mut self.session else { return };
-        let selection = &self.joined.selection;
+        let selection = followed(&self.joined.selection, core);
         let listed = |(ty, followed): (&TypeName, &Followed)| followed.has_heads() || !selection.contains(ty);
         if session.selection != *selection
             && (self.joined.index_complete || session.started && session.types.iter().all(listed))

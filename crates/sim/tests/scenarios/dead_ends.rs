@@ -159,9 +159,13 @@ fn a_tablet_that_widens_past_its_disk_stops_fetching_and_goes_on_with_all_else()
         let agrees = |world: &mut World| world.status(tablet).digest == world.node(node).space(space).unwrap().digest;
         world.wait_until("the digests agree", secs(5), agrees);
         write_and_save(&mut world, tablet, "order");
+        let before = world.traffic(tablet).bytes_down;
+        fill(&mut world, office, "order", 1000, Some(10_000));
+        world.wait_until("the digests agree again", secs(5), agrees);
+        assert!(world.traffic(tablet).bytes_down - before < 5 * MB, "what cannot be stored is not sent");
 
         world.select(tablet, &["order"]);
-        assert!(world.sync(tablet) < secs(10));
+        assert!(world.sync(tablet) < secs(20));
         assert!(!world.status(tablet).storage_full);
         world.settle();
     }
