@@ -127,10 +127,10 @@ impl World {
     }
 
     /// What would show that a device has got anywhere.
-    fn standstill(&self, host: Host) -> (u64, Vec<Option<(u64, u64, u64)>>) {
+    fn standstill(&self, host: Host) -> (u64, Vec<Option<[u64; 3]>>) {
         let counts = |tablet: Tablet| {
             let status = self.try_replica(host)?.status(tablet.space, self.clock(host)).ok()?;
-            Some((status.unsaved, status.counts.present, status.counts.skipped))
+            Some([status.unsaved, status.counts.present, status.counts.skipped])
         };
         (self.machines[host.0].life, self.tablets_on(host).into_iter().map(counts).collect())
     }
