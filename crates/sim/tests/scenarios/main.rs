@@ -13,6 +13,7 @@ mod links;
 mod maps;
 mod rebuilding;
 mod recovery;
+mod relays;
 mod rings;
 mod salvage;
 mod seeds;
