@@ -1,10 +1,11 @@
 //! Sets of change ids: a tree's heads, or a change's parents.
 //!
-//! Nearly all have one id, but a tree may have any number of heads. A large set is kept in parts that its copies
-//! share, so that copying it, changing it and comparing it with an earlier copy all leave most of it untouched.
+//! Nearly all have one id, but a tree may have any number of heads. A large set is kept in a trie, so that
+//! copying it, changing it and comparing it again all leave most of it untouched.
+
+mod trie;
 
 use std::{
-    cmp::Ordering,
     fmt,
     hash::{Hash, Hasher},
     ops::{Deref, Range},
@@ -13,14 +14,12 @@ use std::{
 
 use serde::{Deserialize, Serialize, ser::SerializeSeq};
 use smallvec::SmallVec;
+use trie::{LEAF_IDS, Leaves, Trie};
 
 use crate::{
     Change, ChangeId,
     codec::{Malformed, Reader, put_varint},
 };
-
-/// The most ids that lie side by side.
-const PART_IDS: usize = 64;
 
 type Ids = SmallVec<[ChangeId; 1]>;
 
@@ -38,40 +37,24 @@ enum Form {
     Many(Arc<Many>),
 }
 
+/// More ids than a leaf takes.
 struct Many {
-    /// In order. None is empty.
-    parts: Vec<Arc<Vec<ChangeId>>>,
-    len: usize,
+    trie: Trie,
     joined: OnceLock<Vec<ChangeId>>,
 }
 
 impl Clone for Many {
     /// A copy is made only to be changed.
     fn clone(&self) -> Self {
-        Self { parts: self.parts.clone(), len: self.len, joined: OnceLock::new() }
+        Self { trie: self.trie.clone(), joined: OnceLock::new() }
     }
 }
 
 impl Many {
-    /// The part that has `id` or would take it, and the outcome of a search of that part.
-    fn search(&self, id: &ChangeId) -> (usize, Result<usize, usize>) {
-        let part = self.parts.partition_point(|part| part[0] <= *id).saturating_sub(1);
-        (part, self.parts[part].binary_search(id))
-    }
-
-    fn edit(&mut self, part: usize, edit: impl FnOnce(&mut Vec<ChangeId>)) {
-        let ids = Arc::make_mut(&mut self.parts[part]);
-        self.len -= ids.len();
-        edit(ids);
-        self.len += ids.len();
-        self.joined = OnceLock::new();
-        if ids.is_empty() {
-            self.parts.remove(part);
-        } else if ids.len() > PART_IDS {
-            let upper = ids.split_off(PART_IDS / 2);
-            ids.shrink_to_fit();
-            self.parts.insert(part + 1, upper.into());
-        }
+    fn edit(self: &mut Arc<Self>) -> &mut Trie {
+        let many = Arc::make_mut(self);
+        many.joined = OnceLock::new();
+        &mut many.trie
     }
 }
 
@@ -93,28 +76,25 @@ impl Heads {
     fn from_sorted(ids: Vec<ChangeId>) -> Self {
         match ids[..] {
             [id] => Self::one(id),
-            _ if ids.len() <= PART_IDS => Self(Form::Few(ids)),
-            _ => {
-                let parts = ids.chunks(PART_IDS).map(|part| part.to_vec().into()).collect();
-                Self(Form::Many(Many { parts, len: ids.len(), joined: OnceLock::new() }.into()))
-            }
+            _ if ids.len() <= LEAF_IDS => Self(Form::Few(ids)),
+            _ => Self(Form::Many(Many { trie: Trie::new(&ids), joined: OnceLock::new() }.into())),
         }
     }
 
-    /// A small set's ids, or else a large one's parts.
+    /// A small set's ids, or else a large one's trie.
     #[inline]
-    fn split(&self) -> (&[ChangeId], &[Arc<Vec<ChangeId>>]) {
+    fn split(&self) -> (&[ChangeId], Option<&Trie>) {
         match &self.0 {
-            Form::One(id) => (std::slice::from_ref(id), &[]),
-            Form::Few(ids) => (ids, &[]),
-            Form::Many(many) => (&[], &many.parts),
+            Form::One(id) => (std::slice::from_ref(id), None),
+            Form::Few(ids) => (ids, None),
+            Form::Many(many) => (&[], Some(&many.trie)),
         }
     }
 
     /// How many ids there are.
     #[inline]
     pub fn len(&self) -> usize {
-        if let Form::Many(many) = &self.0 { many.len } else { self.split().0.len() }
+        if let Form::Many(many) = &self.0 { many.trie.len } else { self.split().0.len() }
     }
 
     /// Whether there is none.
@@ -126,8 +106,8 @@ impl Heads {
     /// The ids, in order.
     #[inline]
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &ChangeId> + Clone {
-        let (few, parts) = self.split();
-        few.iter().chain(parts.iter().flat_map(|part| part.iter()))
+        let (few, trie) = self.split();
+        few.iter().chain(Leaves::of(trie).flatten())
     }
 
     /// The least id.
@@ -148,18 +128,15 @@ impl Heads {
         match &self.0 {
             Form::One(own) => own == id,
             Form::Few(ids) => ids.binary_search(id).is_ok(),
-            Form::Many(many) => many.search(id).1.is_ok(),
+            Form::Many(many) => many.trie.has(id),
         }
     }
 
     /// Adds `id`, if it is not there.
     pub fn insert(&mut self, id: ChangeId) {
         if let Form::Many(many) = &mut self.0 {
-            if let (part, Err(at)) = many.search(&id) {
-                Arc::make_mut(many).edit(part, |ids| {
-                    ids.reserve_exact(1);
-                    ids.insert(at, id);
-                });
+            if !many.trie.has(&id) {
+                many.edit().insert(id);
             }
         } else if self.is_empty() {
             *self = Self::one(id);
@@ -178,10 +155,10 @@ impl Heads {
                 *self = Self::from_sorted(std::mem::take(ids));
             }
             Form::Many(many) => {
-                if let (part, Ok(at)) = many.search(id) {
-                    Arc::make_mut(many).edit(part, |ids| _ = ids.remove(at));
+                if many.trie.has(id) {
+                    many.edit().remove(id);
                 }
-                if self.len() <= PART_IDS / 2 {
+                if self.len() <= LEAF_IDS {
                     *self = Self::from_sorted(self.iter().copied().collect());
                 }
             }
@@ -199,33 +176,11 @@ impl Heads {
         self.insert(id);
     }
 
-    /// The ids that `other` lacks, in order. Parts that the two share are passed over.
+    /// The ids that `other` lacks, in order. What two large sets have in common is passed over.
     pub fn difference<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = ChangeId> + 'a {
-        let [(mut own, mut own_parts), (mut others, mut other_parts)] = [self.split(), other.split()];
-        let refill = |ids: &mut &'a [ChangeId], parts: &mut &'a [Arc<Vec<ChangeId>>]| {
-            if ids.is_empty() {
-                *ids = parts.split_off_first().map_or(&[], |part| part);
-            }
-        };
-        if std::ptr::eq(own_parts, other_parts) {
-            (own_parts, other_parts) = (&[], &[]);
-        }
-        std::iter::from_fn(move || {
-            loop {
-                refill(&mut own, &mut own_parts);
-                refill(&mut others, &mut other_parts);
-                if !own.is_empty() && std::ptr::eq(own, others) {
-                    (own, others) = (&[], &[]);
-                    continue;
-                }
-                let id = own.first()?;
-                match others.first().map_or(Ordering::Less, |other| id.cmp(other)) {
-                    Ordering::Less => return own.split_off_first().copied(),
-                    Ordering::Equal => (own, others) = (&own[1..], &others[1..]),
-                    Ordering::Greater => others = &others[1..],
-                }
-            }
-        })
+        let tries = self.split().1.zip(other.split().1);
+        let plain = tries.is_none().then(|| self.iter().filter(|id| !other.has(id)));
+        plain.into_iter().flatten().chain(trie::difference(tries)).copied()
     }
 
     /// Appends the count and the ids.
@@ -256,8 +211,9 @@ impl PartialEq for Heads {
     fn eq(&self, other: &Self) -> bool {
         match (&self.0, &other.0) {
             (Form::One(own), Form::One(other)) => own == other,
-            (Form::Many(own), Form::Many(other)) if Arc::ptr_eq(own, other) => true,
-            _ => self.len() == other.len() && self.difference(other).next().is_none(),
+            (Form::Many(own), Form::Many(other)) => own.trie.is_same(&other.trie),
+            (Form::Few(own), Form::Few(other)) => own == other,
+            _ => false,
         }
     }
 }
@@ -354,14 +310,5 @@ mod tests {
                 }
             }
         }
-    }
-
-    #[test]
-    fn a_changed_copy_shares_all_but_a_part_or_two() {
-        let heads: Heads = (0..10_000).map(id).collect();
-        let mut copy = heads.clone();
-        copy.replace(&Heads::one(id(5)), id(10_000));
-        let own = copy.split().1.iter().filter(|part| Arc::strong_count(part) == 1);
-        assert!(own.map(|part| part.len()).sum::<usize>() <= 2 * PART_IDS + 1);
     }
 }
