@@ -190,7 +190,7 @@ impl Space {
 
     /// Follows the store's dropping some of a type's entries or content behind the space's back.
     fn content_lost(&mut self, core: &mut Core, ty: &TypeName) -> Result<()> {
-        for tree in self.pins.of_type(ty) {
+        for tree in self.pins.of_type(ty).clone() {
             self.pins.note(tree, self.look_up(core, ty, TreeRef::Id(tree))?.as_ref());
         }
         self.outbox.disturb_type(ty);

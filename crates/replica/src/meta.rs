@@ -24,6 +24,8 @@ pub(crate) enum Table {
     Cursors = b'c',
     /// A tree id; its type.
     Pins = b'p',
+    /// A skipped type's name; that again, and what unpinned trees have left in its content.
+    Remains = b'q',
     /// A big-endian sequence number; an encoded `Record`, after its tag if it is of a long write.
     Outbox = b'o',
     /// The big-endian number at which the outbox records of an unfinished write begin; whether they are tagged, and in doubt.

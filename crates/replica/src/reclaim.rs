@@ -32,6 +32,8 @@ pub(crate) struct Reclaim {
     /// The commit that must be durable first, or a crash could bring back content without its payloads.
     after: Option<u64>,
     running: Option<Running>,
+    /// Whether the content of unpinned trees is being freed.
+    has_remains: bool,
 }
 
 impl Reclaim {
@@ -52,7 +54,7 @@ impl Reclaim {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.due.is_empty() && self.payloads.is_empty() && self.running.is_none()
+        self.due.is_empty() && self.payloads.is_empty() && self.running.is_none() && !self.has_remains
     }
 
     /// Stops a job that goes by an earlier idea of what is wanted.
@@ -66,7 +68,9 @@ impl Reclaim {
 
 impl Space {
     pub fn reclaim_payloads(&mut self, core: &mut Core) {
+        self.free_remains(core);
         let reclaim = &mut self.reclaim;
+        reclaim.has_remains = !self.pins.remains.is_idle();
         if let Some(running) = &reclaim.running {
             let Some(result) = running.ticket.take() else { return };
             result.unwrap_or_else(|error| tracing::warn!(%error, "cannot remove the payloads of a skipped type"));

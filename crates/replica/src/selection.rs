@@ -1,84 +1,25 @@
 //! What a device keeps of a space: its selected types, its pins, and what the application is waiting for.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod pins;
+mod remains;
 
-use instep_model::{Selection, SpaceId, TreeId, TypeName};
-use instep_store::{Stub, device::Store};
+use std::collections::BTreeSet;
+
+use instep_model::{Selection, TreeId, TypeName};
+use instep_store::{Stub, Tip};
+use instep_wire::Record;
+pub(crate) use pins::Pins;
+use remains::Remains;
 
 use crate::{
-    Commit, Error, Event, Result,
+    Commit, Counts, Error, Event, Result,
     core::Core,
-    meta::{self, Joined, Table, undamaged},
+    meta::{Joined, Table, undamaged},
     space::Space,
 };
 
 const PINS: usize = 65_536;
 const WANTED: usize = 1024;
-
-#[derive(Debug)]
-pub(crate) struct Pin {
-    pub ty: TypeName,
-    /// `None` while the index lacks the tree.
-    pub present: Option<bool>,
-}
-
-/// The trees that are kept whatever the selection.
-#[derive(Debug, Default)]
-pub(crate) struct Pins {
-    pins: BTreeMap<TreeId, Pin>,
-    pending: BTreeMap<TypeName, BTreeSet<TreeId>>,
-}
-
-impl Pins {
-    pub fn load(store: &Store, space: SpaceId) -> Result<Self> {
-        let mut pins = Self::default();
-        for entry in Table::Pins.scan(store, space) {
-            let (name, value) = entry?;
-            let (Ok(tree), Ok(ty)) = (name.try_into().map(TreeId), meta::decode(&value)) else { continue };
-            let stub = undamaged(store.stub(space, &ty, tree))?.flatten();
-            pins.add(tree, ty, stub.as_ref());
-        }
-        Ok(pins)
-    }
-
-    fn add(&mut self, tree: TreeId, ty: TypeName, stub: Option<&Stub>) {
-        self.pins.insert(tree, Pin { ty, present: None });
-        self.note(tree, stub);
-    }
-
-    /// Takes note of a tree's stub, if the tree is pinned.
-    pub fn note(&mut self, tree: TreeId, stub: Option<&Stub>) {
-        let Some(pin) = self.pins.get_mut(&tree) else { return };
-        pin.present = stub.map(Stub::is_present);
-        let pending = self.pending.entry(pin.ty.clone()).or_default();
-        match pin.present {
-            Some(false) => pending.insert(tree),
-            _ => pending.remove(&tree),
-        };
-    }
-
-    pub fn has(&self, tree: TreeId) -> bool {
-        self.pins.contains_key(&tree)
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = (&TreeId, &Pin)> {
-        self.pins.iter()
-    }
-
-    pub fn trees(&self) -> impl Iterator<Item = TreeId> {
-        self.pins.keys().copied()
-    }
-
-    /// A type's pinned trees, in order.
-    pub fn of_type(&self, ty: &TypeName) -> Vec<TreeId> {
-        self.pins.iter().filter(|(_, pin)| pin.ty == *ty).map(|(tree, _)| *tree).collect()
-    }
-
-    pub fn pending(&self, ty: &TypeName) -> &BTreeSet<TreeId> {
-        static NONE: BTreeSet<TreeId> = BTreeSet::new();
-        self.pending.get(ty).unwrap_or(&NONE)
-    }
-}
 
 impl Space {
     pub fn select(&mut self, core: &mut Core, selection: Selection) -> Result<Commit> {
@@ -88,11 +29,15 @@ impl Space {
         let joined = Joined { selection, ..self.joined };
         let commit = core.transact_freeing(|core| {
             for ty in moved.iter().filter(|ty| !joined.selection.contains(ty)) {
-                core.store.narrow(self.id, ty, &self.pins.of_type(ty))?;
+                core.store.narrow(self.id, ty, &Vec::from_iter(self.pins.of_type(ty).iter().copied()))?;
+            }
+            for ty in moved.iter().filter(|ty| self.pins.remains.has(ty)) {
+                Remains::store(&mut core.store, self.id, ty, None)?;
             }
             Table::Spaces.put(&mut core.store, self.id, &[], &joined)
         })?;
         self.joined = joined;
+        moved.iter().for_each(|ty| self.pins.remains.set(ty, None));
         moved.iter().filter(|ty| !self.joined.selection.contains(ty)).for_each(|ty| self.marks.note_deselected(ty));
         moved.iter().for_each(|ty| self.reconsider(core, ty));
         Ok(commit)
@@ -103,7 +48,7 @@ impl Space {
             return Ok(core.hurry());
         }
         let (ty, stub) = self.locate(core, tree)?;
-        if self.pins.pins.len() >= PINS {
+        if self.pins.len() >= PINS {
             return Err(Error::TooLarge(format!("at most {PINS} objects of a space can be pinned")));
         }
         let (commit, ()) = core.transact(|core| Table::Pins.put(&mut core.store, self.id, &tree.0, &ty))?;
@@ -119,32 +64,61 @@ impl Space {
     }
 
     pub fn unpin(&mut self, core: &mut Core, tree: TreeId) -> Result<Commit> {
-        let Some(ty) = self.pins.pins.get(&tree).map(|pin| pin.ty.clone()) else {
+        let Some(ty) = self.pins.get(tree).map(|pin| pin.ty.clone()) else {
             return self.locate(core, tree).map(|_| core.hurry());
         };
         let is_skipped = !self.joined.selection.contains(&ty);
+        let stub = undamaged(core.store.stub(self.id, &ty, tree))?.flatten();
+        let held = stub.filter(|stub| is_skipped && stub.held.last.is_some());
+        let (mut remains, mut payloads, mut is_listed) = (self.pins.remains.of(&ty), Vec::new(), true);
+        for stored in held.iter().flat_map(|stub| core.store.history(self.id, &ty, tree, &stub.held)) {
+            let Some(stored) = undamaged(stored)? else {
+                is_listed = false;
+                break;
+            };
+            remains.bytes += stored.end.saturating_sub(stored.offset);
+            payloads.extend(Record { ty: ty.clone(), nonce: None, change: stored.change }.large_payload(self.id));
+        }
         let commit = core.transact_freeing(|core| {
-            if is_skipped {
-                let mut keep = self.pins.of_type(&ty);
-                keep.retain(|other| *other != tree);
-                core.store.narrow(self.id, &ty, &keep)?;
+            if let Some(stub) = &held {
+                core.store.update(self.id, &ty, &Stub { held: Tip::default(), ..stub.clone() })?;
+                Remains::store(&mut core.store, self.id, &ty, Some(remains))?;
             }
             Table::Pins.remove(&mut core.store, self.id, &tree.0)
         })?;
-        self.pins.note(tree, None);
-        self.pins.pins.remove(&tree);
+        self.pins.remove(tree);
+        held.inspect(|_| self.pins.remains.set(&ty, Some(remains)));
         if is_skipped {
-            self.reconsider(core, &ty);
+            payloads.iter().for_each(|key| self.reclaim.note_payload(Some(key)));
+            // Only a search finds the payloads of changes that are damaged, or not yet stored.
+            self.reclaim.note(&ty, !is_listed || self.stash.trees_of(&ty).any(|other| other == tree));
+            self.needs_nothing(core, &ty, tree, true);
+            self.wanted.remove(&tree);
+            self.owe_again(&ty);
+            self.outbox.note_entry(tree);
+            self.meter.moved = true;
+            self.guarded(core, |_, _| Ok(()));
         }
         core.tell_durably(Event::Changed { space: self.id, ty, objects: vec![tree] });
         Ok(commit)
     }
 
-    /// Follows a change in which of a type's trees are wanted.
+    /// The counts of a skipped type that has so many `trees`, with the outbox laid over its pinned ones.
+    pub fn count_skipped(&self, ty: &TypeName, trees: u64) -> Counts {
+        let (mut present, mut pending) = (self.pins.present(ty), self.pins.pending(ty).len() as u64);
+        let edited = self.outbox.types.get(ty).into_iter().flat_map(|it| it.trees.intersection(self.pins.of_type(ty)));
+        for (pin, edited) in edited.filter_map(|tree| self.pins.get(*tree).zip(self.outbox.trees.get(tree))) {
+            let is_present = edited.overlay.heads == edited.overlay.held;
+            present = present + u64::from(is_present) - u64::from(pin.present == Some(true));
+            pending = pending + u64::from(!is_present) - u64::from(pin.present == Some(false));
+        }
+        Counts { present, pending, skipped: trees.saturating_sub(present + pending) }
+    }
+
+    /// Follows a change in whether a type is selected.
     fn reconsider(&mut self, core: &mut Core, ty: &TypeName) {
-        let (selected, pinned) = (self.joined.selection.contains(ty), self.pins.of_type(ty));
-        let unwanted =
-            |other: &TypeName, tree: TreeId| other == ty && !selected && pinned.binary_search(&tree).is_err();
+        let (selected, pinned) = (self.joined.selection.contains(ty), self.pins.of_type(ty).clone());
+        let unwanted = |other: &TypeName, tree: TreeId| other == ty && !selected && !pinned.contains(&tree);
         self.drop_stashed(core, unwanted);
         self.wanted.retain(|tree, other| !unwanted(other, *tree));
         self.reclaim.interrupt();

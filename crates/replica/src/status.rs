@@ -55,17 +55,10 @@ impl Space {
             let present = summary.present.saturating_add_signed(overlay.map_or(0, |overlay| overlay.present));
             let count = match self.joined.selection.contains(ty) {
                 true => Counts { present, pending: trees.saturating_sub(present), skipped: 0 },
-                false => Counts { skipped: trees, ..Counts::default() },
+                false => self.count_skipped(ty, trees),
             };
             if trees > 0 && !ty.is_members() {
                 counts.insert(ty.clone(), count);
-            }
-        }
-        for (tree, pin) in self.pins.iter().filter(|(_, pin)| !self.joined.selection.contains(&pin.ty)) {
-            let queued = self.outbox.trees.get(tree).map(|edited| edited.overlay.heads == edited.overlay.held);
-            if let Some((count, present)) = counts.get_mut(&pin.ty).zip(queued.or(pin.present)) {
-                count.skipped = count.skipped.saturating_sub(1);
-                *(if present { &mut count.present } else { &mut count.pending }) += 1;
             }
         }
         counts

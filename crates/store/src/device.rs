@@ -3,7 +3,7 @@
 use instep_model::{Change, Kind, SpaceId, TreeId, TypeName};
 
 use crate::{
-    Error, Layout, Result, StoreOf, StoredChange, Stub, Tip,
+    Error, Layout, Offset, Result, StoreOf, StoredChange, Stub, Tip,
     folder::{Folder, Upgrade},
     index::{Index, TypeState},
     log::{View, put_record},
@@ -73,10 +73,7 @@ impl Store {
         let mut kept = Vec::new();
         for &id in keep {
             let Some(stub) = self.index.stub(number, id)? else { continue };
-            match self.history(space, ty, id, &stub.held).collect::<Result<Vec<_>>>() {
-                Err(Error::Damaged(_)) => {}
-                history => kept.push((stub, history?)),
-            }
+            kept.push((self.history_to_keep(space, ty, &stub)?, stub));
         }
         let Some(TypeState { summary, content, files: Some(files), recount, .. }) = self.index.edit(number) else {
             return Err(NO_TYPE);
@@ -85,15 +82,68 @@ impl Store {
         let start = files.boundary_from(content.end + std::mem::take(&mut content.uncommitted).len() as u64);
         (content.start, content.end, summary.present) = (start, start, 0);
         recount.iter_mut().for_each(|recount| recount.tally.summary.present = 0);
+        self.free_content_before(number, start);
+        kept.into_iter().try_for_each(|(history, stub)| self.store_again(space, ty, stub, &history))
+    }
+}
+
+/// Freeing a type's older content without a long step: begin a file, copy each tree that is held, and drop the rest.
+impl Store {
+    /// How far a type's content reaches. That is its size, but for the gap before a file that was begun early.
+    pub fn content_bytes(&self, space: SpaceId, ty: &TypeName) -> u64 {
+        let content = self.index.catalog.find(space, ty).map(|(_, state)| &state.content);
+        content.map_or(0, |content| content.end + content.uncommitted.len() as u64 - content.start)
+    }
+
+    /// Has further content go to a new file, and says where that begins. Call it before any other write of a commit.
+    pub fn begin_content_file(&mut self, space: SpaceId, ty: &TypeName) -> Result<Offset> {
+        let number = self.index.catalog.number(space, ty).ok_or(NO_TYPE)?;
+        let Some(TypeState { content, files: Some(files), .. }) = self.index.edit(number) else { return Err(NO_TYPE) };
+        if !content.uncommitted.is_empty() {
+            return Err(Error::Invalid("a file is begun only between commits"));
+        }
+        content.end = files.boundary_from(content.end);
+        let start = content.end;
+        self.index.settle_next();
+        Ok(start)
+    }
+
+    /// Stores a tree's held history again, at the end. One that is damaged is no longer held.
+    pub fn copy_content(&mut self, space: SpaceId, ty: &TypeName, tree: TreeId) -> Result<()> {
+        let Some(stub) = self.stub(space, ty, tree)? else { return Ok(()) };
+        let history = self.history_to_keep(space, ty, &stub)?;
+        self.store_again(space, ty, stub, &history)
+    }
+
+    /// Frees the files before `start`, in which no tree has content any more.
+    pub fn drop_content_before(&mut self, space: SpaceId, ty: &TypeName, start: Offset) -> Result<()> {
+        let number = self.index.catalog.number(space, ty).ok_or(NO_TYPE)?;
+        let TypeState { content, .. } = self.index.edit(number).ok_or(NO_TYPE)?;
+        if (content.start..=content.end).contains(&start) {
+            content.start = start;
+            self.free_content_before(number, start);
+        }
+        Ok(())
+    }
+
+    fn free_content_before(&mut self, number: u64, start: Offset) {
         self.index.drop_content_before(number, start);
         // The commit log has a copy of the newest content, which goes with a flush.
         self.index.flush_next();
         self.index.forget_recent();
-        for (stub, history) in kept {
-            let mut held = Tip::default();
-            history.iter().rev().try_for_each(|stored| self.append(space, ty, &mut held, &stored.change))?;
-            self.update(space, ty, &Stub { held, ..stub })?;
+    }
+
+    /// Newest first. Empty if it is damaged.
+    fn history_to_keep(&self, space: SpaceId, ty: &TypeName, stub: &Stub) -> Result<Vec<StoredChange>> {
+        match self.history(space, ty, stub.id, &stub.held).collect() {
+            Err(Error::Damaged(_)) => Ok(Vec::new()),
+            history => history,
         }
-        Ok(())
+    }
+
+    fn store_again(&mut self, space: SpaceId, ty: &TypeName, stub: Stub, history: &[StoredChange]) -> Result<()> {
+        let mut held = Tip::default();
+        history.iter().rev().try_for_each(|stored| self.append(space, ty, &mut held, &stored.change))?;
+        self.update(space, ty, &Stub { held, ..stub })
     }
 }

@@ -6,6 +6,7 @@ mod damaged_batches;
 mod fetching;
 mod links;
 mod many_heads;
+mod pins;
 mod retrying;
 mod saving;
 mod sharing;
