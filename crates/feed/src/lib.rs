@@ -93,7 +93,7 @@ impl Default for Config {
             history_bytes: 512 << 20,
             sampled_trees: 64,
             long_round_changes: 16_384,
-            codebook_changes: u64::MAX,
+            codebook_changes: 2048,
             content_patience: Duration::from_secs(20),
             spread_bytes_per_s: 1_250_000,
             serve_bytes_per_s: 250_000_000,

@@ -1,6 +1,7 @@
 //! Kinds of fault that users of other sync products have reported.
 
 mod aging;
+mod compression;
 mod staleness;
 
 use std::io::Read;
