@@ -1,5 +1,7 @@
 //! The serving thread: gives the feed its inputs, tells the sockets of its frames, and takes it to visit the saver.
 
+mod cpu_use;
+
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,6 +12,7 @@ use instep_model::DeviceId;
 use instep_node::Report;
 use instep_wire::{ConnId, Now, ToNode};
 
+use self::cpu_use::CpuUse;
 use crate::inbox::{Inputs, Lane, Room};
 use crate::links::SharedLink;
 use crate::saving;
@@ -19,6 +22,9 @@ use crate::threads::{SLICE, Threads};
 
 /// A visit may take one part in this many of the time that the saver has made it wait, so that long turns starve nobody.
 const VISIT_SHARE: u32 = 2;
+
+/// How often the feed is told how busy the node is.
+const MEASURE_EVERY: Duration = Duration::from_secs(1);
 
 pub(crate) type Look = Box<dyn FnOnce(Report<'_>) + Send>;
 
@@ -42,12 +48,14 @@ pub(crate) struct Serving {
     open: HashMap<ConnId, SharedLink>,
     looks: Vec<Look>,
     state_log: StateLog,
+    cpu_use: CpuUse,
+    measured_at: Now,
 }
 
 impl Serving {
     pub(crate) fn new(threads: Threads, feed: Feed, inputs: Inputs<Input>, sockets: Arc<Sockets>) -> Self {
         let (open, looks, state_log) = Default::default();
-        Self { threads, feed, inputs, sockets, open, looks, state_log }
+        Self { threads, feed, inputs, sockets, open, looks, state_log, cpu_use: CpuUse::new(), measured_at: Now::ZERO }
     }
 
     /// Runs until it is told to stop, or the saver has failed.
@@ -69,11 +77,21 @@ impl Serving {
         let is_served = self.serve();
         let now = self.threads.now();
         self.threads.timings.serving_turn(now - began);
+        self.measure(now);
         if is_drained && is_served && !self.feed.wants_visit() {
             let sleep = self.feed.next_wake().map_or(Duration::MAX, |wake| wake.saturating_sub(now));
             self.inputs.wait(sleep, self.feed.is_gathering());
         }
         Continue(())
+    }
+
+    /// A node is full once its processors are, or once its sweepers are not through with one flush before the next.
+    fn measure(&mut self, now: Now) {
+        if now >= self.measured_at + MEASURE_EVERY {
+            let elapsed = now - std::mem::replace(&mut self.measured_at, now);
+            let share = self.cpu_use.take_share().max(self.sockets.take_sweeping().div_duration_f64(elapsed));
+            self.feed.set_cpu_percent((100.0 * share).min(100.0) as u8);
+        }
     }
 
     fn take_notices(&mut self) -> ControlFlow<()> {

@@ -10,7 +10,7 @@ use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use instep_feed::{Port, Ports};
@@ -30,12 +30,29 @@ const SWEEP: usize = 32;
 pub(crate) struct Sockets {
     ports: Arc<Ports>,
     open: RwLock<HashMap<ConnId, Arc<Socket>>>,
-    /// The connections of the rings that have published, and how many of the first ring's have been taken.
-    published: Mutex<(VecDeque<Arc<[ConnId]>>, usize)>,
+    published: Mutex<Published>,
     sweepers: Notify,
     turnstile: Turnstile,
     serving: Inbox<serving::Input>,
     started: Instant,
+}
+
+/// What waits for the sweepers.
+#[derive(Default)]
+struct Published {
+    /// The connections of each ring that has published, and how many of the first one's have been taken.
+    rings: VecDeque<Arc<[ConnId]>>,
+    taken: usize,
+    /// For how long something has waited, up to `counted_to`.
+    waited: Duration,
+    counted_to: Now,
+}
+
+impl Published {
+    fn count(&mut self, now: Now) {
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.counted_to, now));
+        self.waited += if self.rings.is_empty() { Duration::ZERO } else { elapsed };
+    }
 }
 
 pub(crate) struct Socket {
@@ -78,10 +95,18 @@ impl Sockets {
     /// A ring has published, and these connections have seats in it.
     pub(crate) fn sweep(&self, conns: Arc<[ConnId]>) {
         let mut published = self.published.lock();
-        published.0.push_back(conns);
-        if published.0.len() == 1 {
+        published.count(self.now());
+        published.rings.push_back(conns);
+        if published.rings.len() == 1 {
             self.sweepers.notify_one();
         }
+    }
+
+    /// For how long the sweepers have had work since the last call.
+    pub(crate) fn take_sweeping(&self) -> Duration {
+        let mut published = self.published.lock();
+        published.count(self.now());
+        std::mem::take(&mut published.waited)
     }
 
     /// One sweeper's task. Run as many as the runtime has threads.
@@ -105,7 +130,9 @@ impl Sockets {
 
     /// Takes the next few connections that have something published, and says whether others are left.
     fn next_to_sweep(&self, sockets: &mut Vec<Arc<Socket>>) -> bool {
-        let ((rings, taken), open) = (&mut *self.published.lock(), self.open.read());
+        let (mut published, open) = (self.published.lock(), self.open.read());
+        published.count(self.now());
+        let Published { rings, taken, .. } = &mut *published;
         while let Some(conns) = rings.front().filter(|_| sockets.len() < SWEEP) {
             let conns = &conns[*taken..];
             let count = conns.len().min(SWEEP - sockets.len());

@@ -10,6 +10,7 @@
 //! | `tablets` | how many follow it in step | 5,000 |
 //! | `crowd` | how many more come back within 5 s, after missing a minute's changes | 500 |
 //! | `quiet` | how many spaces with no changes then get a dozen tablets each | 1,000 |
+//! | `bare` | 0 leaves the bare process out | 1 |
 //! | `threads` | each node's threads for devices | 4 |
 //! | `seconds` | the length of each measurement | 8 |
 
@@ -60,7 +61,7 @@ fn main() {
             quiet(&cluster, &client).await;
         }
         drop(cluster);
-        if let Some((bytes_per_s, return_bytes)) = sizes {
+        if let Some((bytes_per_s, return_bytes)) = sizes.filter(|_| setting("bare", 1) > 0) {
             bare::measure(bytes_per_s, return_bytes).await;
         }
     });
@@ -105,11 +106,14 @@ async fn busy(cluster: &Cluster, client: &Client) -> (usize, usize) {
     let (used, figures, returns) = (node.usage().since(&before), in_step.take_figures(), returning.take_figures());
     println!("and a crowd of {crowd}: {used}; those in step meanwhile: {figures}");
     println!("the crowd: {returns}");
-    // Those that are back cost what any tablet in step does.
-    let each_s = (steady.cores() - alone.cores()) / tablets as f64;
-    let extra_s = (used.cores() - steady.cores()) * used.seconds - each_s * returns.seconds_in_step;
-    let return_bytes = returns.return_bytes / crowd.max(1);
-    report_return("node", extra_s / crowd as f64, return_bytes);
+    // Those that are back cost what any tablet in step does. Jobs encode on threads of their own.
+    let extra_s = |cores: fn(&Usage) -> f64| {
+        let each_s = (cores(&steady) - cores(&alone)) / tablets as f64;
+        (cores(&used) - cores(&steady)) * used.seconds - each_s * returns.seconds_in_step
+    };
+    let (serving_s, return_bytes) = (extra_s(Usage::serving_cores), returns.return_bytes / crowd.max(1));
+    report_return("node", serving_s / crowd as f64, return_bytes);
+    println!("node: {:.2} core-seconds on other threads for the crowd", extra_s(Usage::cores) - serving_s);
     println!("node: busiest second of a thread: {busiest}");
 
     writing.stop().await;

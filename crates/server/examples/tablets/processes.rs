@@ -114,6 +114,12 @@ impl Usage {
         self.total_s / self.seconds
     }
 
+    /// Those of the threads that make frames and write them.
+    pub fn serving_cores(&self) -> f64 {
+        let serving = self.threads.iter().filter(|((name, _), _)| name == "serving" || name == "devices");
+        serving.map(|(_, used_s)| used_s).sum::<f64>() / self.seconds
+    }
+
     /// For each name, the most that one thread has used in one of these `spans`.
     pub fn busiest(spans: &[Self]) -> String {
         Self::by_name(spans, f64::max)
