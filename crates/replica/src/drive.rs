@@ -307,6 +307,7 @@ impl Replica {
                 link.uploads.push_back(Upload { request, key, part, rest: None });
             }
             PayloadMessage::Piece { request, .. }
+            | PayloadMessage::Packed { request, .. }
             | PayloadMessage::Part { request, .. }
             | PayloadMessage::Missing { request } => {
                 let space = match message {

@@ -6,7 +6,7 @@
 mod codebook;
 mod gaps;
 mod read;
-mod section;
+pub(crate) mod section;
 mod stubs;
 mod write;
 

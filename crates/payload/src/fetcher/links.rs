@@ -49,7 +49,7 @@ impl Fetcher {
             PayloadMessage::Piece { request, bytes } if self.take_piece(conn, request, &bytes, now) => return,
             // No part is empty, so this ends the request as a wrong answer.
             PayloadMessage::Piece { request, .. } => (request, Some(Default::default())),
-            PayloadMessage::Want { .. } => return,
+            PayloadMessage::Want { .. } | PayloadMessage::Packed { .. } => return,
         };
         let Some(link) = self.links.get_mut(&conn) else { return };
         let Some((attempt, part, flight)) = link.requests.remove(&request) else { return };

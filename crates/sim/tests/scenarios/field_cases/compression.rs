@@ -19,6 +19,26 @@ fn reading(number: usize) -> String {
     )
 }
 
+#[test]
+fn a_large_patch_is_compressed_on_its_way_up_and_down() {
+    for megabits in [0.1, 2.0, 100.0] {
+        let (mut world, space, _) = cluster(Options::small(1));
+        let tablets @ [writer, reader] = [(); 2].map(|()| world.join(space, &["log"]));
+        let object = world.create(writer, "log").object;
+        for tablet in tablets {
+            world.set_link(tablet, link(megabits, 60));
+            world.sync(tablet);
+        }
+        let patch = format!(r#"{{"readings":[{}]}}"#, Vec::from_iter((0..2000).map(reading)).join(","));
+        let (bytes, before) = (patch.len(), [world.traffic(writer).bytes_up, world.traffic(reader).bytes_down]);
+        world.patch(writer, object, None, patch);
+        tablets.into_iter().for_each(|tablet| _ = world.sync(tablet));
+        let moved = [world.traffic(writer).bytes_up - before[0], world.traffic(reader).bytes_down - before[1]];
+        assert!(bytes > 150_000 && moved.iter().all(|moved| *moved < bytes / 3), "{moved:?} at {megabits} Mbit/s");
+        world.settle();
+    }
+}
+
 /// A space in which one device patches some logs with readings.
 struct Depot {
     world: World,
