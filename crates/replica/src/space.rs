@@ -22,7 +22,7 @@ use crate::{
     route::{Backoff, Route},
     selection::Pins,
     status::Meter,
-    stream::{Denial, Session, Stash},
+    stream::{Denial, Lacking, Session, Stash},
     syncs::Syncs,
 };
 
@@ -70,6 +70,7 @@ pub(crate) struct Space {
     /// The latest writes, which may not be durable yet, each with the numbers of its changes.
     pub unconfirmed: Vec<(Commit, Range<Seq>)>,
     pub stash: Stash,
+    pub lacked: Lacking,
     /// Pending trees that the application is waiting for.
     pub wanted: BTreeMap<TreeId, TypeName>,
     pub syncs: Syncs,
@@ -102,6 +103,7 @@ impl Space {
             offers: Offers::default(),
             unconfirmed: Vec::new(),
             stash: Stash::new(core.config.stash_bytes),
+            lacked: Lacking::default(),
             wanted: BTreeMap::new(),
             syncs: Syncs::default(),
             reclaim: Reclaim::default(),

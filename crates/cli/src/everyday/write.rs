@@ -125,10 +125,24 @@ fn seekable(mut input: File, space: &Space) -> io::Result<File> {
     if input.metadata().is_ok_and(|about| about.is_file() && about.len() > 0) && input.stream_position()? == 0 {
         return Ok(input);
     }
-    let mut copy = tempfile::tempfile_in(space.client.link.dir())?;
-    io::copy(&mut input.take(PAYLOAD_BYTES + 1), &mut copy)?;
+    let mut start = Vec::new();
+    (&mut input).take(SMALL_INPUT_BYTES).read_to_end(&mut start)?;
+    let is_whole = (start.len() as u64) < SMALL_INPUT_BYTES;
+    let in_memory = is_whole.then(file_in_memory).flatten();
+    let mut copy = in_memory.map_or_else(|| tempfile::tempfile_in(space.client.link.dir()), Ok)?;
+    io::copy(&mut start.as_slice().chain(input.take(if is_whole { 0 } else { PAYLOAD_BYTES })), &mut copy)?;
     copy.rewind()?;
     Ok(copy)
+}
+
+/// Less input than this is not copied to the disk, which may have no more room than the device keeps for small writes.
+const SMALL_INPUT_BYTES: u64 = 64 << 10;
+
+fn file_in_memory() -> Option<File> {
+    #[cfg(any(target_os = "linux", target_os = "android"))]
+    return rustix::fs::memfd_create("input", rustix::fs::MemfdFlags::CLOEXEC).ok().map(File::from);
+    #[cfg(not(any(target_os = "linux", target_os = "android")))]
+    None
 }
 
 fn guess_kind(path: &Path, file: &mut File, is_change: bool) -> Result<Kind> {

@@ -10,6 +10,7 @@ mod compare;
 mod cover;
 mod fill;
 mod inbox;
+mod lacking;
 mod resolve;
 mod slice;
 mod stash;
@@ -25,7 +26,8 @@ pub use inbox::{HEADS_JOB, PREPARE_JOB};
 use instep_compare::AskId;
 use instep_model::{ChangeId, NodeIndex, Prefix, Selection, TreeId, TypeName};
 use instep_payload::{Flight, Window};
-use instep_wire::{Channel, ConnId, Cut, End, Fetch, Now, RequestId, Sample, ToNode, TypeState, Verdict};
+use instep_wire::{Channel, ConnId, Cut, End, Fetch, Now, PayloadKey, RequestId, Sample, ToNode, TypeState, Verdict};
+pub(crate) use lacking::Lacking;
 pub(crate) use stash::Stash;
 
 use self::{compare::Comparing, fill::Filler, inbox::Inbox};
@@ -275,7 +277,10 @@ impl Space {
         }
         let place = core.links.open.get(&conn).map_or(0, |link| link.place());
         self.session.iter_mut().for_each(|session| session.subscribed_place = place);
-        self.offers.restart();
+        // A device that is shut out asks again and again, and would offer all that is saved each time.
+        if !self.is_denied() {
+            self.offers.restart();
+        }
     }
 
     fn send_samples(&mut self, core: &mut Core, types: Vec<TypeName>) {
@@ -314,7 +319,9 @@ impl Space {
         self.route.served_by(session.node);
         let nothing = TypeState { digest: instep_model::SetHash::default().digest(), trees: 0 };
         unlisted.iter().for_each(|ty| self.check_state(core, ty, nothing));
-        self.denied = None;
+        if self.denied.take().is_some_and(|denial| denial.is_final) {
+            self.offers.restart();
+        }
         self.resume_downloads(core);
         self.wanted.clone().iter().for_each(|(tree, ty)| self.hurry_tree(core, ty, *tree));
     }
@@ -337,6 +344,13 @@ impl Space {
         if let Some(node) = self.end_session(core) {
             tracing::debug!(space = ?self.id, node, why, "turning to another node");
             self.route.failed(core, node);
+        }
+    }
+
+    /// Turns to another node if this one has lacked a payload for long. Its disk may have no room for it.
+    fn leave_if_lacking(&mut self, core: &mut Core, key: &PayloadKey) {
+        if self.lacked.is_too_long(key, core.clock.now) {
+            self.fail_session(core, "the node lacks a payload");
         }
     }
 

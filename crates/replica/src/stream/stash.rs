@@ -282,6 +282,7 @@ impl Space {
     }
 
     pub fn payload_missing(&mut self, core: &mut Core, key: &PayloadKey) {
+        self.leave_if_lacking(core, key);
         let Some(waiting) = self.stash.trees.get_mut(&key.tree) else { return };
         waiting.misses += 1;
         if waiting.misses >= MISSES {

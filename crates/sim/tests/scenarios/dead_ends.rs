@@ -1,8 +1,9 @@
 //! Full disks, hung disks and clusters that cannot save: what can go on does, and what cannot says so and waits quietly.
 
-use instep_model::{ChangeId, Selection};
+use instep_model::{ChangeId, Role, Selection};
 use instep_replica::{Error, Link, Problem};
 use instep_sim::{Crash, Host, Options, Tablet, World, ms, secs};
+use instep_wire::ToDevice;
 
 use crate::{cluster, fill};
 
@@ -221,4 +222,40 @@ fn a_tablet_whose_fsyncs_hang_says_so_and_still_has_its_outbox_saved() {
     assert!(world.try_create(tablet, "order", None).is_err());
     assert!(world.settle() < secs(5));
     write_and_save(&mut world, tablet, "order");
+}
+
+#[test]
+fn a_tablet_gets_a_photo_from_another_owner_if_its_own_has_no_room_for_it() {
+    for victim in 0..3 {
+        let (mut world, space, owners) = cluster(Options::large(7));
+        let (office, tablet) = (world.join(space, &["photo"]), world.join(space, &["photo"]));
+        world.sync(tablet);
+        world.set_free_bytes(owners[victim], Some(MB as u64));
+        world.separate(office, &owners[victim..=victim]);
+        let photo = world.try_create(office, "photo", Some(2 * MB)).unwrap().change;
+        world.wait_saved(photo);
+        world.wait_until("the photo is here", secs(10), |world| world.status(tablet).counts.present == 1);
+    }
+}
+
+#[test]
+fn a_revoked_tablet_does_not_go_on_offering_what_is_saved() {
+    let (mut world, space, _) = cluster(Options::large(8));
+    let tablet = world.join(space, &["order"]);
+    world.sync(tablet);
+    // The feed never shows the writes, so they stay in the outbox.
+    world.intercept(tablet, |message| {
+        if let ToDevice::Feed { channel, .. } | ToDevice::Beat { channel, .. } = message {
+            *channel = 0;
+        }
+    });
+    let writes: Vec<_> = (0..50).map(|_| world.try_create(tablet, "order", Some(10_000)).unwrap().change).collect();
+    writes.into_iter().for_each(|change| _ = world.wait_saved(change));
+    world.grant(&[tablet], None);
+    world.run_for(secs(30));
+    assert!(matches!(world.status(tablet).link, Link::Denied(_)));
+    assert!(traffic_of_a_minute(&mut world, tablet) < MB / 20);
+    world.grant(&[tablet], Some(Role::Writer));
+    world.drop_connections(tablet, None);
+    world.settle();
 }
