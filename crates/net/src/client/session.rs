@@ -46,6 +46,8 @@ pub struct Session {
     events: mpsc::Receiver<LinkEvent>,
     opened: Instant,
     is_up: bool,
+    /// When bytes last came, or else when the link came up.
+    heard: Instant,
     round_trip: Duration,
     credit: Credit,
     fragments: Fragments,
@@ -86,6 +88,7 @@ impl Session {
             events,
             opened,
             is_up: false,
+            heard: opened,
             round_trip,
             credit,
             fragments,
@@ -122,8 +125,30 @@ impl Session {
         tokio::time::timeout_at(deadline, self.receive()).await.unwrap_or(Err(ClientError::Unavailable))
     }
 
+    /// [`Session::receive`], but it also returns, without a message, when the link has come up.
+    pub async fn hear(&mut self) -> Result<Option<ToDevice>, ClientError> {
+        self.hear_unless(self.heard, |_| false).await
+    }
+
+    /// When bytes last came from the node, as far as they have been read. `None` until the link is up.
+    pub fn heard_at(&self) -> Option<Instant> {
+        self.is_up.then_some(self.heard)
+    }
+
     async fn receive_unless(&mut self, is_stalled: impl Fn(&Self) -> bool) -> Result<ToDevice, ClientError> {
-        let mut heard = Instant::now();
+        loop {
+            if let Some(message) = self.hear_unless(Instant::now(), &is_stalled).await? {
+                return Ok(message);
+            }
+        }
+    }
+
+    /// Silence counts from `listening`, or from the last bytes if they came later.
+    async fn hear_unless(
+        &mut self,
+        listening: Instant,
+        is_stalled: impl Fn(&Self) -> bool,
+    ) -> Result<Option<ToDevice>, ClientError> {
         loop {
             let event = tokio::select! {
                 biased;
@@ -141,6 +166,7 @@ impl Session {
                         measure(&self.client, |measured, _| measured.timeouts += 1);
                         return Err(LinkError::unanswered(&*self.client.dialer).map_or(ClientError::Silent, Into::into));
                     }
+                    let heard = listening.max(self.heard);
                     if heard.elapsed() >= node_silence(self.round_trip) {
                         return Err(ClientError::Silent);
                     }
@@ -153,20 +179,21 @@ impl Session {
                 LinkEvent::Connected(_) => {
                     let round_trip = self.opened.elapsed() / 2;
                     (self.is_up, self.round_trip) = (true, round_trip);
-                    (heard, self.moved) = (Instant::now(), Instant::now());
+                    (self.heard, self.moved) = (Instant::now(), Instant::now());
                     measure(&self.client, |it, _| (it.round_trip, it.timeouts) = (Some(self.round_trip), 0));
                     self.count(|_, downlink, _| downlink.dialled(round_trip));
-                    self.silence.as_mut().reset(heard + node_silence(self.round_trip));
+                    self.silence.as_mut().reset(self.heard + node_silence(self.round_trip));
+                    return Ok(None);
                 }
                 LinkEvent::Arriving(bytes) => {
-                    (heard, self.moved) = (Instant::now(), Instant::now());
+                    (self.heard, self.moved) = (Instant::now(), Instant::now());
                     self.count(|credit, downlink, now| credit.arriving(downlink, bytes, round_trip, now));
                 }
                 LinkEvent::Frame(frame) => {
-                    heard = Instant::now();
+                    self.heard = Instant::now();
                     self.count(|credit, downlink, now| credit.received(downlink, frame.len(), round_trip, now));
                     if let Some(message) = self.read(&frame)? {
-                        return Ok(message);
+                        return Ok(Some(message));
                     }
                 }
                 LinkEvent::Flushed(_) => self.moved = Instant::now(),

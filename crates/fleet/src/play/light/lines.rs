@@ -1,0 +1,300 @@
+//! A light device's connections: the one that serves it, and a spare that it dials whenever a real device would.
+
+use std::pin::Pin;
+use std::time::Duration;
+
+use instep_model::{NodeIndex, SpaceId};
+use instep_net::{Client, ClientError, Session};
+use instep_wire::limits::HEARTBEAT;
+use instep_wire::{Remedy, StallWatch, ToDevice, ToNode};
+use tokio::time::{Instant, Sleep, sleep};
+
+use super::route::Route;
+use crate::link::Shape;
+
+/// A dial to an owner is raced by one to the next once it has taken this long, and three round trips.
+const SLOW_DIAL: Duration = Duration::from_millis(300);
+/// A dial is passed over after this long, and four round trips.
+const DIAL_PATIENCE: Duration = Duration::from_millis(1500);
+/// A node that has not begun the stream after this long, and two round trips, is left.
+const START_PATIENCE: Duration = Duration::from_secs(8);
+/// How late a heartbeat may be on a connection that is kept when the network returns.
+const HEARTBEAT_SLACK: Duration = Duration::from_millis(300);
+/// A spare connection is closed after this long.
+const UNUSED: Duration = Duration::from_secs(30);
+/// How long it stays with an owner that is not its first choice.
+const VISIT_S: std::ops::Range<f64> = 30.0..120.0;
+/// Stalls are not raced on a link that is slower than this, or has a longer round trip.
+const THIN: (f64, Duration) = (250e3, Duration::from_millis(400));
+
+/// What the device has to act on.
+#[allow(clippy::large_enum_variant, reason = "nearly all news is a message")]
+pub enum News {
+    /// It has a new connection to subscribe on. All that it had asked for on another is lost.
+    Connected,
+    /// Its node has sent this.
+    Message(ToDevice),
+}
+
+struct Line {
+    node: NodeIndex,
+    session: Session,
+    /// When it was dialled, or took up its present role.
+    since: Instant,
+}
+
+pub struct Lines {
+    client: Client,
+    space: SpaceId,
+    round_trip: Duration,
+    is_thin: bool,
+    route: Route,
+    serving: Option<Line>,
+    /// Whether the device has been told to subscribe on `serving`.
+    is_told: bool,
+    /// When that stream is given up, unless it has begun.
+    start_by: Option<Instant>,
+    spare: Option<Line>,
+    /// Whether a spare has been dialled beside the dial of `serving`. One that is refused is not dialled again.
+    is_raced: bool,
+    /// The end of a pause between attempts.
+    dial_at: Option<Instant>,
+    /// When to look for the first choice again, while another owner serves.
+    home_at: Option<Instant>,
+    /// Whether it has done so during this stream.
+    is_homing: bool,
+    stall: StallWatch,
+    /// The zero of the times that `stall` is given.
+    epoch: Instant,
+    /// It outlives a wait, since setting one for each message would cost more than reading it.
+    timer: Pin<Box<Sleep>>,
+}
+
+impl Lines {
+    pub fn new(client: Client, space: SpaceId, shape: Shape) -> Self {
+        let round_trip = 2 * shape.one_way;
+        Self {
+            route: Route::new(client.map().owners(&space)),
+            client,
+            space,
+            round_trip,
+            is_thin: shape.bytes_per_s.is_some_and(|rate| rate < THIN.0) || round_trip > THIN.1,
+            serving: None,
+            is_told: false,
+            start_by: None,
+            spare: None,
+            is_raced: false,
+            dial_at: None,
+            home_at: None,
+            is_homing: false,
+            stall: StallWatch::default(),
+            epoch: Instant::now(),
+            timer: Box::pin(sleep(Duration::ZERO)),
+        }
+    }
+
+    /// The node on which the device has subscribed.
+    pub fn node(&self) -> Option<NodeIndex> {
+        self.serving.as_ref().filter(|_| self.is_told).map(|line| line.node)
+    }
+
+    /// Sends to that node, if there is one.
+    pub fn send(&mut self, message: &ToNode) {
+        self.serving.iter_mut().filter(|_| self.is_told).for_each(|line| line.session.send(message));
+    }
+
+    /// Closes all, and dials no more.
+    pub fn close(&mut self) {
+        (self.serving, self.spare) = (None, None);
+        (self.dial_at, self.start_by, self.home_at) = (None, None, None);
+    }
+
+    /// The device has started, or its network is back: it starts over, unless its node has just been heard.
+    pub fn wake(&mut self) {
+        let is_heard =
+            |line: &Line| line.session.heard_at().is_some_and(|at| at.elapsed() < HEARTBEAT + HEARTBEAT_SLACK);
+        self.spare.take_if(|line| !is_heard(line));
+        if !self.serving.as_ref().is_some_and(is_heard) {
+            self.route.restart();
+            self.move_on(Duration::ZERO);
+        }
+    }
+
+    /// The stream has begun. For a catch-up from an owner, the next one is dialled in case this one dies.
+    pub fn started(&mut self, is_catching_up: bool) {
+        let Some(node) = self.node() else { return };
+        self.start_by = None;
+        self.route.served_by(node);
+        let is_owner = self.route.is_owner(node);
+        self.home_at = (is_owner && node != self.route.home()).then(end_of_visit);
+        if is_catching_up && is_owner && !self.is_thin && self.spare.is_none() {
+            self.spare = self.dial_alternative(0);
+        }
+    }
+
+    /// The stream has reached a beat.
+    pub fn worked(&mut self) {
+        self.route.worked();
+    }
+
+    /// The node cannot serve the device.
+    pub fn failed(&mut self) {
+        let pause = self.route.failed();
+        self.move_on(pause);
+    }
+
+    /// The node has sent the device to one of `nodes`. Its connection stays open for a while.
+    pub fn redirected(&mut self, mut nodes: Vec<NodeIndex>) {
+        let (map, from) = (self.client.map(), self.serving.take());
+        self.route.remap(map.owners(&self.space));
+        nodes.retain(|node| from.as_ref().is_none_or(|from| from.node != *node) && map.node(*node).is_some());
+        let pause = self.route.redirected(nodes);
+        self.move_on(pause);
+        self.spare = from.map(|line| Line { since: Instant::now(), ..line });
+    }
+
+    /// Waits for news, and meanwhile dials and gives up on nodes. It is safe to cancel. `owed_since` is when the
+    /// device last asked for something, if that has yet to come.
+    pub async fn news(&mut self, owed_since: Option<Instant>) -> News {
+        loop {
+            let due = self.tend(owed_since);
+            if let Some(line) = self.serving.as_mut().filter(|line| !self.is_told && is_up(line)) {
+                (line.since, self.is_told) = (Instant::now(), true);
+                self.start_by = Some(line.since + START_PATIENCE + 2 * self.round_trip);
+                return News::Connected;
+            }
+            if let Some(due) = due.filter(|due| *due < self.timer.deadline() || self.timer.is_elapsed()) {
+                self.timer.as_mut().reset(due);
+            }
+            tokio::select! {
+                biased;
+                heard = hear(&mut self.serving) => match heard {
+                    Ok(Some(message)) => return News::Message(message),
+                    Ok(None) => {}
+                    Err(_) => self.failed(),
+                },
+                heard = hear(&mut self.spare) => drop(self.spare.take_if(|_| heard.is_err())),
+                () = &mut self.timer, if due.is_some() => {}
+            }
+        }
+    }
+
+    /// Does what is due, and says when something next may be.
+    fn tend(&mut self, owed_since: Option<Instant>) -> Option<Instant> {
+        let now = Instant::now();
+        self.spare.take_if(|line| line.since + UNUSED <= now);
+        if self.dial_at.is_some_and(|at| at <= now) {
+            self.move_on(Duration::ZERO);
+        }
+        if self.start_by.is_some_and(|at| at <= now) {
+            self.failed();
+        }
+        let due = match (&self.serving, owed_since) {
+            (None, _) => self.dial_at,
+            (Some(line), _) if !is_up(line) => self.tend_dial(now),
+            (Some(_), Some(since)) if self.is_told && !self.is_thin => self.tend_stall(since, now),
+            (Some(_), Some(_)) => None,
+            (Some(_), None) => {
+                self.stall = StallWatch::default();
+                self.tend_homing(now)
+            }
+        };
+        due.into_iter().chain(self.start_by).chain(self.spare.as_ref().map(|line| line.since + UNUSED)).min()
+    }
+
+    fn tend_dial(&mut self, now: Instant) -> Option<Instant> {
+        let &Line { node, since, .. } = self.serving.as_ref()?;
+        let slow_at = since + SLOW_DIAL.max(3 * self.round_trip);
+        let overdue_at = since + DIAL_PATIENCE.max(4 * self.round_trip);
+        let is_owner = self.route.is_owner(node);
+        if now < slow_at {
+            return Some(slow_at);
+        } else if now >= overdue_at {
+            // The oldest dial goes on, since every node may be slow to answer.
+            let overdue = self.serving.take();
+            self.failed();
+            self.spare = self.spare.take().or(overdue);
+            return Some(now);
+        } else if is_owner && self.spare.as_ref().is_some_and(is_up) {
+            return self.take_spare(now);
+        } else if is_owner && self.spare.is_none() && !std::mem::replace(&mut self.is_raced, true) {
+            self.spare = self.dial_alternative(0);
+        }
+        Some(overdue_at)
+    }
+
+    fn tend_stall(&mut self, owed_since: Instant, now: Instant) -> Option<Instant> {
+        let (line, epoch) = (self.serving.as_ref()?, self.epoch);
+        let heard_at = line.session.heard_at()?.max(line.since).max(owed_since) - epoch;
+        let other_heard_at = self.spare.as_ref().and_then(|line| line.session.heard_at()).map(|at| at - epoch);
+        match self.stall.remedy(heard_at, other_heard_at, self.round_trip, now - epoch) {
+            Remedy::Wait(until) => return until.map(|at| epoch + at),
+            Remedy::Ask => {
+                self.spare = self.spare.take().map(|it| Line { since: now, ..it }).or_else(|| self.dial_alternative(0));
+                let lines = self.serving.iter_mut().chain(&mut self.spare);
+                lines.filter(|line| is_up(line)).for_each(|line| line.session.send(&ToNode::Mark));
+            }
+            Remedy::Redial => self.spare = self.dial_alternative(1),
+            Remedy::Leave => return self.take_spare(now),
+        }
+        self.tend_stall(owed_since, now)
+    }
+
+    fn tend_homing(&mut self, now: Instant) -> Option<Instant> {
+        let (home, at) = (self.route.home(), self.home_at?);
+        if self.spare.as_ref().is_some_and(|line| line.node == home && is_up(line) && self.is_homing) {
+            return self.take_spare(now);
+        }
+        if at <= now {
+            (self.spare, self.home_at, self.is_homing) = (self.dial(home), Some(end_of_visit()), true);
+        }
+        self.home_at
+    }
+
+    /// Goes on with the spare connection. Another look is then due at once.
+    fn take_spare(&mut self, now: Instant) -> Option<Instant> {
+        self.route.turn_to(self.spare.as_ref()?.node);
+        self.move_on(Duration::ZERO);
+        Some(now)
+    }
+
+    /// Closes the serving connection, and after `pause` takes one to the route's node.
+    fn move_on(&mut self, pause: Duration) {
+        (self.serving, self.is_told, self.home_at, self.is_homing) = (None, false, None, false);
+        (self.is_raced, self.start_by) = (false, None);
+        self.dial_at = (!pause.is_zero()).then(|| Instant::now() + pause);
+        if pause.is_zero() {
+            self.route.remap(self.client.map().owners(&self.space));
+            let node = self.route.node();
+            let spare = self.spare.take_if(|line| line.node == node);
+            self.serving = spare.map(|line| Line { since: Instant::now(), ..line }).or_else(|| self.dial(node));
+            if self.serving.is_none() {
+                self.failed();
+            }
+        }
+    }
+
+    fn dial_alternative(&self, nth: usize) -> Option<Line> {
+        self.dial(self.route.alternatives().nth(nth)?)
+    }
+
+    /// `None` if the node has left the map.
+    fn dial(&self, node: NodeIndex) -> Option<Line> {
+        Some(Line { node, session: self.client.session(self.client.map().node(node)?), since: Instant::now() })
+    }
+}
+
+fn is_up(line: &Line) -> bool {
+    line.session.heard_at().is_some()
+}
+
+fn end_of_visit() -> Instant {
+    Instant::now() + Duration::from_secs_f64(rand::random_range(VISIT_S))
+}
+
+async fn hear(line: &mut Option<Line>) -> Result<Option<ToDevice>, ClientError> {
+    match line {
+        Some(line) => line.session.hear().await,
+        None => std::future::pending().await,
+    }
+}
