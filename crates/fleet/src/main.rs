@@ -12,7 +12,7 @@ use instep_fleet::check::{Merged, check};
 use instep_fleet::cluster::{Placement, write_files};
 use instep_fleet::plan::workload::Workload;
 use instep_fleet::plan::{Part, Plan};
-use instep_fleet::play::{Cache, Role, Scratch, Start, play};
+use instep_fleet::play::{Cache, Role, Scratch, Start, Stores, play};
 use instep_fleet::report::{Report, Summary, plot, pool};
 use instep_net::ClusterFolder;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -132,6 +132,12 @@ struct PartArgs {
     /// Run these nodes here, and strike them as the workload says
     #[arg(long, value_name = "INDEX,...", value_delimiter = ',')]
     host: Vec<usize>,
+    /// Leave copies of this part's stores of large spaces here, and then an empty file `complete`
+    #[arg(long, value_name = "DIR")]
+    give_stores: Option<PathBuf>,
+    /// Wait until this folder is a complete copy of what another part gave, and start devices from its stores
+    #[arg(long, value_name = "DIR", conflicts_with = "give_stores")]
+    take_stores: Option<PathBuf>,
     /// Write the record here
     #[arg(long, value_name = "FILE")]
     record: PathBuf,
@@ -208,7 +214,15 @@ fn run(plan: Arc<Plan>, scratch: &ScratchArgs, cache: Option<&Path>) -> Result<R
         scratch.open(&format!("instep-fleet-{}-{:04x}", std::process::id(), rand::random::<u16>()))?;
     let record = scratch.path().join("record");
     play(
-        Role { plan: plan.clone(), part: Part::WHOLE, placement, start: Start::WhenLoaded, record: &record, cache },
+        Role {
+            plan: plan.clone(),
+            part: Part::WHOLE,
+            placement,
+            start: Start::WhenLoaded,
+            record: &record,
+            cache,
+            stores: Stores::Own,
+        },
         &scratch,
         runtime,
     )?;
@@ -264,10 +278,11 @@ impl PartArgs {
         let part = Part { index: self.index.unwrap_or_else(|| count.saturating_add(self.host[0])), count };
         let program = if self.host.is_empty() { PathBuf::new() } else { self.scratch.program()? };
         let placement = Placement { addresses: self.nodes, hosted: self.host, program };
+        let stores = self.give_stores.map(Stores::Give).or(self.take_stores.map(Stores::Take)).unwrap_or_default();
         let start_at = self.start_at.unwrap_or_default();
         let start = self.start_file.map_or(Start::At(start_at), Start::InFile);
         let (runtime, scratch) = self.scratch.open(&format!("instep-fleet-{start_at}-part-{}", part.index))?;
-        play(Role { plan, part, placement, start, record: &self.record, cache: None }, &scratch, runtime)
+        play(Role { plan, part, placement, start, record: &self.record, cache: None, stores }, &scratch, runtime)
     }
 }
 

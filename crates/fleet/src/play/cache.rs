@@ -109,23 +109,8 @@ impl Cache {
     }
 }
 
-/// Has one of a part's devices join a large space for all that select the same, and gives the others copies of its store.
-/// Listing such a space for every device takes its owners longer than most plays last.
-pub(super) fn share_joins(stage: &Stage) -> Result<()> {
-    let mut alike = BTreeMap::<_, Vec<_>>::new();
-    for device in stored_devices(&stage.plan).filter(|device| stage.part.has(device.index)) {
-        alike.entry(pattern_name(device)).or_default().push(device);
-    }
-    alike.retain(|_, devices| devices.len() > 1 && stage.plan.spaces[devices[0].space].is_large());
-    alike.into_par_iter().try_for_each(|(_, devices)| {
-        let pattern = stage.device_folder(devices[0].index);
-        join(stage, devices[0], &pattern)?;
-        devices[1..].iter().try_for_each(|device| copy(stage, device, &pattern))
-    })
-}
-
 /// Leaves in `folder` a closed device that is in step.
-fn join(stage: &Stage, device: &DevicePlan, folder: &Path) -> Result<()> {
+pub(super) fn join(stage: &Stage, device: &DevicePlan, folder: &Path) -> Result<()> {
     let plan = &stage.plan;
     Device::init_with(folder, &stage.cluster.map_in_force(), &plan.device_key(device.index))?;
     let open = Device::open_with(folder, Options::default())?;
@@ -134,7 +119,7 @@ fn join(stage: &Stage, device: &DevicePlan, folder: &Path) -> Result<()> {
 }
 
 /// Gives `device` a folder with its own key and the store of `pattern`.
-fn copy(stage: &Stage, device: &DevicePlan, pattern: &Path) -> Result<()> {
+pub(super) fn copy(stage: &Stage, device: &DevicePlan, pattern: &Path) -> Result<()> {
     let folder = stage.device_folder(device.index);
     Device::init_with(&folder, &stage.cluster.map_in_force(), &stage.plan.device_key(device.index))?;
     copy_store(pattern, &folder)
@@ -150,11 +135,11 @@ fn copy_store(from: &Path, to: &Path) -> Result<()> {
 }
 
 /// The devices that have a store when play begins.
-fn stored_devices(plan: &Plan) -> impl Iterator<Item = &DevicePlan> {
+pub(super) fn stored_devices(plan: &Plan) -> impl Iterator<Item = &DevicePlan> {
     plan.devices.iter().filter(|device| !device.light && starts_in_step(plan, device.index))
 }
 
-fn pattern_name(device: &DevicePlan) -> String {
+pub(super) fn pattern_name(device: &DevicePlan) -> String {
     format!("device-{}-{:x}", device.space, device.types)
 }
 
@@ -164,7 +149,7 @@ fn patterns(plan: &Plan) -> BTreeMap<String, &DevicePlan> {
 }
 
 /// Copies a folder durably, so that no writing back is left for play, and links the files that are finished.
-fn clone_folder(from: &Path, to: &Path) -> io::Result<()> {
+pub(super) fn clone_folder(from: &Path, to: &Path) -> io::Result<()> {
     for entry in walkdir::WalkDir::new(from) {
         let entry = entry?;
         let inside = entry.path().strip_prefix(from).map_err(io::Error::other)?;

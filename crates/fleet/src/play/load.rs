@@ -8,7 +8,6 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use instep_model::Role;
 use instep_wire::Record;
 
-use super::cache::share_joins;
 use super::{Cache, Stage};
 use crate::cluster::Faults;
 use crate::plan::{Plan, SpacePlan};
@@ -45,9 +44,6 @@ pub fn prepare(stage: &Stage, faults: &Faults, cache: Option<&Cache>, deadline: 
             await_filled(stage, &if hosts { (0..stage.plan.spaces.len()).collect() } else { stage.spaces() }).await
         })?;
         cache.map_or(Ok(()), |cache| stage.step("making the cache", deadline, async { cache.make(stage) }))?;
-    }
-    if !stage.alone {
-        stage.step("joining large spaces", deadline, async { share_joins(stage) })?;
     }
     let Some(cache) = cache else { return Ok(()) };
     stage.step("copying from the cache", deadline, async { cache.hand_out(stage) })?;

@@ -4,6 +4,7 @@ mod audit;
 mod cache;
 mod downloads;
 mod gauges;
+mod joins;
 mod light;
 mod load;
 mod owner;
@@ -31,7 +32,7 @@ use tokio::sync::watch;
 
 use self::station::{Cue, Station};
 use self::{audit::Audit, light::Light, reads::Trail, real::Real, runtimes::Runtimes, writes::Job, writes::Writes};
-pub use self::{cache::Cache, scratch::Scratch, start::Start};
+pub use self::{cache::Cache, joins::Stores, scratch::Scratch, start::Start};
 use crate::cluster::{Cluster, Faults, Placement};
 use crate::plan::event::{NodePick, Verb};
 use crate::plan::schedule::{self, Action, Condition, DeviceAction, Moment};
@@ -60,6 +61,8 @@ pub struct Role<'a> {
     pub record: &'a Path,
     /// Where a run in one process finds its spaces loaded, or else leaves them.
     pub cache: Option<Cache>,
+    /// Where a part of a split run gets the stores of large spaces.
+    pub stores: Stores,
 }
 
 /// What all threads of a part share.
@@ -214,7 +217,7 @@ pub fn play(role: Role<'_>, scratch: &Scratch, runtime: &tokio::runtime::Handle)
     let mut moments = &moments[..];
     let fleet = match &past {
         Some(past) => resume(&stage, past, &mut moments, &mut faults, &mut writes)?,
-        None => load(&stage, &faults, &role.start, role.cache.as_ref())?,
+        None => load(&stage, &faults, &role.start, role.cache.as_ref(), &role.stores)?,
     };
     for runtime in fleet.light_runtimes.handles().chain([runtime]) {
         runtime.spawn(gauges::watch_timers(stage.recorder.clone()));
@@ -261,10 +264,13 @@ fn open_record(role: &Role<'_>) -> Result<(Arc<Recorder>, Option<Past>)> {
 }
 
 /// Starts the nodes, fills the spaces, brings devices into step, and begins play at `start`.
-fn load(stage: &Arc<Stage>, faults: &Faults, start: &Start, cache: Option<&Cache>) -> Result<Fleet> {
+fn load(stage: &Arc<Stage>, faults: &Faults, start: &Start, cache: Option<&Cache>, stores: &Stores) -> Result<Fleet> {
     let (plan, deadline) = (&stage.plan, start.known()?.unwrap_or(Instant::now() + LOAD_LIMIT));
     ensure!(deadline > Instant::now(), "the start time has passed");
     load::prepare(stage, faults, cache, deadline)?;
+    if !stage.alone {
+        stage.step("joining large spaces", deadline, async { joins::share(stage, stores, deadline) })?;
+    }
     let rewinds: Vec<_> = plan.workload.events.iter().filter(|event| event.verb == Verb::RewindNode).collect();
     for (node, process) in stage.cluster.processes().filter(|(node, _)| *node < plan.workload.nodes) {
         if rewinds.iter().any(|event| !matches!(event.node, Some(NodePick::Index(other)) if other != node)) {
