@@ -97,6 +97,11 @@ impl NodeProcess {
         let _ = child.map(|mut child| child.wait());
     }
 
+    /// Whether it has been started, and not ended since.
+    pub fn is_running(&self) -> bool {
+        self.state().child.is_some()
+    }
+
     /// The folder that is its disk.
     pub fn data(&self) -> &Path {
         &self.data

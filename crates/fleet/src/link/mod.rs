@@ -133,6 +133,11 @@ impl Link {
         Self { piece: (COARSE_PIECE, 2 * MOST_PIECE_BYTES), ..Self::new(shape) }
     }
 
+    /// Its delay and rate.
+    pub fn shape(&self) -> Shape {
+        self.shape
+    }
+
     /// Applies the rate from now on, to open connections too.
     pub fn start_shaping(&self) {
         self.shaping.store(true, Relaxed);

@@ -26,7 +26,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use foldhash::{HashMap, HashSet};
-use instep_model::ChangeId;
+use instep_model::{ChangeId, NodeIndex};
 use rayon::prelude::*;
 use tokio::sync::watch;
 
@@ -443,8 +443,12 @@ fn linger(stage: &Stage) {
     eprintln!("keeping the nodes up for the other parts");
     let (began, mut idle) = (Instant::now(), 0);
     while idle < IDLE_POLLS && began.elapsed() < LINGER_LIMIT {
-        let spaces = stage.runtime.block_on(stage.cluster.spaces());
-        idle = if spaces.values().all(|space| space.devices == 0) { idle + 1 } else { 0 };
+        let answers = stage.runtime.block_on(stage.cluster.all_spaces());
+        // A node that runs and does not answer may be swamped.
+        let is_mute = |node: usize| !answers.contains_key(&(node as NodeIndex));
+        let is_swamped = stage.cluster.processes().any(|(node, process)| process.is_running() && is_mute(node));
+        let has_devices = answers.values().flat_map(|spaces| spaces.values()).any(|it| it.serving && it.devices > 0);
+        idle = if is_swamped || has_devices { 0 } else { idle + 1 };
         std::thread::sleep(Duration::from_secs(1));
     }
 }

@@ -83,6 +83,10 @@ impl Station {
         self.dialer.clone()
     }
 
+    pub fn link(&self) -> Arc<Link> {
+        self.dialer.link.clone()
+    }
+
     /// Follows whether the device is in step.
     pub fn watch(&self) -> watch::Receiver<bool> {
         self.in_step.subscribe()

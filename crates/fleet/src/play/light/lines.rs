@@ -1,18 +1,19 @@
 //! A light device's connections: the one that serves it, and a spare that it dials whenever a real device would.
 
 use std::pin::Pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use instep_model::{NodeIndex, SpaceId};
 use instep_net::{Client, ClientError, Session};
 use instep_wire::limits::HEARTBEAT;
-use instep_wire::{Remedy, StallWatch, ToDevice, ToNode};
+use instep_wire::{Remedy, Signs, StallWatch, ToDevice, ToNode};
 use tokio::time::{Instant, Sleep, sleep};
 
 use super::route::Route;
-use crate::link::Shape;
+use crate::link::Link;
 
-/// A dial to an owner is raced by one to the next once it has taken this long, and three round trips.
+/// A dial is raced by one to the next node once it has taken this long, and three round trips.
 const SLOW_DIAL: Duration = Duration::from_millis(300);
 /// A dial is passed over after this long, and four round trips.
 const DIAL_PATIENCE: Duration = Duration::from_millis(1500);
@@ -36,6 +37,15 @@ pub enum News {
     Message(ToDevice),
 }
 
+/// What a device waits for, beyond a heartbeat.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Owed {
+    /// The end of a round of the feed.
+    Round,
+    /// Answers that it needs to be in step.
+    Answers,
+}
+
 struct Line {
     node: NodeIndex,
     session: Session,
@@ -46,7 +56,10 @@ struct Line {
 pub struct Lines {
     client: Client,
     space: SpaceId,
+    link: Arc<Link>,
     round_trip: Duration,
+    /// The link's rate, unless a trickle has cast doubt on that since the last round ended.
+    expected_bytes_per_s: Option<f64>,
     is_thin: bool,
     route: Route,
     serving: Option<Line>,
@@ -71,13 +84,16 @@ pub struct Lines {
 }
 
 impl Lines {
-    pub fn new(client: Client, space: SpaceId, shape: Shape) -> Self {
+    pub fn new(client: Client, space: SpaceId, link: Arc<Link>) -> Self {
+        let shape = link.shape();
         let round_trip = 2 * shape.one_way;
         Self {
             route: Route::new(client.map().owners(&space)),
             client,
             space,
+            link,
             round_trip,
+            expected_bytes_per_s: shape.bytes_per_s,
             is_thin: shape.bytes_per_s.is_some_and(|rate| rate < THIN.0) || round_trip > THIN.1,
             serving: None,
             is_told: false,
@@ -153,11 +169,10 @@ impl Lines {
         self.spare = from.map(|line| Line { since: Instant::now(), ..line });
     }
 
-    /// Waits for news, and meanwhile dials and gives up on nodes. It is safe to cancel. `owed_since` is when the
-    /// device last asked for something, if that has yet to come.
-    pub async fn news(&mut self, owed_since: Option<Instant>) -> News {
+    /// Waits for news, and meanwhile dials and gives up on nodes. It is safe to cancel.
+    pub async fn news(&mut self, owed: Option<Owed>) -> News {
         loop {
-            let due = self.tend(owed_since);
+            let due = self.tend(owed);
             if let Some(line) = self.serving.as_mut().filter(|line| !self.is_told && is_up(line)) {
                 (line.since, self.is_told) = (Instant::now(), true);
                 self.start_by = Some(line.since + START_PATIENCE + 2 * self.round_trip);
@@ -180,7 +195,7 @@ impl Lines {
     }
 
     /// Does what is due, and says when something next may be.
-    fn tend(&mut self, owed_since: Option<Instant>) -> Option<Instant> {
+    fn tend(&mut self, owed: Option<Owed>) -> Option<Instant> {
         let now = Instant::now();
         self.spare.take_if(|line| line.since + UNUSED <= now);
         if self.dial_at.is_some_and(|at| at <= now) {
@@ -189,13 +204,13 @@ impl Lines {
         if self.start_by.is_some_and(|at| at <= now) {
             self.failed();
         }
-        let due = match (&self.serving, owed_since) {
+        let due = match (&self.serving, owed) {
             (None, _) => self.dial_at,
             (Some(line), _) if !is_up(line) => self.tend_dial(now),
-            (Some(_), Some(since)) if self.is_told && !self.is_thin => self.tend_stall(since, now),
+            (Some(_), Some(owed)) if self.is_told => self.tend_stall(owed, now),
             (Some(_), Some(_)) => None,
             (Some(_), None) => {
-                self.stall = StallWatch::default();
+                (self.stall, self.expected_bytes_per_s) = (StallWatch::default(), self.link.shape().bytes_per_s);
                 self.tend_homing(now)
             }
         };
@@ -203,10 +218,9 @@ impl Lines {
     }
 
     fn tend_dial(&mut self, now: Instant) -> Option<Instant> {
-        let &Line { node, since, .. } = self.serving.as_ref()?;
+        let since = self.serving.as_ref()?.since;
         let slow_at = since + SLOW_DIAL.max(3 * self.round_trip);
         let overdue_at = since + DIAL_PATIENCE.max(4 * self.round_trip);
-        let is_owner = self.route.is_owner(node);
         if now < slow_at {
             return Some(slow_at);
         } else if now >= overdue_at {
@@ -215,29 +229,37 @@ impl Lines {
             self.failed();
             self.spare = self.spare.take().or(overdue);
             return Some(now);
-        } else if is_owner && self.spare.as_ref().is_some_and(is_up) {
+        } else if self.spare.as_ref().is_some_and(|line| is_up(line) && self.is_next(line)) {
             return self.take_spare(now);
-        } else if is_owner && self.spare.is_none() && !std::mem::replace(&mut self.is_raced, true) {
-            self.spare = self.dial_alternative(0);
+        } else if !std::mem::replace(&mut self.is_raced, true) {
+            self.ready_next(now);
         }
         Some(overdue_at)
     }
 
-    fn tend_stall(&mut self, owed_since: Instant, now: Instant) -> Option<Instant> {
+    fn tend_stall(&mut self, owed: Owed, now: Instant) -> Option<Instant> {
         let (line, epoch) = (self.serving.as_ref()?, self.epoch);
-        let heard_at = line.session.heard_at()?.max(line.since).max(owed_since) - epoch;
-        let other_heard_at = self.spare.as_ref().and_then(|line| line.session.heard_at()).map(|at| at - epoch);
-        match self.stall.remedy(heard_at, other_heard_at, self.round_trip, now - epoch) {
+        let signs = Signs {
+            heard_at: line.session.heard_at()? - epoch,
+            other_heard_at: self.spare.as_ref().and_then(|line| line.session.heard_at()).map(|at| at - epoch),
+            round_trip: self.round_trip,
+            received_bytes: self.link.received_bytes(),
+            expected_bytes_per_s: self.expected_bytes_per_s.filter(|_| owed == Owed::Round && self.start_by.is_none()),
+            is_thin: self.is_thin,
+        };
+        let remedy = self.stall.remedy(signs, now - epoch);
+        self.expected_bytes_per_s.take_if(|_| self.stall.is_trickling());
+        match remedy {
             Remedy::Wait(until) => return until.map(|at| epoch + at),
             Remedy::Ask => {
-                self.spare = self.spare.take().map(|it| Line { since: now, ..it }).or_else(|| self.dial_alternative(0));
+                self.ready_next(now);
                 let lines = self.serving.iter_mut().chain(&mut self.spare);
                 lines.filter(|line| is_up(line)).for_each(|line| line.session.send(&ToNode::Mark));
             }
             Remedy::Redial => self.spare = self.dial_alternative(1),
             Remedy::Leave => return self.take_spare(now),
         }
-        self.tend_stall(owed_since, now)
+        self.tend_stall(owed, now)
     }
 
     fn tend_homing(&mut self, now: Instant) -> Option<Instant> {
@@ -262,6 +284,7 @@ impl Lines {
     fn move_on(&mut self, pause: Duration) {
         (self.serving, self.is_told, self.home_at, self.is_homing) = (None, false, None, false);
         (self.is_raced, self.start_by) = (false, None);
+        self.stall.suspend();
         self.dial_at = (!pause.is_zero()).then(|| Instant::now() + pause);
         if pause.is_zero() {
             self.route.remap(self.client.map().owners(&self.space));
@@ -272,6 +295,18 @@ impl Lines {
                 self.failed();
             }
         }
+    }
+
+    /// Whether `line` leads where the device would turn next. It tries the other relays that it knows before any owner.
+    fn is_next(&self, line: &Line) -> bool {
+        let next = self.route.alternatives().next();
+        next.is_some_and(|next| next == line.node || (self.route.is_owner(next) && self.route.is_owner(line.node)))
+    }
+
+    /// Has the spare connection lead there.
+    fn ready_next(&mut self, now: Instant) {
+        let kept = self.spare.take().filter(|line| self.is_next(line));
+        self.spare = kept.map(|line| Line { since: now, ..line }).or_else(|| self.dial_alternative(0));
     }
 
     fn dial_alternative(&self, nth: usize) -> Option<Line> {

@@ -20,9 +20,8 @@ use instep_wire::limits::DEFAULT_BEAT;
 use instep_wire::{BatchReader, Channel, Codebook, Cursor, End, Goal, Opening, ToDevice, ToNode};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
-use tokio::time::Instant;
 
-use self::lines::{Lines, News};
+use self::lines::{Lines, News, Owed};
 use super::downloads::{Downloads, Got, large_payload, until};
 use super::station::{Cue, Duties, Station};
 use crate::plan::workload::{Start, TypeSet};
@@ -47,10 +46,9 @@ impl Light {
         // Its timer belongs to the runtime that will run it.
         let _in_runtime = runtime.enter();
         let actor = Actor {
-            lines: Lines::new(client, space, stage.plan.shape_of(device.index)),
+            lines: Lines::new(client, space, station.link()),
             space,
             stream: Stream::default(),
-            asked_at: Instant::now(),
             cursors: BTreeMap::new(),
             goal: None,
             token: 0,
@@ -85,6 +83,8 @@ struct Stream {
     channel: Channel,
     started: bool,
     /// Whether a beat has covered the barrier that is awaited.
+    has_round: bool,
+    /// The same, with no selected content left behind.
     covered: bool,
 }
 
@@ -94,8 +94,6 @@ struct Actor {
     space: SpaceId,
     /// The latest, which counts for as long as `lines` has a node.
     stream: Stream,
-    /// When it last asked its node for something.
-    asked_at: Instant,
     cursors: BTreeMap<TypeName, Cursor>,
     /// The goal of a round that is unfinished.
     goal: Option<Goal>,
@@ -124,7 +122,8 @@ impl Actor {
         }
         loop {
             let paused_until = self.downloads.paused_until.filter(|_| self.is_started());
-            let is_owed = !self.stream.covered || !self.downloads.is_done();
+            let owed =
+                if self.stream.has_round { self.catching_up.then_some(Owed::Answers) } else { Some(Owed::Round) };
             tokio::select! {
                 biased;
                 cue = cues.recv() => {
@@ -132,7 +131,7 @@ impl Actor {
                     let duties = self.station.take(cue);
                     self.perform(duties);
                 }
-                news = self.lines.news(is_owed.then_some(self.asked_at)) => match news {
+                news = self.lines.news(owed) => match news {
                     News::Connected => self.subscribe(),
                     News::Message(message) => self.receive(message)?,
                 },
@@ -159,8 +158,9 @@ impl Actor {
             self.lines.wake();
         }
         if duties.sync.is_some() && self.lines.node().is_some() {
-            (self.token, self.awaited, self.stream.covered) = (self.token + 1, Some(self.token + 1), false);
-            self.ask(&ToNode::Sync { channel: self.stream.channel, token: self.token });
+            (self.token, self.awaited) = (self.token + 1, Some(self.token + 1));
+            (self.stream.has_round, self.stream.covered) = (false, false);
+            self.lines.send(&ToNode::Sync { channel: self.stream.channel, token: self.token });
         }
     }
 
@@ -168,17 +168,12 @@ impl Actor {
         self.stream.started && self.lines.node().is_some()
     }
 
-    fn ask(&mut self, message: &ToNode) {
-        self.asked_at = Instant::now();
-        self.lines.send(message);
-    }
-
     fn subscribe(&mut self) {
         self.downloads.lost();
         self.stream = Stream { channel: self.stream.channel.wrapping_add(1), ..Stream::default() };
         self.token += 1;
         self.awaited.get_or_insert(self.token);
-        self.ask(&ToNode::Subscribe {
+        self.lines.send(&ToNode::Subscribe {
             channel: self.stream.channel,
             space: self.space,
             selection: self.station.stage.plan.selection(self.station.types()),
@@ -218,6 +213,7 @@ impl Actor {
             ToDevice::Beat { token, .. } => {
                 self.goal = None;
                 self.lines.worked();
+                self.stream.has_round |= Some(token) >= self.awaited;
                 let (plan, types) = (&self.station.stage.plan, self.station.types());
                 // Content may still be flowing behind its heads.
                 if self.lagging.iter().filter_map(|ty| plan.kind_of(ty)).any(|kind| types.has(kind)) {
@@ -295,7 +291,7 @@ impl Actor {
             self.trees.get(ty).inspect(|&&trees| self.downloads.page(ty, trees, None));
         }
         while let Some(request) = self.downloads.next_request(self.stream.channel)? {
-            self.ask(&request);
+            self.lines.send(&request);
         }
         if self.stream.covered && self.downloads.is_done() && std::mem::take(&mut self.catching_up) {
             self.station.claim(self.station.stage.recorder.now(), true);

@@ -72,7 +72,7 @@ impl Route {
     pub fn turn_to(&mut self, node: NodeIndex) {
         match self.owners.iter().position(|owner| *owner == node) {
             Some(turn) => (self.turn, self.detour) = (turn, Vec::new()),
-            None => self.detour = vec![node],
+            None => self.detour.truncate(self.detour.iter().rposition(|it| *it == node).map_or(0, |at| at + 1)),
         }
     }
 
