@@ -49,6 +49,8 @@ struct Rig {
     answers: VecDeque<(Now, ConnId, PayloadMessage)>,
     liar: Option<ConnId>,
     mute: Option<ConnId>,
+    /// The source turns a request away at once while another is open.
+    is_crowded: bool,
     bytes_received: usize,
     longest_queue: Duration,
     fetched: Vec<(PayloadKey, Now)>,
@@ -67,6 +69,7 @@ impl Rig {
             answers: VecDeque::new(),
             liar: None,
             mute: None,
+            is_crowded: false,
             bytes_received: 0,
             longest_queue: Duration::ZERO,
             fetched: Vec::new(),
@@ -82,6 +85,9 @@ impl Rig {
         let PayloadMessage::Want { request, key, part } = want else { panic!("a fetcher sends only wants") };
         if self.mute == Some(conn) {
             return;
+        }
+        if self.is_crowded && self.answers.iter().any(|(.., it)| matches!(it, PayloadMessage::Part { .. })) {
+            return self.answers.push_front((self.now, conn, PayloadMessage::Missing { request }));
         }
         let mut answer = self.source.serve(request, &key, part);
         let mut len = 0;
@@ -369,4 +375,15 @@ fn an_urgent_payload_goes_first_and_a_cancelled_one_stops() {
     assert_eq!(rig.fetcher.bytes_left(), 1_900_000);
     rig.run(10.0);
     assert_eq!((rig.fetched.len(), &rig.fetched[0].0), (19, &keys[19]));
+}
+
+#[test]
+fn a_request_that_finds_no_room_does_not_cost_a_thin_link_the_part_on_its_way() {
+    let ((_, source), (_, target), bytes) = (sim_files(0), sim_files(1), noise(0, MIB));
+    let (key, mut rig) = (store(&source, &bytes), Rig::new(&source, &target, 0.25, 500));
+    rig.is_crowded = true;
+    rig.fetcher.want(&key, ConnId(1), false);
+    rig.run(60.0);
+    assert!(rig.setbacks.is_empty() && rig.bytes_received < MIB + 1000, "{} bytes", rig.bytes_received);
+    assert_eq!(content(&target, &key).unwrap(), bytes);
 }

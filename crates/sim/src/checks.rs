@@ -74,7 +74,23 @@ impl World {
             );
             if self.options.check_each_step {
                 self.check_two_copies(change, format_args!("{} has it as saved", self.name(witness)));
+                self.check_note_holders_have(change, witness);
             }
+        }
+    }
+
+    /// Two copies are not enough while a note stands: its pledger can lose its disk, and be whole again by the holder alone.
+    fn check_note_holders_have(&self, change: ChangeId, witness: Host) {
+        let space = self.record.changes[&change].author.space;
+        let is_sound = |node: &&Host| self.record.lossy_node != Some(**node) && !self.record.cluster_restored;
+        for &holder in self.nodes.iter().filter(is_sound) {
+            assert!(
+                !self.try_node(holder).is_some_and(|it| it.report().holds_note(space))
+                    || self.has_record(change, holder),
+                "{} has {change:?} as saved, but {} holds a note and lacks it",
+                self.name(witness),
+                self.name(holder)
+            );
         }
     }
 
@@ -83,7 +99,7 @@ impl World {
         assert!(!allowed, "{} refused the valid {change:?}: {why:?}", self.name(node));
     }
 
-    /// What a node's index shows of a space, all of which is taken to be saved.
+    /// What a node's index shows of a space. If it serves the space, all of that is taken to be saved.
     pub(crate) fn node_index(&mut self, node: Host, space: SpaceId) -> instep_store::Result<Vec<(TypeName, Stub)>> {
         let store = self.node(node).store();
         let scan = |ty: &TypeName| {
@@ -91,12 +107,12 @@ impl World {
             store.scan(space, &ty, Prefix::MIN).map(move |stub| Ok((ty.clone(), stub?)))
         };
         let index: instep_store::Result<Vec<_>> = store.types(space).flat_map(|(ty, _)| scan(ty)).collect();
-        for (_, stub) in index.iter().flatten() {
+        let serves = self.node(node).space(space).is_some_and(|status| status.serving);
+        for (_, stub) in index.iter().flatten().filter(|_| serves) {
             stub.known.iter().for_each(|head| self.note_saved(*head, node));
         }
         // The fetch of a parent after a loss can bring part of a saved batch, and the node does not serve before the rest.
-        let serves = || self.node(node).space(space).is_some_and(|status| status.serving);
-        if index.is_ok() && (self.record.lossy_node.is_none() || serves()) {
+        if index.is_ok() && (self.record.lossy_node.is_none() || serves) {
             self.check_batches_at(node, space);
         }
         index

@@ -124,6 +124,20 @@ fn on_a_thin_link_digests_agree_while_content_trails_and_nothing_is_pulled() {
 }
 
 #[test]
+fn trailing_content_arrives_between_beats_that_are_shorter_than_a_flush() {
+    let (mut world, reader, owners) = reader_left_behind(3);
+    world.set_beat(reader, ms(20));
+    world.set_link(reader, Link { delay: ms(20), jitter: ms(0), bits_per_second: 150_000 });
+    let (before, digest) = (world.traffic(reader), world.node(owners[0]).store().space_digest(reader.space));
+    world.heal();
+    world.wait_until("the digests agree", secs(60), |world| world.status(reader).digest == digest);
+    assert!(world.status(reader).counts.pending > 0);
+    // A `sync` would have the content sent in its round.
+    world.wait_until("the content arrives", secs(120), |world| world.status(reader).counts.pending == 0);
+    assert_eq!(world.traffic(reader).pulls, before.pulls);
+}
+
+#[test]
 fn a_tablet_that_widens_leaves_a_node_whose_disk_stalls_under_its_pages() {
     let (mut world, reader, owners) = reader_left_behind(0);
     world.heal();

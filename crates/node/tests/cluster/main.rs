@@ -6,6 +6,7 @@ mod batches;
 mod client;
 mod copying;
 mod damage;
+mod formats;
 mod going_on;
 mod holes;
 mod load;

@@ -125,7 +125,7 @@ fn on_a_disk_too_small_for_two_logs_the_old_one_stays_until_there_is_room() {
     }
 }
 
-fn load(from: &Path, path: &str, disk: &SimDisk) {
+pub fn load(from: &Path, path: &str, disk: &SimDisk) {
     if from.is_file() {
         return disk.replace(path, &fs::read(from).unwrap()).unwrap();
     }

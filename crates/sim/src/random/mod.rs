@@ -3,6 +3,7 @@
 //! Each seed turns on a random subset of the kinds of fault. With all of them always on, the system would spend its time
 //! down, and never reach the states that need one fault several times over.
 
+mod pledged;
 mod strikes;
 mod work;
 
@@ -148,7 +149,14 @@ impl Run {
                 .retain(|(fault, _)| !matches!(fault, Fault::MapChange | Fault::ReplacedDeadNode | Fault::RoleChange));
             // The backup has to be a sound one.
             faults.retain(|(fault, _)| {
-                !matches!(fault, Fault::WipedNode | Fault::RestoredNode | Fault::LossBesideAbsence | Fault::CorruptNode)
+                !matches!(
+                    fault,
+                    Fault::WipedNode
+                        | Fault::RestoredNode
+                        | Fault::LossBesideAbsence
+                        | Fault::RestartBesideThird
+                        | Fault::CorruptNode
+                )
             });
         }
         let bursts = if world.random.random_ratio(1, 12) { 3 } else { 0 };

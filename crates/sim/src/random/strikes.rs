@@ -29,6 +29,7 @@ pub(crate) enum Fault {
     WipedNode,
     RestoredNode,
     LossBesideAbsence,
+    RestartBesideThird,
     RestoredDevice,
     RestoredCluster,
     ReplacedDeadNode,
@@ -40,7 +41,7 @@ pub(crate) enum Fault {
 }
 
 /// Each fault, the percentage of seeds that have it, and its weight among the faults of such a seed.
-pub(super) const FAULTS: [(Fault, u32, u32); 24] = [
+pub(super) const FAULTS: [(Fault, u32, u32); 25] = [
     (Fault::Reset, 50, 4),
     (Fault::OneWayCut, 50, 4),
     (Fault::Partition, 50, 4),
@@ -57,6 +58,7 @@ pub(super) const FAULTS: [(Fault, u32, u32); 24] = [
     (Fault::WipedNode, 30, 2),
     (Fault::RestoredNode, 25, 2),
     (Fault::LossBesideAbsence, 25, 2),
+    (Fault::RestartBesideThird, 20, 2),
     (Fault::RestoredDevice, 15, 1),
     (Fault::RestoredCluster, 8, 2),
     (Fault::ReplacedDeadNode, 8, 1),
@@ -95,7 +97,7 @@ impl Run {
     }
 
     /// Puts a node out of the others' reach in one of three ways, and returns what brings it back.
-    fn put_away(&mut self, node: Host) -> Undo {
+    pub(super) fn put_away(&mut self, node: Host) -> Undo {
         match self.pick(&[0, 1, 2]) {
             0 => self.world.crash(node, Crash::Kill),
             1 => self.world.set_paused(node, true),
@@ -223,7 +225,8 @@ impl Run {
                 return;
             }
             Fault::LossBesideAbsence if !self.lose_beside_absence(tablet) => return,
-            Fault::LossBesideAbsence => {}
+            Fault::RestartBesideThird if !self.restart_beside_the_third(tablet) => return,
+            Fault::LossBesideAbsence | Fault::RestartBesideThird => {}
             Fault::RestoredCluster if self.cluster_backup.is_empty() => {
                 return self.cluster_backup = self.world.back_up_cluster();
             }

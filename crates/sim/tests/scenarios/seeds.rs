@@ -40,13 +40,3 @@ fn a_seed_replays_frame_for_frame() {
     }
     assert_ne!(run_seed(100, false).fingerprint, run_seed(101, false).fingerprint);
 }
-
-#[test]
-fn a_request_that_finds_no_room_does_not_cost_a_thin_link_the_part_on_its_way() {
-    run_seed(18_815, false);
-}
-
-#[test]
-fn trailing_content_arrives_between_beats_that_are_shorter_than_a_flush() {
-    run_seed(43_195, false);
-}

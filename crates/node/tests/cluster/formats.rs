@@ -1,0 +1,53 @@
+//! A node's folder as 0.6.0 left it: a store of format 3 whose log has an extent and parity, and a ledger with a pledge.
+
+use std::path::Path;
+
+use instep_model::SpaceId;
+
+use crate::{
+    damage::{has_set_apart, is_mended},
+    network::{Cluster, admin, seconds},
+    salvage::load,
+};
+
+/// As 0.6.0 gave it, for 41 objects. One has a large payload, and one has changes both in the extent and after it.
+const DIGEST: &str = "71008dae4b5c3ad73ff4276432962cd90bd1797a3edf9f5819d6d8d4dc0ed835";
+const EXTENT: &str = "store/log/extent-0000000000000000-0000000000017057";
+
+/// The other owners are empty, so all has to come from the folder.
+fn opens_whole(harm: impl FnOnce(&instep_disk::SimDisk)) -> Cluster {
+    let (mut cluster, space) = (Cluster::cold(3, 1), SpaceId::named(&admin().id(), "depot"));
+    let disk = cluster.machines[0].disk.clone();
+    load(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/made-by-0.6.0"), "", &disk);
+    assert_eq!(instep_node::verify(disk.snapshot().shared()).unwrap().problems, [""; 0]);
+    harm(&disk);
+    cluster.machines[0].config.parity_after = Some(seconds(1));
+    (0..3).for_each(|node| cluster.start(node));
+    assert!(!has_set_apart(&cluster, 0) && !cluster.status(0).recovering);
+    assert_eq!(cluster.within(seconds(5), |it| has_set_apart(it, 0)), None);
+    cluster.until_ready();
+    assert!(is_mended(&cluster, 0));
+    assert_eq!(cluster.agree(space), 41);
+    assert_eq!(cluster.node(1).space(space).unwrap().digest.to_string(), DIGEST);
+    cluster.write(0, space, 1, 100);
+    cluster
+}
+
+#[test]
+fn a_folder_of_0_6_0_opens_whole() {
+    opens_whole(|_| ());
+}
+
+#[test]
+fn its_index_is_built_again_from_its_extent_and_its_log() {
+    opens_whole(|disk| disk.shared().remove("store/index-1/checkpoint").unwrap());
+}
+
+#[test]
+fn its_parity_mends_its_extent_and_its_log() {
+    let cluster = opens_whole(|disk| {
+        disk.flip_byte(EXTENT, 5000);
+        disk.flip_byte("store/log/00000000", 21_000);
+    });
+    assert_eq!(cluster.status(0).counters.mended_blocks, 2);
+}
