@@ -1,5 +1,7 @@
 # A model of the start rule
 
+The separate model has since given way to [one that drives the node's own code](voting-core.md).
+
 **Problem.** 0.5.0 lost a saved change when one owner came back on an older disk while the other holder was slow. 100,000 simulated
 seeds had passed, because they kept to the same assumptions as the code. The replacement, with pledges and notes, has many small
 steps whose order matters, and random runs seldom rewind a node twice at just the right moments.

@@ -127,6 +127,8 @@ fn on_a_thin_link_digests_agree_while_content_trails_and_nothing_is_pulled() {
 fn trailing_content_arrives_between_beats_that_are_shorter_than_a_flush() {
     let (mut world, reader, owners) = reader_left_behind(3);
     world.set_beat(reader, ms(20));
+    world.crash(reader, Crash::Kill);
+    world.start(reader);
     world.set_link(reader, Link { delay: ms(20), jitter: ms(0), bits_per_second: 150_000 });
     let (before, digest) = (world.traffic(reader), world.node(owners[0]).store().space_digest(reader.space));
     world.heal();

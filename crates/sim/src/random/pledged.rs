@@ -6,7 +6,7 @@ use super::{Run, work::TYPES};
 use crate::{Crash, Tablet, ms, secs};
 
 impl Run {
-    /// Two owners pledge. One then logs what the other never gets, and restarts beside the third, which acknowledges that.
+    /// Two owners pledge. One then logs what the other does not, and restarts beside the third, which acknowledges that.
     /// It may then lose its disk, and be whole again by its partner's note. Returns false if the two did not pledge.
     pub(super) fn restart_beside_the_third(&mut self, tablet: Tablet) -> bool {
         let mut owners = self.world.owners(tablet.space);
@@ -24,8 +24,10 @@ impl Run {
         }
         self.world.reach_only(tablet, starter);
         self.world.run_for(secs(1));
+        // It still answers rounds, but nothing more that it is sent becomes durable.
+        self.world.set_disk_stalled(partner, true);
         // A device recalls its offers only if that is shorter than sending them again.
-        for _ in 0..self.pick(&[1, 12, 12]) {
+        for _ in 0..self.pick(&[1, 12, 40]) {
             if self.world.is_up(tablet) && self.world.apps[&tablet].selection().is_some() {
                 let ty = self.pick(&TYPES);
                 drop(self.world.try_create(tablet, ty, Some(15_000)));
@@ -33,7 +35,7 @@ impl Run {
         }
         self.world.run_until(secs(1), |world| world.try_node(starter).is_none_or(|it| it.status().unsaved > 0));
         self.world.separate(partner, &[starter, third]);
-        let (pause, downtime) = (self.up_to(&[10, 100, 100]), self.up_to(&[1, 200]));
+        let (pause, downtime) = (self.up_to(&[10, 300, 300]), self.up_to(&[1, 200]));
         self.world.run_for(pause);
         self.world.crash_for(starter, Crash::Kill, downtime);
         bring_back(&mut self.world);
@@ -50,6 +52,7 @@ impl Run {
         self.world.reconnect(tablet);
         self.world.set_cut(partner, starter, false);
         self.world.set_cut(starter, partner, false);
+        self.world.set_disk_stalled(partner, false);
         self.later(move |world| world.reconnect(partner));
         true
     }
