@@ -210,6 +210,13 @@ impl World {
         })
     }
 
+    /// Begins a long write of one object, and returns what finishes it.
+    pub fn begin_long_write(&mut self, tablet: Tablet, ty: &str) -> impl FnOnce(&mut World) + use<> {
+        let body = self.invent(None);
+        let begun = self.begin_write(tablet, type_name(ty), body).expect("the write is begun");
+        |world| world.finish_write(begun)
+    }
+
     /// Finishes a write, unless its process has ended since.
     pub(crate) fn finish_write(&mut self, Begun { tablet, life, ty, write, written, payload }: Begun) {
         if self.is_up(tablet) && self.machines[tablet.host.0].life == life {

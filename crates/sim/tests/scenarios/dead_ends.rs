@@ -211,10 +211,11 @@ fn a_tablet_whose_fsyncs_hang_says_so_and_still_has_its_outbox_saved() {
     let tablet = world.join(space, &["order"]);
     world.sync(tablet);
     world.isolate(tablet);
+    let begun = world.begin_long_write(tablet, "order");
     let durable = world.create(tablet, "order").change;
     world.run_for(secs(1));
     world.set_disk_stalled(tablet, true);
-    world.create(tablet, "order");
+    begun(&mut world);
     world.heal();
     world.wait_saved(durable);
     world.run_for(secs(31));

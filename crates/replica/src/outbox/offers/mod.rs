@@ -104,6 +104,9 @@ pub(crate) struct Offers {
     /// When the node first and last lacked a parent of each batch that this device cannot give it. This outlasts
     /// connections, which may all be shorter than the wait.
     orphaned: BTreeMap<Seq, (Now, Now)>,
+    /// Batches that a disk which hangs or fails has yet to make durable. A long write is numbered ahead of later ones
+    /// that are, so they must not wait behind it.
+    stranded: BTreeSet<Seq>,
     /// Batches that wait for room among the uploads.
     large: BTreeSet<Seq>,
     /// For a batch, those that follow it and wait until it is saved or ahead of them on the link.
@@ -316,7 +319,9 @@ impl Offers {
             round.looks += size.changes - 1;
             let parents = outbox.batches_before(last).filter(|parent| outbox.unsaved.contains(parent));
             let is_ahead = |parent: &Seq| self.sent.get(parent).is_some_and(|sent| sent.is_ahead_on(round.conn));
-            if queued.commit > round.durable {
+            if queued.commit > round.durable && round.is_disk_stuck {
+                self.stranded.insert(last);
+            } else if queued.commit > round.durable {
                 self.go_back_to(last);
             } else if let Some(parent) = parents.filter(|parent| !is_ahead(parent)).max() {
                 self.blocked.entry(parent).or_default().push(last);
@@ -340,6 +345,7 @@ struct Round {
     now: Now,
     /// The last commit that is durable.
     durable: u64,
+    is_disk_stuck: bool,
     takes_uploads: bool,
     /// Whether the feed has had its chance to show what was saved over earlier connections.
     may_doubt: bool,
@@ -383,13 +389,17 @@ impl Space {
             self.offers.again.extend(self.offers.resting.drain(..));
         }
         self.offers.again.extend(self.offers.aside.take_due(core));
+        let is_disk_stuck = core.check_disk().is_err();
+        if !is_disk_stuck {
+            self.offers.again.extend(std::mem::take(&mut self.offers.stranded));
+        }
         let may_doubt = self.is_denied() || self.session.as_ref().is_some_and(|session| session.covers(0));
         if !self.offers.has_any_to_send(&self.outbox, may_doubt) {
             self.offers.hedging.rest();
             return Ok(());
         }
         let Some(conn) = self.saver(core) else { return Ok(()) };
-        if self.offers.line_up(&self.outbox, core.store.synced(), LOOKS) {
+        if self.offers.line_up(&self.outbox, if is_disk_stuck { u64::MAX } else { core.store.synced() }, LOOKS) {
             core.clock.again();
         }
         if !core.links.has_room(conn) {
@@ -400,8 +410,18 @@ impl Space {
         let takes_uploads = !self.is_seeking_node() || node == self.route.owner(0) || self.offers.hedging.has_keeper();
         let (durable, membership_agreed) = (core.store.synced(), self.membership_agreed(core));
         let frame_bytes = core.links.frame_bytes();
-        let mut round =
-            Round { conn, node, now, durable, takes_uploads, may_doubt, membership_agreed, frame_bytes, looks: 0 };
+        let mut round = Round {
+            conn,
+            node,
+            now,
+            durable,
+            is_disk_stuck,
+            takes_uploads,
+            may_doubt,
+            membership_agreed,
+            frame_bytes,
+            looks: 0,
+        };
         self.ask_after_unanswered(core, &round);
         // A batch that has begun goes on even while no other may begin.
         let unfinished = self.offers.unfinished.first().copied();
