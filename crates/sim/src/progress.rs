@@ -41,18 +41,28 @@ impl World {
                 && [a, b].into_iter().all(is_free)
                 && [a, b].iter().any(|it| self.are_linked(tablet.host, *it))
         };
+        // Where only some owners can talk, any two that can may have pledged to each other.
+        let can_talk = |(a, b): &(Host, Host)| self.is_up(*a) && self.is_up(*b) && self.are_linked(*a, *b);
+        let is_reached = |node: Host| self.is_sound(node) && self.are_linked(tablet.host, node);
+        let reaches_any_partners = pairs.iter().all(can_talk)
+            || pairs.into_iter().filter(can_talk).all(|(a, b)| is_reached(a) || is_reached(b));
         let is_writer = |(grant, role): &(_, Option<Role>)| *role >= Some(Role::Writer) && self.is_saved(*grant);
         self.is_up(tablet)
             && !self.machines[tablet.host.0].corrupted
             && self.replica(tablet).map().version == self.map().version
             && self.record.roles_of(tablet).iter().all(is_writer)
+            && reaches_any_partners
             && pairs.into_iter().any(serves)
     }
 
     /// A tablet whose disk is full or hung still has to get its durable writes saved.
     fn has_gone_on(&self, tablet: Tablet) -> bool {
         self.record.owed().all(|(_, change)| change.author != tablet)
-            && (!self.is_sound(tablet.host) || self.status(tablet).in_step)
+            && (!self.is_sound(tablet.host) || self.is_in_step(tablet))
+    }
+
+    fn is_in_step(&self, tablet: Tablet) -> bool {
+        self.replica(tablet).status(tablet.space, self.clock(tablet)).is_ok_and(|status| status.in_step)
     }
 
     fn tablets_to_watch(&self) -> Vec<Tablet> {
@@ -108,6 +118,7 @@ impl World {
         }
         waiting.iter().for_each(|tablet| (0..12).for_each(|_| self.write_any(*tablet, Some(8000))));
         self.run_for(WATCH);
+        waiting.retain(|tablet| self.is_up(*tablet) && !self.is_in_step(*tablet));
         let hosts = BTreeSet::from_iter(waiting.iter().map(|tablet| tablet.host));
         let before = Vec::from_iter(hosts.iter().map(|host| (self.standstill(*host), self.traffic(*host))));
         let hung = Vec::from_iter(self.nodes.iter().copied().filter(|node| is_hung(self, node)));
