@@ -212,7 +212,22 @@ impl Connection {
 
     /// The most urgent kind of work for which the link has room.
     pub fn class(&self, now: Now) -> Option<Class> {
-        if self.sessions.is_empty() || !self.answers.is_empty() || !self.gauge.has_room {
+        self.class_if(self.gauge.has_room, now)
+    }
+
+    /// Whether a turn of this `class` has another frame. A catch-up that has the link to itself goes `deep`.
+    pub fn goes_on(&self, class: Class, deep: bool, now: Now) -> bool {
+        let is_deep = deep && self.gauge.has_depth && self.requests.is_empty() && self.sessions.len() == 1;
+        let has_room = match class {
+            Class::Live => self.gauge.has_room,
+            Class::CatchUp => is_deep,
+            Class::Bulk => false,
+        };
+        self.class_if(has_room, now) == Some(class)
+    }
+
+    fn class_if(&self, has_room: bool, now: Now) -> Option<Class> {
+        if self.sessions.is_empty() || !self.answers.is_empty() || !has_room {
             return None;
         }
         let due = self.sessions.values().filter(|session| session.has_selected_due() || session.has_round_due(now));

@@ -24,8 +24,8 @@ use crate::{
 
 /// How often memory is measured and freed.
 const TIDY: Duration = Duration::from_secs(1);
-/// A device in step gets all of a flush in one turn, up to this many frames, so that they share a write to its socket.
-const LIVE_FRAMES: usize = 16;
+/// A turn has at most this many frames. They share a wake-up, and if they are short, a write to the socket.
+const TURN_FRAMES: usize = 16;
 /// With this many connections of one class waiting for a visit, the others wait in line. They mostly need the same run.
 const MOST_VISITORS: usize = 8;
 /// A device counts as widening for this long after a page.
@@ -354,8 +354,10 @@ impl Feed {
         let (visit, mut bytes) = (&mut Visit(node.map(|node| Origin { node, relays: &mut self.relays })), 0);
         let mut stop = None;
         connection.read_gauge();
-        for _ in 0..if class == Class::Live { LIVE_FRAMES } else { 1 } {
-            if connection.class(now) != Some(class) {
+        // Deep turns leave room in the budget for bulk.
+        let deep = self.ports.held_bytes() < self.shared.config.all_links_bytes / 8 * 3;
+        for frame in 0..TURN_FRAMES {
+            if !(if frame == 0 { connection.class(now) == Some(class) } else { connection.goes_on(class, deep, now) }) {
                 break;
             }
             let frame = match connection.next_frame(conn, visit, &mut self.shared, class, now) {

@@ -12,8 +12,8 @@ use super::Entry;
 /// A chunk is full at two to this power entries, or with this much content. It is the unit in which content is compressed.
 const PLACE_BITS: u32 = 10;
 const CHUNK_CONTENT_BYTES: usize = 1 << 20;
-/// Content is read from the start of a part, so that few runs serve all cursors in a chunk.
-const PART_ENTRIES: usize = 64;
+/// Content that is less than a chunk goes in aligned blocks of these many entries.
+const BLOCKS: [usize; 2] = [256, 64];
 /// An excerpt can be sliced by this many leading bits of the trees' ids.
 pub(crate) const SLICE_BITS: u32 = u32::BITS - PLACE_BITS;
 
@@ -116,19 +116,24 @@ impl Chunks {
         chunk.ends.get(usize::try_from(serial - 1 - first).ok()?).copied()
     }
 
-    /// Where the chunk that has the first entry after `offset` ends, if that entry begins one of its parts. Otherwise,
-    /// where that entry's part ends.
-    pub fn next_division(&self, offset: Offset) -> Option<Offset> {
-        let (.., chunk) = self.chunks.get(self.chunks.partition_point(|(_, end, _)| *end <= offset))?;
-        let place = chunk.ends.partition_point(|end| *end <= offset);
-        // The last chunk's readers are in step, and want all that is new in one frame.
-        let is_begun = !place.is_multiple_of(PART_ENTRIES) && !chunk.order.is_empty();
-        chunk
-            .ends
-            .get(place.next_multiple_of(PART_ENTRIES).wrapping_sub(1))
-            .filter(|_| is_begun)
-            .or(chunk.ends.last())
-            .copied()
+    /// Where the run of content that follows `from` ends, on the way to `to`, unless no entry lies between them.
+    ///
+    /// It is the largest block that begins there and fits. So whatever their cursors and goals, devices share all runs but a
+    /// short one at each end.
+    pub fn next_division(&self, from: Offset, to: Offset) -> Option<Offset> {
+        let (first, _, chunk) = self.chunks.get(self.chunks.partition_point(|(_, end, _)| *end <= from))?;
+        let (place, wanted) =
+            (chunk.ends.partition_point(|end| *end <= from), (self.after(to) - first).max(0) as usize);
+        let last = wanted.min(chunk.ends.len());
+        let block = BLOCKS.into_iter().find(|block| place.is_multiple_of(*block) && place + block <= last);
+        let end = match block {
+            _ if place == 0 && last == chunk.order.len() => last,
+            Some(block) => place + block,
+            // Devices in step want all that is new in one frame.
+            None if wanted <= place + BLOCKS[0] => last,
+            None => (place + 1).next_multiple_of(BLOCKS[1]).min(last),
+        };
+        (end > place).then(|| chunk.ends[end - 1])
     }
 
     /// The entries that end after `from`, and no later than `to`.

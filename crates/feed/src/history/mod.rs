@@ -131,7 +131,7 @@ impl History {
     /// Where the content that follows `cursor` is next divided, on the way to `cut`. Devices with different cursors soon
     /// come to the same places.
     pub fn content_end(&self, cursor: Offset, cut: Offset) -> Offset {
-        self.entries.next_division(cursor).filter(|end| *end <= cut).unwrap_or_else(|| self.least(cut))
+        self.entries.next_division(cursor, cut).unwrap_or_else(|| self.least(cut))
     }
 
     pub fn excerpt(&self, from: Offset, to: Offset) -> Excerpt {

@@ -36,6 +36,8 @@ const LEAST_FRAME_BYTES: usize = 1 << 10;
 const THIN_FRAME_BYTES: usize = 16 << 10;
 /// A frame goes in fragments if it is longer than this many of those that the device has asked for.
 pub(crate) const WHOLE_FRAMES: usize = 4;
+/// A catch-up fills this many windows in one turn, if the link takes them in the time of a frame. Each turn wakes two threads.
+const DEEP_WINDOWS: usize = 4;
 /// A ring's beat may come this much after a heartbeat would, and then stands in for it.
 const BEAT_SLACK: Duration = Duration::from_millis(100);
 /// The feed shows this often that the node is at work. Without that there are no heartbeats, so devices leave a node that hangs.
@@ -141,6 +143,8 @@ struct State {
 pub(crate) struct Gauge {
     /// Whether to make more frames. If not, the port calls when that has changed.
     pub has_room: bool,
+    /// Whether a turn of a catch-up may go on all the same.
+    pub has_depth: bool,
     pub frame_bytes: usize,
     /// What has been queued since the last reading. The driver has to be told of it.
     pub new_bytes: usize,
@@ -267,7 +271,13 @@ impl Port {
         let state = &mut *self.lock();
         let has_room = state.has_room(self.all.window_bytes);
         state.awaits_room = !has_room;
-        Gauge { has_room, frame_bytes: state.flow.frame_bytes, new_bytes: std::mem::take(&mut state.new_bytes) }
+        let depth_bytes = state.flow.frame_bytes.min(DEEP_WINDOWS * self.all.window_bytes);
+        Gauge {
+            has_room,
+            has_depth: state.has_room(depth_bytes),
+            frame_bytes: state.flow.frame_bytes,
+            new_bytes: std::mem::take(&mut state.new_bytes),
+        }
     }
 
     pub(crate) fn answer(&self, now: Now) -> Call {
