@@ -14,6 +14,7 @@ use crate::{
     Config, Totals,
     answering::Answering,
     content::Pages,
+    depth::Depth,
     extending::Extending,
     jobs::Jobs,
     origin::Visit,
@@ -77,6 +78,7 @@ pub(crate) struct Connection {
     pub port: Arc<Port>,
     /// How that stood when it was last read.
     pub gauge: Gauge,
+    depth: Depth,
     /// The latest map that it is known to have.
     map_version: u64,
     pub sessions: BTreeMap<Channel, Session>,
@@ -105,6 +107,7 @@ impl Connection {
             device,
             port,
             gauge: Gauge::default(),
+            depth: Depth::default(),
             map_version: 1,
             sessions: BTreeMap::new(),
             requests: VecDeque::new(),
@@ -124,8 +127,9 @@ impl Connection {
     }
 
     /// Finds out how its port stands. What has been queued there adds up until it is taken.
-    pub fn read_gauge(&mut self) {
-        let gauge = self.port.gauge();
+    pub fn read_gauge(&mut self, config: &Config, now: Now) {
+        let gauge = self.port.gauge(self.depth.bytes(config.link_bytes));
+        self.depth.add(gauge.new_bytes, now);
         self.gauge = Gauge { new_bytes: self.gauge.new_bytes + gauge.new_bytes, ..gauge };
     }
 
@@ -325,8 +329,11 @@ impl Connection {
         }
         let session = self.sessions.get_mut(&channel).ok_or(End::Unavailable)?;
         let space = shared.spaces.get(session.space).ok_or(End::Unavailable)?;
+        // Few sizes, since each has runs of its own.
+        let (wanted, usual) = (self.gauge.frame_bytes, shared.config.frame_bytes);
         let config =
-            &Config { frame_bytes: shared.config.frame_bytes.min(self.gauge.frame_bytes), ..shared.config.clone() };
+            &Config { frame_bytes: if wanted < usual { 1 << wanted.ilog2() } else { usual }, ..shared.config.clone() };
+        session.is_thin = wanted < usual;
         let turn = &mut Turn { visit, space, reader: Some(self.device), config, runs: &mut shared.runs, now };
         let members = session.members_frame(turn)?;
         if members.is_some() || !session.is_flowing() {

@@ -219,7 +219,7 @@ impl Feed {
     /// room for.
     pub(crate) fn schedule(&mut self, conn: ConnId) {
         let Some(connection) = self.connections.get_mut(&conn) else { return };
-        connection.read_gauge();
+        connection.read_gauge(&self.shared.config, self.now);
         if let bytes @ 1.. = std::mem::take(&mut connection.gauge.new_bytes) {
             self.shared.totals.sent_bytes += bytes as u64;
             self.outputs.push_back(Output::Ready(conn));
@@ -353,7 +353,7 @@ impl Feed {
         let (now, Some(connection)) = (self.now, self.connections.get_mut(&conn)) else { return 0 };
         let (visit, mut bytes) = (&mut Visit(node.map(|node| Origin { node, relays: &mut self.relays })), 0);
         let mut stop = None;
-        connection.read_gauge();
+        connection.read_gauge(&self.shared.config, self.now);
         // Deep turns leave room in the budget for bulk.
         let deep = self.ports.held_bytes() < self.shared.config.all_links_bytes / 8 * 3;
         for frame in 0..TURN_FRAMES {
@@ -370,7 +370,7 @@ impl Feed {
             };
             bytes += frame.len();
             connection.port.push_frame(frame, false);
-            connection.read_gauge();
+            connection.read_gauge(&self.shared.config, self.now);
         }
         self.shared.totals.turns += 1;
         match stop {

@@ -10,6 +10,7 @@ mod answering;
 mod connection;
 mod content;
 mod cuts;
+mod depth;
 mod extending;
 mod feed;
 mod history;

@@ -20,7 +20,7 @@ const PACED_FLUSHES: u32 = 6;
 /// writes of its own needs no second round to see them.
 const YOUNG: Duration = Duration::from_secs(4);
 
-/// Going through the types in order.
+/// Going through the types: for content a frame of each in turn, and for heads one type after the other.
 #[derive(Debug)]
 pub(crate) struct Walk {
     pub goal: Arc<Mark>,
@@ -32,6 +32,29 @@ pub(crate) struct Walk {
 impl Walk {
     pub fn new(goal: Arc<Mark>, aim: Aim) -> Self {
         Self { goal, aim, place: 0 }
+    }
+
+    /// Ends the turn of a type of content, if that `has_sent` its frame.
+    pub fn pass_turn(&mut self, has_sent: bool) {
+        self.place += usize::from(has_sent && self.aim == Aim::Content);
+    }
+}
+
+/// How the types that have gone beyond a round's goal share the link with it.
+#[derive(Debug, Default)]
+pub(crate) struct Overtaking {
+    /// How many changes the selected types lacked when the round began.
+    pub owed_at_first: Option<u64>,
+    pub has_happened: bool,
+    /// Their bytes that the round has yet to match, which stop them at a frame's worth, and the type whose turn is next.
+    pub lead_bytes: usize,
+    pub place: usize,
+}
+
+impl Overtaking {
+    pub fn account(&mut self, place: usize, bytes: usize) {
+        (self.has_happened, self.place) = (true, place + 1);
+        self.lead_bytes += bytes;
     }
 }
 
@@ -64,6 +87,7 @@ pub(crate) struct Round {
     pub resumes_at: Now,
     /// Whether the device has yet to be told the goal.
     pub is_untold: bool,
+    pub overtaking: Overtaking,
     pace: Option<Pace>,
 }
 
@@ -82,6 +106,7 @@ impl Round {
             is_to_share,
             resumes_at,
             is_untold,
+            overtaking: Overtaking::default(),
             pace,
         }
     }
@@ -126,6 +151,7 @@ impl Round {
 
     /// Notes a frame of `bytes`.
     pub fn account(&mut self, bytes: usize) {
+        self.overtaking.lead_bytes = self.overtaking.lead_bytes.saturating_sub(bytes);
         if let Some(pace) = self.pace.as_mut().filter(|_| self.walk.aim == Aim::Heads) {
             pace.allowance_bytes -= bytes as isize;
         }

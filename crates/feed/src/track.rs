@@ -13,14 +13,16 @@ use instep_wire::{Channel, Cursor, Cut, End, ToDevice, TypeState};
 
 use crate::{
     cuts::Mark,
-    history::{Detail, History},
+    history::{Detail, Entry, History},
     request::Failure,
     runs::{Form, Key, Piece, Run, Slice},
     turn::Turn,
 };
 
-/// A selected type that is at most this many changes behind keeps its content with its heads.
+/// A selected type keeps its content with its heads if it is at most this many changes behind, and they fit in a frame or
+/// in this size.
 const FEW_CHANGES: u64 = 128;
+const FEW_BYTES: usize = 4 << 10;
 
 /// What is to reach the cut.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -160,7 +162,7 @@ impl Track {
             _ if !self.selected || self.span.is_some() || self.partial.is_some() => false,
             // A device takes content that trails only within heads whose digest it has checked.
             Some(_) => self.stated && aim == Aim::Content,
-            None if aim == Aim::Heads && history.count(self.heads, goal.offset) > FEW_CHANGES => {
+            None if aim == Aim::Heads && !is_little(history, (self.heads, goal.offset), piece_bytes) => {
                 (self.trailing, self.cursor.content) = (Some(self.heads), Some(self.cursor.heads.clone()));
                 false
             }
@@ -203,6 +205,10 @@ impl Track {
         let begun = begun.filter(|key| key.piece_bytes <= piece_bytes && history.reaches(key.from, Detail::Content));
         let mut key =
             begun.cloned().unwrap_or(Key { space, place, form, from: history.least(from), to: end, piece_bytes });
+        // The link would run dry while a job made the next chunk's.
+        if let Some((from, to)) = history.next_chunk(key.to, to).filter(|_| begun.is_none()) {
+            turn.runs.foresee(Key { from, to, form, ..key });
+        }
         let mut run = self.run(turn, &key)?;
         if key.form == Form::Content(None) && turn.reader.is_some_and(|reader| run.writers.has(reader, key.piece_bytes))
         {
@@ -289,6 +295,12 @@ impl Track {
         self.run = Some((key.clone(), Arc::downgrade(&run)));
         Ok(run)
     }
+}
+
+/// Whether the content between two offsets is too little to hold up the heads.
+fn is_little(history: &History, (from, to): (Offset, Offset), piece_bytes: usize) -> bool {
+    let bytes = || history.excerpt(from, to.max(from)).iter().map(Entry::content_bytes).sum::<usize>();
+    history.count(from, to) <= FEW_CHANGES && bytes() <= piece_bytes.max(FEW_BYTES)
 }
 
 /// The first piece that goes beyond `had`, or else the last.

@@ -116,6 +116,13 @@ impl Chunks {
         chunk.ends.get(usize::try_from(serial - 1 - first).ok()?).copied()
     }
 
+    /// Where the chunk before the first full one after `offset` ends, and where that one does.
+    pub fn next_chunk(&self, offset: Offset) -> Option<(Offset, Offset)> {
+        let before = self.chunks.partition_point(|(_, end, _)| *end < offset);
+        let (_, end, _) = self.chunks.get(before + 1).filter(|(.., chunk)| !chunk.order.is_empty())?;
+        Some((self.chunks[before].1, *end))
+    }
+
     /// Where the run of content that follows `from` ends, on the way to `to`, unless no entry lies between them.
     ///
     /// It is the largest block that begins there and fits. So whatever their cursors and goals, devices share all runs but a

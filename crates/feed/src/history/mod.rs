@@ -134,6 +134,11 @@ impl History {
         self.entries.next_division(cursor, cut).unwrap_or_else(|| self.least(cut))
     }
 
+    /// The bounds of the first whole chunk of content after `cursor`, unless that goes beyond `cut`.
+    pub fn next_chunk(&self, cursor: Offset, cut: Offset) -> Option<(Offset, Offset)> {
+        self.entries.next_chunk(cursor).filter(|(_, end)| *end <= cut).map(|(start, end)| (self.least(start), end))
+    }
+
     pub fn excerpt(&self, from: Offset, to: Offset) -> Excerpt {
         self.entries.excerpt(from, to)
     }

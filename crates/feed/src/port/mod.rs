@@ -36,8 +36,6 @@ const LEAST_FRAME_BYTES: usize = 1 << 10;
 const THIN_FRAME_BYTES: usize = 16 << 10;
 /// A frame goes in fragments if it is longer than this many of those that the device has asked for.
 pub(crate) const WHOLE_FRAMES: usize = 4;
-/// A catch-up fills this many windows in one turn, if the link takes them in the time of a frame. Each turn wakes two threads.
-const DEEP_WINDOWS: usize = 4;
 /// A ring's beat may come this much after a heartbeat would, and then stands in for it.
 const BEAT_SLACK: Duration = Duration::from_millis(100);
 /// The feed shows this often that the node is at work. Without that there are no heartbeats, so devices leave a node that hangs.
@@ -267,11 +265,10 @@ impl Port {
         }
     }
 
-    pub(crate) fn gauge(&self) -> Gauge {
+    pub(crate) fn gauge(&self, depth_bytes: usize) -> Gauge {
         let state = &mut *self.lock();
         let has_room = state.has_room(self.all.window_bytes);
         state.awaits_room = !has_room;
-        let depth_bytes = state.flow.frame_bytes.min(DEEP_WINDOWS * self.all.window_bytes);
         Gauge {
             has_room,
             has_depth: state.has_room(depth_bytes),

@@ -20,7 +20,7 @@ use crate::{
 /// How many different times within a beat its rounds can begin at.
 const PHASES: u32 = 4;
 
-type Framed = Result<Option<ToDevice>, Failure>;
+pub(super) type Framed = Result<Option<ToDevice>, Failure>;
 
 impl Session {
     /// What must come before any other frame: the end, for a device that is no longer a member, or else new members.
@@ -67,6 +67,7 @@ impl Session {
             return Ok(None);
         }
         let frame = self.frame(turn, (walk.place, &walk.goal, walk.aim), turn.config.frame_bytes);
+        walk.pass_turn(matches!(frame, Ok(Some(_))));
         self.flushing = Some(walk);
         frame
     }
@@ -78,7 +79,8 @@ impl Session {
             (track.selected || walk.aim == Aim::Heads)
                 && track.has_news(&space.types[*place], walk.goal.offset, walk.aim)
         };
-        walk.place = (walk.place..self.tracks.len()).find(has_news).unwrap_or(usize::MAX);
+        let earlier = if walk.aim == Aim::Content { 0..walk.place.min(self.tracks.len()) } else { 0..0 };
+        walk.place = (walk.place..self.tracks.len()).chain(earlier).find(has_news).unwrap_or(usize::MAX);
         walk.place != usize::MAX
     }
 
@@ -144,6 +146,12 @@ impl Session {
                     round.is_to_share = false;
                     continue;
                 }
+                if let Some(frame) = self.overtaking_frame(turn, round).transpose() {
+                    return frame.map(Some);
+                }
+                if !self.is_flowing() {
+                    return Ok(None);
+                }
                 let Walk { goal, aim, place } = &round.walk;
                 let piece_bytes = round.piece_bytes(turn.config.frame_bytes);
                 let mut frame = self.frame(turn, (*place, goal, *aim), piece_bytes)?;
@@ -151,6 +159,7 @@ impl Session {
                     // An earlier span may have had to end first.
                     *is_for_goal = state.is_none() || self.tracks[*place].heads >= goal.offset;
                     round.account(batch.len());
+                    round.walk.pass_turn(true);
                 }
                 return Ok(frame);
             }
@@ -188,6 +197,7 @@ impl Session {
         // Beats keep to a few phases, so that devices in step share their runs.
         let due = due - Duration::from_nanos((due.as_nanos() % (self.beat / PHASES).as_nanos()) as u64);
         self.rounded = goal.offset;
+        self.owes_level_round = if round.is_awaited { round.overtaking.has_happened } else { self.owes_level_round };
         self.told_token = (!round.is_resumed).then_some(round.token);
         self.behind = !is_ready || age > self.beat + self.beat.max(FLUSH * 4);
         // Otherwise a later barrier has passed, or a save is to be shown, and the next round is due.
@@ -204,9 +214,12 @@ impl Session {
     }
 
     /// The next frame of a type that has news.
-    fn frame(&mut self, turn: &mut Turn<'_, '_>, step: (usize, &Arc<Mark>, Aim), piece_bytes: usize) -> Framed {
-        // Few sizes, since each has runs of its own.
-        let piece_bytes = if piece_bytes < 64 << 10 { 1 << piece_bytes.max(1).ilog2() } else { piece_bytes };
+    pub(super) fn frame(
+        &mut self,
+        turn: &mut Turn<'_, '_>,
+        step: (usize, &Arc<Mark>, Aim),
+        piece_bytes: usize,
+    ) -> Framed {
         let (place, track) = (step.0, &mut self.tracks[step.0]);
         if place != MEMBERS {
             self.furthest = self.furthest.max(step.1.offset);

@@ -5,6 +5,7 @@
 //! during those that are short or that nobody waits for, the selected types go on to the newest cut at each flush.
 
 mod frames;
+mod overtaking;
 mod riding;
 mod starting;
 
@@ -72,6 +73,10 @@ pub(crate) struct Session {
     round: Option<Round>,
     /// When the next round is due, and whether it is a regular beat after a round that ended in time.
     next_round: (Now, bool),
+    /// Whether the last round that a `sync` waited for was overtaken, so that the next must not be.
+    owes_level_round: bool,
+    /// Whether the link takes only frames that are shorter than usual.
+    pub is_thin: bool,
     /// The goal of the last round that ended.
     rounded: Offset,
     /// The ring that it has a seat in, and until when it takes none.
@@ -127,6 +132,8 @@ impl Session {
             furthest: 0,
             round: None,
             next_round: (Now::ZERO, false),
+            owes_level_round: false,
+            is_thin: false,
             rounded: 0,
             ring: None,
             rests_until: None,
@@ -227,6 +234,8 @@ impl Session {
             Some(round) => round.is_paced() || now >= round.began + config.content_patience,
             None => now < self.next_round.0,
         };
+        // A burst must not hold up a round's end. The next round takes it up, and shares the link.
+        self.flushing.take_if(|_| !may_flush && self.round.is_some() && self.content_owed_since.is_none());
         if may_flush && self.flushing.is_none() && (has_news || self.content_owed_since.is_some()) {
             self.flushed = newest.offset;
             self.flushing = Some(Walk::new(newest, Aim::Content));

@@ -109,3 +109,27 @@ fn json_goes_up_compressed_on_any_link() {
         assert!(sent < written / 6 + 200 * count, "{sent} bytes for {written} at {kbit_s} kbit/s");
     }
 }
+#[test]
+fn a_work_order_does_not_wait_behind_a_backlog_of_logs_on_its_way_down() {
+    for is_away in [false, true] {
+        let mut depot = Depot::with_logs(2, 1000, 100);
+        let (crew, space) = (depot.crew, depot.space);
+        depot.publish("log", 1, LOG_BYTES);
+        depot.come_back();
+        depot.world.sync(crew);
+        if is_away {
+            depot.world.isolate(crew);
+            depot.world.drop_connections(crew, None);
+        }
+        depot.publish("log", LOGS, LOG_BYTES);
+        depot.come_back();
+        for round in 0..8 {
+            let order = depot.world.create(depot.office, "order").object;
+            let waited = depot.world.wait_until("the order is here", secs(200), |world| {
+                world.replica(crew).entry(space, order).is_ok_and(|it| it.state == instep_replica::State::Present)
+            });
+            assert!(waited < PROMPT, "{waited:?} in round {round}, after an absence: {is_away}");
+            depot.world.run_for(secs(7));
+        }
+    }
+}

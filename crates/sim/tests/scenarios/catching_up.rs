@@ -363,3 +363,17 @@ fn many_heads_are_sent_as_differences() {
     }
     world.settle();
 }
+
+#[test]
+fn on_a_thin_link_heads_do_not_wait_for_a_few_long_changes() {
+    let (mut world, space, [node, ..]) = cluster(Options::large(9));
+    let (office, tablet) = (world.join(space, &["order"]), world.join(space, &["order"]));
+    fill(&mut world, office, "order", 1, None);
+    world.sync(tablet);
+    world.crash(tablet, Crash::Kill);
+    fill(&mut world, office, "order", 40, Some(15_000));
+    world.set_link(tablet, link(0.02, 100));
+    world.start(tablet);
+    let digest = world.node(node).space(space).unwrap().digest;
+    world.wait_until("the digests agree", secs(60), |world| world.status(tablet).digest == digest);
+}
