@@ -153,7 +153,7 @@ async fn await_filled(stage: &Stage, spaces: &[usize]) -> Result<()> {
         if waiting.is_empty() {
             break;
         }
-        tokio::time::sleep(Duration::from_millis(200) * stage.part.count.min(10) as u32).await;
+        tokio::time::sleep(stage.part.pause(Duration::from_millis(200), 10)).await;
     }
     // Objects follow the grants, so only a space without objects can be there before its members are.
     for space in

@@ -207,8 +207,10 @@ pub fn play(role: Role<'_>, scratch: &Scratch, runtime: &tokio::runtime::Handle)
         std::thread::sleep(start.saturating_duration_since(Instant::now()));
     }
     gauges::watch_processes(&stage);
-    // Worked out once, ahead of the threads that need it.
-    for space in stage.spaces() {
+    // Worked out once, ahead of the threads that need it. Light devices do not.
+    let is_real_here = |&device: &usize| stage.part.has(device) && !stage.plan.devices[device].light;
+    let is_needed = |&space: &usize| stage.part.has(space) || stage.plan.spaces[space].devices.iter().any(is_real_here);
+    for space in stage.spaces().into_iter().filter(is_needed) {
         stage.plan.preloaded(space, 0);
     }
 

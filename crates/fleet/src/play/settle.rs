@@ -110,7 +110,7 @@ pub fn wait(stage: &Stage, fleet: &Fleet, aftermath: Aftermath) -> Result<()> {
             open.into_iter().for_each(|what| recorder.violation(Broken::TimedOut, what));
             return Ok(());
         }
-        std::thread::sleep(POLL * stage.part.count.min(40) as u32);
+        std::thread::sleep(stage.part.pause(POLL, 40));
     }
 }
 

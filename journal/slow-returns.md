@@ -1,0 +1,49 @@
+# Why returns were slow in Larkspur
+
+**Problem.** With 0.6.0, half of a crowd was in step after 6 to 9 s and the slowest took a minute. The report could not say whether those tablets were widening, which node
+served them, or whether the fleet's own machines were full. Three earlier explanations had come from reading the code.
+
+## What the runner now records
+
+| option | |
+|---|---|
+| events from the device library | not built: light devices have none, and the library's view ends at its socket |
+| the nodes' logs, for each connection | not built: a starved node logs late, and says nothing of a dial that it never answered |
+| a trace in the shaper, which real and light devices share | kept. It costs a device in step one atomic load for each piece. It cannot see inside TLS, so only light devices name their redirects |
+
+A part also records its machine's busy share, with stolen time counted as busy. [docs/workloads.md](../docs/workloads.md#why-a-wait-was-long) has the keys.
+
+## One run of 0.6.0's feed
+
+`larkspur-json.toml` on 31 nodes of 4 cores and 80 machines for the fleet. Loading took 11 minutes, so play was cut at 204 s. It has the crowds at 90 and 190 s, and no widening, added
+node or wipe. The replicas were not read, so it checked no promise. The crowds' medians were 9.1 and 6.4 s.
+
+**The fleet's machines were not the cause.** They were 60% busy at the median. On the six healthiest relays, light tablets took 6.10 to 6.21 s at the median, whether their machine was under 50% busy or over 80%.
+
+| cause | evidence |
+|---|---|
+| a sick relay keeps its tablets, and is sent more | 75 of the 78 returns of over 60 s in the first crowd went through one relay, whose host took 2.3 of its 4 cores. It sent 0.05 to 0.5 Gbit/s for 90 s. Bytes still trickled, so no tablet left |
+| equal shares on unequal machines | relays with the same load gave medians of 6.0 to 7.0 s where the serving thread was under 70% busy, and 7.6 to 12 s where it was over 90% |
+| an owner's death moves tablets twice | 415 of 980 light tablets were redirected, and took 10.5 s at the median against 7.1. A redirect at a full owner took 1.35 s, and the new relay 1.7 s more to start |
+| a slow owner starves its relays | one owner's serving thread was full throughout, with 550 subscriptions. Its nine relays sent 0.51 Gbit/s where the others sent 0.95 |
+| the best case | 5.87 s: 5.50 for 13.7 MB, 0.14 for the dial, and the rest between the handshake and the first of the feed |
+
+A thread that the node's metric calls fully busy got 0.3 to 0.45 of a core, and the machines were full at about 3.1 of their 4 cores. The tunnel took 0.8 of those. On a full
+machine TCP's own round trip through it rose from 14 ms to between 60 and 130.
+
+| plain TCP from a 4-core machine, 31 at once | rate | the machine's cores |
+|---|---|---|
+| 16 flows at full speed | 1.4 to 9.8 Gbit/s, median 4.2 | about 1.5 |
+| 320 flows of 17 KB, 17 times a second, as for tablets in step | 0.74 Gbit/s | 0.64 to 1.58, median 0.85 |
+
+[relay-pool.md](relay-pool.md) has what was built on this.
+
+## The runner's own changes
+
+None of these is a gain of the product.
+
+| change | effect |
+|---|---|
+| light devices use the devices' rule for stalls, race slow dials, and try every relay of a redirect | they no longer wait 22 s for a silent node. They also dial a spare connection where a real one would, which is a little more work for the nodes |
+| a part watches its devices from 2 s before play | a change that a part with a faster clock saved at once was never seen, and counted as a lag of minutes |
+| a few parts join the busy space, and the others copy their stores | 200 joins took 8 minutes, because an owner lists about 30 MB/s on these machines |
