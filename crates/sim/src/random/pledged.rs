@@ -28,7 +28,7 @@ impl Run {
         self.world.set_disk_stalled(partner, true);
         // A device recalls its offers only if that is shorter than sending them again.
         for _ in 0..self.pick(&[1, 12, 40]) {
-            if self.world.is_up(tablet) && self.world.apps[&tablet].selection().is_some() {
+            if self.world.is_up(tablet) && self.world.apps.get(&tablet).is_some_and(|app| app.selection().is_some()) {
                 let ty = self.pick(&TYPES);
                 drop(self.world.try_create(tablet, ty, Some(15_000)));
             }
