@@ -41,3 +41,19 @@ Always probing with the oldest batch starved the others when the fault lay with 
 
 Nothing fails, so the node has to time its fsyncs. With one threshold, either photos wait long or a busy disk costs a thousand devices their connections. So after 3 s
 a node only takes no writes, and after 10 s it closes its links. An idle node fsyncs a clean file every 2 s, which also finds a folder that is gone.
+
+## Checking it in the simulator
+
+The seeds checked only that everything comes to rest after the faults, so a fault could stop all work for as long as it lasted. A passive watch would seldom fire, since
+faults end within 20 s. So after a fault, each device that ought to be served writes, and the run waits for that with the faults held. It usually takes under a second.
+The first 8,000 seeds with these checks, and with the mended limit for thin links, found:
+
+| what | cause |
+|---|---|
+| a photo never arrived | the device's owner had no room for it, and the device kept asking there |
+| a revoked device sent 18 kB/s for ever | each attempt to subscribe offered its saved changes again |
+| a durable write was not offered while the disk hung | an earlier long write has lower numbers, and was not durable |
+| digests took minutes on 20 kbit/s | up to 128 changes kept their content with their heads, however long they were |
+| a device with a hung disk went round the owners | it took its own standstill for a stalled catch-up |
+
+Two failures were the check's own. Where only some owners can talk, the two that can may be pledged to each other, so a device has to reach every such pair.
