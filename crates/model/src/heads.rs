@@ -110,6 +110,11 @@ impl Heads {
         few.iter().chain(Leaves::of(trie).flatten())
     }
 
+    /// The wrapping sum of the ids' first eight bytes, little-endian. A large set has it at hand.
+    pub fn sum(&self) -> u64 {
+        if let Form::Many(many) = &self.0 { many.trie.sum } else { trie::sum(self.split().0) }
+    }
+
     /// The least id.
     #[inline]
     pub fn first(&self) -> Option<&ChangeId> {

@@ -102,7 +102,7 @@ pub struct HeadSum(pub u64);
 impl HeadSum {
     /// The sum for `heads`.
     pub fn of(heads: &Heads) -> Self {
-        Self(heads.iter().fold(0, |sum, head| sum.wrapping_add(u64::from_le_bytes(OwnChange::of(head).0))))
+        Self(heads.sum())
     }
 }
 

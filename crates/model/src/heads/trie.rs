@@ -18,6 +18,8 @@ const ID_BITS: usize = 256;
 #[derive(Clone)]
 pub(super) struct Trie {
     pub len: usize,
+    /// See [`super::Heads::sum`].
+    pub sum: u64,
     shape: Shape,
     hash: OnceLock<blake3::Hash>,
 }
@@ -28,6 +30,10 @@ enum Shape {
     Leaf(Vec<ChangeId>),
     /// All ids start with the first `bit` bits of `stem`, and the next bit divides them.
     Fork { stem: ChangeId, bit: usize, halves: [Arc<Trie>; 2] },
+}
+
+pub(super) fn sum(ids: &[ChangeId]) -> u64 {
+    ids.iter().fold(0, |sum, id| sum.wrapping_add(u64::from_le_bytes(id.0.as_chunks().0[0])))
 }
 
 fn bit_of(id: &ChangeId, bit: usize) -> usize {
@@ -44,7 +50,7 @@ impl Trie {
     /// `ids` are sorted and distinct, and there are some.
     pub fn new(ids: &[ChangeId]) -> Self {
         if ids.len() <= LEAF_IDS {
-            return Self { len: ids.len(), shape: Shape::Leaf(ids.to_vec()), hash: OnceLock::new() };
+            return Self { len: ids.len(), sum: sum(ids), shape: Shape::Leaf(ids.to_vec()), hash: OnceLock::new() };
         }
         let bit = shared_bits(&ids[0], &ids[ids.len() - 1]);
         let (low, high) = ids.split_at(ids.partition_point(|id| bit_of(id, bit) == 0));
@@ -52,7 +58,8 @@ impl Trie {
     }
 
     fn fork(stem: ChangeId, bit: usize, halves: [Arc<Self>; 2]) -> Self {
-        Self { len: halves[0].len + halves[1].len, shape: Shape::Fork { stem, bit, halves }, hash: OnceLock::new() }
+        let (len, sum) = (halves[0].len + halves[1].len, halves[0].sum.wrapping_add(halves[1].sum));
+        Self { len, sum, shape: Shape::Fork { stem, bit, halves }, hash: OnceLock::new() }
     }
 
     pub fn has(&self, id: &ChangeId) -> bool {
@@ -71,7 +78,7 @@ impl Trie {
             }
             Shape::Fork { stem, bit, halves } if shared_bits(stem, &id) >= *bit => {
                 Arc::make_mut(&mut halves[bit_of(&id, *bit)]).insert(id);
-                (self.len, self.hash) = (self.len + 1, OnceLock::new());
+                (self.len, self.sum, self.hash) = (self.len + 1, self.sum.wrapping_add(sum(&[id])), OnceLock::new());
             }
             Shape::Fork { stem, .. } => {
                 let bit = shared_bits(stem, &id);
@@ -91,7 +98,8 @@ impl Trie {
                     *self = Self::clone(&halves[1 - side]);
                 } else {
                     Arc::make_mut(&mut halves[side]).remove(id);
-                    (self.len, self.hash) = (self.len - 1, OnceLock::new());
+                    (self.len, self.sum, self.hash) =
+                        (self.len - 1, self.sum.wrapping_sub(sum(&[*id])), OnceLock::new());
                 }
             }
             _ => *self = Self::new(&Vec::from_iter(Leaves::of(Some(self)).flatten().copied().filter(|it| it != id))),
@@ -245,7 +253,8 @@ mod tests {
                     false if plain.remove(&id(edit)) => trie.remove(&id(edit)),
                     _ => continue,
                 }
-                prop_assert!(trie.is_same(&Trie::new(&Vec::from_iter(plain.iter().copied()))));
+                let ids = Vec::from_iter(plain.iter().copied());
+                prop_assert!(trie.is_same(&Trie::new(&ids)) && trie.sum == sum(&ids));
                 prop_assert!(Leaves::of(Some(&trie)).flatten().rev().eq(plain.iter().rev()));
                 prop_assert!(difference(Some((&trie, &earlier.1))).eq(plain.difference(&earlier.0)));
                 prop_assert!(difference(Some((&earlier.1, &trie))).eq(earlier.0.difference(&plain)));

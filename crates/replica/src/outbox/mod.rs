@@ -153,6 +153,8 @@ pub(crate) struct News {
     shown: Vec<Seq>,
     /// Those that were saved before a barrier which the index has since passed.
     due: Vec<Seq>,
+    /// Those that have left the outbox for the index, and their parents.
+    retired: Vec<ChangeId>,
 }
 
 /// What the outbox adds to one type's summary.

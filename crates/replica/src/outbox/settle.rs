@@ -23,17 +23,13 @@ enum Place {
 }
 
 impl Outbox {
-    /// A tree's queued changes that are among `heads`, in time for the fewer of the two.
-    fn among_heads(&self, tree: TreeId, heads: &Heads) -> Vec<Seq> {
-        match self.trees[&tree].seqs.len() < heads.len() {
-            true => self.of_tree(tree).filter(|(_, it)| heads.has(&it.id)).map(|(seq, _)| seq).collect(),
-            false => heads
-                .iter()
-                .filter_map(|id| self.find(id))
-                .filter(|(_, it)| it.tree == tree)
-                .map(|(seq, _)| seq)
-                .collect(),
+    /// A tree's queued changes that are among `heads`. Unless it `is_upset`, only new heads can be.
+    fn among_heads(&self, tree: TreeId, heads: &Heads, is_upset: bool) -> Vec<Seq> {
+        if is_upset {
+            return self.of_tree(tree).filter(|(_, it)| heads.has(&it.id)).map(|(seq, _)| seq).collect();
         }
+        let new = heads.difference(&self.trees[&tree].overlay.indexed);
+        new.filter_map(|id| self.find(&id)).filter(|(_, it)| it.tree == tree).map(|(seq, _)| seq).collect()
     }
 
     /// These queued changes, and those that they follow.
@@ -47,20 +43,25 @@ impl Outbox {
         all
     }
 
-    /// A tree's overlay on an entry that has moved forward, from which changes have at most retired.
-    fn moved_overlay(&self, tree: TreeId, stub: Option<&Stub>) -> Overlay {
+    /// A tree's overlay on an entry that has moved forward, where `retired` has the changes that have left, and their parents.
+    fn moved_overlay(&self, tree: TreeId, stub: Option<&Stub>, retired: Vec<ChangeId>) -> Overlay {
         let (Edited { seqs, overlay: old, detached, .. }, new) = (&self.trees[&tree], Overlay::of(stub));
         if seqs.is_empty() {
             return new;
         }
-        let lay_over = |indexed: &Heads, old: &Heads, counts: fn(&Queued) -> bool| -> Heads {
-            let left = indexed.iter().filter(|head| !self.children_of(head).any(|(_, child)| counts(child)));
-            left.chain(old.iter().filter(|head| self.find(head).is_some_and(|(_, it)| counts(it)))).copied().collect()
+        let is_head = |id: &ChangeId, (indexed, old): (&Heads, &Heads), counts: fn(&Queued) -> bool| {
+            indexed.has(id) && !self.children_of(id).any(|(_, child)| counts(child))
+                || old.has(id) && self.find(id).is_some_and(|(_, it)| counts(it))
         };
-        let heads = lay_over(&new.heads, &old.heads, |_| true);
+        let mut heads = old.heads.clone();
+        for id in new.heads.difference(&old.indexed).chain(old.indexed.difference(&new.heads)).chain(retired) {
+            if is_head(&id, (&new.heads, &old.heads), |_| true) { heads.insert(id) } else { heads.remove(&id) }
+        }
         let held = match *detached == 0 && new.held == new.heads && old.held == old.heads {
             true => heads.clone(),
-            false => lay_over(&new.held, &old.held, |queued| queued.overlaid),
+            false => (new.held.iter().chain(old.held.iter()).copied())
+                .filter(|id| is_head(id, (&new.held, &old.held), |queued| queued.overlaid))
+                .collect(),
         };
         Overlay { heads, held, deleted: old.deleted, ..new }
     }
@@ -72,7 +73,9 @@ impl Space {
     /// While a tree's entry only moves forward, that costs nothing for the changes that stay queued.
     pub fn refresh_overlays(&mut self, core: &mut Core, retiring: bool) -> Result<()> {
         let mut not_retired = Vec::new();
-        while let Some((tree, News { mut is_upset, has_parent, mut shown, due })) = self.outbox.stale.pop_first() {
+        while let Some((tree, News { mut is_upset, has_parent, mut shown, due, mut retired })) =
+            self.outbox.stale.pop_first()
+        {
             let Some(edited) = self.outbox.trees.get(&tree) else { continue };
             let (ty, old_end) = (edited.ty.clone(), edited.overlay.stored_to);
             let stub = undamaged(core.store.stub(self.id, &ty, tree))?.flatten();
@@ -81,15 +84,20 @@ impl Space {
             if is_upset {
                 shown = self.place_anew(core, &ty, tree, stub.as_ref())?;
             }
-            shown.extend(stub.iter().flat_map(|stub| self.outbox.among_heads(tree, &stub.known)));
+            shown.extend(stub.iter().flat_map(|stub| self.outbox.among_heads(tree, &stub.known, is_upset)));
             // A tree that is present shows exactly what its heads cover, whatever a beat implied.
             shown.extend(due.iter().filter(|_| stub.as_ref().is_some_and(|stub| !stub.is_present())));
             let covered = self.outbox.with_ancestors(if stub.is_some() { shown } else { Vec::new() });
             due.into_iter().filter(|seq| !covered.contains(seq)).for_each(|seq| self.offers.offer_again(seq));
             if let Some(stub) = stub.clone().filter(|_| !covered.is_empty()) {
                 if retiring {
+                    for queued in covered.iter().map(|seq| &self.outbox.changes[seq]) {
+                        // A parent that the index still has as a head becomes one again.
+                        retired.extend(queued.parents.iter().chain([&queued.id]));
+                    }
                     is_upset |= self.retire(core, &ty, stub, &covered)?;
-                    self.outbox.stale.entry(tree).or_default().is_upset |= is_upset;
+                    let news = self.outbox.stale.entry(tree).or_default();
+                    (news.is_upset, news.retired) = (news.is_upset || is_upset, retired);
                     continue;
                 }
                 not_retired.push(tree);
@@ -99,7 +107,7 @@ impl Space {
                 self.outbox.of_tree(tree).filter(|(seq, _)| !covered.contains(seq)).for_each(|(_, it)| overlay.add(it));
                 overlay
             } else {
-                self.outbox.moved_overlay(tree, stub.as_ref())
+                self.outbox.moved_overlay(tree, stub.as_ref(), retired)
             };
             self.outbox.set_overlay(tree, overlay);
         }
