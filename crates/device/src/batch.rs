@@ -2,7 +2,9 @@
 
 use std::{
     collections::{BTreeSet, HashMap},
-    mem, panic, thread,
+    mem, panic,
+    sync::LazyLock,
+    thread,
     time::{Duration, SystemTime},
 };
 
@@ -16,7 +18,7 @@ const SHORT_EDITS: usize = 128;
 /// They are signed and stored in parts of this many, so that their content is never all in memory.
 const PART_EDITS: usize = 2048;
 /// Signing takes tens of microseconds an edit, so fewer than this are not worth a thread.
-const EDITS_PER_THREAD: usize = 256;
+const EDITS_PER_THREAD: usize = 64;
 const SIGNING_THREADS: usize = 8;
 /// The most objects that are looked up under one hold of the lock.
 const LOOKUPS: usize = 128;
@@ -75,7 +77,7 @@ impl<'a> Batch<'a> {
         let Self { driver, space, time_ms, waiting, long, written, .. } = self;
         let mut rest = Edits::sign(&driver.stager, space, waiting, time_ms)?;
         let held = held_heads(driver, space, &rest.edits)?;
-        driver.stager.sign_edits(&mut rest.edits, held, time_ms);
+        sign_edits(&driver.stager, &mut rest.edits, held, time_ms);
         Ok(Closed { space, time_ms, long, rest, written })
     }
 
@@ -127,6 +129,40 @@ fn held_heads(driver: &Driver, space: SpaceId, edits: &[Edit]) -> Result<HashMap
     Ok(held)
 }
 
+/// [`Stager::sign_edits`], with the objects shared among threads if there is much to sign.
+fn sign_edits(stager: &Stager, edits: &mut [Edit], held: HashMap<TreeId, (TypeName, Heads)>, time_ms: u64) {
+    let threads = signing_threads(edits.len());
+    let mut shares = Vec::from_iter((0..threads).map(|_| (Vec::new(), HashMap::new())));
+    let share_of = |object: &TreeId| usize::from(object.0[0]) % threads;
+    held.into_iter().for_each(|(object, held)| _ = shares[share_of(&object)].1.insert(object, held));
+    let mut share = 0;
+    for (at, edit) in edits.iter_mut().enumerate() {
+        // A write's further edits come right after its first.
+        if let Target::Append { object, .. } = &edit.target {
+            share = share_of(object);
+        }
+        shares[share].0.push((at, edit));
+    }
+    on_threads(shares, |(edits, held)| stager.sign_edits(edits, held, time_ms));
+}
+
+/// On a crowded machine each thread gets only a share of a core, however much the app has to write.
+fn signing_threads(edits: usize) -> usize {
+    static CORES: LazyLock<usize> = LazyLock::new(|| thread::available_parallelism().map_or(1, usize::from));
+    (edits / EDITS_PER_THREAD).clamp(1, SIGNING_THREADS.min(*CORES))
+}
+
+/// Does the last share on this thread, and each other on one of its own.
+fn on_threads<S: Send, T: Send>(mut shares: Vec<S>, work: impl Fn(S) -> T + Sync) -> Vec<T> {
+    let (own, work) = (shares.pop(), &work);
+    thread::scope(|scope| {
+        let others = Vec::from_iter(shares.into_iter().map(|share| scope.spawn(move || work(share))));
+        let own = own.map(work);
+        let others = others.into_iter().map(|other| other.join().unwrap_or_else(|cause| panic::resume_unwind(cause)));
+        others.chain(own).collect()
+    })
+}
+
 fn is_new(write: &Staged) -> bool {
     matches!(write.target, Target::Create(_))
 }
@@ -147,18 +183,11 @@ impl Edits {
             }
             ends.push((place, edits.len() - 1));
         }
-        if edits.len() <= EDITS_PER_THREAD {
-            stager.sign(space, &mut edits, time_ms)?;
-            return Ok(Self { edits, ends });
-        }
-        let threads = thread::available_parallelism().map_or(1, usize::from).min(SIGNING_THREADS);
-        let share = edits.len().div_ceil(threads).max(EDITS_PER_THREAD);
-        thread::scope(|scope| {
-            let signers: Vec<_> = (edits.chunks_mut(share).enumerate())
-                .map(|(part, edits)| scope.spawn(move || stager.sign_part(space, edits, part * share, time_ms)))
-                .collect();
-            signers.into_iter().try_for_each(|signer| signer.join().unwrap_or_else(|cause| panic::resume_unwind(cause)))
-        })?;
+        let new_edits = edits.iter().filter(|edit| matches!(edit.target, Target::Create(_))).count();
+        let share = edits.len().div_ceil(signing_threads(new_edits)).max(1);
+        let shares = edits.chunks_mut(share).enumerate().collect();
+        let signed = on_threads(shares, |(part, edits)| stager.sign_part(space, edits, part * share, time_ms));
+        signed.into_iter().try_for_each(|outcome| outcome)?;
         Ok(Self { edits, ends })
     }
 }

@@ -102,21 +102,28 @@ impl Stager {
 
     /// Signs the edits that go to existing objects, as if those still had the `held` heads at the write, which also give
     /// their types. Calling it is optional, and the write signs anew whatever has other parents by then.
-    pub fn sign_edits(&self, edits: &mut [Edit], mut held: HashMap<TreeId, (TypeName, Heads)>, time_ms: u64) {
-        let mut made = Vec::<Option<(TreeId, _)>>::with_capacity(edits.len());
-        for Edit { target, content } in edits {
+    ///
+    /// Each edit comes with its index in the write, so that threads can share a long one by object.
+    pub fn sign_edits<'a>(
+        &self,
+        edits: impl IntoIterator<Item = (usize, &'a mut Edit)>,
+        mut held: HashMap<TreeId, (TypeName, Heads)>,
+        time_ms: u64,
+    ) {
+        let mut made = foldhash::HashMap::default();
+        for (at, Edit { target, content }) in edits {
             let place = match target {
                 Target::Create(_) => None,
                 Target::Append { object, parents } => {
                     parents.as_ref().or(held.get(object).map(|(_, heads)| heads)).map(|it| (*object, it.clone()))
                 }
-                Target::After(index) => made.get(*index).copied().flatten().map(|(tree, id)| (tree, Heads::one(id))),
+                Target::After(index) => made.get(index).map(|&(tree, id)| (tree, Heads::one(id))),
             };
             let sign = |(tree, parents)| {
                 Change::sign(&self.key, tree, parents, time_ms, content.kind, content.payload.clone())
             };
             let change = place.filter(|(_, parents)| parents.len() <= PARENTS).and_then(|place| sign(place).ok());
-            made.push(change.as_ref().map(|change| (change.tree(), change.id())));
+            made.extend(change.as_ref().map(|change| (at, (change.tree(), change.id()))));
             content.guess = change.map(|change| {
                 let ty = held.get_mut(&change.tree()).map(|(ty, heads)| {
                     heads.advance(&change);

@@ -415,7 +415,7 @@ fn edits_that_are_signed_ahead_are_signed_again_only_if_their_heads_have_moved()
     let targets = targets.iter().chain([&Target::After(0), &Target::After(1)]).chain(&targets);
     let mut edits: Vec<_> = targets.map(|target| alone.patch(target.clone(), json!({"a": 1}))).collect();
     let held = [&still, &moved].map(|written| (written.object, (ty("note"), Heads::one(written.change))));
-    alone.replica.stager().sign_edits(&mut edits, held.into(), 1);
+    alone.replica.stager().sign_edits(edits.iter_mut().enumerate(), held.into(), 1);
     let between = alone.write_patch(after(moved.object, &[]), json!({"b": 2})).unwrap();
 
     let written = alone.write(edits).unwrap();
