@@ -235,8 +235,11 @@ impl Space {
         if has_members && core.room.level() == Level::Content {
             self.pull_wanted(core)?;
         }
+        // The type that lacks least does not wait behind another's backlog.
+        let has_backlog = types.last().is_some_and(|(pending, _)| *pending > FEW_TREES);
+        let least = types.iter().find(|(pending, _)| (1..=FEW_TREES).contains(pending) && has_backlog);
         let mut scanned = 0;
-        for (pending, ty) in &types {
+        for entry @ (pending, ty) in &types {
             let downloading = self.stash.downloading(ty);
             let Some(filler) = self.filler(ty) else { continue };
             filler.consider_sweep(core, *pending as usize, downloading);
@@ -244,24 +247,31 @@ impl Space {
                 filler.sweep = None;
                 continue;
             }
-            while self.may_ask(core, ty, *pending) && self.ask_next(core, ty, &mut scanned)? {}
+            loop {
+                let is_urgent =
+                    least == Some(entry) && self.filler(ty).is_some_and(|it| it.asked.is_empty() && it.pages == 0);
+                if !self.may_ask(core, ty, *pending, is_urgent) || !self.ask_next(core, ty, is_urgent, &mut scanned)? {
+                    break;
+                }
+            }
         }
         Ok(())
     }
 
-    fn may_ask(&self, core: &Core, ty: &TypeName, pending: u64) -> bool {
+    fn may_ask(&self, core: &Core, ty: &TypeName, pending: u64, is_urgent: bool) -> bool {
         let Some(session) = &self.session else { return false };
         let coming_bytes = session.window.expected_bytes() + session.inbox.bytes as u64;
+        let has_room = session.window.has_room()
+            && core.links.most_asked_bytes().is_none_or(|most| session.window.expected_bytes() < most as u64);
         (core.clock.now >= session.fill_at || session.freed > 0)
-            && session.window.has_room()
-            && core.links.most_asked_bytes().is_none_or(|most| session.window.expected_bytes() < most as u64)
+            && (has_room || is_urgent)
             && session.inbox.bytes < INBOX_BYTES
             && (pending <= FEW_TREES || coming_bytes < core.room.bulk_bytes())
             && self.stash.has_room_for_downloads(ty)
     }
 
     /// Takes the next step for one type, and says whether there may be another.
-    fn ask_next(&mut self, core: &mut Core, ty: &TypeName, scanned: &mut usize) -> Result<bool> {
+    fn ask_next(&mut self, core: &mut Core, ty: &TypeName, is_urgent: bool, scanned: &mut usize) -> Result<bool> {
         let Some(filler) = self.filler(ty) else { return Ok(false) };
         let size = filler.pull_size(core);
         let is_last_chance = filler.sweep.is_none() && filler.pages == 0 && filler.asked.len() <= filler.parts.len();
@@ -273,7 +283,7 @@ impl Space {
             let trees: Vec<_> = filler.hints.difference(&filler.asked).take(size).copied().collect();
             if !trees.is_empty() {
                 // All other content waits for the membership, which must not wait behind every listing of a join.
-                self.pull(core, ty, trees, ty.is_members())?;
+                self.pull(core, ty, trees, is_urgent || ty.is_members())?;
                 return Ok(true);
             }
         }

@@ -111,12 +111,14 @@ fn json_goes_up_compressed_on_any_link() {
 }
 #[test]
 fn a_work_order_does_not_wait_behind_a_backlog_of_logs_on_its_way_down() {
-    for is_away in [false, true] {
+    for (is_away, has_cursors) in [(false, true), (true, true), (true, false)] {
         let mut depot = Depot::with_logs(2, 1000, 100);
         let (crew, space) = (depot.crew, depot.space);
-        depot.publish("log", 1, LOG_BYTES);
-        depot.come_back();
-        depot.world.sync(crew);
+        if has_cursors {
+            depot.publish("log", 1, LOG_BYTES);
+            depot.come_back();
+            depot.world.sync(crew);
+        }
         if is_away {
             depot.world.isolate(crew);
             depot.world.drop_connections(crew, None);
@@ -128,7 +130,10 @@ fn a_work_order_does_not_wait_behind_a_backlog_of_logs_on_its_way_down() {
             let waited = depot.world.wait_until("the order is here", secs(200), |world| {
                 world.replica(crew).entry(space, order).is_ok_and(|it| it.state == instep_replica::State::Present)
             });
-            assert!(waited < PROMPT, "{waited:?} in round {round}, after an absence: {is_away}");
+            assert!(
+                waited < PROMPT,
+                "{waited:?} in round {round}, after an absence: {is_away}, cursors: {has_cursors}"
+            );
             depot.world.run_for(secs(7));
         }
     }

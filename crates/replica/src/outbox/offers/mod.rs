@@ -98,6 +98,8 @@ pub(crate) struct Offers {
     fresh: Seq,
     again: BTreeSet<Seq>,
     turns: Turns,
+    /// Batches that wait for their commits to be durable. A long write has lower numbers than writes that it outlasts.
+    unsynced: BTreeSet<(u64, Seq)>,
     /// Batches that wait for `rest`.
     resting: Vec<Seq>,
     rest: Backoff,
@@ -154,6 +156,7 @@ impl Offers {
         self.doubted.append(&mut self.saved);
         self.again.clear();
         self.turns = Turns::default();
+        self.unsynced.clear();
         self.resting.clear();
         self.large.clear();
         self.blocked.clear();
@@ -247,6 +250,7 @@ impl Offers {
     fn has_any_to_send(&self, outbox: &Outbox, may_doubt: bool) -> bool {
         [&self.again, &self.large, &self.unfinished].iter().any(|lasts| !lasts.is_empty())
             || !self.turns.is_empty()
+            || !self.unsynced.is_empty()
             || outbox.unsaved.range(self.fresh..).next().is_some()
             || (may_doubt || self.has_seen_loss) && self.doubted.range(self.next_doubted..).next().is_some()
     }
@@ -265,9 +269,15 @@ impl Offers {
     /// Has up to `most` more batches wait for their turns, and says whether others are left.
     fn line_up(&mut self, outbox: &Outbox, durable: u64, most: usize) -> bool {
         for _ in 0..most {
-            let next = self.again.pop_first().or_else(|| outbox.pass(&outbox.unsaved, &mut self.fresh, durable));
+            let synced = self.unsynced.first().filter(|(commit, _)| *commit <= durable).copied();
+            let next = (synced.and_then(|entry| self.unsynced.take(&entry)).map(|(_, last)| last))
+                .or_else(|| self.again.pop_first())
+                .or_else(|| outbox.pass(&outbox.unsaved, &mut self.fresh));
             let Some(last) = next.map(|seq| outbox.batches.last_of(seq)) else { return false };
-            if let Some(edited) = outbox.changes.get(&last).and_then(|queued| outbox.trees.get(&queued.tree)) {
+            let Some(queued) = outbox.changes.get(&last) else { continue };
+            if queued.commit > durable {
+                self.unsynced.insert((queued.commit, last));
+            } else if let Some(edited) = outbox.trees.get(&queued.tree) {
                 self.turns.add(&edited.ty, last);
             }
         }
@@ -278,9 +288,7 @@ impl Offers {
     fn next_in_turn(&mut self, outbox: &Outbox, round: &Round) -> Option<(Seq, Option<TypeName>)> {
         let has_room = self.may_upload(round);
         let ahead = (self.probing.take_newest(outbox))
-            .or_else(|| {
-                outbox.pass(&self.doubted, self.has_seen_loss.then_some(&mut self.next_doubted)?, round.durable)
-            })
+            .or_else(|| outbox.pass(&self.doubted, self.has_seen_loss.then_some(&mut self.next_doubted)?))
             .or_else(|| has_room.then(|| self.large.pop_first()).flatten());
         if let Some(seq) = ahead {
             return Some((seq, None));
@@ -288,9 +296,10 @@ impl Offers {
         // A batch in parts takes a turn for each, and stays with the type that began it.
         let bytes = |last| outbox.changes.get(&last).map_or(0, |_| outbox.size(last).bytes.min(2 * round.frame_bytes));
         self.line_up(outbox, round.durable, 1);
-        self.turns.next(bytes).map(|(last, ty)| (last, Some(ty))).or_else(|| {
-            Some((outbox.pass(&self.doubted, round.may_doubt.then_some(&mut self.next_doubted)?, round.durable)?, None))
-        })
+        self.turns
+            .next(bytes)
+            .map(|(last, ty)| (last, Some(ty)))
+            .or_else(|| Some((outbox.pass(&self.doubted, round.may_doubt.then_some(&mut self.next_doubted)?)?, None)))
     }
 
     /// The next batch that can go now, or go on with its next part.
@@ -322,7 +331,7 @@ impl Offers {
             if queued.commit > round.durable && round.is_disk_stuck {
                 self.stranded.insert(last);
             } else if queued.commit > round.durable {
-                self.go_back_to(last);
+                self.unsynced.insert((queued.commit, last));
             } else if let Some(parent) = parents.filter(|parent| !is_ahead(parent)).max() {
                 self.blocked.entry(parent).or_default().push(last);
                 // What it follows may be far back among another type's.
@@ -361,9 +370,9 @@ impl Round {
 }
 
 impl Outbox {
-    /// Moves `next` past the next run of a batch among `seqs` if that is `durable`, and gives the run's last change.
-    fn pass(&self, seqs: &BTreeSet<Seq>, next: &mut Seq, durable: u64) -> Option<Seq> {
-        let seq = *seqs.range(*next..).next().filter(|seq| self.changes[*seq].commit <= durable)?;
+    /// Moves `next` past the next run of a batch among `seqs`, and gives the run's last change.
+    fn pass(&self, seqs: &BTreeSet<Seq>, next: &mut Seq) -> Option<Seq> {
+        let seq = *seqs.range(*next..).next()?;
         (*next, _) = self.batches.place(seq);
         Some(*next - 1)
     }
