@@ -31,8 +31,13 @@ impl SetHash {
 
     /// Gives a tree that was added with `old` heads `new` ones.
     pub fn replace(&mut self, tree: &TreeId, old: &Heads, new: &Heads) {
-        self.remove(tree, old);
-        self.insert(tree, new);
+        let mut terms = [[0; Self::BYTES]; 2];
+        let [leaving, entering] = &mut terms;
+        Self::term(tree, old, leaving);
+        Self::term(tree, new, entering);
+        for ((lane, old), new) in self.0.iter_mut().zip(leaving.as_chunks().0).zip(entering.as_chunks().0) {
+            *lane = lane.wrapping_sub(u16::from_le_bytes(*old)).wrapping_add(u16::from_le_bytes(*new));
+        }
     }
 
     /// Adds all the trees of another set.
@@ -60,6 +65,15 @@ impl SetHash {
 
     #[inline]
     fn combine(&mut self, tree: &TreeId, heads: &Heads, op: impl Fn(u16, u16) -> u16) {
+        let mut bytes = [0; Self::BYTES];
+        Self::term(tree, heads, &mut bytes);
+        for (lane, pair) in self.0.iter_mut().zip(bytes.as_chunks().0) {
+            *lane = op(*lane, u16::from_le_bytes(*pair));
+        }
+    }
+
+    #[inline]
+    fn term(tree: &TreeId, heads: &Heads, out: &mut [u8; Self::BYTES]) {
         // This is most of what a device works out for a stub. `rscrypto` makes BLAKE3's long outputs several blocks at a
         // time on every processor, where the `blake3` crate does so only with AVX-512.
         let mut output = match heads.sole() {
@@ -67,11 +81,7 @@ impl SetHash {
             Some(head) => rscrypto::Blake3::keyed_xof(&Domain::Entry.key(), [tree.0, head.0].as_flattened()),
             None => Self::hash_many(tree, heads),
         };
-        let mut bytes = [0; Self::BYTES];
-        output.squeeze(&mut bytes);
-        for (lane, pair) in self.0.iter_mut().zip(bytes.as_chunks().0) {
-            *lane = op(*lane, u16::from_le_bytes(*pair));
-        }
+        output.squeeze(out);
     }
 
     fn hash_many(tree: &TreeId, heads: &Heads) -> rscrypto::Blake3XofReader {

@@ -102,7 +102,7 @@ pub(crate) struct Core {
     pub durability: Durability,
     pub room: DiskRoom,
     /// A catch-up has the processor and the disk to itself until then.
-    pub merges_wait_until: Now,
+    pub catching_up_until: Now,
     pub outputs: VecDeque<Output>,
 }
 
@@ -203,7 +203,7 @@ impl Core {
     /// Takes in the store's finished jobs, hands out new ones, and tells what has become durable.
     /// Returns whether an fsync has failed.
     pub fn collect_store_jobs(&mut self) -> bool {
-        self.store.put_off_merges(!self.clock.due(self.merges_wait_until));
+        self.store.put_off_merges(!self.clock.due(self.catching_up_until));
         while let Some(job) = self.store.next_job() {
             self.outputs.push_back(Output::Job(job));
         }

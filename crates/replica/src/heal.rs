@@ -25,11 +25,37 @@ const PAYLOAD_CHUNKS: usize = 1;
 const PAYLOAD_SEARCH_BYTES: usize = 64 << 10;
 /// The rest between two passes, in steps. It keeps an idle device with a small store from reading it without end.
 const REST_STEPS: u32 = 600;
+/// A pass takes this many steps at full pace, which is all of a small store and finds widespread damage in any.
+const QUICK_STEPS: u32 = 200;
+/// The rest of it is this many times slower, which is a day or two for 3 million objects.
+const SLOWING: u32 = 16;
+
+/// When a pass over the entries, or over the large payloads, takes its next step.
+#[derive(Debug, Default)]
+struct Pace {
+    at: Now,
+    steps: u32,
+}
+
+impl Pace {
+    fn stepped(&mut self, now: Now, pause: Duration, has_ended: bool) {
+        self.steps = if has_ended { 0 } else { self.steps.saturating_add(1) };
+        self.at = now
+            + pause
+                * if has_ended {
+                    REST_STEPS
+                } else if self.steps > QUICK_STEPS {
+                    SLOWING
+                } else {
+                    1
+                };
+    }
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct Scrub {
-    store_at: Now,
-    payloads_at: Now,
+    store_pace: Pace,
+    payloads_pace: Pace,
     /// Repairs have failed, and are not tried again before this time.
     repair_at: Now,
     /// Where the search for large payloads goes on.
@@ -44,7 +70,9 @@ impl Scrub {
     pub fn new(now: Now, pause: Option<Duration>) -> Self {
         let first = now + pause.unwrap_or_default();
         // The two kinds of step take turns, so that a local call waits for one at most.
-        Self { store_at: first, payloads_at: first + pause.unwrap_or_default() / 2, ..Self::default() }
+        let [store_pace, payloads_pace] =
+            [first, first + pause.unwrap_or_default() / 2].map(|at| Pace { at, steps: 0 });
+        Self { store_pace, payloads_pace, ..Self::default() }
     }
 
     /// Whether the check of large payloads has nothing under way.
@@ -65,18 +93,22 @@ impl Replica {
         let (core, scrub) = (&mut self.core, &mut self.scrub);
         let (now, pause) = (core.clock.now, core.config.scrub_pause);
         let repairing = core.store.needs_scrub();
-        if (repairing || pause.is_some()) && now >= if repairing { scrub.repair_at } else { scrub.store_at } {
+        if (repairing || pause.is_some())
+            && now >= if repairing { scrub.repair_at } else { scrub.store_pace.at.max(core.catching_up_until) }
+        {
             let result = core.store.scrub(if repairing { REPAIR_TREES } else { SCRUB_TREES });
             if let Err(error) = &result {
                 tracing::warn!(%error, "the scrub has to pause");
                 core.store.rollback();
                 scrub.repair_at = now + STORAGE_PAUSE;
             }
-            scrub.store_at = now + pause.unwrap_or_default() * if matches!(result, Ok(true)) { REST_STEPS } else { 1 };
+            scrub.store_pace.stepped(now, pause.unwrap_or_default(), matches!(result, Ok(true)));
+            // Damage seldom comes alone.
+            scrub.store_pace.steps *= u32::from(!repairing);
         }
-        if let Some(pause) = pause.filter(|_| now >= scrub.payloads_at) {
+        if let Some(pause) = pause.filter(|_| now >= scrub.payloads_pace.at.max(core.catching_up_until)) {
             let pass_ended = self.scrub_payloads().unwrap_or(false);
-            self.scrub.payloads_at = now + pause * if pass_ended { REST_STEPS } else { 1 };
+            self.scrub.payloads_pace.stepped(now, pause, pass_ended);
         }
         // The store reports a damaged history before it has dropped it, and what follows from that must come after.
         if !self.core.store.needs_scrub() {
@@ -100,7 +132,8 @@ impl Replica {
 
     /// When [`Replica::heal`] is next needed.
     pub(crate) fn next_scrub(&self) -> Option<Now> {
-        let paced = self.core.config.scrub_pause.map(|_| self.scrub.store_at.min(self.scrub.payloads_at));
+        let at = self.scrub.store_pace.at.min(self.scrub.payloads_pace.at).max(self.core.catching_up_until);
+        let paced = self.core.config.scrub_pause.map(|_| at);
         if self.core.store.needs_scrub() { Some(self.scrub.repair_at) } else { paced }
     }
 

@@ -76,7 +76,7 @@ impl Replica {
             last_channel: 0,
             durability: Default::default(),
             room,
-            merges_wait_until: Now::ZERO,
+            catching_up_until: Now::ZERO,
             outputs: Default::default(),
         };
         let mut spaces = BTreeMap::new();

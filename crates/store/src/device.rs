@@ -11,6 +11,8 @@ use crate::{
     side::Keeper,
 };
 
+/// Room for the content of one commit, so that it seldom has to move as it grows.
+const USUAL_COMMIT_BYTES: usize = 64 << 10;
 const NO_TYPE: Error = Error::Invalid("there is no such type");
 
 /// A device's store.
@@ -48,6 +50,9 @@ impl Store {
         let offset = content.end + content.uncommitted.len() as u64;
         if tip.last.is_some_and(|last| !(content.start..offset).contains(&last)) {
             return Err(Error::Invalid("the tip is not in this type's content"));
+        }
+        if content.uncommitted.is_empty() {
+            content.uncommitted.reserve(USUAL_COMMIT_BYTES);
         }
         put_record(&mut content.uncommitted, salt, offset, offset, |out| Link::put(out, tip.last, change));
         tip.last = Some(offset);

@@ -80,7 +80,7 @@ enum Stage {
     Slow20,
     /// The same at 200 Mbit/s.
     Slow200,
-    /// It stays in step for 30 s with no local calls, and then beside reads and writes.
+    /// It stays in step for a minute with no local calls, and then beside reads and writes.
     InStep,
     /// It stays in step for 15 minutes, which has at least one of the index's large merges.
     Cycle,

@@ -17,7 +17,7 @@ use rustix::time::{ClockId, clock_gettime};
 pub struct Usage {
     at: Instant,
     cpu: Duration,
-    flash_bytes: u64,
+    flash_bytes: i64,
     received_bytes: u64,
 }
 
@@ -28,7 +28,9 @@ impl Usage {
         Ok(Self {
             at: Instant::now(),
             cpu: cpu(ClockId::ProcessCPUTime)? - own,
-            flash_bytes: kernel_count("io", "write_bytes:")?,
+            // What is deleted before it has been written back never reaches the flash.
+            flash_bytes: kernel_count("io", "write_bytes:")? as i64
+                - kernel_count("io", "cancelled_write_bytes:")? as i64,
             received_bytes: space.status()?.bytes_received,
         })
     }

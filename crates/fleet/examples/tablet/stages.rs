@@ -78,12 +78,13 @@ fn join(device: &Device) -> Result<()> {
 
 fn in_step(device: &Device, space: &Space, folder: &Path) -> Result<()> {
     space.sync(PATIENCE)?;
-    thread::sleep(AFTERMATH);
+    // The scrub begins at a quick pace.
+    thread::sleep(Duration::from_secs(21));
     let usage = Usage::now(space)?;
-    thread::sleep(Duration::from_secs(30));
+    thread::sleep(Duration::from_secs(42));
     println!("in step: {}", usage.since(space)?);
-    println!("  reads: {}", time_reads(space, &sample(space)?, lasting(15))?);
-    println!("  writes: {}", time_writes(&quiet(device)?, lasting(10))?);
+    println!("  reads: {}", time_reads(space, &sample(space)?, lasting(5))?);
+    println!("  writes: {}", time_writes(&quiet(device)?, lasting(5))?);
     println!("  a bare fsync: {}", time_fsyncs(folder, lasting(5))?);
     Ok(space.sync(PATIENCE)?)
 }

@@ -30,8 +30,8 @@ const CHANGE_COST: usize = 2;
 const RETIRING_COST: usize = 8;
 const MESSAGE_COST: usize = 4;
 const HEADS_INSTALLED_PER_COST: usize = 16;
-/// Merges wait until no frame of a catch-up has come for this long.
-const MERGE_PAUSE: Duration = Duration::from_secs(1);
+/// Merges and the scrub wait until no frame of a catch-up has come for this long.
+const CATCH_UP_LULL: Duration = Duration::from_secs(1);
 
 /// Where an item comes from.
 ///
@@ -284,7 +284,7 @@ impl Space {
             ToDevice::Goal { goal, .. } if session.started => self.goal = Some(goal),
             ToDevice::Feed { ty, cursor, behind, state, is_for_goal, .. } => {
                 if session.beat.is_none() {
-                    core.merges_wait_until = core.clock.now + MERGE_PAUSE;
+                    core.catching_up_until = core.clock.now + CATCH_UP_LULL;
                 }
                 let followed = session.types.entry(ty.clone()).or_default();
                 followed.content_flowing = behind > 0;

@@ -77,6 +77,11 @@ impl LazyHash {
 
     /// Follows the replacement of a stub at once, unless it has many heads.
     pub fn replace(&mut self, old: Option<&Stub>, new: Option<&Stub>) {
+        if let Some((old, new)) =
+            old.zip(new).filter(|(_, new)| new.known.len() <= FEW_HEADS && self.crowded.is_empty())
+        {
+            return Arc::make_mut(&mut self.known).replace(&new.id, &old.known, &new.known);
+        }
         self.note(old, new, |hash, Stub { id, known, .. }, enters| {
             let sum = Arc::make_mut(&mut hash.known);
             if enters { sum.insert(id, known) } else { sum.remove(id, known) }

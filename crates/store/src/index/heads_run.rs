@@ -154,7 +154,7 @@ impl Store {
         index.draft.push(Operation::Slab(&index.scratch));
         index.tables[TableId::Stubs as usize].add_slab(run.slab.clone());
         locked(&index.recent).clear();
-        (index.era, index.revision) = (index.era + 1, index.revision + 1);
+        (index.at_hand, index.era, index.revision) = (None, index.era + 1, index.revision + 1);
         if index.installs.len() == REMEMBERED_INSTALLS {
             index.installs.pop_front();
         }

@@ -4,9 +4,9 @@ use std::ops::RangeInclusive;
 
 use instep_model::{Heads, Prefix, SpaceId, TreeId, TypeName};
 
-use super::{Index, TableId, crowded::Crowded};
+use super::{Index, TableId, crowded::Crowded, prior::AtHand};
 use crate::{
-    Offset, Result, Side, Store, StoreOf, Stub, Tip, locked,
+    Offset, Result, Side, Store, StoreOf, Stub, Tip,
     stub::{prefix_key, tree_of},
     table::{Excerpt, Gathered, Snapshot},
 };
@@ -243,9 +243,9 @@ impl<S: Side> StoreOf<S> {
     }
 
     /// Makes the next lookup of a prefix cheap, if what was foreseen still holds. It changes no answer.
-    pub fn prime(&self, foreseen: Foreseen) {
+    pub fn prime(&mut self, foreseen: Foreseen) {
         if self.still_holds(&foreseen) {
-            locked(&self.index.recent).set(foreseen.number, foreseen.prefix, foreseen.stub);
+            self.index.at_hand = Some(AtHand { key: foreseen.key(), stub: foreseen.stub });
         }
     }
 

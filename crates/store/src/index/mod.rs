@@ -59,6 +59,8 @@ use crate::{
 const SETTLE_STUBS: usize = 2048;
 /// provided that they are this many for each hash that it has to store,
 const SETTLE_STUBS_PER_TYPE: usize = 32;
+/// or this many on a device, where the hashes would otherwise take a tenth of the commits' flash,
+const DEVICE_SETTLE_STUBS_PER_TYPE: usize = 512;
 /// or so many that working them out again would slow opening.
 const MOST_UNSETTLED_STUBS: usize = 1 << 18;
 /// A node's commit with this many terms of hashes leaves them to a job.
@@ -230,7 +232,8 @@ impl Index {
             self.settle_next();
         }
         self.count(number, id, old, new.as_ref())?;
-        if let Some((old, new)) = old.zip(new.as_ref()).filter(|(_, new)| new.head_count() > self.folder.few_heads()) {
+        let is_crowded = new.as_ref().is_some_and(|new| new.head_count() > self.folder.few_heads());
+        if let Some((old, new)) = old.zip(new.as_ref()).filter(|_| is_crowded) {
             self.amend(number, old, new);
         } else {
             let mut bytes = std::mem::take(&mut self.scratch);
@@ -246,6 +249,8 @@ impl Index {
                 recent.forget(number, id.prefix());
                 at_hand.stub = new;
             }
+            // Whoever wants it next finds it in the overlay.
+            None if !self.folder.is_node() && !is_crowded => recent.forget(number, id.prefix()),
             None => recent.set(number, id.prefix(), new),
         }
         Ok(())
@@ -388,6 +393,8 @@ impl Index {
         let hashes = edited.iter().filter_map(|number| self.catalog.get(*number)?.hash.as_ref());
         let is_bulk = hashes.map(LazyHash::loose_terms).sum::<usize>() >= JOB_TERMS;
         let fewest = if is_bulk { BULK_SETTLE_STUBS } else { SETTLE_STUBS };
+        let for_flash = (DEVICE_SETTLE_STUBS_PER_TYPE * self.unsettled.len()).min(4 * SETTLE_STUBS);
+        let fewest = if self.folder.is_node() { fewest } else { fewest.max(for_flash) };
         let enough = (SETTLE_STUBS_PER_TYPE * self.unsettled.len()).clamp(fewest, MOST_UNSETTLED_STUBS);
         let due = self.unsettled_stubs >= enough;
         let settle = self.has_writes() && (flush || due || self.uncommitted.must_settle);

@@ -23,6 +23,9 @@ pub use segments::Segments;
 
 use crate::{Offset, locked};
 
+/// The most room that the tail keeps for the next burst.
+const KEPT_ROOM_BYTES: usize = 2 << 20;
+
 #[derive(Debug)]
 struct Shared {
     segments: Arc<Segments>,
@@ -193,7 +196,8 @@ impl Log {
         if durable > 2 * self.keep_bytes && durable >= self.tail.len() / 2 {
             let freed = durable - self.keep_bytes;
             self.tail.drain(..freed);
-            self.tail.shrink_to(4 * self.tail.len().max(64 << 10));
+            // What has just been needed is likely to be again, and fresh pages cost more than the copy into them.
+            self.tail.shrink_to((4 * self.tail.len().max(64 << 10)).max((2 * freed).min(KEPT_ROOM_BYTES)));
             self.tail_start += freed as u64;
         }
     }

@@ -11,6 +11,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::key::{compare_short, rank, shared_len};
 
 const CHECK_BYTES: usize = 8;
+/// How far off a guess at an entry of a group's index mostly is.
+const GUESS_ERROR: usize = 4;
 
 /// Appends the checksum of `out[start..]`.
 pub fn seal(out: &mut Vec<u8>, start: usize, seed: u64) {
@@ -183,26 +185,49 @@ impl<B: Deref<Target = [u8]>> Block<B> {
         (self.at(key), value.map(|value| self.at(value)))
     }
 
-    /// The rank of each key, without putting the key together.
+    /// What gives the rank of an entry's key, without putting the key together.
+    #[inline]
+    pub fn ranker(&self) -> impl Fn(usize) -> u128 {
+        let (shared, shared_bits) = (rank(self.shared()), 8 * self.shared().len().min(16) as u32);
+        move |index| {
+            let key = self.locate(index).0;
+            let mut rest = rank(&self.bytes[key.start..]);
+            // Reading on past a short key, and clearing those bits, spares a copy.
+            if key.len() < 16 {
+                rest &= !(u128::MAX >> (8 * key.len()));
+            }
+            shared | rest.unbounded_shr(shared_bits)
+        }
+    }
+
+    /// The rank of each key.
     #[inline]
     pub fn ranks(&self) -> impl Iterator<Item = u128> {
-        let (shared, shared_bits) = (rank(self.shared()), 8 * self.shared().len().min(16) as u32);
-        (0..self.len).map(move |index| {
-            let key = self.locate(index).0;
-            // Reading on past a short key, and clearing those bits, spares a copy.
-            let beyond = u128::MAX.unbounded_shr(8 * key.len().min(16) as u32);
-            shared | (rank(&self.bytes[key.start..]) & !beyond).unbounded_shr(shared_bits)
-        })
+        (0..self.len).map(self.ranker())
+    }
+
+    /// Where a key of this rank would be, if the block's were spread evenly over `span`, as hashes are.
+    #[inline]
+    pub fn guess(&self, own: u128, span: &Range<u128>) -> usize {
+        // The lower half of a rank is where hashes begin. A wrong guess only costs steps.
+        let [part, whole] = [own, span.end].map(|rank| (rank.saturating_sub(span.start) >> 1) as u64 as i64 as f32);
+        ((part / whole * self.len as f32) as usize).min(self.len)
     }
 
     /// The index of the first key that is not less than `key`, or with `beyond`, greater than it.
     pub fn seek(&self, key: &[u8], beyond: bool) -> usize {
+        self.seek_near(key, beyond, None)
+    }
+
+    /// [`Block::seek`], which looks on either side of a `guess` first. In a cold block that spares most waits for memory.
+    pub fn seek_near(&self, key: &[u8], beyond: bool, guess: Option<usize>) -> usize {
         let Some(rest) = key.strip_prefix(self.shared()) else {
             return if key < self.shared() { 0 } else { self.len };
         };
         let (mut low, mut high) = (0, self.len);
+        let mut tries = guess.into_iter().flat_map(|guess| [guess.saturating_sub(GUESS_ERROR), guess + GUESS_ERROR]);
         while low < high {
-            let middle = (low + high) / 2;
+            let middle = tries.find(|at| (low..high).contains(at)).unwrap_or((low + high) / 2);
             match compare_short(self.entry(middle).0, rest) {
                 Ordering::Less => low = middle + 1,
                 Ordering::Equal => return middle + usize::from(beyond),

@@ -38,12 +38,16 @@ impl Wanted<'_> {
         false
     }
 
-    /// The entries of `index` whose blocks may have wanted keys. None has a rank above `last`.
-    fn children(mut self, index: &Block, last: u128) -> Vec<usize> {
+    /// The entries of `index` whose blocks may have wanted keys, each with its least and greatest possible rank.
+    /// None is above `last`.
+    fn children(mut self, index: &Block, last: u128) -> Vec<(usize, Range<u128>)> {
         let mut bounds = index.ranks().chain([last]);
-        let (mut first, mut children) = (bounds.next().unwrap_or(last), Vec::new());
+        let (mut first, mut children) = (bounds.next().unwrap_or(last), Vec::with_capacity(index.len()));
         for (at, next) in bounds.enumerate() {
-            children.extend(self.touches(std::mem::replace(&mut first, next), next).then_some(at));
+            if self.touches(first, next) {
+                children.push((at, first..next));
+            }
+            first = next;
         }
         children
     }
@@ -79,8 +83,8 @@ impl Gathered {
         strict: bool,
     ) -> Result<Self> {
         let (mut all, mut buffer) = (Self::default(), Vec::new());
-        all.hits.reserve(wanted.len() * 3 / 2);
-        all.bytes.reserve(wanted.len() * 112);
+        all.hits.reserve(wanted.len() * 2);
+        all.bytes.reserve(wanted.len() * 160);
         for overlay in overlays {
             all.search_overlay(overlay, Wanted(wanted));
             (all.overlays, all.layers) = (all.overlays + 1, all.layers + 1);
@@ -143,24 +147,27 @@ impl Gathered {
         if run.is_lost() {
             self.holes.push((self.layers, Hole::default()));
         }
-        for at in wanted.children(&run.top, rank(run.top.extra())) {
+        for (at, _) in wanted.children(&run.top, rank(run.top.extra())) {
             let group_end = run.group_end(at);
             let Some(group) = run.child(&run.top, at, Vec::new())? else {
                 let from = fence(&run.top, at).unwrap_or_default();
                 self.holes.push((self.layers, Hole { from, to: Some(group_end) }));
                 continue;
             };
-            let blocks: Vec<_> =
-                wanted.children(&group, rank(&group_end)).into_iter().map(|at| (at, place(&group, at))).collect();
+            let blocks: Vec<_> = wanted
+                .children(&group, rank(&group_end))
+                .into_iter()
+                .map(|(at, span)| (at, place(&group, at), span))
+                .collect();
             let mut read = 0..0;
-            for (done, (at, range)) in blocks.iter().enumerate() {
+            for (done, (at, range, span)) in blocks.iter().enumerate() {
                 if range.start < read.start || range.end > read.end {
-                    read = one_read(range.clone(), blocks[done + 1..].iter().map(|(_, range)| range));
+                    read = one_read(range.clone(), blocks[done + 1..].iter().map(|(_, range, _)| range));
                     run.read(read.clone(), buffer)?;
                 }
                 let bytes = buffer.get((range.start - read.start) as usize..(range.end - read.start) as usize);
                 if let Some(block) = run.parse(range.start, bytes.unwrap_or_default()) {
-                    self.search_block(&block, &mut wanted);
+                    self.search_block(&block, span, &mut wanted);
                 } else {
                     let to = fence(&group, at + 1).unwrap_or_else(|| group_end.clone());
                     self.holes.push((self.layers, Hole { from: fence(&group, *at).unwrap_or_default(), to: Some(to) }));
@@ -171,11 +178,23 @@ impl Gathered {
     }
 
     #[inline]
-    fn search_block(&mut self, block: &Block<&[u8]>, wanted: &mut Wanted<'_>) {
-        for (at, own) in block.ranks().enumerate() {
+    fn search_block(&mut self, block: &Block<&[u8]>, span: &Range<u128>, wanted: &mut Wanted<'_>) {
+        let (rank_at, mut at) = (block.ranker(), 0);
+        // Most blocks have one wanted key, so it pays to jump near it and to stop after it.
+        if wanted.touches(span.start, span.end) {
+            let first = *wanted.0[0].start();
+            at = block.guess(first, span);
+            while at > 0 && rank_at(at - 1) >= first {
+                at -= 1;
+            }
+        }
+        for at in at..block.len() {
+            let own = rank_at(at);
             if wanted.touches(own, own) {
                 let (rest, value) = block.entry(at);
                 self.add(own, [block.shared(), rest], value);
+            } else if !wanted.touches(own, span.end) {
+                break;
             }
         }
     }

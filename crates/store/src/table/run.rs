@@ -310,7 +310,8 @@ impl Run {
         if !filter::may_have(group.extra(), hash) {
             return Ok(Probe::Absent);
         }
-        let in_group = group.seek(start, true).saturating_sub(1);
+        let guess = group.guess(rank(start), &(self.ranks[at]..self.ranks[at + 1]));
+        let in_group = group.seek_near(start, true, Some(guess)).saturating_sub(1);
         let (offset, mut recent) = (place(group, in_group).start, last_block());
         if recent.as_ref().is_none_or(|(held, _)| *held != offset) {
             let buffer = recent.take().map(|(_, block)| block.into_bytes()).unwrap_or_default();

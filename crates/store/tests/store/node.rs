@@ -93,7 +93,7 @@ fn what_was_looked_up_ahead_gives_way_to_any_later_change_of_the_index() {
         let [None, Some(foreseen)] = <[_; 2]>::try_from(ahead.find()).unwrap() else { panic!() };
         foreseen
     };
-    let held = |store: &Store, foreseen: Foreseen| {
+    let held = |store: &mut Store, foreseen: Foreseen| {
         let prior = store.prior(SPACE, &root.ty, root.id(), Some(&foreseen)).unwrap();
         store.prime(foreseen);
         assert_eq!(store.stub(SPACE, &root.ty, root.id()).unwrap().unwrap().held, *prior.tip());
@@ -104,18 +104,18 @@ fn what_was_looked_up_ahead_gives_way_to_any_later_change_of_the_index() {
     let [fresh, before_the_change, before_the_flush, before_the_reset] = [(); 4].map(|()| foresee(&store));
     let (other, other_tip, _) = &trees[51];
     assert_eq!(store.prior(SPACE, &other.ty, other.id(), Some(&fresh)).unwrap().tip(), other_tip);
-    assert_eq!(held(&store, fresh), *tip);
+    assert_eq!(held(&mut store, fresh), *tip);
     let (logged, _) = log(&mut store, root, tip, "newer");
     sync_log(&mut store);
     store.index_change(&logged).unwrap();
-    assert_eq!(held(&store, before_the_change), logged.tip);
+    assert_eq!(held(&mut store, before_the_change), logged.tip);
     store.put_meta(b"enough for a flush", &[0; 2 << 10]).unwrap();
     store.commit().unwrap();
     store.run_jobs();
-    assert_eq!(held(&store, before_the_flush), logged.tip);
+    assert_eq!(held(&mut store, before_the_flush), logged.tip);
     store.reset_index().unwrap();
     catch_up(&mut store).unwrap();
-    assert_eq!(held(&store, before_the_reset), logged.tip);
+    assert_eq!(held(&mut store, before_the_reset), logged.tip);
 }
 
 #[test]
