@@ -75,9 +75,8 @@ impl SetHash {
     #[inline]
     fn term(tree: &TreeId, heads: &Heads, out: &mut [u8; Self::BYTES]) {
         // This is most of what a device works out for a stub. `rscrypto` makes BLAKE3's long outputs several blocks at a
-        // time on every processor, where the `blake3` crate does so only with AVX-512.
-        let mut output = match heads.sole() {
-            // A hasher is 2 KB to set up and to wipe.
+        // time on every x86 processor, where the `blake3` crate does so only with AVX-512.
+        let mut output = match heads.sole().filter(|_| is_one_shot_quicker()) {
             Some(head) => rscrypto::Blake3::keyed_xof(&Domain::Entry.key(), [tree.0, head.0].as_flattened()),
             None => Self::hash_many(tree, heads),
         };
@@ -103,6 +102,14 @@ impl SetHash {
         }
         hasher.finalize_xof()
     }
+}
+
+/// A hasher is 2 KB to set up and to wipe. But where AVX2 is the best there is, only a hasher uses it for a short input.
+fn is_one_shot_quicker() -> bool {
+    #[cfg(target_arch = "x86_64")]
+    return is_x86_feature_detected!("avx512vl") || !is_x86_feature_detected!("avx2");
+    #[cfg(not(target_arch = "x86_64"))]
+    true
 }
 
 impl Default for SetHash {
@@ -145,6 +152,8 @@ mod tests {
             hash.insert(&tree, &heads);
             std::iter::once(tree.0).chain(heads.iter().map(|head| head.0)).for_each(|id| _ = hasher.update(&id));
             hasher.finalize_xof().fill(&mut expected);
+            assert_eq!(hash.to_bytes(), expected);
+            SetHash::hash_many(&tree, &heads).squeeze(&mut expected);
             assert_eq!(hash.to_bytes(), expected);
         }
     }
