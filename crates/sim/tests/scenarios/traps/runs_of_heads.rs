@@ -8,6 +8,8 @@ use instep_sim::{Crash, Options, Tablet, World, ms, secs};
 use crate::{cluster, fill, link};
 
 const PHOTOS: usize = 1000;
+const IN_OVERLAY: usize = 50;
+const OVERLAY_BYTES: usize = 64 << 10;
 
 /// A reader who skips photos, and has most of them in runs and the rest in its overlay.
 struct Story {
@@ -20,9 +22,18 @@ struct Story {
 impl Story {
     fn new(seed: u64) -> Self {
         let feed = FeedConfig { frame_bytes: 8192, link_bytes: 8192, ..FeedConfig::default() };
-        let (mut world, space, _) = cluster(Options { feed, overlay_bytes: Some(64 << 10), ..Options::large(seed) });
+        let (mut world, space, _) =
+            cluster(Options { feed, overlay_bytes: Some(OVERLAY_BYTES), ..Options::large(seed) });
         let (writer, reader) = (world.join(space, &["photo"]), world.join(space, &[]));
         let photos = fill(&mut world, writer, "photo", PHOTOS, None);
+        world.sync(reader);
+        world.call(reader, |replica, _| {
+            let store = replica.store_mut();
+            store.put_meta(b"~filler", &[0; OVERLAY_BYTES]).and_then(|()| store.remove_meta(b"~filler")).unwrap();
+            store.commit().unwrap();
+        });
+        photos[PHOTOS - IN_OVERLAY..].iter().for_each(|photo| _ = world.edit(writer, *photo));
+        world.sync(writer);
         world.sync(reader);
         world.set_link(reader, link(5.0, 20));
         Self { world, writer, reader, photos }
@@ -66,7 +77,7 @@ fn heads_pass_by_the_commit_log_unless_the_overlay_has_an_older_entry() {
     story.world.sync(story.reader);
     // In a commit a head takes 68 bytes.
     let logged = story.commit_bytes() - before;
-    assert!(logged < 40 * PHOTOS as u64, "{logged} bytes");
+    assert!(logged < 25 * PHOTOS as u64, "{logged} bytes");
     story.check_catch_up(comparisons);
     story.world.settle();
 }
@@ -89,7 +100,7 @@ fn a_crash_anywhere_between_a_run_of_heads_and_its_cursor_loses_no_head() {
 #[test]
 fn a_run_of_heads_is_not_installed_beneath_a_newer_entry() {
     let mut story = Story::new(2);
-    // The first frame has the least ids, and the first photos written are the surest to be in runs.
+    // The first frame has the least ids.
     let pinned = *story.photos[..PHOTOS / 4].iter().min().unwrap();
     story.miss_edits();
     let (comparisons, reader) = (story.comparisons(), story.reader);
