@@ -134,3 +134,10 @@ impl DiskRoom {
         }
     }
 }
+
+impl super::Core {
+    /// Whether the disk can take nothing that is received. Turning to another node would only have it sent again.
+    pub fn is_blocked(&self) -> bool {
+        self.room.level() == Level::Nothing || self.check_disk().is_err()
+    }
+}

@@ -23,6 +23,7 @@ impl Space {
         let heard = |other| Some(core.links.to(other).filter(|(_, link)| link.up)?.1.heard);
         let heard = Vec::from_iter(others.iter().filter_map(|other| Some((*other, heard(*other)?))));
         let is_hungry = session.started && !has_round && session.inbox.bytes < HUNGRY_BYTES && heard_at <= now;
+        let is_hungry = is_hungry && !core.is_blocked();
         loop {
             let downlink = &core.links.downlink;
             let signs = Signs {

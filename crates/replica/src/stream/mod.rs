@@ -198,7 +198,11 @@ impl Space {
             self.subscribe(core);
         } else if !session.started && session.inbox.is_empty() && core.clock.due(session.start_by(core)) {
             self.fail_session(core, "the stream did not start");
-        } else if session.covers(session.token) && session.requests.is_empty() && self.route.may_go_home(core) {
+        } else if session.covers(session.token)
+            && session.requests.is_empty()
+            && !core.is_blocked()
+            && self.route.may_go_home(core)
+        {
             self.end_session(core);
             self.route.restart();
         } else {

@@ -260,3 +260,25 @@ fn a_revoked_tablet_does_not_go_on_offering_what_is_saved() {
     world.drop_connections(tablet, None);
     world.settle();
 }
+
+#[test]
+fn a_tablet_whose_disk_blocks_a_catch_up_stays_with_its_node() {
+    for is_hung in [false, true] {
+        let (mut world, space, _) = cluster(Options::large(10));
+        let (office, tablet) = (world.join(space, &["order"]), world.join(space, &["order"]));
+        fill(&mut world, office, "order", 200, Some(5000));
+        world.sync(tablet);
+        world.isolate(tablet);
+        fill(&mut world, office, "order", 40, Some(5000));
+        world.set_disk_stalled(tablet, is_hung);
+        world.create(tablet, "order");
+        world.drop_connections(tablet, None);
+        world.heal();
+        let before = world.traffic(tablet).bytes_down;
+        world.wait_until("the catch-up comes", secs(20), |world| world.traffic(tablet).bytes_down > before + 1000);
+        world.set_free_bytes(tablet, (!is_hung).then_some(0));
+        world.run_for(secs(35));
+        assert!(traffic_of_a_minute(&mut world, tablet) < MB / 20, "hung: {is_hung}");
+        world.settle();
+    }
+}
