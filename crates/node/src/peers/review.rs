@@ -282,6 +282,14 @@ impl Peers {
                 }
             }
         }
+        // A peer that has read all that it needs, and still leaves this node out, is bound to the third.
+        let linked =
+            self.followers.values().filter(|follower| follower.lane == Lane::Kept && follower.conn().is_some());
+        for theirs in linked.filter_map(|follower| Some(&follower.pong.as_ref()?.standing)) {
+            for third in theirs.abstains.iter().filter(|it| !self.is_linked(**it) && !theirs.awaited.contains(it)) {
+                waits.entry(*third).or_insert(WaitCause::Pledge);
+            }
+        }
         let pacts = self.votes.pacts.iter().map(|(pair, pact)| (*pair, pact.vote()));
         for (pair, vote) in pacts.filter(|(_, vote)| *vote != Vote::Whole).chain(self.votes.late.values().copied()) {
             let cause =

@@ -1,6 +1,7 @@
 //! Two sound owners go on unattended, whatever has happened to the third.
 
 use instep_model::SpaceId;
+use instep_node::{Wait, WaitCause};
 
 use crate::network::{Cluster, seconds};
 
@@ -74,6 +75,8 @@ fn partners_pledge_again_if_the_third_is_back_for_one_of_them_and_then_dies() {
     cluster.cut(1, 2);
     cluster.thaw(2);
     cluster.until("node 0 has lost its note", seconds(5), |it| it.status(0).can_restart_without.is_empty());
+    cluster.run(seconds(4));
+    assert_eq!(cluster.status(2).waits, [Wait { peer: 1, cause: WaitCause::Pledge }]);
     cluster.stop_for_long(2);
     cluster.stop(0);
     cluster.start(0);
