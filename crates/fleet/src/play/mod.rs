@@ -143,7 +143,8 @@ impl Fleet {
         let stations = own.map(|&device| Station::new(stage, device, conditions[device.index]));
         let (light, real): (Vec<_>, Vec<_>) = stations.partition(|station| station.device.light);
         let real = real.into_iter().map(|station| Real::spawn(station, returning.clone())).collect::<Result<_>>()?;
-        let light_runtimes = Runtimes::start(light.iter().map(|station| stage.plan.shape_of(station.device.index)))?;
+        let links = light.iter().map(|station| stage.plan.shape_of(station.device.index));
+        let light_runtimes = Runtimes::start(links, stage.cluster.processes().next().is_none())?;
         let light = light.into_iter().zip(light_runtimes.handles().cycle());
         let light = light.map(|(station, runtime)| (station.device.index, Light::spawn(station, runtime))).collect();
         Ok(Self { real, light, light_runtimes, returned, _returning: returning })

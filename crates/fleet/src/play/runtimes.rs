@@ -7,6 +7,8 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use rustix::process::setpriority_process;
+use rustix::thread::gettid;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
@@ -17,20 +19,27 @@ const BYTES_PER_S_PER_THREAD: f64 = 250e6;
 /// A thread that has run out of work sleeps this long before it looks at its sockets again. If it waited on them, nodes
 /// would pay for waking it with nearly every write, as they never do for a device on another machine.
 const NAP: Duration = Duration::from_millis(1);
+const FIRST_NICENESS: i32 = -10;
 
 /// Single-threaded runtimes. Dropping this ends them, with all their tasks.
 pub struct Runtimes(Vec<(Handle, oneshot::Sender<()>)>);
 
 impl Runtimes {
-    /// Starts enough threads for `links`, and at most one for each core.
-    pub fn start(links: impl Iterator<Item = Shape>) -> Result<Self> {
+    /// Starts enough threads for `links`, and at most one for each core. If they `go_first` and the system allows it, they
+    /// do so ahead of real devices: each thread stands for hundreds of tablets that would have a processor each.
+    pub fn start(links: impl Iterator<Item = Shape>, go_first: bool) -> Result<Self> {
         let threads = links.map(|link| link.bytes_per_s.map_or(1.0, |rate| (rate / BYTES_PER_S_PER_THREAD).min(1.0)));
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let start = |_| {
             let runtime =
                 Builder::new_current_thread().enable_all().on_thread_park(|| std::thread::sleep(NAP)).build()?;
             let (handle, (alive, ended)) = (runtime.handle().clone(), oneshot::channel());
-            std::thread::Builder::new().name("fleet-light".into()).spawn(move || runtime.block_on(ended))?;
+            std::thread::Builder::new().name("fleet-light".into()).spawn(move || {
+                if go_first {
+                    setpriority_process(Some(gettid()), FIRST_NICENESS).ok();
+                }
+                runtime.block_on(ended)
+            })?;
             Ok((handle, alive))
         };
         (0..cores.min(threads.sum::<f64>().ceil() as usize)).map(start).collect::<Result<_>>().map(Self)
