@@ -10,7 +10,9 @@ use std::{
 };
 
 use instep_model::{Members, NodeIndex, Selection, SpaceId, TypeName};
-use instep_wire::{Channel, ConnId, End, Fetch, Malformed, Now, PayloadMessage, RequestId, ToDevice};
+use instep_wire::{
+    Channel, ConnId, End, Fetch, Malformed, Now, PayloadKey, PayloadMessage, PayloadPart, RequestId, ToDevice,
+};
 
 use super::{
     copy::Copy,
@@ -106,7 +108,10 @@ pub(crate) struct Mirror {
     barriers: Barriers,
     /// How many changes the owner is sending for a new copy.
     backlog: Option<u64>,
-    forwarded: BTreeMap<RequestId, Forwarded>,
+    /// With what was asked, if that is a payload.
+    forwarded: BTreeMap<RequestId, (Forwarded, Option<(PayloadKey, PayloadPart)>)>,
+    /// Requests for payloads that wait for the next owner. A device that was told `Missing` would leave.
+    held: Vec<(Forwarded, Asked)>,
     /// The sessions that have been told where to go on in a long history.
     long_readers: BTreeSet<(ConnId, Channel)>,
     /// The last number used for a stream or a request.
@@ -138,6 +143,7 @@ impl Mirror {
             barriers: Barriers::default(),
             backlog: None,
             forwarded: BTreeMap::new(),
+            held: Vec::new(),
             long_readers: BTreeSet::new(),
             // Above all that an earlier mirror of the space has used.
             numbered: now.as_nanos() as u64,
@@ -224,13 +230,31 @@ impl Mirror {
 
     /// Passes a device's request on to the owner, and says whether there is one to ask.
     pub fn forward(&mut self, forwarded: Forwarded, asked: Asked, outbox: &mut Outbox) -> bool {
-        let may_ask = self.stream.is_some() && !self.copy.is_splicing();
-        if may_ask {
+        let payload = if let Asked::Payload(key, part) = &asked { Some((key.clone(), *part)) } else { None };
+        if self.may_ask() {
             self.numbered += 1;
-            self.forwarded.insert(self.numbered, forwarded);
+            self.forwarded.insert(self.numbered, (forwarded, payload));
             self.send(Up::Ask(self.numbered, asked), outbox);
+        } else if payload.is_some() {
+            self.held.push((forwarded, asked));
+        } else {
+            return false;
         }
-        may_ask
+        true
+    }
+
+    fn may_ask(&self) -> bool {
+        self.stream.is_some() && !self.copy.is_splicing()
+    }
+
+    /// Leaves all owners for good, and gives the requests that are left unanswered.
+    pub fn end(mut self, outbox: &mut Outbox) -> impl Iterator<Item = Forwarded> + use<> {
+        self.leave(|_| true, outbox);
+        let lost = self.events.into_iter().filter_map(|event| match event {
+            Event::Lost(forwarded) | Event::Answered(forwarded, _) => Some(forwarded),
+            Event::Advanced | Event::Disordered(..) => None,
+        });
+        lost.chain(self.held.into_iter().map(|(forwarded, _)| forwarded))
     }
 
     /// Forgets the sessions that are gone.
@@ -276,7 +300,12 @@ impl Mirror {
         let stream = self.stream.take_if(|stream| is_chosen(stream.owner));
         if stream.is_some() {
             self.is_over |= !self.is_filled();
-            self.events.extend(std::mem::take(&mut self.forwarded).into_values().map(Event::Lost));
+            for (forwarded, payload) in std::mem::take(&mut self.forwarded).into_values() {
+                match payload {
+                    Some((key, part)) => self.held.push((forwarded, Asked::Payload(key, part))),
+                    None => self.events.push(Event::Lost(forwarded)),
+                }
+            }
         }
         outbox.extend(rival.into_iter().chain(stream).map(|it| (it.owner, self.space, Note::Up(it.id, Up::Leave))));
     }
@@ -316,7 +345,11 @@ impl Mirror {
             stream.told_bytes = stream.read_bytes;
             outbox.push_back((owner, self.space, Note::Up(id, Up::Read(stream.told_bytes))));
         }
-        self.apply(space, owner, down, outbox)
+        self.apply(space, owner, down, outbox)?;
+        if self.may_ask() {
+            std::mem::take(&mut self.held).into_iter().for_each(|(it, asked)| _ = self.forward(it, asked, outbox));
+        }
+        Ok(())
     }
 
     fn apply(&mut self, space: &mut Space, owner: NodeIndex, down: Down, outbox: &mut Outbox) -> Result<(), Malformed> {
@@ -371,7 +404,7 @@ impl Mirror {
         else {
             return;
         };
-        let Some(forwarded) = self.forwarded.remove(request) else { return };
+        let Some((forwarded, _)) = self.forwarded.remove(request) else { return };
         *request = forwarded.request;
         self.long_readers.extend(is_long.then_some((forwarded.conn, forwarded.channel)));
         self.events.push(Event::Answered(forwarded, answer));

@@ -99,7 +99,6 @@ impl Feed {
                     self.give_up(&forwarded);
                 }
             }
-            Event::Lost(forwarded) if forwarded.is_payload => self.give_up(&forwarded),
             Event::Lost(forwarded) => _ = self.take_back(&forwarded, Want::Answered(soon(forwarded.request).into())),
             Event::Disordered(conn, channel) => self.end_session(conn, channel, End::Unavailable),
         }
@@ -107,13 +106,8 @@ impl Feed {
 
     /// Stops relaying a space, if it is relayed. The caller ends its sessions.
     pub(super) fn forget_mirror(&mut self, space: SpaceId) {
-        let Some(mut mirror) = self.relays.mirrors.remove(&space) else { return };
-        mirror.leave(|_| true, &mut self.relays.outbox);
-        for event in mirror.events {
-            if let Event::Lost(forwarded) | Event::Answered(forwarded, _) = event {
-                self.give_up(&forwarded);
-            }
-        }
+        let Some(mirror) = self.relays.mirrors.remove(&space) else { return };
+        mirror.end(&mut self.relays.outbox).for_each(|forwarded| self.give_up(&forwarded));
     }
 
     fn give_up(&mut self, forwarded: &Forwarded) {
