@@ -282,3 +282,20 @@ fn a_tablet_whose_disk_blocks_a_catch_up_stays_with_its_node() {
         world.settle();
     }
 }
+
+#[test]
+fn probes_go_round_the_owners_although_a_full_one_still_serves_the_tablet() {
+    for victim in 0..3 {
+        let (mut world, space, owners) = cluster(Options::large(11));
+        let (office, tablet) = (world.join(space, &["order"]), world.join(space, &["order"]));
+        world.reach_only(tablet, owners[victim]);
+        fill(&mut world, tablet, "order", 1, None);
+        world.set_free_bytes(owners[victim], Some(0));
+        fill(&mut world, office, "order", 1, None);
+        world.run_for(secs(1));
+        let write = world.create(tablet, "order").change;
+        world.run_for(secs(60));
+        world.heal();
+        assert!(world.wait_saved(write) < secs(15));
+    }
+}

@@ -299,7 +299,9 @@ impl Space {
             return core.links.heard_from(keeper.node, now);
         }
         let home_is_heard = core.links.heard_from(self.route.owner(0), now).is_some();
-        if hedging.hedges > 0 && home_is_heard && hedging.stalls == 0 && now > hedging.hedged_at + HEDGE_LINGER {
+        // Probes are further apart than that, and would all go to the same node.
+        let may_return = home_is_heard && !self.offers.probing.is_on();
+        if hedging.hedges > 0 && may_return && hedging.stalls == 0 && now > hedging.hedged_at + HEDGE_LINGER {
             (hedging.hedges, hedging.saver) = (0, None);
         }
         // While no node can be reached, the subscription's attempts are the only ones. But writes do not wait for it: it may
