@@ -22,3 +22,13 @@ tests:
           - { labels: '{alertname="InstepNodeDown"}', value: 1 }
           - { labels: '{alertname="InstepStorageFull"}', value: 1 }
           - { labels: '{alertname="InstepSavingAtRisk"}', value: 1 }
+  - name: a node without BBR is a warning at once
+    interval: 1m
+    input_series:
+      - { series: 'instep_lacks_bbr{job="instep",instance="a"}', values: 0x2 }
+      - { series: 'instep_lacks_bbr{job="instep",instance="b"}', values: 1x2 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - { labels: '{alertname="InstepNoBbr",instance="b"}', value: 1 }

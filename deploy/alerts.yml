@@ -56,6 +56,12 @@ groups:
         annotations:
           summary: "The saving or serving thread of {{ $labels.instance }} is nearly always busy. Add nodes."
 
+      - alert: InstepNoBbr
+        expr: instep_lacks_bbr == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot use BBR, so devices on lossy links catch up ten times slower. Its log says why."
+
       - alert: InstepMapChangeStuck
         expr: instep_map_changing == 1
         for: 6h

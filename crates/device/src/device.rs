@@ -3,7 +3,7 @@
 use std::{fmt, path::Path, sync::Arc, time::Duration};
 
 use instep_model::{ClusterMap, DeviceId, SecretKey, Selection, SpaceId};
-use instep_net::{Dialer, Endpoint};
+use instep_net::{Dialer, Endpoint, TcpDialer};
 use instep_replica::{Config, Now, Replica};
 
 use crate::{
@@ -11,6 +11,9 @@ use crate::{
     driver::{Driver, Stop},
     folder,
 };
+
+/// At 1% loss and 60 ms, each carries about 2.5 Mbit/s.
+const UPLOAD_LANES: usize = 6;
 
 /// Sees every [`Event`], in order, as it happens. It holds up the device, so it must be quick, and must not
 /// call the device.
@@ -70,6 +73,8 @@ impl Device {
             let endpoint = Endpoint::new(&key);
             let mut config = Config::new(key, cluster);
             config.beat = options.beat.unwrap_or(config.beat);
+            let copes = options.dialer.as_deref().unwrap_or(&TcpDialer).copes_with_loss();
+            config.upload_lanes = if copes { 0 } else { UPLOAD_LANES };
             config.waiting = Some(Arc::clone(&waiting));
             Ok((endpoint, Replica::open(disk, config, instep_net::fresh_random(), Now::ZERO)?))
         })?;

@@ -19,6 +19,8 @@ pub struct Config {
     pub pledge_after: Duration,
     /// The most device connections. Further ones are closed.
     pub max_devices: usize,
+    /// Whether the driver's sockets cannot have the congestion control BBR. It is only reported.
+    pub lacks_bbr: bool,
     /// How fast each copy goes to a new owner when the map changes. One that refills an owner is not held back.
     pub copy_bytes_per_s: u64,
     /// How many trees the background scrub checks. 0 turns it off.
@@ -48,6 +50,7 @@ impl Config {
             recover: false,
             pledge_after: Duration::from_secs(60),
             max_devices: 50_000,
+            lacks_bbr: false,
             copy_bytes_per_s: 1 << 30,
             scrub_trees_per_s: 1000,
             scrub_cycle: Duration::from_secs(24 * 3600),

@@ -87,6 +87,7 @@ impl Report<'_> {
             unsaved: shared.log.unsaved_count(),
             missing_payloads: self.saver.payloads.missing_count(),
             damaged_trees: self.saver.salvage.stranded_trees(),
+            lacks_bbr: shared.config.lacks_bbr,
             set_apart_bytes: self.saver.salvage.log_bytes(),
             peers: kept().map(peer).collect(),
             counters: Counters {

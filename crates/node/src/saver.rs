@@ -165,7 +165,9 @@ impl Saver {
                 self.serving.requests.push((conn, id, request));
                 self.tell(Notice::Visit);
             }
-            Frame::Device(ToNode::Payload(answer)) => self.payloads.fetcher.received(conn, answer, now),
+            Frame::Device(ToNode::Payload(answer)) => {
+                self.payloads.fetcher.received_from(conn, |other| self.devices.get(&other) == Some(&id), answer, now);
+            }
             Frame::Peer(Message::Follow(follow), _) => return self.followed(conn, id, &follow),
             Frame::Peer(Message::Copy(copying::Note::Want(want)), _) => {
                 let Some(peer) = self.shared.ledger.layout.index_of(&id) else { return false };

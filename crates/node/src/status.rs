@@ -52,6 +52,8 @@ pub struct Status {
     pub damaged_trees: u64,
     /// The length of the damaged logs that it has set apart, and still keeps.
     pub set_apart_bytes: u64,
+    /// Whether its sockets cannot have the congestion control BBR, which slows devices on lossy links.
+    pub lacks_bbr: bool,
     /// Every other node.
     pub peers: Vec<PeerStatus>,
     /// Totals since it started.

@@ -18,8 +18,8 @@ use crate::{
     files::{HASH_BYTES, chunk_span, is_damage, is_hash_list, listed_hash, partial_path, read_chunk, read_hashes},
 };
 
-/// The most parts of one payload that are kept in pieces. A source sends one at a time.
-const BEGUN_PARTS: usize = 4;
+/// The most parts of one payload that are kept in pieces. A source sends one at a time on each connection.
+const BEGUN_PARTS: usize = 16;
 
 /// Why a part was not stored.
 pub(crate) enum Rejected {

@@ -28,6 +28,8 @@ const LEAST_FULLNESS: f64 = 0.4;
 pub struct Window {
     max_bytes: u64,
     requests: usize,
+    /// So many are allowed whatever the limit.
+    least_requests: usize,
     expected_bytes: u64,
     /// How much of what was expected the last answers have had. The rate is of what arrives, so without this a window
     /// of short answers would never grow.
@@ -63,6 +65,7 @@ impl Window {
         Self {
             max_bytes,
             requests: 0,
+            least_requests: 2,
             expected_bytes: 0,
             fullness: 1.0,
             delivered_bytes: 0,
@@ -79,6 +82,11 @@ impl Window {
             self.quickest.get_or_insert(round_trip);
             (self.rates, self.epoch_start) = ([0.0, self.rate().max(bytes_per_s)], now);
         }
+    }
+
+    /// Always allows this many requests from now on.
+    pub(crate) fn allow_requests(&mut self, requests: usize) {
+        self.least_requests = requests;
     }
 
     /// The measured bytes per second; 0 before the first answer.
@@ -103,7 +111,7 @@ impl Window {
             return self.requests == 0;
         }
         let limit_bytes = ((self.limit_bytes() as f64 / self.fullness) as u64).min(self.max_bytes);
-        self.requests < 2 || (self.requests < MAX_REQUESTS && self.expected_bytes < limit_bytes)
+        self.requests < self.least_requests || (self.requests < MAX_REQUESTS && self.expected_bytes < limit_bytes)
     }
 
     /// Counts a request whose answer should be about `expected_bytes` long.

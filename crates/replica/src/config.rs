@@ -23,6 +23,9 @@ pub struct Config {
     /// The memory, in each space, for received changes that cannot be stored yet. Those that wait for large payloads get
     /// twice this. What does not fit is fetched again.
     pub stash_bytes: usize,
+    /// Over how many further connections a large payload goes up. Only a congestion control that takes loss for
+    /// congestion needs any.
+    pub upload_lanes: usize,
     /// How much of the disk is held back, so that small writes and narrowing work when it is full.
     pub reserve_bytes: u64,
     /// The driver's count of the threads that wait for the replica. With it, slices of work are long, and end early
@@ -41,6 +44,7 @@ impl Config {
             overlay_bytes: None,
             stash_bytes: 4 << 20,
             reserve_bytes: 1 << 20,
+            upload_lanes: 0,
             waiting: None,
         }
     }

@@ -5,7 +5,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use instep_model::{ClusterMap, SpaceId};
 use instep_payload::Setback;
-use instep_wire::{ConnId, Now, PayloadMessage, ToDevice, ToNode, limits::OPEN_REQUESTS};
+use instep_wire::{
+    ConnId, Now, PayloadMessage, ToDevice, ToNode,
+    limits::{HUSHED_FRAME_BYTES, OPEN_REQUESTS},
+};
 
 use crate::{Output, Replica, agenda::Setting, core::Level, links::Upload, meta, stream::Session};
 
@@ -36,6 +39,9 @@ impl Replica {
             return;
         }
         self.stir(now);
+        if frame.len() > HUSHED_FRAME_BYTES {
+            self.core.stir_link(conn, now);
+        }
         let (message, bytes) = match self.core.links.open.get_mut(&conn).map(|link| link.fragments.read(&frame)) {
             Some(Ok(Some(whole))) => whole,
             Some(Err(malformed)) => return self.core.close(conn, malformed.0),
@@ -271,6 +277,9 @@ impl Replica {
         let Some(session) = &mut space.session else { return };
         self.agenda.receiving.insert(space.id);
         space.meter.lag.hear(&message, bytes);
+        if let ToDevice::Feed { cursor, .. } = &message {
+            space.route.note_cut(&cursor.heads, self.core.clock.now);
+        }
         if session.receive(message, bytes, self.core.clock.now) {
             space.meter.content_bytes += bytes as u64;
         }
@@ -327,15 +336,20 @@ impl Replica {
     /// Answers nodes' requests for parts of payloads, as fast as the link takes them.
     fn upload(&mut self) {
         let (now, core) = (self.core.clock.now, &mut self.core);
-        let conns: Vec<_> = core.links.open.iter().filter(|(_, l)| !l.uploads.is_empty()).map(|(c, _)| *c).collect();
-        for conn in conns {
+        if core.links.open.values().all(|link| link.uploads.is_empty()) {
+            return;
+        }
+        for conn in Vec::from_iter(core.links.open.keys().copied()) {
+            core.open_lanes(conn);
+            let main = core.links.main_of(conn);
             while let (has_room, frame_bytes) = (core.links.has_room_for_upload(conn), core.links.frame_bytes())
+                && (has_room && core.feed_lane(conn) || !core.links.leaves_to_lanes(conn))
                 && let Some(link) = core.links.open.get_mut(&conn)
                 && (has_room || now >= link.uploaded + UPLOAD_TURN && !link.is_crossing(link.upload_place, now))
                 && let Some(Upload { request, key, part, rest }) = link.uploads.pop_front()
             {
                 // A payload that has gone to another owner since must not go up twice.
-                let Some(space) = self.spaces.get_mut(&key.space).filter(|space| space.is_uploading(&key, conn)) else {
+                let Some(space) = self.spaces.get_mut(&key.space).filter(|space| space.is_uploading(&key, main)) else {
                     core.send(conn, &ToNode::Payload(PayloadMessage::Missing { request }));
                     continue;
                 };
@@ -345,12 +359,11 @@ impl Replica {
                     continue;
                 };
                 let answer = PayloadMessage::next_of(request, &mut rest, frame_bytes);
-                link.uploaded = now;
                 if !rest.is_empty() {
                     link.uploads.push_front(Upload { request, key, part, rest: Some(rest) });
                 }
                 space.meter.sent += core.send(conn, &ToNode::Payload(answer));
-                core.links.open.entry(conn).and_modify(|link| link.upload_place = link.place());
+                core.links.note_uploaded(conn, now);
             }
         }
     }

@@ -3,10 +3,10 @@
 use std::{ops::Range, time::Duration};
 
 use instep_model::{NodeIndex, OWNERS, SpaceId};
-use instep_wire::{ConnId, Now, StallWatch};
+use instep_wire::{ConnId, Cut, Now, StallWatch};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IteratorRandom};
 
-use crate::core::Core;
+use crate::{core::Core, links::Positions};
 
 const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(10);
@@ -26,9 +26,13 @@ pub(crate) struct Backoff {
 
 impl Backoff {
     pub fn pause(&mut self, core: &mut Core) {
+        self.pause_up_to(core, LONGEST_PAUSE);
+    }
+
+    pub fn pause_up_to(&mut self, core: &mut Core, longest: Duration) {
         let now = core.clock.now;
         let outage = now.saturating_sub(*self.failing_since.get_or_insert(now));
-        let longest = (SHORTEST_PAUSE + outage / 4).min(LONGEST_PAUSE);
+        let longest = (SHORTEST_PAUSE + outage / 4).min(longest);
         self.until = now + longest.mul_f64(core.rng.random_range(0.5..=1.0));
         core.clock.wake(self.until);
     }
@@ -49,6 +53,7 @@ pub(crate) struct Route {
     attempts: usize,
     pub backoff: Backoff,
     pub stall: StallWatch,
+    positions: Positions,
     /// The dials to the next owners that run beside a first attempt.
     rivals: Vec<ConnId>,
     /// The same beside the dial of this relay.
@@ -76,6 +81,7 @@ impl Route {
             attempts: 0,
             backoff: Backoff::default(),
             stall: StallWatch::default(),
+            positions: Positions::default(),
             rivals: Vec::new(),
             detour_rival: None,
             homing: None,
@@ -98,7 +104,9 @@ impl Route {
     /// The nodes that could take over from `node`, in the order in which they would be tried.
     pub fn alternatives(&self, node: NodeIndex) -> Vec<NodeIndex> {
         let relays = self.detour.iter().rev().copied().filter(|other| !self.owners.contains(other));
-        relays.chain((0..OWNERS).map(|ahead| self.owner(ahead))).filter(|other| *other != node).collect()
+        let mut owners = Vec::from_iter((0..OWNERS).map(|ahead| self.owner(ahead)));
+        owners.sort_by_key(|owner| self.positions.is_stale(*owner));
+        relays.chain(owners).filter(|other| *other != node).collect()
     }
 
     /// Goes on at one of those, which has been heard.
@@ -115,9 +123,22 @@ impl Route {
         self.turn = self.owners.iter().position(|node| Some(*node) == current).unwrap_or(0);
     }
 
-    /// Starts over with the node of choice, now that the network is back.
+    /// Takes in the cursor of a frame.
+    pub fn note_cut(&mut self, cut: &Cut, now: Now) {
+        self.positions.note(cut, &self.owners, now);
+    }
+
+    /// Begins with the owner that has made a stored cursor.
+    pub fn resume_from(&mut self, cut: &Cut) {
+        if self.positions.recall(cut) {
+            self.restart();
+        }
+    }
+
+    /// Starts over with the first owner for which the cursors are good, now that the network is back.
     pub fn restart(&mut self) {
-        (self.turn, self.detour) = (0, self.relay.into_iter().collect());
+        self.turn = self.owners.iter().position(|owner| !self.positions.is_stale(*owner)).unwrap_or(0);
+        self.detour = self.relay.into_iter().collect();
         self.worked();
     }
 
@@ -142,6 +163,9 @@ impl Route {
         }
         let is_up = dial.map(|conn| core.using(conn));
         self.homing.take_if(|_| is_up == Some(None));
+        if is_up == Some(Some(true)) {
+            self.positions = Positions::default();
+        }
         is_up == Some(Some(true))
     }
 
@@ -169,7 +193,7 @@ impl Route {
     /// Races the slow dial of a relay with one to the next node. An owner would hand the device on once more.
     fn is_detour_overtaken(&mut self, core: &mut Core) -> bool {
         let (relay, now) = (self.node(), core.clock.now);
-        let next = self.alternatives(relay)[0];
+        let next = self.detour.iter().rev().nth(1).copied().unwrap_or(self.owner(0));
         let rival = self.detour_rival.filter(|(of, _)| *of == relay).map(|(_, conn)| conn).or_else(|| core.dial(next));
         self.detour_rival = rival.map(|conn| (relay, conn));
         let has_won = rival.and_then(|conn| core.links.open.get(&conn)).is_some_and(|link| !link.is_quiet(now));

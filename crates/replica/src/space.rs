@@ -129,6 +129,7 @@ impl Space {
             let cursor = meta::decode(&value).or_else(|_| meta::decode::<Cut>(&value).map(Cursor::from));
             self.cursors.extend(ty.zip(cursor.ok()));
         }
+        self.cursors.values().next_back().into_iter().for_each(|cursor| self.route.resume_from(&cursor.heads));
         self.pins = Pins::load(store, id)?;
         let members = TypeName::members();
         if let Some(stub) = undamaged(store.stub(id, &members, self.members.tree()))?.flatten() {

@@ -109,8 +109,8 @@ pub struct Server {
 impl Server {
     /// Opens the node's data and starts to serve. It returns before the node has caught up.
     pub fn start(options: Options) -> Result<Self, Error> {
-        let Options { key, config, disk, listener, http, dialer, threads, callers } = options;
-        let _ = instep_net::check_bbr().inspect_err(accept::warn_of_loss);
+        let Options { key, mut config, disk, listener, http, dialer, threads, callers } = options;
+        config.lacks_bbr = instep_net::check_bbr().inspect_err(accept::warn_of_loss).is_err();
         let address = listener.local_addr()?;
         let http_address = http.as_ref().map(TcpListener::local_addr).transpose()?;
         let peers = config.map.nodes.iter().map(|node| node.id).collect();

@@ -89,6 +89,7 @@ fn gauges(status: &Status) -> Vec<Figure<u64>> {
         ("recovering", "1 while the node reads back data that it lost.", status.recovering.into()),
         ("storage_full", "1 while the disk is full or failing.", status.storage_full.into()),
         ("storage_stalled", "1 while fsyncs do not return.", status.storage_stalled.into()),
+        ("lacks_bbr", "1 if the node cannot use BBR, which slows devices on lossy links.", status.lacks_bbr.into()),
         ("map_version", "The version of the cluster map in force.", status.map.version),
         ("map_changing", "1 while the cluster moves to a new map.", status.transition.is_some().into()),
         ("spaces", "Spaces on this node.", status.spaces),

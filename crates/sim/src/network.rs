@@ -18,6 +18,9 @@ const SOCKET_BUFFER_BYTES: usize = 32 << 10;
 /// What TCP and TLS send, both ways, before the first frame.
 const HANDSHAKE_BYTES: usize = 1000;
 
+/// The headers of IPv6 and of TCP with time stamps.
+const HEADER_BYTES: usize = 72;
+
 /// One machine's way to the network. A connection has the sum of both ends' delays, and the lower of their rates.
 #[derive(Debug, Clone, Copy)]
 pub struct Link {
@@ -84,6 +87,8 @@ pub(crate) struct Network {
     pipes: Vec<Pipe>,
     /// Directions in which nothing passes.
     pub(crate) cuts: BTreeSet<(Host, Host)>,
+    /// What each machine has sent and been sent, see [`World::wire_bytes`].
+    wire_bytes: BTreeMap<Host, usize>,
     /// Until when a machine's link lets nothing through, and how far apart what it has held back then arrives.
     stalls: BTreeMap<Host, (Now, Duration)>,
 }
@@ -124,6 +129,7 @@ impl World {
         if silent || self.machines[to.0].process.is_none() {
             return self.input(from, Input::DialFailed(dial));
         }
+        self.meter([from, to], HANDSHAKE_BYTES + 10 * HEADER_BYTES);
         let given = ConnId(self.network.pipes.len() as u64);
         let own = if self.try_node(from).is_some() { given } else { ConnId(dial) };
         self.trace(from, format_args!("connects to {} as {own:?}, there {given:?}", self.name(to)));
@@ -148,8 +154,18 @@ impl World {
     pub(crate) fn send(&mut self, from: Host, conn: ConnId, frame: Bytes) {
         let Some(&pipe) = self.machines[from.0].conns.get(&conn) else { return };
         let frame = self.overhear(from, self.ends(pipe).1, frame);
+        self.meter([from, self.ends(pipe).1], frame.len() + FRAMING_BYTES + 2 * HEADER_BYTES);
         self.network.pipes[pipe.0].waiting.push_back(frame);
         self.transmit(pipe);
+    }
+
+    fn meter(&mut self, ends: [Host; 2], bytes: usize) {
+        ends.into_iter().for_each(|host| *self.network.wire_bytes.entry(host).or_default() += bytes);
+    }
+
+    /// What a machine's data plan has been charged, if each frame has a packet and an acknowledgement of its own.
+    pub fn wire_bytes(&self, host: impl Into<Host>) -> usize {
+        self.network.wire_bytes.get(&host.into()).copied().unwrap_or(0)
     }
 
     /// The bytes that a machine has handed to its sockets, and that they have not yet taken.

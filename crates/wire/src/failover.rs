@@ -131,7 +131,7 @@ impl StallWatch {
 
     /// Judges the pace once in each `span`.
     fn is_too_slow(&mut self, signs: Signs, span: Duration, now: Now) -> bool {
-        let Some(expected) = signs.expected_bytes_per_s else {
+        let Some(expected) = signs.expected_bytes_per_s.filter(|_| self.moves < MOST_DOUBLINGS) else {
             self.paced = None;
             return false;
         };

@@ -29,6 +29,12 @@ pub const CUT_POSITIONS: usize = 16;
 
 /// Each end sends some frame at least this often.
 pub const HEARTBEAT: Duration = Duration::from_secs(1);
+/// While a connection is [hushed](crate::ToNode::Hush), a node sends something this often, and a device this often.
+pub const HUSHED_BEAT: Duration = Duration::from_secs(3);
+/// See [`HUSHED_BEAT`].
+pub const HUSHED_HEARTBEAT: Duration = Duration::from_secs(5);
+/// A longer frame than this, either way, is more than a beat or an echo, and ends a hush.
+pub const HUSHED_FRAME_BYTES: usize = 24;
 /// A node gives up on a device from which no byte has come for this long: three of the longest round trips.
 pub const DEVICE_SILENCE: Duration = Duration::from_secs(15);
 /// A dial may take this long: six of the longest round trips, for a name, a proxy, TCP, TLS and some loss.

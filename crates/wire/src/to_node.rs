@@ -140,6 +140,9 @@ pub enum ToNode {
     },
     /// Another message, compressed. [`ToNode::read`] never gives it.
     Packed(Bytes),
+    /// Says whether nothing has happened for a while. The node then leaves out two beats and heartbeats in three, until
+    /// it has something else to send. See [`crate::limits::HUSHED_BEAT`].
+    Hush(bool),
 }
 
 /// How a subscription's first round begins.

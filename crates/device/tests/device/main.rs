@@ -4,6 +4,7 @@ mod content;
 mod deleted;
 mod folder;
 mod keys;
+mod lanes;
 mod lifecycle;
 mod local;
 mod site;

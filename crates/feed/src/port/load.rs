@@ -60,6 +60,20 @@ impl Load {
         self.items.push(Item::Frame(frame));
     }
 
+    /// Drops the frames that are not to be kept, and says how many bytes they had.
+    pub(super) fn retain(&mut self, mut keeps: impl FnMut(&Frame) -> bool) -> usize {
+        let mut dropped = 0;
+        self.items.retain(|item| match item {
+            Item::Frame(frame) if !keeps(frame) => {
+                dropped += frame.len();
+                false
+            }
+            _ => true,
+        });
+        self.bytes -= dropped;
+        dropped
+    }
+
     pub(super) fn add_piece(&mut self, slot: &Arc<Slot>, at: usize, channel: Channel) {
         if self.slots.last().is_none_or(|last| !Arc::ptr_eq(last, slot)) {
             self.slots.push(slot.clone());

@@ -4,6 +4,7 @@
 //! first, and need no credit. Then come the pieces of the rings in which the device has seats, and last the frames that the
 //! serving thread has made for it alone. So a device in step needs no other thread, until its port [calls](Port::calls).
 
+mod hush;
 mod load;
 mod seat;
 mod slot;
@@ -20,9 +21,10 @@ use std::{
 };
 
 use bytes::Bytes;
+use hush::Hush;
 use instep_wire::{
     Channel, Frame, Now, PayloadMessage, ToDevice, ToNode,
-    limits::{DEVICE_SILENCE, FRAME_BYTES, HEARTBEAT},
+    limits::{DEVICE_SILENCE, FRAME_BYTES, HEARTBEAT, HUSHED_BEAT},
 };
 pub use load::Load;
 pub(crate) use seat::{Pass, Seat};
@@ -34,6 +36,8 @@ const MOST_QUEUED_BYTES: usize = 32 << 20;
 const LEAST_FRAME_BYTES: usize = 1 << 10;
 /// A link that asks for frames shorter than a TLS record would take too long over a full one.
 const THIN_FRAME_BYTES: usize = 16 << 10;
+/// A verdict waits for the write before it, so no further frame joins one of this length.
+const WRITE_BYTES: usize = 48 << 10;
 /// A frame goes in fragments if it is longer than this many of those that the device has asked for.
 pub(crate) const WHOLE_FRAMES: usize = 4;
 /// A ring's beat may come this much after a heartbeat would, and then stands in for it.
@@ -61,7 +65,7 @@ impl Ports {
     /// A port for a new connection. Give it to [`crate::Feed::open`].
     pub fn open(self: &Arc<Self>, now: Now) -> Arc<Port> {
         let flow = Flow { credit_bytes: u64::MAX, frame_bytes: FRAME_BYTES, ..Flow::default() };
-        let state = State { flow, heard_at: now, sent_at: now, ..State::default() };
+        let state = State { flow, opened_at: now, heard_at: now, sent_at: now, ..State::default() };
         Arc::new(Port { all: self.clone(), state: Mutex::new(state) })
     }
 
@@ -117,6 +121,9 @@ struct State {
     seats: Vec<Seat>,
     /// Frames that belong to no stream.
     urgent: VecDeque<Frame>,
+    /// When the marks came that have no echo yet. Like a heartbeat, an echo says that the node is at work.
+    marks: VecDeque<Now>,
+    hush: Option<Hush>,
     /// All others, in order, and how many have been begun before them.
     queued: VecDeque<Frame>,
     begun: u64,
@@ -127,6 +134,7 @@ struct State {
     new_bytes: usize,
     /// Its part of [`Ports::held_bytes`].
     counted_bytes: usize,
+    opened_at: Now,
     heard_at: Now,
     sent_at: Now,
     /// The feed has found no room, and waits to be called when there is.
@@ -172,7 +180,8 @@ impl Port {
                 let flow = &mut self.lock().flow;
                 (flow.credit_bytes, flow.frame_bytes) = (until, LEAST_FRAME_BYTES.max(frame_bytes as usize));
             }
-            ToNode::Mark => self.push(&ToDevice::Echo { at_us: now.as_micros() as u64 }),
+            ToNode::Mark => self.lock().marks.push_back(now),
+            ToNode::Hush(is_hushed) => self.lock().hush = is_hushed.then(Hush::default),
             _ => return Some(message),
         }
         None
@@ -187,11 +196,20 @@ impl Port {
             state.queued_bytes -= frame.len();
             state.send(frame, &mut load);
         }
+        // A feed without connections has no pulse.
+        let is_at_work = now < self.all.pulse_at().max(state.opened_at) + 2 * PULSE;
+        while is_at_work
+            && state.flow.unflushed_bytes < 4 * window_bytes
+            && let Some(at) = state.marks.pop_front()
+        {
+            state.send(Frame::of(&ToDevice::Echo { at_us: at.as_micros() as u64 }), &mut load);
+        }
         // A write is one TLS record or more, and a record is of no use until all of it has come.
         let is_thin = state.flow.frame_bytes < THIN_FRAME_BYTES;
         let thin_bytes = if is_thin { state.flow.frame_bytes / 4 } else { usize::MAX };
         let mut seat = 0;
-        while load.bytes() < thin_bytes && state.urgent.is_empty() && state.flow.may_send(window_bytes) {
+        while load.bytes() < thin_bytes.min(WRITE_BYTES) && state.urgent.is_empty() && state.flow.may_send(window_bytes)
+        {
             if let Some(next) = state.seats.get_mut(seat).filter(|_| state.unfinished.is_empty()) {
                 match next.take(state.begun, state.flow.frame_bytes, &mut load, now) {
                     Some(bytes) => state.flow.count(bytes),
@@ -205,8 +223,14 @@ impl Port {
                 break;
             }
         }
+        state.hush.take_if(|_| Hush::is_broken_by(&load));
+        if let Some(hush) = &mut state.hush {
+            let dropped = load.retain(|frame| hush.lets_through(frame, now));
+            state.flow.sent_bytes -= dropped as u64;
+            state.flow.unflushed_bytes -= dropped;
+        }
         let is_idle = load.is_empty() && state.flow.unflushed_bytes == 0 && !state.is_closed;
-        if is_idle && now >= state.heartbeat_at() && now < self.all.pulse_at() + 2 * PULSE {
+        if is_idle && now >= state.heartbeat_at() && is_at_work {
             load.add_frame(Frame::default());
         }
         (!load.is_empty()).then(|| {
@@ -242,16 +266,14 @@ impl Port {
     /// When to look at it again if nothing happens, unless it is closed. That time only ever moves on.
     pub fn next_wake(&self, now: Now) -> Option<Now> {
         let state = self.lock();
-        let wake = state.heartbeat_at().min(state.heard_at + DEVICE_SILENCE);
+        // A hush may end at any time, and the timer is not set back for that.
+        let wake = state.heartbeat_at().min(state.heard_at + DEVICE_SILENCE).min(now + HEARTBEAT + BEAT_SLACK);
         (!state.is_closed).then_some(if wake > now { wake } else { now + RETRY })
     }
 
     /// Queues a message behind all streams' frames so far, or ahead of them if it belongs to none.
     pub(crate) fn push(&self, message: &ToDevice) {
-        let is_urgent = matches!(
-            message,
-            ToDevice::Verdicts { .. } | ToDevice::Echo { .. } | ToDevice::Payload(PayloadMessage::Want { .. })
-        );
+        let is_urgent = matches!(message, ToDevice::Verdicts { .. } | ToDevice::Payload(PayloadMessage::Want { .. }));
         self.push_frame(Frame::of(message), is_urgent);
     }
 
@@ -346,12 +368,13 @@ impl State {
     }
 
     fn heartbeat_at(&self) -> Now {
-        self.sent_at + HEARTBEAT + if self.seats.is_empty() { Duration::ZERO } else { BEAT_SLACK }
+        let pause = if self.hush.is_some() { HUSHED_BEAT } else { HEARTBEAT };
+        self.sent_at + pause + if self.seats.is_empty() && self.hush.is_none() { Duration::ZERO } else { BEAT_SLACK }
     }
 
     fn complaint(&self, now: Now) -> Option<&'static str> {
         let is_silent = now >= self.heard_at + DEVICE_SILENCE;
-        let is_deaf = self.queued_bytes > MOST_QUEUED_BYTES;
+        let is_deaf = self.queued_bytes + self.marks.len() * size_of::<Now>() > MOST_QUEUED_BYTES;
         is_silent.then_some("the device is silent").or(is_deaf.then_some("the device does not read"))
     }
 

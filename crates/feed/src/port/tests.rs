@@ -111,3 +111,12 @@ fn heartbeats_stop_while_the_feed_hangs() {
     port.all.pulse(HEARTBEAT);
     assert_eq!(port.take(HEARTBEAT).map(|load| (load.frames().len(), load.bytes())), Some((1, 0)));
 }
+
+#[test]
+fn a_node_that_hangs_gives_no_echo() {
+    let (port, hung) = (Ports::new(1 << 20).open(NOW), 3 * PULSE);
+    port.received(Box::new(ToNode::Mark), hung);
+    assert!(port.take(hung).is_none());
+    port.all.pulse(hung);
+    assert!(port.take(hung).is_some_and(|load| load.bytes() > 0));
+}

@@ -30,23 +30,30 @@ struct Arguments {
     /// Give up on a tablet after this many seconds
     #[arg(long, default_value_t = 120)]
     patience: u64,
+    /// Also show how full the link was in each tenth of a second, from 0 to 9 tenths, and # for full
+    #[arg(long)]
+    timelines: bool,
 }
 
 pub fn run() -> Result<()> {
-    let Arguments { rows: names, repeats, side_by_side, keep, patience } = Arguments::parse();
+    let Arguments { rows: names, repeats, side_by_side, keep, patience, timelines } = Arguments::parse();
     let filter = tracing_subscriber::EnvFilter::try_from_env("INSTEP_LOG").unwrap_or_else(|_| "error".into());
     tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).init();
     let all = rows::all();
     let find = |name: &String| all.iter().find(|row| row.name == name).copied().ok_or_else(|| unknown(name, &all));
     let rows = if names.is_empty() { all.clone() } else { names.iter().map(find).collect::<Result<_>>()? };
     netns::enter()?;
+    netns::ip("link set lo up")?;
     let temporary = tempfile::tempdir()?;
     let folder = keep.unwrap_or_else(|| temporary.path().into());
     fs::create_dir_all(&folder)?;
     let (site, patience) = (Site::start(&folder)?, Duration::from_secs(patience));
     // A node that has just started builds its recent history for the first tablet that asks.
-    let fast = Row { shape: Shape { mbit_s: 200.0, ..all[0].shape }, ..all[0] };
-    let return_bytes = trial::run(&site, &fast, 0, patience)?.bytes;
+    let mut return_bytes = u64::MAX;
+    for node in &site.map.nodes {
+        let fast = Row { shape: Shape { mbit_s: 200.0, ..all[0].shape }, only_node: Some(node.index), ..all[0] };
+        return_bytes = return_bytes.min(trial::run(&site, &fast, 0, patience)?.bytes);
+    }
 
     let trials = Mutex::new((1..=repeats).flat_map(|seed| rows.iter().map(move |row| (row, seed))));
     let outcomes = Mutex::new(Vec::new());
@@ -68,7 +75,10 @@ pub fn run() -> Result<()> {
     for row in &rows {
         let of_row = outcomes.iter().filter(|(name, _)| *name == row.name).map(|(_, outcome)| outcome.as_ref());
         match of_row.collect::<Result<Vec<_>, _>>() {
-            Ok(outcomes) => print_row(row, &outcomes, return_bytes),
+            Ok(outcomes) => {
+                print_row(row, &outcomes, return_bytes);
+                outcomes.iter().filter(|_| timelines).for_each(|outcome| print_timeline(row, outcome));
+            }
             Err(error) => {
                 println!("{:19}FAILED: {error:#}", row.name);
                 failures += 1;
@@ -77,6 +87,17 @@ pub fn run() -> Result<()> {
     }
     anyhow::ensure!(failures == 0, "{failures} rows failed");
     Ok(())
+}
+
+fn print_timeline(row: &Row, outcome: &Outcome) {
+    let sign =
+        |bytes: &u64| char::from_digit((*bytes as f64 * 8e-4 / row.shape.mbit_s + 0.3) as u32, 10).unwrap_or('#');
+    let signs = String::from_iter(outcome.timeline[usize::from(row.job == Job::Photo)].iter().map(sign));
+    let saves = outcome.saves.iter().step_by(2).map(|save| char::from_digit(save.as_millis() as u32 / 100, 10));
+    println!("  {signs} {:.2} s", outcome.took.as_secs_f64());
+    if row.has_saves {
+        println!("  {} tenths of a second for a save", String::from_iter(saves.map(|sign| sign.unwrap_or('+'))));
+    }
 }
 
 fn unknown(name: &str, all: &[Row]) -> anyhow::Error {

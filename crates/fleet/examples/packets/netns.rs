@@ -14,7 +14,8 @@ const DEFAULT_CONTROL: &str = "/proc/sys/net/ipv4/tcp_congestion_control";
 pub fn enter() -> Result<()> {
     unshare(CloneFlags::CLONE_NEWNET).context("cannot make a network namespace; this takes root")?;
     fs::write(DEFAULT_CONTROL, "cubic").or_else(|_| fs::write(DEFAULT_CONTROL, "reno"))?;
-    ip("link set lo up")
+    // The nodes listen on loopback, and a tablet reaches that address through its link.
+    Ok(fs::write("/proc/sys/net/ipv4/conf/all/route_localnet", "1")?)
 }
 
 pub fn default_control() -> Result<String> {

@@ -32,6 +32,8 @@ pub struct Row {
     pub may_choose: bool,
     /// Whether it makes small changes meanwhile.
     pub has_saves: bool,
+    /// The only node that it can reach.
+    pub only_node: Option<instep_model::NodeIndex>,
 }
 
 pub fn all() -> Vec<Row> {
@@ -46,7 +48,15 @@ pub fn all() -> Vec<Row> {
         mtu: PACKET_BYTES,
     };
     let lossy = Shape { loss: 0.01, ..clean };
-    let back = |name, shape| Row { name, job: Job::Return, shape, mishap: None, may_choose: true, has_saves: false };
+    let back = |name, shape| Row {
+        name,
+        job: Job::Return,
+        shape,
+        mishap: None,
+        may_choose: true,
+        has_saves: false,
+        only_node: None,
+    };
     let struck = |name, mishap| Row { mishap: Some(mishap), ..back(name, clean) };
     let photo = |name, shape| Row { job: Job::Photo, ..back(name, shape) };
     let saving = |row| Row { has_saves: true, ..row };

@@ -25,7 +25,7 @@ struct Process(Child);
 
 impl Drop for Process {
     fn drop(&mut self) {
-        let _ = kill_process(Pid::from_child(&self.0), Signal::TERM);
+        let _ = [Signal::TERM, Signal::CONT].map(|signal| kill_process(Pid::from_child(&self.0), signal));
         let _ = self.0.wait();
     }
 }
@@ -35,33 +35,27 @@ pub struct Site {
     /// The busy space's, on which all nodes agree.
     pub digest: Digest,
     pub folder: PathBuf,
-    _nodes: Vec<Process>,
+    _processes: Vec<Process>,
 }
 
 impl Site {
-    /// Starts the nodes in `folder`, which is prepared first unless an earlier run has done that.
+    /// Prepares a site in `folder`, or starts the nodes of the one that an earlier run has left there. Those have lost
+    /// what they knew of each other's logs, so a tablet that changes its node gets some content twice.
     pub fn start(folder: &Path) -> Result<Self> {
-        let run = folder.join("run");
-        if !run.exists() {
-            prepare(folder, &run)?;
-        }
-        let (files, admin) = administer(&run)?;
+        let runs = folder.join("runs");
+        let fleet = (!runs.exists()).then(|| prepare(folder, &runs)).transpose()?;
+        let (run, admin) = administer(&runs)?;
+        let (map, files) = (admin.map(), ClusterFolder(run.join("cluster")));
         let start = |node: &NodeInfo| {
             let data = run.join(format!("node-{}", node.index));
             let mut command = Command::new(program("instep")?);
-            command.args(["node", "run", "--stop-with-stdin", &format!("--listen=0.0.0.0:{}", port(node))]);
-            command.arg("--cluster").arg(files.cluster_file()).arg("--key").arg(files.node_key(node.index));
-            command
-                .arg("--data")
-                .arg(&data)
-                .stdin(Stdio::piped())
-                .stderr(fs::File::create(data.with_extension("log"))?);
-            Ok(Process(command.spawn()?))
+            command.args(["node", "run", "--stop-with-stdin", "--cluster"]).arg(files.cluster_file());
+            command.arg("--key").arg(files.node_key(node.index)).arg("--data").arg(&data);
+            Ok(Process(command.stdin(Stdio::piped()).stderr(fs::File::create(data.with_extension("log"))?).spawn()?))
         };
-        let map = admin.map();
-        let nodes = map.nodes.iter().map(start).collect::<Result<_>>()?;
+        let processes = fleet.map_or_else(|| map.nodes.iter().map(start).collect(), |fleet| anyhow::Ok(vec![fleet]))?;
         let digest = block_on(async { Ok(tokio::time::timeout(PATIENCE, agreed_digest(&admin)).await?) })?;
-        Ok(Self { map, digest, folder: folder.into(), _nodes: nodes })
+        Ok(Self { map, digest, folder: folder.into(), _processes: processes })
     }
 
     /// A copy of the tablet's folder.
@@ -76,21 +70,21 @@ pub fn port(node: &NodeInfo) -> u16 {
     node.address.parse::<std::net::SocketAddr>().expect("the runner gives its nodes such addresses").port()
 }
 
-/// Has `instep-fleet` load the space and write to it, while a tablet gets in step and then stays away.
-fn prepare(folder: &Path, run: &Path) -> Result<()> {
-    let (scratch, tablet) = (tempfile::tempdir_in(folder)?, folder.join("tablet"));
+/// Has `instep-fleet` load the space and write to it, while a tablet gets in step and then stays away. It is then frozen,
+/// which stops the writes and leaves its nodes running.
+fn prepare(folder: &Path, runs: &Path) -> Result<Process> {
+    let tablet = folder.join("tablet");
     instep_fleet::cluster::remove_folder(&tablet)?;
     let mut command = Command::new(program("instep-fleet")?);
     command.args(["run", concat!(env!("CARGO_MANIFEST_DIR"), "/examples/packets/space.toml"), "--keep", "--dir"]);
-    let mut fleet = Process(command.arg(scratch.path()).stderr(Stdio::piped()).spawn()?);
+    let mut fleet = Process(command.arg(runs).stderr(Stdio::piped()).spawn()?);
     let said = BufReader::new(fleet.0.stderr.take().context("no pipe")?);
     let mut said = said.lines().map_while(Result::ok).inspect(|line| eprintln!("fleet: {line}"));
     ensure!(said.any(|line| line.starts_with("playing")), "the fleet ended before it played");
     thread::spawn(move || said.count());
 
-    let played = fs::read_dir(&scratch)?.next().context("the fleet has no folder")??.path();
-    let (files, admin) = administer(&played)?;
-    let id = Device::init(&tablet, files.cluster_file())?;
+    let (run, admin) = administer(runs)?;
+    let id = Device::init_with(&tablet, &admin.map(), &instep_net::generate_key())?;
     let device = Device::open(&tablet)?;
     let [busy, quiet] = [BUSY_SPACE, QUIET_SPACE].map(|name| device.space_id(name));
     block_on(async {
@@ -103,15 +97,18 @@ fn prepare(folder: &Path, run: &Path) -> Result<()> {
     (0..2).try_for_each(|_| space.sync(PATIENCE))?;
     device.close()?;
     thread::sleep(AWAY);
-    drop(fleet);
-    instep_fleet::cluster::remove_folder(&played.join("device-0"))?;
-    Ok(fs::rename(played, run)?)
+    kill_process(Pid::from_child(&fleet.0), Signal::STOP)?;
+    instep_fleet::cluster::remove_folder(&run.join("device-0"))?;
+    // What the writer had sent is saved by then.
+    thread::sleep(Duration::from_secs(2));
+    Ok(fleet)
 }
 
-fn administer(run: &Path) -> Result<(ClusterFolder, Client)> {
+/// The folder of the one run in `runs`, and a client with its admin's key.
+fn administer(runs: &Path) -> Result<(PathBuf, Client)> {
+    let run = fs::read_dir(runs)?.next().context("the fleet has no folder")??.path();
     let files = ClusterFolder(run.join("cluster"));
-    let admin = Client::new(read_key(&files.admin_key())?, read_cluster(&files.cluster_file())?);
-    Ok((files, admin))
+    Ok((run, Client::new(read_key(&files.admin_key())?, read_cluster(&files.cluster_file())?)))
 }
 
 async fn agreed_digest(admin: &Client) -> Digest {

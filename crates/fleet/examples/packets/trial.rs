@@ -1,6 +1,5 @@
 //! One return or upload of one tablet, in a namespace of its own, over a link of its own.
 
-use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
@@ -8,7 +7,7 @@ use std::{io, thread};
 
 use anyhow::{Context, Result, ensure};
 use instep_device::{Content, Device, Dialer, Dialing, Options, Space, Stream};
-use instep_net::{Rerouted, Way};
+use instep_net::{TcpDialer, Way};
 use instep_wire::Approach;
 use tun_tap::{Iface, Mode};
 
@@ -17,6 +16,7 @@ use crate::rows::{Job, Mishap, Row};
 use crate::site::{BUSY_SPACE, QUIET_SPACE, Site, port};
 use crate::wire::Wire;
 
+const ROUTE_TO_NODES: &str = "route replace 127.0.0.1/32 dev radio";
 const PHOTO_BYTES: usize = 5_000_000;
 const SAVE_EVERY: Duration = Duration::from_millis(50);
 /// A mishap comes at a random moment within this span of a return.
@@ -30,31 +30,44 @@ pub struct Outcome {
     /// The congestion controls of the nodes' sockets, and of the tablet's.
     pub controls: [String; 2],
     pub lateness: Duration,
+    /// What has come down in each tenth of a second, and what has gone up.
+    pub timeline: [Vec<u64>; 2],
 }
 
 /// Dials the nodes at the far end of the link, once the tablet is online.
 struct Radio {
     is_on: AtomicBool,
-    routes: Rerouted,
+    /// The addresses that can be reached.
+    nodes: Vec<String>,
     /// What a tablet's sockets are left with if its system lets it choose nothing.
     only_control: Option<String>,
 }
 
+impl Radio {
+    fn reaches(&self, address: &str) -> bool {
+        self.is_on.load(Relaxed) && self.nodes.iter().any(|node| node == address)
+    }
+}
+
 impl Dialer for Radio {
     fn ways<'a>(&'a self, address: &'a str, approach: Approach) -> Vec<Way<'a>> {
-        match self.is_on.load(Relaxed) && self.only_control.is_none() {
-            true => self.routes.ways(address, approach),
+        match self.reaches(address) && self.only_control.is_none() {
+            true => TcpDialer.ways(address, approach),
             false => vec![self.dial(address).into()],
         }
     }
 
+    fn copes_with_loss(&self) -> bool {
+        self.only_control.is_none() && TcpDialer.copes_with_loss()
+    }
+
     fn dial<'a>(&'a self, address: &'a str) -> Dialing<'a> {
-        if !self.is_on.load(Relaxed) {
+        if !self.reaches(address) {
             return Box::pin(async { Err(io::ErrorKind::NetworkDown.into()) });
         }
-        let Some(control) = &self.only_control else { return self.routes.dial(address) };
+        let Some(control) = &self.only_control else { return TcpDialer.dial(address) };
         Box::pin(async move {
-            let stream = tokio::net::TcpStream::connect(&self.routes.0[address]).await?;
+            let stream = tokio::net::TcpStream::connect(address).await?;
             instep_net::tune(&stream)?;
             socket2::SockRef::from(&stream).set_tcp_congestion(control.as_bytes())?;
             Ok(Box::new(stream) as Stream)
@@ -74,6 +87,7 @@ pub fn run(site: &Site, row: &Row, seed: u64, patience: Duration) -> Result<Outc
             let _done = done;
             netns::enter()?;
             let wire = Wire::between(near, tun("radio", &format!("{net}.2"))?, row.shape, seed);
+            ip(ROUTE_TO_NODES)?;
             let outcome = Tablet::open(site, row, &net, wire, patience).and_then(|tablet| tablet.run(seed));
             ip("link delete radio").and(outcome)
         });
@@ -114,9 +128,10 @@ struct Tablet<'a> {
 
 impl<'a> Tablet<'a> {
     fn open(site: &'a Site, row: &'a Row, net: &'a str, wire: Arc<Wire>, patience: Duration) -> Result<Self> {
-        let routes = site.map.nodes.iter().map(|node| (node.address.clone(), format!("{net}.1:{}", port(node))));
+        let nodes = site.map.nodes.iter().filter(|node| row.only_node.is_none_or(|only| only == node.index));
+        let nodes = nodes.map(|node| node.address.clone()).collect();
         let only_control = (!row.may_choose).then(netns::default_control).transpose()?;
-        let radio = Arc::new(Radio { is_on: false.into(), routes: Rerouted(HashMap::from_iter(routes)), only_control });
+        let radio = Arc::new(Radio { is_on: false.into(), nodes, only_control });
         let folder = site.tablet()?;
         let device = Device::open_with(&folder, Options { dialer: Some(radio.clone()), ..Options::default() })?;
         let (busy, own_type) = (device.space(device.space_id(BUSY_SPACE))?, format!("t{}", rand::random::<u32>()));
@@ -148,9 +163,16 @@ impl<'a> Tablet<'a> {
         ensure!(status.digest == self.site.digest, "the tablet's digest is not the nodes'");
         ensure!(status.pending == 0, "the tablet lacks content");
         let bytes = if self.row.job == Job::Photo { PHOTO_BYTES as u64 } else { status.bytes_received };
-        let controls = [String::new(), netns::controls(&format!("{}.1", self.net))?];
+        let controls = [String::new(), netns::controls("127.0.0.1")?];
         self.device.abort();
-        Ok(Outcome { took, bytes, saves: saves?, controls, lateness: self.wire.lateness() })
+        Ok(Outcome {
+            took,
+            bytes,
+            saves: saves?,
+            controls,
+            lateness: self.wire.lateness(),
+            timeline: self.wire.timeline(began),
+        })
     }
 
     fn work(&self) -> Result<()> {
@@ -195,6 +217,7 @@ impl<'a> Tablet<'a> {
             Mishap::NewAddress => {
                 ip("address flush dev radio")?;
                 ip(&format!("address add {}.3/24 dev radio", self.net))?;
+                ip(ROUTE_TO_NODES)?;
                 self.device.wake();
             }
             Mishap::SilentNode => {

@@ -51,6 +51,8 @@ pub struct Wire {
     fade: Mutex<(Instant, StdRng)>,
     /// The longest that this machine has held a packet beyond its time.
     late_us: AtomicU64,
+    /// When each packet has arrived, and its length: from the first device, and from the second.
+    arrivals: [Mutex<Vec<(Instant, usize)>>; 2],
 }
 
 impl Wire {
@@ -58,19 +60,38 @@ impl Wire {
     pub fn between(a: Iface, b: Iface, shape: Shape, seed: u64) -> Arc<Self> {
         let mut rng = StdRng::seed_from_u64(seed);
         let fade = Mutex::new((Instant::now(), StdRng::from_rng(&mut rng)));
-        let wire = Arc::new(Self { shape, faults: Mutex::default(), fade, late_us: AtomicU64::new(0) });
+        let wire = Arc::new(Self {
+            shape,
+            faults: Mutex::default(),
+            fade,
+            late_us: AtomicU64::new(0),
+            arrivals: Default::default(),
+        });
         let (a, b) = (Arc::new(a), Arc::new(b));
-        for (from, to) in [(a.clone(), b.clone()), (b, a)] {
+        for (way, from, to) in [(0, a.clone(), b.clone()), (1, b, a)] {
             let ((admitted, flying), rng) = (mpsc::channel(), StdRng::from_rng(&mut rng));
             let (near, far) = (wire.clone(), wire.clone());
             thread::spawn(move || near.admit(&from, admitted, rng));
-            thread::spawn(move || far.deliver(flying, &to));
+            thread::spawn(move || far.deliver(flying, &to, way));
         }
         wire
     }
 
     pub fn lateness(&self) -> Duration {
         Duration::from_micros(self.late_us.load(Relaxed))
+    }
+
+    /// The bytes that have arrived in each tenth of a second `since` then, each way.
+    pub fn timeline(&self, since: Instant) -> [Vec<u64>; 2] {
+        let tenth = |at: Instant| Some(at.checked_duration_since(since)?.as_millis() as usize / 100);
+        self.arrivals.each_ref().map(|arrivals| {
+            let arrivals = arrivals.lock().expect("nothing panics");
+            let mut tenths = vec![0; since.elapsed().as_millis() as usize / 100 + 1];
+            for (at, bytes) in arrivals.iter() {
+                tenth(*at).into_iter().for_each(|tenth| tenths[tenth] += *bytes as u64);
+            }
+            tenths
+        })
     }
 
     fn admit(&self, from: &Iface, admitted: mpsc::Sender<(Instant, Vec<u8>)>, mut rng: StdRng) {
@@ -97,7 +118,7 @@ impl Wire {
         now >= *begins
     }
 
-    fn deliver(&self, flying: mpsc::Receiver<(Instant, Vec<u8>)>, to: &Iface) {
+    fn deliver(&self, flying: mpsc::Receiver<(Instant, Vec<u8>)>, to: &Iface, way: usize) {
         hurry();
         let mut last_due = Instant::now();
         for (due, packet) in flying {
@@ -106,6 +127,7 @@ impl Wire {
             self.late_us.fetch_max(last_due.elapsed().as_micros() as u64, Relaxed);
             if !self.faults.lock().expect("nothing panics").swallow(&packet) {
                 let _ = to.send(&packet);
+                self.arrivals[way].lock().expect("nothing panics").push((last_due, packet.len()));
             }
         }
     }

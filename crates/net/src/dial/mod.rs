@@ -44,6 +44,11 @@ pub trait Dialer: Send + Sync + 'static {
     fn obstacle(&self) -> Option<String> {
         None
     }
+
+    /// Whether one stream keeps its rate when packets are lost. If not, a device uploads over several.
+    fn copes_with_loss(&self) -> bool {
+        true
+    }
 }
 
 /// One way to a node.
@@ -105,6 +110,10 @@ impl Dialer for TcpDialer {
     fn obstacle(&self) -> Option<String> {
         ProxyDialer::of_process().obstacle()
     }
+
+    fn copes_with_loss(&self) -> bool {
+        check_bbr().is_ok()
+    }
 }
 
 /// Dials TCP as a node does: never through `HTTPS_PROXY`, and to some addresses of the cluster map by way of others.
@@ -124,5 +133,9 @@ impl Dialer for Rerouted {
 
     fn ways<'a>(&'a self, address: &'a str, approach: Approach) -> Vec<Way<'a>> {
         vec![self.way(address, approach)]
+    }
+
+    fn copes_with_loss(&self) -> bool {
+        check_bbr().is_ok()
     }
 }

@@ -65,6 +65,10 @@ impl Dialer for ProxyDialer {
         let experience = self.experience();
         experience.failure.clone().filter(|_| !experience.is_bypassed)
     }
+
+    fn copes_with_loss(&self) -> bool {
+        super::check_bbr().is_ok()
+    }
 }
 
 impl ProxyDialer {

@@ -15,6 +15,8 @@ use crate::{
 
 /// The most that is outstanding on one connection.
 const WINDOW_BYTES: u64 = 6 << 20;
+/// A source that answers on several connections is asked for enough to keep each busy.
+const LANE_REQUESTS: usize = 16;
 /// A payload goes to the back of the queue after this many chunks, so that a huge one holds up no others.
 const TURN_CHUNKS: u32 = 16;
 /// A long download is fsynced this often, which bounds both the last fsync and what a power cut undoes.
@@ -41,6 +43,28 @@ impl Link {
 }
 
 impl Fetcher {
+    /// [`Fetcher::received`], from a source that may answer on another connection than it was asked on. `is_its` says
+    /// whether a connection is one of that source's.
+    pub fn received_from(&mut self, conn: ConnId, is_its: impl Fn(ConnId) -> bool, message: PayloadMessage, now: Now) {
+        let (PayloadMessage::Part { request, .. }
+        | PayloadMessage::Piece { request, .. }
+        | PayloadMessage::Missing { request }) = message
+        else {
+            return;
+        };
+        let was_asked = |conn: &ConnId| self.links.get(conn).is_some_and(|link| link.requests.contains_key(&request));
+        let known = [conn].into_iter().chain(self.lanes.get(&conn).copied()).find(was_asked);
+        let Some(main) = known.or_else(|| self.links.keys().copied().find(was_asked).filter(|main| is_its(*main)))
+        else {
+            return;
+        };
+        if main != conn {
+            self.lanes.insert(conn, main);
+            self.links.entry(main).and_modify(|link| link.window.allow_requests(LANE_REQUESTS));
+        }
+        self.received(main, message, now);
+    }
+
     /// Takes in a `Piece`, a `Part` or a `Missing`. Anything that was not asked for on this connection is dropped.
     pub fn received(&mut self, conn: ConnId, message: PayloadMessage, now: Now) {
         let (request, bytes) = match message {
@@ -107,6 +131,7 @@ impl Fetcher {
 
     /// Forgets a connection. Fetches left without a source keep their progress, and wait for [`Fetcher::want`].
     pub fn closed(&mut self, conn: ConnId) {
+        self.lanes.remove(&conn);
         let requests = self.links.remove(&conn).map(|link| link.requests).unwrap_or_default();
         let mut affected = BTreeSet::new();
         for (attempt, part, _) in requests.into_values() {

@@ -110,6 +110,8 @@ pub struct Fetcher {
     attempts: BTreeMap<PayloadKey, Attempt>,
     fetches: BTreeMap<Attempt, Fetch>,
     links: BTreeMap<ConnId, Link>,
+    /// For a connection that has answered another's request, that other.
+    lanes: BTreeMap<ConnId, ConnId>,
     /// Links that may have both room and something to ask for.
     ready: BTreeSet<ConnId>,
     pauses: BTreeSet<(Now, Attempt)>,
@@ -139,6 +141,7 @@ impl Fetcher {
             attempts: BTreeMap::new(),
             fetches: BTreeMap::new(),
             links: BTreeMap::new(),
+            lanes: BTreeMap::new(),
             ready: BTreeSet::new(),
             pauses: BTreeSet::new(),
             watch_at: None,

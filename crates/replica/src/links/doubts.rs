@@ -93,7 +93,10 @@ impl Links {
 impl Core {
     /// Asks `node` for an echo, or dials it. Either way it is heard within two round trips, if it can be reached.
     pub(super) fn call(&mut self, node: NodeIndex) {
-        let Some(conn) = self.dial_with(node, Approach::Wary) else { return };
+        self.dial_with(node, Approach::Wary).into_iter().for_each(|conn| self.call_on(conn));
+    }
+
+    fn call_on(&mut self, conn: ConnId) {
         if let Some(link) = self.links.open.get_mut(&conn).filter(|link| link.up) {
             link.path.call(self.clock.now);
             self.put_frame(conn, instep_wire::encode(&ToNode::Mark));
@@ -122,12 +125,12 @@ impl Core {
     pub fn test_links(&mut self) {
         let now = self.clock.now;
         let links = self.links.open.iter().chain(&self.links.overdue);
-        for (conn, node, is_quiet) in Vec::from_iter(links.map(|(conn, it)| (*conn, it.node, it.is_quiet(now)))) {
+        for (conn, is_quiet) in Vec::from_iter(links.map(|(conn, it)| (*conn, it.is_quiet(now)))) {
             if is_quiet {
                 self.close(conn, "it was quiet while the network was away");
             } else if let Some(link) = self.links.open.get_mut(&conn).filter(|link| link.woken_at.is_none()) {
                 link.woken_at = Some(now);
-                self.call(node);
+                self.call_on(conn);
             }
         }
         self.links.doubts = Doubts::default();

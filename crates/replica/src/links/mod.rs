@@ -1,8 +1,11 @@
-//! Connections to nodes: at most one to each, shared by all spaces, dialled on demand and closed when silent or unused.
+//! Connections to nodes: one to each, [lanes] aside, shared by all spaces, dialled on demand and closed when silent or unused.
 //!
 //! Every time-out here follows the measured round trip, and counts from the last byte that came, not the last frame.
 
 mod doubts;
+mod hush;
+mod lanes;
+mod positions;
 mod stall;
 mod uplink;
 
@@ -18,8 +21,10 @@ use instep_wire::{
     limits::{HEARTBEAT, LEAST_BYTES_PER_S, LONGEST_DIAL, PACKET_BYTES, node_silence},
 };
 
+pub(crate) use self::positions::Positions;
 use self::{
     doubts::Doubts,
+    lanes::Lane,
     uplink::{Path, Uplink},
 };
 use crate::{Output, core::Core};
@@ -72,6 +77,12 @@ pub(crate) struct Connection {
     pub upload_place: u64,
     /// The space of each part asked of the node.
     pub downloads: BTreeMap<RequestId, SpaceId>,
+    /// When it last carried more than beats.
+    stirred: Now,
+    is_hushed: bool,
+    lane: Option<Lane>,
+    /// When lanes may next be dialled for it.
+    lanes_at: Now,
 }
 
 impl Connection {
@@ -93,6 +104,10 @@ impl Connection {
             uploaded: now,
             upload_place: 0,
             downloads: BTreeMap::new(),
+            stirred: now,
+            is_hushed: false,
+            lane: None,
+            lanes_at: now,
         }
     }
 
@@ -145,7 +160,7 @@ pub(crate) struct Links {
 
 impl Links {
     pub fn to(&self, node: NodeIndex) -> Option<(ConnId, &Connection)> {
-        self.open.iter().find(|(_, link)| link.node == node).map(|(conn, link)| (*conn, link))
+        self.open.iter().find(|(_, link)| link.node == node && link.lane.is_none()).map(|(conn, link)| (*conn, link))
     }
 
     /// The connection to `node`, if it is up and has missed no heartbeat.
@@ -268,7 +283,8 @@ impl Links {
         self.queue = self.downlink.queue(self.round_trip, now);
         let trust = HEARTBEAT + HEARTBEAT_SLACK.max(self.lag() / 2 + self.queue / 2);
         for link in self.open.values_mut().filter(|link| link.up) {
-            (link.trust, link.bytes_per_s) = (trust, self.uplink.bytes_per_s().unwrap_or(LEAST_BYTES_PER_S));
+            (link.trust, link.bytes_per_s) =
+                (trust + link.hush(), self.uplink.bytes_per_s().unwrap_or(LEAST_BYTES_PER_S));
         }
     }
 }
@@ -283,6 +299,10 @@ impl Core {
         if let Some((conn, _)) = self.links.to(node) {
             return Some(conn);
         }
+        self.dial_another(node, approach)
+    }
+
+    fn dial_another(&mut self, node: NodeIndex, approach: Approach) -> Option<ConnId> {
         let info = self.config.map.node(node)?.clone();
         self.links.last += 1;
         let conn = ConnId(self.links.last);
@@ -323,6 +343,7 @@ impl Core {
     }
 
     pub fn send_frame(&mut self, conn: ConnId, frame: Bytes) {
+        self.stir_link(conn, self.clock.now);
         let Some(link) = self.links.open.get_mut(&conn) else { return };
         let needs_mark = link.path.send(frame.len(), &self.links.uplink, self.clock.now);
         self.put_frame(conn, frame);
@@ -363,6 +384,7 @@ impl Core {
                 self.links.doubts.note_stall(self.clock.now);
             }
             link.path.ended(&mut self.links.uplink, link.heard.saturating_sub(self.links.queue));
+            link.lane.into_iter().for_each(|lane| self.lane_ended(lane));
         }
         self.links.overdue.remove(&conn);
         self.fetcher.closed(conn);
@@ -397,12 +419,15 @@ impl Core {
         let (dial_patience, silence) = (DIAL_PATIENCE.max(4 * self.links.round_trip), node_silence(self.links.lag()));
         let is_idle = !self.links.is_receiving();
         for conn in Vec::from_iter(self.links.open.keys().copied()) {
+            if self.tend_lane(conn) {
+                continue;
+            }
             let link = &self.links.open[&conn];
             if !link.up {
-                if self.clock.due(link.heard + dial_patience) {
+                if link.lane.is_none() && self.clock.due(link.heard + dial_patience) {
                     self.pass_over(conn);
                 }
-            } else if self.clock.due(link.heard + silence) {
+            } else if self.clock.due(link.heard + silence + link.hush()) {
                 self.close_silent(conn);
             } else if self.links.answer_by(link).is_some_and(|at| self.clock.due(at)) {
                 self.links.doubts.note_move(now);
@@ -410,9 +435,11 @@ impl Core {
             } else if self.clock.due(link.used + UNUSED) {
                 self.close(conn, "no space needs it");
             } else {
-                self.probe(conn, is_idle);
-                if self.clock.due(self.links.open[&conn].spoke + HEARTBEAT) {
-                    self.clock.wake(now + HEARTBEAT);
+                self.probe(conn, is_idle && !link.is_hushed);
+                self.hush_if_idle(conn);
+                let link = &self.links.open[&conn];
+                if self.clock.due(link.spoke + link.heartbeat()) {
+                    self.clock.wake(now + link.heartbeat());
                     self.put_frame(conn, Bytes::new());
                 }
             }

@@ -14,16 +14,16 @@ impl Space {
             return self.route.stall.suspend();
         };
         let (node, conn) = (session.node, session.conn);
-        let has_round = session.beat.is_some_and(|(covered, _)| covered >= session.token);
-        if has_round && !self.syncs.are_waiting() {
+        let is_flowing = session.beat.is_none_or(|(covered, _)| covered < session.token) || session.awaits_content();
+        if !is_flowing && !self.syncs.are_waiting() {
             return self.route.stall = StallWatch::default();
         }
         let (now, Some(heard_at)) = (core.clock.now, core.links.silent_since(conn)) else { return };
         let others = self.route.alternatives(node);
         let heard = |other| Some(core.links.to(other).filter(|(_, link)| link.up)?.1.heard);
         let heard = Vec::from_iter(others.iter().filter_map(|other| Some((*other, heard(*other)?))));
-        let is_hungry = session.started && !has_round && session.inbox.bytes < HUNGRY_BYTES && heard_at <= now;
-        let is_hungry = is_hungry && !core.is_blocked();
+        let has_room = session.inbox.bytes < HUNGRY_BYTES && !core.is_blocked();
+        let is_hungry = session.started && is_flowing && has_room && heard_at <= now;
         loop {
             let downlink = &core.links.downlink;
             let signs = Signs {

@@ -122,6 +122,10 @@ impl Path {
             && (self.marks.iter().all(|mark| mark.is_call) || self.sent < self.confirmed + window_bytes as u64)
     }
 
+    pub fn has_confirmed(&self, place: u64) -> bool {
+        self.confirmed >= place
+    }
+
     /// Counts a frame, and says whether a mark has to follow it.
     pub fn send(&mut self, bytes: usize, uplink: &Uplink, now: Now) -> bool {
         let frame_bytes = (bytes + FRAMING_BYTES) as u64;

@@ -48,6 +48,10 @@ const WINDOW_BYTES: u64 = 4 << 20;
 /// The longest wait for a node to take in the membership that it was offered after a denial.
 const APPEAL_PATIENCE: Duration = Duration::from_secs(2);
 const APPEAL_FRAME_BYTES: usize = 256 << 10;
+/// A revoked device may stay switched on for months. `sync` and `wake` ask again at once.
+const LONGEST_DENIAL_PAUSE: Duration = Duration::from_secs(1800);
+/// The connection is not kept through a pause that is longer than this.
+const KEPT_PAUSE: Duration = Duration::from_secs(30);
 
 /// The cluster has said that this device is not a member.
 #[derive(Debug, Default)]
@@ -156,6 +160,11 @@ impl Session {
         core.send(self.conn, &message)
     }
 
+    /// Whether a fetch of content has yet to be answered.
+    pub fn awaits_content(&self) -> bool {
+        self.requests.values().any(|request| request.flight.is_some())
+    }
+
     /// Takes out a fetch of content that has been answered.
     fn take_answered(&mut self, request: RequestId, now: Now) -> Option<Request> {
         self.freed = if now < self.fill_at { self.freed + 1 } else { 0 };
@@ -213,7 +222,8 @@ impl Space {
     fn begin_session(&mut self, core: &mut Core) {
         let denied_until = self.denied.as_ref().map_or(Now::ZERO, |denial| denial.backoff.until);
         if !core.clock.due(self.route.backoff.until.max(denied_until)) {
-            if let Some((conn, _)) = core.links.to(self.route.node()) {
+            let is_soon = denied_until < core.clock.now + KEPT_PAUSE;
+            if let Some((conn, _)) = core.links.to(self.route.node()).filter(|_| is_soon) {
                 core.using(conn);
             }
             return;
@@ -373,7 +383,7 @@ impl Space {
                 let appealed = self.denied.is_none() && self.appeal(core, conn)?;
                 let denial = self.denied.get_or_insert_default();
                 denial.is_final = !appealed;
-                denial.backoff.pause(core);
+                denial.backoff.pause_up_to(core, LONGEST_DENIAL_PAUSE);
                 if appealed {
                     denial.backoff.until = core.clock.now + APPEAL_PATIENCE + 2 * core.links.lag();
                 } else {

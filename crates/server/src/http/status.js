@@ -57,6 +57,7 @@ function showSummary({ node, condition }) {
   const moving = node.transition;
   const notices = [
     moving && `Moving to map version ${moving.target.version}: ${bytes(moving.done_bytes)} of ${bytes(moving.total_bytes)}`,
+    node.lacks_bbr && "This node cannot use BBR, so devices on lossy links catch up slowly. Its log says why",
     node.set_apart_bytes && "A damaged log is set apart",
     node.damaged_trees && `Trees that lack a change which no owner has: ${count(node.damaged_trees)}`,
     node.missing_payloads && `Large payloads to fetch from peers: ${count(node.missing_payloads)}`,

@@ -19,6 +19,8 @@ pub(crate) enum Fault {
     Split,
     Isolation,
     Pause,
+    StalledLink,
+    NewAddress,
     StalledDisk,
     Crash,
     CleanStop,
@@ -41,13 +43,15 @@ pub(crate) enum Fault {
 }
 
 /// Each fault, the percentage of seeds that have it, and its weight among the faults of such a seed.
-pub(super) const FAULTS: [(Fault, u32, u32); 25] = [
+pub(super) const FAULTS: [(Fault, u32, u32); 27] = [
     (Fault::Reset, 50, 4),
     (Fault::OneWayCut, 50, 4),
     (Fault::Partition, 50, 4),
     (Fault::Split, 40, 4),
     (Fault::Isolation, 50, 4),
     (Fault::Pause, 40, 2),
+    (Fault::StalledLink, 40, 4),
+    (Fault::NewAddress, 30, 2),
     (Fault::StalledDisk, 40, 3),
     (Fault::Crash, 60, 4),
     (Fault::CleanStop, 30, 3),
@@ -180,6 +184,16 @@ impl Run {
                     BTreeSet::from_iter(hosts).into_iter().partition(|_| self.chance(50));
                 let across = left.iter().flat_map(|&a| right.iter().flat_map(move |&b| [(a, b), (b, a)]));
                 self.cut_for_a_while(across.collect());
+            }
+            Fault::StalledLink => {
+                let (time, apart) = (self.up_to(&[300, 1000, 3000]), self.up_to(&[0, 1, 10]));
+                self.world.stall(tablet, time, apart);
+            }
+            Fault::NewAddress => {
+                self.world.change_address(tablet);
+                if self.chance(50) && self.world.is_up(tablet) {
+                    self.world.call(tablet, |replica, now| replica.wake(now));
+                }
             }
             Fault::Pause => {
                 self.world.set_paused(host, true);

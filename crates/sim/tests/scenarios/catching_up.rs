@@ -344,13 +344,19 @@ fn a_writer_is_not_sent_its_own_backlog() {
 
 #[test]
 fn many_heads_are_sent_as_differences() {
-    let (mut world, space, _) = cluster(Options::large(1));
+    (1..=4).for_each(send_many_heads);
+}
+
+fn send_many_heads(seed: u64) {
+    let (mut world, space, _) = cluster(Options::large(seed));
     let [writer, selecting] = [(); 2].map(|()| world.join(space, &["order"]));
     let skipping = world.join(space, &[]);
     let first = world.create(writer, "order");
     (0..1000).for_each(|_| _ = world.fork(writer, &first));
     world.settle();
     assert!(world.heads(skipping, first.object).len() >= 1000);
+    // A reader that has joined in the middle of those is still owed the round that has the rest.
+    world.run_for(secs(2));
     let before = [selecting, skipping].map(|reader| world.traffic(reader));
     for _ in 0..10 {
         world.fork(writer, &first);

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use instep_model::Role;
 use instep_replica::Link;
 use instep_sim::{Crash, Host, Options, Tablet, World, ms, secs};
 
@@ -134,4 +135,117 @@ fn a_link_that_stalls_again_and_again_keeps_its_node_if_it_is_thin_or_the_stalls
         }
         world.sync(reader);
     }
+}
+
+/// The megabytes a day that a machine's link carries, going by the next `time`.
+fn megabytes_a_day(world: &mut World, tablet: Tablet, time: Duration) -> f64 {
+    let before = world.wire_bytes(tablet);
+    world.run_for(time);
+    (world.wire_bytes(tablet) - before) as f64 / time.as_secs_f64() * 0.0864
+}
+
+#[test]
+fn a_device_to_which_nothing_happens_uses_under_10_mb_a_day_and_is_as_quick_as_ever() {
+    for beat in [secs(1), secs(3600)] {
+        let (mut world, space, _) = cluster(Options::large(3));
+        let (writer, reader) = (world.join(space, &["order", "log"]), world.join(space, &["order"]));
+        fill(&mut world, writer, "order", 1, None);
+        world.set_beat(reader, beat);
+        world.crash_for(reader, Crash::Kill, ms(1));
+        world.run_for(secs(200));
+        let node = serving(&world, reader);
+        for (round, pause) in (1..).zip([0, 700, 1400, 2100].map(ms)) {
+            let used = megabytes_a_day(&mut world, reader, secs(300));
+            assert!(used < 10.0, "{used} MB");
+            assert_eq!(world.run_until(secs(9) + pause, |world| !world.status(reader).in_step), None);
+            assert!(world.sync(reader) < ms(100));
+            world.run_for(secs(30) + pause);
+            fill(&mut world, writer, "order", 1, None);
+            world.wait_until("the order is here", ms(200), |world| world.status(reader).counts.present == 1 + round);
+            world.run_for(secs(30));
+        }
+        assert_eq!(serving(&world, reader), node);
+    }
+}
+
+#[test]
+fn an_idle_device_finds_out_that_its_node_is_silent_and_its_first_write_does_not_wait_for_that() {
+    for (writes, pause) in [false, true].into_iter().flat_map(|it| [0, 1000, 2000].map(|pause| (it, ms(pause)))) {
+        let (mut world, space, _) = cluster(Options::large(3));
+        let tablet = world.join(space, &["order"]);
+        world.run_for(secs(60) + pause);
+        let node = serving(&world, tablet);
+        world.set_paused(node, true);
+        if writes {
+            let change = world.create(tablet, "order").change;
+            assert!(world.wait_saved(change) < ms(500));
+        }
+        world.run_for(ms(6500));
+        assert_ne!(serving(&world, tablet), node);
+    }
+}
+
+#[test]
+fn a_revoked_device_uses_under_1_mb_a_day_and_finds_out_when_it_is_let_in_again() {
+    let (mut world, space, _) = cluster(Options::large(4));
+    let tablet = world.join(space, &["order"]);
+    world.sync(tablet);
+    world.grant(&[tablet], None);
+    let first_hours = megabytes_a_day(&mut world, tablet, secs(7200)) / 12.0;
+    let used = first_hours + megabytes_a_day(&mut world, tablet, secs(7200)) * 11.0 / 12.0;
+    assert!(used < 1.0, "{used} MB, {first_hours} of them in the first two hours");
+    let grant = world.grant(&[tablet], Some(Role::Writer));
+    world.wait_saved(grant);
+    world.call(tablet, |replica, now| replica.wake(now));
+    world.wait_until("it is in step", secs(1), |world| world.status(tablet).in_step);
+}
+
+/// The tablet follows another owner during the cut, and is away only for its end.
+#[test]
+fn a_return_on_a_modest_link_loses_little_to_an_owner_that_has_just_rejoined() {
+    let mut slow = Vec::new();
+    for story in [true, false].into_iter().flat_map(|it| [0, 300, 3000].map(|after| (it, after))) {
+        for restarts in [false, true] {
+            let mut times = [0, 1, 2].map(|victim| return_after_rejoining(victim, story, restarts));
+            times.sort();
+            slow.extend((times[2] > times[0].mul_f64(1.3)).then_some((story, restarts, times)));
+        }
+    }
+    assert!(slow.is_empty(), "{slow:?}");
+}
+
+fn return_after_rejoining(victim: usize, (is_from_peers, after_ms): (bool, u64), restarts: bool) -> Duration {
+    let (mut world, space, owners) = cluster(Options::large(5));
+    let writers = [(); 3].map(|()| world.join(space, &["order"]));
+    let reader = world.join(space, &["order"]);
+    for (writer, owner) in writers.into_iter().zip(owners) {
+        fill(&mut world, writer, "order", 1, None);
+        world.reach_only(writer, owner);
+    }
+    world.set_link(reader, link(1.0, 80));
+    world.drop_connections(reader, None);
+    world.sync(reader);
+    match is_from_peers {
+        true => world.isolate(owners[victim]),
+        false => world.separate(owners[victim], &[reader.host, writers[victim].host]),
+    }
+    let at_work = Vec::from_iter((0..3).filter(|at| *at != victim).map(|at| writers[at]));
+    let write_for = |world: &mut World, time_ms: u64| {
+        for _ in 0..time_ms / 50 {
+            at_work.iter().for_each(|writer| _ = world.try_create(*writer, "order", Some(1000)).unwrap());
+            world.run_for(ms(50));
+        }
+    };
+    write_for(&mut world, 25_000);
+    world.isolate(reader);
+    write_for(&mut world, 5000 - after_ms);
+    world.reconnect(owners[victim]);
+    write_for(&mut world, after_ms);
+    world.reconnect(reader);
+    if restarts {
+        world.crash(reader, Crash::Kill);
+        world.start(reader);
+    }
+    world.call(reader, |replica, now| replica.wake(now));
+    world.sync(reader)
 }

@@ -173,6 +173,9 @@ impl NodeRow {
         if status.ready && !status.can_restart_without.is_empty() {
             state += &format!(", can restart without nodes {:?}", status.can_restart_without);
         }
+        if status.lacks_bbr {
+            state += ", slow on lossy links for lack of BBR";
+        }
         if status.set_apart_bytes > 0 {
             state += &format!(", keeps a damaged log of {}", HumanBytes(status.set_apart_bytes));
         }
