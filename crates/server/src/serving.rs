@@ -23,8 +23,8 @@ use crate::threads::{SLICE, Threads};
 /// A visit may take one part in this many of the time that the saver has made it wait, so that long turns starve nobody.
 const VISIT_SHARE: u32 = 2;
 
-/// How often the feed is told how busy the node is.
-const MEASURE_EVERY: Duration = Duration::from_secs(1);
+/// How often the feed is told how busy the node is. A crowd is over in a few seconds.
+const MEASURE_EVERY: Duration = Duration::from_millis(200);
 
 pub(crate) type Look = Box<dyn FnOnce(Report<'_>) + Send>;
 
@@ -50,12 +50,27 @@ pub(crate) struct Serving {
     state_log: StateLog,
     cpu_use: CpuUse,
     measured_at: Now,
+    /// The time in turns since then, and how busy the node has been of late.
+    in_turns: Duration,
+    busy_share: f64,
 }
 
 impl Serving {
     pub(crate) fn new(threads: Threads, feed: Feed, inputs: Inputs<Input>, sockets: Arc<Sockets>) -> Self {
-        let (open, looks, state_log) = Default::default();
-        Self { threads, feed, inputs, sockets, open, looks, state_log, cpu_use: CpuUse::new(), measured_at: Now::ZERO }
+        let (open, looks, state_log, measured_at, in_turns, busy_share) = Default::default();
+        Self {
+            threads,
+            feed,
+            inputs,
+            sockets,
+            open,
+            looks,
+            state_log,
+            cpu_use: CpuUse::new(),
+            measured_at,
+            in_turns,
+            busy_share,
+        }
     }
 
     /// Runs until it is told to stop, or the saver has failed.
@@ -77,6 +92,7 @@ impl Serving {
         let is_served = self.serve();
         let now = self.threads.now();
         self.threads.timings.serving_turn(now - began);
+        self.in_turns += now - began;
         self.measure(now);
         if is_drained && is_served && !self.feed.wants_visit() {
             let sleep = self.feed.next_wake().map_or(Duration::MAX, |wake| wake.saturating_sub(now));
@@ -85,12 +101,16 @@ impl Serving {
         Continue(())
     }
 
-    /// A node is full once its processors are, or once its sweepers are not through with one flush before the next.
+    /// A node is full once this thread has no time left, or its sweepers are not through with one flush before the next.
+    /// Both include waiting for a processor, which a virtual machine does long before it counts its own as full.
     fn measure(&mut self, now: Now) {
         if now >= self.measured_at + MEASURE_EVERY {
             let elapsed = now - std::mem::replace(&mut self.measured_at, now);
-            let share = self.cpu_use.take_share().max(self.sockets.take_sweeping().div_duration_f64(elapsed));
-            self.feed.set_cpu_percent((100.0 * share).min(100.0) as u8);
+            let threads = self.sockets.take_sweeping().max(std::mem::take(&mut self.in_turns));
+            // Processors that are half in use hold nobody up.
+            let share = threads.div_duration_f64(elapsed).max(2.0 * self.cpu_use.take_share() - 1.0);
+            self.busy_share = self.busy_share.midpoint(share.min(1.0));
+            self.feed.set_cpu_percent((100.0 * self.busy_share) as u8);
         }
     }
 

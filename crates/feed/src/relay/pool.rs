@@ -21,7 +21,7 @@ const COOLING: Duration = Duration::from_secs(10);
 /// An owner keeps a device for this long that a relay could not serve.
 const STAY: Duration = Duration::from_secs(15);
 /// A node is hot if it is this busy, and this far above the pool's mean. It then takes no devices, and if that lasts it sheds some.
-const HOT_FOR: Duration = Duration::from_secs(2);
+const HOT_FOR: Duration = Duration::from_secs(1);
 const HOT_PERCENT: u64 = 60;
 const HOT_ABOVE_MEAN: u64 = 15;
 
@@ -324,7 +324,7 @@ mod tests {
         let before = cluster.devices[5];
         cluster.busy_percent = [50, 50, 50, 50, 50, 95, 50, 50, 50];
         assert_eq!(cluster.run(1, 100_000), 0);
-        cluster.run(2, 100_000);
+        cluster.run(1, 100_000);
         assert!(cluster.devices[5] < before * 7 / 8, "{:?}", cluster.devices);
     }
 

@@ -19,7 +19,7 @@ const REPORTS: Duration = Duration::from_millis(200);
 /// A device that has asked for a comparison this recently is in the middle of one, which a relay would break off.
 const COMPARING: Duration = Duration::from_secs(5);
 /// A node this busy hands on even devices that wait for answers. They repeat their requests at the relay.
-const SWAMPED_PERCENT: u8 = 95;
+const SWAMPED_PERCENT: u8 = 80;
 /// All relays carry the content of every type once one device in this many on some node selects them all.
 const FULL_SHARE: usize = 8;
 
@@ -40,9 +40,9 @@ impl DeviceSession<'_> {
 }
 
 impl Feed {
-    /// The devices' sessions with `space`, those of the oldest connections first.
+    /// The devices' sessions with `space`, those of the newest connections first. They are the likeliest to be catching up.
     pub(super) fn device_sessions(&self, space: SpaceId) -> impl Iterator<Item = DeviceSession<'_>> {
-        self.connections.iter().flat_map(move |(&conn, connection)| {
+        self.connections.iter().rev().flat_map(move |(&conn, connection)| {
             let sessions = connection.sessions.iter().filter(move |(_, session)| session.space == space);
             sessions.map(move |(&channel, session)| DeviceSession { conn, channel, session, connection })
         })
