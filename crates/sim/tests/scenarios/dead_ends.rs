@@ -287,7 +287,9 @@ fn a_tablet_whose_disk_blocks_a_catch_up_stays_with_its_node() {
 fn probes_go_round_the_owners_although_a_full_one_still_serves_the_tablet() {
     for victim in 0..3 {
         let (mut world, space, owners) = cluster(Options::large(11));
-        let (office, tablet) = (world.join(space, &["order"]), world.join(space, &["order"]));
+        // The write that finds the disk full is in another space, so the tablet's stream goes on.
+        let other = world.create_space();
+        let (office, tablet) = (world.join(other, &["order"]), world.join(space, &["order"]));
         world.reach_only(tablet, owners[victim]);
         fill(&mut world, tablet, "order", 1, None);
         world.set_free_bytes(owners[victim], Some(0));
