@@ -21,13 +21,11 @@ use crate::{
 };
 
 /// How long received data may go without an fsync. It can be fetched again, so a slow pace costs little and saves flash.
-const LAZY_SYNC: Duration = Duration::from_secs(30);
+const LAZY_SYNC: Duration = Duration::from_secs(1);
 /// Commits stay in memory until they are durable, so this many bytes of them start an fsync at once.
 const UNSYNCED_BYTES: u64 = 1 << 20;
 /// A local write waits for the fsync of all that was received before it. So for a while after one, this many bytes do.
 const UNSYNCED_BYTES_BESIDE_WRITES: u64 = 128 << 10;
-/// In step, a flush retires the commits before this many have gathered, so they are deleted before they reach the flash.
-const UNSYNCED_BYTES_IN_STEP: u64 = 20 << 20;
 const WRITING_LULL: Duration = Duration::from_secs(10);
 /// An fsync that takes this long has hung.
 const HUNG_AFTER: Duration = Duration::from_secs(30);
@@ -240,7 +238,7 @@ impl Core {
 
     /// Whether the disk is so far behind that received data should wait.
     pub fn is_backlogged(&self) -> bool {
-        self.store.is_backlogged() || self.unsynced_bytes() >= UNSYNCED_BYTES_IN_STEP + 4 * UNSYNCED_BYTES
+        self.store.is_backlogged() || self.unsynced_bytes() >= 4 * UNSYNCED_BYTES
     }
 
     /// Starts an fsync if one is due. Whatever is committed while it runs shares the next.
@@ -252,13 +250,8 @@ impl Core {
             return;
         }
         let since = *durability.unsynced_since.get_or_insert(self.clock.now);
-        let most = if self.clock.now < durability.writing_until {
-            UNSYNCED_BYTES_BESIDE_WRITES
-        } else if self.clock.now < self.catching_up_until {
-            UNSYNCED_BYTES
-        } else {
-            UNSYNCED_BYTES_IN_STEP
-        };
+        let most =
+            if self.clock.now < durability.writing_until { UNSYNCED_BYTES_BESIDE_WRITES } else { UNSYNCED_BYTES };
         let at = match &durability.failure {
             Some(failure) => failure.retry_at,
             None if durability.awaited > self.store.synced() || unsynced >= most => since,

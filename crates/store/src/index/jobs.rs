@@ -26,7 +26,7 @@ const OVERFLOW_BYTES: usize = 60 << 20;
 /// What a hash in memory counts for. Less than its size, so that very many busy types do not flush all the time.
 const HASH_LOAD_BYTES: usize = 512;
 /// Commits that nobody asks to have synced are synced at this size, which frees their memory.
-const UNSYNCED_BYTES: u64 = 24 << 20;
+const UNSYNCED_BYTES: u64 = 1 << 20;
 /// Content is synced this often for each flush. All at once, it would hold up the fsyncs that writers wait for.
 const CONTENT_SYNCS_PER_OVERLAY: usize = 12;
 /// Merges can be put off for this many flushes, each of which costs lookups a run more.
@@ -352,12 +352,9 @@ impl Index {
         if jobs.flushing.is_some() || jobs.syncing_content.is_some() || !jobs.flush_backoff.is_over() {
             return None;
         }
-        let flush = jobs.flush.clone()?;
-        // Only a second attempt reads the commits again.
-        let (save, retire) = (flush.recopy.then(|| self.commits.saver()), self.commits.retirer(flush.commits.end));
+        let (flush, save) = (jobs.flush.clone()?, self.commits.saver());
         Some(start("flush", &self.folder, &mut jobs.flushing, move || {
-            save.map_or(Ok(()), |save| save())?;
-            flush.run().inspect(|_| retire())
+            save().map_err(Error::from).and_then(|()| flush.run())
         }))
     }
 

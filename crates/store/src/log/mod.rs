@@ -243,15 +243,6 @@ impl Log {
         Self { shared: self.shared.clone(), tail: Vec::new(), tail_start: self.synced(), ..*self }
     }
 
-    /// What counts the log as durable up to `end`, once nothing before that is needed any more.
-    pub fn retirer(&self, end: Offset) -> impl FnOnce() + Send + use<> {
-        let shared = self.shared.clone();
-        move || {
-            let _writing = locked(&shared.writing);
-            shared.synced.fetch_max(end, Ordering::AcqRel);
-        }
-    }
-
     /// [`Log::sync`] for another thread.
     pub fn saver(&self) -> impl FnOnce() -> io::Result<()> + Send + use<> {
         let (start, bytes) = self.unwritten();
