@@ -30,6 +30,9 @@ const QUICK_STEPS: u32 = 200;
 /// The rest of it is this many times slower, which is a day or two for 3 million objects.
 const SLOWING: u32 = 16;
 
+/// While this much waits to be applied, local calls have enough to wait for without the scrub.
+const BUSY_INBOX_BYTES: usize = 256 << 10;
+
 /// When a pass over the entries, or over the large payloads, takes its next step.
 #[derive(Debug, Default)]
 struct Pace {
@@ -75,6 +78,10 @@ impl Scrub {
         Self { store_pace, payloads_pace, ..Self::default() }
     }
 
+    fn put_off(&mut self, until: Now) {
+        [&mut self.store_pace, &mut self.payloads_pace].into_iter().for_each(|pace| pace.at = pace.at.max(until));
+    }
+
     /// Whether the check of large payloads has nothing under way.
     fn is_between_passes(&self) -> bool {
         self.position.is_none() && self.long.is_empty() && self.payloads.is_empty()
@@ -90,7 +97,11 @@ impl Replica {
                 space.guarded(&mut self.core, |space, core| space.set_index_complete(core, false));
             }
         }
+        let is_busy = self.inbox_bytes() >= BUSY_INBOX_BYTES;
         let (core, scrub) = (&mut self.core, &mut self.scrub);
+        if is_busy {
+            scrub.put_off(core.clock.now + core.config.scrub_pause.unwrap_or_default());
+        }
         let (now, pause) = (core.clock.now, core.config.scrub_pause);
         let repairing = core.store.needs_scrub();
         if (repairing || pause.is_some())
@@ -128,6 +139,11 @@ impl Replica {
                 space.guarded(&mut self.core, |space, core| space.payload_lost(core, &key, false));
             }
         }
+    }
+
+    fn inbox_bytes(&self) -> usize {
+        let sessions = self.agenda.receiving.iter().filter_map(|id| self.spaces.get(id)?.session.as_ref());
+        sessions.map(|session| session.inbox.bytes).sum()
     }
 
     /// When [`Replica::heal`] is next needed.

@@ -34,6 +34,7 @@ const SMALL_BATCH_BYTES: usize = 4 << 10;
 const FEW_SIGNATURES: usize = 4;
 /// In units of one stub applied.
 const LOOK_UP_COST: usize = 1;
+const BYTES_READ_PER_COST: usize = 64;
 pub(super) const SIGNATURE_COST: usize = 10;
 
 type IsBulk<'a> = &'a dyn Fn(&TypeName) -> bool;
@@ -114,8 +115,8 @@ impl Inbox {
         is_bulk: IsBulk<'_>,
     ) -> Result<()> {
         for place in 0..self.arrivals.len().min(READ_AHEAD) {
-            if self.may_move(place) {
-                begin(core, space, &mut self.arrivals[place]);
+            if self.may_move(place) && slice.lasts() {
+                slice.spent += begin(core, space, &mut self.arrivals[place]);
             }
             if self.may_move(place) && !self.resolve(core, space, place, slice, is_bulk)? {
                 break;
@@ -168,11 +169,13 @@ impl Inbox {
     }
 }
 
-/// Reads a batch or an answer that has not been: on the spot if it is small, and otherwise in a job.
-fn begin(core: &mut Core, space: SpaceId, Arrival { steps, message, .. }: &mut Arrival) {
+/// Reads a batch or an answer that has not been: on the spot if it is small, and otherwise in a job. Gives the cost.
+fn begin(core: &mut Core, space: SpaceId, Arrival { steps, message, .. }: &mut Arrival) -> usize {
     let is_feed = matches!(message, ToDevice::Feed { .. });
+    let mut cost = 0;
     *steps = match std::mem::take(steps) {
         Steps::Unread(ty, batch, codebook) if batch.len() <= SMALL_BATCH_BYTES => {
+            cost = batch.len() / BYTES_READ_PER_COST;
             Steps::read(space, ty, &batch, codebook)
         }
         Steps::Unread(ty, batch, codebook) => {
@@ -189,6 +192,7 @@ fn begin(core: &mut Core, space: SpaceId, Arrival { steps, message, .. }: &mut A
         }
         other => other,
     };
+    cost
 }
 
 impl Session {

@@ -45,7 +45,7 @@ fn load(from: &Path, path: &str, disk: &SimDisk) {
 
 #[test]
 fn stores_of_every_format_open() {
-    for (format, layout) in [(1, "node"), (1, "device"), (2, "device"), (3, "device")] {
+    for (format, layout) in [(1, "node"), (1, "device"), (2, "device"), (3, "device"), (4, "device")] {
         let disk = SimDisk::new(0);
         load(&fixture_dir(format, layout), "store", &disk);
         let read =
@@ -139,8 +139,19 @@ fn a_device_of_format_1_is_marked_with_this_format_before_its_first_commit_and_m
 fn write_fixture() {
     let disk = SimDisk::new(0);
     write_sample("device", &disk);
+    // The same heads once more, by way of a growing run.
+    let (mut store, photo) = (device(&disk, 4 << 10), ty("photo"));
+    let root = root(&photo, 7);
+    let only_it = (root.id().prefix(), root.id().prefix());
+    store.insert(&root, head(0)).and_then(|_| store.put_meta(b"filler", &[0; 4 << 10])).unwrap();
+    store.remove_meta(b"filler").and_then(|()| store.commit()).unwrap();
+    store.run_jobs();
+    let run = write_heads(&mut store, &photo, only_it, 7).unwrap();
+    assert!(store.install_heads(&run).unwrap());
+    store.commit_durably().unwrap();
+    drop(store);
     for (path, _) in disk.files() {
-        let to = fixture_dir(3, "device").join(path.strip_prefix("store/").unwrap());
+        let to = fixture_dir(4, "device").join(path.strip_prefix("store/").unwrap());
         fs::create_dir_all(to.parent().unwrap()).unwrap();
         fs::write(to, disk.shared().read(&path).unwrap().unwrap()).unwrap();
     }
