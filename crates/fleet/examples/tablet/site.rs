@@ -1,14 +1,14 @@
 //! Three node processes with the filled space, and the tablet that the measured ones are copies of.
 
 use std::{
-    env, fs,
+    env, fs, io,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
 };
 
 use anyhow::{Context, Result};
-use instep_device::{Device, Role, types};
+use instep_device::{Device, Dialer, Dialing, Options, Role, TcpDialer, types};
 use instep_fleet::{
     cluster::{Cluster, Placement, remove_folder},
     link::{Link, Shape},
@@ -83,10 +83,15 @@ impl Site {
 
     /// Brings the tablet into step, and gives a writer that goes on from its heads.
     pub fn writer(&self, authors: usize) -> Result<Writer<'_>> {
-        let device = Device::open(&self.tablet)?;
-        let space = device.join(self.plan.spaces[0].id, types(USUAL_TYPES)?)?;
-        space.sync(PATIENCE)?;
-        let writer = Writer::new(self, &space, authors)?;
+        // As in a fleet, each owner has then had a device, and keeps the history that a return needs in memory.
+        for address in self.cluster.addresses() {
+            let options = Options { dialer: Some(Arc::new(OnlyTo(address.into()))), ..Options::default() };
+            let device = Device::open_with(&self.tablet, options)?;
+            device.join(self.plan.spaces[0].id, types(USUAL_TYPES)?)?.sync(PATIENCE)?;
+            device.close()?;
+        }
+        let device = Device::open_with(&self.tablet, Options { offline: true, ..Options::default() })?;
+        let writer = Writer::new(self, &device.space(self.plan.spaces[0].id)?, authors)?;
         device.close()?;
         Ok(writer)
     }
@@ -121,6 +126,19 @@ impl Site {
             Ok(route)
         };
         self.cluster.addresses().into_iter().map(route).collect()
+    }
+}
+
+/// Reaches one node alone.
+struct OnlyTo(String);
+
+impl Dialer for OnlyTo {
+    fn dial<'a>(&'a self, address: &'a str) -> Dialing<'a> {
+        if address == self.0 {
+            TcpDialer.dial(address)
+        } else {
+            Box::pin(async { Err(io::ErrorKind::ConnectionRefused.into()) })
+        }
     }
 }
 
