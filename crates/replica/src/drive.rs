@@ -151,9 +151,14 @@ impl Replica {
         }
     }
 
-    fn renew_credit(&mut self) {
+    /// How much waits to be applied, in all spaces.
+    pub(crate) fn inbox_bytes(&self) -> usize {
         let sessions = self.agenda.receiving.iter().filter_map(|id| self.spaces.get(id)?.session.as_ref());
-        let room_bytes = INBOX_BYTES - sessions.map(|session| session.inbox.bytes as isize).sum::<isize>();
+        sessions.map(|session| session.inbox.bytes).sum()
+    }
+
+    fn renew_credit(&mut self) {
+        let room_bytes = INBOX_BYTES - self.inbox_bytes() as isize;
         for conn in Vec::from_iter(self.core.links.open.keys().copied()) {
             self.core.renew_credit(conn, room_bytes);
         }

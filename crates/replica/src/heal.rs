@@ -141,11 +141,6 @@ impl Replica {
         }
     }
 
-    fn inbox_bytes(&self) -> usize {
-        let sessions = self.agenda.receiving.iter().filter_map(|id| self.spaces.get(id)?.session.as_ref());
-        sessions.map(|session| session.inbox.bytes).sum()
-    }
-
     /// When [`Replica::heal`] is next needed.
     pub(crate) fn next_scrub(&self) -> Option<Now> {
         let at = self.scrub.store_pace.at.min(self.scrub.payloads_pace.at).max(self.core.catching_up_until);
