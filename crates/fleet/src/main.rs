@@ -185,11 +185,9 @@ impl Command {
                 return publish(&report, path.as_deref(), summary);
             }
             Self::Merge { records, report, skew_ms, summary } => {
-                return publish(
-                    &check(&Merged::read(&records, None)?, Duration::from_millis(skew_ms)),
-                    report.as_deref(),
-                    summary,
-                );
+                // Freeing a large run piece by piece would take longer than ending the process.
+                let merged = std::mem::ManuallyDrop::new(Merged::read(&records, None)?);
+                return publish(&check(&merged, Duration::from_millis(skew_ms)), report.as_deref(), summary);
             }
             Self::Part(part) => return part.play().map(|()| true),
             Self::ClusterFiles { workload, nodes, out } => {

@@ -56,6 +56,7 @@ impl<'a> Ledger<'a> {
         let plan = &*run.plan;
         let spaces = vec![HashMap::default(); plan.spaces.len()];
         let mut ledger = Self { plan, spaces, places: HashMap::default() };
+        ledger.places.reserve(run.writes.len());
         for wrote in &run.writes {
             ledger.add(run, wrote, &lives[wrote.device]);
         }

@@ -17,7 +17,7 @@ use crate::report::{Measure, Tally};
 
 /// Checks that each probed tree covered all that was saved before the device came back.
 pub(super) fn check_probes(run: &Merged, ledger: &Ledger, skew: Duration, findings: &Findings) {
-    run.probes.par_iter().for_each(|probe| {
+    run.probes.par_iter().with_max_len(16).for_each(|probe| {
         let due = |change: &Change| change.saved.is_some_and(|saved| saved + skew < probe.as_of);
         for sighting in &probe.sightings {
             let Some(tree) = identify(run, ledger, probe.device, sighting, findings) else { continue };
@@ -58,7 +58,8 @@ fn identify<'l, 'a>(
 
 /// Follows the watched trees on every real device: heads may only advance, and each change gives a sample of lag.
 pub(super) fn follow(run: &Merged, ledger: &Ledger, lives: &[Life], tally: &mut Tally, findings: &Findings) {
-    let real = run.plan.devices.par_iter().filter(|device| !device.light);
+    // The devices of a busy space stand together, and must not all fall to one thread.
+    let real = run.plan.devices.par_iter().with_max_len(1).filter(|device| !device.light);
     let followers = real.map(|device| {
         let life = &lives[device.index];
         let mut follower =

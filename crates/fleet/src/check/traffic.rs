@@ -34,7 +34,12 @@ pub(super) fn tally(run: &Merged, ledger: &Ledger, lives: &[Life], tally: &mut T
             }));
         }
         saves.par_sort_unstable_by_key(|save| save.at);
-        let real = space.devices.par_iter().map(|&device| &run.plan.devices[device]).filter(|device| !device.light);
+        let real = space
+            .devices
+            .par_iter()
+            .with_max_len(1)
+            .map(|&device| &run.plan.devices[device])
+            .filter(|device| !device.light);
         let totals: Vec<_> = real.map(|device| (device, total(run, &lives[device.index], &saves))).collect();
         totals.into_iter().for_each(|(device, traffic)| tally.count_traffic(device, traffic));
         let stock = Stock::of(&run.plan, index);

@@ -12,6 +12,7 @@ use std::fmt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::tally::{Measure, Tally, milliseconds};
@@ -252,7 +253,7 @@ pub struct Distribution {
 impl Distribution {
     /// Sorts `samples` and sums them up.
     pub fn of(samples: &mut [f64]) -> Self {
-        samples.sort_unstable_by(f64::total_cmp);
+        samples.par_sort_unstable_by(f64::total_cmp);
         let n = samples.len();
         let rank = |percent: usize| (n * percent).div_ceil(100).checked_sub(1).map_or(0.0, |at| samples[at]);
         Self { n, p50: rank(50), p99: rank(99), max: rank(100) }
