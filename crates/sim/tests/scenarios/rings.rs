@@ -79,6 +79,10 @@ fn tablets_in_step_take_no_turns_of_the_serving_thread_whatever_they_select() {
         tablet
     });
     let crowd: Vec<_> = crowd.collect();
+    // One that is still fetching takes a seat between two requests.
+    story
+        .world
+        .wait_until("all have their content", secs(20), |it| crowd.iter().all(|tablet| it.status(*tablet).in_step));
     story.wait_for_seats(crowd.len() + 1);
     let look = |world: &World| {
         let asked = crowd.iter().map(|tablet| world.traffic(*tablet)).map(|it| it.comparisons + it.pulls);
