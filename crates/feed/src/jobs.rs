@@ -6,7 +6,7 @@ use std::{
 };
 
 use instep_disk::{Job, Ticket};
-use instep_wire::Now;
+use instep_wire::{Channel, ConnId, Now};
 
 /// The most that wait in one queue.
 const MOST_WAITING: usize = 1 << 18;
@@ -31,6 +31,13 @@ pub(crate) struct Ended<W: Work> {
     pub waiters: Vec<W::Waiter>,
     /// `None` if patience has run out. A job that has begun then ends once more, with its outcome.
     pub outcome: Option<W::Outcome>,
+}
+
+/// What a session that waited for a job has got. Without it, its device is to go elsewhere.
+pub(crate) struct Awaited<T> {
+    pub conn: ConnId,
+    pub channel: Channel,
+    pub outcome: Option<T>,
 }
 
 struct Running<W: Work> {

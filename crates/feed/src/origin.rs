@@ -7,11 +7,11 @@ use instep_store::Offset;
 use instep_wire::{Cut, End, Now, ToDevice};
 
 use crate::{
-    Config, Source, Standing,
-    cuts::Mark,
+    config::Config,
+    failure::{Failure, Stop},
     relay::Relays,
-    request::{Failure, Stop},
-    space::Space,
+    seam::{Source, Standing},
+    space::{Mark, Space},
 };
 
 /// [`Source`], extended to relayed spaces. Offsets in those are the relay's own.

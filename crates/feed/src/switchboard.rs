@@ -10,7 +10,10 @@ use instep_disk::Job;
 use instep_model::DeviceId;
 use instep_wire::{ConnId, Now, ToNode};
 
-use crate::{Feed, Output, Port};
+use crate::{
+    feed::{Feed, Output},
+    port::Port,
+};
 
 /// What such a driver is to do.
 #[derive(Debug)]

@@ -7,7 +7,7 @@ use std::{collections::VecDeque, ops::Range, sync::Arc};
 use instep_model::Prefix;
 use instep_store::Offset;
 
-use super::Entry;
+use super::entry::Entry;
 
 /// A chunk is full at two to this power entries, or with this much content. It is the unit in which content is compressed.
 const PLACE_BITS: u32 = 10;

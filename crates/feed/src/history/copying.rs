@@ -8,7 +8,7 @@ use instep_model::{
 };
 use instep_wire::HeadSum;
 
-use super::{Entry, Tips, entry::Step};
+use super::entry::{Entry, Step, Tips};
 
 const AMBIGUOUS: u8 = 1;
 const HAS_ROOT: u8 = 2;

@@ -4,10 +4,8 @@ use std::sync::Arc;
 
 use instep_compare::StoredType;
 use instep_model::{Change, ChangeId, DeviceId, Heads, Nonce, Payload, TreeId};
-use instep_store::{Logged, Offset, Store};
+use instep_store::{Found, Logged, Offset, Result, Store, Stub};
 use instep_wire::{HeadSum, Told};
-
-use crate::content::find;
 
 /// More heads than this are kept, and sent, as differences.
 pub(crate) const FEW_HEADS: usize = 8;
@@ -120,4 +118,13 @@ impl Entry {
         let (root, change) = (self.root.as_ref().map_or(0, |_| 64), self.change.as_ref().map(|_| self.content_bytes()));
         ENTRY_BYTES + tips + root + change.unwrap_or(0)
     }
+}
+
+/// A tree's stub, and whether another tree has the same prefix.
+pub(crate) fn find(StoredType { store, space, ty }: StoredType<'_>, tree: TreeId) -> Result<(Option<Stub>, bool)> {
+    Ok(match store.find_prefix(space, ty, tree.prefix())? {
+        Found::None => (None, false),
+        Found::One(stub) if stub.id == tree => (Some(stub), false),
+        _ => (store.stub(space, ty, tree)?, true),
+    })
 }

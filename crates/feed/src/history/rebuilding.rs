@@ -8,36 +8,14 @@ use std::{cmp::Reverse, sync::Arc};
 use instep_model::{Prefix, SpaceId, TypeName};
 use instep_store::{DurableLog, Offset, Result, RootRange, Store, StoredChange, Stub, StubRange};
 
-use super::{Chunks, Detail, Entry, History, Tips, entry::ENTRY_BYTES};
+use super::{
+    chunks::Chunks,
+    entry::{ENTRY_BYTES, Entry, Tips},
+    recent::{Detail, History, Reach, Refusal},
+};
 
 /// The most trees whose changes are read from the log in one rebuild, which devices wait for.
 const MOST_REREAD: usize = 100_000;
-/// For how many sweeps what has proved too much is not tried again.
-const REFUSAL_SWEEPS: u32 = 60;
-
-/// How far back a reader needs a history.
-#[derive(Debug, Clone, Copy)]
-pub(crate) struct Reach {
-    pub cursor: Offset,
-    pub content: bool,
-}
-
-/// Rebuilding for cursors before these has proved too much, and is not tried again for each device of a crowd.
-#[derive(Debug, Default)]
-pub(super) struct Refusal {
-    heads_before: Offset,
-    content_before: Offset,
-    sweeps: u32,
-}
-
-impl Refusal {
-    pub fn sweep(&mut self) {
-        self.sweeps += 1;
-        if self.sweeps > REFUSAL_SWEEPS {
-            *self = Self::default();
-        }
-    }
-}
 
 #[derive(Debug)]
 pub(crate) struct Plan {

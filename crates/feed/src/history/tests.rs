@@ -5,11 +5,14 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use instep_disk::{Job, SimDisk};
 use instep_model::{Body, Change, DeviceId, Heads, Kind, Payload, Prefix, Root, Signature, TreeId};
+use instep_model::{SpaceId, TypeName};
+use instep_store::Offset;
 use instep_store::{Config, Store, Tip};
+use instep_wire::TypeState;
 use instep_wire::{BatchReader, Told, TreeRef};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 
-use super::*;
+use super::{recent::Refusal, *};
 use crate::runs::{Form, Key, Slice, plan};
 
 const SPACE: SpaceId = SpaceId([1; 32]);

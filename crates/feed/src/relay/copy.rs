@@ -40,7 +40,7 @@ pub(crate) struct Copy {
 }
 
 impl Copy {
-    pub(super) fn new(members: Members) -> Self {
+    pub(crate) fn new(members: Members) -> Self {
         let (members_bytes, stints, next, pending) = Default::default();
         Self { members, members_bytes, stints, next, pending }
     }
@@ -54,12 +54,12 @@ impl Copy {
     }
 
     /// Whether it is between two streams.
-    pub(super) fn is_splicing(&self) -> bool {
+    pub(crate) fn is_splicing(&self) -> bool {
         self.next.is_some()
     }
 
     /// A stream begins, after `from` in its owner's log. What the last one sent beyond its last cut is dropped.
-    pub(super) fn begin(&mut self, space: &Space, owner: NodeIndex, from: Offset, boots: Vec<(BootId, Offset)>) {
+    pub(crate) fn begin(&mut self, space: &Space, owner: NodeIndex, from: Offset, boots: Vec<(BootId, Offset)>) {
         self.pending.clear();
         match space.cuts.newest() {
             Some(last) => self.next = Some(Stint { owner, boots, from, base: last.offset + 1 }),
@@ -67,7 +67,7 @@ impl Copy {
         }
     }
 
-    pub(super) fn take_members(&mut self, bytes: &[u8], is_last: bool) -> Result<(), Malformed> {
+    pub(crate) fn take_members(&mut self, bytes: &[u8], is_last: bool) -> Result<(), Malformed> {
         self.members_bytes.extend_from_slice(bytes);
         if is_last {
             self.members = instep_wire::decode(&std::mem::take(&mut self.members_bytes))?;
@@ -76,7 +76,7 @@ impl Copy {
     }
 
     /// Takes the next entries. They wait for a cut, except in a new copy, which nobody reads yet.
-    pub(super) fn take(&mut self, space: &mut Space, parts: Vec<Part>) -> Result<(), Malformed> {
+    pub(crate) fn take(&mut self, space: &mut Space, parts: Vec<Part>) -> Result<(), Malformed> {
         let stint = self.next.as_mut().or(self.stints.last()).ok_or(Malformed("entries before the stream began"))?;
         for Part { ty, from, has_content, entries, state } in parts {
             // A type that is new to a later stint has come into being during it.
@@ -96,7 +96,7 @@ impl Copy {
 
     /// Shows all that has come, up to a cut. After a change of stream that must be one which holds all of the last.
     /// Says whether the copy is now in another owner's order.
-    pub(super) fn reach(&mut self, space: &mut Space, reached: Reached, now: Now) -> Result<bool, Malformed> {
+    pub(crate) fn reach(&mut self, space: &mut Space, reached: Reached, now: Now) -> Result<bool, Malformed> {
         let mut is_reordered = false;
         if let Some(next) = self.next.take() {
             is_reordered = self.stints.last().is_some_and(|last| last.owner != next.owner);

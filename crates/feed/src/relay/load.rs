@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Config;
+use crate::config::Config;
 
 /// Following a space costs a relay as much as some dozens of devices, so it is not worth it for fewer.
 const DEVICES_WORTH_A_NODE: u64 = 32;

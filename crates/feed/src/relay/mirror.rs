@@ -19,7 +19,7 @@ use super::{
     load::Duty,
     note::{Asked, Down, Note, Outbox, StreamId, Up},
 };
-use crate::{Standing, space::Space};
+use crate::{seam::Standing, space::Space};
 
 /// An owner that makes no progress for this long, beyond twice what its barriers take, is raced by the next.
 const QUIET: Duration = Duration::from_millis(500);

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use instep_model::{DeviceId, NodeIndex, Selection, SpaceId, TypeName};
 use instep_store::Offset;
-use instep_wire::{BootId, Cut, Fetch, PayloadKey, PayloadPart, RequestId, ToDevice, TypeState};
+use instep_wire::{BootId, Cut, Fetch, PayloadKey, PayloadMessage, PayloadPart, RequestId, ToDevice, TypeState};
 use serde::{Deserialize, Serialize};
 
 use super::load::Load;
@@ -102,7 +102,16 @@ impl Down {
             Self::Started { .. } | Self::Ended => 0,
             Self::Members(bytes, _) => bytes.len(),
             Self::Stretch(parts, _) => parts.iter().map(|part| part.entries.len() + 64).sum(),
-            Self::Answer(answer) => crate::request::answer_bytes(answer),
+            Self::Answer(answer) => answer_bytes(answer),
         } as u64
+    }
+}
+
+/// The size of the content in an answer.
+pub(crate) fn answer_bytes(answer: &ToDevice) -> usize {
+    match answer {
+        ToDevice::Page { batch, .. } | ToDevice::Pulled { batch, .. } => batch.len(),
+        ToDevice::Payload(PayloadMessage::Part { bytes, .. }) => bytes.len(),
+        _ => 0,
     }
 }

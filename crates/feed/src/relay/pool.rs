@@ -9,7 +9,7 @@ use instep_model::{DeviceId, NodeIndex, OWNERS, Selection};
 use instep_wire::Now;
 
 use super::load::{Duty, Load, nodes_needed};
-use crate::Config;
+use crate::config::Config;
 
 /// A node that has not reported for this long gets no devices, and after the second time it is not counted on.
 const DOUBT: Duration = Duration::from_millis(600);

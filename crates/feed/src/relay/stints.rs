@@ -13,7 +13,7 @@ use instep_wire::{BootId, Cut, Position};
 const MOST_STINTS: usize = 64;
 
 #[derive(Debug)]
-pub(super) struct Stint {
+pub(crate) struct Stint {
     pub owner: NodeIndex,
     /// See [`crate::Source::boots`].
     pub boots: Vec<(BootId, Offset)>,
@@ -38,7 +38,7 @@ impl Stint {
 
 /// Oldest first.
 #[derive(Debug, Default)]
-pub(super) struct Stints(VecDeque<Stint>);
+pub(crate) struct Stints(VecDeque<Stint>);
 
 impl Stints {
     pub fn push(&mut self, stint: Stint) {

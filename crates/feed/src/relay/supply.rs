@@ -11,10 +11,9 @@ use instep_wire::{Cut, End, Now, RequestId};
 
 use super::note::{Asked, Down, Note, Part, Reached, StreamId};
 use crate::{
-    Source, Standing,
-    cuts::Mark,
     history::{Detail, History, SPARE_ENTRIES, copy_out},
-    space::{MEMBERS, Space},
+    seam::{Source, Standing},
+    space::{MEMBERS, Mark, Space},
 };
 
 /// A stretch ends at the first chance after this size. The saver stands still while it is made.

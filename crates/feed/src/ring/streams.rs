@@ -3,10 +3,9 @@
 use instep_store::Offset;
 
 use crate::{
-    cuts::Mark,
     history::{Detail, History},
-    space::{MEMBERS, Space},
-    track::Track,
+    space::{MEMBERS, Mark, Space},
+    stream::Track,
 };
 
 /// One type's content, or its heads.

@@ -10,9 +10,9 @@ use instep_store::Offset;
 use instep_wire::Now;
 
 use crate::{
-    cuts::Mark,
     port::{Audience, Piece, Seat, Slot},
-    track::Track,
+    space::Mark,
+    stream::Track,
 };
 
 /// A slot that no seat needs is kept this long, for sessions that come a few flushes late.

@@ -8,7 +8,7 @@ use instep_model::SpaceId;
 use instep_store::Offset;
 use instep_wire::{Codebook, Now};
 
-use super::{Form, Key};
+use super::key::{Form, Key};
 use crate::history::History;
 
 /// A type's rate is taken over this time, and a catch-up is taken to last as long.

@@ -6,7 +6,10 @@ use instep_model::{Change, DeviceId, Payload};
 use instep_store::{Offset, StoredChange};
 use instep_wire::{BatchWriter, Codebook, Effort, Parents};
 
-use super::{Form, Key, Piece, Run};
+use super::{
+    key::{Form, Key},
+    run::{Piece, Run},
+};
 use crate::{
     history::{Entry, Excerpt},
     writers::Writers,

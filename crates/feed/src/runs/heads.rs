@@ -1,41 +1,18 @@
 //! The heads of the trees that changed between two cuts, as at the later one: each tree once, in order of id.
 
-use instep_model::{Heads, Prefix};
+use instep_model::Heads;
 use instep_wire::{BatchWriter, Difference, Told, TreeRef, TypeState};
 
-use super::{Piece, Run};
-use crate::history::{Entry, Excerpt, SLICE_BITS, Tips};
+use super::{
+    key::Slice,
+    run::{Piece, Run},
+};
+use crate::history::{Entry, Excerpt, Tips};
 
-/// A slice has at most about this many entries. That bounds a job, and what a device of its own keeps in the cache.
-const SLICE_ENTRIES: u64 = 8192;
 /// Names are brief if at least one tree in this many has changed. A device's scan then costs less than its look-ups would.
 const BRIEF_SPARSENESS: u64 = 48;
 /// About what a stub takes, before its name is shortened.
 const STUB_BYTES: usize = 40;
-
-/// The trees whose ids start with the same `depth` bits.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Slice {
-    first: Prefix,
-    depth: u32,
-}
-
-impl Slice {
-    /// The slice that has `prefix`, in a span of so many `entries`.
-    pub fn of(prefix: Prefix, entries: u64) -> Self {
-        let depth = entries.div_ceil(SLICE_ENTRIES).next_power_of_two().ilog2().min(SLICE_BITS);
-        Self { first: Prefix(prefix.0 & !(u64::MAX >> depth)), depth }
-    }
-
-    /// The slice after this one.
-    pub fn next(self) -> Option<Self> {
-        Some(Self { first: Prefix(self.last().0.checked_add(1)?), ..self })
-    }
-
-    fn last(self) -> Prefix {
-        Prefix(self.first.0 | u64::MAX >> self.depth)
-    }
-}
 
 pub(super) fn encode(entries: &Excerpt, slice: Slice, state: Option<TypeState>, piece_bytes: usize) -> Run {
     let entries = entries.by_tree(slice.first, slice.last());

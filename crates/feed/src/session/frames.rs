@@ -7,14 +7,11 @@ use std::{sync::Arc, time::Duration};
 use instep_model::TypeName;
 use instep_wire::{End, Goal, Now, ToDevice};
 
-use super::{ECHO, QUIET, Session};
+use super::state::{ECHO, QUIET, Session};
 use crate::{
-    cuts::{FLUSH, Mark},
-    request::Failure,
-    round::{Round, Walk},
-    space::{MEMBERS, Space},
-    track::{Aim, Halt},
-    turn::Turn,
+    failure::Failure,
+    space::{FLUSH, MEMBERS, Mark, Space},
+    stream::{Aim, Halt, Round, Turn, Walk},
 };
 
 /// How many different times within a beat its rounds can begin at.
@@ -30,7 +27,7 @@ impl Session {
         let history = &turn.space.types[MEMBERS];
         let changed = history.changed;
         if self.admitted_at != changed {
-            self.admit(turn.visit.origin()?, self.device)?;
+            self.admit(turn.visit.origin()?)?;
             self.admitted_at = changed;
         }
         if !self.tracks[MEMBERS].has_news(history, changed, Aim::Content) {

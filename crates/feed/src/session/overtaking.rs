@@ -5,8 +5,11 @@
 
 use std::time::Duration;
 
-use super::{Session, frames::Framed};
-use crate::{round::Round, space::Space, track::Aim, turn::Turn};
+use super::{frames::Framed, state::Session};
+use crate::{
+    space::Space,
+    stream::{Aim, Round, Turn},
+};
 
 /// A round is judged by its pace once it has run for this long, and is slow if its content will take that much longer.
 const SLOW: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(2)];

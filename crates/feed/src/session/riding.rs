@@ -2,11 +2,11 @@
 
 use instep_wire::Now;
 
-use super::Session;
+use super::state::Session;
 use crate::{
     ring::{Effect, Ridden, Rider, RingId},
     space::{MEMBERS, Space},
-    track::Aim,
+    stream::Aim,
 };
 
 impl Session {

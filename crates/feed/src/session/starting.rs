@@ -1,30 +1,22 @@
 //! A session's barriers, and its start: finding the device's cursors, and the cut for its first round.
 
-use instep_model::{DeviceId, TypeName};
-use instep_wire::{ConnId, Cut, End, Goal, Now, Sample, ToDevice};
+use instep_model::TypeName;
+use instep_wire::{Cut, End, Goal, Now, Sample, ToDevice};
 
-use super::Session;
+use super::state::{Sampling, Session};
 use crate::{
-    Standing,
-    connection::Shared,
+    config::Config,
     history::{History, Reach},
+    jobs::Jobs,
     origin::Origin,
     relay::Mirror,
-    round::Round,
-    space::{MEMBERS, Space},
-    track::Aim,
+    seam::Standing,
+    space::{Extending, MEMBERS, Space, Spaces},
+    stream::{Aim, Round, Track},
 };
 
 /// How often a session waits for histories to be rebuilt. Once is not enough if a job had begun without its cursor.
 const MOST_REBUILD_WAITS: u8 = 4;
-
-/// A device is asked for samples once, unless it has said that they follow.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Sampling {
-    NotAsked,
-    Asked,
-    Answered,
-}
 
 impl Session {
     /// Whether it was waiting for samples, which it now has.
@@ -56,8 +48,7 @@ impl Session {
     pub fn pass_barriers(
         &mut self,
         origin: &mut Origin<'_>,
-        shared: &mut Shared,
-        (conn, device): (ConnId, DeviceId),
+        (spaces, extending, config): (&mut Spaces, &mut Jobs<Extending>, &Config),
         now: Now,
     ) -> Result<Vec<ToDevice>, End> {
         let mut started = Vec::new();
@@ -69,10 +60,10 @@ impl Session {
             }
             if self.is_started() {
                 self.is_awaited = true;
-                self.hurry_round(origin, shared.spaces.get(self.space).ok_or(End::Unavailable)?, token, now)?;
+                self.hurry_round(origin, spaces.get(self.space).ok_or(End::Unavailable)?, token, now)?;
             } else {
-                self.admit(origin, device)?;
-                started = self.start(origin, shared, (conn, device), now)?;
+                self.admit(origin)?;
+                started = self.start(origin, (spaces, extending, config), now)?;
                 if !self.is_started() {
                     break;
                 }
@@ -95,16 +86,15 @@ impl Session {
     }
 
     /// Checks that the device is a member.
-    pub fn admit(&self, origin: &mut Origin<'_>, device: DeviceId) -> Result<(), End> {
-        if origin.is_member(self.space, &device)? { Ok(()) } else { Err(End::NotAMember) }
+    pub fn admit(&self, origin: &mut Origin<'_>) -> Result<(), End> {
+        if origin.is_member(self.space, &self.device)? { Ok(()) } else { Err(End::NotAMember) }
     }
 
     /// Gives `Started`, unless it has to wait for samples, or for histories to be rebuilt.
     fn start(
         &mut self,
         origin: &mut Origin<'_>,
-        Shared { config, spaces, extending, .. }: &mut Shared,
-        (conn, device): (ConnId, DeviceId),
+        (spaces, extending, config): (&mut Spaces, &mut Jobs<Extending>, &Config),
         now: Now,
     ) -> Result<Vec<ToDevice>, End> {
         let space = spaces.follow(|space| origin.node.last_changes(space), self.space, now);
@@ -120,7 +110,7 @@ impl Session {
                 reach.is_none_or(|reach| space.types[*place].falls_short(reach))
             };
             if reaches.iter().any(falls_short) {
-                origin.relays.send_back(self.space, device);
+                origin.relays.send_back(self.space, self.device);
                 return Err(why);
             }
         }
@@ -136,7 +126,7 @@ impl Session {
                 if extending.is_crowded() {
                     return Err(End::Unavailable);
                 }
-                extending.wait((self.space, history.ty.clone()), (conn, self.channel, reach));
+                extending.wait((self.space, history.ty.clone()), (self.conn, self.channel, reach));
                 self.preparing.0 += 1;
             }
         }
@@ -181,7 +171,7 @@ impl Session {
     /// The rest of the round that the device was in, if a cut here holds all that its `goal` did, and fits its cursors.
     fn resumed_round(&self, space: &Space, goal: &Goal, now: Now) -> Option<Round> {
         let mark = space.cuts.first_reaching(&goal.cut)?;
-        let fits = |(track, history): (&crate::track::Track, &History)| {
+        let fits = |(track, history): (&Track, &History)| {
             !history.has_changed(mark.offset, track.furthest())
                 && history.fits(track.trailing.unwrap_or(track.heads), mark.offset)
                 && history.state_at(mark.offset).is_some()

@@ -1,0 +1,199 @@
+//! Which of a connection's sessions or requests has the next frame.
+
+use instep_wire::{Channel, End, Fetch, Frame, Now, PayloadMessage, ToDevice};
+
+use super::{scheduler::Class, state::Connection};
+use crate::{
+    config::Config,
+    failure::{Failure, Stop},
+    origin::Visit,
+    port::WHOLE_FRAMES,
+    requests::{Desk, Rank, Request, Want, soon},
+    runs::Runs,
+    session::Session,
+    space::Spaces,
+    stream::Turn,
+};
+
+/// What a connection makes its frames from.
+pub(crate) struct Means<'a> {
+    pub config: &'a Config,
+    pub spaces: &'a mut Spaces,
+    pub runs: &'a mut Runs,
+    pub desk: &'a mut Desk,
+}
+
+impl Connection {
+    /// The most urgent kind of work for which the link has room.
+    pub fn class(&self, now: Now) -> Option<Class> {
+        self.class_if(self.gauge.has_room, now)
+    }
+
+    /// Whether a turn of this `class` has another frame. A catch-up that has the link to itself goes `deep`.
+    pub fn goes_on(&self, class: Class, deep: bool, now: Now) -> bool {
+        let is_deep = deep && self.gauge.has_depth && self.requests.is_empty() && self.sessions.len() == 1;
+        let has_room = match class {
+            Class::Live => self.gauge.has_room,
+            Class::CatchUp => is_deep,
+            Class::Bulk => false,
+        };
+        self.class_if(has_room, now) == Some(class)
+    }
+
+    fn class_if(&self, has_room: bool, now: Now) -> Option<Class> {
+        if self.sessions.is_empty() || !self.answers.is_empty() || !has_room {
+            return None;
+        }
+        let due = self.sessions.values().filter(|session| session.has_selected_due() || session.has_round_due(now));
+        let streams = due.map(|session| if session.behind { Class::CatchUp } else { Class::Live });
+        let request = self
+            .next_request()
+            .map(|at| if self.requests[at].rank() < Rank::Content { Class::CatchUp } else { Class::Bulk });
+        let trailing = self.sessions.values().any(Session::has_content_due).then_some(Class::CatchUp);
+        streams.chain(request).chain(trailing).min()
+    }
+
+    /// The place of the first request whose session is flowing, and that need not wait for a job.
+    fn next_request(&self) -> Option<usize> {
+        self.requests.iter().position(|request| {
+            !(self.is_in_line && request.is_comparison() || self.awaits_part && request.is_ordinary_pull())
+                && self.sessions.get(&request.channel).is_some_and(Session::is_flowing)
+        })
+    }
+
+    /// The next frame, if the work that gave the connection its `class` yields one.
+    pub fn next_frame(
+        &mut self,
+        visit: &mut Visit<'_>,
+        means: &mut Means<'_>,
+        class: Class,
+        now: Now,
+    ) -> Result<Option<Frame>, (Channel, Failure)> {
+        let (channel, step) = if let Some(channel) = self.next_session(Session::has_selected_due) {
+            (channel, Step::Selected)
+        } else {
+            let round = self.next_session(|session| session.has_round_due(now)).map(|channel| (channel, Step::Round));
+            let request = self.next_request().map(|at| (self.requests[at].channel, Step::Request(at)));
+            let is_urgent = self.next_request().is_some_and(|at| self.requests[at].rank() == Rank::Awaited);
+            let trailing = || self.next_session(Session::has_content_due).map(|channel| (channel, Step::Trailing));
+            let other = request.or_else(trailing).filter(|_| class > Class::Live);
+            let Some(next) = (if self.round_lead <= 0 && !is_urgent { round.or(other) } else { other.or(round) })
+            else {
+                return Ok(None);
+            };
+            next
+        };
+        let outcome = self.take_step(visit, means, channel, step, now);
+        if !matches!(outcome, Err(Failure::Stop(Stop::NeedsNode))) {
+            self.last_channel = channel;
+        }
+        match outcome {
+            Ok(message) => {
+                let frame = message.map(|message| Frame::of(&self.first_piece(means.desk, channel, message)));
+                let bytes = frame.as_ref().map_or(0, Frame::len) as isize;
+                self.round_lead = match step {
+                    Step::Selected => self.round_lead,
+                    Step::Round => self.round_lead.min(0) + bytes,
+                    Step::Request(_) | Step::Trailing => self.round_lead.max(0) - bytes,
+                };
+                Ok(frame)
+            }
+            Err(failure) => Err((channel, failure)),
+        }
+    }
+
+    /// Cuts a part of a payload to the size of a frame, and leaves the rest first in line.
+    fn first_piece(&mut self, desk: &mut Desk, channel: Channel, message: ToDevice) -> ToDevice {
+        let ToDevice::Payload(PayloadMessage::Part { request: id, mut bytes }) = message else { return message };
+        let piece = PayloadMessage::next_of(id, &mut bytes, self.gauge.frame_bytes);
+        if !bytes.is_empty() {
+            let rest = ToDevice::Payload(PayloadMessage::Part { request: id, bytes });
+            self.add_first(desk, Request { channel, id, want: Want::Answered(Box::new(rest)) });
+        }
+        ToDevice::Payload(piece)
+    }
+
+    fn next_session(&self, is_due: impl Fn(&Session) -> bool) -> Option<Channel> {
+        let later = self.sessions.range(self.last_channel.saturating_add(1)..);
+        later.chain(&self.sessions).find(|(_, session)| is_due(session)).map(|(channel, _)| *channel)
+    }
+
+    fn take_step(
+        &mut self,
+        visit: &mut Visit<'_>,
+        means: &mut Means<'_>,
+        channel: Channel,
+        step: Step,
+        now: Now,
+    ) -> Result<Option<ToDevice>, Failure> {
+        let Means { config: settings, spaces, runs, desk } = means;
+        if let Step::Request(at) = step
+            && self.requests[at].is_comparison()
+            && !self.finds_job(at, &mut desk.answering)
+        {
+            return Ok(None);
+        }
+        let session = self.sessions.get_mut(&channel).ok_or(End::Unavailable)?;
+        let space = spaces.get(session.space).ok_or(End::Unavailable)?;
+        // Few sizes, since each has runs of its own.
+        let (wanted, usual) = (self.gauge.frame_bytes, settings.frame_bytes);
+        let config =
+            &Config { frame_bytes: if wanted < usual { 1 << wanted.ilog2() } else { usual }, ..(*settings).clone() };
+        session.is_thin = wanted < usual;
+        let turn = &mut Turn { visit, space, reader: Some(self.device), config, runs, now };
+        let members = session.members_frame(turn)?;
+        if members.is_some() || !session.is_flowing() {
+            return Ok(members);
+        }
+        let at = match step {
+            Step::Selected | Step::Trailing => return session.selected_frame(turn),
+            Step::Round => return session.round_frame(turn),
+            Step::Request(at) => at,
+        };
+        let space = session.space;
+        if let Want::Fetch(ty, Fetch::Compare(_)) = &self.requests[at].want
+            && turn.visit.origin()?.relays.get(space).is_none()
+        {
+            // A comparison is about one instant.
+            let (before, is_there) = session.frame_before_answer(turn, ty)?;
+            if is_there {
+                let store = visit.origin()?.node.store(space)?;
+                self.begin_answers(channel, desk, (store, space, &ty.clone()), now)?;
+            }
+            return Ok(before);
+        }
+        if let Want::Fetch(ty, Fetch::Page { .. } | Fetch::Pull { .. }) = &self.requests[at].want
+            && !session.is_in_order(turn.space, ty)
+        {
+            return Ok(self.take_request(desk, at).map(|request| soon(request.id)));
+        }
+        if matches!(self.requests[at].want, Want::Fetch(_, Fetch::Page { .. })) {
+            self.paged_at = Some(now);
+        }
+        if let Some(answer) = self.requests[at].answer_at_hand((desk, settings), space, now) {
+            self.take_request(desk, at);
+            return Ok(Some(answer));
+        }
+        let origin = visit.origin()?;
+        let request = self.take_request(desk, at).ok_or(End::Unavailable)?;
+        if let Some(part) = request.part(origin, space) {
+            self.awaits_part = true;
+            desk.await_part(self.id, request, part);
+            return Ok(None);
+        }
+        request.answer(
+            (self.id, self.device),
+            origin,
+            (desk, settings),
+            (space, 2 * WHOLE_FRAMES * self.gauge.frame_bytes),
+        )
+    }
+}
+
+#[derive(Debug, Clone, Copy)]
+enum Step {
+    Selected,
+    Round,
+    Trailing,
+    Request(usize),
+}

@@ -1,0 +1,14 @@
+//! One device's connection: its sessions and requests, and the order in which they use the link.
+//!
+//! Its [port](crate::port) puts verdicts first. Of the frames made here, the selected types come first. Skipped heads and requested content share the rest.
+
+mod comparing;
+mod depth;
+mod frames;
+mod riding;
+mod scheduler;
+mod state;
+
+pub(crate) use frames::Means;
+pub(crate) use scheduler::{Class, Scheduler};
+pub(crate) use state::Connection;

@@ -1,0 +1,152 @@
+//! A connection's sessions and requests.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use instep_model::{ClusterMap, DeviceId, SpaceId};
+use instep_wire::{Channel, ConnId, Now, PayloadMessage, ToDevice, ToNode};
+
+use super::depth::Depth;
+use crate::{
+    config::Config,
+    port::{Gauge, Port},
+    requests::{Desk, Request},
+    ring::Rings,
+    session::Session,
+};
+
+#[derive(Debug)]
+pub(crate) struct Connection {
+    pub id: ConnId,
+    pub device: DeviceId,
+    pub port: Arc<Port>,
+    /// How that stood when it was last read.
+    pub gauge: Gauge,
+    depth: Depth,
+    /// The latest map that it is known to have.
+    map_version: u64,
+    pub sessions: BTreeMap<Channel, Session>,
+    /// In order of rank.
+    pub requests: VecDeque<Request>,
+    /// The steps of comparisons that jobs are answering. While there are any, it makes no frames.
+    pub answers: Vec<(Channel, u64)>,
+    /// Whether its comparisons wait for a job to be free.
+    pub is_in_line: bool,
+    /// Whether a job is reading a part of a history for it.
+    pub awaits_part: bool,
+    /// Bytes of rounds less bytes of answers, while both wait.
+    pub(super) round_lead: isize,
+    /// The session that made the last frame, so that they take turns.
+    pub(super) last_channel: Channel,
+    /// For each class, whether it has a place in the queue of a scheduler. It never has two.
+    pub queued: [bool; 3],
+    pub paged_at: Option<Now>,
+    pub compared_at: Option<Now>,
+}
+
+impl Connection {
+    pub fn new(id: ConnId, device: DeviceId, port: Arc<Port>) -> Self {
+        Self {
+            id,
+            device,
+            port,
+            gauge: Gauge::default(),
+            depth: Depth::default(),
+            map_version: 1,
+            sessions: BTreeMap::new(),
+            requests: VecDeque::new(),
+            answers: Vec::new(),
+            is_in_line: false,
+            awaits_part: false,
+            round_lead: 0,
+            last_channel: 0,
+            queued: [false; 3],
+            paged_at: None,
+            compared_at: None,
+        }
+    }
+
+    pub fn push(&mut self, message: &ToDevice) {
+        self.port.push(message);
+    }
+
+    /// Finds out how its port stands. What has been queued there adds up until it is taken.
+    pub fn read_gauge(&mut self, config: &Config, now: Now) {
+        let gauge = self.port.gauge(self.depth.bytes(config.link_bytes));
+        self.depth.add(gauge.new_bytes, now);
+        self.gauge = Gauge { new_bytes: self.gauge.new_bytes + gauge.new_bytes, ..gauge };
+    }
+
+    /// Keeps a device's map current, so that it is not left knowing only nodes that have gone. Call it once the caller has
+    /// spoken as a device, since a node that this one does not know yet could not read it.
+    pub fn tell_map(&mut self, map: &ClusterMap) {
+        if self.map_version < map.version {
+            self.map_version = map.version;
+            self.push(&ToDevice::Map(map.clone()));
+        }
+    }
+
+    /// The session that has had the last turn.
+    pub fn last_session(&self) -> Option<&Session> {
+        self.sessions.get(&self.last_channel)
+    }
+
+    /// The session that `message` asks something of.
+    pub fn channel_of(&self, message: &ToNode) -> Option<Channel> {
+        match message {
+            ToNode::Select { channel, .. }
+            | ToNode::Sync { channel, .. }
+            | ToNode::Pause { channel, .. }
+            | ToNode::Fetch { channel, .. } => Some(*channel),
+            ToNode::Payload(PayloadMessage::Want { key, .. }) => self.channel_for(key.space),
+            _ => None,
+        }
+    }
+
+    pub fn channel_for(&self, space: SpaceId) -> Option<Channel> {
+        self.sessions.iter().find(|(_, session)| session.space == space).map(|(channel, _)| *channel)
+    }
+
+    pub fn open_requests(&self) -> usize {
+        self.requests.len() + self.answers.len()
+    }
+
+    pub fn has_request_like(&self, like: &Request) -> bool {
+        self.requests.iter().any(|request| (request.rank(), request.is_payload()) == (like.rank(), like.is_payload()))
+    }
+
+    pub fn add_request(&mut self, desk: &mut Desk, request: Request) {
+        desk.request_bytes += request.bytes();
+        let at = self.requests.partition_point(|other| other.rank() <= request.rank());
+        self.requests.insert(at, request);
+    }
+
+    /// Puts a request ahead of the others of its rank.
+    pub fn add_first(&mut self, desk: &mut Desk, request: Request) {
+        desk.request_bytes += request.bytes();
+        self.requests.insert(self.requests.partition_point(|other| other.rank() < request.rank()), request);
+    }
+
+    pub fn take_request(&mut self, desk: &mut Desk, at: usize) -> Option<Request> {
+        self.requests.remove(at).inspect(|request| desk.request_bytes -= request.bytes())
+    }
+
+    /// Forgets a session and its requests.
+    pub fn remove_session(&mut self, rings: &mut Rings, desk: &mut Desk, channel: Channel) {
+        self.alight(rings, channel, Now::ZERO);
+        self.sessions.remove(&channel);
+        self.answers.retain(|(asking, _)| *asking != channel);
+        for request in std::mem::take(&mut self.requests) {
+            if request.channel != channel {
+                self.requests.push_back(request);
+                continue;
+            }
+            desk.request_bytes -= request.bytes();
+            if request.is_payload() {
+                self.push(&ToDevice::Payload(PayloadMessage::Missing { request: request.id }));
+            }
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! Taking devices' messages, within their limits.
+
+use std::time::Duration;
+
+use instep_model::limits::TYPES_PER_SPACE;
+use instep_wire::{
+    ConnId, End, Fetch, PayloadMessage, Sample, ToDevice, ToNode,
+    limits::{ASKED_MEMBERS, CHANNELS, OPEN_REQUESTS, PULL_TREES},
+};
+
+use super::state::Feed;
+use crate::{
+    origin::Origin,
+    requests::{Request, Want},
+    seam::Source,
+    session::{Session, Subscription},
+};
+
+impl Feed {
+    pub(crate) fn handle(&mut self, source: &mut impl Source, conn: ConnId, message: ToNode) {
+        if let Some(channel) = self.connections.get(&conn).and_then(|connection| connection.channel_of(&message)) {
+            self.alight(conn, channel, self.now);
+        }
+        match self.accept(source, conn, message) {
+            Ok(()) => self.schedule(conn),
+            Err(reason) => self.disconnect(conn, reason),
+        }
+    }
+
+    fn accept(&mut self, source: &mut impl Source, conn: ConnId, message: ToNode) -> Result<(), &'static str> {
+        let Some(device) = self.connections.get(&conn).map(|connection| connection.device) else { return Ok(()) };
+        let better = match &message {
+            ToNode::Subscribe { space, cursors, .. } => self.better_relay(source, (*space, device), cursors),
+            _ => None,
+        };
+        let Some(connection) = self.connections.get_mut(&conn) else { return Ok(()) };
+        if matches!(message, ToNode::Subscribe { .. } | ToNode::Sync { .. }) {
+            connection.tell_map(&self.map);
+        }
+        let mut origin = Origin { node: source, relays: &mut self.relays };
+        let mut is_closed = |space| origin.node.is_closed_to(space, &device);
+        let request = match message {
+            ToNode::Subscribe { channel, space, .. } if is_closed(space) => {
+                connection.push(&ToDevice::Ended { channel, why: End::Unavailable });
+                return Ok(());
+            }
+            ToNode::Payload(PayloadMessage::Want { request, key, .. }) if is_closed(key.space) => {
+                connection.push(&ToDevice::Payload(PayloadMessage::Missing { request }));
+                return Ok(());
+            }
+            ToNode::Subscribe { channel, space, selection, beat_ms, cursors, opening } => {
+                if connection.sessions.len() >= CHANNELS || connection.sessions.contains_key(&channel) {
+                    return Err("too many subscriptions, or one channel used twice");
+                }
+                if cursors.len() > 2 * TYPES_PER_SPACE {
+                    return Err("too many cursors");
+                }
+                if let Some(relay) = better {
+                    self.turn_away(conn, channel, End::Redirect(vec![relay]));
+                    return Ok(());
+                }
+                origin.relays.carry(space, &selection);
+                let (beat, barrier) = (Duration::from_millis(beat_ms.into()), origin.barrier(space));
+                let subscription = Subscription { conn, device, channel, space, selection, beat, cursors, opening };
+                let session = Session::new(subscription, barrier, &self.config);
+                connection.sessions.insert(channel, session);
+                self.waiting.add(space, barrier, conn);
+                return Ok(());
+            }
+            ToNode::Samples { samples, .. } if samples.len() > Sample::TYPES => return Err("too many samples"),
+            ToNode::Samples { channel, mut samples } => {
+                if let Some(session) = connection.sessions.get_mut(&channel)
+                    && session.takes_samples()
+                {
+                    let is_member = session.admit(&mut origin).is_ok();
+                    samples.retain(|it| is_member && origin.is_worth_sampling(session.space, &it.ty, &self.config));
+                    self.placing.wait((session.space, conn, channel), samples);
+                }
+                return Ok(());
+            }
+            ToNode::Select { channel, selection } => {
+                if let Some(session) = connection.sessions.get_mut(&channel) {
+                    origin.relays.carry(session.space, &selection);
+                    session.select(self.spaces.get(session.space), selection);
+                }
+                return Ok(());
+            }
+            ToNode::Sync { channel, token } => {
+                if let Some(session) = connection.sessions.get_mut(&channel) {
+                    let barrier = origin.barrier(session.space);
+                    session.sync(token, barrier);
+                    self.waiting.add(session.space, barrier, conn);
+                }
+                return Ok(());
+            }
+            ToNode::Members { devices, .. } if devices.len() > ASKED_MEMBERS => return Err("too many devices at once"),
+            ToNode::Members { channel, devices } => {
+                let session = connection.sessions.get(&channel).filter(|session| session.is_started());
+                let Some(space) = session.map(|session| session.space) else { return Ok(()) };
+                match origin.members(space, connection.device, &devices) {
+                    Ok(answer) => connection.push(&answer),
+                    Err(why) => self.turn_away(conn, channel, why),
+                }
+                return Ok(());
+            }
+            ToNode::Pause { channel, is_paused } => {
+                connection.sessions.entry(channel).and_modify(|session| session.pause(is_paused, self.now));
+                self.flush_by(self.now);
+                return Ok(());
+            }
+            ToNode::Unsubscribe { channel } => {
+                connection.remove_session(&mut self.rings, &mut self.desk, channel);
+                return Ok(());
+            }
+            ToNode::Fetch { what: Fetch::Pull { trees, .. }, .. } if trees.len() > PULL_TREES => {
+                return Err("too many trees in a pull");
+            }
+            ToNode::Fetch { channel, request, ty, what } if connection.sessions.contains_key(&channel) => {
+                Request { channel, id: request, want: Want::Fetch(ty, what) }
+            }
+            ToNode::Payload(PayloadMessage::Want { request, key, part }) => {
+                let Some(channel) = connection.channel_for(key.space) else {
+                    connection.push(&ToDevice::Payload(PayloadMessage::Missing { request }));
+                    return Ok(());
+                };
+                Request { channel, id: request, want: Want::Payload(key, part) }
+            }
+            _ => return Ok(()),
+        };
+        // One small request of each kind always gets in, so every device makes progress and heads never wait for content.
+        let fits = self.desk.request_bytes + request.bytes() <= self.config.request_bytes
+            || (!connection.has_request_like(&request) && request.bytes() <= 64 << 10);
+        if fits && connection.open_requests() < OPEN_REQUESTS {
+            connection.add_request(&mut self.desk, request);
+            return Ok(());
+        }
+        let later = self.desk.later(request.id);
+        connection.push(&match request.want {
+            Want::Payload(..) => ToDevice::Payload(PayloadMessage::Missing { request: request.id }),
+            _ => later,
+        });
+        Ok(())
+    }
+}

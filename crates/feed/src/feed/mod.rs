@@ -1,0 +1,14 @@
+//! The feed itself, which holds all the other parts and passes on what each says has happened.
+
+mod asking;
+mod figures;
+mod outcomes;
+mod pooling;
+mod riding;
+mod state;
+mod timers;
+mod turns;
+mod visit;
+mod waiting;
+
+pub use state::{Feed, Output};

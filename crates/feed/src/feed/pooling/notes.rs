@@ -1,0 +1,68 @@
+//! Notes between the feeds of a pool's nodes, and its timers.
+
+use bytes::Bytes;
+use instep_model::{NodeIndex, SpaceId};
+use instep_wire::Malformed;
+
+use crate::{
+    feed::Feed,
+    relay::{Note, Relays},
+    seam::Source,
+};
+
+impl Feed {
+    /// The next message for another node's feed. Call it before a visit ends. Without a link to that node, drop the message.
+    pub fn poll_relay(&mut self) -> Option<(NodeIndex, Bytes)> {
+        self.relays.outbox.pop_front().map(|(node, space, note)| (node, instep_wire::encode(&(space, note))))
+    }
+
+    /// Says how much of the processors' time has been in use of late. Busy nodes get fewer of a pool's devices.
+    pub fn set_cpu_percent(&mut self, percent: u8) {
+        self.relays.strain.cpu_percent = percent;
+    }
+
+    /// Takes a message from another node's [`Feed::poll_relay`].
+    pub(crate) fn hear_node(&mut self, source: &mut impl Source, node: NodeIndex, message: &[u8]) {
+        if let Err(error) = self.take_note(source, node, message) {
+            tracing::warn!(node, %error, "giving up relaying with a node");
+            self.relays.mirrors.values_mut().for_each(|mirror| mirror.is_over |= mirror.owner() == Some(node));
+            self.node_lost(node);
+        }
+    }
+
+    fn take_note(&mut self, source: &mut impl Source, node: NodeIndex, message: &[u8]) -> Result<(), Malformed> {
+        let ((space, note), now) = (instep_wire::decode(message)?, self.now);
+        match note {
+            Note::Report(load, selected) => self.take_report(source, (space, node), load, &selected),
+            Note::Roster(roster, selected) => self.take_roster(source, (space, node), &roster, &selected),
+            Note::Decline => _ = self.relays.pools.entry(space).and_modify(|pool| pool.rest(node, now)),
+            Note::Keep(device) => _ = self.relays.pools.entry(space).and_modify(|pool| pool.keep(device, now)),
+            Note::Up(stream, up) => self.take_up(source, (space, node), stream, up),
+            Note::Down(stream, number, down) => return self.take_down(space, (node, stream, number), down),
+        }
+        Ok(())
+    }
+
+    /// The link to another node has dropped, and with it any messages on their way.
+    pub(crate) fn node_lost(&mut self, node: NodeIndex) {
+        let Relays { pools, supplies, mirrors, outbox, .. } = &mut self.relays;
+        pools.values_mut().for_each(|pool| pool.doubt(node, self.now));
+        supplies.retain(|(_, relay), _| *relay != node);
+        mirrors.values_mut().for_each(|mirror| mirror.leave(|owner| owner == node, outbox));
+    }
+
+    /// Looks at the timers and barriers of all three parts, after the cuts of a flush if it `is_flush`.
+    pub(crate) fn tend_relays(&mut self, source: &mut impl Source, is_flush: bool) {
+        self.tend_mirrors(source.me());
+        self.tend_supplies(source, is_flush);
+        self.tend_pools(source.me());
+    }
+
+    /// Ends all relaying of a space, in either role. The caller ends its sessions.
+    pub(crate) fn forget_relaying(&mut self, space: SpaceId) {
+        self.relays.pools.remove(&space);
+        let supplied: Vec<_> = self.relays.supplies.keys().filter(|(of, _)| *of == space).copied().collect();
+        supplied.into_iter().for_each(|key| self.end_supply(key));
+        self.forget_mirror(space);
+    }
+}

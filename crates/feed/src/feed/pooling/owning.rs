@@ -1,0 +1,143 @@
+//! An owner's part in the feed: starting its relays' streams, giving them their turns, and answering their requests.
+
+use std::ops::Bound;
+
+use instep_compare::StoredType;
+use instep_model::{NodeIndex, SpaceId};
+use instep_store::Offset;
+use instep_wire::{End, Fetch, PayloadMessage, RequestId, ToDevice};
+
+use crate::{
+    feed::Feed,
+    relay::{Asked, Down, Note, StreamId, Supply, Up},
+    requests::Asker,
+    seam::Source,
+};
+
+/// A new copy starts this far in the log before where most devices are, so that it can take them a little later too.
+const BACKLOG_BYTES: Offset = 12 << 20;
+
+/// A space, and a node that relays it.
+type Key = (SpaceId, NodeIndex);
+
+impl Feed {
+    /// Takes a relay's note.
+    pub(super) fn take_up(&mut self, source: &mut impl Source, key @ (space, node): Key, stream: StreamId, up: Up) {
+        let supply = self.relays.supplies.get_mut(&key).filter(|supply| supply.stream == stream);
+        match (up, supply) {
+            (Up::Follow(after, content), _) if !self.relays.mirrors.contains_key(&space) => {
+                self.relays
+                    .supplies
+                    .insert(key, Supply::new(stream, (after, content), source.barrier(space), self.now));
+            }
+            (Up::Leave, supply) => _ = supply.is_some().then(|| self.relays.supplies.remove(&key)),
+            (Up::Follow(..), _) | (_, None) => {
+                self.relays.outbox.push_back((node, space, Note::Down(stream, 0, Down::Ended)))
+            }
+            (Up::Carry(content), Some(supply)) => supply.content = content,
+            (Up::Barrier(token), Some(supply)) => supply.await_barrier(source.barrier(space), token),
+            (Up::Read(bytes), Some(supply)) => supply.read_bytes = bytes,
+            (Up::Ask(request, asked), Some(_)) => self.ask_for_relay(key, stream, request, asked),
+        }
+        self.relays.supplies.entry(key).and_modify(|supply| supply.heard_at = self.now);
+    }
+
+    /// Queues a relay's request, if its stream is still open.
+    pub(crate) fn ask_for_relay(&mut self, key: Key, stream: StreamId, request: RequestId, asked: Asked) {
+        let refusal = refusal(request, &asked);
+        let supply = self.relays.supplies.get_mut(&key).filter(|supply| supply.stream == stream);
+        if supply.is_some_and(|supply| !supply.ask(request, asked)) {
+            self.send_down(key, Down::Answer(refusal.into()));
+        }
+    }
+
+    fn send_down(&mut self, key: Key, down: Down) {
+        let note = self.relays.supplies.get_mut(&key).map(|supply| supply.note(down, self.now));
+        self.relays.outbox.extend(note.map(|note| (key.1, key.0, note)));
+    }
+
+    /// The relay turns to another owner.
+    pub(crate) fn end_supply(&mut self, key: Key) {
+        self.send_down(key, Down::Ended);
+        self.relays.supplies.remove(&key);
+    }
+
+    pub(super) fn tend_supplies(&mut self, source: &mut impl Source, is_flush: bool) {
+        for key in self.relays.supplies.keys().copied().collect::<Vec<_>>() {
+            if self.tend_supply(source, key, is_flush).is_err() {
+                self.end_supply(key);
+            }
+        }
+    }
+
+    fn tend_supply(&mut self, source: &mut impl Source, key @ (id, _): Key, is_flush: bool) -> Result<(), End> {
+        let supply = self.relays.supplies.get_mut(&key).ok_or(End::Unavailable)?;
+        if !supply.look(source, id, is_flush, self.now)? {
+            return Ok(());
+        }
+        self.spaces.follow(|id| source.last_changes(id), id, self.now);
+        let begins = self.backlog_begins(id).min(source.frontier(id)).saturating_sub(BACKLOG_BYTES);
+        let (supply, space) = self.relays.supplies.get_mut(&key).zip(self.spaces.get(id)).ok_or(End::Unavailable)?;
+        supply.start(source, space, begins)
+    }
+
+    /// Where a new copy must begin if it is to take seven of this node's devices in eight. An owner with room to spare
+    /// goes back as far as it has cuts, for the devices that are away.
+    fn backlog_begins(&self, id: SpaceId) -> Offset {
+        let Some(space) = self.spaces.peek(id) else { return Offset::MAX };
+        let mut places: Vec<_> = self.device_sessions(id).filter_map(|it| it.session.reached(space)).collect();
+        places.sort_unstable();
+        let oldest_cut = space.cuts.oldest().filter(|_| !self.is_swamped(id)).map(|mark| mark.offset);
+        places.get(places.len() / 8).copied().into_iter().chain(oldest_cut).min().unwrap_or(Offset::MAX)
+    }
+
+    /// Gives the next stream that has work its turn.
+    pub(crate) fn supply_next(&mut self, source: &mut impl Source) {
+        let (supplies, last) = (&self.relays.supplies, self.relays.last_supplied);
+        let later = supplies.range((last.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
+        let Some((&key, _)) = later.chain(supplies).find(|(_, supply)| supply.has_work()) else { return };
+        self.relays.last_supplied = Some(key);
+        match self.next_down(source, key) {
+            Ok(down) => down.into_iter().for_each(|down| self.send_down(key, down)),
+            Err(_) => self.end_supply(key),
+        }
+    }
+
+    fn next_down(&mut self, source: &mut impl Source, key @ (id, _): Key) -> Result<Option<Down>, End> {
+        let (supply, space) = self.relays.supplies.get_mut(&key).zip(self.spaces.get(id)).ok_or(End::Unavailable)?;
+        let Some((request, asked)) = supply.next_request(space) else {
+            return supply.next_entries(source, space, self.now);
+        };
+        let now = self.now;
+        let (stream, Self { desk, config, .. }) = (supply.stream, self);
+        let answer = match asked {
+            Asked::Payload(payload, part) if payload.space == id => {
+                let found = source.payload_part(&payload, part).map(|bytes| PayloadMessage::Part { request, bytes });
+                ToDevice::Payload(found.unwrap_or(PayloadMessage::Missing { request }))
+            }
+            Asked::Fetch(ty, Fetch::Pull { trees, .. }) => {
+                let index = StoredType { store: source.store(id)?, space: id, ty: &ty };
+                let pulled = desk.pull(index, request, &trees, config.page_bytes);
+                pulled.map_err(|_| End::Unavailable)?
+            }
+            Asked::Fetch(ty, page @ Fetch::Page { first, last }) => {
+                let asker = Asker::Relay(key.1, stream, request);
+                let cached = desk.cached_page((id, &ty), &page, request, config, now);
+                let Some(answer) = cached.or_else(|| desk.await_page((id, ty, first, last), asker, request)) else {
+                    return Ok(None);
+                };
+                answer
+            }
+            Asked::Payload(..) | Asked::Fetch(_, Fetch::Compare(_)) => return Err(End::Unavailable),
+        };
+        Ok(Some(Down::Answer(answer.into())))
+    }
+}
+
+/// What has a device ask again.
+fn refusal(request: RequestId, asked: &Asked) -> ToDevice {
+    match asked {
+        Asked::Fetch(..) => ToDevice::Later { request, after_ms: 1000 },
+        Asked::Payload(..) => ToDevice::Payload(PayloadMessage::Missing { request }),
+    }
+}

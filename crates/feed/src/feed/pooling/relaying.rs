@@ -1,0 +1,113 @@
+//! A relay's part in the feed: taking up a space, passing on what its owner sends, and giving devices back.
+
+use instep_model::{Members, NodeIndex, OWNERS, Selection, SpaceId};
+use instep_wire::{End, Malformed, Now, PayloadMessage, ToDevice};
+
+use crate::{
+    feed::Feed,
+    relay::{Down, Event, Forwarded, Load, Mirror, Note, Pool, StreamId, Up},
+    requests::{Want, soon},
+    seam::{Source, Standing},
+};
+
+impl Feed {
+    /// An owner wants this node as a relay.
+    pub(super) fn take_roster(
+        &mut self,
+        source: &mut impl Source,
+        (space, owner): (SpaceId, NodeIndex),
+        roster: &[(NodeIndex, Load)],
+        selected: &Selection,
+    ) {
+        let now = self.now;
+        if self.relays.get(space).is_none() {
+            // Nodes that are about as busy as each other gain nothing by relaying for each other.
+            let is_stranger = matches!(source.standing(space, None), Standing::Ended(End::Redirect(_)));
+            let busiest = roster.iter().map(|(_, load)| load.bytes_per_s).max().unwrap_or(0);
+            let busy_from = busiest.min(self.config.serve_bytes_per_s) / 2;
+            if !is_stranger || self.relays.bytes_per_s > busy_from {
+                return self.relays.outbox.push_back((owner, space, Note::Decline));
+            }
+            self.reset([(space, End::Unavailable)]);
+            self.relays.mirrors.insert(space, Mirror::new(space, Members::new(space, self.map.admin), now));
+        }
+        let count = self.spaces.follow_copy(space, now).count();
+        self.relays.mirrors.entry(space).and_modify(|mirror| mirror.wanted_at = now);
+        self.relays.carry(space, selected);
+        if self.relays.get(space).is_some_and(|mirror| mirror.is_held_up(owner)) {
+            return;
+        }
+        let pool = self.relays.pools.entry(space).or_insert_with(|| Pool::new(source.me()));
+        // An owner that has just started knows less than the others.
+        if roster.iter().any(|(node, load)| *node == source.me() && *load != Load::default()) {
+            pool.hear_roster(roster, count, now);
+        }
+    }
+
+    /// Takes a note in an owner's stream.
+    pub(super) fn take_down(
+        &mut self,
+        space: SpaceId,
+        (owner, stream, number): (NodeIndex, StreamId, u64),
+        down: Down,
+    ) -> Result<(), Malformed> {
+        let Some(mirror) = self.relays.mirrors.get_mut(&space) else {
+            self.relays.outbox.extend((!matches!(down, Down::Ended)).then_some((
+                owner,
+                space,
+                Note::Up(stream, Up::Leave),
+            )));
+            return Ok(());
+        };
+        let copy = self.spaces.follow_copy(space, self.now);
+        mirror.hear(copy, (owner, stream, number), down, &mut self.relays.outbox, self.now)
+    }
+
+    /// Has each relay's hold look at its timers, acts on what has happened there, and gives up those that have ended.
+    pub(super) fn tend_mirrors(&mut self, me: NodeIndex) {
+        let now = self.now;
+        for space in self.relays.mirrors.keys().copied().collect::<Vec<_>>() {
+            let Some(mirror) = self.relays.mirrors.get_mut(&space) else { continue };
+            if mirror.has_ended(now) {
+                self.reset([(space, End::Redirect(self.map.owners(&space).to_vec()))]);
+                continue;
+            }
+            if mirror.ranked_by != Some(self.map.version) {
+                // Each owner is the first choice of a third of the relays.
+                let (ranking, mut owners) = (self.map.ranking(&space), self.map.owners(&space).to_vec());
+                owners.rotate_left(ranking.iter().position(|node| *node == me).unwrap_or(0) % OWNERS);
+                (mirror.owners, mirror.ranked_by) = (owners, Some(self.map.version));
+            }
+            mirror.tend(self.spaces.follow_copy(space, now), &mut self.relays.outbox, now);
+            std::mem::take(&mut mirror.events).into_iter().for_each(|event| self.take_event(space, event));
+        }
+    }
+
+    fn take_event(&mut self, space: SpaceId, event: Event) {
+        match event {
+            Event::Advanced => self.flush_by(Now::ZERO),
+            Event::Answered(mut forwarded, answer) => {
+                if let Some((ty, fetch)) = forwarded.page.take() {
+                    self.desk.pages.keep(space, ty, &fetch, &answer, self.now);
+                }
+                if !self.take_back(&forwarded, Want::Answered(answer)) {
+                    self.give_up(&forwarded);
+                }
+            }
+            Event::Lost(forwarded) => _ = self.take_back(&forwarded, Want::Answered(soon(forwarded.request).into())),
+            Event::Disordered(conn, channel) => self.end_session(conn, channel, End::Unavailable),
+        }
+    }
+
+    /// Stops relaying a space, if it is relayed. The caller ends its sessions.
+    pub(super) fn forget_mirror(&mut self, space: SpaceId) {
+        let Some(mirror) = self.relays.mirrors.remove(&space) else { return };
+        mirror.end(&mut self.relays.outbox).for_each(|forwarded| self.give_up(&forwarded));
+    }
+
+    fn give_up(&mut self, forwarded: &Forwarded) {
+        if forwarded.is_payload {
+            self.send(forwarded.conn, &ToDevice::Payload(PayloadMessage::Missing { request: forwarded.request }));
+        }
+    }
+}

@@ -1,0 +1,195 @@
+//! The feed's part in a pool, as an owner or as a relay: measuring its load, reporting it, and handing devices on.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use instep_model::{DeviceId, NodeIndex, OWNERS, Selection, SpaceId, TypeName};
+use instep_store::Offset;
+use instep_wire::{Channel, ConnId, Cursor, End, Now};
+
+use crate::{
+    connection::Connection,
+    feed::Feed,
+    origin::Origin,
+    relay::{Duty, Load, Meter, Mirror, Note, Pool, nodes_needed},
+    seam::Source,
+    session::Session,
+};
+
+/// How often the nodes of a pool report, and hand on the devices that they have too many.
+const REPORTS: Duration = Duration::from_millis(200);
+/// A device that has asked for a comparison this recently is in the middle of one, which a relay would break off.
+const COMPARING: Duration = Duration::from_secs(5);
+/// A node this busy hands on even devices that wait for answers. They repeat their requests at the relay.
+const SWAMPED_PERCENT: u8 = 80;
+/// All relays carry the content of every type once one device in this many on some node selects them all.
+const FULL_SHARE: usize = 8;
+
+/// One device's session, and where to find it.
+pub(super) struct DeviceSession<'a> {
+    conn: ConnId,
+    channel: Channel,
+    pub session: &'a Session,
+    connection: &'a Connection,
+}
+
+impl DeviceSession<'_> {
+    /// Whether a move would interrupt nothing but its being kept in step, or it `must` move.
+    fn may_move(&self, must: bool, now: Now) -> bool {
+        let is_comparing = self.connection.compared_at.is_some_and(|at| now < at + COMPARING);
+        !is_comparing && (must || self.connection.open_requests() == 0 && !self.session.behind)
+    }
+}
+
+impl Feed {
+    /// The devices' sessions with `space`, those of the newest connections first. They are the likeliest to be catching up.
+    pub(super) fn device_sessions(&self, space: SpaceId) -> impl Iterator<Item = DeviceSession<'_>> {
+        self.connections.iter().rev().flat_map(move |(&conn, connection)| {
+            let sessions = connection.sessions.iter().filter(move |(_, session)| session.space == space);
+            sessions.map(move |(&channel, session)| DeviceSession { conn, channel, session, connection })
+        })
+    }
+
+    /// Whether this node has more of the space's devices than it can serve.
+    pub(super) fn is_swamped(&self, space: SpaceId) -> bool {
+        let own = self.relays.pools.get(&space).map(Pool::own).unwrap_or_default();
+        own.bytes_per_s > self.config.serve_bytes_per_s || own.busy_percent >= SWAMPED_PERCENT
+    }
+
+    /// Measures each space's load over the `elapsed` time, and begins a pool for those that need more nodes.
+    pub(crate) fn measure_loads(&mut self, me: NodeIndex, elapsed: Duration) {
+        let mut meters: BTreeMap<_, _> = self.relays.pools.keys().map(|space| (*space, Meter::default())).collect();
+        for session in self.connections.values_mut().flat_map(|connection| connection.sessions.values_mut()) {
+            let [live, late] = [&mut session.live_bytes, &mut session.late_bytes].map(std::mem::take);
+            meters.entry(session.space).or_default().add(session.behind, live, late);
+        }
+        for (space, bytes) in std::mem::take(&mut self.rings.sent_bytes) {
+            meters.entry(space).and_modify(|meter| meter.add_ring(bytes));
+        }
+        self.relays.bytes_per_s = meters.values().map(|meter| meter.bytes_per_s(elapsed)).sum();
+        for (space, meter) in meters {
+            let (bytes_per_s, has_others) = (meter.bytes_per_s(elapsed), self.map.nodes.len() > OWNERS);
+            if has_others && nodes_needed(meter.devices, bytes_per_s, &self.config) > 1 {
+                self.relays.pools.entry(space).or_insert_with(|| Pool::new(me));
+            }
+            if self.relays.pools.contains_key(&space) {
+                let selected = self.selected(space);
+                self.relays.pools.entry(space).and_modify(|pool| {
+                    (pool.own_bytes_per_s, pool.own_late_percent) = (bytes_per_s, meter.late_percent());
+                    pool.selected.widen(&selected);
+                });
+            }
+        }
+        let is_open = |conn, channel| self.connections.get(&conn).is_some_and(|it| it.sessions.contains_key(&channel));
+        self.relays.mirrors.values_mut().for_each(|mirror| mirror.sweep(is_open));
+    }
+
+    /// The types that this node's devices select. A few that select all are left out: they widen their own relay alone.
+    fn selected(&self, space: SpaceId) -> Selection {
+        let (mut selected, mut full, mut all) = (Selection::from_iter([]), 0, 0);
+        for selection in self.device_sessions(space).map(|it| &it.session.selection) {
+            all += 1;
+            if *selection == Selection::All { full += 1 } else { _ = selected.widen(selection) }
+        }
+        if full * FULL_SHARE > all { Selection::All } else { selected }
+    }
+
+    /// On an owner, takes the report of another node of the pool.
+    pub(super) fn take_report(
+        &mut self,
+        source: &mut impl Source,
+        (space, node): (SpaceId, NodeIndex),
+        load: Load,
+        selected: &Selection,
+    ) {
+        let is_known = self.relays.pools.contains_key(&space);
+        if self.relays.get(space).is_some() || !is_known && !self.map.owners(&space).contains(&source.me()) {
+            return;
+        }
+        // It keeps the space's history even with no device, since any relay may turn to it.
+        let count = self.spaces.follow(|space| source.last_changes(space), space, self.now).count();
+        let pool = self.relays.pools.entry(space).or_insert_with(|| Pool::new(source.me()));
+        pool.hear(node, load, count, self.now);
+        pool.selected.widen(selected);
+    }
+
+    pub(super) fn tend_pools(&mut self, me: NodeIndex) {
+        let (now, planned) = (self.now, self.relays.report_at);
+        if now < planned || self.relays.next_wake().is_none() {
+            self.relays.report_at = if now < planned { planned } else { Now::ZERO };
+            return;
+        }
+        self.relays.strain.note_lateness(if planned == Now::ZERO { Duration::ZERO } else { now - planned });
+        self.relays.report_at = now + REPORTS;
+        let subscriptions = self.device_counts();
+        for space in self.relays.pools.keys().copied().collect::<Vec<_>>() {
+            self.report(me, space, subscriptions.get(&space).copied().unwrap_or(0) as u64);
+            self.hand_on(space);
+        }
+        let mirrors = &self.relays.mirrors;
+        self.relays.pools.retain(|space, pool| mirrors.contains_key(space) || !pool.is_idle());
+    }
+
+    /// Tells the owners how this node is doing, and as an owner, the relays that they are wanted.
+    fn report(&mut self, me: NodeIndex, id: SpaceId, devices: u64) {
+        let (now, relays) = (self.now, &mut self.relays);
+        let Some(pool) = relays.pools.get_mut(&id) else { return };
+        let (space, mirror) = (self.spaces.peek(id), relays.mirrors.get(&id));
+        let duty = mirror.map_or(Duty::Owner, |mirror| space.map_or(Duty::Invited, |space| mirror.duty(space)));
+        let busy_percent =
+            if mirror.is_some_and(Mirror::is_late) { 100 } else { relays.strain.percent().max(pool.own_late_percent) };
+        let load = Load { duty, devices, bytes_per_s: pool.own_bytes_per_s, busy_percent };
+        pool.hear(me, load, 0, now);
+        let ranking = self.map.ranking(&id);
+        let (owners, others) = ranking.split_at(OWNERS.min(ranking.len()));
+        if mirror.is_none() {
+            pool.plan(&self.config, if owners.contains(&me) { others } else { &[] }, now);
+            let roster = || Note::Roster(pool.roster(now), pool.selected.clone());
+            relays.outbox.extend(pool.wanted().iter().map(|relay| (*relay, id, roster())));
+        }
+        if mirror.is_some() || !pool.wanted().is_empty() {
+            let owners = owners.iter().filter(|owner| **owner != me);
+            relays.outbox.extend(owners.map(|owner| (*owner, id, Note::Report(load, pool.selected.clone()))));
+        }
+    }
+
+    /// Hands on the devices that this node has too many.
+    fn hand_on(&mut self, id: SpaceId) {
+        let (now, is_swamped) = (self.now, self.is_swamped(id));
+        let Some(mut pool) = self.relays.pools.remove(&id) else { return };
+        let mut handed = Vec::new();
+        if let Some(space) = self.spaces.peek(id).filter(|_| pool.spare() > 0 && !pool.wanted().is_empty()) {
+            // One that is catching up loses a few round trips by a move, which an owner's crowd is worth.
+            let must = is_swamped || pool.own().duty == Duty::Owner && pool.spare() > pool.own().devices / 2;
+            let spare = pool.spare() as usize;
+            let movable = self.device_sessions(id).filter(|it| it.may_move(must, now)).filter_map(|it| {
+                let count = space.count_to(it.session.reached(space)?);
+                Some((it.conn, it.channel, pool.hand(it.connection.device, count, is_swamped, now)?))
+            });
+            handed.extend(movable.take(spare));
+        }
+        self.relays.pools.insert(id, pool);
+        for (conn, channel, node) in handed {
+            self.end_session(conn, channel, End::Redirect(vec![node]));
+        }
+    }
+
+    /// The relay that a device had better subscribe at, in place of this node. Saying so needs no barrier, so a crowd passes
+    /// through an owner at almost no cost to either.
+    pub(crate) fn better_relay(
+        &mut self,
+        source: &mut impl Source,
+        (id, device): (SpaceId, DeviceId),
+        cursors: &[(TypeName, Cursor)],
+    ) -> Option<NodeIndex> {
+        self.relays.pools.get_mut(&id)?.arrive().then_some(())?;
+        let (is_swamped, space) = (self.is_swamped(id), self.spaces.peek(id)?);
+        let origin = Origin { node: source, relays: &mut self.relays };
+        let reached = |(ty, cursor): &(TypeName, Cursor)| {
+            let offset = origin.locate(space, cursor.content.as_ref().unwrap_or(&cursor.heads))?;
+            Some(space.place(ty).map_or(Offset::MAX, |place| space.types[place].greatest(offset)))
+        };
+        // With no cursors it is new, and has to list the index.
+        let reached = cursors.iter().map(reached).min()??;
+        self.relays.pools.get_mut(&id)?.hand(device, space.count_to(reached), is_swamped, self.now)
+    }
+}

@@ -1,0 +1,277 @@
+//! The feed's parts, its inputs, and what all its steps do to connections.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use instep_disk::Job;
+use instep_model::{ClusterMap, DeviceId, NodeIndex, SpaceId};
+use instep_wire::{Channel, ConnId, End, Now, ToDevice, ToNode};
+
+use super::waiting::Waiting;
+use crate::{
+    config::Config,
+    connection::{Connection, Scheduler},
+    jobs::Jobs,
+    port::{Port, Ports},
+    relay::{Forwarded, Relays},
+    requests::{Desk, Request, Want},
+    ring::Rings,
+    runs::Runs,
+    seam::Notice,
+    space::{Extending, Placing, Spaces},
+    stats::Totals,
+};
+
+/// What the driver is to do.
+#[derive(Debug)]
+pub enum Output {
+    /// Look at this connection's [`Port`], which has frames of its own.
+    Ready(ConnId),
+    /// Look at these connections' ports, since their ring has published. Other threads should go through the list.
+    Published(Arc<[ConnId]>),
+    /// Close this connection, for this reason. The feed has forgotten it.
+    Close(ConnId, &'static str),
+    /// Run this on another thread, then call [`Feed::tick`].
+    Job(Job),
+}
+
+/// Something that waits for the next visit.
+#[derive(Debug)]
+pub(crate) enum Errand {
+    Asked(ConnId, Box<ToNode>),
+    FromNode(NodeIndex, Bytes),
+    NodeLost(NodeIndex),
+}
+
+/// All of a node's connections to devices.
+#[derive(Debug)]
+pub struct Feed {
+    pub(super) config: Config,
+    pub(super) map: ClusterMap,
+    pub(super) spaces: Spaces,
+    pub(super) extending: Jobs<Extending>,
+    pub(super) placing: Jobs<Placing>,
+    pub(super) runs: Runs,
+    pub(super) rings: Rings,
+    pub(super) desk: Desk,
+    /// Those that no part counts.
+    pub(super) totals: Totals,
+    pub(super) relays: Relays,
+    pub(super) connections: BTreeMap<ConnId, Connection>,
+    pub(super) ports: Arc<Ports>,
+    /// The connections that a flush looks at. The others have no session that has started and is in no ring.
+    pub(super) awake: BTreeSet<ConnId>,
+    /// The sessions whose rings have closed, each with why it is to end, if it is.
+    pub(super) leavers: VecDeque<(ConnId, Channel, Option<End>)>,
+    pub(super) scheduler: Scheduler,
+    /// The connections whose next frame needs the node.
+    pub(super) visitors: Scheduler,
+    pub(super) errands: VecDeque<Errand>,
+    /// Whether a barrier, a job or a timer is to be looked at.
+    pub(super) is_stirred: bool,
+    pub(super) waiting: Waiting,
+    pub(super) outputs: VecDeque<Output>,
+    /// The time of the last input that told it.
+    pub(super) now: Now,
+    pub(super) flushed_at: Now,
+    pub(super) next_flush: Option<Now>,
+    /// A visit has taken the cuts for a flush, or measured the loads. The rest is done after it.
+    pub(super) is_flush_due: bool,
+    pub(super) is_tidying_due: bool,
+    pub(super) tidied_at: Now,
+}
+
+impl Feed {
+    /// A feed with no connections.
+    pub fn new(config: Config, map: ClusterMap) -> Self {
+        let (spaces, extending, placing, runs, rings, desk, totals) = Default::default();
+        let (relays, connections, scheduler, visitors, errands) = Default::default();
+        let (awake, leavers, waiting, outputs, now, flushed_at, next_flush, tidied_at) = Default::default();
+        let (is_stirred, is_flush_due, is_tidying_due) = Default::default();
+        Self {
+            ports: Ports::new(config.link_bytes),
+            config,
+            map,
+            spaces,
+            extending,
+            placing,
+            runs,
+            rings,
+            desk,
+            totals,
+            relays,
+            connections,
+            scheduler,
+            visitors,
+            errands,
+            is_stirred,
+            waiting,
+            outputs,
+            awake,
+            leavers,
+            now,
+            flushed_at,
+            next_flush,
+            is_flush_due,
+            is_tidying_due,
+            tidied_at,
+        }
+    }
+
+    /// What opens its connections' ports.
+    pub fn ports(&self) -> &Arc<Ports> {
+        &self.ports
+    }
+
+    /// A device has connected.
+    pub fn open(&mut self, conn: ConnId, device: DeviceId, port: Arc<Port>) {
+        self.connections.insert(conn, Connection::new(conn, device, port));
+    }
+
+    /// A connection is gone.
+    pub fn close(&mut self, conn: ConnId) {
+        let Some(mut connection) = self.connections.remove(&conn) else { return };
+        while let Some((&channel, _)) = connection.sessions.first_key_value() {
+            connection.remove_session(&mut self.rings, &mut self.desk, channel);
+        }
+        connection.port.close();
+    }
+
+    /// Takes a device's message that [its port](Port::received) has given back. Offers, operators' requests and answers
+    /// about payloads are not the feed's.
+    pub fn received(&mut self, conn: ConnId, message: ToNode, now: Now) {
+        self.now = now;
+        self.errands.push_back(Errand::Asked(conn, message.into()));
+    }
+
+    /// Takes the saving side's next notice.
+    pub fn hear(&mut self, notice: Notice, now: Now) {
+        self.now = now;
+        match notice {
+            Notice::Shown(shown) => {
+                for (space, ty, entry) in shown.entries {
+                    if !self.relays.ends_for_holding(space) {
+                        self.spaces.record(space, &ty, entry, now);
+                    }
+                }
+                self.spaces.large.extend(shown.large);
+                self.flush_by(Now::ZERO);
+            }
+            Notice::Send(conn, message) => self.send(conn, &message),
+            Notice::Heard { conn, is_offer } => {
+                if let Some(connection) = self.connections.get_mut(&conn).filter(|_| is_offer) {
+                    connection.tell_map(&self.map);
+                    self.schedule(conn);
+                }
+            }
+            Notice::Closed(conn) => self.close(conn),
+            Notice::Map(map) => self.map = *map,
+            Notice::Left(mut spaces) => {
+                spaces.retain(|(space, _, may_relay)| !(*may_relay && self.relays.get(*space).is_some()));
+                self.reset(spaces.into_iter().map(|(space, owners, _)| (space, End::Redirect(owners))));
+            }
+            Notice::Reset(spaces) => self.reset(spaces.into_iter().map(|space| (space, End::Unavailable))),
+            Notice::FromNode(node, message) => self.errands.push_back(Errand::FromNode(node, message)),
+            Notice::NodeLost(node) => self.errands.push_back(Errand::NodeLost(node)),
+            Notice::Visit => self.is_stirred = true,
+        }
+    }
+
+    /// Sends a short message ahead of all streams.
+    pub(crate) fn send(&mut self, conn: ConnId, message: &ToDevice) {
+        if let Some(connection) = self.connections.get_mut(&conn) {
+            if let ToDevice::Verdicts { space, .. } = message {
+                let sessions = connection.sessions.values_mut().filter(|session| session.space == *space);
+                sessions.for_each(|session| session.note_verdict(self.now));
+            }
+            connection.push(message);
+            self.schedule(conn);
+        }
+    }
+
+    /// Forgets these spaces. Their sessions end, each for its space's reason. A call goes through all sessions, so give it
+    /// all the spaces at once.
+    pub(crate) fn reset(&mut self, spaces: impl IntoIterator<Item = (SpaceId, End)>) {
+        let spaces = BTreeMap::from_iter(spaces);
+        if spaces.is_empty() {
+            return;
+        }
+        for &space in spaces.keys() {
+            self.forget_relaying(space);
+            self.waiting.forget(space);
+            self.spaces.forget(space);
+        }
+        self.desk.forget(|space| spaces.contains_key(space));
+        self.runs.forget(|space| spaces.contains_key(space));
+        self.placing.forget(|key| spaces.contains_key(&key.0));
+        self.extending.forget(|key| spaces.contains_key(&key.0));
+        let sessions = self.connections.iter().flat_map(|(conn, connection)| {
+            let sessions = connection.sessions.iter();
+            sessions.filter_map(|(channel, session)| Some((*conn, *channel, spaces.get(&session.space)?)))
+        });
+        for (conn, channel, why) in sessions.collect::<Vec<_>>() {
+            self.end_session(conn, channel, why.clone());
+        }
+    }
+
+    /// Ends a session, if it is open.
+    pub(crate) fn end_session(&mut self, conn: ConnId, channel: Channel, why: End) {
+        if self.connections.get(&conn).is_some_and(|connection| connection.sessions.contains_key(&channel)) {
+            self.turn_away(conn, channel, why);
+        }
+        self.schedule(conn);
+    }
+
+    /// Tells a device that a stream is over, whether or not that has a session. The caller schedules its connection.
+    pub(crate) fn turn_away(&mut self, conn: ConnId, channel: Channel, why: End) {
+        let Some(connection) = self.connections.get_mut(&conn) else { return };
+        // Nothing of its ring may follow the end.
+        connection.alight(&mut self.rings, channel, Now::ZERO);
+        if matches!(why, End::Redirect(_)) {
+            connection.push(&ToDevice::Map(self.map.clone()));
+        }
+        connection.push(&ToDevice::Ended { channel, why });
+        connection.remove_session(&mut self.rings, &mut self.desk, channel);
+    }
+
+    /// Whether the session that a request came from is still open.
+    pub(crate) fn has_session(&self, request: &Forwarded) -> bool {
+        self.connections.get(&request.conn).is_some_and(|connection| connection.sessions.contains_key(&request.channel))
+    }
+
+    /// Queues a request that had been passed on, as what is now wanted for it. Says whether its session is still open.
+    pub(crate) fn take_back(&mut self, request: &Forwarded, want: Want) -> bool {
+        let (&Forwarded { conn, channel, request: id, .. }, is_open) = (request, self.has_session(request));
+        self.alight(conn, channel, self.now);
+        if let Some(connection) = self.connections.get_mut(&conn).filter(|_| is_open) {
+            connection.add_request(&mut self.desk, Request { channel, id, want });
+            self.schedule(conn);
+        }
+        is_open
+    }
+
+    pub(crate) fn disconnect(&mut self, conn: ConnId, reason: &'static str) {
+        self.close(conn);
+        self.outputs.push_back(Output::Close(conn, reason));
+    }
+
+    /// Tells the driver of a connection's new frames, and queues it for the scheduler if it has work that its link has
+    /// room for.
+    pub(crate) fn schedule(&mut self, conn: ConnId) {
+        let Some(connection) = self.connections.get_mut(&conn) else { return };
+        connection.read_gauge(&self.config, self.now);
+        if let bytes @ 1.. = std::mem::take(&mut connection.gauge.new_bytes) {
+            self.totals.sent_bytes += bytes as u64;
+            self.outputs.push_back(Output::Ready(conn));
+        }
+        if let Some(class) = connection.class(self.now)
+            && !std::mem::replace(&mut connection.queued[class as usize], true)
+        {
+            self.scheduler.push(class, conn);
+        }
+        self.awake.insert(conn);
+    }
+}

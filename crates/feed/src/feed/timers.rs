@@ -1,0 +1,82 @@
+//! Flushing, tidying, and when those are next needed.
+
+use std::time::Duration;
+
+use instep_wire::Now;
+
+use super::state::{Feed, Output};
+use crate::{port::PULSE, requests::Desk, space::FLUSH};
+
+/// How often memory is measured and freed.
+const TIDY: Duration = Duration::from_secs(1);
+
+impl Feed {
+    pub(crate) fn flush_by(&mut self, time: Now) {
+        let time = time.max(self.flushed_at + FLUSH);
+        self.next_flush = Some(self.next_flush.map_or(time, |planned| planned.min(time)));
+    }
+
+    /// Whether it will flush soon by itself, and so see to any change that it has been shown by then.
+    pub fn is_gathering(&self) -> bool {
+        self.next_flush.is_some_and(|time| time <= self.flushed_at + FLUSH)
+    }
+
+    /// When [`Feed::tick`] is next needed.
+    pub fn next_wake(&self) -> Option<Now> {
+        let Self { spaces, runs, desk: Desk { pages, .. }, .. } = self;
+        let needs_tidying = spaces.memory_bytes + pages.memory_bytes + runs.memory_bytes > 0;
+        let relays = self.relays.next_wake();
+        let tidying = (needs_tidying || relays.is_some()).then_some(self.tidied_at + TIDY);
+        let pulse = (!self.connections.is_empty()).then(|| self.ports.pulse_at() + PULSE);
+        [self.next_flush, relays, tidying, pulse].into_iter().flatten().min()
+    }
+
+    /// It is time for [`Feed::next_wake`], or one of its jobs has run.
+    pub fn tick(&mut self, now: Now) {
+        (self.now, self.is_stirred) = (now, true);
+    }
+
+    /// The time since memory and loads were last measured, if that is due again.
+    pub(crate) fn time_to_tidy(&mut self) -> Option<Duration> {
+        (self.now >= self.tidied_at + TIDY).then(|| {
+            self.is_tidying_due = true;
+            self.now - std::mem::replace(&mut self.tidied_at, self.now)
+        })
+    }
+
+    pub(super) fn tidy(&mut self) {
+        let Self { config, spaces, runs, desk: Desk { pages, .. }, .. } = self;
+        runs.tidy(config.run_cache_bytes, self.now);
+        spaces.tidy(config.history_bytes, self.now);
+        pages.tidy(config.page_cache_bytes, self.now);
+    }
+
+    /// Lets out what has gathered, for the sessions that are in no ring and then for the rings. Finds when that is next
+    /// needed.
+    pub(super) fn flush(&mut self) {
+        let (now, mut next) = (self.now, None::<Now>);
+        for conn in std::mem::take(&mut self.awake) {
+            let Some(connection) = self.connections.get_mut(&conn) else { continue };
+            if connection.board(&mut self.spaces, &mut self.rings, now) {
+                self.outputs.push_back(Output::Ready(conn));
+            }
+            let mut is_awake = false;
+            for session in connection.sessions.values_mut().filter(|it| it.is_started() && it.ring().is_none()) {
+                if let Some(space) = self.spaces.get(session.space) {
+                    session.flush(space, &self.config, now);
+                }
+                (next, is_awake) = (next.into_iter().chain([session.next_flush(now)]).min(), true);
+            }
+            if is_awake {
+                self.schedule(conn);
+            }
+        }
+        let for_rings = self.rings.flush(&mut self.spaces, now);
+        next.into_iter().chain(for_rings).for_each(|next| self.flush_by(next.min(now + TIDY)));
+        // The line moves as answers come, unless the devices that they were for have gone.
+        self.call_next_in_line();
+        if self.desk.answering.has_line() {
+            self.flush_by(now);
+        }
+    }
+}

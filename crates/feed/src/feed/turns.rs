@@ -1,0 +1,119 @@
+//! Giving connections their turns, and the driver its outputs.
+
+use std::collections::VecDeque;
+
+use instep_wire::{ConnId, Now};
+
+use super::state::{Feed, Output};
+use crate::{
+    connection::{Class, Connection, Means},
+    failure::{Failure, Stop},
+    origin::{Origin, Visit},
+    seam::Source,
+};
+
+/// A turn has at most this many frames. They share a wake-up, and if they are short, a write to the socket.
+const TURN_FRAMES: usize = 16;
+/// With this many connections of one class waiting for a visit, the others wait in line. They mostly need the same run.
+const MOST_VISITORS: usize = 8;
+
+impl Feed {
+    /// The next thing to do, short of a [visit](Feed::wants_visit). Each call takes at most one turn that makes frames.
+    pub fn poll(&mut self, now: Now) -> Option<Output> {
+        self.now = now;
+        if std::mem::take(&mut self.is_flush_due) {
+            self.flush();
+        }
+        if std::mem::take(&mut self.is_tidying_due) {
+            self.tidy();
+        }
+        loop {
+            let Self { runs, placing, extending, desk, .. } = self;
+            let unstarted = [&mut runs.jobs.unstarted, &mut placing.unstarted, &mut extending.unstarted];
+            let job =
+                || unstarted.into_iter().find_map(VecDeque::pop_front).or_else(|| desk.next_job()).map(Output::Job);
+            if let Some(output) = self.outputs.pop_front().or_else(job) {
+                return Some(output);
+            }
+            if self.see_off_leaver() {
+                continue;
+            }
+            let lowest = self.lowest_class();
+            if lowest < Class::Bulk {
+                // Nothing tells when the links have taken enough.
+                self.flush_by(now);
+            }
+            let (class, conn) =
+                self.scheduler.pop(|class| class <= lowest && self.visitors.len(class) < MOST_VISITORS)?;
+            let bytes = self.serve(class, conn, None);
+            self.scheduler.charge(class, bytes);
+        }
+    }
+
+    /// The least urgent kind of work for which there is room on all links together.
+    pub(crate) fn lowest_class(&self) -> Class {
+        match self.ports.held_bytes() / self.config.all_links_bytes.div_ceil(2).max(1) {
+            0 => Class::Bulk,
+            1 => Class::CatchUp,
+            _ => Class::Live,
+        }
+    }
+
+    /// Gives a connection its turn, or passes that on to a visit. Returns the bytes that it has come to.
+    pub(crate) fn serve(&mut self, class: Class, conn: ConnId, node: Option<&mut dyn Source>) -> usize {
+        let (now, Some(connection)) = (self.now, self.connections.get_mut(&conn)) else { return 0 };
+        let (visit, mut bytes) = (&mut Visit(node.map(|node| Origin { node, relays: &mut self.relays })), 0);
+        let mut stop = None;
+        connection.read_gauge(&self.config, self.now);
+        // Deep turns leave room in the budget for bulk.
+        let deep = self.ports.held_bytes() < self.config.all_links_bytes / 8 * 3;
+        for frame in 0..TURN_FRAMES {
+            if !(if frame == 0 { connection.class(now) == Some(class) } else { connection.goes_on(class, deep, now) }) {
+                break;
+            }
+            let means = &mut Means {
+                config: &self.config,
+                spaces: &mut self.spaces,
+                runs: &mut self.runs,
+                desk: &mut self.desk,
+            };
+            let frame = match connection.next_frame(visit, means, class, now) {
+                Ok(Some(frame)) => frame,
+                Ok(None) => continue,
+                Err(why) => {
+                    stop = Some(why);
+                    break;
+                }
+            };
+            bytes += frame.len();
+            connection.port.push_frame(frame, false);
+            connection.read_gauge(&self.config, self.now);
+        }
+        self.totals.turns += 1;
+        match stop {
+            Some((_, Failure::Stop(Stop::Protocol(reason)))) => self.disconnect(conn, reason),
+            Some((_, Failure::Stop(Stop::NeedsNode))) => {
+                self.totals.visiting_turns += 1;
+                self.visitors.push(class, conn);
+            }
+            _ => {
+                connection.queued[class as usize] = false;
+                if let Some((channel, Failure::Ended(why))) = stop {
+                    self.turn_away(conn, channel, why);
+                }
+                self.after_turn(conn);
+            }
+        }
+        bytes
+    }
+
+    fn after_turn(&mut self, conn: ConnId) {
+        let session = self.connections.get(&conn).and_then(Connection::last_session);
+        if let Some(time) =
+            session.filter(|it| it.is_started() && it.ring().is_none()).map(|session| session.next_flush(self.now))
+        {
+            self.flush_by(time);
+        }
+        self.schedule(conn);
+    }
+}

@@ -1,0 +1,102 @@
+//! Visits: all that the feed does with the node at hand, which stands still meanwhile.
+//!
+//! Before a visit the feed hears every notice, so its histories end where the index does. Between visits it works on its own
+//! memory alone, exactly as if it had done that just after the last notice that it has heard.
+
+use instep_wire::{ConnId, Now, ToDevice};
+
+use super::state::{Errand, Feed};
+use crate::{
+    connection::Class,
+    origin::Origin,
+    seam::{Source, Standing},
+};
+
+impl Feed {
+    /// Whether [`Feed::visit`] has something to do.
+    pub fn wants_visit(&self) -> bool {
+        self.is_stirred
+            || self.waiting.has_more
+            || !self.errands.is_empty()
+            || self.rings.has_due()
+            || self.runs.jobs.has_line() && !self.runs.jobs.is_full()
+            || self.relays.wants_visit()
+            || Class::ALL.into_iter().any(|class| class <= self.lowest_class() && self.visitors.len(class) > 0)
+    }
+
+    /// Does all that is short, and gives one connection its turn. Give it every notice first, and call [`Feed::poll_relay`] and
+    /// [`Feed::poll`] after it.
+    pub fn visit(&mut self, source: &mut impl Source, now: Now) {
+        self.now = now;
+        self.ports.pulse(now);
+        self.tend_rings(source);
+        let is_stirred = std::mem::take(&mut self.is_stirred) || self.waiting.has_more || !self.errands.is_empty();
+        while let Some(errand) = self.errands.pop_front() {
+            match errand {
+                Errand::Asked(conn, message) => self.handle(source, conn, *message),
+                Errand::FromNode(node, message) => self.hear_node(source, node, &message),
+                Errand::NodeLost(node) => self.node_lost(node),
+            }
+        }
+        if is_stirred {
+            self.look_in(source);
+        }
+        self.collect_answers();
+        self.supply_next(source);
+        let lowest = self.lowest_class();
+        if let Some((class, conn)) = self.visitors.pop(|class| class <= lowest) {
+            let bytes = self.serve(class, conn, Some(source));
+            self.visitors.charge(class, bytes);
+        }
+        self.tend_samples(source);
+        self.tend_histories(source);
+        self.tend_pages(source);
+        self.tend_parts();
+        self.tend_runs(source);
+        self.spaces.tell(source.recorder());
+    }
+
+    /// Looks at the barriers, the relays and the timers.
+    pub(crate) fn look_in(&mut self, source: &mut impl Source) {
+        let now = self.now;
+        self.spaces.begin_large(|space| source.last_changes(space), now);
+        let origin = &mut Origin { node: source, relays: &mut self.relays };
+        let is_decided = |space, barrier| origin.standing(space, Some(barrier)) != Standing::Waiting;
+        for conn in self.waiting.take_decided(is_decided) {
+            self.pass_barriers(source, conn);
+        }
+        let is_flush = self.next_flush.take_if(|time| *time <= now).is_some();
+        if is_flush {
+            self.spaces.take_cuts(source, now);
+            (self.flushed_at, self.is_flush_due) = (now, true);
+        }
+        if let Some(elapsed) = self.time_to_tidy() {
+            self.measure_loads(source.me(), elapsed);
+        }
+        self.tend_relays(source, is_flush);
+    }
+
+    fn pass_barriers(&mut self, source: &mut impl Source, conn: ConnId) {
+        let Some(connection) = self.connections.get_mut(&conn) else { return };
+        let origin = &mut Origin { node: source, relays: &mut self.relays };
+        let waiting = connection.sessions.iter_mut().filter(|(_, session)| session.awaits_barrier());
+        let passed = waiting.map(|(channel, session)| {
+            (*channel, session.pass_barriers(origin, (&mut self.spaces, &mut self.extending, &self.config), self.now))
+        });
+        for (channel, outcome) in passed.collect::<Vec<_>>() {
+            let Some(connection) = self.connections.get_mut(&conn) else { return };
+            match outcome {
+                Ok(messages) => {
+                    // A device on a relay offers its writes to the owners, so it must know them.
+                    let session = connection.sessions.get(&channel).filter(|_| !messages.is_empty());
+                    if session.is_some_and(|session| self.relays.get(session.space).is_some()) {
+                        connection.push(&ToDevice::Map(self.map.clone()));
+                    }
+                    messages.iter().for_each(|message| connection.push(message));
+                }
+                Err(why) => self.turn_away(conn, channel, why),
+            }
+        }
+        self.schedule(conn);
+    }
+}

@@ -1,0 +1,80 @@
+//! All that a node does for pools.
+
+use std::collections::BTreeMap;
+
+use instep_model::{NodeIndex, SpaceId};
+use instep_wire::Now;
+
+use super::{
+    load::Strain,
+    mirror::{Forwarded, Mirror},
+    note::{Asked, Note, Outbox},
+    pool::Pool,
+    supply::Supply,
+};
+
+/// All that a node does for pools, as an owner and as a relay.
+#[derive(Debug, Default)]
+pub(crate) struct Relays {
+    pub pools: BTreeMap<SpaceId, Pool>,
+    pub supplies: BTreeMap<(SpaceId, NodeIndex), Supply>,
+    pub mirrors: BTreeMap<SpaceId, Mirror>,
+    pub outbox: Outbox,
+    /// The supply that had the last turn.
+    pub last_supplied: Option<(SpaceId, NodeIndex)>,
+    /// When the loads are next reported.
+    pub report_at: Now,
+    pub strain: Strain,
+    /// What all spaces took at the last measurement.
+    pub bytes_per_s: u64,
+}
+
+impl Relays {
+    /// The hold on a space that this node relays.
+    pub fn get(&self, space: SpaceId) -> Option<&Mirror> {
+        self.mirrors.get(&space)
+    }
+
+    pub fn relayed_spaces(&self) -> usize {
+        self.mirrors.len()
+    }
+
+    /// The space of each stream to a relay.
+    pub fn supplied(&self) -> impl Iterator<Item = SpaceId> {
+        self.supplies.keys().map(|(space, _)| *space)
+    }
+
+    pub fn next_wake(&self) -> Option<Now> {
+        (self.pools.len() + self.supplies.len() + self.mirrors.len() > 0).then_some(self.report_at)
+    }
+
+    pub fn wants_visit(&self) -> bool {
+        !self.outbox.is_empty() || self.supplies.values().any(Supply::has_work)
+    }
+
+    /// This node has been shown a change of `space`. Says whether it relays that, which it then stops doing.
+    pub fn ends_for_holding(&mut self, space: SpaceId) -> bool {
+        self.mirrors.get_mut(&space).map(|mirror| mirror.is_over = true).is_some()
+    }
+
+    /// Names a barrier that begins after now, if the space is relayed.
+    pub fn barrier(&mut self, space: SpaceId) -> Option<u64> {
+        Some(self.mirrors.get_mut(&space)?.barrier(&mut self.outbox))
+    }
+
+    /// [`Mirror::forward`].
+    pub fn forward(&mut self, space: SpaceId, forwarded: Forwarded, asked: Asked) -> bool {
+        self.mirrors.get_mut(&space).is_some_and(|mirror| mirror.forward(forwarded, asked, &mut self.outbox))
+    }
+
+    /// [`Mirror::carry`], if the space is relayed.
+    pub fn carry(&mut self, space: SpaceId, selection: &instep_model::Selection) {
+        self.mirrors.entry(space).and_modify(|mirror| mirror.carry(selection, &mut self.outbox));
+    }
+
+    /// Tells the owner that a relay follows to keep a device, which is about to be sent there.
+    pub fn send_back(&mut self, space: SpaceId, device: instep_model::DeviceId) {
+        let owner = self.mirrors.get(&space).and_then(Mirror::owner);
+        self.outbox.extend(owner.map(|owner| (owner, space, Note::Keep(device))));
+    }
+}

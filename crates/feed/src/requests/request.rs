@@ -1,0 +1,74 @@
+//! A device's request, while it waits for its turn.
+
+use instep_model::{Since, TypeName};
+use instep_wire::{Channel, Fetch, PayloadKey, PayloadPart, RequestId, ToDevice};
+
+use crate::relay::answer_bytes;
+
+/// A request that waits for its turn.
+#[derive(Debug)]
+pub(crate) struct Request {
+    pub channel: Channel,
+    pub id: RequestId,
+    pub want: Want,
+}
+
+#[derive(Debug)]
+pub(crate) enum Want {
+    Fetch(TypeName, Fetch),
+    Payload(PayloadKey, PayloadPart),
+    /// On a relay, one that the owner has answered.
+    Answered(Box<ToDevice>),
+}
+
+/// The order in which a connection's requests are answered.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Rank {
+    /// The app waits for it.
+    Awaited,
+    Heads,
+    Content,
+}
+
+impl Request {
+    /// About the memory that it takes.
+    pub fn bytes(&self) -> usize {
+        256 + match &self.want {
+            Want::Fetch(_, Fetch::Compare(ask)) => ask.len(),
+            Want::Fetch(_, Fetch::Pull { trees, .. }) => {
+                let named = |since: &Since| if let Since::Heads(held) = since { held.len() } else { 0 };
+                trees.iter().map(|(_, since)| 48 + 32 * named(since)).sum()
+            }
+            Want::Answered(answer) => answer_bytes(answer),
+            _ => 0,
+        }
+    }
+
+    pub fn rank(&self) -> Rank {
+        match &self.want {
+            Want::Fetch(_, Fetch::Pull { urgent: true, .. }) => Rank::Awaited,
+            Want::Fetch(_, Fetch::Compare(_)) => Rank::Heads,
+            _ => Rank::Content,
+        }
+    }
+
+    pub fn is_payload(&self) -> bool {
+        match &self.want {
+            Want::Answered(answer) => matches!(**answer, ToDevice::Payload(_)),
+            want => matches!(want, Want::Payload(..)),
+        }
+    }
+
+    pub fn is_comparison(&self) -> bool {
+        matches!(self.want, Want::Fetch(_, Fetch::Compare(_)))
+    }
+
+    pub fn is_ordinary_pull(&self) -> bool {
+        matches!(self.want, Want::Fetch(_, Fetch::Pull { urgent: false, .. }))
+    }
+}
+
+/// Tells a device to ask again in a moment, when its relay has changed owners.
+pub(crate) fn soon(request: RequestId) -> ToDevice {
+    ToDevice::Later { request, after_ms: 100 }
+}

@@ -1,0 +1,77 @@
+//! What the feed needs from the rest of the node.
+
+use bytes::Bytes;
+use instep_model::{DeviceId, Members, NodeIndex, Role, SpaceId, TypeName};
+use instep_store::{Offset, Store};
+use instep_wire::{BootId, Cut, End, PayloadKey, PayloadPart};
+
+use super::notice::Recorder;
+
+/// Whether the node may serve a space.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Standing {
+    /// The barrier has not passed yet.
+    Waiting,
+    /// It may.
+    Ready,
+    /// It may not: it is no owner, is recovering, or has passed no barrier for too long.
+    Ended(End),
+}
+
+/// The types of a space, the members first, each with where its last change ends.
+pub fn last_changes(store: &Store, space: SpaceId) -> Vec<(TypeName, Offset)> {
+    let members = TypeName::members();
+    let types = std::iter::once(&members).chain(store.types(space).map(|(ty, _)| ty));
+    types.map(|ty| (ty.clone(), store.summary(space, ty).changed)).collect()
+}
+
+/// The node, as the feed sees it in a visit. Offsets are into the node's own log.
+pub trait Source {
+    /// The store, for reading `space`, if the node may answer there. The index then holds exactly its visible changes.
+    /// Damage that the feed runs into shows in the store.
+    fn store(&self, space: SpaceId) -> Result<&Store, End>;
+
+    /// [`last_changes`]. A node tells this at any time, so that histories can begin while it is still starting.
+    fn last_changes(&self, space: SpaceId) -> Vec<(TypeName, Offset)>;
+
+    /// This node.
+    fn me(&self) -> NodeIndex;
+
+    /// What notes the changes that become visible.
+    fn recorder(&mut self) -> &mut Recorder;
+
+    /// Whether `space` has been restored, and does not let this device in yet.
+    fn is_closed_to(&mut self, space: SpaceId, device: &DeviceId) -> bool;
+
+    /// Starts or joins a read barrier for `space`, and names it.
+    fn barrier(&mut self, space: SpaceId) -> u64;
+
+    /// Whether `space` may be served, and if a `barrier` is named, whether that has passed. Asked often.
+    fn standing(&mut self, space: SpaceId, barrier: Option<u64>) -> Standing;
+
+    /// A device's role, by the visible changes, if the node may answer in `space`.
+    fn role(&mut self, space: SpaceId, device: &DeviceId) -> Result<Option<Role>, End>;
+
+    /// A space's membership, or the state of some devices in it, by the visible changes, if this node can tell.
+    fn members(&mut self, _space: SpaceId, _devices: Option<&[DeviceId]>) -> Option<Members> {
+        None
+    }
+
+    /// An offset up to which every change of `space` is in the index, and after which none is.
+    fn frontier(&self, space: SpaceId) -> Offset;
+
+    /// The cut for an `offset` at or before the frontier: this node's position, and each co-owner's latest position
+    /// up to which all its changes of `space` are in this log by `offset`.
+    fn cut(&self, space: SpaceId, offset: Offset) -> Cut;
+
+    /// The offset that `cursor` gives for this node, if its boot is in this node's chain and got that far.
+    fn locate(&self, cursor: &Cut) -> Option<Offset>;
+
+    /// The boots that [`Source::locate`] knows, the present one last, each with how far its log is still this one.
+    fn boots(&self) -> Vec<(BootId, Offset)> {
+        Vec::new()
+    }
+
+    /// A checked part of a large payload, if it is here.
+    fn payload_part(&mut self, key: &PayloadKey, part: PayloadPart) -> Option<Bytes>;
+}

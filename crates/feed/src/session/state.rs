@@ -1,0 +1,270 @@
+//! A session's state, and what is due in it.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use instep_model::{DeviceId, Selection, SpaceId, TypeName};
+use instep_store::Offset;
+use instep_wire::{Channel, ConnId, Cursor, Now, Opening, limits::SHORTEST_BEAT};
+
+use crate::{
+    config::Config,
+    history::History,
+    ring::RingId,
+    runs::{Key, Run},
+    space::Space,
+    stream::{Aim, Round, Track, Walk},
+};
+
+/// After a round that a `sync` waited for, a save on the same connection within this time gets a round at once. The
+/// `sync` is probably waiting to see it.
+pub(super) const ECHO: Duration = Duration::from_secs(1);
+
+/// Once a space has not changed for this long, its writes count as stopped.
+pub(super) const QUIET: Duration = Duration::from_secs(2);
+
+/// A device is asked for samples once, unless it has said that they follow.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Sampling {
+    NotAsked,
+    Asked,
+    Answered,
+}
+
+#[derive(Debug)]
+pub(crate) struct Session {
+    pub(super) conn: ConnId,
+    pub(super) device: DeviceId,
+    pub(super) channel: Channel,
+    pub space: SpaceId,
+    pub selection: Selection,
+    pub(super) beat: Duration,
+    pub(super) long_round_changes: u64,
+    /// What the device came with, until the stream starts.
+    pub(super) opening: Option<(Vec<(TypeName, Cursor)>, Opening)>,
+    /// For how many jobs it is waiting before it can start, and how often it has waited.
+    pub(super) preparing: (usize, u8),
+    pub(super) sampling: Sampling,
+    /// Barriers that have not passed, oldest first, with their tokens. At most two.
+    pub(super) barriers: VecDeque<(u64, u64)>,
+    /// The token of the last barrier passed.
+    pub(super) token: u64,
+    /// That of the last round that ended.
+    pub(super) told_token: Option<u64>,
+    /// Whether a `sync` waits for a round with that token, and for its content.
+    pub(super) is_awaited: bool,
+    /// Until when a save gets a round of its own, and the last token after which one could.
+    pub(super) echo_until: Option<Now>,
+    pub(super) echoed: u64,
+    /// Since when the device has wanted no rounds but those that it asks for.
+    pub(super) paused_at: Option<Now>,
+    pub(super) tracks: Vec<Track>,
+    /// Since when the selected content has failed to reach a round's goal.
+    pub(super) content_owed_since: Option<Now>,
+    /// The membership's `changed` when the device's role was last checked.
+    pub(super) admitted_at: Offset,
+    /// The selected types on their way to a cut, outside a round; and the last cut that they set out for.
+    pub(super) flushing: Option<Walk>,
+    pub(super) flushed: Offset,
+    /// The latest cut that a frame has been made for, in any type but the membership.
+    pub(super) furthest: Offset,
+    pub(super) round: Option<Round>,
+    /// When the next round is due, and whether it is a regular beat after a round that ended in time.
+    pub(super) next_round: (Now, bool),
+    /// Whether the last round that a `sync` waited for was overtaken, so that the next must not be.
+    pub(super) owes_level_round: bool,
+    /// Whether the link takes only frames that are shorter than usual.
+    pub is_thin: bool,
+    /// The goal of the last round that ended.
+    pub(super) rounded: Offset,
+    /// The ring that it has a seat in, and until when it takes none.
+    pub(super) ring: Option<RingId>,
+    pub(super) rests_until: Option<Now>,
+    /// The type whose next frame waits for a job.
+    pub(super) waiting: Option<usize>,
+    /// Whether the device is catching up, rather than being kept in step.
+    pub behind: bool,
+    /// What keeping it in step has taken since this was last read, and what catching up has.
+    pub live_bytes: usize,
+    pub late_bytes: usize,
+}
+
+/// A device's request for a stream.
+pub(crate) struct Subscription {
+    pub conn: ConnId,
+    pub device: DeviceId,
+    pub channel: Channel,
+    pub space: SpaceId,
+    pub selection: Selection,
+    pub beat: Duration,
+    pub cursors: Vec<(TypeName, Cursor)>,
+    pub opening: Opening,
+}
+
+impl Session {
+    pub fn new(subscription: Subscription, barrier: u64, config: &Config) -> Self {
+        let Subscription { conn, device, channel, space, selection, beat, cursors, opening } = subscription;
+        Self {
+            conn,
+            device,
+            channel,
+            space,
+            selection,
+            beat: beat.max(SHORTEST_BEAT),
+            long_round_changes: config.long_round_changes,
+            preparing: (opening.has_samples.into(), 0),
+            sampling: if opening.has_samples { Sampling::Asked } else { Sampling::NotAsked },
+            barriers: VecDeque::from([(opening.token, barrier)]),
+            token: 0,
+            told_token: None,
+            is_awaited: opening.is_awaited,
+            opening: Some((cursors, opening)),
+            echo_until: None,
+            echoed: 0,
+            paused_at: None,
+            tracks: Vec::new(),
+            content_owed_since: None,
+            admitted_at: Offset::MAX,
+            flushing: None,
+            flushed: 0,
+            furthest: 0,
+            round: None,
+            next_round: (Now::ZERO, false),
+            owes_level_round: false,
+            is_thin: false,
+            rounded: 0,
+            ring: None,
+            rests_until: None,
+            waiting: None,
+            behind: true,
+            live_bytes: 0,
+            late_bytes: 0,
+        }
+    }
+
+    pub fn is_started(&self) -> bool {
+        self.opening.is_none()
+    }
+
+    /// Whether it has started, and is not waiting for a job.
+    pub fn is_flowing(&self) -> bool {
+        self.is_started() && self.waiting.is_none()
+    }
+
+    /// The job that it waited for has made this `run`.
+    pub fn run_made(&mut self, key: &Key, run: &Arc<Run>) {
+        if let Some(place) = self.waiting.take() {
+            self.tracks[place].run = Some((key.clone(), Arc::downgrade(run)));
+        }
+    }
+
+    pub fn select(&mut self, space: Option<&mut Space>, selection: Selection) {
+        assert!(self.ring.is_none(), "a seat is for one selection");
+        for (track, history) in self.tracks.iter_mut().zip(space.iter().flat_map(|space| &space.types)) {
+            track.select(selection.contains(&history.ty));
+        }
+        self.selection = selection;
+    }
+
+    pub fn sync(&mut self, token: u64, barrier: u64) {
+        // The oldest stays, so that a device that asks without pause still gets answers.
+        self.barriers.truncate(1);
+        self.barriers.push_back((token, barrier));
+    }
+
+    pub fn pause(&mut self, is_paused: bool, now: Now) {
+        self.paused_at = is_paused.then_some(now);
+        if !is_paused {
+            self.next_round.0 = self.next_round.0.min(now);
+        }
+    }
+
+    /// The device is being told what has become of changes of its own.
+    pub fn note_verdict(&mut self, now: Now) {
+        if self.echo_until.take().is_some_and(|until| now < until) && self.paused_at.is_none() {
+            (self.is_awaited, self.next_round) = (true, (now, false));
+        }
+    }
+
+    /// Starts following the types that are new to the session, each from its `cursor`.
+    pub(super) fn add_tracks(&mut self, space: &Space, cursor: impl Fn(&History) -> Offset) {
+        let new = space.types.iter().skip(self.tracks.len());
+        self.tracks.extend(new.map(|history| Track::new(cursor(history), self.selection.contains(&history.ty))));
+    }
+
+    /// The latest offset after which follows all that the device lacks, if another node could go on from its cursors.
+    pub fn reached(&self, space: &Space) -> Option<Offset> {
+        if self.ring.is_some() {
+            return space.cuts.newest().map(|newest| newest.offset);
+        }
+        let reached = |(track, history): (&Track, &History)| {
+            track.shared.then(|| history.greatest(track.trailing.unwrap_or(track.heads)))
+        };
+        self.tracks.iter().zip(&space.types).map(reached).min()?
+    }
+
+    /// Whether the device's heads of a type stand for a start of the order in which answers come. It relies on that.
+    pub fn is_in_order(&self, space: &Space, ty: &TypeName) -> bool {
+        let track = space.place(ty).and_then(|place| Some((self.tracks.get(place)?, &space.types[place])));
+        track.is_none_or(|(track, history)| !history.has_changed(track.heads, space.reordered_at))
+    }
+
+    /// Lets out what has gathered in the selected types, and the next part of a paced round.
+    pub fn flush(&mut self, space: &mut Space, config: &Config, now: Now) {
+        assert!(self.ring.is_none(), "a ring flushes for its seats");
+        space.note_followed(now);
+        let Some(newest) = space.cuts.newest().cloned() else { return };
+        let has_news = newest.offset > self.flushed;
+        if let Some(round) = &mut self.round {
+            round.flush(now);
+        }
+        if let Some(paused_at) = self.paused_at.filter(|_| self.round.is_none() && !self.is_awaited) {
+            // Digests are promised to agree once writes have stopped, whatever content is owed.
+            let is_due = now >= (paused_at + config.content_patience).max(space.changed_at + QUIET);
+            self.next_round = (if is_due && has_news { now } else { now + self.beat.max(QUIET) }, false);
+        }
+        if self.round.is_none() && self.is_routine() && now >= self.next_round.0 {
+            self.round = Some(self.begin_round(space, newest.clone(), now));
+        }
+        let may_flush = match &self.round {
+            _ if self.paused_at.is_some() && self.content_owed_since.is_none() => false,
+            Some(round) if round.is_awaited || round.walk.aim == Aim::Content => false,
+            Some(round) => round.is_paced() || now >= round.began + config.content_patience,
+            None => now < self.next_round.0,
+        };
+        // A burst must not hold up a round's end. The next round takes it up, and shares the link.
+        self.flushing.take_if(|_| !may_flush && self.round.is_some() && self.content_owed_since.is_none());
+        if may_flush && self.flushing.is_none() && (has_news || self.content_owed_since.is_some()) {
+            self.flushed = newest.offset;
+            self.flushing = Some(Walk::new(newest, Aim::Content));
+        }
+    }
+
+    /// Whether any cut will do for the next round. It then begins at a flush, and shares that cut with other sessions.
+    pub(super) fn is_routine(&self) -> bool {
+        !self.is_awaited && self.told_token == Some(self.token)
+    }
+
+    /// When a flush is next needed if nothing changes.
+    pub fn next_flush(&self, now: Now) -> Now {
+        if self.round.is_some() || self.content_owed_since.or(self.paused_at).is_some() {
+            now
+        } else {
+            self.next_round.0
+        }
+    }
+
+    /// Whether the selected types have changes that go ahead of all else.
+    pub fn has_selected_due(&self) -> bool {
+        self.flushing.is_some() && self.is_flowing() && !self.behind && self.content_owed_since.is_none()
+    }
+
+    /// Whether they have changes that share the link with the round.
+    pub fn has_content_due(&self) -> bool {
+        self.flushing.is_some() && self.is_flowing()
+    }
+
+    pub fn has_round_due(&self, now: Now) -> bool {
+        self.is_flowing()
+            && self.round.as_ref().map_or(now >= self.next_round.0 && !self.is_routine(), |round| round.is_due(now))
+    }
+}

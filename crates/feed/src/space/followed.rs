@@ -1,0 +1,131 @@
+//! One space that devices follow: its types' histories, and its cuts.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use instep_model::{SetHash, SpaceId, TypeName};
+use instep_store::Offset;
+use instep_wire::{Cut, End, Now, TypeState};
+
+use super::cuts::Cuts;
+use crate::{history::History, seam::Source};
+
+/// A cut of a quiet space is taken anew after this time, so that cursors name the owners as they are.
+const CUT_LIFE: Duration = Duration::from_secs(1);
+
+/// The place of the membership type in [`Space::types`].
+pub(crate) const MEMBERS: usize = 0;
+
+#[derive(Debug)]
+pub(crate) struct Space {
+    pub id: SpaceId,
+    /// A type keeps its place, so sessions refer to types by number.
+    pub types: Vec<History>,
+    places: BTreeMap<TypeName, usize>,
+    pub cuts: Cuts,
+    /// The types that have changed since the last cut, and when one last did.
+    unstated: Vec<usize>,
+    pub changed_at: Now,
+    /// Until when it may be served without asking the node again.
+    pub ready_until: Now,
+    pub(super) followed_at: Now,
+    /// How many types it had when it was last followed. This node has given nobody a cursor for the later ones.
+    pub(super) followed_types: usize,
+    /// On a relay, the first cut in the order of the owner that now answers its requests.
+    pub reordered_at: Offset,
+}
+
+impl Space {
+    pub(super) fn new(id: SpaceId, now: Now) -> Self {
+        let (types, places, cuts, unstated, reordered_at, ready_until) = Default::default();
+        Self {
+            id,
+            types,
+            places,
+            cuts,
+            unstated,
+            changed_at: now,
+            ready_until,
+            followed_at: now,
+            followed_types: 0,
+            reordered_at,
+        }
+    }
+
+    /// On an owner, sees to it that the newest cut has all the changes shown so far.
+    pub fn take_cut(&mut self, source: &dyn Source, now: Now) -> Result<(), End> {
+        let (store, offset) = (source.store(self.id)?, source.frontier(self.id));
+        if self.unstated.is_empty()
+            && self.cuts.newest().is_some_and(|last| last.taken_at + CUT_LIFE > now || last.offset >= offset)
+        {
+            return Ok(());
+        }
+        for place in self.unstated.drain(..) {
+            let history = &mut self.types[place];
+            let (digest, trees) = (store.digest(self.id, &history.ty), store.summary(self.id, &history.ty).trees);
+            history.note_state(TypeState { digest, trees });
+        }
+        self.cuts.push(offset, source.cut(self.id, offset), now);
+        Ok(())
+    }
+
+    /// On a relay, takes over a cut of the owner's. All types have their states there.
+    pub fn add_cut(&mut self, offset: Offset, cut: Cut, now: Now) {
+        if self.types.iter().any(|history| self.cuts.newest().is_none_or(|last| history.changed > last.offset)) {
+            self.changed_at = now;
+        }
+        self.cuts.push(offset, cut, now);
+    }
+
+    /// How many changes it had had at `offset`, from any start.
+    pub fn count_to(&self, offset: Offset) -> i64 {
+        self.types.iter().map(|history| history.serial(offset)).sum()
+    }
+
+    pub fn count(&self) -> i64 {
+        self.count_to(Offset::MAX)
+    }
+
+    /// By how many changes all its histories reach back.
+    pub fn reach(&self) -> u64 {
+        let begins = self.types.iter().map(History::begins).max().unwrap_or(0);
+        self.count().abs_diff(self.count_to(begins))
+    }
+
+    pub fn note_followed(&mut self, now: Now) {
+        (self.followed_at, self.followed_types) = (now, self.types.len());
+    }
+
+    pub fn place(&self, ty: &TypeName) -> Option<usize> {
+        self.places.get(ty).copied()
+    }
+
+    /// A type's history, whose state is to be noted at the next cut. A new one starts at `from`.
+    pub(super) fn history(&mut self, ty: &TypeName, from: Offset) -> &mut History {
+        let (id, types) = (self.id, self.types.len());
+        let place = self.place_or(ty, || History::new(id, ty.clone(), from, false));
+        if place == types || self.types[place].is_stated() {
+            self.unstated.push(place);
+        }
+        &mut self.types[place]
+    }
+
+    /// On a relay, a type's history, which is about to get entries. A new one starts at `from`.
+    pub fn copy_of(&mut self, ty: &TypeName, from: Offset) -> &mut History {
+        let id = self.id;
+        self.followed_types = self.types.len() + usize::from(self.place(ty).is_none());
+        let place = self.place_or(ty, || History::new(id, ty.clone(), from, true));
+        &mut self.types[place]
+    }
+
+    fn place_or(&mut self, ty: &TypeName, new: impl FnOnce() -> History) -> usize {
+        self.place(ty).unwrap_or_else(|| {
+            let mut history = new();
+            if history.changed == 0 {
+                history.note_state(TypeState { digest: SetHash::default().digest(), trees: 0 });
+            }
+            self.places.insert(ty.clone(), self.types.len());
+            self.types.push(history);
+            self.types.len() - 1
+        })
+    }
+}

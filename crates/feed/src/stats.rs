@@ -1,0 +1,47 @@
+//! What a feed tells operators.
+
+/// Figures for operators.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Stats {
+    /// Connected devices.
+    pub connections: usize,
+    /// Open subscriptions.
+    pub subscriptions: usize,
+    /// Subscriptions that have a seat in a ring.
+    pub in_rings: usize,
+    /// Subscriptions that are catching up.
+    pub catching_up: usize,
+    /// Spaces that this node relays for an owner.
+    pub relayed_spaces: usize,
+    /// Connections that fetched a page in the last few seconds.
+    pub widening: usize,
+    /// The memory in history, cached runs and pages, waiting requests and frames on their way.
+    pub memory_bytes: usize,
+    /// Totals since the start.
+    pub totals: Totals,
+}
+
+/// Counts that only grow.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Totals {
+    /// Bytes in frames to devices.
+    pub sent_bytes: u64,
+    /// Steps of comparisons answered.
+    pub comparison_steps: u64,
+    /// Pages sent.
+    pub pages: u64,
+    /// Pages that had to be built, not being cached.
+    pub pages_built: u64,
+    /// Scans of a type, to build the older part of its history again.
+    pub histories_rebuilt: u64,
+    /// Runs of the feed that were encoded in jobs.
+    pub runs_encoded: u64,
+    /// Trees in pages and pulls.
+    pub trees_served: u64,
+    /// Turns in which the serving thread has made frames for one connection.
+    pub turns: u64,
+    /// Those that needed a visit.
+    pub visiting_turns: u64,
+    /// Requests told to come back later.
+    pub deferred: u64,
+}

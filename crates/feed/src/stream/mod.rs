@@ -1,0 +1,9 @@
+//! Taking types from their cursors to a cut, frame by frame. Sessions and rings both do that.
+
+mod round;
+mod track;
+mod turn;
+
+pub(crate) use round::{Round, Walk};
+pub(crate) use track::{Aim, Halt, Track};
+pub(crate) use turn::Turn;

@@ -1,0 +1,46 @@
+//! What it takes to make a frame, in a session or in a ring.
+
+use instep_model::DeviceId;
+use instep_wire::{Cut, Now};
+
+use crate::{
+    config::Config,
+    failure::Failure,
+    origin::Visit,
+    runs::{Piece, Runs},
+    seam::Standing,
+    space::{FLUSH, Space},
+};
+
+pub(crate) struct Turn<'a, 'o> {
+    pub visit: &'a mut Visit<'o>,
+    pub space: &'a mut Space,
+    pub runs: &'a mut Runs,
+    /// The device that the frame is for, unless it is for a ring.
+    pub reader: Option<DeviceId>,
+    pub config: &'a Config,
+    pub now: Now,
+}
+
+impl Turn<'_, '_> {
+    /// The cursor for the end of a piece of content, which may lie between cuts.
+    pub fn cut_after(&mut self, piece: &Piece) -> Result<Cut, Failure> {
+        if let Some(cut) = piece.cut.get() {
+            return Ok(cut.clone());
+        }
+        let cut = self.visit.origin()?.cut_between(self.space, piece.through);
+        Ok(piece.cut.get_or_init(|| cut).clone())
+    }
+
+    /// Whether the space may be served. A yes holds for one flush.
+    pub fn is_ready(&mut self) -> Result<bool, Failure> {
+        if self.now >= self.space.ready_until {
+            match self.visit.origin()?.standing(self.space.id, None) {
+                Standing::Ended(why) => return Err(why.into()),
+                Standing::Waiting => return Ok(false),
+                Standing::Ready => self.space.ready_until = self.now + FLUSH,
+            }
+        }
+        Ok(true)
+    }
+}
