@@ -23,6 +23,8 @@ pub struct Config {
     pub lacks_bbr: bool,
     /// How fast each copy goes to a new owner when the map changes. One that refills an owner is not held back.
     pub copy_bytes_per_s: u64,
+    /// How much of its co-owners' logs a node may have left to read before it takes the heads ahead of the records.
+    pub far_behind_bytes: u64,
     /// How many trees the background scrub checks. 0 turns it off.
     pub scrub_trees_per_s: usize,
     /// How long the scrub may take to read all of the log.
@@ -52,6 +54,7 @@ impl Config {
             max_devices: 50_000,
             lacks_bbr: false,
             copy_bytes_per_s: 1 << 30,
+            far_behind_bytes: 64 << 20,
             scrub_trees_per_s: 1000,
             scrub_cycle: Duration::from_secs(24 * 3600),
             parity_after: Some(Duration::from_secs(2)),

@@ -110,20 +110,22 @@ impl Report<'_> {
     pub fn spaces(&self) -> Vec<SpaceStatus> {
         let subscriptions = self.feed.subscriptions();
         let spaces: BTreeSet<_> =
-            self.saver.shared.log.store.spaces().chain(self.saver.taking.shown().keys().copied()).collect();
+            self.saver.shared.log.store.spaces().chain(self.saver.taking.shown_spaces()).collect();
         spaces.into_iter().filter_map(|space| self.space_status(space, &subscriptions)).collect()
     }
 
     fn space_status(&self, space: SpaceId, subscriptions: &BTreeMap<SpaceId, usize>) -> Option<SpaceStatus> {
         let (shared, place) = (&self.saver.shared, self.saver.shared.peek_place(space));
-        if let Some(&Shown { digest, objects, .. }) = self.saver.taking.shown().get(&space) {
-            return Some(SpaceStatus { space, name: None, devices: 0, digest, objects, serving: false, closed: false });
+        let devices = subscriptions.get(&space).map_or(0, |count| *count as u64);
+        if let Some(Shown { digest, objects, .. }) = self.saver.taking.shown(space) {
+            let name = shared.log.has_saved(space).then(|| shared.log.name(space)).flatten();
+            return Some(SpaceStatus { space, name, devices, digest, objects, serving: false, closed: false });
         }
         let types = self.saver.shared.log.store.types(space).filter(|(ty, _)| !ty.is_members());
         (shared.log.has_saved(space) && place.is_holder(shared.me())).then(|| SpaceStatus {
             space,
             name: shared.log.name(space),
-            devices: subscriptions.get(&space).map_or(0, |count| *count as u64),
+            devices,
             digest: self.saver.shared.log.store.space_digest(space),
             objects: types.map(|(_, summary)| summary.trees).sum(),
             closed: self.saver.is_closed(&place),

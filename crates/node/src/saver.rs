@@ -174,6 +174,11 @@ impl Saver {
                 self.forget_device(conn);
                 self.giving.begin(&mut self.shared, conn, peer, &want);
             }
+            Frame::Peer(Message::Copy(copying::Note::WantHeads(want)), _) => {
+                let Some(peer) = self.shared.ledger.layout.index_of(&id) else { return false };
+                self.forget_device(conn);
+                self.giving.begin_heads(&mut self.shared, conn, peer, &want);
+            }
             Frame::Device(_) | Frame::Peer(..) | Frame::Piece(_) => return false,
         }
         true

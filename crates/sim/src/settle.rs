@@ -164,6 +164,16 @@ impl World {
         })
     }
 
+    /// How many digests the nodes report ahead of an index that has the space. None of those may be served.
+    pub(crate) fn count_heads_first(&self) -> usize {
+        let nodes = self.nodes.iter().filter_map(|node| self.try_node(*node));
+        let early = nodes.flat_map(|node| {
+            let statuses = node.store().spaces().filter_map(|space| node.space(space));
+            statuses.filter(|status| status.digest != node.store().space_digest(status.space))
+        });
+        early.inspect(|status| assert!(!status.serving, "{status:?} is served from no index")).count()
+    }
+
     fn is_at_rest(&self) -> bool {
         let node_rests = |node: Host| {
             self.try_node(node).map(|node| node.status()).is_some_and(|status| {
@@ -179,7 +189,9 @@ impl World {
         };
         self.digests_agree()
             && self.spaces.iter().all(|&space| {
-                self.owners(space).into_iter().all(node_rests) && self.readers(space).into_iter().all(tablet_rests)
+                let serves = |node| self.node(node).space(space).is_some_and(|status| status.serving);
+                self.owners(space).into_iter().all(|node| node_rests(node) && serves(node))
+                    && self.readers(space).into_iter().all(tablet_rests)
             })
     }
 

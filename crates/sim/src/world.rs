@@ -48,6 +48,8 @@ pub struct Options {
     pub always_streams: bool,
     /// How long a node is missed before the others pledge to each other. With little, a short run has many pledges.
     pub pledge_after: Option<Duration>,
+    /// How far behind a node takes heads first. With little, any absence is a long one.
+    pub far_behind_bytes: Option<u64>,
     /// The pace of the nodes' scrub. A slow one leaves damage lying about, as in a large store.
     pub scrub_trees_per_s: Option<usize>,
     /// Whether the nodes' logs have parity. Without it, a little damage does what otherwise takes much.
@@ -74,6 +76,7 @@ impl Options {
             recent_bytes: None,
             always_streams: false,
             pledge_after: None,
+            far_behind_bytes: None,
             scrub_trees_per_s: None,
             has_parity: true,
             feed: Default::default(),

@@ -18,10 +18,13 @@ use crate::plan::Stream;
 use crate::plan::event::{CutFrom, NodePick, NodeRule};
 use crate::plan::schedule::{NodeAction, NodeFault};
 use crate::play::Stage;
-use crate::record::Entry;
+use crate::record::{Entry, Time};
 
 /// The faults during which a node has no process.
 const DEADLY: [NodeFault; 3] = [NodeFault::Kill, NodeFault::Wipe, NodeFault::Rewind];
+
+/// A node that was dead for this long has so much to take in that its return counts as a refill.
+const LONG_ABSENCE: Duration = Duration::from_secs(120);
 
 /// The faults in force, and the map that the cluster has or is moving to.
 pub struct Faults {
@@ -32,6 +35,8 @@ pub struct Faults {
     latest: watch::Sender<ClusterMap>,
     /// The nodes that have lost their data and have not been started since.
     emptied: BTreeSet<usize>,
+    /// When each node that is dead was killed.
+    killed_at: BTreeMap<usize, Time>,
     refilled: BTreeSet<usize>,
     refills: Vec<(usize, JoinHandle<()>)>,
     /// The map with which each node joined.
@@ -48,7 +53,7 @@ pub struct Aftermath {
     pub map: ClusterMap,
     /// If that is not the first, the task that ends once the change to it is complete.
     pub transition: Option<JoinHandle<()>>,
-    /// The nodes that have started without data.
+    /// The nodes that have started without data, or after a long absence.
     pub refilled: BTreeSet<usize>,
     /// Each of those that this part runs, and the task that ends once it is whole.
     pub refills: Vec<(usize, JoinHandle<()>)>,
@@ -63,6 +68,7 @@ impl Faults {
             struck: BTreeMap::new(),
             latest: watch::Sender::new(map.clone()),
             emptied: BTreeSet::new(),
+            killed_at: BTreeMap::new(),
             refilled: BTreeSet::new(),
             refills: Vec::new(),
             map,
@@ -163,10 +169,15 @@ impl Faults {
             }
         }
         self.bring_in_line(index)?;
-        if begins && fault == NodeFault::Wipe {
-            self.emptied.insert(index);
-        } else if !self.suffers(index, &DEADLY) && self.emptied.remove(&index) {
-            self.time_refill(index);
+        let now = stage.recorder.now();
+        if self.suffers(index, &DEADLY) {
+            self.killed_at.entry(index).or_insert(now);
+            self.emptied.extend((begins && fault == NodeFault::Wipe).then_some(index));
+        } else {
+            let was_long_away = self.killed_at.remove(&index).is_some_and(|since| now >= since + LONG_ABSENCE);
+            if self.emptied.remove(&index) || was_long_away {
+                self.time_refill(index);
+            }
         }
         let what = match fault {
             _ if !begins => "back",

@@ -1,4 +1,4 @@
-//! Times the refill of a wiped or added node, by asking it and its co-owners how they are.
+//! Times the refill of a node that was wiped, added or long dead, by asking it and its co-owners how they are.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -57,7 +57,7 @@ impl Digests {
     }
 }
 
-/// Records the progress of `node`, which starts now without data, until it is whole or has left the `latest` map.
+/// Records the progress of `node`, which starts now, until it is whole or has left the `latest` map.
 pub(super) async fn time(stage: Arc<Stage>, node: NodeIndex, latest: watch::Receiver<ClusterMap>) {
     let (recorder, cluster) = (&stage.recorder, &*stage.cluster);
     let mut refill = Refill { node: node.into(), began: recorder.now(), ..Refill::default() };

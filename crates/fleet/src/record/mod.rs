@@ -129,7 +129,7 @@ pub enum Entry {
     Machine { during: Range<Time>, busy: f64 },
 }
 
-/// The refill of a wiped or added node.
+/// The refill of a node that was wiped, added or long dead.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub struct Refill {
     /// The node.

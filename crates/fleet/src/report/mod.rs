@@ -59,7 +59,7 @@ pub struct Report {
     pub widenings: Vec<Wait>,
 }
 
-/// How long a wiped or added node took to get its data, from its start.
+/// How long a node that was wiped, added or long dead took to get its data, from its start.
 #[derive(Debug, Deserialize, Serialize)]
 pub struct Refill {
     /// Its index.

@@ -6,9 +6,9 @@ use bytes::Bytes;
 use instep_model::{NodeIndex, SpaceId};
 use instep_payload::Files;
 use instep_store::{Export, Logged, Pace, Result};
-use instep_wire::{BootId, ConnId, Now};
+use instep_wire::{ConnId, Now};
 
-use super::{Note, OF_STORE, Want, parcels::Parcels, window::Window};
+use super::{Name, Note, OF_STORE, Want, WantHeads, heads_first::Offering, parcels::Parcels, window::Window};
 use crate::{
     Output,
     clearance::Clearance,
@@ -25,7 +25,7 @@ const PATIENCE: Duration = SILENCE.saturating_mul(3);
 
 pub(crate) struct Giving {
     files: Files,
-    gifts: BTreeMap<(NodeIndex, (BootId, u64)), Gift>,
+    gifts: BTreeMap<(NodeIndex, Name), Gift>,
 }
 
 struct Gift {
@@ -40,6 +40,8 @@ struct Gift {
     may_proceed: bool,
     /// For a new owner, whose copy protects no data yet: when the next records may go.
     paced_until: Option<Now>,
+    /// Set if the taker gets heads alone.
+    offering: Option<Offering>,
 }
 
 impl Giving {
@@ -63,17 +65,21 @@ impl Giving {
         let floors = spaces().map(|space| (space, ledger.dropped.get(&space).copied().unwrap_or(0))).collect();
         let visible = spaces().map(|space| shared.log.visible_to(space)).fold(shared.log.synced(), u64::min);
         let with_payloads = want.spaces.iter().filter_map(|(space, is_wanted)| is_wanted.then_some(*space));
-        let gift = Gift {
-            conn: Some(conn),
-            done: None,
-            export: Some(shared.log.store.export(floors, visible, OF_STORE, shared.boot().0)),
-            parcels: Parcels::new(self.files.clone(), with_payloads.collect()),
-            heard: shared.now,
-            window: Window::default(),
-            may_proceed: false,
-            paced_until: (!shared.peek_place(first).is_owner(peer)).then_some(shared.now),
-        };
-        self.gifts.insert((peer, want.name), gift);
+        let export = shared.log.store.export(floors, visible, OF_STORE, shared.boot().0);
+        let parcels = Parcels::new(self.files.clone(), with_payloads.collect());
+        let paced_until = (!shared.peek_place(first).is_owner(peer)).then_some(shared.now);
+        self.gifts.insert((peer, want.name), Gift { paced_until, ..Gift::new(conn, export, parcels, shared.now) });
+    }
+
+    /// Takes a peer's [`Note::WantHeads`].
+    pub fn begin_heads(&mut self, shared: &mut Shared, conn: ConnId, peer: NodeIndex, want: &WantHeads) {
+        if !shared.ledger.confirmed || shared.ledger.layout.stage() != want.stage {
+            return fail(shared, conn);
+        }
+        let since = want.since.and_then(|since| shared.resolve(&since)).unwrap_or(0);
+        let export = shared.log.store.export_heads(since, OF_STORE);
+        let gift = Gift::new(conn, export, Parcels::new(self.files.clone(), Default::default()), shared.now);
+        self.gifts.insert((peer, want.name), Gift { offering: Some(Offering::new(peer)), ..gift });
     }
 
     fn resume(&mut self, shared: &mut Shared, conn: ConnId, peer: NodeIndex, want: &Want) {
@@ -96,10 +102,11 @@ impl Giving {
     pub fn hear(&mut self, conn: ConnId, note: &Note, now: Now) -> bool {
         let Some((&name, gift)) = self.gifts.iter_mut().find(|(_, gift)| gift.conn == Some(conn)) else { return true };
         gift.heard = now;
-        match note {
-            Note::Proceed => gift.may_proceed = true,
-            Note::Written(bytes) => gift.window.written(*bytes),
-            Note::Ended => drop(self.gifts.remove(&name)),
+        match (note, &mut gift.offering) {
+            (Note::Proceed, None) => gift.may_proceed = true,
+            (Note::Asks(spaces), Some(offering)) => offering.asked(spaces),
+            (Note::Written(bytes), _) => gift.window.written(*bytes),
+            (Note::Ended, _) => drop(self.gifts.remove(&name)),
             _ => return false,
         }
         true
@@ -128,6 +135,12 @@ impl Giving {
             let is_silent = shared.now >= gift.heard + SILENCE;
             shared.outputs.extend(gift.conn.take_if(|_| is_silent).map(|conn| Output::Close { conn }));
             let Some(conn) = gift.conn else { return shared.now < gift.heard + PATIENCE };
+            if let (Some(offering), Some(export)) = (&mut gift.offering, &mut gift.export)
+                && !offering.advance(shared, peers, conn, export, beat)
+            {
+                fail(shared, conn);
+                return false;
+            }
             let outcome = gift.advance(shared, peers, conn, beat).inspect_err(|error| {
                 tracing::warn!(%error, "cannot read a space for a peer's copy");
                 fail(shared, conn);
@@ -147,6 +160,20 @@ fn fail(shared: &mut Shared, conn: ConnId) {
 }
 
 impl Gift {
+    fn new(conn: ConnId, export: Export, parcels: Parcels, now: Now) -> Self {
+        Self {
+            conn: Some(conn),
+            export: Some(export),
+            done: None,
+            parcels,
+            heard: now,
+            window: Window::default(),
+            may_proceed: false,
+            paced_until: None,
+            offering: None,
+        }
+    }
+
     fn advance(&mut self, shared: &mut Shared, peers: &Peers, conn: ConnId, beat: bool) -> Result<()> {
         let Some(export) = &mut self.export else { return Ok(()) };
         if beat {

@@ -11,10 +11,13 @@
 //!                      └───────────────── no source is left ─────────────────┘
 //! ```
 //!
+//! An owner that has a space, and is far behind, takes the first step alone: see [`heads_first`].
+//!
 //! Pieces and jobs pass through the nodes' own threads, whose turns can be tens of milliseconds apart. So no step does a
 //! fixed small amount in a turn: the window grows with the rate, and a job takes all that is waiting.
 
 mod giving;
+mod heads_first;
 mod parcels;
 mod sources;
 mod taking;
@@ -34,6 +37,9 @@ use crate::message::PIECE_MARK;
 const OF_STORE: Mark = [PIECE_MARK, 0];
 const OF_PAYLOAD: Mark = [PIECE_MARK, 1];
 
+/// A taker's boot, and its number for a copy.
+type Name = (BootId, u64);
+
 /// What the two ends of a copy say, besides its pieces.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Note {
@@ -49,16 +55,29 @@ pub(crate) enum Note {
     Done(Vec<(SpaceId, Vec<Position>)>),
     /// Giver, last: it cannot read them.
     Failed,
+    /// Taker, first: asks for heads alone.
+    WantHeads(WantHeads),
+    /// Giver of heads: it is current in these spaces. Each list replaces the last.
+    Offers(Vec<SpaceId>),
+    /// Taker of heads: it wants those of these spaces too.
+    Asks(Vec<SpaceId>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Want {
-    /// The taker's boot, and its number for the copy.
-    name: (BootId, u64),
+    name: Name,
     /// How many bytes of pieces have come on earlier connections. Unless it is 0, the copy goes on from there.
     received_bytes: u64,
     /// The giver has to be at this stage of the map.
     stage: (u64, u8),
     /// Each with whether its large payloads are wanted too.
     spaces: Vec<(SpaceId, bool)>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct WantHeads {
+    name: Name,
+    stage: (u64, u8),
+    /// How far the taker has the giver's log.
+    since: Option<Position>,
 }

@@ -12,7 +12,8 @@ use instep_store::{Error, Shown};
 use instep_wire::ConnId;
 
 use super::{
-    Note, Want,
+    Note, Want, WantHeads,
+    heads_first::{HeadsFirst, Step},
     sources::{Class, Sources},
     transfer::{Transfer, Work},
 };
@@ -41,6 +42,8 @@ pub(crate) struct Taking {
     transfers: BTreeMap<u64, Transfer>,
     last_number: u64,
     shown: BTreeMap<SpaceId, Shown>,
+    /// Its transfers have no `spaces`, and never proceed.
+    heads_first: HeadsFirst,
     /// Whether `sources` is worth a look before the next beat.
     has_news: bool,
 }
@@ -57,13 +60,18 @@ enum Failure {
 impl Taking {
     pub fn new(files: Files) -> Self {
         let with_payloads = files.spaces().into_iter().flatten().collect();
-        let (sources, streamed, transfers, shown) = Default::default();
-        Self { files, with_payloads, sources, streamed, transfers, last_number: 0, shown, has_news: false }
+        let (sources, streamed, transfers, shown, heads_first) = Default::default();
+        Self { files, with_payloads, sources, streamed, transfers, last_number: 0, shown, heads_first, has_news: false }
     }
 
     /// The spaces whose heads are here, and whose records are on their way.
-    pub fn shown(&self) -> &BTreeMap<SpaceId, Shown> {
-        &self.shown
+    pub fn shown_spaces(&self) -> impl Iterator<Item = SpaceId> {
+        self.shown.keys().copied().chain(self.heads_first.spaces())
+    }
+
+    /// What to report of such a space, in place of what the index has.
+    pub fn shown(&self, space: SpaceId) -> Option<Shown> {
+        self.shown.get(&space).copied().or_else(|| self.heads_first.shown(space))
     }
 
     /// How much has come of the copies that a peer is giving.
@@ -89,8 +97,11 @@ impl Taking {
             return shared.outputs.push_back(Output::Close { conn });
         };
         (transfer.conn, transfer.heard) = (Some(conn), shared.now);
-        let spaces = transfer.spaces.iter().map(|space| (*space, !self.with_payloads.contains(space))).collect();
         let (name, stage) = ((shared.boot(), number), shared.ledger.layout.stage());
+        if let Some(since) = self.heads_first.since(number) {
+            return shared.send(conn, &Message::Copy(Note::WantHeads(WantHeads { name, stage, since })));
+        }
+        let spaces = transfer.spaces.iter().map(|space| (*space, !self.with_payloads.contains(space))).collect();
         let want = Want { name, received_bytes: transfer.received_bytes, stage, spaces };
         shared.send(conn, &Message::Copy(Note::Want(want)));
         if transfer.proceeds_since.is_some() {
@@ -110,7 +121,8 @@ impl Taking {
         match frame {
             Frame::Heartbeat => {}
             Frame::Piece(piece) => _ = (!transfer.arrived(&piece)).then(|| self.fail(shared, number, Failure::Refused)),
-            Frame::Peer(Message::Copy(Note::Done(covers)), _) => {
+            Frame::Peer(Message::Copy(Note::Offers(spaces)), _) => self.heads_first.offered(number, spaces),
+            Frame::Peer(Message::Copy(Note::Done(covers)), _) if !self.heads_first.has(number) => {
                 transfer.covers = Some(covers);
                 transfer.hang_up(shared);
             }
@@ -122,7 +134,7 @@ impl Taking {
     pub fn lost(&mut self, shared: &mut Shared, peers: &mut Peers, number: u64) {
         let Some(transfer) = self.transfers.get_mut(&number) else { return };
         transfer.conn = None;
-        if transfer.received_bytes == transfer.dialled_at_bytes {
+        if transfer.received_bytes == transfer.dialled_at_bytes || self.heads_first.has(number) {
             return self.fail(shared, number, Failure::Broken);
         }
         tracing::info!(
@@ -146,6 +158,7 @@ impl Taking {
     fn end(&mut self, shared: &mut Shared, number: u64) {
         let Some(mut transfer) = self.transfers.remove(&number) else { return };
         transfer.spaces.iter().for_each(|space| _ = self.shown.remove(space));
+        self.heads_first.ended(number, shared.now);
         shared.log.store.forget_import(number);
         transfer.hang_up(shared);
         shared.outputs.push_back(Output::Job(Job::new("clean up", move || drop(transfer)).0));
@@ -156,15 +169,18 @@ impl Taking {
         while let Some(&number) = self.transfers.keys().next() {
             self.end(shared, number);
         }
-        (self.sources, self.streamed) = Default::default();
+        (self.sources, self.streamed, self.heads_first) = Default::default();
     }
 
     /// Moves every copy on, and begins those that are due.
     pub fn advance(&mut self, shared: &mut Shared, peers: &mut Peers, beat: bool) {
         let (mut failed, mut silent) = (Vec::new(), Vec::new());
         for (&number, transfer) in &mut self.transfers {
-            let outcome =
-                transfer.advance(shared, &self.files, beat, &mut |shown| _ = self.shown.insert(shown.space, shown));
+            let mut show = |shown: Shown| match self.heads_first.has(number) {
+                true => self.heads_first.show(number, shown),
+                false => _ = self.shown.insert(shown.space, shown),
+            };
+            let outcome = transfer.advance(shared, &self.files, beat, &mut show);
             let is_silent = transfer.covers.is_none() && shared.now >= transfer.heard + SILENCE;
             match outcome.inspect_err(|error| tracing::warn!(%error, "cannot take a copy")) {
                 Err(Error::Damaged(_) | Error::Invalid(_)) => failed.push((number, Failure::Refused)),
@@ -178,6 +194,7 @@ impl Taking {
             self.lost(shared, peers, number);
         }
         self.let_proceed(shared);
+        self.take_heads_first(shared, peers, beat);
         if !std::mem::take(&mut self.has_news) && !beat {
             return;
         }
@@ -191,6 +208,37 @@ impl Taking {
         }
     }
 
+    fn take_heads_first(&mut self, shared: &mut Shared, peers: &mut Peers, beat: bool) {
+        for step in self.heads_first.plan(shared, peers, beat) {
+            match step {
+                Step::Begin(giver) => self.begin_heads(shared, peers, giver),
+                Step::Ask(number, spaces) => {
+                    let conn = self.transfers.get(&number).and_then(|transfer| transfer.conn);
+                    conn.into_iter().for_each(|conn| shared.send(conn, &Message::Copy(Note::Asks(spaces.clone()))));
+                }
+                Step::End(number) => self.end(shared, number),
+            }
+        }
+    }
+
+    fn begin_heads(&mut self, shared: &mut Shared, peers: &mut Peers, giver: NodeIndex) {
+        self.last_number += 1;
+        let (number, now) = (self.last_number, shared.now);
+        self.heads_first.began(shared, peers, giver, number);
+        match shared.log.store.import_heads(number) {
+            Ok(import) => {
+                tracing::info!(giver, "far behind; taking heads ahead of the records");
+                self.transfers.insert(number, Transfer::new(giver, 0, Vec::new(), import, now));
+                peers.dial_for(shared, giver, Dial::Copy(number));
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot begin to take heads");
+                shared.log.store.forget_import(number);
+                self.heads_first.ended(number, now);
+            }
+        }
+    }
+
     /// Lets the earliest copies of each class bring their records.
     fn let_proceed(&mut self, shared: &mut Shared) {
         let mut counts = BTreeMap::<Class, usize>::new();
@@ -198,7 +246,7 @@ impl Taking {
         for transfer in self.transfers.values().filter(holds_place).filter(|it| it.covers.is_none()) {
             *counts.entry(transfer.class).or_default() += 1;
         }
-        for transfer in self.transfers.values_mut().filter(|it| it.proceeds_since.is_none()) {
+        for transfer in self.transfers.values_mut().filter(|it| it.proceeds_since.is_none() && !it.spaces.is_empty()) {
             let count = counts.entry(transfer.class).or_default();
             if let Some(conn) = transfer.conn.filter(|_| *count < PROCEEDING) {
                 (transfer.proceeds_since, *count) = (Some(shared.now), *count + 1);

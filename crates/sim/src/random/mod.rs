@@ -3,6 +3,7 @@
 //! Each seed turns on a random subset of the kinds of fault. With all of them always on, the system would spend its time
 //! down, and never reach the states that need one fault several times over.
 
+mod behind;
 mod pledged;
 mod strikes;
 mod work;
@@ -31,6 +32,8 @@ pub struct Outcome {
     pub went_on: usize,
     /// How often one that could not was seen to wait quietly.
     pub waited: usize,
+    /// How often a node that was far behind was seen to report heads ahead of its index.
+    pub heads_first: usize,
     /// How often streams and replays met holes. Only [`crate::run_log_seed`] counts them.
     pub holes: Holes,
     /// The simulated time from the end of the faults until all digests agreed.
@@ -56,6 +59,7 @@ pub(crate) struct Run {
     struck: BTreeMap<String, u64>,
     went_on: usize,
     waited: usize,
+    heads_first: usize,
 }
 
 /// Runs one seed to its end, and panics if a promise is broken. With `trace` it prints all that happens.
@@ -93,6 +97,7 @@ pub fn run_seed(seed: u64, trace: bool) -> Outcome {
         always_streams: seed / 13 % 2 == 1,
         has_parity: seed / 23 % 2 == 1,
         pledge_after: pledge_after(seed),
+        far_behind_bytes: [Some(0), Some(1000), Some(20_000), None][(seed % 4) as usize],
         ..options
     };
     let mut run = Run::new(World::new(options));
@@ -104,7 +109,11 @@ pub fn run_seed(seed: u64, trace: bool) -> Outcome {
     // A check lets the system come to rest, so most seeds make few, and their faults meet what earlier ones have left.
     let check_percent = run.pick(&[100, 10, 10]);
     let mut dwells = run.pick(&[0, 1]);
-    for _ in 0..steps {
+    let can_hold_streams = shipment_bytes.is_some() && run.world.options.far_behind_bytes.is_some();
+    for step in 0..steps {
+        if can_hold_streams && step % 50 == 10 {
+            run.return_far_behind();
+        }
         let struck: u64 = run.struck.values().sum();
         if run.chance(fault_percent) {
             run.strike()
@@ -175,6 +184,7 @@ impl Run {
             struck,
             went_on,
             waited,
+            heads_first: 0,
         };
         let spaces: Vec<_> = (0..run.pick(&[1, 1, 2])).map(|_| run.world.create_space()).collect();
         let devices: Vec<_> = (0..run.pick(&[2, 3, 3, 4])).map(|_| run.world.add_device(spaces[0]).host).collect();
@@ -195,10 +205,20 @@ impl Run {
     }
 
     pub(crate) fn outcome(self, converged_in: Duration) -> Outcome {
-        let Self { world, struck, went_on, waited, .. } = self;
+        let Self { world, struck, went_on, waited, heads_first, .. } = self;
         let (fingerprint, saved) = (world.wiretap.fingerprint, world.record.saved.len());
         let holes = world.tally.map(|tally| tally.holes).unwrap_or_default();
-        Outcome { fingerprint, saved, faults: struck, went_on, waited, holes, converged_in, lasted: world.now }
+        Outcome {
+            fingerprint,
+            saved,
+            faults: struck,
+            went_on,
+            waited,
+            heads_first,
+            holes,
+            converged_in,
+            lasted: world.now,
+        }
     }
 
     pub(crate) fn count(&mut self, fault: impl Debug) {
@@ -252,6 +272,7 @@ impl Run {
     pub(crate) fn pass_time(&mut self) {
         let pause = self.stretch * self.up_to(&[0, 1, 1, 10, 10, 50, 50, 200, 200, 1000, 2000]);
         self.world.run_for(pause);
+        self.heads_first += self.world.count_heads_first();
         let now = self.world.now;
         self.undos.extract_if(.., |(at, _)| *at <= now).for_each(|(_, undo)| undo(&mut self.world));
         self.world.note_recovery();

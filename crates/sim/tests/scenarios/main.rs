@@ -8,6 +8,7 @@ mod catching_up;
 mod comparing;
 mod copying;
 mod dead_ends;
+mod far_behind;
 mod field_cases;
 mod links;
 mod maps;

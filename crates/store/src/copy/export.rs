@@ -40,6 +40,7 @@ const WAITING_PAYLOADS: usize = 1024;
 #[derive(Debug)]
 pub struct Export {
     reader: Arc<Reading>,
+    spaces: BTreeSet<SpaceId>,
     stage: Stage,
     /// The parts of the index that no job has been given, each with about its number of trees.
     slices: VecDeque<(SpaceId, TypeName, (Prefix, Prefix), u64)>,
@@ -114,23 +115,31 @@ impl Store {
     /// Begins to read spaces, each given with the offset up to which its records are dead. The index has all
     /// their records before `visible`. Each piece begins with `mark`, and each copied record gets `tag`.
     pub fn export(&self, floors: BTreeMap<SpaceId, Offset>, visible: Offset, mark: Mark, tag: u64) -> Export {
-        let (mut slices, mut changed) = (VecDeque::new(), BTreeMap::new());
-        for &space in floors.keys() {
-            changed.insert(space, self.types(space).map(|(ty, _)| (ty.clone(), BTreeMap::new())).collect());
-            for (ty, summary) in self.types(space) {
-                let count = summary.trees.div_ceil(JOB_TREES).max(1);
-                let bound = |slice: u64| (u128::from(slice) << 64) / u128::from(count);
-                let range = |slice| (Prefix(bound(slice) as u64), Prefix((bound(slice + 1) - 1) as u64));
-                slices.extend((0..count).map(|slice| (space, ty.clone(), range(slice), summary.trees / count)));
-            }
-        }
         let long_history = self.index.folder.long_history();
-        let (listed, round, cuts, jobs, index, content, payloads) = Default::default();
-        Export {
-            reader: Arc::new(Reading { mark, tag, floors, began: visible, long_history }),
+        let reader = Reading { mark, tag, floors: floors.clone(), began: visible, long_history, heads_since: None };
+        let listing = Listing { most_changes: MOST_SEEKS.min(visible / SEEK_BYTES), ..Listing::default() };
+        let mut export = Export::new(reader, Some(listing));
+        floors.into_keys().for_each(|space| export.add(self, space));
+        export
+    }
+
+    /// Begins to read heads alone, for a node that has this log as far as `since`. Name the spaces with
+    /// [`Export::add_heads_of`], and never let it read records.
+    pub fn export_heads(&self, since: Offset, mark: Mark) -> Export {
+        let (floors, long_history) = (BTreeMap::new(), self.index.folder.long_history());
+        Export::new(Reading { mark, tag: 0, floors, began: 0, long_history, heads_since: Some(since) }, None)
+    }
+}
+
+impl Export {
+    fn new(reader: Reading, listing: Option<Listing>) -> Self {
+        let (spaces, slices, listed, changed, round, cuts, jobs, index, content, payloads) = Default::default();
+        Self {
+            reader: Arc::new(reader),
+            spaces,
             stage: Stage::Index,
             slices,
-            listing: Some(Listing { most_changes: MOST_SEEKS.min(visible / SEEK_BYTES), ..Listing::default() }),
+            listing,
             listed,
             scanned: 0,
             changed,
@@ -142,9 +151,33 @@ impl Store {
             payloads,
         }
     }
-}
 
-impl Export {
+    fn add(&mut self, store: &Store, space: SpaceId) {
+        self.spaces.insert(space);
+        self.changed.insert(space, store.types(space).map(|(ty, _)| (ty.clone(), BTreeMap::new())).collect());
+        let since = self.reader.heads_since;
+        for (ty, summary) in store.types(space).filter(|(_, it)| since.is_none_or(|since| it.changed > since)) {
+            let count = summary.trees.div_ceil(JOB_TREES).max(1);
+            let bound = |slice: u64| (u128::from(slice) << 64) / u128::from(count);
+            let range = |slice| (Prefix(bound(slice) as u64), Prefix((bound(slice + 1) - 1) as u64));
+            self.slices.extend((0..count).map(|slice| (space, ty.clone(), range(slice), summary.trees / count)));
+        }
+    }
+
+    /// Adds a space to an export of heads. No round begins until its index has been read.
+    pub fn add_heads_of(&mut self, store: &Store, space: SpaceId) {
+        assert!(self.reader.heads_since.is_some(), "the records of a later space would be missed");
+        if !self.spaces.contains(&space) {
+            self.add(store, space);
+            self.stage = Stage::Index;
+        }
+    }
+
+    /// The spaces that it reads.
+    pub fn spaces(&self) -> &BTreeSet<SpaceId> {
+        &self.spaces
+    }
+
     /// Takes note of a change that enters the index. If its commit then fails, give the export up.
     pub fn note(&mut self, logged: &Logged) {
         let Some(last) = logged.tip.last.filter(|_| self.is_following(logged.space)) else { return };
@@ -156,7 +189,7 @@ impl Export {
     }
 
     fn is_following(&self, space: SpaceId) -> bool {
-        self.reader.floors.contains_key(&space) && !self.cuts.contains_key(&space)
+        self.spaces.contains(&space) && !self.cuts.contains_key(&space)
     }
 
     /// Has the entries that have changed sent, unless the last are still waiting.
@@ -179,7 +212,7 @@ impl Export {
             self.jobs.pop_front();
             self.collect(outcome)?;
         }
-        let reached = self.reader.floors.keys().copied().map(&visible).fold(store.log_synced(), Offset::min);
+        let reached = self.spaces.iter().copied().map(&visible).fold(store.log_synced(), Offset::min);
         while let Some(next) = self.next_stage(reached, pace) {
             self.enter(next, jobs);
         }
@@ -255,7 +288,7 @@ impl Export {
                 self.jobs.push_back((ticket, true));
                 jobs.push(job);
             }
-            Stage::Ending => self.round = self.reader.floors.keys().copied().collect(),
+            Stage::Ending => self.round = self.spaces.clone(),
             Stage::Index | Stage::Content => {}
         }
     }

@@ -41,7 +41,8 @@ const LANDMARK_BYTES: u64 = 128 << 10;
 pub struct Import {
     pub(super) folder: Folder,
     pub(super) dir: String,
-    spaces: BTreeSet<SpaceId>,
+    /// `None` if it is of heads alone, whose spaces are named as it goes.
+    spaces: Option<BTreeSet<SpaceId>>,
     pub(super) types: BTreeMap<SpaceId, BTreeMap<TypeName, Staged>>,
     type_count: usize,
     pub(super) entries: Draft,
@@ -138,6 +139,15 @@ impl Records {
 impl Store {
     /// Makes the files for a copy of `spaces`. No other copy since opening has had this `number`.
     pub fn import(&self, number: u64, spaces: BTreeSet<SpaceId>) -> Result<Import> {
+        self.import_of(number, Some(spaces))
+    }
+
+    /// [`Store::import`] for what [`Store::export_heads`] gives. It is never built.
+    pub fn import_heads(&self, number: u64) -> Result<Import> {
+        self.import_of(number, None)
+    }
+
+    fn import_of(&self, number: u64, spaces: Option<BTreeSet<SpaceId>>) -> Result<Import> {
         let (folder, dir) = (self.index.folder.clone(), format!("{DRAFTS}/{number}"));
         let draft = |name: &str| folder.disk.create(&format!("{dir}/{name}")).map(|file| Draft { file, len: 0 });
         let runs = TableId::ALL.iter().map(|table| Ok(draft(&format!("run-{}", *table as u8))?.file));
@@ -187,7 +197,7 @@ impl Import {
 
     fn take_of_type(&mut self, kind: u8, input: &mut Reader<'_>) -> Result<()> {
         let (space, ty) = read_type(input)?;
-        if !self.spaces.contains(&space) {
+        if self.spaces.as_ref().is_some_and(|spaces| !spaces.contains(&space)) {
             return Err(Error::Invalid("a copy has a space that was not asked for"));
         }
         let staged = self.types.entry(space).or_default().entry(ty).or_insert_with(|| {

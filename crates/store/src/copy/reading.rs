@@ -11,7 +11,7 @@ use instep_model::{
 
 use super::{ENTRIES, Item, LONG, Label, Mark, RECORDS, varint_bytes};
 use crate::{
-    Entry, Error, Offset, Result, RootRange, StubRange, Ties,
+    Entry, Error, Offset, Result, RootRange, Stub, StubRange, Ties,
     index::put_counted,
     log::{HEADER_BYTES, Log},
     record::{Address, CHANGE, Link, put_type},
@@ -31,6 +31,8 @@ pub(super) struct Reading {
     pub began: Offset,
     /// The length from which a history is indexed.
     pub long_history: u64,
+    /// If only heads are read: those of the trees that have changed after this.
+    pub heads_since: Option<Offset>,
 }
 
 /// A part of one type's index, from this prefix on.
@@ -150,6 +152,12 @@ impl Reading {
     pub fn read_index(&self, slices: Vec<Slice>) -> Result<Pieces> {
         let (mut pieces, mut offsets, mut changes) = (Pieces::new(self.mark), Vec::new(), 0u64);
         for (space, ty, first, stubs, roots) in slices {
+            if let Some(since) = self.heads_since {
+                let missed = stubs.scan(first).filter(|stub| stub.as_ref().map_or(true, |stub| stub.changed > since));
+                let item = |stub: Stub| Item { id: stub.id, heads: stub.known, last: 0, root: None };
+                pieces.put_entries(ENTRIES, (space, &ty), missed.map(|stub| stub.map(item)))?;
+                continue;
+            }
             let (mut roots, mut long) = (roots.seeker(), Vec::new());
             let items = stubs.scan(first).map(|stub| {
                 let stub = stub?;

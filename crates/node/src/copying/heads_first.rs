@@ -1,0 +1,226 @@
+//! An owner that is far behind takes the heads that it has missed first, while its streams bring the records.
+//!
+//! Replaying a long absence takes as long as the absence was busy, and the promise of identical digests cannot wait for
+//! that. So the node begins a copy that never proceeds past the index, and reports that digest until its own index has
+//! caught up. It is only reported: no vote, acknowledgement or answer looks at it, and none of it enters the store.
+//!
+//! The giver offers the spaces in which it is current, and the taker asks for each of one giver. So it also learns of
+//! spaces that were made while it was away.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use instep_model::{NodeIndex, SpaceId};
+use instep_store::{Export, Offset, Shown};
+use instep_wire::{ConnId, Now, Position};
+
+use super::Note;
+use crate::{
+    layout::{Lane, Placement},
+    message::Message,
+    peers::{Follower, Peers},
+    shared::Shared,
+};
+
+/// The pause before a giver is tried again. It doubles each time, up to the second.
+const FIRST_PAUSE: Duration = Duration::from_millis(250);
+const LONGEST_PAUSE: Duration = Duration::from_secs(16);
+
+/// Whether a stream has much left to bring. The peer's `Ping`s tell that even if no `Ship` has come yet.
+fn is_far(shared: &Shared, follower: &Follower) -> bool {
+    let Some(boot) = follower.link.as_ref().and_then(|link| link.boot) else { return false };
+    let Some(read) = follower.marks.latest().filter(|read| read.boot == boot) else { return false };
+    let durable = shared.ledger.witnessed.get(&follower.peer).filter(|durable| durable.boot == boot);
+    let left = durable.map_or(0, |durable| durable.offset.saturating_sub(read.offset)).max(follower.behind_bytes());
+    follower.lane == Lane::Kept && left > shared.config.far_behind_bytes
+}
+
+/// Whether a stream keeps the own log current in a space.
+fn has_near_source(shared: &Shared, peers: &Peers, place: &Placement) -> bool {
+    peers.sources(shared.me(), place).any(|it| it.can_answer(shared.now, place) && !is_far(shared, it))
+}
+
+fn is_behind(shared: &Shared, peers: &Peers, place: &Placement) -> bool {
+    peers.sources(shared.me(), place).any(|it| is_far(shared, it)) && !has_near_source(shared, peers, place)
+}
+
+/// The giver's side: which spaces it has offered, and been asked for.
+pub(super) struct Offering {
+    taker: NodeIndex,
+    offered: Option<BTreeSet<SpaceId>>,
+    asked: Vec<SpaceId>,
+}
+
+impl Offering {
+    pub fn new(taker: NodeIndex) -> Self {
+        Self { taker, offered: None, asked: Vec::new() }
+    }
+
+    pub fn asked(&mut self, spaces: &[SpaceId]) {
+        self.asked.extend(spaces);
+    }
+
+    /// Returns false once the node is not current in a space that it was asked for. The other owner may be.
+    pub fn advance(
+        &mut self,
+        shared: &mut Shared,
+        peers: &Peers,
+        conn: ConnId,
+        export: &mut Export,
+        beat: bool,
+    ) -> bool {
+        if !beat && self.offered.is_some() && self.asked.is_empty() {
+            return true;
+        }
+        let is_current = |space: &SpaceId| {
+            let place = shared.peek_place(*space);
+            place.lane(self.taker, shared.me()) == Some(Lane::Kept)
+                && shared.log.has_saved(*space)
+                && peers.is_clear(shared, &place)
+                && !is_behind(shared, peers, &place)
+        };
+        let current: BTreeSet<_> = shared.log.store.spaces().filter(is_current).collect();
+        if !self.asked.iter().chain(export.spaces()).all(|space| current.contains(space)) {
+            return false;
+        }
+        self.asked.drain(..).for_each(|space| export.add_heads_of(&shared.log.store, space));
+        if self.offered.as_ref() != Some(&current) {
+            shared.send(conn, &Message::Copy(Note::Offers(current.iter().copied().collect())));
+            self.offered = Some(current);
+        }
+        true
+    }
+}
+
+/// The taker's side: whom it takes heads from, and what they have come to.
+#[derive(Default)]
+pub(super) struct HeadsFirst {
+    /// By the numbers of their transfers.
+    givers: BTreeMap<u64, Giver>,
+    /// For each far peer whose transfer has ended: when to begin the next, and the pause until then.
+    pauses: BTreeMap<NodeIndex, (Now, Duration)>,
+    asked: BTreeMap<SpaceId, Asked>,
+    has_news: bool,
+}
+
+struct Giver {
+    peer: NodeIndex,
+    since: Option<Position>,
+    /// The own log's length at the beginning. Until the giver has that much, its heads may lack some that are here.
+    own_end: Offset,
+    offered: Vec<SpaceId>,
+}
+
+#[derive(Default)]
+struct Asked {
+    number: u64,
+    shown: Option<Shown>,
+    /// The own log's length when a stream had caught up. The index takes over once it has that much.
+    caught_up_at: Option<Offset>,
+    /// Whether it has. The heads go on coming, in case the node falls behind again.
+    is_handed_over: bool,
+}
+
+/// What to do with transfers.
+pub(super) enum Step {
+    Begin(NodeIndex),
+    Ask(u64, Vec<SpaceId>),
+    End(u64),
+}
+
+impl HeadsFirst {
+    pub fn has(&self, number: u64) -> bool {
+        self.givers.contains_key(&number)
+    }
+
+    /// If the transfer is of heads: how far the node had its giver's log.
+    pub fn since(&self, number: u64) -> Option<Option<Position>> {
+        self.givers.get(&number).map(|giver| giver.since)
+    }
+
+    pub fn spaces(&self) -> impl Iterator<Item = SpaceId> {
+        self.asked.keys().copied()
+    }
+
+    pub fn shown(&self, space: SpaceId) -> Option<Shown> {
+        self.asked.get(&space).filter(|asked| !asked.is_handed_over).and_then(|asked| asked.shown)
+    }
+
+    pub fn began(&mut self, shared: &Shared, peers: &Peers, peer: NodeIndex, number: u64) {
+        let since = peers.followers.get(&(peer, Lane::Kept)).and_then(|follower| follower.marks.latest());
+        self.givers.insert(number, Giver { peer, since, own_end: shared.log.end(), offered: Vec::new() });
+    }
+
+    pub fn offered(&mut self, number: u64, spaces: Vec<SpaceId>) {
+        self.givers.entry(number).and_modify(|giver| giver.offered = spaces);
+        self.has_news = true;
+    }
+
+    pub fn show(&mut self, number: u64, shown: Shown) {
+        if let Some(asked) = self.asked.get_mut(&shown.space).filter(|asked| asked.number == number) {
+            asked.shown = Some(shown);
+        }
+    }
+
+    pub fn ended(&mut self, number: u64, now: Now) {
+        let Some(Giver { peer, .. }) = self.givers.remove(&number) else { return };
+        let pause = self.pauses.get(&peer).map_or(FIRST_PAUSE, |(_, last)| LONGEST_PAUSE.min(2 * *last));
+        self.pauses.insert(peer, (now + pause, pause));
+        self.asked.retain(|_, asked| asked.number != number);
+        self.has_news = true;
+    }
+
+    pub fn plan(&mut self, shared: &Shared, peers: &Peers, beat: bool) -> Vec<Step> {
+        if !std::mem::take(&mut self.has_news) && !beat {
+            return Vec::new();
+        }
+        let far: BTreeSet<_> = peers.followers.values().filter(|it| is_far(shared, it)).map(|it| it.peer).collect();
+        self.pauses.retain(|peer, _| far.contains(peer));
+        self.hand_over(shared, peers);
+        let mut steps = self.ask(shared, peers, &far);
+        let is_due = |peer: &NodeIndex| {
+            self.givers.values().all(|giver| giver.peer != *peer)
+                && self.pauses.get(peer).is_none_or(|(until, _)| shared.now >= *until)
+        };
+        steps.extend(far.into_iter().filter(is_due).map(Step::Begin));
+        steps
+    }
+
+    /// Leaves to the index the spaces in which it has caught up.
+    fn hand_over(&mut self, shared: &Shared, peers: &Peers) {
+        for (&space, asked) in &mut self.asked {
+            let place = shared.peek_place(space);
+            let is_near = has_near_source(shared, peers, &place);
+            let is_over = asked.is_handed_over && !is_behind(shared, peers, &place);
+            asked.caught_up_at = is_near.then(|| asked.caught_up_at.unwrap_or(shared.log.end()));
+            asked.is_handed_over = is_over || asked.caught_up_at.is_some_and(|end| shared.log.visible_to(space) >= end);
+        }
+    }
+
+    /// Asks for the spaces in which the node is behind, and ends the transfers that are of no more use.
+    fn ask(&mut self, shared: &Shared, peers: &Peers, far: &BTreeSet<NodeIndex>) -> Vec<Step> {
+        let mut steps = Vec::new();
+        for (&number, giver) in &self.givers {
+            let has_own = peers.shippers.get(&(giver.peer, Lane::Kept)).is_some_and(|it| it.acked >= giver.own_end);
+            let is_wanted = |space: &SpaceId| {
+                let is_withheld = |it: &Follower| it.withheld.contains(space);
+                let place = shared.peek_place(*space);
+                !self.asked.contains_key(space)
+                    && place.lane(shared.me(), giver.peer) == Some(Lane::Kept)
+                    && is_behind(shared, peers, &place)
+                    && !peers.sources(shared.me(), &place).any(is_withheld)
+            };
+            let spaces: Vec<_> = giver.offered.iter().copied().filter(|_| has_own).filter(is_wanted).collect();
+            self.asked.extend(spaces.iter().map(|space| (*space, Asked { number, ..Asked::default() })));
+            let is_in_use = self.asked.values().any(|asked| asked.number == number && !asked.is_handed_over);
+            if !spaces.is_empty() {
+                steps.push(Step::Ask(number, spaces));
+            } else if !is_in_use && !far.contains(&giver.peer) {
+                steps.push(Step::End(number));
+            }
+        }
+        steps
+    }
+}

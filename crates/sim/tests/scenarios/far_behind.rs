@@ -1,0 +1,161 @@
+//! An owner that comes back far behind, and takes heads ahead of the records.
+
+use instep_model::{Digest, SpaceId};
+use instep_sim::{Crash, Host, Options, Tablet, World, secs};
+
+use crate::{cluster, fill};
+
+/// The job that reads what a stream has missed.
+const READING_BACK: Option<&str> = Some("read the log back");
+
+fn reported(world: &World, node: Host, space: SpaceId) -> Option<(Digest, u64)> {
+    world.node(node).space(space).map(|it| (it.digest, it.objects))
+}
+
+fn is_serving(world: &World, node: Host, space: SpaceId) -> bool {
+    world.node(node).space(space).is_some_and(|it| it.serving)
+}
+
+fn wait_for_digest(world: &mut World, space: SpaceId, node: Host, current: Host) {
+    let agree = |world: &mut World| reported(world, node, space) == reported(world, current, space);
+    world.wait_until("the digest is current", secs(3), agree);
+}
+
+/// Nodes that keep only a few writes ready to ship.
+fn far_behind_at_20_kb(seed: u64) -> Options {
+    let (shipment_bytes, recent_bytes, far_behind_bytes) = (Some(20_000), Some(0), Some(20_000));
+    Options { shipment_bytes, recent_bytes, far_behind_bytes, ..Options::small(seed) }
+}
+
+/// The space has 30 objects.
+fn space_with_writer(seed: u64) -> (World, SpaceId, [Host; 3], Tablet) {
+    let (mut world, space, owners) = cluster(far_behind_at_20_kb(seed));
+    let writer = world.join(space, &["order"]);
+    fill(&mut world, writer, "order", 30, None);
+    world.settle();
+    (world, space, owners, writer)
+}
+
+/// Saves 100 kB on `a` and `b`, and keeps them from shipping that to anybody else.
+fn write_much(world: &mut World, writer: Tablet, [a, b]: [Host; 2]) {
+    fill(world, writer, "order", 50, Some(2000));
+    world.run_for(secs(2));
+    [a, b].into_iter().for_each(|node| world.hold_jobs(node, READING_BACK));
+}
+
+fn let_it_catch_up(world: &mut World, space: SpaceId, [a, b, c]: [Host; 3]) {
+    [a, b].into_iter().for_each(|node| world.hold_jobs(node, None));
+    world.settle();
+    world.run_for(secs(1));
+    let has_drafts = world.disk(c).files().iter().any(|(path, _)| path.starts_with("store/copying"));
+    assert!(is_serving(world, c, space) && !has_drafts);
+}
+
+#[test]
+fn its_digest_follows_the_space_before_it_has_the_records() {
+    for restarts in [true, false] {
+        let (mut world, space, [a, b, c], writer) = space_with_writer(1);
+        match restarts {
+            true => world.crash(c, Crash::PowerLoss),
+            false => world.isolate(c),
+        }
+        world.run_for(secs(5));
+        write_much(&mut world, writer, [a, b]);
+        world.heal();
+        world.start(c);
+        world.wait_until("it has heads", secs(5), |world| reported(world, c, space).is_some_and(|it| it.1 == 80));
+        let own = world.node(c).store().space_digest(space);
+        fill(&mut world, writer, "order", 5, None);
+        world.run_for(secs(1));
+        wait_for_digest(&mut world, space, c, a);
+        assert_eq!(reported(&world, c, space).map(|it| it.1), Some(85));
+        assert!(world.node(c).store().space_digest(space) == own && !is_serving(&world, c, space));
+        let_it_catch_up(&mut world, space, [a, b, c]);
+    }
+}
+
+#[test]
+fn it_reports_the_spaces_that_were_made_while_it_was_away_or_behind() {
+    let (mut world, space, [a, b, c], writer) = space_with_writer(2);
+    world.crash(c, Crash::Kill);
+    let while_away = world.create_space();
+    write_much(&mut world, writer, [a, b]);
+    world.start(c);
+    wait_for_digest(&mut world, while_away, c, a);
+    let while_behind = world.create_space();
+    world.run_for(secs(1));
+    wait_for_digest(&mut world, while_behind, c, a);
+    assert!(reported(&world, c, while_behind).is_some() && world.node(c).spaces().len() == 3);
+    assert_eq!(world.node(c).store().spaces().count(), 1);
+    let_it_catch_up(&mut world, space, [a, b, c]);
+}
+
+#[test]
+fn it_serves_and_acknowledges_nothing_from_those_heads() {
+    let (mut world, space, [a, b, c], writer) = space_with_writer(3);
+    let reader = world.join(space, &["order"]);
+    world.reach_only(writer, a);
+    world.isolate(reader);
+    world.crash(c, Crash::Kill);
+    write_much(&mut world, writer, [a, b]);
+    world.start(c);
+    wait_for_digest(&mut world, space, c, a);
+    world.reach_only(reader, c);
+    assert_eq!(world.try_sync(reader, secs(10)), None);
+    world.set_disk_stalled(b, true);
+    let change = world.create(writer, "order").change;
+    world.run_for(secs(3));
+    assert!(!world.is_saved(change));
+    let_it_catch_up(&mut world, space, [a, b, c]);
+}
+
+#[test]
+fn the_other_owner_takes_over_from_a_giver_that_dies() {
+    for dead in [0, 1] {
+        let (mut world, space, [a, b, c], writer) = space_with_writer(4);
+        world.crash(c, Crash::Kill);
+        write_much(&mut world, writer, [a, b]);
+        world.start(c);
+        wait_for_digest(&mut world, space, c, a);
+        world.crash([a, b][dead], Crash::PowerLoss);
+        world.run_for(secs(5));
+        assert_eq!(reported(&world, c, space), reported(&world, [b, a][dead], space));
+        let_it_catch_up(&mut world, space, [a, b, c]);
+    }
+}
+/// Another space has put `a` far ahead, and `a` has yet to read a change that `b` and `c` have saved.
+#[test]
+fn it_takes_no_heads_from_an_owner_that_lacks_its_own() {
+    let options =
+        Options { nodes: 4, shipment_bytes: Some(0), far_behind_bytes: Some(90_000), ..far_behind_at_20_kb(5) };
+    let (mut world, space, [a, b, c]) = cluster(options);
+    let other = loop {
+        let other = world.create_space();
+        if world.owners(other).contains(&a) && !world.owners(other).contains(&b) {
+            break other;
+        }
+    };
+    let (writer, other_writer) = (world.join(space, &["order"]), world.join(other, &["order"]));
+    world.settle();
+    world.separate(a, &[b, c]);
+    world.reach_only(writer, b);
+    world.reach_only(other_writer, a);
+    world.run_for(secs(4));
+    fill(&mut world, writer, "order", 35, Some(2000));
+    let change = world.create(writer, "order").change;
+    world.wait_saved(change);
+    world.run_for(secs(2));
+    world.crash(b, Crash::PowerLoss);
+    world.crash(c, Crash::Kill);
+    write_much(&mut world, other_writer, [a, c]);
+    world.owners(other).into_iter().for_each(|node| world.hold_jobs(node, READING_BACK));
+    world.heal();
+    world.start(c);
+    let own = reported(&world, c, space);
+    world.run_for(secs(5));
+    assert!(own.is_some_and(|(_, objects)| objects == 36));
+    assert!(!world.is_durable_on(change, a));
+    assert_eq!(reported(&world, c, space), own);
+    world.owners(other).into_iter().chain([c]).for_each(|node| world.hold_jobs(node, None));
+    world.settle();
+}
