@@ -4,8 +4,11 @@ use std::convert::Infallible;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
-use std::task::Poll;
+use std::sync::atomic::{
+    AtomicU64, AtomicUsize,
+    Ordering::{Acquire, Relaxed, Release},
+};
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -22,6 +25,8 @@ const QUEUED_BYTES_MAX: usize = 256 << 20;
 /// Frames are gathered into one write until it holds this much, so that progress is reported in small steps.
 const WRITE_BYTES: usize = 64 << 10;
 const WRITE_FRAMES_MAX: usize = 256;
+/// The most that [`Link::send_now`] writes itself. More is worth the wake-up, and takes work off the caller.
+const DIRECT_BYTES: usize = 16 << 10;
 /// How long a closing link may take to deliver its last frames.
 const LINGER: Duration = Duration::from_secs(2);
 
@@ -44,15 +49,23 @@ pub enum LinkEvent {
 #[derive(Debug)]
 pub struct Link {
     frames: mpsc::UnboundedSender<Frame>,
-    queued_bytes: Arc<AtomicUsize>,
+    queued: Arc<Queued>,
     stop: Option<oneshot::Sender<LinkError>>,
+    stream: Option<SharedStream>,
+}
+
+/// What has been queued, and not yet handed to the socket.
+#[derive(Debug, Default)]
+struct Queued {
+    frames: AtomicUsize,
+    bytes: AtomicUsize,
 }
 
 /// The far end of a [`Link`]'s queue, for [`Connection::run`].
 #[derive(Debug)]
 pub struct Outgoing {
     frames: mpsc::UnboundedReceiver<Frame>,
-    queued_bytes: Arc<AtomicUsize>,
+    queued: Arc<Queued>,
     stop: oneshot::Receiver<LinkError>,
 }
 
@@ -61,21 +74,45 @@ impl Link {
     pub fn new() -> (Self, Outgoing) {
         let (frames, queue) = mpsc::unbounded_channel();
         let (stop, stopped) = oneshot::channel();
-        let queued_bytes = Arc::new(AtomicUsize::new(0));
-        let outgoing = Outgoing { frames: queue, queued_bytes: queued_bytes.clone(), stop: stopped };
-        (Self { frames, queued_bytes, stop: Some(stop) }, outgoing)
+        let queued = Arc::<Queued>::default();
+        let outgoing = Outgoing { frames: queue, queued: queued.clone(), stop: stopped };
+        (Self { frames, queued, stop: Some(stop), stream: None }, outgoing)
     }
 
     /// Queues a frame, from any thread, without blocking. On a closed link it is dropped.
     pub fn send(&mut self, frame: impl Into<Frame>) {
         let frame = frame.into();
-        if self.queued_bytes.fetch_add(frame.len(), Relaxed) > QUEUED_BYTES_MAX
+        self.queued.frames.fetch_add(1, Relaxed);
+        if self.queued.bytes.fetch_add(frame.len(), Relaxed) > QUEUED_BYTES_MAX
             && let Some(stop) = self.stop.take()
         {
             let _ = stop.send(LinkError::Overflow);
         }
         if self.stop.is_some() {
             let _ = self.frames.send(frame);
+        }
+    }
+
+    /// Lets [`Link::send_now`] write to the [shared](Connection::share) stream of the connection that runs this link.
+    pub fn write_through(&mut self, stream: SharedStream) {
+        self.stream = Some(stream);
+    }
+
+    /// [`Link::send`] for several frames. If they are short and none is queued, this thread writes them, without blocking,
+    /// since waking the link's task would cost more than that. They are then not reported as flushed.
+    pub fn send_now(&mut self, frames: Vec<Frame>) {
+        let is_short = frames.iter().map(Frame::len).sum::<usize>() <= DIRECT_BYTES;
+        // With nothing queued the task waits for no socket, so no waker of its own is displaced here.
+        let is_idle = self.stop.is_some() && self.queued.frames.load(Acquire) == 0;
+        let Some(stream) = self.stream.as_ref().filter(|_| is_short && is_idle) else {
+            return frames.into_iter().for_each(|frame| self.send(frame));
+        };
+        let flush = |()| stream.poll_flush(&mut Context::from_waker(Waker::noop()));
+        match stream.put(frames.iter().map(Frame::parts)).map(flush) {
+            Ok(Poll::Ready(Ok(()))) => {}
+            // A heartbeat has the task wait for the socket, or find out why that has failed.
+            Ok(_) => self.send(Bytes::new()),
+            Err(error) => drop(self.stop.take().map(|stop| stop.send(error.into()))),
         }
     }
 
@@ -88,7 +125,7 @@ impl Link {
 
     /// Bytes queued and not yet handed to the socket.
     pub fn queued_bytes(&self) -> usize {
-        self.queued_bytes.load(Relaxed)
+        self.queued.bytes.load(Relaxed)
     }
 }
 
@@ -136,13 +173,13 @@ impl Connection {
     /// Reading and writing wait for their own reports independently, so a slow consumer of frames pushes back on the
     /// other end without holding up what this end sends.
     pub async fn run<F: Future<Output = ()>>(self, outgoing: Outgoing, report: impl Fn(LinkEvent) -> F) {
-        let Outgoing { frames, queued_bytes, stop } = outgoing;
+        let Outgoing { frames, queued, stop } = outgoing;
         report(LinkEvent::Connected(self.peer)).await;
         let given = self.stream.lock().get_ref().0.given.clone();
         let (reader, writer) = (self.stream.clone(), self.stream);
         let cause = tokio::select! {
             Err(cause) = read_frames(reader, &given, self.frame_bytes_max, &report) => cause,
-            Err(cause) = write_frames(writer, frames, &queued_bytes, self.turnstile, &report) => cause,
+            Err(cause) = write_frames(writer, frames, &queued, self.turnstile, &report) => cause,
             cause = stopped(stop) => cause,
         };
         report(LinkEvent::Closed(cause)).await;
@@ -219,7 +256,7 @@ async fn read_frames<F: Future<Output = ()>>(
 async fn write_frames<F: Future<Output = ()>>(
     mut stream: impl AsyncWrite + Unpin,
     mut queue: mpsc::UnboundedReceiver<Frame>,
-    queued_bytes: &AtomicUsize,
+    queued: &Queued,
     turnstile: Option<Turnstile>,
     report: &impl Fn(LinkEvent) -> F,
 ) -> Result<Infallible, LinkError> {
@@ -242,8 +279,9 @@ async fn write_frames<F: Future<Output = ()>>(
             turnstile.pass(bytes).await;
         }
         frame::write(&mut stream, &frames).await?;
+        queued.bytes.fetch_sub(bytes, Relaxed);
+        queued.frames.fetch_sub(frames.len(), Release);
         frames.clear();
-        queued_bytes.fetch_sub(bytes, Relaxed);
         report(LinkEvent::Flushed(bytes)).await;
     }
     stream.shutdown().await?;

@@ -51,6 +51,31 @@ async fn cause_of_closure(events: &mut mpsc::UnboundedReceiver<LinkEvent>) -> Li
 }
 
 #[tokio::test(start_paused = true)]
+async fn frames_written_on_the_spot_keep_their_order_among_queued_ones_and_behind_a_full_socket() {
+    let (near, mut far) = connected().await;
+    let ((mut link, outgoing), stream) = (Link::new(), near.share());
+    link.write_through(stream);
+    let frame = |number: usize| Bytes::from(vec![number as u8; [10, 3000, 3000, 7000, 10, 10, 40_000][number % 7]]);
+    // The link's task has yet to run.
+    link.send_now(vec![frame(0).into()]);
+    assert_eq!(far.receive().await.unwrap(), frame(0));
+    tokio::spawn(near.run(outgoing, |_| async {}));
+    let (mut sent, mut received) = (1, 1);
+    for burst in (1..10).cycle().take(60) {
+        for _ in 0..burst {
+            link.send_now(vec![frame(sent).into()]);
+            sent += 1;
+            tokio::task::yield_now().await;
+        }
+        while received < sent {
+            let next = tokio::time::timeout(Duration::from_secs(1), far.receive()).await.unwrap().unwrap();
+            assert!(next.is_empty() || next == frame(received), "frame {received}");
+            received += usize::from(!next.is_empty());
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn frames_queued_before_a_close_arrive_whole_and_in_order() {
     let (near, mut far) = connected().await;
     let (mut link, mut events) = spawn(near);
