@@ -4,7 +4,7 @@
 //! once for each connection, job, write, turn or HTTP request, and those are bounded where they are made.
 
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst, fence};
-use std::sync::{Arc, OnceLock, mpsc};
+use std::sync::{Arc, OnceLock, Weak, mpsc};
 use std::thread::{self, Thread};
 use std::time::Duration;
 
@@ -40,11 +40,21 @@ pub(crate) struct Inputs<T> {
     reader: Arc<Sleeper>,
 }
 
+/// A thread's work, as far as any other thread can do it.
+pub(crate) trait Deputable: Send + Sync {
+    /// Takes one turn on the calling thread, if that needs no waiting. Says whether the thread can sleep on.
+    fn try_turn(&self) -> bool;
+}
+
+/// The sleeping and waking of the thread.
 #[derive(Default)]
-struct Sleeper {
+pub(crate) struct Sleeper {
     thread: OnceLock<Thread>,
     /// It will wake by itself in time for all that can wait.
     is_gathering: AtomicBool,
+    work: OnceLock<Weak<dyn Deputable>>,
+    /// A task is about to attend to what has been left.
+    has_deputy: AtomicBool,
 }
 
 pub(crate) fn new<T>() -> (Inbox<T>, Inputs<T>) {
@@ -74,6 +84,28 @@ impl<T> Inbox<T> {
             thread.unpark();
         }
     }
+
+    /// Has what was left taken now: by this thread if it can be, since a short turn costs less than a wake-up.
+    pub(crate) fn attend(&self) {
+        if !self.reader.work.get().and_then(Weak::upgrade).is_some_and(|work| work.try_turn()) {
+            self.wake(false);
+        }
+    }
+
+    /// [`Inbox::attend`], once the other tasks of this runtime have left what they have, so that it all shares a turn.
+    pub(crate) fn attend_soon(&self)
+    where
+        T: Send + 'static,
+    {
+        if !self.reader.has_deputy.swap(true, SeqCst) {
+            let inbox = self.clone();
+            tokio::spawn(async move {
+                tokio::task::yield_now().await;
+                inbox.reader.has_deputy.swap(false, SeqCst);
+                inbox.attend();
+            });
+        }
+    }
 }
 
 impl<T> Inputs<T> {
@@ -81,16 +113,32 @@ impl<T> Inputs<T> {
         self.lanes[lane as usize].try_recv().ok()
     }
 
+    pub(crate) fn sleeper(&self) -> &Arc<Sleeper> {
+        &self.reader
+    }
+
+    /// [`Sleeper::wait`].
+    pub(crate) fn wait(&self, timeout: Duration, is_gathering: bool) {
+        self.reader.wait(timeout, is_gathering);
+    }
+}
+
+impl Sleeper {
+    /// Lets those who [attend](Inbox::attend) take turns at `work`.
+    pub(crate) fn depute(&self, work: Weak<dyn Deputable>) {
+        self.work.get_or_init(|| work);
+    }
+
     /// Sleeps until it is woken, for `timeout` at most. It may return early.
     pub(crate) fn wait(&self, timeout: Duration, is_gathering: bool) {
         // What was posted before this thread was known woke nobody, so the first call only names the thread.
-        if self.reader.thread.get().is_some() {
-            self.reader.is_gathering.store(is_gathering, SeqCst);
+        if self.thread.get().is_some() {
+            self.is_gathering.store(is_gathering, SeqCst);
             thread::park_timeout(timeout);
-            self.reader.is_gathering.store(false, SeqCst);
+            self.is_gathering.store(false, SeqCst);
             fence(SeqCst);
         } else {
-            self.reader.thread.get_or_init(thread::current);
+            self.thread.get_or_init(thread::current);
         }
     }
 }

@@ -63,7 +63,7 @@ impl Inboxes {
             Some((Sides::Saver(incoming), room)) => {
                 let can_wait = incoming.is_offer();
                 self.saving.leave(lane, saving::Input::Received(conn, incoming, room));
-                self.saving.wake(can_wait);
+                if lane == Lane::Peers && !can_wait { self.saving.attend_soon() } else { self.saving.wake(can_wait) }
             }
             None => self.saving.post(lane, saving::Input::Closed(conn)),
         }
@@ -187,9 +187,13 @@ impl Links {
         }
     }
 
-    async fn run(&self, connection: Connection, lane: Lane, dial: Option<DialId>) {
+    async fn run(&self, mut connection: Connection, lane: Lane, dial: Option<DialId>) {
         let (conn, peer) = (ConnId(self.next_conn.fetch_add(1, Relaxed)), connection.peer());
-        let (link, outgoing) = Link::new();
+        let (mut link, outgoing) = Link::new();
+        // The socket has to join this runtime before any other thread writes to it.
+        if lane == Lane::Peers && connection.send(&[]).await.is_ok() {
+            link.write_through(connection.share());
+        }
         let (link, Inboxes { saving, serving }) = (Arc::new(parking_lot::Mutex::new(link)), &self.inboxes);
         let opened = dial.is_none().then(|| self.sockets.open(conn, connection.share()));
         let socket = opened.as_ref().map(|opened| opened.socket.clone());

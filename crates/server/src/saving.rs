@@ -1,4 +1,7 @@
 //! The saving thread: gives the saver its inputs, and carries out its outputs.
+//!
+//! Under a moderate load a turn is shorter than the wake-ups around it. So while the thread sleeps, one that brings a peer's
+//! frame or ends a job takes the turn itself, and whoever takes a turn writes its short frames to the peers' sockets.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -7,10 +10,12 @@ use std::time::Duration;
 use foldhash::HashMap;
 use instep_model::DeviceId;
 use instep_node::{DialId, Incoming, Output, Saver};
-use instep_wire::{ConnId, Now};
+use instep_wire::{ConnId, Frame, Now};
+use parking_lot::Mutex;
+use tracing::Span;
 
 use crate::Error;
-use crate::inbox::{Inputs, Lane, Room};
+use crate::inbox::{Deputable, Inputs, Lane, Room};
 use crate::links::{Links, SharedLink};
 use crate::serving;
 use crate::threads::{SLICE, Threads};
@@ -50,6 +55,7 @@ enum Then {
     Stop,
 }
 
+/// Whoever holds its lock acts as the saving thread.
 pub(crate) struct Saving {
     threads: Threads,
     inputs: Inputs<Input>,
@@ -58,32 +64,52 @@ pub(crate) struct Saving {
     job_done: bool,
     /// Once it has been told to stop: when it does at the latest.
     stop_at: Option<Now>,
+    /// Set while the thread sleeps: when it wakes by itself.
+    asleep_until: Option<Now>,
+    /// Why a turn on another thread has failed.
+    failure: Option<Error>,
+    span: Span,
 }
 
 impl Saving {
     pub(crate) fn new(threads: Threads, inputs: Inputs<Input>, links: Arc<Links>) -> Self {
-        Self { threads, inputs, links, open: HashMap::default(), job_done: false, stop_at: None }
+        let (open, job_done, stop_at, asleep_until, failure) = Default::default();
+        Self { threads, inputs, links, open, job_done, stop_at, asleep_until, failure, span: Span::current() }
     }
 
     /// Runs until it is told to stop, or the node fails.
-    pub(crate) fn run(&mut self) -> Result<(), Error> {
-        let shared = self.threads.saver.clone();
+    pub(crate) fn run(self) -> Result<(), Error> {
+        let (saver, sleeper) = (self.threads.saver.clone(), self.inputs.sleeper().clone());
+        let shared = Arc::new(Mutex::new(self));
+        sleeper.depute(Arc::<Mutex<Self>>::downgrade(&shared));
         loop {
-            let (began, mut saver) = (self.threads.now(), shared.lock());
-            let turn = catch_unwind(AssertUnwindSafe(|| self.turn(&mut saver))).unwrap_or(Err(Error::Panicked));
-            // Before the lock is free, so that no visit meets a saver that has failed half way.
-            let turn = turn.inspect_err(|_| self.threads.serving.post(Lane::Peers, serving::Input::Stop))?;
-            drop(saver);
-            turn.outputs.into_iter().try_for_each(|output| self.carry_out(output))?;
-            turn.notices_can_wait.into_iter().for_each(|can_wait| self.threads.serving.wake(can_wait));
-            let now = self.threads.now();
-            self.threads.timings.saving_turn(now - began);
-            match turn.then {
-                Then::Stop => return Ok(shared.lock().finish()?),
-                Then::Sleep { until, is_gathering } => self.inputs.wait(until.saturating_sub(now), is_gathering),
+            let mut saving = shared.lock();
+            saving.asleep_until = None;
+            saving.failure.take().map_or(Ok(()), Err)?;
+            match saving.whole_turn(saver.lock())? {
+                Then::Stop => return Ok(saver.lock().finish()?),
+                Then::Sleep { until, is_gathering } => {
+                    let now = saving.threads.now();
+                    saving.asleep_until = Some(until).filter(|until| *until > now);
+                    drop(saving);
+                    sleeper.wait(until.saturating_sub(now), is_gathering);
+                }
                 Then::GoOn => {}
             }
         }
+    }
+
+    /// Takes a turn, lets go of the saver, and carries out the outputs.
+    fn whole_turn(&mut self, mut saver: parking_lot::MutexGuard<'_, Saver>) -> Result<Then, Error> {
+        let began = self.threads.now();
+        let turn = catch_unwind(AssertUnwindSafe(|| self.turn(&mut saver))).unwrap_or(Err(Error::Panicked));
+        // Before the lock is free, so that no visit meets a saver that has failed half way.
+        let turn = turn.inspect_err(|_| self.threads.serving.post(Lane::Peers, serving::Input::Stop))?;
+        drop(saver);
+        self.carry_out(turn.outputs)?;
+        turn.notices_can_wait.into_iter().for_each(|can_wait| self.threads.serving.wake(can_wait));
+        self.threads.timings.saving_turn(self.threads.now() - began);
+        Ok(turn.then)
     }
 
     fn turn(&mut self, saver: &mut Saver) -> Result<Turn, Error> {
@@ -150,14 +176,41 @@ impl Saving {
         Ok(())
     }
 
-    fn carry_out(&mut self, output: Output) -> Result<(), Error> {
-        match output {
-            Output::Send { conn, frame } => drop(self.open.entry(conn).and_modify(|link| link.lock().send(frame))),
-            Output::Close { conn } => drop(self.open.remove(&conn)),
-            Output::Dial { dial, node } => self.links.dial(dial, node),
-            Output::Job(job) => self.threads.start(job, |threads| threads.saving.post(Lane::Peers, Input::JobDone)),
-            Output::Fatal(error) => return Err(error.into()),
+    /// Starts the jobs first, since an fsync takes longest, and then sends each link's frames together.
+    fn carry_out(&mut self, outputs: Vec<Output>) -> Result<(), Error> {
+        let (mut frames, mut closed) = (Vec::<(ConnId, Vec<Frame>)>::new(), Vec::new());
+        for output in outputs {
+            match output {
+                Output::Send { conn, frame } => match frames.iter_mut().rfind(|(other, _)| *other == conn) {
+                    Some((_, earlier)) => earlier.push(frame),
+                    None => frames.push((conn, vec![frame])),
+                },
+                Output::Close { conn } => closed.push(conn),
+                Output::Dial { dial, node } => self.links.dial(dial, node),
+                Output::Job(job) => self.threads.start(job, |threads| {
+                    threads.saving.leave(Lane::Peers, Input::JobDone);
+                    threads.saving.attend();
+                }),
+                Output::Fatal(error) => return Err(error.into()),
+            }
         }
+        for (conn, frames) in frames {
+            self.open.entry(conn).and_modify(|link| link.lock().send_now(frames));
+        }
+        closed.iter().for_each(|conn| drop(self.open.remove(conn)));
         Ok(())
+    }
+}
+
+impl Deputable for Mutex<Saving> {
+    fn try_turn(&self) -> bool {
+        let Some(mut saving) = self.try_lock().filter(|saving| saving.asleep_until.is_some()) else { return false };
+        let (shared, _in_span) = (saving.threads.saver.clone(), saving.span.clone().entered());
+        let Some(saver) = shared.try_lock() else { return false };
+        let then = catch_unwind(AssertUnwindSafe(|| saving.whole_turn(saver))).unwrap_or(Err(Error::Panicked));
+        let then = then.map_err(|error| saving.failure = Some(error));
+        let is_in_time = |wake: &Now| matches!(then, Ok(Then::Sleep { until, .. }) if until >= *wake);
+        saving.asleep_until = saving.asleep_until.filter(is_in_time);
+        saving.asleep_until.is_some()
     }
 }

@@ -41,8 +41,8 @@ impl Threads {
         self.runtime.spawn_blocking(move || {
             let (label, began) = (job.label(), Instant::now());
             threads.guard(|| job.run());
-            done(&threads);
             threads.timings.job(label, began.elapsed());
+            done(&threads);
         });
     }
 
