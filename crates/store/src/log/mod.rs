@@ -74,15 +74,16 @@ pub struct Log {
 /// How often opening reads a record before it takes it for torn. A sound disk can give wrong bytes for a moment.
 const LOOKS: usize = 32;
 
-/// Whether the records that a view has in memory pass their checks.
-fn is_sound(view: View<'_>) -> io::Result<bool> {
-    let mut records = view.records(view.tail_start);
+/// The records that a view has in memory, if all pass their checks. Any that parity has mended are given as mended.
+fn sound_tail(view: View<'_>) -> io::Result<Option<Vec<u8>>> {
+    let (mut records, mut tail) = (view.records(view.tail_start), Vec::with_capacity(view.tail.len()));
     while let Some(record) = records.next()? {
         if record.body.is_none() {
-            return Ok(false);
+            return Ok(None);
         }
+        tail.extend_from_slice(record.bytes);
     }
-    Ok(true)
+    Ok(Some(tail).filter(|tail| tail.len() == view.tail.len()))
 }
 
 impl Log {
@@ -133,7 +134,8 @@ impl Log {
         let mut tail = vec![0; (end - synced) as usize];
         for _ in 0..LOOKS {
             segments.read(synced, &mut tail)?;
-            if is_sound(View { segments: &segments, salt, tail_start: synced, tail: &tail })? {
+            if let Some(sound) = sound_tail(View { segments: &segments, salt, tail_start: synced, tail: &tail })? {
+                tail = sound;
                 break;
             }
         }
