@@ -19,6 +19,8 @@ use crate::limits::FRAME_BYTES;
 const LANES: usize = 4;
 /// Fewer payloads take one lane, since each costs about ten bytes.
 const MANY_PAYLOADS: usize = 128;
+/// Less text than this touches too little of the tables for warming them to pay.
+const WARMING_BYTES: usize = 1024;
 
 /// How many of so many payloads go into each lane but the last.
 fn lane_payloads(count: usize) -> usize {
@@ -55,6 +57,9 @@ pub(super) fn decode(tables: &Tables, coded: &[u8]) -> Option<(Vec<u8>, Vec<Span
         lanes.push((Lane { coded, context, finder, payload: first, end: start }, payloads, bytes));
         // A lane's last move may reach beyond its text.
         start += len + SHORT_TEXT;
+    }
+    if start >= WARMING_BYTES {
+        tables.warm();
     }
     let mut out = Output { tables, general: tables.finder(GENERAL), bytes: vec![0; start], ends: vec![0; count] };
     if let [(a, a_payloads, _), (b, b_payloads, _), (c, c_payloads, _), (d, d_payloads, _)] = &mut lanes[..] {

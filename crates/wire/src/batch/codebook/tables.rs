@@ -2,7 +2,7 @@
 //!
 //! A symbol is looked for in its context's table, then in the general one, and last among all bytes and signs at even odds.
 
-use std::ops::Range;
+use std::{hint::black_box, ops::Range};
 
 use super::{
     contents::{Contents, MOST_FIELDS},
@@ -132,6 +132,15 @@ impl Tables {
     #[inline(always)]
     pub fn finder_in(&self, context: Context) -> Option<Finder> {
         self.finders.get(context.place()).copied()
+    }
+
+    /// Reads through the tables in order. If they have left the cache, that is several times quicker than a decoder's misses.
+    pub fn warm(&self) {
+        fn lines<T>(items: &[T], read: impl Fn(&T) -> u32) -> u32 {
+            items.iter().step_by(64 / size_of::<T>()).fold(0, |all, item| all ^ read(item))
+        }
+        let entries = lines(&self.entries, |entry| entry.text);
+        black_box([entries, lines(&self.guides, |at| (*at).into()), lines(&self.texts, |byte| (*byte).into())]);
     }
 
     /// The table for the letter that follows this symbol.
