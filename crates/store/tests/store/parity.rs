@@ -1,6 +1,6 @@
 //! Mending a node's log from its parity.
 
-use instep_disk::{Disk, ForgivingDisk, SimDisk};
+use instep_disk::{Disk, ForgivingDisk, Misread, SimDisk};
 use instep_store::{Config, Entry, Store, Swept, Tip};
 
 use crate::world::*;
@@ -87,4 +87,22 @@ fn parity_never_brings_back_a_record_that_the_log_has_lost_and_replaced() {
     disk.power_loss();
     disk.flip_byte(LOG, 1000);
     assert_eq!(sound_records(&open(&disk)), 0);
+}
+
+#[test]
+fn opening_keeps_the_end_of_the_log_as_mended_and_not_as_misread() {
+    for after in 0..6 {
+        let disk = SimDisk::new(0);
+        let mut store = open(&disk);
+        log(&mut store, &root(&ty("a"), 0), &Tip::default(), &"x".repeat(3000));
+        sync_log(&mut store);
+        assert_eq!(sweep(&store).covered, store.log_end());
+        drop(store);
+        let sound = disk.read(LOG).unwrap().unwrap();
+        disk.misread(LOG, 1000..1010, Misread { after, times: u32::MAX, percent: 100 });
+        let store = Store::open(ForgivingDisk::shared(disk.shared()), Config::node(1)).unwrap();
+        disk.end_misreads();
+        assert!(disk.read(LOG).unwrap().unwrap() == sound, "after {after} good reads");
+        assert_eq!(sound_records(&store), 1);
+    }
 }
