@@ -53,7 +53,9 @@ authors alone, and are no longer than before.
 the generator's times are random. A place that has had a digit now has small odds for all ten, and a whole value becomes a token only if it lasts through a quarter of the sample.
 
 **Its price is the tablet's processor.** zstd inflates a return's payloads in 6 ms. The first decoder took 80, waiting for a cache miss or a mispredicted branch at each of
-2.6M symbols. Entries of 16 bytes, no branches, and four lanes in turn brought that to between 35 and 50 ms, or a twentieth of the tablet's budget for a catch-up. In step it is 0.1% of a core.
+2.6M symbols. Entries of 16 bytes, no branches, and four lanes in turn brought that to between 35 and 50 ms, or a twentieth of the tablet's budget for a catch-up.
+In step the guess was 0.1% of a core, from a warm cache. A real tablet spent a tenth of its time there, since the tables had left the cache by each next frame. Reading them
+through in order first halves that: 4 KB of payloads took 270 to 300 µs after the cache was swept, and now take 120 to 160.
 A node encodes a piece faster than level 9 did.
 
 ### How it travels
@@ -74,3 +76,23 @@ A name had 7 bits to spare, so that few fitted a second tree and the tablet coul
 the reading, and 50 rivals in a group cost no more than two did. Names now have 3 bits to spare, and their gaps go in Rice's code: 8.1 bits for 12.5, or 120 KB of a return.
 
 Naming a tree by its rank would take 4.9 bits. But the node would need every type's ids in order as at each cut, which a relay has not got, for 90 KB more.
+
+## Names in step: not done
+
+A tablet in step now takes about 253 KB/s: 289, less the 36 that the benchmark shows. **The target of 245 is missed.** Of the rest, 182 are fixed, 20 are payloads,
+14 are frames and TLS, and 33 are names and parents, which could be 8.
+
+A beat's stubs are too sparse for a scan, so they keep their 64 bits, by which the filters of the tablet's index are keyed. Two ways round that were worked out, and neither was built.
+
+| names of 32 bits, which would save 17 KB/s | its price on the tablet, by estimate |
+|---|---|
+| looked for in every layer of the index | 40% more reads of blocks |
+| filters keyed on 32 bits, and a full search for the 3% of groups whose checksum then fails | half a percent of a core, a second pass under the lock, and a migration of the filters |
+
+The tablet's processor is further from its target than these bytes are from theirs.
+
+## Large payloads
+
+A patch of over 16 KiB went as it was. Each piece of a chunk is now compressed by itself, so a transfer still goes on from the very byte, and hashes and files are as they were.
+A piece takes as much text as fills a frame once it is compressed, since the links that gain most have frames of a few hundred bytes. In the simulator 174 kB of readings take about 20, either way.
+A photo costs one trial of 2 KiB for each frame. Keeping payloads compressed on disk would spare a node the work for each reader, but the pieces' bounds depend on the link.
