@@ -55,6 +55,7 @@ impl Replica {
                 space.hear_appeal(&verdicts);
                 space.guarded(&mut self.core, |space, core| space.take_verdicts(core, conn, &verdicts));
             }
+            ToDevice::Sounding(_) => self.core.links.sounded(conn, now),
             ToDevice::Echo { at_us } => self.core.links.echoed(conn, Duration::from_micros(at_us), now),
             ToDevice::Gathered { space, batch, changes, bytes: next_bytes } => {
                 let Some(space) = self.spaces.get_mut(&space) else { return };

@@ -251,7 +251,7 @@ impl Route {
     pub fn failed(&mut self, core: &mut Core, node: NodeIndex) {
         // On a thin link or a new network, the link is the likelier cause, and the same node can go on where it was.
         let is_shaky = core.links.is_thin() || core.links.doubts.is_moving(core.clock.now);
-        let is_cut = is_shaky && core.links.to(node).is_none() && self.host == Some(node);
+        let is_cut = is_shaky && core.links.to(node).is_none_or(|(_, link)| !link.up) && self.host == Some(node);
         if is_cut && self.attempts == 0 && self.rivals.is_empty() && !std::mem::replace(&mut self.has_redialled, true) {
             return;
         }

@@ -88,7 +88,8 @@ impl StallWatch {
         self.asked.map(|(at, _)| at)
     }
 
-    /// Whether that was for a trickle. It may be the link that has become slower, so expect less of that from now on.
+    /// Whether that was for a trickle. It may be the link that has become slower, so expect less of that from now on, and
+    /// count another node as heard only if it gives a quick [sounding](crate::ToNode::Sound).
     pub fn is_trickling(&self) -> bool {
         matches!(self.asked, Some((_, Doubt::Slow)))
     }

@@ -166,6 +166,8 @@ pub enum ToDevice {
         /// What it answers.
         request: RequestId,
     },
+    /// Answers [`crate::ToNode::Sound`] with [`crate::limits::SOUNDING_BYTES`] of no meaning, ahead of all streams.
+    Sounding(Bytes),
 }
 
 /// One type on the node at one instant.

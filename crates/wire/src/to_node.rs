@@ -143,6 +143,8 @@ pub enum ToNode {
     /// Says whether nothing has happened for a while. The node then leaves out two beats and heartbeats in three, until
     /// it has something else to send. See [`crate::limits::HUSHED_BEAT`].
     Hush(bool),
+    /// Asks for a `Sounding`, whose time shows whether the link is fast. A node gives one a second at most.
+    Sound,
 }
 
 /// How a subscription's first round begins.

@@ -24,7 +24,7 @@ use bytes::Bytes;
 use hush::Hush;
 use instep_wire::{
     Channel, Frame, Now, PayloadMessage, ToDevice, ToNode,
-    limits::{DEVICE_SILENCE, FRAME_BYTES, HEARTBEAT, HUSHED_BEAT},
+    limits::{DEVICE_SILENCE, FRAME_BYTES, HEARTBEAT, HUSHED_BEAT, SOUNDING_BYTES},
 };
 pub use load::Load;
 pub(crate) use seat::{Pass, Seat};
@@ -135,6 +135,8 @@ struct State {
     /// Its part of [`Ports::held_bytes`].
     counted_bytes: usize,
     opened_at: Now,
+    /// When it next gives a sounding.
+    sounding_at: Now,
     heard_at: Now,
     sent_at: Now,
     /// The feed has found no room, and waits to be called when there is.
@@ -181,6 +183,11 @@ impl Port {
                 (flow.credit_bytes, flow.frame_bytes) = (until, LEAST_FRAME_BYTES.max(frame_bytes as usize));
             }
             ToNode::Mark => self.lock().marks.push_back(now),
+            ToNode::Sound if now < self.lock().sounding_at => {}
+            ToNode::Sound => {
+                self.lock().sounding_at = now + HEARTBEAT;
+                self.push_frame(Frame::of(&ToDevice::Sounding(vec![0; SOUNDING_BYTES].into())), true);
+            }
             ToNode::Hush(is_hushed) => self.lock().hush = is_hushed.then(Hush::default),
             _ => return Some(message),
         }

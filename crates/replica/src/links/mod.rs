@@ -80,6 +80,9 @@ pub(crate) struct Connection {
     /// When it last carried more than beats.
     stirred: Now,
     is_hushed: bool,
+    /// When a sounding was last asked for, and when one last came as only a fast link brings it.
+    sounding_at: Now,
+    broad_at: Now,
     lane: Option<Lane>,
     /// When lanes may next be dialled for it.
     lanes_at: Now,
@@ -106,6 +109,8 @@ impl Connection {
             downloads: BTreeMap::new(),
             stirred: now,
             is_hushed: false,
+            sounding_at: Now::ZERO,
+            broad_at: Now::ZERO,
             lane: None,
             lanes_at: now,
         }

@@ -2,6 +2,7 @@
 
 use instep_wire::{Remedy, Signs, StallWatch};
 
+use super::Connection;
 use crate::{core::Core, space::Space};
 
 /// While more than this waits to be applied, it may be the device that sets the pace.
@@ -20,7 +21,10 @@ impl Space {
         }
         let (now, Some(heard_at)) = (core.clock.now, core.links.silent_since(conn)) else { return };
         let others = self.route.alternatives(node);
-        let heard = |other| Some(core.links.to(other).filter(|(_, link)| link.up)?.1.heard);
+        // A trickle may be the link's doing, unless another node gets a burst across it.
+        let is_trickling = self.route.stall.is_trickling();
+        let sign = |link: &Connection| if is_trickling { link.broad_at } else { link.heard };
+        let heard = |other| Some(sign(core.links.to(other).filter(|(_, link)| link.up)?.1));
         let heard = Vec::from_iter(others.iter().filter_map(|other| Some((*other, heard(*other)?))));
         let has_room = session.inbox.bytes < HUNGRY_BYTES && !core.is_blocked();
         let is_hungry = session.started && is_flowing && has_room && heard_at <= now;
@@ -35,7 +39,12 @@ impl Space {
                 is_thin: core.links.is_thin(),
             };
             let asked_at = self.route.stall.asked_at().unwrap_or_default();
-            match self.route.stall.remedy(signs, now) {
+            let remedy = self.route.stall.remedy(signs, now);
+            if let Some(since) = self.route.stall.asked_at().filter(|_| self.route.stall.is_trickling()) {
+                others.first().into_iter().for_each(|other| core.sound(*other, since));
+                core.links.downlink.forget_best();
+            }
+            match remedy {
                 Remedy::Wait(until) => return until.into_iter().for_each(|at| core.clock.wake(at)),
                 Remedy::Ask => [node].iter().chain(others.first()).for_each(|node| core.call(*node)),
                 Remedy::Redial => others.iter().take(2).for_each(|other| core.dial_afresh(*other, asked_at)),
@@ -45,9 +54,6 @@ impl Space {
                     let next = heard.iter().find(|(_, at)| *at > asked_at);
                     return next.into_iter().for_each(|(next, _)| self.route.turn_to(*next));
                 }
-            }
-            if self.route.stall.is_trickling() {
-                core.links.downlink.forget_best();
             }
         }
     }

@@ -88,8 +88,25 @@ fn a_node_that_only_trickles_is_left() {
 }
 
 #[test]
+fn a_link_that_becomes_thin_in_a_catch_up_keeps_its_node() {
+    for megabits in [1.5, 0.2] {
+        let (mut world, reader, node) = returning(20.0, 60);
+        world.set_link(reader, link(megabits, 60));
+        assert_eq!(world.run_until(secs(20), |world| serving(world, reader) != node), None, "{megabits} Mbit/s");
+    }
+}
+
+#[test]
 fn a_wake_after_a_change_of_address_costs_a_catch_up_half_a_second_and_keeps_its_node() {
     let cost = cost_of(|world, reader, node| {
+        // The first space to dial again must not put the others off their node.
+        for space in [(); 3].map(|()| world.create_space()) {
+            let tablet = Tablet { space, ..reader };
+            let grant = world.grant(&[tablet], Some(Role::Writer));
+            world.wait_saved(grant);
+            world.select(tablet, &[]);
+        }
+        world.run_for(ms(200));
         world.change_address(reader);
         world.call(reader, |replica, now| replica.wake(now));
         world.run_for(ms(500));
