@@ -278,12 +278,13 @@ fn a_busy_writer_gathers_its_changes_at_little_cost_in_time_and_a_calm_one_does_
 fn a_long_write_that_waits_for_a_hung_disk_keeps_back_no_write_that_is_durable() {
     let Depot { mut world, crew, .. } = Depot::new(0);
     world.isolate(crew);
+    world.drop_connections(crew, None);
+    world.run_for(ms(100));
     let finish = world.begin_long_write(crew, "order");
     let durable = world.create(crew, "order").change;
     world.run_for(ms(100));
     world.set_disk_stalled(crew, true);
     finish(&mut world);
-    world.drop_connections(crew, None);
     world.heal();
     world.wait_saved(durable);
     assert!(world.status(crew).unsaved > 0);
