@@ -277,9 +277,9 @@ fn a_busy_writer_gathers_its_changes_at_little_cost_in_time_and_a_calm_one_does_
 #[test]
 fn a_long_write_that_waits_for_a_hung_disk_keeps_back_no_write_that_is_durable() {
     let Depot { mut world, crew, .. } = Depot::new(0);
+    world.crash(crew, instep_sim::Crash::Kill);
     world.isolate(crew);
-    world.drop_connections(crew, None);
-    world.run_for(ms(100));
+    world.start(crew);
     let finish = world.begin_long_write(crew, "order");
     let durable = world.create(crew, "order").change;
     world.run_for(ms(100));
@@ -287,5 +287,6 @@ fn a_long_write_that_waits_for_a_hung_disk_keeps_back_no_write_that_is_durable()
     finish(&mut world);
     world.heal();
     world.wait_saved(durable);
-    assert!(world.status(crew).unsaved > 0);
+    world.run_for(secs(5));
+    assert!(world.status(crew).unsaved > 0, "the long write is not durable, so it stays");
 }
