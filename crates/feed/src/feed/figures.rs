@@ -5,10 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use instep_model::SpaceId;
 
 use super::state::Feed;
-use crate::{
-    connection::Connection,
-    stats::{Stats, Totals},
-};
+use crate::stats::{Stats, Totals};
 
 /// A device counts as widening for this long after a page.
 const WIDENING: Duration = Duration::from_secs(3);
@@ -31,17 +28,21 @@ impl Feed {
 
     /// The current figures.
     pub fn stats(&self) -> Stats {
-        let sessions = || self.connections.values().flat_map(|connection| connection.sessions.values());
-        let is_widening = |connection: &&Connection| connection.paged_at.is_some_and(|time| self.now < time + WIDENING);
+        let (mut subscriptions, mut catching_up, mut widening) = (0, 0, 0);
+        for connection in self.connections.values() {
+            subscriptions += connection.sessions.len();
+            catching_up += connection.sessions.values().filter(|session| session.behind).count();
+            widening += usize::from(connection.paged_at.is_some_and(|time| self.now < time + WIDENING));
+        }
         let Self { spaces, runs, desk, .. } = self;
         let Totals { sent_bytes, turns, visiting_turns, histories_rebuilt, .. } = self.totals;
         Stats {
             connections: self.connections.len(),
-            subscriptions: sessions().count(),
+            subscriptions,
             in_rings: self.rings.seats(),
-            catching_up: sessions().filter(|session| session.behind).count(),
+            catching_up,
             relayed_spaces: self.relays.relayed_spaces(),
-            widening: self.connections.values().filter(is_widening).count(),
+            widening,
             memory_bytes: spaces.memory_bytes
                 + desk.pages.memory_bytes
                 + runs.memory_bytes

@@ -62,7 +62,7 @@ pub struct Feed {
     pub(super) relays: Relays,
     pub(super) connections: BTreeMap<ConnId, Connection>,
     pub(super) ports: Arc<Ports>,
-    /// The connections that a flush looks at. The others have no session that has started and is in no ring.
+    /// The connections that a flush looks at. A flush would do nothing for the others before they are next scheduled.
     pub(super) awake: BTreeSet<ConnId>,
     /// The sessions whose rings have closed, each with why it is to end, if it is.
     pub(super) leavers: VecDeque<(ConnId, Channel, Option<End>)>,

@@ -60,15 +60,20 @@ impl Feed {
             if connection.board(&mut self.spaces, &mut self.rings, now) {
                 self.outputs.push_back(Output::Ready(conn));
             }
-            let mut is_awake = false;
+            let (mut is_flushed, mut is_awake) = (false, false);
             for session in connection.sessions.values_mut().filter(|it| it.is_started() && it.ring().is_none()) {
                 if let Some(space) = self.spaces.get(session.space) {
                     session.flush(space, &self.config, now);
                 }
-                (next, is_awake) = (next.into_iter().chain([session.next_flush(now)]).min(), true);
+                next = next.into_iter().chain([session.next_flush(now)]).min();
+                (is_flushed, is_awake) = (true, is_awake || !session.is_under_way(now));
             }
-            if is_awake {
+            if is_flushed {
                 self.schedule(conn);
+            }
+            // A crowd that waits for its links, or for its turns, costs nothing meanwhile.
+            if !is_awake {
+                self.awake.remove(&conn);
             }
         }
         let for_rings = self.rings.flush(&mut self.spaces, now);

@@ -244,6 +244,11 @@ impl Session {
         !self.is_awaited && self.told_token == Some(self.token)
     }
 
+    /// Whether it is in a round that goes on as fast as it gets turns, whatever the time.
+    pub fn is_under_way(&self, now: Now) -> bool {
+        self.round.as_ref().is_some_and(|round| !round.is_paced() && round.is_due(now))
+    }
+
     /// When a flush is next needed if nothing changes.
     pub fn next_flush(&self, now: Now) -> Now {
         if self.round.is_some() || self.content_owed_since.or(self.paused_at).is_some() {

@@ -9,6 +9,7 @@
 //! | `objects` | the size of the busy space, which takes 5,000 changes a second | 1,000,000 |
 //! | `tablets` | how many follow it in step | 5,000 |
 //! | `crowd` | how many more come back within 5 s, after missing a minute's changes | 500 |
+//! | `widening` | how many fetch pages without pause meanwhile, as fast as loopback takes them | 0 |
 //! | `quiet` | how many spaces with no changes then get a dozen tablets each | 1,000 |
 //! | `bare` | 0 leaves the bare process out | 1 |
 //! | `threads` | each node's threads for devices | 4 |
@@ -90,6 +91,8 @@ async fn busy(cluster: &Cluster, client: &Client) -> (usize, usize) {
     let writing = writers.write_at_once(60usize.saturating_sub(steady_s) * CHANGES_PER_S).await.write_steadily();
     sleep(SETTLING / 2).await;
 
+    let greedy = Plan { is_widening: true, ..plan.clone() };
+    let widening = Group::start(&greedy, vec![(space, Vec::new()); setting("widening", 0)], Duration::ZERO).await;
     let in_step = Group::start(&plan, vec![(space, Vec::new()); tablets], SETTLING / 2).await;
     sleep(SETTLING).await;
     in_step.take_figures();
@@ -115,6 +118,8 @@ async fn busy(cluster: &Cluster, client: &Client) -> (usize, usize) {
     report_return("node", serving_s / crowd as f64, return_bytes);
     println!("node: {:.2} core-seconds on other threads for the crowd", extra_s(Usage::cores) - serving_s);
     println!("node: busiest second of a thread: {busiest}");
+    println!("those that widen: {}", widening.take_figures());
+    drop(widening);
 
     writing.stop().await;
     sleep(SETTLING).await;

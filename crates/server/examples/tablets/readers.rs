@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use instep_model::{NodeInfo, SecretKey, SpaceId, TypeName};
+use instep_model::{NodeInfo, Prefix, SecretKey, SpaceId, TypeName};
 use instep_net::{Endpoint, Link, LinkEvent, TcpDialer};
-use instep_wire::{Cursor, Fragments, Opening, ToDevice, ToNode, TypeState, encode, limits::HEARTBEAT};
+use instep_wire::{Cursor, Fetch, Fragments, Opening, ToDevice, ToNode, TypeState, encode, limits::HEARTBEAT};
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, sleep_until};
@@ -33,11 +33,18 @@ pub struct Plan {
     pub creations: Creations,
     /// Whether the tablets have much to catch up on, and so give credit no faster than their links would take it.
     pub is_paced: bool,
+    pub is_widening: bool,
 }
 
 impl Plan {
     pub fn new(key: &SecretKey, node: &NodeInfo) -> Self {
-        Self { endpoint: Endpoint::new(key), node: node.clone(), creations: Creations::default(), is_paced: false }
+        Self {
+            endpoint: Endpoint::new(key),
+            node: node.clone(),
+            creations: Creations::default(),
+            is_paced: false,
+            is_widening: false,
+        }
     }
 }
 
@@ -149,6 +156,7 @@ impl fmt::Display for Figures {
 struct Tablet {
     link: Option<Link>,
     is_closed: bool,
+    is_widening: bool,
     fragments: Fragments,
     creations: Option<Creations>,
     types: BTreeMap<TypeName, (Cursor, Option<TypeState>)>,
@@ -170,6 +178,7 @@ impl Tablet {
         Self {
             link,
             is_closed,
+            is_widening: plan.is_widening,
             fragments,
             creations: is_timed.then(|| plan.creations.clone()),
             types,
@@ -231,6 +240,8 @@ impl Tablet {
             return;
         }
         match self.fragments.read(&frame).expect("a node's frames parse") {
+            Some((ToDevice::Started { .. }, _)) if self.is_widening => (0..4).for_each(|_| self.ask_for_page()),
+            Some((ToDevice::Page { .. } | ToDevice::Later { .. }, _)) => self.ask_for_page(),
             Some((ToDevice::Started { .. }, _)) => self.note(Wait::FirstByte, self.began.elapsed()),
             Some((ToDevice::Feed { ty, cursor, state, .. }, _)) => self.fed(ty, cursor, state),
             Some((ToDevice::Beat { .. }, _)) if self.in_step_at.is_none() => {
@@ -241,6 +252,13 @@ impl Tablet {
             Some((ToDevice::Ended { why, .. }, _)) => panic!("a tablet was turned away: {why:?}"),
             _ => {}
         }
+    }
+
+    fn ask_for_page(&mut self) {
+        // Few enough that the node soon has them all at hand, and so can send the most.
+        let (first, last) = Fetch::page(Prefix(rand::random::<u64>() / 4), 100_000);
+        let ty = TYPES[SELECTED + 1].0.parse().expect("a type name");
+        self.send(encode(&ToNode::Fetch { channel: 1, request: 0, ty, what: Fetch::Page { first, last } }));
     }
 
     fn fed(&mut self, ty: TypeName, cursor: Cursor, state: Option<TypeState>) {
