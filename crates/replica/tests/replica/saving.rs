@@ -286,7 +286,7 @@ fn a_long_write_that_waits_for_a_hung_disk_keeps_back_no_write_that_is_durable()
     world.set_disk_stalled(crew, true);
     finish(&mut world);
     world.heal();
-    world.wait_saved(durable);
+    assert!(world.wait_saved(durable) < secs(1));
     world.run_for(secs(5));
     assert!(world.status(crew).unsaved > 0, "the long write is not durable, so it stays");
 }
