@@ -29,6 +29,8 @@ from ._native.instep import (
     Space,
     State,
     Status,
+    UnsavedChange,
+    UnsavedPage,
     Write,
     Written,
     init_device,
@@ -82,6 +84,7 @@ Deleted = _error("Deleted")
 EventsMissed = _error("EventsMissed")
 Invalid = _error("Invalid")
 Io = _error("Io")
+KeyReused = _error("KeyReused")
 Locked = _error("Locked")
 NotFound = _error("NotFound")
 NotHeld = _error("NotHeld")
@@ -91,6 +94,7 @@ StorageFull = _error("StorageFull")
 TimedOut = _error("TimedOut")
 TooLarge = _error("TooLarge")
 TypeNotSelected = _error("TypeNotSelected")
+UnsavedWrites = _error("UnsavedWrites")
 
 ChangedEvent = _native.UniffiEnumVariantEventChanged
 ConnectedEvent = _native.UniffiEnumVariantEventConnected
@@ -118,6 +122,7 @@ __all__ = [
     "InstepError",
     "Invalid",
     "Io",
+    "KeyReused",
     "Kind",
     "Locked",
     "NotFound",
@@ -138,6 +143,9 @@ __all__ = [
     "TimedOut",
     "TooLarge",
     "TypeNotSelected",
+    "UnsavedChange",
+    "UnsavedPage",
+    "UnsavedWrites",
     "Write",
     "Written",
     "init_device",

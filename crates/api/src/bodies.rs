@@ -367,6 +367,8 @@ pub struct Change {
     pub kind: String,
     /// Milliseconds since 1970 on the author's clock. It decides nothing.
     pub time_ms: u64,
+    /// False while it waits on this device to be saved.
+    pub saved: bool,
 }
 
 impl From<device::ChangeInfo> for Change {
@@ -377,8 +379,8 @@ impl From<device::ChangeInfo> for Change {
             Some(Kind::Opaque) => "opaque",
             Some(Kind::Tombstone) => "tombstone",
         };
-        let device::ChangeInfo { id, parents, author, size, time_ms, .. } = change;
-        Self { id, parents, author, size, kind: kind.into(), time_ms }
+        let device::ChangeInfo { id, parents, author, size, time_ms, saved, .. } = change;
+        Self { id, parents, author, size, kind: kind.into(), time_ms, saved }
     }
 }
 
@@ -390,6 +392,30 @@ pub struct Changes {
     /// The next `after`, or null at the end.
     #[schema(value_type = Option<Id>)]
     pub next: Option<ChangeId>,
+}
+
+/// A write that waits to be saved.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Unsaved {
+    /// The change.
+    #[schema(value_type = Id)]
+    pub id: ChangeId,
+    /// Its object.
+    #[schema(value_type = Id)]
+    pub object: TreeId,
+    /// The object's type.
+    #[serde(rename = "type")]
+    #[schema(value_type = String)]
+    pub ty: TypeName,
+}
+
+/// A page of unsaved changes, in the order of writing.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct UnsavedChanges {
+    /// The changes.
+    pub changes: Vec<Unsaved>,
+    /// The next `after`, or null at the end.
+    pub next: Option<String>,
 }
 
 /// A local write that the cluster refused. Its payload stays readable.

@@ -31,6 +31,10 @@ pub enum Code {
     NotHeld,
     /// A write to an object that is deleted.
     Deleted,
+    /// The key has already created an object of that type, with another payload.
+    KeyReused,
+    /// The space cannot be left while it has unsaved or refused writes.
+    UnsavedWrites,
     /// The body is over a limit.
     TooLarge,
     /// The `Range` lies outside the payload.
@@ -52,7 +56,7 @@ impl Code {
             Self::TypeNotSelected | Self::NotPermitted => StatusCode::FORBIDDEN,
             Self::NotFound => StatusCode::NOT_FOUND,
             Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
-            Self::NotHeld | Self::TimedOut => StatusCode::CONFLICT,
+            Self::NotHeld | Self::TimedOut | Self::KeyReused | Self::UnsavedWrites => StatusCode::CONFLICT,
             Self::Deleted => StatusCode::GONE,
             Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Self::BadRange => StatusCode::RANGE_NOT_SATISFIABLE,
@@ -89,6 +93,8 @@ impl From<Error> for ApiError {
             Error::NotFound(_) => Code::NotFound,
             Error::NotJoined(_) => return Code::NotFound.because(format!("{error}; a PUT of its `types` joins it")),
             Error::Deleted(_) => Code::Deleted,
+            Error::KeyReused(_) => Code::KeyReused,
+            Error::UnsavedWrites(_) => Code::UnsavedWrites,
             Error::TooLarge(_) => Code::TooLarge,
             Error::Invalid(_) | Error::ReadOnly => Code::Invalid,
             Error::StorageFull => Code::StorageFull,

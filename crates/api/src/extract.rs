@@ -9,7 +9,7 @@ use std::{
 };
 
 use axum::{extract::FromRequestParts, http::request::Parts};
-use instep_device::{ChangeId, Space, SpaceId, TreeId};
+use instep_device::{ChangeId, Heads, Space, SpaceId, TreeId};
 use serde::{Deserialize, Deserializer, de};
 use utoipa::IntoParams;
 
@@ -54,6 +54,12 @@ pub fn optional<'de, D: Deserializer<'de>, T: FromStr<Err: Display>>(
 ) -> std::result::Result<Option<T>, D::Error> {
     let text = String::deserialize(input)?;
     if text.is_empty() { Ok(None) } else { text.parse().map(Some).map_err(de::Error::custom) }
+}
+
+/// Parses the query parameter `name`, which has change ids joined by commas. An empty one counts as absent.
+pub fn heads(name: &str, list: Option<String>) -> Result<Option<Heads>> {
+    let heads = list.filter(|list| !list.is_empty()).map(|list| list.split(',').map(str::parse::<ChangeId>).collect());
+    heads.transpose().map_err(|error| Code::Invalid.because(format!("one of `{name}` is {error}")))
 }
 
 /// A number of any size, since every use lowers it to a limit.
@@ -163,8 +169,38 @@ pub struct Paging {
 impl Paging {
     /// The most items to return.
     pub fn limit(&self) -> usize {
-        self.limit.map_or(limits::DEFAULT_PAGE_ITEMS, |limit| limit.0.min(limits::PAGE_ITEMS as u64) as usize)
+        page_items(self.limit)
     }
+}
+
+/// [`Paging`] for a list whose items come and go, so that a page ends at a place and not at an item.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct PagingByPlace {
+    /// The most items to return: 1,000 by default, and never more than 10,000.
+    #[serde(default, deserialize_with = "optional")]
+    #[param(value_type = Option<usize>, minimum = 1)]
+    limit: Option<Amount>,
+    /// The `next` of the page before.
+    #[serde(default, deserialize_with = "optional")]
+    #[param(value_type = Option<String>, pattern = "^[0-9]+$")]
+    after: Option<Amount>,
+}
+
+impl PagingByPlace {
+    /// Where the page before ended.
+    pub fn after(&self) -> Option<u64> {
+        self.after.map(|place| place.0)
+    }
+
+    /// The most items to return.
+    pub fn limit(&self) -> usize {
+        page_items(self.limit)
+    }
+}
+
+fn page_items(limit: Option<Amount>) -> usize {
+    limit.map_or(limits::DEFAULT_PAGE_ITEMS, |limit| limit.0.min(limits::PAGE_ITEMS as u64) as usize)
 }
 
 /// How long to wait for the cluster.

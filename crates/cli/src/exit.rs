@@ -48,7 +48,8 @@ pub fn report(outcome: anyhow::Result<()>) -> ExitCode {
         return ExitCode::from(code);
     }
     let (code, hint) = match code_of(&error) {
-        Some(Code::Invalid | Code::TooLarge) => (2, None),
+        Some(Code::Invalid | Code::TooLarge | Code::KeyReused) => (2, None),
+        Some(Code::UnsavedWrites) => (1, Some("`instep unsaved` and `instep refused` list them")),
         Some(Code::NotFound | Code::Deleted) => (3, None),
         Some(Code::NotHeld) => (
             4,

@@ -101,6 +101,12 @@ impl<'a> Batch<'a> {
 }
 
 impl Closed {
+    /// Commits a batch of one edit, which starts an object, under an app's key.
+    pub(crate) fn commit_keyed(mut self, key: &str, replica: &mut Replica, now: Now) -> Result<(Commit, Written)> {
+        let (commit, written) = replica.create_keyed(self.space, key, self.rest.edits.remove(0), self.time_ms, now)?;
+        Ok((commit, (&written).into()))
+    }
+
     pub(crate) fn commit(mut self, replica: &mut Replica, now: Now) -> Result<(Commit, Vec<Written>)> {
         let (commit, changes) = match self.long {
             Some(long) => replica.finish_write(long, self.rest.edits, self.time_ms, now)?,

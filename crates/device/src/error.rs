@@ -30,6 +30,12 @@ pub enum Error {
     /// A write to an object that the device knows to be deleted.
     #[error("{0}")]
     Deleted(String),
+    /// The key has already created an object of that type, with another payload.
+    #[error("{0}")]
+    KeyReused(String),
+    /// The space cannot be left while it has unsaved or refused writes.
+    #[error("{0}")]
+    UnsavedWrites(String),
     /// The device has not joined the space.
     #[error("this device has not joined the space {0}")]
     NotJoined(SpaceId),
@@ -86,6 +92,8 @@ impl Error {
             Self::NotHeld(_) => "not_held",
             Self::NotFound(_) | Self::NotJoined(_) => "not_found",
             Self::Deleted(_) => "deleted",
+            Self::KeyReused(_) => "key_reused",
+            Self::UnsavedWrites(_) => "unsaved_writes",
             Self::TooLarge(_) => "too_large",
             Self::Invalid(_) | Self::NotADevice(_) | Self::Exists(_) | Self::ReadOnly => "invalid",
             Self::StorageFull => "storage_full",
@@ -132,6 +140,8 @@ impl From<instep_replica::Error> for Error {
             Cause::NotHeld(_) | Cause::Damaged => Self::NotHeld(text),
             Cause::NotFound(_) => Self::NotFound(text),
             Cause::Deleted(_) => Self::Deleted(text),
+            Cause::KeyReused(_) => Self::KeyReused(text),
+            Cause::UnsavedWrites { .. } => Self::UnsavedWrites(text),
             Cause::TooLarge(_) => Self::TooLarge(text),
             Cause::Invalid(_) => Self::Invalid(text),
             Cause::StorageFull => Self::StorageFull,

@@ -45,7 +45,9 @@ pub use instep_model::{
     TreeId, TypeName,
 };
 pub use instep_net::{Dialer, Dialing, Stream, TcpDialer};
-pub use instep_replica::{ChangeInfo, Counts, Entry, Object, Page, PayloadReader, Refused as RefusedChange, State};
+pub use instep_replica::{
+    ChangeInfo, Counts, Entry, Object, Page, PayloadReader, Refused as RefusedChange, State, Unsaved as UnsavedChange,
+};
 pub use space::{Space, types};
 pub use views::{Progress, Query, Status, Verified};
 pub use write::{Content, Write, Written};

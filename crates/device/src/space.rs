@@ -6,12 +6,12 @@ use std::{
     time::{Duration, Instant},
 };
 
-use instep_model::{ChangeId, Digest, Selection, SpaceId, TreeId, TypeName};
+use instep_model::{ChangeId, Digest, Heads, Selection, SpaceId, TreeId, TypeName};
 use instep_replica::{Filter, Replica, SaveState, Target};
 
 use crate::{
     ChangeInfo, Content, Entry, Error, Event, EventCursor, Object, Page, PayloadReader, Query, RefusedChange, Result,
-    State, Status, SyncId, Write, Written,
+    State, Status, SyncId, UnsavedChange, Write, Written,
     batch::Batch,
     driver::{Driver, Topic},
 };
@@ -55,6 +55,16 @@ impl Space {
         self.driver.commit(|replica, now| Ok((replica.select(self.id, types, now)?, ())))
     }
 
+    /// Forgets the space, and frees its disk. Durable on return; works offline. The device stays a member, and can join
+    /// again. Fails with [`Error::UnsavedWrites`] while there are unsaved or refused changes.
+    pub fn leave(&self) -> Result<()> {
+        self.driver.update(|core, now| {
+            core.replica.leave(self.id, now)?;
+            core.waiters.forget_space(self.id);
+            Ok(())
+        })
+    }
+
     /// Keeps one object of a skipped type, read-only, and keeps it current.
     pub fn pin(&self, object: TreeId) -> Result<()> {
         self.driver.commit(|replica, now| Ok((replica.pin(self.id, object, true, now)?, ())))
@@ -94,6 +104,13 @@ impl Space {
     /// Starts an object. Like every write, it is fsynced on return, and saved in the background.
     pub fn create(&self, ty: &str, content: Content<'_>) -> Result<Written> {
         self.write(Write::create(ty.parse()?, content))
+    }
+
+    /// [`Space::create`], safe to repeat: if `key` has already created an object of this type on this device, it gives
+    /// that first change again, and writes nothing. Fails with [`Error::KeyReused`] if the payloads differ.
+    pub fn create_keyed(&self, ty: &str, key: &str, content: Content<'_>) -> Result<Written> {
+        let batch = self.stage([Write::create(ty.parse()?, content)])?.close()?;
+        self.driver.commit(|replica, now| batch.commit_keyed(key, replica, now))
     }
 
     /// Changes an object, on top of the heads that the device holds.
@@ -168,6 +185,11 @@ impl Space {
             SaveState::Unsaved => Ok(Some(core.waiters.begin(Topic::Saved(written.change)))),
         })?;
         wait.map_or(Ok(()), |wait| self.driver.finish(wait, timeout))
+    }
+
+    /// The changes that wait to be saved, in the order of writing. `after` is the `next` of the page before.
+    pub fn unsaved(&self, after: Option<u64>, limit: usize) -> Result<Page<UnsavedChange, u64>> {
+        self.fill(after, limit, |replica, after, limit| replica.unsaved(self.id, after, limit.min(LIST_STEP)))
     }
 
     /// Local changes that the cluster refused, in the order of writing. [`Space::payload`] still reads them.
@@ -249,8 +271,19 @@ impl Space {
 
     /// An object's held changes in the order they are replayed: the root first, and parents before children.
     pub fn history(&self, object: TreeId, after: Option<ChangeId>, limit: usize) -> Result<Page<ChangeInfo, ChangeId>> {
+        self.changes_since(object, &Heads::default(), after, limit)
+    }
+
+    /// [`Space::history`], of only the changes that the heads `since` do not cover: what is new since they were shown.
+    pub fn changes_since(
+        &self,
+        object: TreeId,
+        since: &Heads,
+        after: Option<ChangeId>,
+        limit: usize,
+    ) -> Result<Page<ChangeInfo, ChangeId>> {
         self.prepare_history(object)?;
-        self.fill(after, limit, |replica, after, limit| replica.history(self.id, object, after, limit))
+        self.fill(after, limit, |replica, after, limit| replica.changes_since(self.id, object, since, after, limit))
     }
 
     /// The payload of a held or refused change.

@@ -50,6 +50,12 @@ pub enum InstepError {
     /// A write to an object that is deleted.
     #[error("{0}")]
     Deleted(String),
+    /// The key has already created an object of that type, with another payload.
+    #[error("{0}")]
+    KeyReused(String),
+    /// The space cannot be left while it has unsaved or refused writes.
+    #[error("{0}")]
+    UnsavedWrites(String),
 }
 
 impl<E: Into<Error>> From<E> for InstepError {
@@ -61,6 +67,8 @@ impl<E: Into<Error>> From<E> for InstepError {
             Error::NotHeld(_) => Self::NotHeld,
             Error::NotFound(_) | Error::NotJoined(_) => Self::NotFound,
             Error::Deleted(_) => Self::Deleted,
+            Error::KeyReused(_) => Self::KeyReused,
+            Error::UnsavedWrites(_) => Self::UnsavedWrites,
             Error::TooLarge(_) => Self::TooLarge,
             Error::Invalid(_) | Error::NotADevice(_) | Error::Exists(_) => Self::Invalid,
             Error::StorageFull => Self::StorageFull,

@@ -37,7 +37,7 @@ pub enum Content {
 }
 
 impl Content {
-    fn into_device(self) -> device::Content<'static> {
+    pub(crate) fn into_device(self) -> device::Content<'static> {
         match self {
             Self::Json { text } => device::Content::new(device::Kind::Patch, text),
             Self::Bytes { data } => device::Content::bytes(data),
@@ -95,7 +95,7 @@ impl Write {
     }
 }
 
-fn heads(ids: &[String]) -> Result<Heads> {
+pub(crate) fn heads(ids: &[String]) -> Result<Heads> {
     ids.iter().map(|id| Ok(id.parse()?)).collect()
 }
 
@@ -220,6 +220,23 @@ impl From<device::ChangeInfo> for ChangeInfo {
     }
 }
 
+/// A write that waits to be saved.
+#[derive(uniffi::Record)]
+pub struct UnsavedChange {
+    /// Its object.
+    pub id: String,
+    /// The change.
+    pub change: String,
+    /// Its object's type.
+    pub type_name: String,
+}
+
+impl From<device::UnsavedChange> for UnsavedChange {
+    fn from(device::UnsavedChange { id, object, ty }: device::UnsavedChange) -> Self {
+        Self { id: object.to_string(), change: id.to_string(), type_name: ty.to_string() }
+    }
+}
+
 /// A local write that the cluster refused.
 #[derive(uniffi::Record)]
 pub struct RefusedChange {
@@ -268,6 +285,7 @@ macro_rules! page {
 page!(EntryPage, Entry);
 page!(ChangePage, ChangeInfo);
 page!(RefusedPage, RefusedChange);
+page!(UnsavedPage, UnsavedChange);
 
 /// How far the fetching of pending objects has come, since there last were none.
 #[derive(uniffi::Record)]

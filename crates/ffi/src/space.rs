@@ -13,9 +13,9 @@ use instep_device::{Error, Query};
 use instep_disk::durable;
 
 use crate::{
-    ChangePage, Content, Entry, EntryPage, EventPage, ObjectView, RefusedPage, Status, Write, Written,
+    ChangePage, Content, Entry, EntryPage, EventPage, ObjectView, RefusedPage, Status, UnsavedPage, Write, Written,
     error::Result,
-    records::{State, selection},
+    records::{State, heads, selection},
 };
 
 /// A space that a device has joined.
@@ -34,9 +34,22 @@ impl Space {
         Ok(self.0.select(selection(types)?)?)
     }
 
+    /// Forgets the space, and frees its disk. Fails while there are unsaved or refused writes. Works offline.
+    pub fn leave(&self) -> Result<()> {
+        Ok(self.0.leave()?)
+    }
+
     /// Starts an object. Like every write, it is fsynced on return, and saved in the background.
-    pub fn create(&self, type_name: String, content: Content) -> Result<Written> {
-        Ok(self.0.write(Write::Create { type_name, content }.into_device()?)?.into())
+    ///
+    /// A `key` makes the call safe to repeat: with the same key, type and payload, this device gives the same object
+    /// again, and writes nothing.
+    #[uniffi::method(default(key = None))]
+    pub fn create(&self, type_name: &str, content: Content, key: Option<String>) -> Result<Written> {
+        let written = match key {
+            Some(key) => self.0.create_keyed(type_name, &key, content.into_device()),
+            None => self.0.create(type_name, content.into_device()),
+        };
+        Ok(written?.into())
     }
 
     /// Changes an object, on top of `parents` or else of the heads that the device holds.
@@ -94,6 +107,12 @@ impl Space {
         Ok(self.0.history(id.parse()?, parse(after)?, limit as usize)?.into())
     }
 
+    /// The held changes that the heads `since` do not cover: what is new since they were shown.
+    #[uniffi::method(default(after = None, limit = 1000))]
+    pub fn changes_since(&self, id: &str, since: Vec<String>, after: Option<String>, limit: u32) -> Result<ChangePage> {
+        Ok(self.0.changes_since(id.parse()?, &heads(&since)?, parse(after)?, limit as usize)?.into())
+    }
+
     /// The payload of a held or refused change.
     pub fn payload(&self, id: &str, change: &str) -> Result<Arc<PayloadReader>> {
         Ok(PayloadReader::new(self.0.payload(id.parse()?, change.parse()?)?))
@@ -117,6 +136,13 @@ impl Space {
     /// Gets an object ahead of all other content, and waits until it is present. One of a skipped type is pinned.
     pub fn fetch(&self, id: &str, timeout: Duration) -> Result<ObjectView> {
         Ok(self.0.fetch(id.parse()?, timeout)?.into())
+    }
+
+    /// The changes that wait to be saved, in the order of writing.
+    #[uniffi::method(default(after = None, limit = 1000))]
+    pub fn unsaved(&self, after: Option<String>, limit: u32) -> Result<UnsavedPage> {
+        let after = parse(after).map_err(|_| Error::Invalid("`after` is not the `next` of a page".into()))?;
+        Ok(self.0.unsaved(after, limit as usize)?.into())
     }
 
     /// Local changes that the cluster refused, in the order of writing.

@@ -294,8 +294,10 @@ impl Files {
         keys
     }
 
-    /// Removes all of a space's payloads.
+    /// Removes all of a space's payloads, durably.
     pub fn remove_space(&self, space: SpaceId) -> io::Result<()> {
-        self.disk.remove_dir(&format!("payloads/{space}"))
+        let had_any = self.spaces()?.contains(&space);
+        self.disk.remove_dir(&format!("payloads/{space}"))?;
+        if had_any { self.disk.sync_dir("payloads") } else { Ok(()) }
     }
 }

@@ -56,6 +56,15 @@ impl Agenda {
         self.sweep_at = Now::ZERO;
     }
 
+    /// Drops all that a space was waiting for.
+    pub fn forget(&mut self, space: SpaceId) {
+        self.set_timer(space, None);
+        self.stirred.remove(&space);
+        self.restless.remove(&space);
+        self.rests.remove(&space);
+        self.receiving.remove(&space);
+    }
+
     /// Has a space take part in every turn for a while.
     pub fn keep_awake(&mut self, space: SpaceId, now: Now) {
         self.restless.insert(space, now + AFTERMATH);

@@ -31,6 +31,17 @@ pub enum Error {
     /// A write to an object whose held history has a tombstone.
     #[error("the object {0} is deleted, and takes no more changes")]
     Deleted(TreeId),
+    /// The key has created this object, with another payload.
+    #[error("the key has already created the object {0}, with another payload")]
+    KeyReused(TreeId),
+    /// Leaving the space would lose local writes.
+    #[error("leaving would lose writes ({unsaved} unsaved, {refused} refused): sync, and retry or discard the refused")]
+    UnsavedWrites {
+        /// How many changes wait to be saved.
+        unsaved: u64,
+        /// How many are on the refused list.
+        refused: u64,
+    },
     /// The input is over a limit.
     #[error("{0}")]
     TooLarge(String),
@@ -57,6 +68,8 @@ impl Error {
             Self::NotHeld(_) | Self::Damaged => "not_held",
             Self::NotJoined(_) | Self::NotFound(_) => "not_found",
             Self::Deleted(_) => "deleted",
+            Self::KeyReused(_) => "key_reused",
+            Self::UnsavedWrites { .. } => "unsaved_writes",
             Self::TooLarge(_) => "too_large",
             Self::Invalid(_) => "invalid",
             Self::StorageFull => "storage_full",

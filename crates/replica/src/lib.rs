@@ -15,6 +15,7 @@ mod drive;
 mod error;
 mod event;
 mod heal;
+mod leave;
 mod links;
 mod meta;
 mod outbox;
@@ -47,4 +48,6 @@ pub use replica::Replica;
 pub use snapshot::Snapshot;
 pub use stream::{HEADS_JOB, PREPARE_JOB};
 pub use verify::verify;
-pub use view::{ChangeInfo, Counts, Entry, Filter, Link, Object, Page, Progress, Refused, SaveState, State, Status};
+pub use view::{
+    ChangeInfo, Counts, Entry, Filter, Link, Object, Page, Progress, Refused, SaveState, State, Status, Unsaved,
+};

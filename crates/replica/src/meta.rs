@@ -40,6 +40,10 @@ pub(crate) enum Table {
     Refused = b'r',
     /// The id of a refused change that the application has discarded; its number.
     Discarded = b'd',
+    /// A type's name, a zero byte and an application's key; what was created with that key.
+    Keys = b'i',
+    /// No name and no value. The device has left the space, whose large payloads may still be on the disk.
+    Left = b'l',
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -49,6 +53,22 @@ pub(crate) struct Joined {
 }
 
 impl Table {
+    /// All that a joined space has records in.
+    pub const OF_A_SPACE: [Self; 12] = [
+        Self::Spaces,
+        Self::Cursors,
+        Self::Pins,
+        Self::Remains,
+        Self::Outbox,
+        Self::Marks,
+        Self::Receipts,
+        Self::Batches,
+        Self::BatchCopies,
+        Self::Refused,
+        Self::Discarded,
+        Self::Keys,
+    ];
+
     pub fn key(self, space: SpaceId, name: &[u8]) -> Vec<u8> {
         [&[self as u8][..], &space.0, name].concat()
     }

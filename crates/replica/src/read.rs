@@ -5,7 +5,7 @@ mod likely;
 use std::{io, ops::Bound, sync::PoisonError};
 
 use instep_model::{
-    Body, Change, ChangeId, DeviceId, Digest, Kind, Members, Payload, Prefix, SpaceId, TreeId, TypeName,
+    Body, Change, ChangeId, DeviceId, Digest, Heads, Kind, Members, Payload, Prefix, SpaceId, TreeId, TypeName,
 };
 use instep_store::Stub;
 use instep_wire::{Now, PayloadKey};
@@ -13,6 +13,7 @@ pub(crate) use likely::LikelyTypes;
 
 use crate::{
     ChangeInfo, Entry, Error, Filter, Object, Page, PayloadReader, Refused, Replica, Result, SaveState, State, Status,
+    Unsaved,
     content::Source,
     core::Core,
     meta::Table,
@@ -108,6 +109,14 @@ impl Space {
                 None => Ok(self.entry(ty.clone(), queued.next()?, None)),
             })
         })
+    }
+}
+
+/// Why an object in this state does not have a change.
+fn lacks_change(state: State) -> Error {
+    match state {
+        State::Present => Error::NotFound("change"),
+        State::Pending | State::Skipped => Error::NotHeld("the change is not here"),
     }
 }
 
@@ -212,14 +221,29 @@ impl Replica {
         after: Option<ChangeId>,
         limit: usize,
     ) -> Result<Page<ChangeInfo, ChangeId>> {
+        self.changes_since(space, object, &Heads::default(), after, limit)
+    }
+
+    /// [`Replica::history`], without the changes `since` and their ancestors.
+    pub fn changes_since(
+        &self,
+        space: SpaceId,
+        object: TreeId,
+        since: &Heads,
+        after: Option<ChangeId>,
+        limit: usize,
+    ) -> Result<Page<ChangeInfo, ChangeId>> {
         let (core, space) = (&self.core, self.space(space)?);
         let (ty, stub) = space.locate(core, object)?;
-        let heads = space.entry(ty.clone(), object, stub.clone()).held_heads;
+        let Entry { held_heads: heads, state, .. } = space.entry(ty.clone(), object, stub.clone());
         let mut replay = Replay::new(space, core, &ty, object, stub.as_ref(), &heads)?;
         let (root, first) = (object.as_change(), *replay.order().first().ok_or(NO_CONTENT)?);
         let passed = after.filter(|id| *id != root).map_or(Some(0), |id| Some(replay.place(id)? + 1));
-        let rest = &replay.order()[passed.ok_or(Error::NotFound("change"))?..];
-        let ids = after.is_none().then_some(root).into_iter().chain(rest.iter().copied());
+        if since.iter().any(|id| *id != root && replay.place(*id).is_none()) {
+            return Err(lacks_change(state));
+        }
+        let rest = replay.uncovered(&heads, since, passed.ok_or(Error::NotFound("change"))?);
+        let ids = (after.is_none() && since.is_empty()).then_some(root).into_iter().chain(rest);
         let Page { items: ids, next } = page(ids, limit, |id| *id);
         let (mut items, mut inline_bytes) = (Vec::with_capacity(ids.len()), 0);
         for id in ids {
@@ -263,10 +287,7 @@ impl Replica {
         if let Some(held) = core.store.find_change((space.id, &ty, object), &tip, change)? {
             return space.open_payload(core, &ty, &held);
         }
-        Err(match entry.state {
-            State::Present => Error::NotFound("change"),
-            State::Pending | State::Skipped => Error::NotHeld("the change is not here"),
-        })
+        Err(lacks_change(entry.state))
     }
 
     /// Up to `limit` objects, from just after `after`. With `filter.ty` set, `after` need not exist.
@@ -301,6 +322,16 @@ impl Replica {
             }
         }
         checked(Page { items, next: None })
+    }
+
+    /// Up to `limit` unsaved changes in the order of writing, from just after the place `after`. Reads no disk.
+    pub fn unsaved(&self, space: SpaceId, after: Option<u64>, limit: usize) -> Result<Page<Unsaved, u64>> {
+        let outbox = &self.space(space)?.outbox;
+        let seqs = outbox.unsaved.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
+        let Page { items, next } = page(seqs, limit, |seq| **seq);
+        let queued = items.into_iter().map(|seq| &outbox.changes[seq]);
+        let items = queued.map(|it| Unsaved { id: it.id, object: it.tree, ty: outbox.trees[&it.tree].ty.clone() });
+        Ok(Page { items: items.collect(), next })
     }
 
     /// Up to `limit` refused changes in the order of writing, from just after `after`.

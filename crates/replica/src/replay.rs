@@ -200,6 +200,32 @@ impl<'a> Replay<'a> {
         self.walked.steps.get(&id).map(|step| step.place)
     }
 
+    /// The changes from the place `from` on that are neither among `since` nor their ancestors, in replay order.
+    /// `heads` are the history's own. The walk goes back no further than the oldest such change.
+    pub fn uncovered(&self, heads: &Heads, since: &Heads, from: usize) -> impl Iterator<Item = ChangeId> + use<'_> {
+        let rest = &self.walked.order[from..];
+        let (mut found, mut unwalked) = (Vec::new(), rest);
+        if since.iter().any(|id| self.place(*id) >= Some(from)) {
+            let mut covered: HashSet<_> = since.iter().copied().collect();
+            let mut wanted: HashSet<_> = heads.difference(since).collect();
+            for id in rest.iter().rev() {
+                if wanted.is_empty() {
+                    break;
+                }
+                let parents = self.walked.steps[id].parents.iter();
+                if covered.contains(id) {
+                    parents.for_each(|parent| _ = (covered.insert(*parent), wanted.remove(parent)));
+                } else {
+                    wanted.remove(id);
+                    wanted.extend(parents.filter(|parent| !covered.contains(*parent)));
+                    found.push(*id);
+                }
+            }
+            unwalked = &[];
+        }
+        found.into_iter().rev().chain(unwalked.iter().copied())
+    }
+
     /// One of the changes.
     pub fn change(&mut self, id: ChangeId) -> Result<Change> {
         let (space, store, tree) = (self.space, &self.core.store, self.walked.tree);

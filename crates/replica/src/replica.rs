@@ -94,6 +94,7 @@ impl Replica {
             is_applying: false,
             last_served: SpaceId::default(),
         };
+        replica.finish_leaving();
         replica.heal();
         Ok(replica)
     }
@@ -146,6 +147,20 @@ impl Replica {
     ) -> Result<(Commit, Vec<Written>)> {
         let (space, core) = self.enter(space, now)?;
         space.write(core, edits, time_ms)
+    }
+
+    /// [`Replica::write`], of an edit that starts an object, unless `key` has started one of that type already. Then it
+    /// gives that change, or fails if the payloads differ.
+    pub fn create_keyed(
+        &mut self,
+        space: SpaceId,
+        key: &str,
+        edit: Edit,
+        time_ms: u64,
+        now: Now,
+    ) -> Result<(Commit, Written)> {
+        let (space, core) = self.enter(space, now)?;
+        space.create_keyed(core, key, edit, time_ms)
     }
 
     /// Begins a write that is too long for one call of [`Replica::write`]. Add to it, call [`Replica::store_slice`]
@@ -273,7 +288,7 @@ impl Replica {
         self.spaces.get(&id).ok_or(Error::NotJoined(id))
     }
 
-    fn enter(&mut self, id: SpaceId, now: Now) -> Result<(&mut Space, &mut Core)> {
+    pub(crate) fn enter(&mut self, id: SpaceId, now: Now) -> Result<(&mut Space, &mut Core)> {
         self.stir(now);
         let space = self.spaces.get_mut(&id).ok_or(Error::NotJoined(id))?;
         self.agenda.keep_awake(id, self.core.clock.now);

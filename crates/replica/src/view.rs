@@ -104,6 +104,18 @@ pub struct ChangeInfo {
     pub inline: Option<Bytes>,
 }
 
+/// A change that waits in the outbox for the cluster to save it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct Unsaved {
+    /// The change.
+    pub id: ChangeId,
+    /// Its object.
+    pub object: TreeId,
+    /// The object's type.
+    #[serde(rename = "type")]
+    pub ty: TypeName,
+}
+
 /// A local change that the cluster refused. Its payload stays readable.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 pub struct Refused {

@@ -37,7 +37,7 @@ const FAILURES: [(Code, &str); 10] = [
     (Code::Unauthorized, "`unauthorized`"),
     (Code::NotPermitted, "`type_not_selected` or `not_permitted`"),
     (Code::NotFound, "`not_found`"),
-    (Code::NotHeld, "`not_held` or `timed_out`"),
+    (Code::NotHeld, "`not_held`, `timed_out`, `key_reused` or `unsaved_writes`"),
     (Code::Deleted, "`deleted`"),
     (Code::TooLarge, "`too_large`"),
     (Code::Internal, "`internal`"),
@@ -50,7 +50,7 @@ fn described() -> OpenApiRouter<Api> {
         .routes(routes!(spaces::get_device))
         .routes(routes!(spaces::wake))
         .routes(routes!(spaces::resolve_space))
-        .routes(routes!(spaces::select, spaces::get_status))
+        .routes(routes!(spaces::select, spaces::get_status, spaces::leave))
         .routes(routes!(spaces::sync))
         .routes(routes!(writes::create_object, reads::list_objects))
         .routes(routes!(reads::get_object, writes::delete_object))
@@ -59,6 +59,7 @@ fn described() -> OpenApiRouter<Api> {
         .routes(routes!(writes::pin, writes::unpin))
         .routes(routes!(reads::fetch_object))
         .routes(routes!(reads::resolve_object))
+        .routes(routes!(reads::list_unsaved))
         .routes(routes!(reads::list_refused))
         .routes(routes!(spaces::retry_refused))
         .routes(routes!(reads::discard_refused))

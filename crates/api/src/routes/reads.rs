@@ -18,9 +18,11 @@ use utoipa::IntoParams;
 use super::writes::Binary;
 use crate::{
     ApiError, Code,
-    bodies::{self, Changes, Entries, Listed, Refusal, Refusals, Resolved, STATES, StateName},
+    bodies::{self, Changes, Entries, Listed, Refusal, Refusals, Resolved, STATES, StateName, Unsaved, UnsavedChanges},
     error::Result,
-    extract::{ChangePath, Joined, ObjectPath, Paging, Path, Patience, Query, SpacePath, optional},
+    extract::{
+        ChangePath, Joined, ObjectPath, Paging, PagingByPlace, Path, Patience, Query, SpacePath, heads, optional,
+    },
     streams::download,
 };
 
@@ -136,18 +138,40 @@ pub async fn resolve_object(space: Joined, Query(Prefix { prefix }): Query<Prefi
     space.call(move |space| Ok(Json(Resolved { id: space.resolve(&prefix)?.to_string() }))).await
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Since {
+    /// Change ids, joined by commas, such as the heads that were last shown. They and all that they follow are left out.
+    #[param(pattern = "^[0-9a-f]{64}(,[0-9a-f]{64})*$")]
+    since: Option<String>,
+}
+
 /// An object's held history: the root first, and parents before children.
 #[utoipa::path(
-    get, path = "/v1/spaces/{space}/objects/{object}/changes", tag = "changes", params(SpacePath, ObjectPath, Paging),
+    get, path = "/v1/spaces/{space}/objects/{object}/changes", tag = "changes", params(SpacePath, ObjectPath, Since, Paging),
     responses((status = 200, description = "A page", body = Changes)),
 )]
 pub async fn list_changes(
     space: Joined,
     Path(path): Path<ObjectPath>,
+    Query(Since { since }): Query<Since>,
     Query(paging): Query<Paging>,
 ) -> Result<Json<Changes>> {
-    let page = space.call(move |space| Ok(space.history(path.object, paging.after, paging.limit())?)).await?;
+    let since = heads("since", since)?.unwrap_or_default();
+    let page =
+        space.call(move |space| Ok(space.changes_since(path.object, &since, paging.after, paging.limit())?)).await?;
     Ok(Json(Changes { changes: page.items.into_iter().map(Into::into).collect(), next: page.next }))
+}
+
+/// The writes that wait to be saved, in the order of writing.
+#[utoipa::path(
+    get, path = "/v1/spaces/{space}/unsaved", tag = "changes", params(SpacePath, PagingByPlace),
+    responses((status = 200, description = "A page", body = UnsavedChanges)),
+)]
+pub async fn list_unsaved(space: Joined, Query(paging): Query<PagingByPlace>) -> Result<Json<UnsavedChanges>> {
+    let page = space.call(move |space| Ok(space.unsaved(paging.after(), paging.limit())?)).await?;
+    let changes = page.items.into_iter().map(|device::UnsavedChange { id, object, ty }| Unsaved { id, object, ty });
+    Ok(Json(UnsavedChanges { changes: changes.collect(), next: page.next.map(|place| place.to_string()) }))
 }
 
 /// The local writes that the cluster refused, in the order of writing. Their payloads stay readable.

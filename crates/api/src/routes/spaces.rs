@@ -1,6 +1,11 @@
 //! Routes about the device and whole spaces.
 
-use axum::{Json, body::Body, extract::State, http::HeaderMap};
+use axum::{
+    Json,
+    body::Body,
+    extract::State,
+    http::{HeaderMap, StatusCode},
+};
 use instep_device::{Selection, TypeName};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -77,6 +82,15 @@ pub async fn select(
 )]
 pub async fn get_status(space: Joined) -> Result<Json<Status>> {
     space.call(|space| Ok(Json(Status::of(&space)?))).await
+}
+
+/// Leaves a space, and frees its disk. It is refused while the space has unsaved or refused writes. Works offline.
+#[utoipa::path(
+    delete, path = "/v1/spaces/{space}", tag = "spaces", params(SpacePath),
+    responses((status = 204, description = "The device keeps nothing of it")),
+)]
+pub async fn leave(space: Joined) -> Result<StatusCode> {
+    space.call(|space| Ok(space.leave()?)).await.map(|()| StatusCode::NO_CONTENT)
 }
 
 /// Offers all refused changes again, with their ids unchanged.

@@ -9,7 +9,7 @@ use axum::{
     http::{HeaderMap, StatusCode, header::CONTENT_TYPE, request::Parts},
 };
 use headers::{ContentLength, HeaderMapExt};
-use instep_device::{self as device, Content, Heads, Kind, TypeName, Write};
+use instep_device::{self as device, Content, Kind, TypeName, Write};
 use instep_model::limits::{PATCH_BYTES, PAYLOAD_BYTES};
 use serde::Deserialize;
 use tokio::time::Instant;
@@ -19,7 +19,7 @@ use crate::{
     ApiError, Code,
     bodies::{Batch, BatchWrite, BatchWritten, Entry, Type, Written},
     error::Result,
-    extract::{Joined, ObjectPath, Path, Patience, Query, SpacePath},
+    extract::{Joined, ObjectPath, Path, Patience, Query, SpacePath, heads},
     limits,
     server::Api,
     streams::Upload,
@@ -84,12 +84,12 @@ pub fn upload(headers: &HeaderMap, body: Body, limit: u64) -> Result<Upload> {
     Upload::new(body, headers.typed_get().map(|ContentLength(length)| length), limit)
 }
 
-/// Streams a request's body into the write that `place` makes of it.
+/// Streams a request's body into `write`.
 async fn write_body(
     space: &Joined,
     headers: &HeaderMap,
     body: Body,
-    place: impl FnOnce(Content<'_>) -> Write<'_> + Send + 'static,
+    write: impl FnOnce(&device::Space, Content<'_>) -> device::Result<device::Written> + Send + 'static,
 ) -> Result<device::Written> {
     let content_type = headers.get(CONTENT_TYPE).and_then(|header| header.to_str().ok()).unwrap_or_default();
     let (kind, limit) = match content_type.split(';').next().unwrap_or_default().trim().to_ascii_lowercase().as_str() {
@@ -99,8 +99,8 @@ async fn write_body(
     let mut body = upload(headers, body, limit)?;
     let write = move |space: device::Space| {
         let written = match kind {
-            Kind::Patch => space.write(place(Content::stream(kind, &mut as_utf8(&mut body)))),
-            _ => space.write(place(Content::stream(kind, &mut body))),
+            Kind::Patch => write(&space, Content::stream(kind, &mut as_utf8(&mut body))),
+            _ => write(&space, Content::stream(kind, &mut body)),
         };
         written.map_err(|error| body.failure.take().unwrap_or(error.into()))
     };
@@ -109,11 +109,15 @@ async fn write_body(
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-pub struct NewType {
+pub struct NewObject {
     /// The object's type, which must be selected.
     #[serde(rename = "type")]
     #[param(value_type = Type)]
     ty: String,
+    /// Makes the request safe to repeat: with the same key, type and payload, this device gives the same object again,
+    /// and writes nothing. At most 256 bytes.
+    #[param(max_length = 256)]
+    key: Option<String>,
 }
 
 fn type_name(name: &str) -> Result<TypeName> {
@@ -122,7 +126,7 @@ fn type_name(name: &str) -> Result<TypeName> {
 
 /// Starts an object. A JSON body is an RFC 7396 merge patch of up to 4 MiB; any other is up to 8 GiB of opaque bytes.
 #[utoipa::path(
-    post, path = "/v1/spaces/{space}/objects", tag = "objects", params(SpacePath, NewType, Wait, Patience),
+    post, path = "/v1/spaces/{space}/objects", tag = "objects", params(SpacePath, NewObject, Wait, Patience),
     request_body(content((Value = "application/json"), (Value = "application/merge-patch+json"), (Binary = "application/octet-stream"))),
     responses(
         (status = 200, description = "Fsynced, and saved if that was asked for", body = Written),
@@ -131,14 +135,17 @@ fn type_name(name: &str) -> Result<TypeName> {
 )]
 pub async fn create_object(
     space: Joined,
-    Query(new): Query<NewType>,
+    Query(new): Query<NewObject>,
     until: UntilSaved,
     headers: HeaderMap,
     body: Body,
 ) -> Answer {
-    let ty = type_name(&new.ty)?;
-    let written = write_body(&space, &headers, body, |content| Write::create(ty, content)).await?;
-    until.answer(&space, written).await
+    let written =
+        write_body(&space, &headers, body, move |space, content| match new.key.filter(|key| !key.is_empty()) {
+            Some(key) => space.create_keyed(&new.ty, &key, content),
+            None => space.create(&new.ty, content),
+        });
+    until.answer(&space, written.await?).await
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -168,14 +175,10 @@ pub async fn change_object(
     headers: HeaderMap,
     body: Body,
 ) -> Answer {
-    let parents: Option<Heads> = parents
-        .filter(|list| !list.is_empty())
-        .map(|list| list.split(',').map(str::parse::<device::ChangeId>).collect())
-        .transpose()
-        .map_err(|error| Code::Invalid.because(format!("one of `parents` is {error}")))?;
-    let written = write_body(&space, &headers, body, move |content| match parents {
-        Some(parents) => Write::change_from(object, parents, content),
-        None => Write::change(object, content),
+    let parents = heads("parents", parents)?;
+    let written = write_body(&space, &headers, body, move |space, content| match parents {
+        Some(parents) => space.write(Write::change_from(object, parents, content)),
+        None => space.change(object, content),
     });
     until.answer(&space, written.await?).await
 }

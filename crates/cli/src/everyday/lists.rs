@@ -1,4 +1,4 @@
-//! `instep ls`, `log` and `refused`: lists of any length, printed a page at a time.
+//! `instep ls`, `log`, `unsaved` and `refused`: lists of any length, printed a page at a time.
 
 use std::{
     io::{self, BufWriter, StdoutLock, Write},
@@ -8,7 +8,7 @@ use std::{
 use anyhow::Result;
 use clap::Args;
 use instep_api::{
-    bodies::{Changes, Entries, Listed, Refusals, Status},
+    bodies::{Changes, Entries, Listed, Refusals, Status, UnsavedChanges},
     limits::PAGE_ITEMS,
 };
 use instep_device::ChangeId;
@@ -88,6 +88,9 @@ impl Action for List {
 pub struct Log {
     /// The object's id or id prefix
     object: String,
+    /// Only the changes that these heads do not cover
+    #[arg(long, value_name = "H,H")]
+    since: Option<String>,
 }
 
 impl Action for Log {
@@ -96,7 +99,7 @@ impl Action for Log {
     fn run(self, space: &Space, format: Format) -> Result<()> {
         let request = space.get(&format!("/objects/{}/changes", space.object(&self.object)?));
         let mut listing = Listing::new(format, "changes");
-        space.each_page(request.query("limit", PAGE_ITEMS), |page: Changes| {
+        space.each_page(request.query_if("since", self.since).query("limit", PAGE_ITEMS), |page: Changes| {
             listing.add(&page.changes, |change| {
                 let (id, kind, author) = (change.id, &change.kind, change.author);
                 if change.parents.is_empty() {
@@ -105,8 +108,24 @@ impl Action for Log {
                 let time = UNIX_EPOCH + Duration::from_millis(change.time_ms.min(LATEST_TIME_MS));
                 let time = humantime::format_rfc3339_seconds(time);
                 let parents: Vec<_> = change.parents.iter().map(|parent| format!("{parent:.8}")).collect();
-                format!("{id}  {kind:9}  by {author:.8}  {time}  after {}  {} B", parents.join(","), change.size)
+                let (parents, mark) = (parents.join(","), if change.saved { "" } else { "  (unsaved)" });
+                format!("{id}  {kind:9}  by {author:.8}  {time}  after {parents}  {} B{mark}", change.size)
             })
+        })?;
+        listing.finish()
+    }
+}
+
+#[derive(Args)]
+pub struct Unsaved {}
+
+impl Action for Unsaved {
+    const READS: bool = true;
+
+    fn run(self, space: &Space, format: Format) -> Result<()> {
+        let mut listing = Listing::new(format, "changes");
+        space.each_page(space.get("/unsaved").query("limit", PAGE_ITEMS), |page: UnsavedChanges| {
+            listing.add(&page.changes, |change| format!("{}  {}  {}", change.object, change.id, change.ty))
         })?;
         listing.finish()
     }

@@ -65,6 +65,9 @@ pub enum Command {
     /// Join a space, or choose the types whose content this device keeps
     #[command(after_help = select::EXAMPLES)]
     Select(OnSpace<select::Select>),
+    /// Leave a space and free its disk, unless it has unsaved or refused writes
+    #[command(after_help = "Example:\n  instep leave --space depot")]
+    Leave(OnSpace<select::Leave>),
     /// Start an object, or change one, and print its id
     #[command(after_help = write::PUT_EXAMPLES)]
     Put(OnSpace<write::Put>),
@@ -92,6 +95,9 @@ pub enum Command {
     /// Keep one object of a skipped type, read-only, and wait for it
     #[command(after_help = "Examples:\n  instep pin 3fa9\n  instep pin 3fa9 --remove")]
     Pin(OnSpace<read::Pin>),
+    /// List the writes that wait to be saved
+    #[command(after_help = "Example:\n  instep unsaved --json")]
+    Unsaved(OnSpace<lists::Unsaved>),
     /// List the local writes that the cluster refused, or offer them again
     #[command(
         after_help = "Example:\n  instep refused\n  instep get OBJECT --change CHANGE    read one's payload\n  instep refused --retry               once the device is granted again"
@@ -110,6 +116,7 @@ impl Command {
     pub fn run(self) -> Result<()> {
         match self {
             Self::Select(command) => command.run(),
+            Self::Leave(command) => command.run(),
             Self::Put(command) => command.run(),
             Self::Get(command) => command.run(),
             Self::Log(command) => command.run(),
@@ -119,6 +126,7 @@ impl Command {
             Self::Status(command) => command.run(),
             Self::Sync(command) => command.run(),
             Self::Pin(command) => command.run(),
+            Self::Unsaved(command) => command.run(),
             Self::Refused(command) => command.run(),
             Self::Import(command) => command.run(),
             Self::Export(command) => command.run(),

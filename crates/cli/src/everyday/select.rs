@@ -1,4 +1,4 @@
-//! `instep select`.
+//! `instep select` and `instep leave`.
 
 use anyhow::Result;
 use clap::{ArgGroup, Args};
@@ -11,7 +11,7 @@ use ureq::http::Method;
 use super::{Action, Space, sync::describe_types};
 use crate::{
     exit::failure,
-    output::{Format, note},
+    output::{Format, note, plain},
 };
 
 pub const EXAMPLES: &str = "\
@@ -66,5 +66,17 @@ impl Action for Select {
             note("`instep sync` fetches the content");
         }
         format.print(&status, format_args!("selected: {}", describe_types(&status.types)))
+    }
+}
+
+#[derive(Args)]
+pub struct Leave {}
+
+impl Action for Leave {
+    fn run(self, space: &Space, format: Format) -> Result<()> {
+        let Status { id, name, .. } = space.status()?;
+        space.client.open(space.request(Method::DELETE, ""))?;
+        let name = name.unwrap_or_else(|| id.to_string());
+        format.print(&bodies::Resolved { id: id.to_string() }, format_args!("left {}", plain(&name)))
     }
 }

@@ -11,7 +11,7 @@ use anyhow::Result;
 use clap::Args;
 use instep_api::{
     Code,
-    bodies::{Changes, Content, Contents, DeviceInfo, Entries, Refusals, Resolved, Status, Types},
+    bodies::{Changes, Content, Contents, DeviceInfo, Entries, Refusals, Resolved, Status, Types, UnsavedChanges},
 };
 use instep_device::{ChangeId, SpaceId, TreeId};
 use serde::de::DeserializeOwned;
@@ -51,7 +51,7 @@ impl Target {
         let several = |among: &[SpaceId]| {
             let names = among.iter().map(|&id| match space(id).status().ok().and_then(|status| status.name) {
                 Some(name) => format!("\n  {}", plain(&name)),
-                None => format!("\n  {id} (never reached; if mistyped, `instep select --none` in it sets it aside)"),
+                None => format!("\n  {id} (never reached; if mistyped, `instep leave` in it forgets it)"),
             });
             let names: String = names.collect();
             failure(Code::Invalid, format!("say which space with --space or INSTEP_SPACE:{names}"))
@@ -185,13 +185,13 @@ macro_rules! pages {
     ($($page:ty),*) => {$(
         impl Page for $page {
             fn next(&self) -> Option<String> {
-                self.next.map(|id| id.to_string())
+                self.next.as_ref().map(ToString::to_string)
             }
         }
     )*};
 }
 
-pages!(Changes, Contents, Entries, Refusals);
+pages!(Changes, Contents, Entries, Refusals, UnsavedChanges);
 
 /// Parses a `--timeout`: seconds, or a number with a unit.
 pub fn parse_timeout(text: &str) -> Result<Duration, String> {

@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use clap::{ArgGroup, Args, ValueEnum};
+use clap::{ArgGroup, Args, ValueEnum, builder::NonEmptyStringValueParser};
 use indicatif::ProgressBar;
 use instep_api::{Code, as_utf8, bodies::Written};
 use instep_model::limits::{PATCH_BYTES, PAYLOAD_BYTES};
@@ -51,6 +51,9 @@ pub struct Put {
     /// The heads that the change follows [default: the held heads]
     #[arg(long, value_name = "H,H", conflicts_with = "ty")]
     parents: Option<String>,
+    /// Make the command safe to repeat: with the same key, type and payload, it gives the same object
+    #[arg(long, conflicts_with = "object", value_parser = NonEmptyStringValueParser::new())]
+    key: Option<String>,
     /// How to read the payload [default: json for a .json file, or a JSON object with no extension; else bytes]
     #[arg(long = "as", value_name = "KIND")]
     kind: Option<Kind>,
@@ -91,7 +94,8 @@ impl Action for Put {
             Some(object) => space.request(Method::POST, &format!("/objects/{object}/changes")),
             None => space.request(Method::POST, "/objects"),
         };
-        let request = self.waiting.request(request.query_if("type", self.ty).query_if("parents", self.parents));
+        let request = request.query_if("type", self.ty).query_if("key", self.key).query_if("parents", self.parents);
+        let request = self.waiting.request(request);
         let name = self.file.display();
         if self.kind.is_none() && is_secret_input(&self.file) {
             let message =

@@ -87,7 +87,10 @@ fn a_mistyped_space_can_be_set_aside() {
     let cluster = Cluster::offline();
     let device = cluster.device("tablet", "order");
     device.run("select --all --space dpeot").text();
-    device.run("status").fails(2, "select --none");
+    device.run("status").fails(2, "instep leave");
+    device.run("leave --space dpeot").text();
+    assert_eq!(device.run("status --json").json()["id"], device.space);
+    device.run("select --all --space dpeot").text();
     device.run("select --none --space dpeot").text();
     assert_eq!(device.run("status --json").json()["id"], device.space);
 

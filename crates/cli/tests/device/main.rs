@@ -4,6 +4,7 @@ mod commands;
 mod fixture;
 mod folders;
 mod http;
+mod resuming;
 mod sharing;
 mod transfer;
 mod values;

@@ -140,6 +140,18 @@ impl Waiters {
         }
     }
 
+    /// Ends the waits in a space that has been left. Those for objects name no space, so all of them look again.
+    pub(crate) fn forget_space(&mut self, space: SpaceId) {
+        self.reported.remove(&space);
+        for topic in Vec::from_iter(self.waits.keys().map(|(topic, _)| *topic)) {
+            match topic {
+                Topic::Synced(of, _) if of == space => self.end(topic, || Err(Error::NotJoined(space))),
+                Topic::Changed(_) => self.end(topic, || Ok(())),
+                Topic::Synced(..) | Topic::Saved(_) => {}
+            }
+        }
+    }
+
     fn awaited_objects(&self) -> impl Iterator<Item = TreeId> {
         self.waits.range((Topic::Changed(TreeId::default()), 0)..).filter_map(|((topic, _), _)| match topic {
             Topic::Changed(object) => Some(*object),

@@ -3,6 +3,7 @@
 //! The records are in the store's metadata. Memory holds what orders them, and what they do to each tree's heads.
 
 mod batches;
+mod keyed;
 mod long_write;
 mod marks;
 mod offers;

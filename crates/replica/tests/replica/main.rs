@@ -2,6 +2,7 @@
 
 mod alone;
 mod backlogs;
+mod cut_off;
 mod damaged_batches;
 mod fetching;
 mod links;

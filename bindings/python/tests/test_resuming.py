@@ -1,0 +1,28 @@
+"""What an app needs to go on after it was cut off, and leaving."""
+
+from datetime import timedelta
+
+import pytest
+from conftest import Site
+
+import instep
+
+
+def test_a_keyed_write_is_made_once_and_keeps_the_space_until_it_is_saved(site: Site) -> None:
+    folder = site.enrol("tablet")
+    space = site.join(folder, None, offline=True)
+    order = space.create("work_order", instep.patch({"n": 1}), key="form 7")
+    assert space.create("work_order", instep.patch({"n": 1}), key="form 7") == order
+    with pytest.raises(instep.KeyReused):
+        space.create("work_order", instep.patch({"n": 2}), key="form 7")
+    edit = space.change(order.id, instep.patch({"n": 3}))
+    assert [change.id for change in space.changes_since(order.id, [order.change]).items] == [edit.change]
+    assert [change.change for change in space.unsaved(space.unsaved(limit=1).next).items] == [edit.change]
+    with pytest.raises(instep.UnsavedWrites):
+        space.leave()
+    site.devices[0].shutdown()
+
+    space = site.join(folder, None)
+    space.sync(timedelta(seconds=30))
+    space.leave()
+    assert site.devices[1].spaces() == []

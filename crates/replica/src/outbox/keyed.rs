@@ -1,0 +1,75 @@
+//! Creating by key, so that an application which was cut off can repeat a write without making a second object.
+//!
+//! The key is stored in the write's own commit, and never leaves the device.
+
+use instep_model::{ChangeId, Heads, Kind, PayloadHash, TreeId};
+use serde::{Deserialize, Serialize};
+
+use super::{Edit, Target, Written, batches::Binder};
+use crate::{
+    Commit, Error, Result,
+    core::Core,
+    meta::{self, Table},
+    space::Space,
+};
+
+const KEY_BYTES: usize = 256;
+
+/// What a key has created.
+#[derive(Serialize, Deserialize)]
+struct Created {
+    object: TreeId,
+    change: ChangeId,
+    is_patch: bool,
+    payload: PayloadHash,
+}
+
+impl Space {
+    pub fn create_keyed(&mut self, core: &mut Core, key: &str, edit: Edit, time_ms: u64) -> Result<(Commit, Written)> {
+        if !(1..=KEY_BYTES).contains(&key.len()) {
+            return Err(Error::Invalid(format!("a key has 1 to {KEY_BYTES} bytes")));
+        }
+        let mut edits = vec![edit];
+        core.stager.sign(self.id, &mut edits, time_ms)?;
+        let (Target::Create(ty), Some(signed)) = (&edits[0].target, &edits[0].content.signed) else {
+            return Err(Error::Invalid("only a new object takes a key".into()));
+        };
+        // No type's name has a zero byte.
+        let (name, change) = ([ty.as_str().as_bytes(), &[0], key.as_bytes()].concat(), &signed.record.change);
+        let (is_patch, payload) = (change.kind == Kind::Patch, change.payload.hash());
+        let new = Created { object: change.tree(), change: change.id(), is_patch, payload };
+        let (space, written) = (self.id, Written::of(change));
+        match self.created_with(core, &name)? {
+            Some(old) if (old.is_patch, old.payload) != (is_patch, payload) => Err(Error::KeyReused(old.object)),
+            // The first write may still be waiting for its fsync.
+            Some(Created { object, change, .. }) => {
+                core.check_disk()?;
+                Ok((core.hurry(), Written { object, change, parents: Heads::one(object.as_change()) }))
+            }
+            None => {
+                let keep_key = |store: &mut _| Table::Keys.put(store, space, &name, &new);
+                Ok((self.write_with(core, edits, time_ms, Binder::default(), keep_key)?.0, written))
+            }
+        }
+    }
+
+    /// A write that was taken back, or refused and then discarded, has left no object, and its key is free again.
+    fn created_with(&self, core: &Core, name: &[u8]) -> Result<Option<Created>> {
+        let Some(record) = core.store.meta(&Table::Keys.key(self.id, name))? else { return Ok(None) };
+        let created: Created = meta::decode(&record)?;
+        if self.refused.changes.contains_key(&created.change) {
+            return Ok(Some(created));
+        }
+        let is_dropped = self.refused.withdrawn.contains(&created.change)
+            || core.store.meta(&Table::Discarded.key(self.id, &created.change.0))?.is_some();
+        match self.locate(core, created.object) {
+            Ok(_) => Ok(Some(created)),
+            Err(Error::NotFound(_)) => Ok(None),
+            // Damage can take a saved object from the index, but nothing is saved before the space has been reached.
+            Err(Error::NotHeld(_)) if is_dropped || self.members.name().is_none() && !core.store.needs_scrub() => {
+                Ok(None)
+            }
+            Err(error) => Err(error),
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! Creating by key and leaving, with the disk failing at every point.
+
+use instep_model::TreeId;
+use instep_payload::Files;
+use instep_replica::{Error, Event, Result, Written, verify};
+use serde_json::json;
+
+use crate::{
+    alone::{Alone, SPACE, note},
+    ty,
+};
+
+fn create(alone: &mut Alone) -> Result<Written> {
+    let edit = alone.patch(note(), json!({"a": "x".repeat(9000)}));
+    alone.replica.create_keyed(SPACE, "form 7", edit, 1, alone.now).map(|(_, written)| written)
+}
+
+#[test]
+fn a_keyed_write_that_is_repeated_after_a_power_cut_makes_one_object() {
+    let mut outcomes = [0, 0];
+    for (writes, seed) in (0..6).flat_map(|writes| (0..4).map(move |seed| (writes, seed))) {
+        let mut alone = Alone::new(seed);
+        alone.disk.crash_after(writes);
+        let first = create(&mut alone).ok();
+        alone.run();
+        let mut alone = alone.lose_power();
+        let kept = alone.replica.unsaved(SPACE, None, 9).unwrap().items.len();
+        outcomes[kept] += 1;
+        let again = create(&mut alone).unwrap();
+        assert!(kept == 0 || first == Some(again));
+        assert_eq!(alone.replica.unsaved(SPACE, None, 9).unwrap().items.len(), 1);
+    }
+    assert!(outcomes[0] > 0 && outcomes[1] > 0);
+}
+
+#[test]
+fn the_key_of_a_write_whose_fsync_failed_is_free_again() {
+    for restarts in [false, true] {
+        let mut alone = Alone::new(5);
+        alone.disk.set_quota(alone.disk.used_bytes());
+        let failed = create(&mut alone).unwrap();
+        assert!(alone.run().iter().any(|event| matches!(event, Event::StorageFailed { .. })));
+        alone.disk.set_capacity(None);
+        (0..3).for_each(|_| drop(alone.run()));
+        let mut alone = if restarts { alone.lose_power() } else { alone };
+        let made = create(&mut alone).unwrap();
+        assert!(made != failed && alone.replica.entry(SPACE, made.object).is_ok());
+    }
+}
+
+#[test]
+fn a_power_cut_during_a_leave_keeps_all_of_the_space_or_nothing() {
+    let mut outcomes = [0, 0];
+    for (writes, seed) in (0..12).flat_map(|writes| (0..3).map(move |seed| (writes, seed))) {
+        let mut alone = Alone::new(seed);
+        let files = Files::open(alone.disk.shared()).unwrap();
+        let mut writer = files.writer().unwrap();
+        std::io::copy(&mut &[3; 200_000][..], &mut writer).unwrap();
+        let payload = writer.finish().unwrap().keep(SPACE, &ty("photo"), TreeId([1; 32])).unwrap();
+        alone.disk.crash_after(writes);
+        let confirmed = alone.replica.leave(SPACE, alone.now).is_ok();
+        alone.run();
+        let alone = alone.lose_power();
+        let is_left = matches!(alone.replica.digest(SPACE), Err(Error::NotJoined(_)));
+        let files = Files::open(alone.disk.shared()).unwrap();
+        assert!(is_left == files.lacks(&payload) && (is_left || !confirmed), "{writes} writes, seed {seed}");
+        outcomes[usize::from(is_left)] += 1;
+        drop(alone.replica);
+        assert_eq!(verify(alone.disk.shared()).unwrap().problems, [""; 0]);
+    }
+    assert!(outcomes[0] > 0 && outcomes[1] > 0);
+}
