@@ -33,6 +33,8 @@ pub struct Config {
     pub spread_bytes_per_s: u64,
     /// What it sends for one space before it has other nodes relay the space, however few the devices.
     pub serve_bytes_per_s: u64,
+    /// How many devices beyond its share an owner starts to serve at once, while no relay can take them.
+    pub crowd_starts: u32,
 }
 
 impl Default for Config {
@@ -52,6 +54,7 @@ impl Default for Config {
             content_patience: Duration::from_secs(20),
             spread_bytes_per_s: 1_250_000,
             serve_bytes_per_s: 250_000_000,
+            crowd_starts: 128,
         }
     }
 }

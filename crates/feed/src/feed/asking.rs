@@ -8,7 +8,7 @@ use instep_wire::{
     limits::{ASKED_MEMBERS, CHANNELS, OPEN_REQUESTS, PULL_TREES},
 };
 
-use super::state::Feed;
+use super::{pooling::Welcome, state::Feed};
 use crate::{
     origin::Origin,
     requests::{Request, Want},
@@ -29,9 +29,11 @@ impl Feed {
 
     fn accept(&mut self, source: &mut impl Source, conn: ConnId, message: ToNode) -> Result<(), &'static str> {
         let Some(device) = self.connections.get(&conn).map(|connection| connection.device) else { return Ok(()) };
-        let better = match &message {
-            ToNode::Subscribe { space, cursors, .. } => self.better_relay(source, (*space, device), cursors),
-            _ => None,
+        let welcome = match &message {
+            ToNode::Subscribe { space, channel, cursors, .. } => {
+                self.welcome(source, (*space, device), (conn, *channel), cursors)
+            }
+            _ => Welcome::Serve,
         };
         let Some(connection) = self.connections.get_mut(&conn) else { return Ok(()) };
         if matches!(message, ToNode::Subscribe { .. } | ToNode::Sync { .. }) {
@@ -55,14 +57,17 @@ impl Feed {
                 if cursors.len() > 2 * TYPES_PER_SPACE {
                     return Err("too many cursors");
                 }
-                if let Some(relay) = better {
+                if let Welcome::Redirect(relay) = welcome {
                     self.turn_away(conn, channel, End::Redirect(vec![relay]));
                     return Ok(());
                 }
                 origin.relays.carry(space, &selection);
                 let (beat, barrier) = (Duration::from_millis(beat_ms.into()), origin.barrier(space));
                 let subscription = Subscription { conn, device, channel, space, selection, beat, cursors, opening };
-                let session = Session::new(subscription, barrier, &self.config);
+                let mut session = Session::new(subscription, barrier, &self.config);
+                if welcome == Welcome::Hold {
+                    session.hold();
+                }
                 connection.sessions.insert(channel, session);
                 self.waiting.add(space, barrier, conn);
                 return Ok(());

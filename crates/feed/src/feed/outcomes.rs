@@ -95,7 +95,7 @@ impl Feed {
     }
 
     /// One of the jobs that a session's start waits for has ended.
-    fn wake(&mut self, conn: ConnId, channel: Channel) {
+    pub(crate) fn wake(&mut self, conn: ConnId, channel: Channel) {
         if let Some(session) = self.session(conn, channel)
             && let Some(barrier) = session.preparation_ended()
         {

@@ -42,7 +42,7 @@ impl Feed {
             self.look_in(source);
         }
         self.collect_answers();
-        self.supply_next(source);
+        self.supply_relays(source);
         let lowest = self.lowest_class();
         if let Some((class, conn)) = self.visitors.pop(|class| class <= lowest) {
             let bytes = self.serve(class, conn, Some(source));

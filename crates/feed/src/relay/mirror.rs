@@ -23,7 +23,7 @@ use crate::{seam::Standing, space::Space};
 
 /// An owner that makes no progress for this long, beyond twice what its barriers take, is raced by the next.
 const QUIET: Duration = Duration::from_millis(500);
-/// A relay whose copy may be this old gives no beats, and one that has heard from no stream gives its devices up.
+/// A relay whose copy may be this old gives no beats, and one that has heard from no owner gives its devices up.
 const STALE: Duration = Duration::from_secs(3);
 /// How long it keeps them without a cut while entries come. The owners are then overloaded: they would not catch up sooner
 /// for having thousands of devices back.
@@ -103,6 +103,8 @@ pub(crate) struct Mirror {
     /// The owner that was asked last.
     tried: Option<NodeIndex>,
     home_at: Now,
+    /// When each owner's last roster came, unless its link has been lost since.
+    rostered: BTreeMap<NodeIndex, Now>,
     /// The owners that it has followed since its last barrier passed.
     followed: BTreeSet<NodeIndex>,
     barriers: Barriers,
@@ -119,7 +121,7 @@ pub(crate) struct Mirror {
     now: Now,
     heard_at: Now,
     cut_at: Now,
-    pub wanted_at: Now,
+    wanted_at: Now,
     /// Set when it cannot go on: its first stream has broken off, or this node has come to hold the space itself.
     pub is_over: bool,
     pub events: Vec<Event>,
@@ -139,6 +141,7 @@ impl Mirror {
             retry_at: now,
             tried: None,
             home_at: now + HOMING,
+            rostered: BTreeMap::new(),
             followed: BTreeSet::new(),
             barriers: Barriers::default(),
             backlog: None,
@@ -172,7 +175,31 @@ impl Mirror {
     pub fn has_ended(&self, now: Now) -> bool {
         // A roster may be on its way behind the stream, but not behind the answer to a later barrier.
         let is_unwanted = self.barriers.fresh_at >= self.wanted_at + LEASE;
-        self.is_over || is_unwanted || now >= (self.heard_at + STALE).min(self.cut_at + PATIENCE)
+        // Owners that still send rosters will soon send a stream, and sooner without its devices.
+        let silent_at = (self.heard_at.max(self.wanted_at) + STALE).min(self.heard_at + PATIENCE / 2);
+        self.is_over || is_unwanted || now >= silent_at.min(self.cut_at + PATIENCE)
+    }
+
+    /// An owner has sent a roster. The link may have been down when it was asked for a stream, so it is asked again.
+    pub fn note_roster(&mut self, space: &Space, owner: NodeIndex, outbox: &mut Outbox, now: Now) {
+        self.wanted_at = now;
+        self.rostered.insert(owner, now);
+        if self.rival.as_ref().is_some_and(|(rival, _)| rival.owner == owner) {
+            self.ask_rival(space, outbox);
+        }
+    }
+
+    /// The link to a node has dropped. That says nothing of how slow the owners are.
+    pub fn lose(&mut self, node: NodeIndex, outbox: &mut Outbox) {
+        if self.rostered.remove(&node).is_some() {
+            self.attempts = 0;
+        }
+        self.leave(|owner| owner == node, outbox);
+    }
+
+    fn ask_rival(&self, space: &Space, outbox: &mut Outbox) {
+        let follow = || Up::Follow(space.cuts.newest().map(|last| last.cut.clone()), self.content.clone());
+        outbox.extend(self.rival.as_ref().map(|(rival, _)| (rival.owner, self.space, Note::Up(rival.id, follow()))));
     }
 
     /// Whether its copy has fallen behind.
@@ -285,17 +312,18 @@ impl Mirror {
         }
         let last = owners.iter().position(|owner| Some(*owner) == self.tried).filter(|_| !is_homing);
         let mut next = owners.iter().cycle().skip(last.map_or(0, |last| last + 1)).take(owners.len());
-        let Some(&owner) = next.find(|owner| Some(**owner) != self.owner()) else { return };
+        let is_in_reach = |owner| self.rostered.get(owner).is_some_and(|at| now < *at + STALE);
+        let Some(&owner) = next.find(|owner| Some(**owner) != self.owner() && is_in_reach(*owner)) else { return };
         (self.numbered, self.attempts) = (self.numbered + 1, self.attempts + 1);
         (self.tried, self.home_at) = (Some(owner), now + HOMING);
         self.retry_at = if (self.attempts as usize) < owners.len() { now } else { now + QUIET / 4 };
-        let (id, after) = (StreamId(self.numbered), space.cuts.newest().map(|last| last.cut.clone()));
-        outbox.push_back((owner, self.space, Note::Up(id, Up::Follow(after, self.content.clone()))));
+        let id = StreamId(self.numbered);
         self.rival = Some((Stream { owner, id, notes: 0, read_bytes: 0, told_bytes: 0, progress_at: now }, is_homing));
+        self.ask_rival(space, outbox);
     }
 
     /// Gives up the streams of the chosen owners.
-    pub fn leave(&mut self, is_chosen: impl Fn(NodeIndex) -> bool, outbox: &mut Outbox) {
+    fn leave(&mut self, is_chosen: impl Fn(NodeIndex) -> bool, outbox: &mut Outbox) {
         let rival = self.rival.take_if(|(rival, _)| is_chosen(rival.owner)).map(|(rival, _)| rival);
         let stream = self.stream.take_if(|stream| is_chosen(stream.owner));
         if stream.is_some() {

@@ -8,6 +8,7 @@
 //! Those parts own their state. The feed's `pooling` joins them to its sessions.
 
 mod copy;
+mod line;
 mod load;
 mod mirror;
 mod note;
@@ -16,6 +17,7 @@ mod relays;
 mod stints;
 mod supply;
 
+pub(crate) use line::Waiter;
 pub(crate) use load::{Duty, Load, Meter, nodes_needed};
 pub(crate) use mirror::{Event, Forwarded, Mirror};
 pub(crate) use note::{Asked, Down, Note, StreamId, Up, answer_bytes};

@@ -8,7 +8,10 @@ use std::{collections::BTreeMap, time::Duration};
 use instep_model::{DeviceId, NodeIndex, OWNERS, Selection};
 use instep_wire::Now;
 
-use super::load::{Duty, Load, nodes_needed};
+use super::{
+    line::Line,
+    load::{Duty, Load, nodes_needed},
+};
 use crate::config::Config;
 
 /// A node that has not reported for this long gets no devices, and after the second time it is not counted on.
@@ -64,6 +67,7 @@ pub(crate) struct Pool {
     kept: BTreeMap<DeviceId, Now>,
     /// How many devices each relay is to have.
     share: u64,
+    pub line: Line,
 }
 
 impl Pool {
@@ -82,12 +86,15 @@ impl Pool {
             resting,
             kept,
             share,
+            line: Line::default(),
         }
     }
 
     /// Whether no relay is wanted, and none is left.
     pub fn is_idle(&self) -> bool {
-        self.size == 0 && self.members.values().all(|member| member.load.duty == Duty::Owner)
+        self.size == 0
+            && self.line.waiters.is_empty()
+            && self.members.values().all(|member| member.load.duty == Duty::Owner)
     }
 
     pub fn own(&self) -> Load {

@@ -20,8 +20,6 @@ pub(crate) struct Relays {
     pub supplies: BTreeMap<(SpaceId, NodeIndex), Supply>,
     pub mirrors: BTreeMap<SpaceId, Mirror>,
     pub outbox: Outbox,
-    /// The supply that had the last turn.
-    pub last_supplied: Option<(SpaceId, NodeIndex)>,
     /// When the loads are next reported.
     pub report_at: Now,
     pub strain: Strain,

@@ -52,6 +52,8 @@ pub(crate) struct Supply {
     pub read_bytes: u64,
     sent_at: Now,
     pub heard_at: Now,
+    /// How often it has had histories built again before its start.
+    pub rebuilds: u8,
 }
 
 impl Supply {
@@ -75,11 +77,17 @@ impl Supply {
             read_bytes,
             sent_at,
             heard_at,
+            rebuilds: 0,
         }
     }
 
     pub fn is_started(&self) -> bool {
         self.opening.is_none()
+    }
+
+    /// The cut that it is to go on from, if the relay has a copy and the stream has yet to start.
+    pub fn after(&self) -> Option<&Cut> {
+        self.opening.as_ref()?.as_ref()
     }
 
     pub fn await_barrier(&mut self, barrier: u64, token: u64) {

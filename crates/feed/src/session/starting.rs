@@ -34,6 +34,11 @@ impl Session {
         cursors.find(|(other, _)| other == ty).into_iter().for_each(|(_, cursor)| *cursor = cut.clone().into());
     }
 
+    /// Keeps it from starting until [`Session::preparation_ended`].
+    pub fn hold(&mut self) {
+        self.preparing.0 += 1;
+    }
+
     pub fn awaits_barrier(&self) -> bool {
         !self.barriers.is_empty() && self.preparing.0 == 0
     }
@@ -126,7 +131,7 @@ impl Session {
                 if extending.is_crowded() {
                     return Err(End::Unavailable);
                 }
-                extending.wait((self.space, history.ty.clone()), (self.conn, self.channel, reach));
+                extending.wait((self.space, history.ty.clone()), (Some((self.conn, self.channel)), reach));
                 self.preparing.0 += 1;
             }
         }

@@ -1,4 +1,4 @@
-//! Extending histories back in jobs, for sessions whose cursors they do not reach.
+//! Extending histories back in jobs, for sessions and relays whose cursors they do not reach.
 //!
 //! Such a session stays at its first barrier until the jobs for its types have ended, and then tries to start again. A
 //! type has one job at a time, which serves all the sessions that were waiting when it began.
@@ -19,7 +19,8 @@ pub(crate) struct Extending;
 
 impl Work for Extending {
     type Key = (SpaceId, TypeName);
-    type Waiter = (ConnId, Channel, Reach);
+    /// A session, or none for a relay's stream, which looks again by itself.
+    type Waiter = (Option<(ConnId, Channel)>, Reach);
     type Outcome = instep_store::Result<Older>;
 
     const LABEL: &'static str = "rebuild a history";
@@ -38,8 +39,9 @@ impl Jobs<Extending> {
         now: Now,
     ) -> (Vec<Awaited<()>>, bool) {
         let mut awaited = Vec::new();
-        let mut release = |waiters: Vec<(ConnId, Channel, Reach)>, outcome| {
-            awaited.extend(waiters.into_iter().map(|(conn, channel, _)| Awaited { conn, channel, outcome }));
+        let mut release = |waiters: Vec<<Extending as Work>::Waiter>, outcome| {
+            let sessions = waiters.into_iter().filter_map(|(session, _)| session);
+            awaited.extend(sessions.map(|(conn, channel)| Awaited { conn, channel, outcome }));
         };
         while let Some(Ended { key: (space, ty), waiters, outcome }) = self.take_ended(now) {
             let warn = |error: &_| tracing::warn!(%error, "cannot read the index for a type's history");

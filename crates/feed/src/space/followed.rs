@@ -81,6 +81,12 @@ impl Space {
         self.types.iter().map(|history| history.serial(offset)).sum()
     }
 
+    /// [`Space::count_to`] for a reader. One from before the histories lacks some more than they can count.
+    pub fn count_for(&self, reached: Offset) -> i64 {
+        let is_before = self.types.iter().any(|history| reached < history.begins());
+        self.count_to(reached) - if is_before { 1024 } else { 0 }
+    }
+
     pub fn count(&self) -> i64 {
         self.count_to(Offset::MAX)
     }

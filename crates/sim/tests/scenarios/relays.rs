@@ -317,6 +317,80 @@ fn relays_keep_their_devices_through_a_change_of_map() {
     hot.world.settle();
 }
 
+/// Each stage closes every link between nodes, and what is said before one is back is lost.
+#[test]
+fn relays_keep_their_devices_through_a_change_of_map_whose_links_are_slow_to_come_back() {
+    let mut hot = HotSpace::new();
+    (0..40).for_each(|_| _ = hot.world.create_space());
+    for node in hot.world.nodes().to_vec() {
+        hot.world.set_link(node, Link { delay: ms(30), ..Link::LAN });
+    }
+    hot.write_for(5);
+    let (relayed, comparisons) = (hot.relayed(), hot.comparisons());
+    hot.moves.take();
+    hot.add_node(HotSpace::write_for);
+    for _ in 0..8 {
+        hot.world.nodes().to_vec().into_iter().for_each(|node| {
+            hot.world.owners(hot.space).into_iter().for_each(|owner| hot.world.drop_connections(node, Some(owner)));
+        });
+        hot.write_for(1);
+    }
+    hot.write_for(5);
+    let moved = hot.moves.take();
+    assert!(relayed.iter().all(|(reader, relay)| hot.node_of(*reader) == Some(*relay) && !moved.contains(reader)));
+    assert_eq!(hot.comparisons(), comparisons);
+    hot.world.settle();
+}
+
+#[test]
+fn relays_keep_their_devices_while_all_owners_restart_and_lose_their_histories() {
+    let mut hot = HotSpace::new();
+    let (relayed, comparisons, owners) = (hot.relayed(), hot.comparisons(), hot.world.owners(hot.space));
+    let relays = BTreeSet::from_iter(relayed.iter().map(|(_, relay)| hot.world.nodes()[*relay]));
+    hot.moves.take();
+    // The relays miss the last changes, so the owners must build those again.
+    relays.iter().for_each(|relay| hot.world.separate(*relay, &owners));
+    hot.write_for(1);
+    owners.iter().for_each(|owner| hot.world.crash(*owner, Crash::Kill));
+    relays.iter().for_each(|relay| hot.world.drop_connections(*relay, Some(owners[0])));
+    hot.world.heal();
+    owners.iter().for_each(|owner| hot.world.start(*owner));
+    hot.write_for(12);
+    let moved = hot.moves.take();
+    assert!(relayed.iter().all(|(reader, relay)| hot.node_of(*reader) == Some(*relay) && !moved.contains(reader)));
+    relayed.iter().for_each(|(reader, _)| _ = hot.world.sync(*reader));
+    assert_eq!(hot.comparisons(), comparisons);
+    hot.world.settle();
+}
+
+#[test]
+fn after_a_restart_of_the_cluster_owners_start_few_of_a_crowd_and_new_relays_take_the_rest() {
+    let feed = FeedConfig { serve_bytes_per_s: 1, crowd_starts: 1, ..FeedConfig::default() };
+    let mut hot = HotSpace::quiet(9, 120, feed);
+    let (early, crowd) = (hot.readers[..12].to_vec(), hot.readers.split_off(12));
+    let owners = hot.world.owners(hot.space);
+    let others: Vec<_> = hot.world.nodes().iter().copied().filter(|node| !owners.contains(node)).collect();
+    hot.readers = crowd;
+    hot.send_readers_away();
+    hot.write_for(3);
+    hot.world.nodes().to_vec().into_iter().for_each(|node| hot.world.crash(node, Crash::Kill));
+    owners.into_iter().for_each(|owner| hot.world.start(owner));
+    // Those who have stayed make the owners want relays, which are not there yet.
+    hot.world
+        .wait_until("the early ones are served", secs(30), |world| early.iter().all(|it| world.status(*it).in_step));
+    hot.write_for(2);
+    let comparisons = hot.comparisons();
+    hot.bring_readers_back();
+    hot.write_for(1);
+    let served: usize = hot.spread().values().sum();
+    assert!((1..=54).contains(&served), "{served} of 108 are served");
+
+    others.into_iter().for_each(|node| hot.world.start(node));
+    hot.write_for(12);
+    assert!(hot.relayed().len() >= 84, "{:?}", hot.spread());
+    assert_eq!((hot.spread().values().sum(), hot.comparisons()), (108, comparisons));
+}
+
 #[test]
 fn a_relay_that_loses_its_link_at_any_moment_misses_no_change_and_no_request() {
     let mut hot = HotSpace::new();

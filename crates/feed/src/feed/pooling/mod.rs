@@ -4,3 +4,5 @@ mod notes;
 mod owning;
 mod relaying;
 mod spreading;
+
+pub(super) use spreading::Welcome;

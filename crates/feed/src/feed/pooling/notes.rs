@@ -48,7 +48,7 @@ impl Feed {
         let Relays { pools, supplies, mirrors, outbox, .. } = &mut self.relays;
         pools.values_mut().for_each(|pool| pool.doubt(node, self.now));
         supplies.retain(|(_, relay), _| *relay != node);
-        mirrors.values_mut().for_each(|mirror| mirror.leave(|owner| owner == node, outbox));
+        mirrors.values_mut().for_each(|mirror| mirror.lose(node, outbox));
     }
 
     /// Looks at the timers and barriers of all three parts, after the cuts of a flush if it `is_flush`.

@@ -1,7 +1,5 @@
 //! An owner's part in the feed: starting its relays' streams, giving them their turns, and answering their requests.
 
-use std::ops::Bound;
-
 use instep_compare::StoredType;
 use instep_model::{NodeIndex, SpaceId};
 use instep_store::Offset;
@@ -9,6 +7,7 @@ use instep_wire::{End, Fetch, PayloadMessage, RequestId, ToDevice};
 
 use crate::{
     feed::Feed,
+    history::Reach,
     relay::{Asked, Down, Note, StreamId, Supply, Up},
     requests::Asker,
     seam::Source,
@@ -16,6 +15,9 @@ use crate::{
 
 /// A new copy starts this far in the log before where most devices are, so that it can take them a little later too.
 const BACKLOG_BYTES: Offset = 12 << 20;
+
+/// How often a stream waits for histories to be built again.
+const MOST_REBUILDS: u8 = 2;
 
 /// A space, and a node that relays it.
 type Key = (SpaceId, NodeIndex);
@@ -25,6 +27,7 @@ impl Feed {
     pub(super) fn take_up(&mut self, source: &mut impl Source, key @ (space, node): Key, stream: StreamId, up: Up) {
         let supply = self.relays.supplies.get_mut(&key).filter(|supply| supply.stream == stream);
         match (up, supply) {
+            (Up::Follow(..), Some(_)) => {}
             (Up::Follow(after, content), _) if !self.relays.mirrors.contains_key(&space) => {
                 self.relays
                     .supplies
@@ -76,30 +79,55 @@ impl Feed {
             return Ok(());
         }
         self.spaces.follow(|id| source.last_changes(id), id, self.now);
-        let begins = self.backlog_begins(id).min(source.frontier(id)).saturating_sub(BACKLOG_BYTES);
+        let after = supply.after().map(|cut| source.locate(cut).ok_or(End::Unavailable)).transpose()?;
+        let needed = after.unwrap_or_else(|| self.most_devices_reached(id));
+        if self.rebuilds_for(key, needed) {
+            return Ok(());
+        }
+        // An owner with room to spare goes back as far as it has cuts, for the devices that are away.
+        let oldest_cut = self.spaces.peek(id).and_then(|space| space.cuts.oldest()).filter(|_| !self.is_swamped(id));
+        let begins = oldest_cut.map_or(needed, |mark| mark.offset.min(needed)).min(source.frontier(id));
         let (supply, space) = self.relays.supplies.get_mut(&key).zip(self.spaces.get(id)).ok_or(End::Unavailable)?;
-        supply.start(source, space, begins)
+        supply.start(source, space, begins.saturating_sub(BACKLOG_BYTES))
     }
 
-    /// Where a new copy must begin if it is to take seven of this node's devices in eight. An owner with room to spare
-    /// goes back as far as it has cuts, for the devices that are away.
-    fn backlog_begins(&self, id: SpaceId) -> Offset {
+    /// Has the histories built again that do not reach a stream's `cursor`, as after a restart. Says whether it is to wait.
+    fn rebuilds_for(&mut self, key: Key, cursor: Offset) -> bool {
+        let Some((supply, space)) = self.relays.supplies.get_mut(&key).zip(self.spaces.peek(key.0)) else {
+            return false;
+        };
+        let lacking = space.types.iter().filter_map(|history| {
+            let reach = history.lacks(Reach { cursor, content: supply.content.contains(&history.ty) })?;
+            Some(((key.0, history.ty.clone()), reach))
+        });
+        let lacking: Vec<_> = lacking.collect();
+        if lacking.iter().any(|(job, _)| self.extending.is_awaited(job)) {
+            return true;
+        }
+        let is_due = !lacking.is_empty() && supply.rebuilds < MOST_REBUILDS;
+        supply.rebuilds += u8::from(is_due);
+        lacking.into_iter().filter(|_| is_due).for_each(|(job, reach)| self.extending.wait(job, (None, reach)));
+        is_due
+    }
+
+    /// Where a new copy must begin if it is to take seven of this node's devices in eight.
+    fn most_devices_reached(&self, id: SpaceId) -> Offset {
         let Some(space) = self.spaces.peek(id) else { return Offset::MAX };
-        let mut places: Vec<_> = self.device_sessions(id).filter_map(|it| it.session.reached(space)).collect();
+        let waiting = self.relays.pools.get(&id).into_iter().flat_map(|pool| pool.line.reached());
+        let mut places: Vec<_> =
+            self.device_sessions(id).filter_map(|it| it.session.reached(space)).chain(waiting).collect();
         places.sort_unstable();
-        let oldest_cut = space.cuts.oldest().filter(|_| !self.is_swamped(id)).map(|mark| mark.offset);
-        places.get(places.len() / 8).copied().into_iter().chain(oldest_cut).min().unwrap_or(Offset::MAX)
+        places.get(places.len() / 8).copied().unwrap_or(Offset::MAX)
     }
 
-    /// Gives the next stream that has work its turn.
-    pub(crate) fn supply_next(&mut self, source: &mut impl Source) {
-        let (supplies, last) = (&self.relays.supplies, self.relays.last_supplied);
-        let later = supplies.range((last.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
-        let Some((&key, _)) = later.chain(supplies).find(|(_, supply)| supply.has_work()) else { return };
-        self.relays.last_supplied = Some(key);
-        match self.next_down(source, key) {
-            Ok(down) => down.into_iter().for_each(|down| self.send_down(key, down)),
-            Err(_) => self.end_supply(key),
+    /// Gives each stream that has work a turn. One stands for hundreds of devices.
+    pub(crate) fn supply_relays(&mut self, source: &mut impl Source) {
+        let due = self.relays.supplies.iter().filter(|(_, supply)| supply.has_work());
+        for key in due.map(|(key, _)| *key).collect::<Vec<_>>() {
+            match self.next_down(source, key) {
+                Ok(down) => down.into_iter().for_each(|down| self.send_down(key, down)),
+                Err(_) => self.end_supply(key),
+            }
         }
     }
 

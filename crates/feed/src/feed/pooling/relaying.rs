@@ -31,9 +31,10 @@ impl Feed {
             self.reset([(space, End::Unavailable)]);
             self.relays.mirrors.insert(space, Mirror::new(space, Members::new(space, self.map.admin), now));
         }
-        let count = self.spaces.follow_copy(space, now).count();
-        self.relays.mirrors.entry(space).and_modify(|mirror| mirror.wanted_at = now);
+        let copy = self.spaces.follow_copy(space, now);
+        let count = copy.count();
         self.relays.carry(space, selected);
+        self.relays.mirrors.entry(space).and_modify(|it| it.note_roster(copy, owner, &mut self.relays.outbox, now));
         if self.relays.get(space).is_some_and(|mirror| mirror.is_held_up(owner)) {
             return;
         }

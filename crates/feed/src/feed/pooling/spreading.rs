@@ -10,7 +10,7 @@ use crate::{
     connection::Connection,
     feed::Feed,
     origin::Origin,
-    relay::{Duty, Load, Meter, Mirror, Note, Pool, nodes_needed},
+    relay::{Duty, Load, Meter, Mirror, Note, Pool, Waiter, nodes_needed},
     seam::Source,
     session::Session,
 };
@@ -123,6 +123,7 @@ impl Feed {
         let subscriptions = self.device_counts();
         for space in self.relays.pools.keys().copied().collect::<Vec<_>>() {
             self.report(me, space, subscriptions.get(&space).copied().unwrap_or(0) as u64);
+            self.move_line(space);
             self.hand_on(space);
         }
         let mirrors = &self.relays.mirrors;
@@ -162,7 +163,7 @@ impl Feed {
             let must = is_swamped || pool.own().duty == Duty::Owner && pool.spare() > pool.own().devices / 2;
             let spare = pool.spare() as usize;
             let movable = self.device_sessions(id).filter(|it| it.may_move(must, now)).filter_map(|it| {
-                let count = space.count_to(it.session.reached(space)?);
+                let count = space.count_for(it.session.reached(space)?);
                 Some((it.conn, it.channel, pool.hand(it.connection.device, count, is_swamped, now)?))
             });
             handed.extend(movable.take(spare));
@@ -173,23 +174,74 @@ impl Feed {
         }
     }
 
-    /// The relay that a device had better subscribe at, in place of this node. Saying so needs no barrier, so a crowd passes
-    /// through an owner at almost no cost to either.
-    pub(crate) fn better_relay(
+    /// Hands on the devices in an owner's line that a relay can take by now, and starts those whose turn it is.
+    fn move_line(&mut self, id: SpaceId) {
+        let is_swamped = self.is_swamped(id);
+        let Some(pool) = self.relays.pools.get_mut(&id) else { return };
+        pool.line.renew(self.config.crowd_starts, is_swamped);
+        let (waiters, mut moves) = (std::mem::take(&mut pool.line.waiters), Vec::new());
+        // As many as its share has room for need not wait.
+        let mut room = waiters.len().saturating_sub(if pool.wanted().is_empty() { 0 } else { pool.spare() as usize });
+        for waiter in waiters {
+            let connection = self.connections.get(&waiter.conn).filter(|it| it.sessions.contains_key(&waiter.channel));
+            let Some(device) = connection.map(|connection| connection.device) else { continue };
+            let count = self.spaces.peek(id).zip(waiter.reached).map(|(space, reached)| space.count_for(reached));
+            match count.and_then(|count| pool.hand(device, count, true, self.now)) {
+                None if room == 0 && !pool.line.starts_one(self.config.crowd_starts) => {
+                    pool.line.waiters.push_back(waiter)
+                }
+                relay => {
+                    room = room.saturating_sub(relay.is_none().into());
+                    moves.push((waiter, relay));
+                }
+            }
+        }
+        for (Waiter { conn, channel, .. }, relay) in moves {
+            match relay {
+                Some(relay) => self.end_session(conn, channel, End::Redirect(vec![relay])),
+                None => self.wake(conn, channel),
+            }
+        }
+    }
+
+    /// What becomes of a subscription. That needs no barrier, so a crowd passes through an owner at almost no cost to either.
+    pub(crate) fn welcome(
         &mut self,
         source: &mut impl Source,
         (id, device): (SpaceId, DeviceId),
+        (conn, channel): (ConnId, Channel),
         cursors: &[(TypeName, Cursor)],
-    ) -> Option<NodeIndex> {
-        self.relays.pools.get_mut(&id)?.arrive().then_some(())?;
-        let (is_swamped, space) = (self.is_swamped(id), self.spaces.peek(id)?);
+    ) -> Welcome {
+        if !self.relays.pools.get_mut(&id).is_some_and(Pool::arrive) {
+            return Welcome::Serve;
+        }
+        let (is_swamped, space) = (self.is_swamped(id), self.spaces.peek(id));
         let origin = Origin { node: source, relays: &mut self.relays };
         let reached = |(ty, cursor): &(TypeName, Cursor)| {
-            let offset = origin.locate(space, cursor.content.as_ref().unwrap_or(&cursor.heads))?;
-            Some(space.place(ty).map_or(Offset::MAX, |place| space.types[place].greatest(offset)))
+            let offset = origin.locate(space?, cursor.content.as_ref().unwrap_or(&cursor.heads))?;
+            space.map(|space| space.place(ty).map_or(Offset::MAX, |place| space.types[place].greatest(offset)))
         };
         // With no cursors it is new, and has to list the index.
-        let reached = cursors.iter().map(reached).min()??;
-        self.relays.pools.get_mut(&id)?.hand(device, space.count_to(reached), is_swamped, self.now)
+        let reached = cursors.iter().map(reached).min().flatten();
+        let Some(pool) = self.relays.pools.get_mut(&id) else { return Welcome::Serve };
+        let count = space.zip(reached).map(|(space, reached)| space.count_for(reached));
+        if let Some(relay) = count.and_then(|count| pool.hand(device, count, is_swamped, self.now)) {
+            return Welcome::Redirect(relay);
+        }
+        let is_crowded = pool.own().duty == Duty::Owner && pool.spare() > 0 && !pool.wanted().is_empty();
+        if !is_crowded || pool.line.waiters.is_empty() && pool.line.starts_one(self.config.crowd_starts) {
+            return Welcome::Serve;
+        }
+        pool.line.waiters.push_back(Waiter { conn, channel, reached });
+        Welcome::Hold
     }
+}
+
+/// What a node of a pool does with a subscription.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Welcome {
+    Serve,
+    Redirect(NodeIndex),
+    /// It waits in the owner's line.
+    Hold,
 }
