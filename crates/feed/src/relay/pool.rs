@@ -23,10 +23,10 @@ const REST: Duration = Duration::from_secs(5);
 const COOLING: Duration = Duration::from_secs(10);
 /// An owner keeps a device for this long that a relay could not serve.
 const STAY: Duration = Duration::from_secs(15);
-/// A node is hot if it is this busy, and this far above the pool's mean. It then takes no devices, and if that lasts it sheds some.
+/// A node is hot if it is this busy, and this far above the relays' median. It then takes no devices, and if that lasts it sheds some.
 const HOT_FOR: Duration = Duration::from_secs(1);
 const HOT_PERCENT: u64 = 60;
-const HOT_ABOVE_MEAN: u64 = 15;
+const HOT_ABOVE_MEDIAN: u64 = 15;
 
 /// A count of a space's changes, from any start. Unlike an offset, a difference of two means the same on every node.
 pub(crate) type Count = i64;
@@ -196,9 +196,11 @@ impl Pool {
 
     /// Divides the devices among the nodes that are neither hot nor in doubt.
     fn divide(&mut self, now: Now) {
-        let relays = || self.members.values().filter(|it| it.load.duty != Duty::Owner && it.load != Load::default());
-        let mean = relays().map(|it| u64::from(it.load.busy_percent)).sum::<u64>() / relays().count().max(1) as u64;
-        let hot_from = HOT_PERCENT.max(mean + HOT_ABOVE_MEAN);
+        let relays = self.members.values().filter(|it| it.load.duty != Duty::Owner && it.load != Load::default());
+        let mut busy: Vec<_> = relays.map(|it| u64::from(it.load.busy_percent)).collect();
+        busy.sort_unstable();
+        let median = busy.get(busy.len().saturating_sub(1) / 2).copied().unwrap_or(0);
+        let hot_from = HOT_PERCENT.max(median + HOT_ABOVE_MEDIAN);
         for member in self.members.values_mut() {
             member.hot_since =
                 (u64::from(member.load.busy_percent) >= hot_from).then(|| member.hot_since.unwrap_or(now));

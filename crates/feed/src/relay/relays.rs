@@ -20,6 +20,8 @@ pub(crate) struct Relays {
     pub supplies: BTreeMap<(SpaceId, NodeIndex), Supply>,
     pub mirrors: BTreeMap<SpaceId, Mirror>,
     pub outbox: Outbox,
+    /// How many devices have subscribed to each space since the last measurement.
+    pub arrivals: BTreeMap<SpaceId, u32>,
     /// When the loads are next reported.
     pub report_at: Now,
     pub strain: Strain,

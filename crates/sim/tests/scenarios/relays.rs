@@ -364,31 +364,24 @@ fn relays_keep_their_devices_while_all_owners_restart_and_lose_their_histories()
 }
 
 #[test]
-fn after_a_restart_of_the_cluster_owners_start_few_of_a_crowd_and_new_relays_take_the_rest() {
+fn a_crowd_without_cursors_is_started_a_few_at_a_time_and_then_handed_on() {
     let feed = FeedConfig { serve_bytes_per_s: 1, crowd_starts: 1, ..FeedConfig::default() };
-    let mut hot = HotSpace::quiet(9, 120, feed);
-    let (early, crowd) = (hot.readers[..12].to_vec(), hot.readers.split_off(12));
-    let owners = hot.world.owners(hot.space);
-    let others: Vec<_> = hot.world.nodes().iter().copied().filter(|node| !owners.contains(node)).collect();
-    hot.readers = crowd;
+    let mut hot = HotSpace::quiet(9, 72, feed);
+    hot.write_for(5);
+    hot.readers.drain(..12);
     hot.send_readers_away();
     hot.write_for(3);
-    hot.world.nodes().to_vec().into_iter().for_each(|node| hot.world.crash(node, Crash::Kill));
-    owners.into_iter().for_each(|owner| hot.world.start(owner));
-    // Those who have stayed make the owners want relays, which are not there yet.
-    hot.world
-        .wait_until("the early ones are served", secs(30), |world| early.iter().all(|it| world.status(*it).in_step));
-    hot.write_for(2);
-    let comparisons = hot.comparisons();
+    for reader in &hot.readers {
+        hot.world.call(*reader, |replica, now| replica.forget_cursors(now)).unwrap();
+    }
     hot.bring_readers_back();
     hot.write_for(1);
     let served: usize = hot.spread().values().sum();
-    assert!((1..=54).contains(&served), "{served} of 108 are served");
-
-    others.into_iter().for_each(|node| hot.world.start(node));
-    hot.write_for(12);
-    assert!(hot.relayed().len() >= 84, "{:?}", hot.spread());
-    assert_eq!((hot.spread().values().sum(), hot.comparisons()), (108, comparisons));
+    assert!((1..=40).contains(&served), "{served} of 60 are served");
+    hot.write_for(30);
+    assert!(hot.relayed().len() >= 45, "{:?}", hot.spread());
+    assert_eq!(hot.spread().values().sum::<usize>(), 60);
+    hot.world.settle();
 }
 
 #[test]

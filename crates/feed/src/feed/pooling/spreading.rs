@@ -57,6 +57,7 @@ impl Feed {
 
     /// Measures each space's load over the `elapsed` time, and begins a pool for those that need more nodes.
     pub(crate) fn measure_loads(&mut self, me: NodeIndex, elapsed: Duration) {
+        self.relays.arrivals.clear();
         let mut meters: BTreeMap<_, _> = self.relays.pools.keys().map(|space| (*space, Meter::default())).collect();
         for session in self.connections.values_mut().flat_map(|connection| connection.sessions.values_mut()) {
             let [live, late] = [&mut session.live_bytes, &mut session.late_bytes].map(std::mem::take);
@@ -204,6 +205,17 @@ impl Feed {
         }
     }
 
+    /// Thousands can come between two measurements, so a crowd has the pool planned at once.
+    fn note_arrival(&mut self, me: NodeIndex, id: SpaceId) {
+        let arrivals = self.relays.arrivals.entry(id).or_default();
+        *arrivals += 1;
+        let is_crowd = arrivals.is_multiple_of(self.config.crowd_starts) && self.map.nodes.len() > OWNERS;
+        if is_crowd && !self.relays.pools.contains_key(&id) && self.spaces.peek(id).is_some() {
+            self.relays.pools.insert(id, Pool::new(me));
+            self.relays.report_at = Now::ZERO;
+        }
+    }
+
     /// What becomes of a subscription. That needs no barrier, so a crowd passes through an owner at almost no cost to either.
     pub(crate) fn welcome(
         &mut self,
@@ -212,6 +224,7 @@ impl Feed {
         (conn, channel): (ConnId, Channel),
         cursors: &[(TypeName, Cursor)],
     ) -> Welcome {
+        self.note_arrival(source.me(), id);
         if !self.relays.pools.get_mut(&id).is_some_and(Pool::arrive) {
             return Welcome::Serve;
         }
