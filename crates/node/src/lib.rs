@@ -47,6 +47,7 @@ pub use driver::{Config, DialId, Error, Output};
 pub use incoming::{Incoming, Sides, decode, is_piece};
 pub use instep_feed::{Config as FeedConfig, Stats as FeedStats};
 pub use node::Node;
+pub use peers::TICK;
 pub use report::Report;
 pub use saver::Saver;
 pub use status::{AdminReply, AdminRequest, Counters, PeerStatus, SpaceStatus, Status, Transition, Wait, WaitCause};

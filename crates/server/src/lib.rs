@@ -23,7 +23,7 @@ use std::net::{SocketAddr, TcpListener};
 use std::num::NonZeroUsize;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use std::{io, thread};
 
 pub use accept::{OpenFiles, listen};
@@ -124,7 +124,7 @@ impl Server {
         let inboxes = Inboxes { saving: saving.clone(), serving: serving.clone() };
         let endpoint = Endpoint::new(&key);
         let timings = Timings::new();
-        let started = Instant::now();
+        let started = threads::last_tick();
         let sockets = Arc::new(Sockets::new(feed.ports().clone(), serving.clone(), threads.get(), started));
         (0..threads.get()).for_each(|_| drop(for_devices.spawn(sockets.clone().keep_sweeping())));
         let links = Arc::new(Links::new(

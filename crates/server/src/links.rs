@@ -29,8 +29,8 @@ use crate::{saving, serving};
 const QUICK_FRAME_BYTES: usize = 2 << 10;
 /// The same for a peer's frame, whose changes are only hashed.
 const QUICK_PEER_FRAME_BYTES: usize = 32 << 10;
-/// How many nodes share a thread before the next is used. A message to all of them then takes one wake-up.
-const PEERS_PER_THREAD: usize = 4;
+/// How many nodes share a thread before the next is used. Frames that come together then take one wake-up.
+const PEERS_PER_THREAD: usize = 32;
 /// What any frame costs while it waits, beyond its bytes.
 const FRAME_OVERHEAD_BYTES: usize = 256;
 /// Bytes read and not yet taken by a thread: for one connection, and for a whole lane. Beyond them reading stops, and

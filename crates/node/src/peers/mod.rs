@@ -31,6 +31,7 @@ use instep_model::{NodeIndex, SpaceId};
 use instep_store::Offset;
 use instep_wire::{ConnId, Cut, Now, Position};
 use pace::Pace;
+pub use pace::TICK;
 use pledges::Stopping;
 pub(crate) use pledges::{LINKS_UP, Pledges};
 pub(crate) use restore::{Restore, Source};
@@ -332,7 +333,6 @@ impl Peers {
 
     /// Takes a `Ping` from the follower on `lane`.
     pub fn pinged(&mut self, shared: &Shared, lane: LaneOf, number: u64, absorbed: Vec<Position>) {
-        self.pace.peer_began_round(shared.now);
         // What such a peer has lost may be in a log that was set apart, and nowhere else.
         if shared.salvaged == Salvaged::NotYet && !self.followers.get(&lane).is_some_and(Follower::has_kept_its_data) {
             return;
@@ -432,7 +432,7 @@ impl Peers {
             self.ping(shared, heartbeat);
         }
         if heartbeat {
-            self.heartbeat_at = shared.now + HEARTBEAT;
+            self.heartbeat_at = pace::floor(shared.now + HEARTBEAT, TICK);
         }
     }
 

@@ -2,18 +2,23 @@
 //!
 //! A round, with the shipments and fsyncs that follow it, costs as much as dozens of changes do. So while
 //! offers overlap, rounds are kept apart and each serves more of them. A lone writer never waits for this.
+//!
+//! Most of that cost is in waking up. So in a stream rounds begin on [ticks](TICK) that all nodes share, as does whatever
+//! else can wait, and a node then finds many peers' frames at one wake-up.
 
 use std::{ops::Range, time::Duration};
 
 use instep_wire::Now;
 
+/// What can wait is done at multiples of this time. A driver saves its nodes work if those are the same instants on all of them.
+pub const TICK: Duration = Duration::from_millis(8);
 /// The time from one round to the next while offers overlap.
 const GAP: Duration = Duration::from_millis(4);
 /// The same in a *thin* stream, where that gap sometimes passes without an offer. Writers that each wait for their last
 /// save, and are back within the gap, would only be slowed.
-const THIN_GAP: Duration = Duration::from_millis(8);
+const THIN_GAP: Duration = TICK;
 /// A round that serves this many changes is worth its cost, and is followed by the usual gap.
-const FULL_ROUND_CHANGES: usize = 10;
+const FULL_ROUND_CHANGES: usize = 32;
 /// How long one empty gap marks a stream as thin.
 const THIN_FOR: Duration = Duration::from_millis(250);
 /// How long one overlap keeps the rounds apart.
@@ -21,13 +26,18 @@ const CROWDED_FOR: Duration = Duration::from_millis(50);
 /// A stream ends if no offers overlap for this long.
 const STREAM_LULL: Duration = Duration::from_millis(500);
 
+/// The last multiple of `period` that is no later than `time`.
+pub(super) fn floor(time: Now, period: Duration) -> Now {
+    time - Duration::from_nanos((time.as_nanos() % period.as_nanos()) as u64)
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Pace {
     /// How long overlaps have to go on to be a stream. A burst has no later rounds to share its costs with.
     stream_after: Duration,
     stream: Range<Now>,
     began: Now,
-    gap: Duration,
+    next: Now,
     crowded_until: Now,
     thin_until: Now,
     /// How many have been offered since the last round began.
@@ -57,17 +67,11 @@ impl Pace {
     pub fn round_began(&mut self, now: Now) {
         let is_thin =
             std::mem::take(&mut self.changes) < FULL_ROUND_CHANGES && self.is_streaming(now) && now < self.thin_until;
-        (self.began, self.gap) = (now, if is_thin { THIN_GAP } else { GAP });
-    }
-
-    /// In the second half of its gap a node joins a peer's round, so that the two come to share fsyncs and wake-ups.
-    pub fn peer_began_round(&mut self, now: Now) {
-        if now >= self.began + self.gap / 2 {
-            self.gap = self.gap.min(now - self.began);
-        }
+        let gap = if is_thin { THIN_GAP } else { GAP };
+        (self.began, self.next) = (now, gap + if self.is_streaming(now) { floor(now, gap) } else { now });
     }
 
     pub fn next_round(&self) -> Now {
-        (self.began + self.gap).min(self.crowded_until)
+        self.next.min(self.crowded_until)
     }
 }

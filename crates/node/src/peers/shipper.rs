@@ -14,6 +14,7 @@ use instep_wire::{ConnId, Now, Position};
 use super::{
     Follower, HEARTBEAT, LaneOf,
     need::Need,
+    pace::{TICK, floor},
     parts::Parts,
     read_back::{JOB_BYTES, Part, ReadBack},
     standby::{Spared, Stopwatch},
@@ -247,16 +248,16 @@ impl Shipper {
     fn load_kept(&mut self, shared: &mut Shared, limit: Offset, spared: &Spared) -> bool {
         let Some(kept) = shared.log.shipment(self.next).filter(|kept| kept.end <= limit) else { return false };
         let (start, space, via) = (std::mem::replace(&mut self.next, kept.end), kept.batch.space, kept.via);
-        let Some(floor) = self.floor(shared, space) else { return true };
+        let Some(first_needed) = self.floor(shared, space) else { return true };
         let is_urgent =
             self.need.lane != Lane::Kept || via.is_none() && spared.get(&space) != Some(&self.need.follower);
         self.load.leave_by(match via {
             _ if is_urgent => shared.now,
             // This node shows the changes only once a co-owner has answered, and their sender has the least to do for it.
-            Some(via) if via == self.need.boot => shared.now + LINGER,
-            _ => (shared.now + LINGER).max(self.shipped_at + LAZY_GAP),
+            Some(via) if via == self.need.boot => floor(shared.now + LINGER, TICK),
+            _ => floor((shared.now + LINGER).max(self.shipped_at + LAZY_GAP), TICK),
         });
-        if self.next > floor
+        if self.next > first_needed
             && via != Some(self.need.boot)
             && let Some(kept) = shared.log.shipment(start).filter(|kept| !self.has_by_origin(shared, &kept.batch))
         {
