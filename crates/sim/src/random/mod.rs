@@ -74,7 +74,7 @@ pub fn run_seed(seed: u64, trace: bool) -> Outcome {
     };
     let usual = match seed / 19 % 4 {
         // So low that small spaces take the paths of large ones.
-        0 => instep_node::FeedConfig { sampled_trees: 1, long_round_changes: 1, ..usual },
+        0 => instep_node::FeedConfig { sampled_trees: 1, long_round_changes: 1, codebook_changes: 4, ..usual },
         1 => instep_node::FeedConfig { sampled_trees: 1, content_patience: ms(200), ..usual },
         _ => usual,
     };
