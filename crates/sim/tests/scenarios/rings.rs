@@ -177,3 +177,16 @@ fn a_tablet_that_changes_its_selection_in_its_seat_gets_the_new_one_from_there_o
         assert_eq!(story.pulls_after(|story| write_for(story, 50)), 0);
     }
 }
+
+#[test]
+fn a_tablet_that_leaves_its_seat_for_a_sync_is_sent_nothing_twice() {
+    let mut story = Story::new(5);
+    for _ in 0..60 {
+        story.edit(40);
+        story.world.run_for(ms(50));
+    }
+    story.world.run_for(secs(2));
+    let frames = story.count(|message| matches!(message, ToDevice::Feed { .. }));
+    story.world.sync(story.tablet);
+    assert_eq!(frames.get(), 0);
+}
