@@ -120,7 +120,9 @@ impl Saver {
     pub fn received(&mut self, conn: ConnId, incoming: Incoming, now: Now) {
         self.shared.now = now;
         let understood = if let Some(&id) = self.devices.get(&conn) {
-            self.tell(Notice::Heard { conn, is_offer: incoming.is_offer() });
+            if incoming.is_offer() {
+                self.tell(Notice::Offered(conn));
+            }
             self.hear_device(conn, id, incoming.0)
         } else if let Some((lane, following)) = self.peers.heard(conn, now) {
             self.stirred = true;

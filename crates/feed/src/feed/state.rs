@@ -161,8 +161,8 @@ impl Feed {
                 self.flush_by(Now::ZERO);
             }
             Notice::Send(conn, message) => self.send(conn, &message),
-            Notice::Heard { conn, is_offer } => {
-                if let Some(connection) = self.connections.get_mut(&conn).filter(|_| is_offer) {
+            Notice::Offered(conn) => {
+                if let Some(connection) = self.connections.get_mut(&conn) {
                     connection.tell_map(&self.map);
                     self.schedule(conn);
                 }

@@ -19,13 +19,8 @@ pub enum Notice {
     Shown(Shown),
     /// A short message for a device, such as verdicts. It goes ahead of all streams.
     Send(ConnId, Box<ToDevice>),
-    /// A device has offered changes, or sent something else that is not the feed's.
-    Heard {
-        /// Where.
-        conn: ConnId,
-        /// Whether it was an offer. Only then is the caller known to be a device, which can read a map.
-        is_offer: bool,
-    },
+    /// A caller has offered changes. It is then known to be a device, which can read a map.
+    Offered(ConnId),
     /// A connection has been closed, or has turned out to be a node's.
     Closed(ConnId),
     /// A new map is in force.
@@ -45,7 +40,7 @@ pub enum Notice {
 impl Notice {
     /// Whether a feed that [is gathering](crate::Feed::is_gathering) need not wake for it.
     pub fn can_wait(&self) -> bool {
-        matches!(self, Self::Shown(_) | Self::Heard { .. })
+        matches!(self, Self::Shown(_) | Self::Offered(_))
     }
 }
 
