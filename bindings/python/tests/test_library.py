@@ -135,3 +135,15 @@ def test_bad_input_names_its_cause_and_changes_nothing(site: Site) -> None:
     with pytest.raises(instep.Io, match="missing-file"):
         space.create("note", Content.FILE("missing-file"))
     assert space.status().unsaved == 0
+
+
+def test_a_conflict_shows_each_side_until_the_field_is_written(site: Site) -> None:
+    space = site.join(site.enrol("tablet"), None, offline=True)
+    order = space.create("work_order", instep.patch({"state": "open"}))
+    sides = {space.change(order.id, instep.patch({"state": state}), [order.change]).change: state for state in "ab"}
+    [found] = space.conflicted("work_order").items
+    [conflict] = found.conflicts
+    assert conflict.path == "/state"
+    assert {side.change: json.loads(side.json) for side in conflict.values} == sides
+    space.change(order.id, instep.patch({"state": "b"}), found.entry.held_heads)
+    assert space.get(order.id).conflicts == []

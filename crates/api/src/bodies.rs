@@ -291,6 +291,55 @@ pub struct Object {
     /// The merged JSON at `held_heads`, or null.
     #[schema(value_type = Value)]
     pub value: JsonText,
+    /// The conflicts at `held_heads`, in order of path.
+    pub conflicts: Vec<Conflict>,
+}
+
+/// A field that concurrent changes have written differently. It stays until a change that follows them all writes it.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Conflict {
+    /// The field, as a JSON pointer.
+    pub path: String,
+    /// What each side wrote, in replay order.
+    pub values: Vec<Side>,
+}
+
+/// One side of a conflict.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Side {
+    /// The part of its patch for the field. Null removes the field.
+    #[schema(value_type = Value)]
+    pub value: JsonText,
+    /// The change.
+    #[schema(value_type = Id)]
+    pub change: ChangeId,
+    /// The device that signed it.
+    #[schema(value_type = Id)]
+    pub author: DeviceId,
+    /// Milliseconds since 1970 on the author's clock.
+    pub time_ms: u64,
+}
+
+impl From<device::Conflict> for Conflict {
+    fn from(device::Conflict { path, values }: device::Conflict) -> Self {
+        let side = |device::Side { value, change, author, time_ms }| Side {
+            value: JsonText(value.to_string()),
+            change,
+            author,
+            time_ms,
+        };
+        Self { path, values: values.into_iter().map(side).collect() }
+    }
+}
+
+/// A page of the objects that have a conflict, ordered by type and then id.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Conflicted {
+    /// The objects.
+    pub objects: Vec<Object>,
+    /// The next `after`, or null at the end.
+    #[schema(value_type = Option<Id>)]
+    pub next: Option<TreeId>,
 }
 
 impl From<device::Object> for Object {
@@ -301,6 +350,7 @@ impl From<device::Object> for Object {
             held_heads,
             deleted: object.deleted,
             value: JsonText(object.value.to_string()),
+            conflicts: object.conflicts.into_iter().map(Conflict::from).collect(),
         }
     }
 }

@@ -46,7 +46,8 @@ pub use instep_model::{
 };
 pub use instep_net::{Dialer, Dialing, Stream, TcpDialer};
 pub use instep_replica::{
-    ChangeInfo, Counts, Entry, Object, Page, PayloadReader, Refused as RefusedChange, State, Unsaved as UnsavedChange,
+    ChangeInfo, Conflict, Counts, Entry, Object, Page, PayloadReader, Refused as RefusedChange, Side, State,
+    Unsaved as UnsavedChange,
 };
 pub use space::{Space, types};
 pub use views::{Progress, Query, Status, Verified};

@@ -221,7 +221,7 @@ fn ensure_made(replica: &Replica, space: SpaceId, written: &Written) -> Result<(
 
 /// # Reading
 impl Space {
-    /// An object and its value.
+    /// An object, its value and its conflicts.
     pub fn get(&self, object: TreeId) -> Result<Object> {
         self.driver.lend(|lend| Replica::object_on_loan(lend, self.id, object))
     }
@@ -306,6 +306,35 @@ impl Space {
         })
     }
 
+    /// Lists the present objects that have a conflict. It reads every one that it passes, so give a type where you can.
+    pub fn conflicted(
+        &self,
+        ty: Option<TypeName>,
+        after: Option<TreeId>,
+        limit: usize,
+    ) -> Result<Page<Object, TreeId>> {
+        check_limit(limit)?;
+        let (mut query, mut items) = (Query { ty, state: Some(State::Present), after, limit: LIST_STEP }, Vec::new());
+        loop {
+            let page = self.list(&query)?;
+            for entry in page.items {
+                match self.get(entry.id) {
+                    Ok(object) if !object.conflicts.is_empty() => items.push(object),
+                    // It has gone since it was listed, or is damaged and so turns pending.
+                    Ok(_) | Err(Error::NotFound(_) | Error::NotHeld(_)) => {}
+                    Err(error) => return Err(error),
+                }
+                if items.len() == limit {
+                    return Ok(Page { items, next: Some(entry.id) });
+                }
+            }
+            if page.next.is_none() {
+                return Ok(Page { items, next: None });
+            }
+            query.after = page.next;
+        }
+    }
+
     /// Reads a long history in steps for as long as that gets anywhere, letting other threads in between them.
     fn prepare_history(&self, object: TreeId) -> Result<()> {
         let mut before = u64::MAX;
@@ -324,9 +353,7 @@ impl Space {
         limit: usize,
         step: impl Fn(&Replica, Option<Id>, usize) -> instep_replica::Result<Page<T, Id>>,
     ) -> Result<Page<T, Id>> {
-        if limit == 0 {
-            return Err(Error::Invalid("the limit must be at least 1".into()));
-        }
+        check_limit(limit)?;
         let mut page = self.driver.read(|replica| step(replica, after, limit))?;
         while page.next.is_some() && page.items.len() < limit {
             let more = self.driver.read(|replica| step(replica, page.next, limit - page.items.len()))?;
@@ -335,6 +362,10 @@ impl Space {
         }
         Ok(page)
     }
+}
+
+fn check_limit(limit: usize) -> Result<()> {
+    if limit == 0 { Err(Error::Invalid("the limit must be at least 1".into())) } else { Ok(()) }
 }
 
 /// # Keeping up

@@ -187,11 +187,48 @@ pub struct ObjectView {
     pub deleted: bool,
     /// The text of the merged JSON at the held heads, which is `null` if there is none.
     pub json: String,
+    /// The conflicts at the held heads, in order of path.
+    pub conflicts: Vec<Conflict>,
+}
+
+/// A field that concurrent changes have written differently. It stays until a change that follows them all writes it.
+#[derive(uniffi::Record)]
+pub struct Conflict {
+    /// The field, as a JSON pointer.
+    pub path: String,
+    /// What each side wrote, in replay order.
+    pub values: Vec<Side>,
+}
+
+/// One side of a conflict.
+#[derive(uniffi::Record)]
+pub struct Side {
+    /// The text of its patch's part for the field. `null` removes the field.
+    pub json: String,
+    /// The change.
+    pub change: String,
+    /// The device that signed it.
+    pub author: String,
+    /// Milliseconds since 1970 on the author's clock, which may be wrong.
+    pub time_ms: u64,
+}
+
+impl From<device::Conflict> for Conflict {
+    fn from(device::Conflict { path, values }: device::Conflict) -> Self {
+        let side = |device::Side { value, change, author, time_ms }| Side {
+            json: value.to_string(),
+            change: change.to_string(),
+            author: author.to_string(),
+            time_ms,
+        };
+        Self { path, values: values.into_iter().map(side).collect() }
+    }
 }
 
 impl From<device::Object> for ObjectView {
     fn from(object: device::Object) -> Self {
-        Self { entry: object.entry.into(), deleted: object.deleted, json: object.value.to_string() }
+        let conflicts = object.conflicts.into_iter().map(Conflict::from).collect();
+        Self { entry: object.entry.into(), deleted: object.deleted, json: object.value.to_string(), conflicts }
     }
 }
 
@@ -264,6 +301,9 @@ impl From<device::RefusedChange> for RefusedChange {
 /// UniFFI has no generics, so each list has a page type of its own.
 macro_rules! page {
     ($name:ident, $item:ident) => {
+        page!($name, $item, $item);
+    };
+    ($name:ident, $item:ident, $source:ident) => {
         /// Part of a list.
         #[derive(uniffi::Record)]
         pub struct $name {
@@ -273,8 +313,8 @@ macro_rules! page {
             pub next: Option<String>,
         }
 
-        impl<Id: ToString> From<device::Page<device::$item, Id>> for $name {
-            fn from(page: device::Page<device::$item, Id>) -> Self {
+        impl<Id: ToString> From<device::Page<device::$source, Id>> for $name {
+            fn from(page: device::Page<device::$source, Id>) -> Self {
                 let items = page.items.into_iter().map($item::from).collect();
                 Self { items, next: page.next.map(|id| id.to_string()) }
             }
@@ -283,6 +323,7 @@ macro_rules! page {
 }
 
 page!(EntryPage, Entry);
+page!(ObjectPage, ObjectView, Object);
 page!(ChangePage, ChangeInfo);
 page!(RefusedPage, RefusedChange);
 page!(UnsavedPage, UnsavedChange);

@@ -13,7 +13,8 @@ use instep_device::{Error, Query};
 use instep_disk::durable;
 
 use crate::{
-    ChangePage, Content, Entry, EntryPage, EventPage, ObjectView, RefusedPage, Status, UnsavedPage, Write, Written,
+    ChangePage, Content, Entry, EntryPage, EventPage, ObjectPage, ObjectView, RefusedPage, Status, UnsavedPage, Write,
+    Written,
     error::Result,
     records::{State, heads, selection},
 };
@@ -79,7 +80,7 @@ impl Space {
         Ok(self.0.sync(timeout)?)
     }
 
-    /// An object and its value.
+    /// An object, its value and its conflicts.
     pub fn get(&self, id: &str) -> Result<ObjectView> {
         Ok(self.0.get(id.parse()?)?.into())
     }
@@ -99,6 +100,12 @@ impl Space {
         limit: u32,
     ) -> Result<EntryPage> {
         Ok(self.0.list(&Query { ty: parse(type_name)?, state, after: parse(after)?, limit: limit as usize })?.into())
+    }
+
+    /// Lists the present objects that have a conflict. It reads every one that it passes, so give a type where you can.
+    #[uniffi::method(default(type_name = None, after = None, limit = 1000))]
+    pub fn conflicted(&self, type_name: Option<String>, after: Option<String>, limit: u32) -> Result<ObjectPage> {
+        Ok(self.0.conflicted(parse(type_name)?, parse(after)?, limit as usize)?.into())
     }
 
     /// An object's held changes: the root first, and parents before children.

@@ -17,7 +17,10 @@ use rand::rngs::StdRng;
 
 pub(crate) use self::room::{DiskRoom, Level};
 use crate::{
-    Commit, Config, Error, Event, Output, Result, Stager, links::Links, replay::LongHistories, value::Checkpoints,
+    Commit, Config, Error, Event, Output, Result, Stager,
+    links::Links,
+    replay::LongHistories,
+    value::{Checkpoints, Waists},
 };
 
 /// How long received data may go without an fsync. It can be fetched again, so a slow pace costs little and saves flash.
@@ -92,6 +95,7 @@ pub(crate) struct Core {
     pub lost_payloads: Mutex<BTreeSet<PayloadKey>>,
     pub long_histories: LongHistories,
     pub checkpoints: Checkpoints,
+    pub waists: Waists,
     pub links: Links,
     pub clock: Clock,
     pub rng: StdRng,

@@ -49,5 +49,6 @@ pub use snapshot::Snapshot;
 pub use stream::{HEADS_JOB, PREPARE_JOB};
 pub use verify::verify;
 pub use view::{
-    ChangeInfo, Counts, Entry, Filter, Link, Object, Page, Progress, Refused, SaveState, State, Status, Unsaved,
+    ChangeInfo, Conflict, Counts, Entry, Filter, Link, Object, Page, Progress, Refused, SaveState, Side, State, Status,
+    Unsaved,
 };

@@ -196,8 +196,8 @@ impl Replica {
     /// [`Replica::object`], for a replica that others use meanwhile. `lend` runs its argument on it, which is always
     /// brief; the merging is done in between. If `lend` does not, this fails.
     pub fn object_on_loan(lend: Lend<'_>, space: SpaceId, object: TreeId) -> Result<Object> {
-        let (entry, Merged { value, deleted, .. }) = value::read(lend, space, object)?;
-        Ok(Object { entry, deleted, value })
+        let (entry, (Merged { value, deleted, .. }, conflicts)) = value::read_with_conflicts(lend, space, object)?;
+        Ok(Object { entry, deleted, value, conflicts })
     }
 
     /// Does a bounded part of the work that [`Replica::history`] would for a long one, and says how much is left.

@@ -68,6 +68,7 @@ impl Replica {
             lost_payloads: Default::default(),
             long_histories: Default::default(),
             checkpoints: Default::default(),
+            waists: Default::default(),
             links: Default::default(),
             clock: Clock { now, wake_at: Some(now) },
             salt: rng.random(),

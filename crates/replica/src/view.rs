@@ -78,6 +78,30 @@ pub struct Object {
     pub deleted: bool,
     /// The merged JSON at the held heads. Null if nothing is held, no change is JSON, or it is deleted.
     pub value: instep_model::Json,
+    /// The conflicts at the held heads, in order of path. A deleted object has none.
+    pub conflicts: Vec<Conflict>,
+}
+
+/// A field that concurrent changes have written differently. It stays until a change that follows them all writes it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct Conflict {
+    /// The field, as a JSON pointer.
+    pub path: String,
+    /// What each side wrote, in replay order.
+    pub values: Vec<Side>,
+}
+
+/// One side of a [`Conflict`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct Side {
+    /// The part of its patch for the field. Null removes the field.
+    pub value: instep_model::Json,
+    /// The change.
+    pub change: ChangeId,
+    /// Who made it.
+    pub author: DeviceId,
+    /// Milliseconds since 1970 on the author's clock.
+    pub time_ms: u64,
 }
 
 /// One step of an object's history. The root is listed as a step with no parents, kind or payload.

@@ -152,8 +152,13 @@ impl World {
     /// Gives an object this merge patch, at one `parent` or else at its held heads.
     #[track_caller]
     pub fn patch(&mut self, tablet: Tablet, object: TreeId, parent: Option<ChangeId>, json: String) -> ChangeId {
-        let target = Target::Append { object, parents: parent.map(Heads::one) };
-        self.write(tablet, target, Body::Patch(json.into())).expect("the write is taken").change
+        self.patch_on(tablet, object, parent.map(Heads::one), json).change
+    }
+
+    /// [`World::patch`], with any number of parents.
+    #[track_caller]
+    pub fn patch_on(&mut self, tablet: Tablet, object: TreeId, parents: Option<Heads>, json: String) -> Written {
+        self.write(tablet, Target::Append { object, parents }, Body::Patch(json.into())).expect("the write is taken")
     }
 
     /// Gives an object the opaque payload of an `earlier` change again.

@@ -59,6 +59,7 @@ fn described() -> OpenApiRouter<Api> {
         .routes(routes!(writes::pin, writes::unpin))
         .routes(routes!(reads::fetch_object))
         .routes(routes!(reads::resolve_object))
+        .routes(routes!(reads::list_conflicted))
         .routes(routes!(reads::list_unsaved))
         .routes(routes!(reads::list_refused))
         .routes(routes!(spaces::retry_refused))

@@ -18,7 +18,10 @@ use utoipa::IntoParams;
 use super::writes::Binary;
 use crate::{
     ApiError, Code,
-    bodies::{self, Changes, Entries, Listed, Refusal, Refusals, Resolved, STATES, StateName, Unsaved, UnsavedChanges},
+    bodies::{
+        self, Changes, Conflicted, Entries, Listed, Refusal, Refusals, Resolved, STATES, StateName, Unsaved,
+        UnsavedChanges,
+    },
     error::Result,
     extract::{
         ChangePath, Joined, ObjectPath, Paging, PagingByPlace, Path, Patience, Query, SpacePath, heads, optional,
@@ -98,7 +101,31 @@ fn is_deleted(space: &device::Space, entry: &device::Entry) -> Result<bool> {
     }
 }
 
-/// An object's state, heads and value.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct OfType {
+    /// Only objects of this type.
+    #[serde(rename = "type", default, deserialize_with = "optional")]
+    #[param(value_type = Option<bodies::Type>)]
+    ty: Option<TypeName>,
+}
+
+/// Lists the present objects that have a conflict. It reads every one that it passes.
+#[utoipa::path(
+    get, path = "/v1/spaces/{space}/conflicts", tag = "objects", params(SpacePath, OfType, Paging),
+    responses((status = 200, description = "A page", body = Conflicted)),
+)]
+pub async fn list_conflicted(
+    space: Joined,
+    Query(OfType { ty }): Query<OfType>,
+    Query(paging): Query<Paging>,
+) -> Result<Json<Conflicted>> {
+    let after = paging.after.map(|id| TreeId(id.0));
+    let page = space.call(move |space| Ok(space.conflicted(ty, after, paging.limit())?)).await?;
+    Ok(Json(Conflicted { objects: page.items.into_iter().map(Into::into).collect(), next: page.next }))
+}
+
+/// An object's state, heads, value and conflicts.
 #[utoipa::path(
     get, path = "/v1/spaces/{space}/objects/{object}", tag = "objects", params(SpacePath, ObjectPath),
     responses((status = 200, description = "The object", body = bodies::Object)),

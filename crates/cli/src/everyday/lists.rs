@@ -1,4 +1,4 @@
-//! `instep ls`, `log`, `unsaved` and `refused`: lists of any length, printed a page at a time.
+//! `instep ls`, `log`, `conflicts`, `unsaved` and `refused`: lists of any length, printed a page at a time.
 
 use std::{
     io::{self, BufWriter, StdoutLock, Write},
@@ -8,7 +8,8 @@ use std::{
 use anyhow::Result;
 use clap::Args;
 use instep_api::{
-    bodies::{Changes, Entries, Listed, Refusals, Status, UnsavedChanges},
+    Code,
+    bodies::{Changes, Conflicted, Entries, Listed, Object, Refusals, Status, UnsavedChanges},
     limits::PAGE_ITEMS,
 };
 use instep_device::ChangeId;
@@ -16,10 +17,17 @@ use serde::Serialize;
 use ureq::http::Method;
 
 use super::{Action, Space};
-use crate::output::{Format, count, note, plain};
+use crate::{
+    exit::failure,
+    output::{Format, count, note, plain},
+};
 
 /// The last millisecond of the year 9999. An author's clock can say anything.
 const LATEST_TIME_MS: u64 = 253_402_300_799_999;
+
+fn date_and_time(time_ms: u64) -> humantime::Rfc3339Timestamp {
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(time_ms.min(LATEST_TIME_MS)))
+}
 
 /// Prints a list as lines, or as one JSON document in the shape of the API's page.
 struct Listing {
@@ -105,8 +113,7 @@ impl Action for Log {
                 if change.parents.is_empty() {
                     return format!("{id}  {kind:9}  by {author:.8}");
                 }
-                let time = UNIX_EPOCH + Duration::from_millis(change.time_ms.min(LATEST_TIME_MS));
-                let time = humantime::format_rfc3339_seconds(time);
+                let time = date_and_time(change.time_ms);
                 let parents: Vec<_> = change.parents.iter().map(|parent| format!("{parent:.8}")).collect();
                 let (parents, mark) = (parents.join(","), if change.saved { "" } else { "  (unsaved)" });
                 format!("{id}  {kind:9}  by {author:.8}  {time}  after {parents}  {} B{mark}", change.size)
@@ -114,6 +121,55 @@ impl Action for Log {
         })?;
         listing.finish()
     }
+}
+
+#[derive(Args)]
+pub struct Conflicts {
+    /// Only the object with this id or id prefix
+    object: Option<String>,
+    /// Only objects of this type
+    #[arg(long = "type", short, value_name = "TYPE", conflicts_with = "object")]
+    ty: Option<String>,
+}
+
+impl Action for Conflicts {
+    const READS: bool = true;
+
+    fn run(self, space: &Space, format: Format) -> Result<()> {
+        let mut listing = Listing::new(format, "objects");
+        if let Some(given) = &self.object {
+            let object: Object = space.client.call(space.get(&format!("/objects/{}", space.object(given)?)))?;
+            if object.held_heads.is_empty() {
+                return Err(failure(Code::NotHeld, format!("{} is {}", object.entry.id, object.entry.state)));
+            }
+            listing.add(Some(object).filter(|it| !it.conflicts.is_empty()).as_slice(), describe_conflicts)?;
+        } else {
+            let status = space.status()?;
+            if status.pending > 0 || !status.index_complete {
+                note("some objects have yet to arrive, and may have conflicts too; `instep sync` fetches them");
+            }
+            let request = space.get("/conflicts").query_if("type", self.ty);
+            space.each_page(request, |page: Conflicted| listing.add(&page.objects, describe_conflicts))?;
+        }
+        listing.finish()
+    }
+}
+
+fn describe_conflicts(Object { entry, conflicts, .. }: &Object) -> String {
+    let mut lines = Vec::new();
+    for conflict in conflicts {
+        lines.push(format!("{}  {}  {}", entry.id, entry.ty, plain(&conflict.path)));
+        lines.extend(conflict.values.iter().map(|side| {
+            format!(
+                "  {:.8}  by {:.8}  {}  {}",
+                side.change,
+                side.author,
+                date_and_time(side.time_ms),
+                plain(&side.value.0)
+            )
+        }));
+    }
+    lines.join("\n")
 }
 
 #[derive(Args)]

@@ -83,6 +83,9 @@ pub enum Command {
     /// List objects, skipped ones included
     #[command(after_help = "Examples:\n  instep ls --type workorder\n  instep ls --state pending --json")]
     Ls(OnSpace<lists::List>),
+    /// List the fields that concurrent changes have written differently, with each side's value
+    #[command(after_help = "Examples:\n  instep conflicts --type work_order\n  instep conflicts 3fa9 --json")]
+    Conflicts(OnSpace<lists::Conflicts>),
     /// Print events as they happen, until interrupted
     #[command(after_help = "Example:\n  instep watch --type workorder --json")]
     Watch(OnSpace<watch::Watch>),
@@ -122,6 +125,7 @@ impl Command {
             Self::Log(command) => command.run(),
             Self::Rm(command) => command.run(),
             Self::Ls(command) => command.run(),
+            Self::Conflicts(command) => command.run(),
             Self::Watch(command) => command.run(),
             Self::Status(command) => command.run(),
             Self::Sync(command) => command.run(),

@@ -11,7 +11,9 @@ use anyhow::Result;
 use clap::Args;
 use instep_api::{
     Code,
-    bodies::{Changes, Content, Contents, DeviceInfo, Entries, Refusals, Resolved, Status, Types, UnsavedChanges},
+    bodies::{
+        Changes, Conflicted, Content, Contents, DeviceInfo, Entries, Refusals, Resolved, Status, Types, UnsavedChanges,
+    },
 };
 use instep_device::{ChangeId, SpaceId, TreeId};
 use serde::de::DeserializeOwned;
@@ -191,7 +193,7 @@ macro_rules! pages {
     )*};
 }
 
-pages!(Changes, Contents, Entries, Refusals, UnsavedChanges);
+pages!(Changes, Conflicted, Contents, Entries, Refusals, UnsavedChanges);
 
 /// Parses a `--timeout`: seconds, or a number with a unit.
 pub fn parse_timeout(text: &str) -> Result<Duration, String> {

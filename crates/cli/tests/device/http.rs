@@ -28,7 +28,7 @@ fn an_object_is_written_merged_listed_and_deleted() {
     let mut heads = [&left, right["change"].as_str().unwrap()];
     heads.sort();
     let value = json!({"title": "axle", "done": true});
-    let expected = json!({"id": id, "type": "order", "state": "present", "heads": heads, "held_heads": heads, "deleted": false, "value": value});
+    let expected = json!({"id": id, "type": "order", "state": "present", "heads": heads, "held_heads": heads, "deleted": false, "value": value, "conflicts": []});
     assert_eq!(api.call(&format!("GET /objects/{id}")).json(200), expected);
     let listed = json!({"objects": [{"id": id, "type": "order", "state": "present", "heads": heads}], "next": null});
     assert_eq!(api.call("GET /objects?type=&state=").json(200), listed);
@@ -149,7 +149,7 @@ fn a_skipped_object_has_heads_and_can_be_pinned() {
     assert_eq!(tablet.call("POST /sync").json(200)["digest"], office.call("GET").json(200)["digest"]);
 
     let object = tablet.call(&format!("GET /objects/{id}")).json(200);
-    let expected = json!({"id": id, "type": "photo", "state": "skipped", "heads": [change], "held_heads": [], "deleted": false, "value": null});
+    let expected = json!({"id": id, "type": "photo", "state": "skipped", "heads": [change], "held_heads": [], "deleted": false, "value": null, "conflicts": []});
     assert_eq!(object, expected);
     let payload = format!("GET /objects/{id}/changes/{change}");
     tablet.call(&payload).fails(409, "not_held");

@@ -33,3 +33,38 @@ fn what_is_accepted_reads_back_exactly_on_every_way_and_after_an_edit() {
     }
     office.pipe("put - --type t0", format!(r#"{{"a":[{deepest}]}}"#)).fails(2, "more than 127 deep");
 }
+
+#[test]
+fn both_devices_show_a_conflict_until_one_writes_the_field() {
+    let cluster = Cluster::start();
+    let (office, tablet) = (cluster.device("office", "--all"), cluster.device("tablet", "--all"));
+    let id = office.pipe("put - --type order", r#"{"state": "open"}"#).text();
+    let (edit, sync) = (format!("put - --object {id}"), || [&office, &tablet, &office].map(|device| device.sync()));
+    sync();
+    let api = tablet.serve();
+    let first = api.call(&format!("GET /objects/{id}")).json(200)["heads"][0].take();
+    let concurrent = format!("{edit} --parents {}", first.as_str().unwrap());
+    office.pipe(&concurrent, r#"{"state": "reassigned", "crew": 2}"#).text();
+    tablet.pipe(&concurrent, r#"{"state": "done", "hours": 3}"#).text();
+    sync();
+    tablet.pipe(&edit, r#"{"hours": 4}"#).text();
+    sync();
+
+    let object = api.call(&format!("GET /objects/{id}")).json(200);
+    let [conflict] = &object["conflicts"].as_array().unwrap()[..] else { panic!("{object}") };
+    let side = |author: &str| conflict["values"].as_array().unwrap().iter().find(|it| it["author"] == author).unwrap();
+    assert_eq!(
+        [&conflict["path"], &side(&office.id)["value"], &side(&tablet.id)["value"]],
+        ["/state", "reassigned", "done"]
+    );
+    assert!(
+        conflict["values"][1]["value"] == object["value"]["state"] && side(&office.id)["time_ms"].as_u64() > Some(0)
+    );
+    assert_eq!(office.run("conflicts --type order --json").json()["objects"][0], object);
+    let text = office.run(&format!("conflicts {id}")).text();
+    assert!(text.starts_with(&format!("{id}  order  /state\n")) && text.contains(r#""done""#), "{text}");
+
+    office.pipe(&edit, r#"{"state": "done"}"#).text();
+    sync();
+    assert_eq!(tablet.run("conflicts").text(), "");
+}

@@ -3,10 +3,10 @@
 use std::{cell::Cell, io, num::NonZeroU64, ops::Range};
 
 use bytes::Bytes;
-use instep_model::{Change, ChangeId, Heads, Kind, Payload, Since, SpaceId, TreeId};
+use instep_model::{Change, ChangeId, DeviceId, Heads, Kind, Payload, Since, SpaceId, TreeId};
 use instep_store::{Offset, StoredChange, Tip};
 
-use super::Checkpoints;
+use super::{Checkpoints, Waists};
 use crate::{Entry, Error, Replica, Result, core::Core, outbox::read_record, space::Space};
 
 /// How much of a stage's changes stays in memory from reading to merging. The others are read twice.
@@ -38,7 +38,7 @@ enum Source {
 
 /// What a change does to a value.
 pub(super) enum Step {
-    Patch(Bytes),
+    Patch { bytes: Bytes, author: DeviceId, time_ms: u64 },
     Opaque,
     Tombstone,
 }
@@ -65,6 +65,7 @@ pub(super) struct History<'a> {
     /// It has an edition only if the history is indexed.
     tip: Tip,
     pub checkpoints: Checkpoints,
+    pub waists: Waists,
     has_moved: Cell<bool>,
 }
 
@@ -95,8 +96,9 @@ impl<'a> History<'a> {
                 let bytes = queued.large.as_ref().map_or(queued.bytes.into(), |key| key.len);
                 loose.push(Item { id: queued.id, parents: queued.parents.clone(), ordinal: None, bytes, source });
             }
-            let (entry, checkpoints) = (space.entry(ty, tree, stub), core.checkpoints.clone());
-            Ok((Self { lend, space: id, entry, tip, checkpoints, has_moved: Cell::new(false) }, loose))
+            let (entry, checkpoints, waists) =
+                (space.entry(ty, tree, stub), core.checkpoints.clone(), core.waists.clone());
+            Ok((Self { lend, space: id, entry, tip, checkpoints, waists, has_moved: Cell::new(false) }, loose))
         })
     }
 
@@ -158,16 +160,17 @@ impl<'a> History<'a> {
                 None => core.store.find_change((id, ty, tree), tip, item.id)?.ok_or_else(|| self.moved()),
             })?,
         };
+        let patch = |bytes| Step::Patch { bytes, author: change.author, time_ms: change.time_ms };
         Ok(match (change.kind, &change.payload) {
             _ if change.id() != item.id => return Err(Error::Damaged),
             (Kind::Tombstone, _) => Step::Tombstone,
             (Kind::Opaque, _) => Step::Opaque,
-            (Kind::Patch, _) if is_deleted => Step::Patch(Bytes::new()),
-            (Kind::Patch, Payload::Inline(bytes)) => Step::Patch(bytes.clone()),
+            (Kind::Patch, _) if is_deleted => patch(Bytes::new()),
+            (Kind::Patch, Payload::Inline(bytes)) => patch(bytes.clone()),
             (Kind::Patch, Payload::Large { .. }) => {
                 let reader = self.borrow(|space, core, _| space.open_payload(core, ty, change))?;
                 // Its file may have gone meanwhile.
-                Step::Patch(reader.into_bytes().or_else(|error| self.borrow(|_, _, _| Err(error)))?)
+                patch(reader.into_bytes().or_else(|error| self.borrow(|_, _, _| Err(error)))?)
             }
         })
     }

@@ -7,18 +7,21 @@
 //! and voids it. So a read costs about as much as the value, and the changes since the last read or the oldest new fork.
 
 mod checkpoints;
+mod conflicts;
+mod fields;
 mod history;
 
 use std::collections::VecDeque;
 
 pub(crate) use checkpoints::Checkpoints;
 use checkpoints::{Amount, Kept, Prefix};
+pub(crate) use conflicts::Waists;
 use foldhash::HashSet;
 pub(crate) use history::Lend;
 use history::{AT_HAND_BYTES, History, Item, Step};
 use instep_model::{ChangeId, Json, SpaceId, TreeId, merge_patch, parse_patch, replay_order};
 
-use crate::{Entry, Error, Result};
+use crate::{Conflict, Entry, Error, Result};
 
 /// How many new changes are put in order at a time, unless forks reach further back.
 pub(crate) const STAGE_CHANGES: u64 = 2048;
@@ -34,11 +37,39 @@ pub(crate) struct Merged {
 
 /// A tree's entry, and its value at that entry's held heads.
 pub(crate) fn read(lend: Lend<'_>, space: SpaceId, tree: TreeId) -> Result<(Entry, Merged)> {
+    at_one_instant(lend, space, tree, merge)
+}
+
+/// [`read`], with the conflicts at the same heads. A deleted object has none.
+pub(crate) fn read_with_conflicts(
+    lend: Lend<'_>,
+    space: SpaceId,
+    tree: TreeId,
+) -> Result<(Entry, (Merged, Vec<Conflict>))> {
+    at_one_instant(lend, space, tree, |history, loose| {
+        let mut conflicts = conflicts::find(history, &loose, is_long(history, &loose))?;
+        let merged = merge(history, loose)?;
+        conflicts.retain(|_| !merged.deleted);
+        Ok((merged, conflicts))
+    })
+}
+
+/// Whether it pays to remember anything of a history.
+fn is_long(history: &History<'_>, loose: &[Item]) -> bool {
+    history.indexed_length() > 0 || Amount::of(loose).is_worth_checkpoints()
+}
+
+fn at_one_instant<T>(
+    lend: Lend<'_>,
+    space: SpaceId,
+    tree: TreeId,
+    read: impl Fn(&History<'_>, Vec<Item>) -> Result<T>,
+) -> Result<(Entry, T)> {
     loop {
         let (history, loose) = History::open(lend, space, tree)?;
-        match merge(&history, loose) {
+        match read(&history, loose) {
             Err(_) if history.has_moved() => {}
-            merged => return Ok((history.entry, merged?)),
+            outcome => return Ok((history.entry, outcome?)),
         }
     }
 }
@@ -46,7 +77,7 @@ pub(crate) fn read(lend: Lend<'_>, space: SpaceId, tree: TreeId) -> Result<(Entr
 /// `loose` are the changes that `history` has no ordinals for.
 fn merge(history: &History<'_>, loose: Vec<Item>) -> Result<Merged> {
     let (tree, length) = (history.entry.id, history.indexed_length());
-    let keeps = length > 0 || Amount::of(&loose).is_worth_checkpoints();
+    let keeps = is_long(history, &loose);
     let kept = if keeps { history.checkpoints.get(tree, history.edition(), length) } else { Kept::default() };
     let mut reached = kept.newest().map_or(0, |prefix| prefix.length);
     let (mut merge, mut stage) = (Merge { history, keeps, kept, live: None }, STAGE_CHANGES);
@@ -156,7 +187,9 @@ impl Merge<'_> {
             match self.history.step(item, merged.deleted)? {
                 Step::Tombstone => (merged.value, merged.deleted) = (Json::Null, true),
                 Step::Opaque => merged.opaque = Some(item.id),
-                Step::Patch(bytes) => parse_patch(&bytes).into_iter().for_each(|it| merge_patch(&mut merged.value, it)),
+                Step::Patch { bytes, .. } => {
+                    parse_patch(&bytes).into_iter().for_each(|it| merge_patch(&mut merged.value, it))
+                }
             }
             if let Some((_, prefix)) = prefixes.next_if(|(place, _)| *place == done) {
                 self.kept.add_if_worth_it(prefix, &merged);

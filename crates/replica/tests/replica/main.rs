@@ -2,6 +2,7 @@
 
 mod alone;
 mod backlogs;
+mod conflicts;
 mod cut_off;
 mod damaged_batches;
 mod fetching;

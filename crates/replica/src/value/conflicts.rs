@@ -1,0 +1,186 @@
+//! A tree's conflicts: the fields that concurrent changes have written, and that none has written since.
+//!
+//! A *waist* is a change that follows all before it in replay order, and that all after it follow. Conflicts arise only in
+//! the forks between waists, and any later write of the field settles one. So all that is carried past a waist is the open
+//! conflicts, and while there are none, the patches outside forks are not read. What is open at a change depends on its id
+//! alone, so it is remembered for a few waists of a long history, and a read begins at the newest that still is one.
+
+use std::{
+    collections::BTreeMap,
+    mem,
+    sync::{Arc, Mutex, PoisonError},
+};
+
+use foldhash::{HashMap, HashSet};
+use instep_model::{ChangeId, Heads, TreeId, parse_patch, replay_order};
+
+use super::{
+    STAGE_CHANGES,
+    fields::{Fork, Open, Patch},
+    history::{AT_HAND_BYTES, History, Item, Step},
+};
+use crate::{Conflict, Error, Result};
+
+/// What is remembered of all trees, counted in waists and in the sides of open conflicts.
+const KEPT_ITEMS: usize = 16_384;
+
+#[derive(Debug, Clone)]
+struct Waist {
+    id: ChangeId,
+    /// How many changes lead up to it, itself included.
+    depth: u64,
+    open: Vec<Arc<Open>>,
+}
+
+/// What is remembered of one tree.
+#[derive(Debug, Clone, Default)]
+struct Known {
+    /// Oldest first, and ever further apart towards the start.
+    waists: Vec<Waist>,
+    /// The heads that were read last, and what is open at them.
+    heads: Heads,
+    open: Vec<Arc<Open>>,
+}
+
+impl Known {
+    fn items(&self) -> usize {
+        let sides: usize = self.open.iter().map(|open| open.sides.len()).sum();
+        1 + sides + self.waists.iter().map(|waist| 1 + waist.open.len()).sum::<usize>()
+    }
+
+    /// Keeps the newest waist, and the oldest at each power of two of the distance from `depth`.
+    fn thin_out(&mut self, depth: u64) {
+        let newest = self.waists.pop();
+        self.waists.dedup_by_key(|waist| (depth - waist.depth).checked_ilog2());
+        self.waists.extend(newest);
+    }
+}
+
+/// What is known of the long histories that were read lately, and its size. Clones share it.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Waists(Arc<Mutex<(BTreeMap<TreeId, Known>, usize)>>);
+
+impl Waists {
+    fn get(&self, tree: TreeId) -> Known {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).0.get(&tree).cloned().unwrap_or_default()
+    }
+
+    fn keep(&self, tree: TreeId, known: Known) {
+        let (trees, items) = &mut *self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        *items = *items + known.items() - trees.remove(&tree).map_or(0, |earlier| earlier.items());
+        while *items > KEPT_ITEMS
+            && let Some((_, other)) = trees.pop_first()
+        {
+            *items -= other.items();
+        }
+        trees.insert(tree, known);
+    }
+}
+
+/// The conflicts at a history's held heads, in order of path. `loose` are the changes that it has no ordinals for.
+/// Unless it `is_long`, nothing is remembered.
+pub(super) fn find(history: &History<'_>, loose: &[Item], is_long: bool) -> Result<Vec<Conflict>> {
+    let (tree, heads, length) = (history.entry.id, &history.entry.held_heads, history.indexed_length());
+    if heads.is_empty() || !is_long && heads.len() == 1 && loose.iter().all(|item| item.parents.len() == 1) {
+        return Ok(Vec::new());
+    }
+    let mut known = if is_long { history.waists.get(tree) } else { Known::default() };
+    if known.heads != *heads {
+        // In stages, so that a long history is not all in memory.
+        let (mut reached, mut stage) = (known.waists.last().map_or(0, |waist| waist.depth), STAGE_CHANGES);
+        while reached + stage < length {
+            reached += stage;
+            advance(history, &mut known, reached, None)?;
+            stage = STAGE_CHANGES.max(reached.saturating_sub(known.waists.last().map_or(0, |waist| waist.depth)));
+        }
+        (known.open, known.heads) = (advance(history, &mut known, length, Some(loose))?, heads.clone());
+        known.open.sort_by(|one, other| one.path.cmp(&other.path));
+    }
+    let conflicts = known.open.iter().map(|open| open.to_conflict()).collect();
+    if is_long {
+        history.waists.keep(tree, known);
+    }
+    Ok(conflicts)
+}
+
+/// Goes through the first `length` stored changes, and the `loose` ones if those are all. Gives what is open after them.
+fn advance(history: &History<'_>, known: &mut Known, length: u64, loose: Option<&[Item]>) -> Result<Vec<Arc<Open>>> {
+    let (mut stored, mut unread, mut room_bytes) = (Vec::new(), length, AT_HAND_BYTES);
+    loop {
+        let root = || Waist { id: history.entry.id.as_change(), depth: 0, open: Vec::new() };
+        let base = known.waists.last().cloned().unwrap_or_else(root);
+        // Parents are stored first, so what follows the base lies beyond its depth.
+        let passed = base.depth.min(unread);
+        stored.extend(history.stored(passed + 1..mem::replace(&mut unread, passed) + 1, &mut room_bytes)?);
+        let ends = match loose {
+            Some(_) => Vec::from_iter(history.entry.held_heads.iter().copied()),
+            None => Vec::from_iter(stored.iter().map(|item| item.id)),
+        };
+        if let Some(order) = order_after(base.id, ends, stored.iter().chain(loose.unwrap_or_default())) {
+            return replay(history, known, base, &order);
+        }
+        known.waists.pop().ok_or(Error::Damaged)?;
+    }
+}
+
+/// The changes after `base` up to the `ends`, in replay order, if every way back from those leads to it through `items`.
+fn order_after<'a>(
+    base: ChangeId,
+    mut ends: Vec<ChangeId>,
+    items: impl Iterator<Item = &'a Item>,
+) -> Option<Vec<&'a Item>> {
+    let items = HashMap::from_iter(items.map(|item| (item.id, item)));
+    let (mut seen, mut found) = (HashSet::from_iter([base]), Vec::new());
+    while let Some(id) = ends.pop() {
+        if seen.insert(id) {
+            let item = *items.get(&id)?;
+            ends.extend(item.parents.iter());
+            found.push(item);
+        }
+    }
+    Some(replay_order(found.iter().map(|item| (item.id, &item.parents))).into_iter().map(|at| found[at]).collect())
+}
+
+/// Which changes are waists, given the places of each one's parents.
+fn find_waists(parents: &[Vec<usize>]) -> Vec<bool> {
+    let (mut has_child, mut heads) = (vec![false; parents.len()], 0);
+    let mut are_waists = Vec::from_iter(parents.iter().map(|parents| {
+        heads = heads + 1 - parents.iter().filter(|parent| !mem::replace(&mut has_child[**parent], true)).count();
+        heads == 1
+    }));
+    let mut oldest_branch = Some(parents.len());
+    for (at, parents) in parents.iter().enumerate().rev() {
+        are_waists[at] &= oldest_branch >= Some(at);
+        oldest_branch = oldest_branch.min(parents.iter().max().copied());
+    }
+    are_waists
+}
+
+fn replay(history: &History<'_>, known: &mut Known, base: Waist, order: &[&Item]) -> Result<Vec<Arc<Open>>> {
+    let places = HashMap::from_iter(order.iter().enumerate().map(|(at, item)| (item.id, at)));
+    let parents_of = |item: &&Item| Vec::from_iter(item.parents.iter().filter_map(|id| places.get(id).copied()));
+    let parents = Vec::from_iter(order.iter().map(parents_of));
+    let (mut open, mut fork, mut fork_start) = (base.open, Fork::default(), 0);
+    for (at, (item, is_waist)) in order.iter().zip(find_waists(&parents)).enumerate() {
+        if is_waist {
+            open.extend(mem::take(&mut fork).into_conflicts().into_iter().map(Arc::new));
+        }
+        let patch = if is_waist && open.is_empty() { None } else { read_patch(history, item)? };
+        patch.iter().for_each(|patch| open.retain(|conflict| patch.part(&conflict.path).is_none()));
+        if is_waist {
+            fork_start = at + 1;
+            let depth = base.depth + fork_start as u64;
+            known.waists.push(Waist { id: item.id, depth, open: open.clone() });
+            known.thin_out(depth);
+        } else {
+            fork.add(&Vec::from_iter(parents[at].iter().filter_map(|parent| parent.checked_sub(fork_start))), patch);
+        }
+    }
+    open.extend(fork.into_conflicts().into_iter().map(Arc::new));
+    Ok(open)
+}
+
+fn read_patch(history: &History<'_>, item: &Item) -> Result<Option<Patch>> {
+    let Step::Patch { bytes, author, time_ms } = history.step(item, false)? else { return Ok(None) };
+    Ok(parse_patch(&bytes).ok().map(|json| Patch { change: item.id, author, time_ms, json }))
+}
