@@ -100,7 +100,7 @@ pub(crate) struct Log {
     tail_bytes: usize,
     most_tail_bytes: usize,
     tear: Option<store::Error>,
-    /// The copies that have been installed since the start.
+    /// The copies that have been installed, in order.
     pub spliced: Vec<Spliced>,
 }
 
@@ -122,6 +122,7 @@ pub(crate) fn record_of(logged: &Logged, body: Body) -> Result<Record> {
 impl Log {
     pub fn new(store: Store, admin: DeviceId, most_tail_bytes: Option<usize>) -> Self {
         Self {
+            spliced: Spliced::load_all(&store),
             store,
             admin,
             unsaved: HashMap::default(),
@@ -134,7 +135,6 @@ impl Log {
             tail_bytes: 0,
             most_tail_bytes: most_tail_bytes.unwrap_or(TAIL_BYTES),
             tear: None,
-            spliced: Vec::new(),
         }
     }
 

@@ -8,7 +8,7 @@ use std::{
 };
 
 use instep_model::{NodeIndex, SpaceId};
-use instep_store::Offset;
+use instep_store::{Offset, Store};
 use instep_wire::Position;
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +19,9 @@ use crate::{
     shared::Shared,
 };
 
+/// The most landmarks that are kept of one copy, so that its entry in the metadata stays below a mebibyte.
+const LANDMARKS: usize = 32 << 10;
+
 /// Where each space begins for a follower, on a lane whose cursor does not tell yet.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Floors {
@@ -28,8 +31,8 @@ pub(crate) struct Floors {
     pub others: Option<Position>,
 }
 
-/// A copy in the own log.
-#[derive(Debug)]
+/// A copy in the own log. It is also kept in the index's metadata, or a restart would ship all of it back.
+#[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Spliced {
     pub extent: Range<Offset>,
     pub spaces: Vec<SpaceId>,
@@ -41,7 +44,31 @@ pub(crate) struct Spliced {
 impl Spliced {
     pub fn new(extent: Range<Offset>, landmarks: Vec<(Offset, Offset)>, covers: &[(SpaceId, Vec<Position>)]) -> Self {
         let origin = covers.iter().filter_map(|(_, covers)| covers.first().copied()).max_by_key(|own| own.offset);
+        let every = landmarks.len().div_ceil(LANDMARKS).max(1);
+        let landmarks = landmarks.into_iter().rev().step_by(every).rev().collect();
         Self { extent, spaces: covers.iter().map(|(space, _)| *space).collect(), origin, landmarks }
+    }
+
+    fn key(extent: &Range<Offset>) -> Vec<u8> {
+        [&b"copied"[..], &extent.start.to_be_bytes()].concat()
+    }
+
+    /// The copies in a store's log, in order. One whose entry is lost only costs its followers repeats.
+    pub fn load_all(store: &Store) -> Vec<Self> {
+        let load = |extent: Range<Offset>| {
+            let copy: Self = instep_wire::decode(&store.meta(&Self::key(&extent)).ok()??).ok()?;
+            (copy.extent == extent).then_some(copy)
+        };
+        std::iter::successors(store.extent_from(0), |last| store.extent_from(last.end)).filter_map(load).collect()
+    }
+
+    fn save(&self, store: &mut Store) {
+        let outcome =
+            store.put_meta(&Self::key(&self.extent), &instep_wire::encode(self)).and_then(|()| store.commit());
+        if let Err(error) = outcome {
+            tracing::warn!(%error, "cannot note where a copy has come from");
+            store.rollback();
+        }
     }
 
     /// How much of it somebody has who has read the giver's log as far as `read`.
@@ -132,6 +159,7 @@ impl Peers {
                 shared.ledger.floors.entry((position.node, lane)).or_default().spaces.insert(space, Some(position));
             }
         }
+        copy.save(&mut shared.log.store);
         shared.log.spliced.push(copy);
     }
 }

@@ -233,6 +233,27 @@ fn a_copy_is_not_shipped_back_and_devices_keep_their_cursors() {
 }
 
 #[test]
+fn a_copy_is_not_shipped_back_after_a_restart() {
+    for how in [Crash::Kill, Crash::PowerLoss] {
+        let (mut world, _, [a, b, c], _) = filled(Options::small(16));
+        world.wipe(c);
+        world.hold_jobs(c, FINISHING);
+        world.start(c);
+        world.run_for(secs(2));
+        world.separate(c, &[a, b]);
+        world.hold_jobs(c, None);
+        world.wait_until("it has copied", secs(1), |world| has_copied(world, c));
+        world.run_for(ms(200));
+        world.crash(c, how);
+        world.heal();
+        world.start(c);
+        world.settle();
+        let counters = world.node(c).status().counters;
+        assert!(counters.shipped_bytes < 1000, "{counters:?}");
+    }
+}
+
+#[test]
 fn an_owner_that_is_far_behind_keeps_the_only_copy_of_a_change() {
     let (mut world, space, [a, b, c], writer) = filled(Options::small(6));
     let change = save_without_c(&mut world, space, [a, b, c]);
