@@ -128,4 +128,4 @@ A window of one or two seconds' writes changed nothing. Two writers in place of 
 
 ## What it did not replace
 
-Damage past [parity](../docs/disk-format.md#parity) was still repaired record by record, until logs were [set apart](setting-apart.md). An owner that has some of a space is still streamed the rest.
+Damage past [parity](../docs/disk-format.md#parity) was still repaired record by record, until logs were [set apart](setting-apart.md). An owner that has some of a space is still streamed the rest, and [takes heads first](far-behind.md).
