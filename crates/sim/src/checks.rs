@@ -27,8 +27,8 @@ impl World {
     fn has_record(&self, change: ChangeId, host: Host) -> bool {
         let Some(signature) = self.record.changes[&change].signature else { return false };
         let is_in_use = |path: &str| !path.starts_with("payloads/") && !path.starts_with(SET_APART);
-        let holds = |path: &str, bytes: &[u8]| is_in_use(path) && memmem::find(bytes, &signature.0).is_some();
-        self.disk(host).any_durable(holds)
+        let signature = memmem::Finder::new(&signature.0);
+        self.disk(host).any_durable(|path, bytes| is_in_use(path) && signature.find(bytes).is_some())
     }
 
     fn has_large_payload(&self, change: ChangeId, host: Host) -> bool {

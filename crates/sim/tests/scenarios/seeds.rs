@@ -26,7 +26,8 @@ fn the_first_seeds_that_damage_logs_meet_holes_and_keep_every_promise() {
     assert!(holes.saved_in_replays >= 10 && holes.unsaved_in_replays >= 5, "replays miss the damage: {holes:?}");
 }
 
-/// A change to the protocol may alter a seed's course, so these guard their faults only until then.
+/// Any change to the protocol alters a seed's course, so these no longer meet the faults that they once found. They are
+/// worth as much as any other seeds. A fault that a seed finds needs a scenario.
 #[test]
 fn seeds_that_once_failed_keep_every_promise() {
     for seed in [30_209, 45_614, 61_397, 74_078, 77_749, 95_999] {
