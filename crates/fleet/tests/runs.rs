@@ -113,6 +113,7 @@ fn an_interrupt_leaves_nothing_behind() {
 
 /// A run of two parts with devices and a third with the nodes.
 struct Split {
+    workload: &'static str,
     folder: TempDir,
     nodes: Vec<String>,
     start: u64,
@@ -120,7 +121,7 @@ struct Split {
 }
 
 impl Split {
-    fn new() -> Self {
+    fn new(workload: &'static str) -> Self {
         let folder = tempdir().unwrap();
         let free = |port: &u16| TcpListener::bind(("127.0.0.1", *port)).is_ok();
         let ports = (rand::random_range(10_000..11_000)..).filter(free).take(3);
@@ -128,13 +129,14 @@ impl Split {
             nodes: ports.map(|port| format!("127.0.0.1:{port}")).collect(),
             start: SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 25,
             records: [0, 1, 2].map(|part| folder.path().join(format!("{part}.record"))),
+            workload,
             folder,
         }
     }
 
     /// The command of one part, whose clock is `behind_s` slow.
     fn part(&self, part: usize, behind_s: u64) -> Command {
-        let mut command = fleet("part", SMOKE, &self.folder);
+        let mut command = fleet("part", self.workload, &self.folder);
         command.args(["--parts=2", ["--index=0", "--index=1", "--host=0,1,2"][part]]);
         command.args([format!("--start-at={}", self.start + behind_s), format!("--nodes={}", self.nodes.join(","))]);
         command.arg("--record").arg(&self.records[part]);
@@ -151,21 +153,22 @@ fn merge() -> Command {
 #[test]
 #[ignore = "needs the instep program"]
 fn a_part_with_a_slow_clock_sees_what_the_others_save_before_it_plays() {
-    let split = Split::new();
+    let split = Split::new("tests/workloads/two-parts.toml");
     let parts = [(0, 0), (1, 1), (2, 0)].map(|(part, behind_s)| split.part(part, behind_s).spawn().unwrap());
     assert!(parts.map(|mut part| part.wait().unwrap()).iter().all(|status| status.success()));
     let report = report_of(merge().args(&split.records).arg("--skew-ms=1100"), &split.folder);
     assert!(report.violations.is_empty());
-    // A change that was missed counts until its device leaves, or until the run ends.
-    assert!(report.timeline[0].worst_lag_ms < 1_000.0 * (report.timeline.len() - 1) as f64 / 2.0);
-    assert!(report.crowds.iter().any(|crowd| crowd.step_ms.n == 5 + 14));
+    // A change that was missed counts until the run ends.
+    let (lags, half_ms) = (report.measures.content_lag_ms, 500.0 * report.timeline.len() as f64);
+    assert!(lags.n > 100 && lags.max < half_ms, "{lags:?}");
+    assert!(report.crowds.iter().any(|crowd| crowd.step_ms.n == 3));
     assert!(report.returns.iter().all(|wait| !wait.visits.is_empty() && wait.machine_busy > 0.0));
 }
 
 #[test]
 #[ignore = "needs the instep program"]
 fn a_split_run_passes_although_a_part_is_killed() {
-    let split = Split::new();
+    let split = Split::new(SMOKE);
     let (folder, records, part) = (&split.folder, &split.records, |part| split.part(part, 0));
     let others = [part(0).spawn().unwrap(), part(2).spawn().unwrap()];
     let mut victim = playing(&mut part(1));
