@@ -48,3 +48,34 @@ the first cut after the change follows a fresh barrier, so it holds all that the
 - **That a roster is current when it arrives.** Behind a late stream it was 10 s old, said that the others were well, and had late relays pass devices round among themselves. Such rosters are ignored, and a lease runs out only by barriers that passed.
 - **That a dead relay can be left in the sums until it times out.** Its share kept the others from having room for its devices, so owners started their streams, and moved them a moment later.
 - A relay of 0.6.0 took a cursor's offset on trust, whatever its boot. After a wiped owner that is a wrong place. The owner now sends its boots.
+
+## The pool on machines, and its collapse
+
+The second run (92008f2, with rings and codebooks too) had the first crowd at a median of 5.29 s and a p90 of 6.2, against 9.1 and 33. The owner's death moved 9 tablets. Then it showed two faults of the pool.
+
+**Hot relays never looked hot.** 80 of the 93 slow returns on sound fleet machines sat on four relays. Heat was the machine's busy share, once a second. But those machines are full at 77% by their own count, and the
+pool's mean was near 60. Their serving threads, whose time includes waiting for a processor, were at 85 to 98% where sound ones were under 55. So heat now follows the threads, five times a second, and a swamped node sheds its catch-ups first.
+
+**The busy space collapsed at the change of map, for good.** Two stages came a second apart, and each closes every link between nodes.
+
+1. Relays asked for a stream at once, over links that were not back. Those notes were dropped, and the patience, which I had just made grow with each attempt, ran past the 3 s after which a relay gave up.
+   The simulator's links come back within a millisecond, so its story of a change of map passed.
+2. 9,000 tablets fell on three owners, which began to serve them all. Their turns took 30 to 250 ms, so no new relay got its stream within 3 s either. 75 s after writes had stopped, nothing had recovered, and the 60 s promise was broken.
+   I had deleted the brake on the argument that handing devices to filling relays replaces it. That needs a relay that has begun to fill.
+
+| change | for |
+|---|---|
+| ask only owners whose rosters arrive, ask again with each, and forget attempts when a link is lost | 1 |
+| keep the devices for 10 s while rosters come | 1 and 2 |
+| an owner builds its history again for a relay, as for a device | an owner that has restarted or been reset |
+| an owner starts few devices beyond its share, and the rest wait in a line | 2. It is a brake on sessions, which cost CPU, where the old one was on bytes |
+| every stream has a turn in each visit | 2 |
+| heat is measured from the median | a new, empty relay had pulled the mean down, and three late ones had shed everything onto it |
+
+They were measured together (af1815a, 31 nodes, 40,000 devices): all 27 relays kept sending through the three stages, with a dip from 16.7 to 15 Gbit/s for 2 s, and no tablet fell on an owner. With all three owners killed for 2 s,
+the relays kept their tablets and were at full rate 2 s after the restart. Which of 1's changes would have been enough alone is not known.
+
+## Left
+
+A relay spends about 0.5 cores on encoding for its 35 returns of a crowd, more than on TLS and sockets, since every relay encodes the crowd's runs for itself. Fetching the runs from an owner would cost each relay about 200 MB of
+transfer, for runs that two or three tablets use. Keeping a crowd on few relays would put 2 Gbit/s more on each, which a sixth of those machines cannot send. Neither was built.
