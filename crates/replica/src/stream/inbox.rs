@@ -32,6 +32,8 @@ const READ_AHEAD: usize = 4;
 /// A batch up to this size is read on the spot, and this many signatures are checked on the spot: a job would take longer.
 const SMALL_BATCH_BYTES: usize = 4 << 10;
 const FEW_SIGNATURES: usize = 4;
+/// A codebook packs more changes into a batch, and its tables have left the processor's cache since the last one.
+const SMALL_CODED_BYTES: usize = 1 << 10;
 /// In units of one stub applied.
 const LOOK_UP_COST: usize = 1;
 const BYTES_READ_PER_COST: usize = 64;
@@ -174,7 +176,9 @@ fn begin(core: &mut Core, space: SpaceId, Arrival { steps, message, .. }: &mut A
     let is_feed = matches!(message, ToDevice::Feed { .. });
     let mut cost = 0;
     *steps = match std::mem::take(steps) {
-        Steps::Unread(ty, batch, codebook) if batch.len() <= SMALL_BATCH_BYTES => {
+        Steps::Unread(ty, batch, codebook)
+            if batch.len() <= if codebook.is_some() { SMALL_CODED_BYTES } else { SMALL_BATCH_BYTES } =>
+        {
             cost = batch.len() / BYTES_READ_PER_COST;
             Steps::read(space, ty, &batch, codebook)
         }
