@@ -252,7 +252,7 @@ async fn move_to(stage: &Stage, map: ClusterMap, leaver: Option<usize>) {
         {
             cluster.ask(node, &AdminRequest::Propose(map.clone())).await;
         }
-        tokio::time::sleep(stage.part.pause(Duration::from_millis(500), 10)).await;
+        tokio::time::sleep(stage.poll_pause(Duration::from_millis(500), 10)).await;
     }
     cluster.admin.learn(&map);
     if let Some(process) = leaver.and_then(|node| cluster.nodes[node].process.as_ref()) {

@@ -156,11 +156,11 @@ impl Cluster {
         all.filter(|(_, status)| status.serving).collect()
     }
 
-    /// Waits until all nodes of the first map are ready.
-    pub async fn await_ready(&self) {
+    /// Waits until all nodes of the first map are ready, and asks them again after each `pause`.
+    pub async fn await_ready(&self, pause: Duration) {
         let nodes = self.map_in_force().nodes.len();
         while self.statuses().await.values().filter(|status| status.ready).count() < nodes {
-            tokio::time::sleep(Duration::from_millis(200)).await;
+            tokio::time::sleep(pause).await;
         }
     }
 }

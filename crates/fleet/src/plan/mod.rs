@@ -56,12 +56,6 @@ impl Part {
     pub fn has(self, item: usize) -> bool {
         item % self.count == self.index
     }
-
-    /// How long each part pauses between questions to the nodes, where a single one would pause for `alone`. The pause
-    /// grows with the first `patient` parts, and then only so that a thousand do not swamp the nodes.
-    pub fn pause(self, alone: Duration, patient: usize) -> Duration {
-        alone * self.count.min(patient).max(self.count / 12) as u32
-    }
 }
 
 /// One space.

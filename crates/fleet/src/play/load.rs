@@ -31,7 +31,7 @@ pub fn prepare(stage: &Stage, faults: &Faults, cache: Option<&Cache>, deadline: 
     let start_nodes = || {
         faults.bring_all_in_line()?;
         stage.step("starting the nodes", deadline, async {
-            stage.cluster.await_ready().await;
+            stage.cluster.await_ready(stage.poll_pause(Duration::from_millis(200), 10)).await;
             Ok(())
         })
     };
@@ -153,7 +153,7 @@ async fn await_filled(stage: &Stage, spaces: &[usize]) -> Result<()> {
         if waiting.is_empty() {
             break;
         }
-        tokio::time::sleep(stage.part.pause(Duration::from_millis(200), 10)).await;
+        tokio::time::sleep(stage.poll_pause(Duration::from_millis(200), 10)).await;
     }
     // Objects follow the grants, so only a space without objects can be there before its members are.
     for space in

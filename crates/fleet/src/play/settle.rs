@@ -110,7 +110,7 @@ pub fn wait(stage: &Stage, fleet: &Fleet, aftermath: Aftermath) -> Result<()> {
             open.into_iter().for_each(|what| recorder.violation(Broken::TimedOut, what));
             return Ok(());
         }
-        std::thread::sleep(stage.part.pause(POLL, 40));
+        std::thread::sleep(stage.poll_pause(POLL, 40));
     }
 }
 
