@@ -38,6 +38,25 @@ machine TCP's own round trip through it rose from 14 ms to between 60 and 130.
 
 [relay-pool.md](relay-pool.md) has what was built on this.
 
+## The first run with the pool, the ring and codebooks
+
+At 92008f2, on 72 machines for the fleet.
+
+| crowd | median, p90, p99 | what was slow |
+|---|---|---|
+| at 90 s, with an owner killed | 5.3, 6.2, 19.8 s | 4 fleet machines were full, since their hosts took up to half their processors: all waits of over 17 s. Of the other 93 over 6 s, 80 were on four hot relays that passed no return on |
+| at 190 s | 5.2, 6.0, 8.0 s | three of the same relays |
+| from 290 s on | never in step | the change of map |
+
+A crowd added 0.5 of a core to a relay's jobs, and 0.2 to its sockets and serving thread together.
+
+**The busy space collapsed when the new map came into force, and broke the 60 s promise.** The relays stopped sending at the second and third stage, which came a second apart. Three seconds later 9,000 tablets were on the owners,
+whose serving threads then made 4 to 30 turns a second and never restarted the pool. The record showed no wrong answer, but the replicas were not read. `machines/larkspur-map.toml` plays that moment in 75 s. With the fix, no relay stopped there, nor when all three owners were killed for 2 s.
+
+The collapse also showed what the small spaces cost by themselves: with no relay working, a node still used 0.7 to 1.2 cores. So they are nearly all of the 33 cores between crowds, and no work on the feed could have halved that.
+
+**Wrong guess:** that full fleet machines could be found and left out beforehand. Time stolen in a test of 5 s did not predict time stolen in play.
+
 ## The runner's own changes
 
 None of these is a gain of the product.
@@ -46,4 +65,11 @@ None of these is a gain of the product.
 |---|---|
 | light devices use the devices' rule for stalls, race slow dials, and try every relay of a redirect | they no longer wait 22 s for a silent node. They also dial a spare connection where a real one would, which is a little more work for the nodes |
 | a part watches its devices from 2 s before play | a change that a part with a faster clock saved at once was never seen, and counted as a lag of minutes |
-| a few parts join the busy space, and the others copy their stores | 200 joins took 8 minutes, because an owner lists about 30 MB/s on these machines |
+| a few parts join the busy space, and the others copy their stores | 200 joins took 8 minutes, because an owner lists about 30 MB/s on these machines. This takes 2.5 |
+| light devices' threads go ahead of real devices on a machine without nodes | meant for the full machines above; not measured by itself |
+| the checker spreads the busy space's devices over all cores | merging 3.5 GB of records takes 3 minutes, from about 6 |
+| the parts of a large run ask the nodes at most 40 times a second, together | 700 handshakes a second had swamped one-core nodes |
+| a part keeps its nodes up while they do not answer | it took their silence under overload for the absence of devices |
+
+**Not made cheaper: the devices themselves.** On a fleet machine between crowds, the real devices' library took 0.97 of a core, light devices 0.33, the real devices' links 0.12, and the rest of the runner about 0.15.
+Light devices' profile is flat. In a crowd on one machine, the largest single cost of their threads was the kernel's clearing of fresh pages, and keeping freed memory did not lower it.
