@@ -44,7 +44,7 @@ pub use instep_model::{
     ChangeId, ClusterMap, DeviceId, Digest, Heads, Json, Kind, PayloadHash, Role, SecretKey, Selection, SpaceId,
     TreeId, TypeName,
 };
-pub use instep_net::{Dialer, Dialing, Stream, TcpDialer};
+pub use instep_net::{Approach, Dialer, Dialing, Stream, TcpDialer, Way};
 pub use instep_replica::{
     ChangeInfo, Conflict, Counts, Entry, Object, Page, PayloadReader, Refused as RefusedChange, Side, State,
     Unsaved as UnsavedChange,

@@ -65,6 +65,6 @@ fn a_photo_goes_up_once_over_several_connections_and_survives_the_loss_of_some()
         tablet.wait_saved(&tablet.create("photo", Content::bytes(photo)).unwrap(), WAIT).unwrap();
         let carried = Vec::from_iter(dialer.carried.lock().unwrap().iter().map(|bytes| bytes.load(SeqCst)));
         assert!(carried.iter().filter(|bytes| **bytes > 250_000).count() >= 4, "{carried:?}");
-        assert!(carried.iter().sum::<usize>() < PHOTO_BYTES * 3 / 2, "{carried:?}");
+        assert!(carried.iter().sum::<usize>() < PHOTO_BYTES * 4 / 3, "{carried:?}");
     }
 }

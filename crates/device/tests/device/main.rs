@@ -9,5 +9,6 @@ mod leaving;
 mod lifecycle;
 mod local;
 mod resuming;
+mod short_packets;
 mod site;
 mod syncing;

@@ -33,12 +33,14 @@ pub(super) struct Link {
     /// The last answer, or the request that ended a time with none outstanding.
     pub moved_at: Now,
     patience: Duration,
+    /// So many more `Missing`s are taken for answers that were lost with a lane, and are simply asked for again.
+    losable: usize,
 }
 
 impl Link {
     pub fn new() -> Self {
         let (queue, requests, moved_at) = Default::default();
-        Self { window: Window::new(WINDOW_BYTES), queue, requests, moved_at, patience: FIRST_PATIENCE }
+        Self { window: Window::new(WINDOW_BYTES), queue, requests, moved_at, patience: FIRST_PATIENCE, losable: 0 }
     }
 }
 
@@ -58,9 +60,12 @@ impl Fetcher {
         else {
             return;
         };
-        if main != conn {
-            self.lanes.insert(conn, main);
-            self.links.entry(main).and_modify(|link| link.window.allow_requests(LANE_REQUESTS));
+        if main != conn
+            && self.lanes.insert(conn, main) != Some(main)
+            && let Some(link) = self.links.get_mut(&main)
+        {
+            link.window.allow_requests(LANE_REQUESTS);
+            link.losable = (link.losable + LANE_REQUESTS).min(4 * LANE_REQUESTS);
         }
         self.received(main, message, now);
     }
@@ -84,7 +89,10 @@ impl Fetcher {
         }
         // A source that answers in order and passes over an earlier request only lacks room. That request goes on, and its
         // answer leads to the next.
-        let lacks_room = bytes.is_none() && link.requests.range(..request).any(|(_, (of, ..))| *of == attempt);
+        let was_lost = bytes.is_none() && link.losable > 0;
+        link.losable -= usize::from(was_lost);
+        let lacks_room =
+            bytes.is_none() && !was_lost && link.requests.range(..request).any(|(_, (of, ..))| *of == attempt);
         self.ready.extend((!lacks_room).then_some(conn));
         let Some(fetch) = self.fetches.get_mut(&attempt) else { return };
         let Some(parts) = &mut fetch.parts else { return };
@@ -102,6 +110,10 @@ impl Fetcher {
                 return self.advance(attempt, part == PayloadPart::Hashes);
             }
             Some(Err(Rejected::Again)) => {
+                parts.put_back(part);
+                return self.advance(attempt, false);
+            }
+            None if was_lost => {
                 parts.put_back(part);
                 return self.advance(attempt, false);
             }
