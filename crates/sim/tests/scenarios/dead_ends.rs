@@ -301,3 +301,25 @@ fn probes_go_round_the_owners_although_a_full_one_still_serves_the_tablet() {
         assert!(world.wait_saved(write) < secs(15));
     }
 }
+
+#[test]
+fn a_change_that_lacks_its_parent_does_not_set_a_backlog_going_to_a_cluster_that_cannot_save() {
+    for seed in 0..3 {
+        let (mut world, space, [a, b, _]) = cluster(Options::large(seed));
+        let (office, tablet) = (world.join(space, &["order"]), world.join(space, &["order"]));
+        let backups = world.back_up_cluster();
+        let lost = fill(&mut world, office, "order", 1, None)[0];
+        world.sync(tablet);
+        [office, tablet].into_iter().for_each(|device| world.isolate(device));
+        world.edit(tablet, lost);
+        world.select(tablet, &["log"]);
+        world.restore_cluster(&backups);
+        world.run_for(secs(5));
+        [a, b].into_iter().for_each(|node| world.set_free_bytes(node, Some(0)));
+        (0..40).for_each(|_| drop(world.try_create(tablet, "log", Some(8000)).unwrap()));
+        world.reconnect(tablet);
+        let minutes = [(); 2].map(|()| traffic_of_a_minute(&mut world, tablet));
+        assert!(minutes[1] < MB / 2, "seed {seed}: {minutes:?}");
+        world.settle();
+    }
+}

@@ -28,6 +28,8 @@ pub(super) struct Probing {
     next_at: Now,
     /// Every other probe is for the newest write, since the fault may lie with the oldest batch alone.
     is_turn_of_newest: bool,
+    /// The bytes that may go between probes. Batches that lack a parent earn them, and one batch may overdraw them.
+    credit: isize,
 }
 
 impl Probing {
@@ -37,7 +39,7 @@ impl Probing {
 
     /// Whether a batch may go, while so many are `waiting` for verdicts.
     pub fn admits(&self, waiting: usize, clock: &mut Clock) -> bool {
-        !self.is_on() || waiting == 0 && clock.due(self.next_at)
+        !self.is_on() || self.credit > 0 || waiting == 0 && clock.due(self.next_at)
     }
 
     /// The batch that leads to the newest write, if that is to be the probe.
@@ -50,6 +52,9 @@ impl Probing {
     pub fn note_sent(&mut self, sent: &Sent) {
         self.sent_at = sent.at;
         if self.is_on() && !matches!(sent.stage, Stage::Recalled(_)) {
+            if self.credit > 0 {
+                self.credit = self.credit.saturating_sub_unsigned(sent.size.bytes);
+            }
             let bytes = if matches!(sent.stage, Stage::Offered) { sent.size.bytes } else { 0 };
             let pause = sent.at.saturating_sub(self.failing_since) / OUTAGE_SHARE;
             self.next_at = sent.at + pause.max(Duration::from_secs_f64(bytes as f64 / BYTES_PER_S)).min(LONGEST_PAUSE);
@@ -65,17 +70,19 @@ impl Probing {
             self.failed_through = Some(self.sent_at.max(sent.at));
             self.failed_flights = self.failed_flights.saturating_add(1);
             self.is_turn_of_newest = self.failed_flights % 2 == 1;
+            self.credit = self.credit.min(0);
         }
     }
 
-    /// A probe that lacks a parent must not keep the others back. A batch that left with a failed one is just its child.
+    /// A probe that lacks a parent must not keep the others back. But a node that cannot save says that too, so it lets
+    /// only twice its own size follow. A batch that left with a failed one is just its child.
     pub fn note_parent_missing(&mut self, sent: &Sent) {
-        if Some(sent.at) > self.failed_through {
-            self.note_decided();
+        if self.is_on() && Some(sent.at) > self.failed_through {
+            self.credit = self.credit.saturating_add_unsigned(2 * sent.size.bytes);
         }
     }
 
     pub fn note_decided(&mut self) {
-        (self.failed_flights, self.next_at) = (0, Now::ZERO);
+        (self.failed_flights, self.next_at, self.credit) = (0, Now::ZERO, 0);
     }
 }
