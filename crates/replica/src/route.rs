@@ -272,6 +272,11 @@ impl Route {
         if detour.is_empty() {
             return self.failed(core, from);
         }
+        // A scout has no news. Drawing an owner each time could pass over the one that works, again and again.
+        if self.has_tried_all() && self.owners.iter().all(|owner| detour.contains(owner)) {
+            self.detour.clear();
+            return self.count_attempt(core);
+        }
         let first = core.rng.random_range(0..detour.len());
         detour.rotate_left(first);
         detour.sort_by_key(|node| !core.links.doubts.is_suspect(*node, core.clock.now));

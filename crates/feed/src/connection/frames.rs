@@ -71,6 +71,8 @@ impl Connection {
     ) -> Result<Option<Frame>, (Channel, Failure)> {
         let (channel, step) = if let Some(channel) = self.next_session(Session::has_selected_due) {
             (channel, Step::Selected)
+        } else if let Some(channel) = self.next_session(|it| it.has_heads_overdue(means.spaces, means.config, now)) {
+            (channel, Step::Round)
         } else {
             let round = self.next_session(|session| session.has_round_due(now)).map(|channel| (channel, Step::Round));
             let request = self.next_request().map(|at| (self.requests[at].channel, Step::Request(at)));

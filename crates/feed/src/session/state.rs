@@ -11,7 +11,7 @@ use crate::{
     history::History,
     ring::RingId,
     runs::{Key, Run},
-    space::Space,
+    space::{Space, Spaces},
     stream::{Aim, Round, Track, Walk},
 };
 
@@ -266,6 +266,15 @@ impl Session {
     /// Whether they have changes that share the link with the round.
     pub fn has_content_due(&self) -> bool {
         self.flushing.is_some() && self.is_flowing()
+    }
+
+    /// Whether its heads have waited long, in a space whose writes have stopped. Digests are then promised to agree, and the
+    /// heads are few enough to go ahead of all else on the link.
+    pub fn has_heads_overdue(&self, spaces: &Spaces, config: &Config, now: Now) -> bool {
+        let since = self.content_owed_since.or(self.round.as_ref().map(|round| round.began));
+        since.is_some_and(|since| now >= since + config.content_patience)
+            && self.has_round_due(now)
+            && spaces.peek(self.space).is_some_and(|space| now >= space.changed_at + QUIET)
     }
 
     pub fn has_round_due(&self, now: Now) -> bool {

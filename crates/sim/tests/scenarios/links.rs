@@ -266,3 +266,48 @@ fn return_after_rejoining(victim: usize, (is_from_peers, after_ms): (bool, u64),
     world.call(reader, |replica, now| replica.wake(now));
     world.sync(reader)
 }
+
+/// The trap: a redirect says which owner to try next.
+#[test]
+fn a_device_that_other_nodes_send_back_to_the_owners_tries_each_of_them() {
+    for seed in 0..60 {
+        let (mut world, space, [lonely, sound, hidden]) = cluster(Options { nodes: 5, ..Options::large(seed) });
+        let tablet = world.join(space, &["order"]);
+        world.sync(tablet);
+        world.separate(lonely, &[sound, hidden]);
+        world.separate(tablet, &[sound, hidden]);
+        world.drop_connections(tablet, None);
+        world.run_for(secs(30));
+        world.set_cut(tablet, sound, false);
+        world.set_cut(sound, tablet, false);
+        let took = world.wait_until("it is in step", secs(200), |world| world.status(tablet).in_step);
+        assert!(took < secs(12), "seed {seed}: {took:?} is more than the longest pause between two rounds");
+    }
+}
+
+#[test]
+fn on_a_thin_link_the_heads_of_one_space_do_not_take_turns_with_the_content_of_others() {
+    let feed = instep_node::FeedConfig { frame_bytes: 1, page_bytes: 1, ..Default::default() };
+    let (mut world, space, _) = cluster(Options { feed, ..Options::large(9) });
+    let types = ["a", "b", "c", "d", "e", "f", "g", "h"];
+    let (office, tablet) = (world.join(space, &types), world.join(space, &types));
+    let other = world.create_space();
+    let [office_there, tablet_there] = [office, tablet].map(|device| Tablet { space: other, ..device });
+    let grant = world.grant(&[office_there, tablet_there], Some(Role::Writer));
+    world.wait_saved(grant);
+    world.select(office_there, &["order"]);
+    world.select(tablet_there, &[]);
+    types.iter().for_each(|ty| drop(fill(&mut world, office, ty, 1, None)));
+    fill(&mut world, office_there, "order", 60, Some(15_000));
+    [tablet, tablet_there].into_iter().for_each(|device| _ = world.sync(device));
+    world.crash(tablet, Crash::Kill);
+    types.iter().for_each(|ty| drop(fill(&mut world, office, ty, 30, Some(1000))));
+    world.set_link(tablet, link(0.02, 100));
+    world.start(tablet);
+    world.select(tablet_there, &["order"]);
+    let agree = |world: &mut World| {
+        let pairs = [(office, tablet), (office_there, tablet_there)];
+        pairs.into_iter().all(|(office, tablet)| world.status(office).digest == world.status(tablet).digest)
+    };
+    world.wait_until("the digests agree", secs(60), agree);
+}
