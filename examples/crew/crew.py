@@ -9,7 +9,7 @@ import cmd
 import json
 import sys
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import timedelta
 from pathlib import Path
 
@@ -27,6 +27,7 @@ class Order:
     heads: list[str]
     done: bool
     photos: list[str]
+    conflicts: list[instep.Conflict] = field(compare=False)
 
 
 def read_orders(space: instep.Space) -> Iterator[Order]:
@@ -38,9 +39,20 @@ def read_orders(space: instep.Space) -> Iterator[Order]:
             if isinstance(value := json.loads(view.json), dict):
                 photos = value.get("photos", {})
                 title, done = str(value.get("title", "")), bool(value.get("done"))
-                yield Order(title, view.entry.id, view.entry.held_heads, done, sorted(photos, key=photos.get))
+                in_order = sorted(photos, key=photos.get)
+                yield Order(title, view.entry.id, view.entry.held_heads, done, in_order, view.conflicts)
         if (after := page.next) is None:
             return
+
+
+def unsaved_objects(space: instep.Space) -> Iterator[str]:
+    """Yields the objects with a write that has not reached the cluster, which the list marks with a star."""
+    page = space.unsaved()
+    while True:
+        yield from (change.id for change in page.items)
+        if page.next is None:
+            return
+        page = space.unsaved(page.next)
 
 
 def is_here(space: instep.Space, photo: str) -> bool:
@@ -86,6 +98,12 @@ class Crew(cmd.Cmd):
         order = self.order(number)
         self.space.change(order.id, instep.patch({"done": True}), parents=order.heads)
 
+    def do_title(self, line: str) -> None:
+        """title ORDER TITLE: renames a work order, which also settles a conflict over its title."""
+        number, _, title = line.partition(" ")
+        order = self.order(number)
+        self.space.change(order.id, instep.patch({"title": title}), parents=order.heads)
+
     def do_attach(self, line: str) -> None:
         """attach ORDER FILE: adds a photo. Only the office keeps photos, so only it can."""
         number, _, path = line.partition(" ")
@@ -119,10 +137,12 @@ class Crew(cmd.Cmd):
     def show(self) -> None:
         """Prints the list and how the tablet stands."""
         self.shown = sorted(read_orders(self.space))
+        unsaved = set(unsaved_objects(self.space))
         for number, order in enumerate(self.shown, 1):
-            print(
-                f"{number:3}. [{'x' if order.done else ' '}] {order.title}{describe_photos(self.space, order.photos)}"
-            )
+            notes = describe_photos(self.space, order.photos) + (" *" if order.id in unsaved else "")
+            print(f"{number:3}. [{'x' if order.done else ' '}] {order.title}{notes}")
+            for conflict in order.conflicts:
+                print(f"     conflict in {conflict.path}: {' or '.join(side.json for side in conflict.values)}")
         status = self.space.status()
         link = "in step" if status.in_step else "syncing" if status.connected else "offline"
         counts = {"unsaved": status.unsaved, "pending": status.pending, "refused": status.refused}

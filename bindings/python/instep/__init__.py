@@ -5,6 +5,7 @@ and events, `patch`, and checks on the arguments that are easiest to get wrong.
 """
 
 import json
+import os
 from datetime import timedelta
 from decimal import Decimal
 from typing import Any
@@ -39,6 +40,9 @@ from ._native.instep import (
     init_device,
     verify_device,
 )
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_native.close_inherited_locks)
 
 
 def patch(value: Any) -> Content:

@@ -26,7 +26,7 @@ def test_a_crew_works_offline_and_fetches_one_photo_of_three(site: Site) -> None
 
     assert "[ ] Replace rail clip (3 photos, not on this tablet)" in crew(site, tablet, ["sync"])
     offline = crew(site, tablet, ["done 1", "done 9", "attach 1 a.jpg"], "--offline")
-    assert "[x] Replace rail clip (3 photos, not on this tablet)" in offline
+    assert "[x] Replace rail clip (3 photos, not on this tablet) *" in offline
     assert "offline, 1 unsaved" in offline
     assert "no order 9" in offline
     assert "not selected" in offline
@@ -34,3 +34,14 @@ def test_a_crew_works_offline_and_fetches_one_photo_of_three(site: Site) -> None
     assert "(3 photos, 2 not on this tablet)" in crew(site, tablet, ["photo 1 2 out.jpg", "sync"])
     assert (site.scratch / "out.jpg").read_bytes() == (site.scratch / "b side.jpg").read_bytes()
     assert "[x] Replace rail clip (3 photos)" in crew(site, office, ["sync"], "--office")
+
+
+def test_two_titles_show_as_a_conflict_until_one_is_chosen(site: Site) -> None:
+    office, tablet = site.enrol("office"), site.enrol("tablet")
+    crew(site, office, ["add Clip", "sync"])
+    crew(site, tablet, ["sync"])
+    crew(site, tablet, ["title 1 Left clip"], "--offline")
+    crew(site, office, ["title 1 Right clip", "sync"])
+    assert "conflict in /title" in crew(site, tablet, ["sync"])
+    crew(site, tablet, ["title 1 Both clips", "sync"])
+    assert "conflict" not in crew(site, tablet, [])

@@ -2,6 +2,9 @@
 
 import gc
 import multiprocessing
+import signal
+import subprocess
+import sys
 from collections.abc import Callable
 from datetime import timedelta
 from typing import Any
@@ -80,3 +83,24 @@ def test_forks_make_keys_and_objects_of_their_own(site: Site) -> None:
 
     for work in (enrol, create):
         assert len({bytes.fromhex(in_a_fork(work)) for _ in range(3)}) == 3
+
+
+ORPHANING = """
+import os, signal, sys, instep
+device = instep.Device(sys.argv[1], offline=True)
+if os.fork():
+    os.kill(os.getpid(), signal.SIGKILL)
+print("forked", flush=True)
+sys.stdin.read()
+os._exit(0)
+"""
+
+
+def test_a_fork_does_not_keep_the_folder_of_its_killed_parent_locked(site: Site) -> None:
+    folder = site.enrol("tablet")
+    command = [sys.executable, "-c", ORPHANING, folder]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as parent:
+        assert parent.stdout
+        assert (parent.stdout.readline(), parent.wait()) == ("forked\n", -signal.SIGKILL)
+        # The child lives on until its input is closed.
+        site.join(folder, None, offline=True)

@@ -543,6 +543,7 @@ pub struct BatchWrite {
 pub struct Batch {
     /// The writes.
     #[schema(max_items = 10_000)]
+    #[serde(deserialize_with = "crate::bounded::list::<_, _, { crate::limits::BATCH_WRITES + 1 }>")]
     pub writes: Vec<BatchWrite>,
 }
 

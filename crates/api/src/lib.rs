@@ -2,6 +2,7 @@
 //! [`openapi`] description, which is generated from the same routes that are served.
 
 pub mod bodies;
+mod bounded;
 mod error;
 mod extract;
 mod json_text;
@@ -14,5 +15,5 @@ mod text;
 pub use error::{ApiError, Code};
 pub use json_text::{JsonText, from_json};
 pub use routes::openapi;
-pub use server::Server;
+pub use server::{Server, VERSION, VERSION_HEADER};
 pub use text::as_utf8;

@@ -10,8 +10,10 @@ pub const PAGE_ITEMS: usize = 10_000;
 pub const CONTENT_PAGE_BYTES: usize = 4 << 20;
 /// A page of contents includes the bytes of payloads up to this size.
 pub const INLINE_BYTES: u64 = 64 << 10;
-/// The largest JSON request body, such as a batch.
+/// The largest body of a batch.
 pub const JSON_BODY_BYTES: u64 = 16 << 20;
+/// The largest body of a selection. The most types, with the longest names, take a quarter of it.
+pub const SELECTION_BYTES: u64 = 1 << 20;
 /// The most writes in a batch.
 pub const BATCH_WRITES: usize = 10_000;
 /// How long a request waits, unless `timeout_ms` says otherwise.

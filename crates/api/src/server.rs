@@ -16,6 +16,11 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{Code, error::Result, limits, routes, streams};
 
+/// The header in which every answer gives the server's [`VERSION`].
+pub const VERSION_HEADER: &str = "instep-version";
+/// This program's version.
+pub const VERSION: &str = env!("CARGO_PKG_VERSION");
+
 /// How long requests in progress get to finish when the server stops.
 const STOP_GRACE: Duration = Duration::from_secs(2);
 /// The threads for reads and writes, beside those that waits and event streams can take.
@@ -66,6 +71,7 @@ impl Server {
         let router = routes::router()
             .layer(middleware::from_fn(streams::drain_unread_body))
             .layer(middleware::from_fn_with_state(token, authorize))
+            .layer(middleware::map_response(async |answer: Response| ([(VERSION_HEADER, VERSION)], answer)))
             .with_state(api);
         listener.set_nonblocking(true)?;
         let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;

@@ -22,8 +22,8 @@ Examples:
   instep demo                                     see it all work, on this machine
   instep device init tablet --cluster cluster.toml
   export INSTEP_DEVICE=tablet
-  instep select workorder signoff --space depot   join a space, and keep two types
-  instep put order.json --type workorder
+  instep select work_order signoff --space depot  join a space, and keep two types
+  instep put order.json --type work_order
   instep sync
 
 Exit codes:

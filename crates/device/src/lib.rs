@@ -40,6 +40,7 @@ mod write;
 pub use device::{Device, Observer, Options, repair, verify};
 pub use error::{Error, Result};
 pub use events::{Event, EventCursor, SyncId};
+pub use instep_disk::close_inherited_locks;
 pub use instep_model::{
     ChangeId, ClusterMap, DeviceId, Digest, Heads, Json, Kind, PayloadHash, Role, SecretKey, Selection, SpaceId,
     TreeId, TypeName,

@@ -4,6 +4,8 @@ use std::{
     fs,
     io::{self, ErrorKind},
     path::Path,
+    process,
+    sync::{Arc, Mutex, PoisonError, Weak},
 };
 
 use rustix::fs::{FlockOperation, flock};
@@ -24,7 +26,7 @@ pub fn take(file: fs::File, root: &Path, access: Access) -> io::Result<Lock> {
         Access::Exclusive => FlockOperation::NonBlockingLockExclusive,
     };
     match flock(&file, operation).map_err(io::Error::from) {
-        Ok(()) => Ok(Lock { _guard: Box::new(Locked(file)) }),
+        Ok(()) => Ok(Lock { _guard: Box::new(Locked::new(file)) }),
         Err(error) if error.kind() == ErrorKind::WouldBlock => {
             Err(io::Error::new(ErrorKind::WouldBlock, format!("{} is in use by another process", root.display())))
         }
@@ -34,11 +36,37 @@ pub fn take(file: fs::File, root: &Path, access: Access) -> io::Result<Lock> {
 
 /// Unlocks when dropped. Closing is not enough: a child that another thread is just starting shares the open file.
 #[derive(Debug)]
-struct Locked(fs::File);
+struct Locked(Arc<Slot>);
+
+/// Empty in a fork that has closed its copy.
+type Slot = Mutex<Option<fs::File>>;
+
+/// Every lock that is held, with the process that took it.
+static HELD: Mutex<Vec<(u32, Weak<Slot>)>> = Mutex::new(Vec::new());
+
+impl Locked {
+    fn new(file: fs::File) -> Self {
+        let (slot, mut held) = (Arc::new(Mutex::new(Some(file))), HELD.lock().unwrap_or_else(PoisonError::into_inner));
+        held.retain(|(_, slot)| slot.strong_count() > 0);
+        held.push((process::id(), Arc::downgrade(&slot)));
+        Self(slot)
+    }
+}
 
 impl Drop for Locked {
     fn drop(&mut self) {
-        let _ = flock(&self.0, FlockOperation::Unlock);
+        if let Some(file) = self.0.lock().unwrap_or_else(PoisonError::into_inner).take() {
+            let _ = flock(&file, FlockOperation::Unlock);
+        }
+    }
+}
+
+/// Closes a fork's copies of its parent's locks, which would keep the folders locked after the parent has been killed.
+/// The parent keeps them. It never waits, since the threads that held any mutex at the fork are gone.
+pub fn close_inherited_locks() {
+    let Ok(held) = HELD.try_lock() else { return };
+    for slot in held.iter().filter(|(owner, _)| *owner != process::id()).filter_map(|(_, slot)| slot.upgrade()) {
+        drop(slot.try_lock().map(|mut file| file.take()));
     }
 }
 

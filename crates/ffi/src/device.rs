@@ -23,6 +23,13 @@ pub fn verify_device(folder: &str, repair: bool) -> Result<Vec<String>> {
     Ok(if repair { instep_device::repair(folder) } else { instep_device::verify(folder) }?.problems)
 }
 
+/// Call it in the child after a fork, so that the child does not keep its parent's folders locked once the parent has
+/// died. The Python package does so by itself.
+#[uniffi::export]
+pub fn close_inherited_locks() {
+    instep_device::close_inherited_locks();
+}
+
 /// An open device folder, which syncs in the background. Calls block, and may come from any thread.
 #[derive(uniffi::Object)]
 pub struct Device(instep_device::Device);

@@ -9,7 +9,7 @@ mod event;
 mod records;
 mod space;
 
-pub use device::{Device, init_device, verify_device};
+pub use device::{Device, close_inherited_locks, init_device, verify_device};
 pub use error::InstepError;
 pub use event::{Event, EventPage};
 pub use records::*;

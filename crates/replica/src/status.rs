@@ -5,9 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use instep_model::{Digest, TypeName, space_digest};
 use instep_wire::{Now, ToDevice};
 
-use crate::{
-    Counts, Event, Link, Problem, Progress, Result, Status, core::Core, problem::Lag, space::Space, syncs::DENIED,
-};
+use crate::{Counts, Event, Link, Problem, Progress, Result, Status, core::Core, problem::Lag, space::Space};
 
 const PROGRESS_PAUSE: Duration = Duration::from_millis(250);
 /// A beat is recent for three beats and this long.
@@ -43,6 +41,8 @@ pub(crate) struct Meter {
     pub lag: Lag,
     told: Option<(Flags, Now)>,
     download: Option<Download>,
+    /// What the last download came to, while nothing is pending.
+    finished: Progress,
 }
 
 impl Space {
@@ -93,10 +93,18 @@ impl Space {
         session.beat.filter(|_| is_whole).map(|(_, at)| at + 3 * core.config.beat + BEAT_GRACE)
     }
 
+    /// A node tells a stranger nothing about a space, but only a member can have been given its name.
+    pub fn why_denied(&self) -> String {
+        match self.members.name() {
+            Some(_) => "this device is not a member any more: it has been revoked, unless the space was deleted".into(),
+            None => "this device is not a member of the space, or there is no such space".into(),
+        }
+    }
+
     fn flags(&self, core: &Core, in_step: bool) -> Flags {
         let link = match self.session.as_ref().filter(|session| session.started) {
             Some(session) if core.links.open.contains_key(&session.conn) => Link::Connected(session.node),
-            _ if self.is_denied() => Link::Denied(DENIED.into()),
+            _ if self.is_denied() => Link::Denied(self.why_denied()),
             _ => Link::Connecting,
         };
         Flags {
@@ -137,8 +145,8 @@ impl Space {
 
     fn progress(&self, core: &Core, by_type: &BTreeMap<TypeName, Counts>, now: Now) -> Progress {
         let counts = total(by_type);
-        let Some(download) = self.meter.download.as_ref().filter(|_| counts.pending > 0) else {
-            return Progress::default();
+        let Some(download) = &self.meter.download else {
+            return if counts.pending == 0 { self.meter.finished } else { Progress::default() };
         };
         let objects_done = counts.present.saturating_sub(download.present);
         let bytes_done = self.meter.content_bytes - download.content_bytes;
@@ -185,7 +193,10 @@ impl Space {
         if !is_due {
             return;
         }
-        let counts = total(&self.counts(core));
+        let by_type = self.counts(core);
+        let counts = total(&by_type);
+        self.meter.finished =
+            if counts.pending == 0 { self.progress(core, &by_type, now) } else { Progress::default() };
         let meter = &mut self.meter;
         if counts.pending == 0 || !matches!(flags.link, Link::Connected(_)) && meter.download.is_none() {
             meter.download = None;

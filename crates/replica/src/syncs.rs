@@ -16,7 +16,6 @@ use crate::{
     space::Space,
 };
 
-pub(crate) const DENIED: &str = "this device is not a member of the space, or there is no such space";
 const WAITERS: usize = 4096;
 /// The feed mostly brings a saved change back within this time, and then no barrier is needed.
 const ECHO_PATIENCE: Duration = Duration::from_millis(300);
@@ -218,7 +217,7 @@ impl Space {
         let space = self.id;
         let writes_saved = self.outbox.unsaved.first().is_none_or(|seq| *seq >= waiter.writes);
         if waiter.denied && writes_saved {
-            self.uncommitted.events.push(Event::SyncDenied { space, token, reason: DENIED.into() });
+            self.uncommitted.events.push(Event::SyncDenied { space, token, reason: self.why_denied() });
             return Ok(true);
         }
         if writes_saved && !std::mem::replace(&mut waiter.has_saved, true) {

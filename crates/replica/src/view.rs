@@ -220,7 +220,7 @@ impl Counts {
     }
 }
 
-/// How far the current download has come. All zero while nothing is pending.
+/// How far the current download has come. While nothing is pending, what the last one came to.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Progress {
     /// Objects that became present since the last moment with none pending.

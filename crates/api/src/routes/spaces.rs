@@ -61,7 +61,7 @@ pub async fn select(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Json<Status>> {
-    let body = upload(&headers, body, limits::JSON_BODY_BYTES)?;
+    let body = upload(&headers, body, limits::SELECTION_BYTES)?;
     blocking(move || {
         let selection = match body.json::<Select>()?.types {
             Types::All(_) => Selection::All,

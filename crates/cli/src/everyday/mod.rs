@@ -81,13 +81,13 @@ pub enum Command {
     #[command(after_help = "Example:\n  instep rm 3fa9 --wait")]
     Rm(OnSpace<write::Remove>),
     /// List objects, skipped ones included
-    #[command(after_help = "Examples:\n  instep ls --type workorder\n  instep ls --state pending --json")]
+    #[command(after_help = "Examples:\n  instep ls --type work_order\n  instep ls --state pending --json")]
     Ls(OnSpace<lists::List>),
     /// List the fields that concurrent changes have written differently, with each side's value
     #[command(after_help = "Examples:\n  instep conflicts --type work_order\n  instep conflicts 3fa9 --json")]
     Conflicts(OnSpace<lists::Conflicts>),
     /// Print events as they happen, until interrupted
-    #[command(after_help = "Example:\n  instep watch --type workorder --json")]
+    #[command(after_help = "Example:\n  instep watch --type work_order --json")]
     Watch(OnSpace<watch::Watch>),
     /// Show the digest, the selection and the counts
     #[command(after_help = "Example:\n  instep status --json")]

@@ -11,12 +11,12 @@ use ureq::http::Method;
 use super::{Action, Space, sync::describe_types};
 use crate::{
     exit::failure,
-    output::{Format, note, plain},
+    output::{Format, count, note, plain},
 };
 
 pub const EXAMPLES: &str = "\
 Examples:
-  instep select workorder signoff --space depot   join, and keep these two types
+  instep select work_order signoff --space depot  join, and keep these two types
   instep select --add photo                       widen
   instep select --remove photo                    narrow, and free the disk
   instep select --all";
@@ -49,10 +49,12 @@ impl Action for Select {
             note(format_args!("warning: {name:?} is taken as one type; put spaces between types"));
         }
         let is_edit = !(self.add.is_empty() && self.remove.is_empty());
-        let start = match () {
-            () if self.all => Types::All(AllTypes::All),
-            () if is_edit && space.joined => space.status()?.types,
-            () => Types::Only(self.types),
+        let named: Vec<_> = self.types.iter().chain(&self.add).chain(&self.remove).cloned().collect();
+        let before = space.joined.then(|| space.status()).transpose()?;
+        let start = match &before {
+            _ if self.all => Types::All(AllTypes::All),
+            Some(before) if is_edit => before.types.clone(),
+            _ => Types::Only(self.types),
         };
         let types = match start {
             Types::Only(names) => {
@@ -62,10 +64,32 @@ impl Action for Select {
             _ => return Err(failure(Code::Invalid, "every type is selected; name the ones to keep instead")),
         };
         let status: Status = space.client.write_json(space.request(Method::PUT, ""), &bodies::Select { types })?;
+        warn_of_unknown_types(&named, &status);
+        for (ty, counts) in before.iter().flat_map(|before| &before.by_type) {
+            let dropped = counts.present.saturating_sub(status.by_type.get(ty).map_or(0, |now| now.present));
+            if dropped > 0 && !status.types.contains(ty) {
+                note(format_args!("no longer keeping {} of type {ty:?}", count(dropped, "object")));
+            }
+        }
         if !space.client.link.is_run() && (status.pending > 0 || !status.index_complete) {
             note("`instep sync` fetches the content");
         }
         format.print(&status, format_args!("selected: {}", describe_types(&status.types)))
+    }
+}
+
+/// A type may be selected before its first object is written, but a name that the space lacks is more often misspelt.
+pub fn warn_of_unknown_types(names: &[String], status: &Status) {
+    if status.by_type.is_empty() {
+        return;
+    }
+    let so_far = if status.index_complete { "" } else { " so far" };
+    for name in names.iter().filter(|name| !status.by_type.contains_key(*name)) {
+        let likeness = |ty: &&String| strsim::jaro(&ty.to_lowercase(), &name.to_lowercase());
+        let nearest = status.by_type.keys().max_by(|one, other| likeness(one).total_cmp(&likeness(other)));
+        let hint =
+            nearest.filter(|ty| likeness(ty) > 0.8).map_or(String::new(), |ty| format!("; did you mean {ty:?}?"));
+        note(format_args!("warning: the space has no type {name:?}{so_far}{hint}"));
     }
 }
 

@@ -16,7 +16,7 @@ use instep_api::{
 };
 use ureq::http::Method;
 
-use super::{Action, Space, space::parse_timeout};
+use super::{Action, Space, select::warn_of_unknown_types, space::parse_timeout};
 use crate::{
     exit::{code_of, failure},
     output::{Format, count, note, object_bar, plain},
@@ -122,7 +122,12 @@ pub struct Sync {
 
 impl Action for Sync {
     fn run(self, space: &Space, format: Format) -> Result<()> {
-        let status = wait_until_synced(space, &space.status()?, self.timeout)?;
+        let before = space.status()?;
+        let status = wait_until_synced(space, &before, self.timeout)?;
+        // `select` could not tell yet.
+        if let (false, Types::Only(names)) = (before.index_complete, &status.types) {
+            warn_of_unknown_types(names, &status);
+        }
         let (present, skipped) = (HumanCount(status.present), HumanCount(status.skipped));
         format.print(&status, format_args!("synced: {present} present, {skipped} skipped, digest {}", status.digest))
     }

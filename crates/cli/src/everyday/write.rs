@@ -20,12 +20,12 @@ use crate::{
     exit::failure,
     link::Request,
     output::{Format, byte_bar, note},
-    transfer::{is_secret_input, open_input},
+    transfer::{is_instep_secret, open_input},
 };
 
 pub const PUT_EXAMPLES: &str = "\
 Examples:
-  instep put order.json --type workorder                a new object, with a JSON value
+  instep put order.json --type work_order               a new object, with a JSON value
   echo '{\"done\": true}' | instep put - --object 3fa9    change one field
   instep put axle.jpg --type photo --wait               opaque bytes, saved on return";
 
@@ -97,7 +97,7 @@ impl Action for Put {
         let request = request.query_if("type", self.ty).query_if("key", self.key).query_if("parents", self.parents);
         let request = self.waiting.request(request);
         let name = self.file.display();
-        if self.kind.is_none() && is_secret_input(&self.file) {
+        if self.kind.is_none() && is_instep_secret(&self.file, space.client.link.dir()) {
             let message =
                 format!("{name} is a secret, which every member could read; --as bytes stores it all the same");
             return Err(failure(Code::Invalid, message));

@@ -9,11 +9,11 @@ use std::{
 };
 
 use anyhow::{Result, anyhow, bail};
-use instep_api::{ApiError, Code};
+use instep_api::{ApiError, Code, VERSION, VERSION_HEADER};
 use serde::{Serialize, de::DeserializeOwned};
 use ureq::{
     Agent, AsSendBody, Body,
-    http::{self, Method},
+    http::{self, Method, Response},
 };
 
 use super::Link;
@@ -89,7 +89,7 @@ impl Client {
 
     /// Opens the answer to a request that is safe to repeat.
     pub fn open(&self, request: Request) -> Result<impl Read + use<>> {
-        self.retry(|address| self.send(address, &request, ())).map(Body::into_reader)
+        self.retry(|address| self.send(address, &request, ())).map(|answer| answer.into_body().into_reader())
     }
 
     /// Makes a request that must happen at most once.
@@ -113,7 +113,7 @@ impl Client {
         self.retry(|address| {
             let rest = request.clone();
             let rest = if copied == 0 { rest } else { rest.header("range", format!("bytes={copied}-")) };
-            let mut payload = self.send(address, &rest, ())?.into_reader();
+            let mut payload = self.send(address, &rest, ())?.into_body().into_reader();
             loop {
                 signals::check().map_err(Failure::Final)?;
                 let count = payload.read(&mut buffer).map_err(lost)?;
@@ -142,7 +142,7 @@ impl Client {
         }
     }
 
-    fn send(&self, address: SocketAddr, request: &Request, body: impl AsSendBody) -> Result<Body, Failure> {
+    fn send(&self, address: SocketAddr, request: &Request, body: impl AsSendBody) -> Result<Response<Body>, Failure> {
         let mut head = http::Request::builder()
             .method(&request.method)
             .uri(format!("http://{address}{}", request.target))
@@ -153,10 +153,18 @@ impl Client {
         let request = head.body(body).map_err(|error| Failure::Final(error.into()))?;
         let response = self.agent.run(request).map_err(lost)?;
         if response.status().is_success() {
-            return Ok(response.into_body());
+            return Ok(response);
         }
-        let error: ApiError = parse(response.into_body())?;
-        Err(if error.error == Code::Unavailable { lost(error) } else { Failure::Final(error.into()) })
+        let mismatch = other_version(&response);
+        let error: ApiError = parse(response)?;
+        Err(match (error.error, mismatch) {
+            (Code::Unavailable, _) => lost(error),
+            // These are what a route or a parameter that the host lacks comes to.
+            (Code::Invalid | Code::NotFound | Code::MethodNotAllowed, Some(mismatch)) => {
+                Failure::Final(error.error.because(format!("{error}; {mismatch}")).into())
+            }
+            _ => Failure::Final(error.into()),
+        })
     }
 }
 
@@ -164,7 +172,17 @@ fn lost(why: impl ToString) -> Failure {
     Failure::Lost(why.to_string())
 }
 
-fn parse<T: DeserializeOwned>(body: Body) -> Result<T, Failure> {
-    let text = io::read_to_string(body.into_reader()).map_err(lost)?;
-    instep_api::from_json(&text).map_err(|error| Failure::Final(anyhow!("the device's answer makes no sense: {error}")))
+/// What to tell the user if the host is another version than this command.
+fn other_version(answer: &Response<Body>) -> Option<String> {
+    let host = answer.headers().get(VERSION_HEADER).and_then(|it| it.to_str().ok()).unwrap_or("0.6.0 or older");
+    let advice = "restart `instep device run` with this version";
+    (host != VERSION).then(|| format!("this is instep {VERSION}, but the device is served by {host}: {advice}"))
+}
+
+fn parse<T: DeserializeOwned>(answer: Response<Body>) -> Result<T, Failure> {
+    let mismatch = other_version(&answer);
+    let text = io::read_to_string(answer.into_body().into_reader()).map_err(lost)?;
+    instep_api::from_json(&text).map_err(|error| {
+        Failure::Final(anyhow!(mismatch.unwrap_or_else(|| format!("the device's answer makes no sense: {error}"))))
+    })
 }

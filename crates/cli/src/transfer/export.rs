@@ -28,7 +28,7 @@ pub const EXPORT_EXAMPLES: &str = "\
 Examples:
   instep export copy                                     every selected type
   instep export copy --type pdf
-  instep export --records orders.jsonl --type workorder
+  instep export --records orders.jsonl --type work_order
 
 An object that was not imported from a file has its JSON written as TYPE/ID.json, and its bytes as TYPE/ID.";
 

@@ -26,6 +26,7 @@ use super::{
     batches::Batches,
     ensure_selected,
     file_label::{FileLabel, default_type},
+    is_instep_secret,
 };
 use crate::{
     everyday::Space,
@@ -107,7 +108,7 @@ fn find(folder: &Path, device: &Path, ty: Option<&TypeName>) -> Result<(Vec<Foun
     while let Some(entry) = walk.next() {
         let entry = entry?;
         let path = entry.path().strip_prefix(&folder)?;
-        if entry.file_type().is_file() && instep_net::is_secret_file(entry.path()) {
+        if entry.file_type().is_file() && is_instep_secret(entry.path(), &device) {
             note(format_args!("left out {path:?}: it is a secret of instep's, which every member could read"));
             left_out += 1;
         } else if entry.file_type().is_file() {

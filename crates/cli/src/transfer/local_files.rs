@@ -25,9 +25,18 @@ pub fn open_input(path: &Path) -> Result<File> {
     file.map_err(|error| failure(Code::Invalid, format!("cannot read {}: {error}", path.display())))
 }
 
-/// Whether the file to read is one of instep's keys or tokens.
+fn input_path(path: &Path) -> &Path {
+    if path == "-" { Path::new("/dev/stdin") } else { path }
+}
+
+/// Whether the file to read could be one of instep's keys or tokens.
 pub fn is_secret_input(path: &Path) -> bool {
-    instep_net::is_secret_file(if path == "-" { Path::new("/dev/stdin") } else { path })
+    instep_net::is_secret_file(input_path(path))
+}
+
+/// Whether a file that is to be stored through the device in the folder `device` is one of instep's keys or tokens.
+pub fn is_instep_secret(path: &Path, device: &Path) -> bool {
+    instep_net::is_instep_secret(input_path(path), &device.join("cluster.toml"))
 }
 
 /// Lets `fill` write a file. A plain file appears, or replaces the old one, only once it is whole, and is durable on return.

@@ -19,7 +19,7 @@ use serde_json::Value;
 
 pub use self::{
     export::{EXPORT_EXAMPLES, Export},
-    local_files::{is_secret_input, open_input, write_output},
+    local_files::{is_instep_secret, is_secret_input, open_input, write_output},
 };
 use crate::{
     everyday::{Action, Space, wait_until_synced},
@@ -32,7 +32,7 @@ pub const IMPORT_EXAMPLES: &str = "\
 Examples:
   instep import manuals                                  each file's type is its extension
   instep import scans --type photo --wait                saved on return
-  instep import --records orders.jsonl --type workorder
+  instep import --records orders.jsonl --type work_order
 
 Importing a folder again adds its new files, and changes the objects of those that differ.";
 

@@ -4,6 +4,7 @@ mod commands;
 mod fixture;
 mod folders;
 mod http;
+mod mistakes;
 mod resuming;
 mod sharing;
 mod transfer;

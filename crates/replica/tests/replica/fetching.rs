@@ -251,3 +251,26 @@ fn a_killed_device_still_shows_all_that_it_had_received() {
         assert_eq!(state(&depot.world), Some(State::Present));
     }
 }
+
+#[test]
+fn a_finished_download_keeps_its_totals_and_a_revoked_device_is_told_so() {
+    let mut depot = Depot::new(0);
+    let crew = depot.crew;
+    depot.publish("photo", 20, 300_000);
+    depot.world.sync(crew);
+    depot.world.run_for(ms(1000));
+    depot.world.select(crew, &["order", "photo"]);
+    depot.world.sync(crew);
+    depot.world.run_for(ms(1000));
+    let progress = depot.world.status(crew).progress;
+    assert!(
+        progress.objects_done == 20 && progress.bytes_done >= 6_000_000 && progress.bytes_left == 0,
+        "{progress:?}"
+    );
+
+    let revocation = depot.world.grant(&[crew], None);
+    depot.world.wait_saved(revocation);
+    depot.world.run_for(ms(5000));
+    let link = depot.world.status(crew).link;
+    assert!(matches!(&link, instep_replica::Link::Denied(why) if why.contains("revoked")), "{link:?}");
+}

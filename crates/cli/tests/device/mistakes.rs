@@ -1,0 +1,73 @@
+//! What a developer gets wrong, and what the program makes of it.
+
+use std::{
+    fs::{self, File},
+    io::{BufRead, BufReader, Write},
+    net::TcpListener,
+    thread,
+};
+
+use crate::fixture::{Cluster, JSON, peak_memory};
+
+#[test]
+fn a_misspelt_type_is_named_with_what_it_has_dropped() {
+    let cluster = Cluster::start();
+    let office = cluster.device("office", "work_order");
+    office.pipe("import --records - --type work_order", "{}\n{}\n").text();
+    office.sync();
+    let said = office.run("select workorder").notes;
+    let warning = r#"the space has no type "workorder"; did you mean "work_order"?"#;
+    assert!(said.contains(warning) && said.contains(r#"no longer keeping 2 objects of type "work_order""#), "{said}");
+    assert!(!office.run("select work_order").notes.contains("warning"));
+    assert!(cluster.device("tablet", "workorder").run("sync").notes.contains(warning));
+}
+
+#[test]
+fn a_huge_list_is_refused_without_being_built() {
+    let cluster = Cluster::offline();
+    let api = cluster.device("tablet", "order").serve();
+    let before = peak_memory(&api.process.0);
+    api.send("POST /batch", JSON, format!(r#"{{"writes":[{}{{}}]}}"#, "{},".repeat(5_000_000))).fails(413, "too_large");
+    api.send("PUT", JSON, format!(r#"{{"types":[{}0]}}"#, "0,".repeat(5_000_000))).fails(413, "too_large");
+    let growth = peak_memory(&api.process.0).zip(before).map(|(after, before)| after - before);
+    assert!(growth < Some(150 << 20), "{growth:?}");
+}
+
+#[test]
+fn a_key_file_of_the_users_own_is_imported_and_the_clusters_is_not() {
+    let cluster = Cluster::offline();
+    let (tablet, folder) = (cluster.device("tablet", "--all"), cluster.path("files"));
+    fs::create_dir(&folder).unwrap();
+    let admin = instep_net::read_key(&cluster.path("cluster/admin.key")).unwrap();
+    let digits = |seed: &[u8; 32]| instep_model::DeviceId(*seed).to_string();
+    for (name, text) in [("door.key", digits(&[7; 32])), ("old.key", digits(admin.seed())), ("new.key", admin.reveal())]
+    {
+        fs::write(folder.join(name), text).unwrap();
+    }
+    tablet.run("import files").text();
+    tablet.run("export copy").text();
+    let copied = fs::read_dir(cluster.path("copy")).unwrap().map(|entry| entry.unwrap().file_name());
+    assert_eq!(Vec::from_iter(copied), ["door.key"]);
+    tablet.run("put files/door.key --type file").text();
+    tablet.run("put files/old.key --type file").fails(2, "is a secret");
+}
+
+#[test]
+fn a_command_says_when_an_older_program_serves_the_device() {
+    let cluster = Cluster::offline();
+    let (tablet, older) = (cluster.device("tablet", "--all"), TcpListener::bind("127.0.0.1:0").unwrap());
+    let mut address = File::create(cluster.path("tablet/api/address")).unwrap();
+    write!(address, "{}", older.local_addr().unwrap()).unwrap();
+    address.lock().unwrap();
+    let no_route = r#"{"error": "not_found", "message": "there is no route"}"#;
+    for (status, body, exit_code) in [(200, "{}", 1), (404, no_route, 3)] {
+        thread::scope(|scope| {
+            scope.spawn(|| {
+                let mut stream = older.accept().unwrap().0;
+                BufReader::new(&stream).lines().find(|line| line.as_ref().unwrap().is_empty());
+                write!(stream, "HTTP/1.1 {status} X\r\ncontent-length: {}\r\n\r\n{body}", body.len()).unwrap();
+            });
+            tablet.run("status").fails(exit_code, "served by 0.6.0 or older: restart `instep device run`");
+        });
+    }
+}
