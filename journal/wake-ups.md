@@ -48,6 +48,22 @@ After all that, most frames still woke their receiver by themselves, since every
 
 Nothing but cost depends on the clocks. If they differ by milliseconds, a node still sends all its frames at one wake-up, and gets each peer's at another.
 
+## All of it
+
+Three runs each, in turn, against fe5c3c8. This benchmark's load costs the old code less than the 86 to 100 µs that the problem was stated in.
+
+| | before | after |
+|---|---|---|
+| busy: µs of each owner | 70, 66, 61 | 62, 55, 51 |
+| its saves in ms: median; p99 | 4.6 to 5.0; 10.5 to 11.2 | 6.2 to 7.1; 10.9 to 11.7 |
+| small: µs of each owner | 715, 728, 738 | 486, 477, 474 |
+| its wake-ups a second on each node | 7,800 to 8,700 | 4,000 to 4,200 |
+| its saves in ms: median; p99 | 7.1 to 9.7; 13.9 to 21.0 | 7.5 to 8.6; 13.5 to 14.1 |
+| changes a second at saturation (`capacity 100 200000 800000`) | 229,000 to 249,000 | 224,000 to 251,000 |
+
+The target is met at the median, with nothing to spare. **A busy space's median save is 1.6 ms slower,** since more of its rounds are 8 ms apart. Its slowest saves had that gap already.
+Nodes that share a crowded machine and a disk suffer from ticking together: at a load average of 55, fourteen of them took two to three times as long to save.
+
 ## What is left
 
 - Four of a change's messages only let the two other owners learn that the first has it durably. A `Ship` could say so itself, but that changes what the frontier rests on.
