@@ -466,7 +466,7 @@ impl Space {
         let place = (self.id, core.config.key.id());
         self.outbox = Outbox::load(&core.store, place, &self.outbox, &mut self.marks)?;
         self.refused = RefusedList::load(&core.store, place, &mut self.outbox)?;
-        self.offers = Offers::default();
+        self.offers.forget_batches();
         Ok(())
     }
 }

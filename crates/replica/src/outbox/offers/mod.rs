@@ -162,6 +162,11 @@ impl Offers {
         self.blocked.clear();
     }
 
+    /// Starts over for an outbox that is read afresh. A cluster that could not save is no likelier to for that.
+    pub(super) fn forget_batches(&mut self) {
+        *self = Self { probing: std::mem::take(&mut self.probing), ..Self::default() };
+    }
+
     /// Considers the changes from `seq` on again, since some have been put among them.
     pub(super) fn go_back_to(&mut self, seq: Seq) {
         self.fresh = self.fresh.min(seq);
