@@ -14,6 +14,8 @@ from ._native import instep as _native
 from ._native.instep import (
     ChangeInfo,
     ChangePage,
+    ChangedObject,
+    ChangedPage,
     Conflict,
     Content,
     Device,
@@ -87,6 +89,7 @@ def _error(name: str) -> type[InstepError]:
 
 
 Closed = _error("Closed")
+CursorExpired = _error("CursorExpired")
 Deleted = _error("Deleted")
 EventsMissed = _error("EventsMissed")
 Invalid = _error("Invalid")
@@ -114,10 +117,13 @@ __all__ = [
     "ChangeInfo",
     "ChangePage",
     "ChangedEvent",
+    "ChangedObject",
+    "ChangedPage",
     "Closed",
     "Conflict",
     "ConnectedEvent",
     "Content",
+    "CursorExpired",
     "Deleted",
     "Device",
     "Entry",

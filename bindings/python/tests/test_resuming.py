@@ -26,3 +26,15 @@ def test_a_keyed_write_is_made_once_and_keeps_the_space_until_it_is_saved(site: 
     space.sync(timedelta(seconds=30))
     space.leave()
     assert site.devices[1].spaces() == []
+
+
+def test_a_cursor_of_changed_objects_outlives_a_restart(site: Site) -> None:
+    folder = site.enrol("tablet")
+    space = site.join(folder, None, offline=True)
+    orders = [space.create("work_order", instep.patch({})).id for _ in range(3)]
+    page = space.changed()
+    assert sorted(item.id for item in page.items) == sorted(orders)
+    space.delete(orders[1])
+    site.devices[0].shutdown()
+    [item] = site.join(folder, None, offline=True).changed(page.next).items
+    assert (item.id, item.deleted, item.gone) == (orders[1], True, False)

@@ -444,6 +444,34 @@ pub struct Changes {
     pub next: Option<ChangeId>,
 }
 
+/// An object that has changed, as it is now.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Changed {
+    /// The object.
+    #[schema(value_type = Id)]
+    pub id: TreeId,
+    /// Its type.
+    #[serde(rename = "type")]
+    #[schema(value_type = String)]
+    pub ty: TypeName,
+    /// Its current heads; empty if it no longer exists. If it is pending, it is listed again when its content arrives.
+    #[schema(value_type = Vec<Id>)]
+    pub heads: Heads,
+    /// Whether a tombstone is held.
+    pub deleted: bool,
+    /// Whether the device no longer keeps it: it was narrowed away or unpinned, or its creation was refused.
+    pub gone: bool,
+}
+
+/// A page of changed objects.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct ChangedObjects {
+    /// The objects.
+    pub objects: Vec<Changed>,
+    /// The next `after`. It is always given.
+    pub next: String,
+}
+
 /// A write that waits to be saved.
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct Unsaved {

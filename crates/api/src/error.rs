@@ -31,6 +31,8 @@ pub enum Code {
     NotHeld,
     /// A write to an object that is deleted.
     Deleted,
+    /// The device no longer knows what has changed since the cursor.
+    CursorExpired,
     /// The key has already created an object of that type, with another payload.
     KeyReused,
     /// The space cannot be left while it has unsaved or refused writes.
@@ -57,7 +59,7 @@ impl Code {
             Self::NotFound => StatusCode::NOT_FOUND,
             Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             Self::NotHeld | Self::TimedOut | Self::KeyReused | Self::UnsavedWrites => StatusCode::CONFLICT,
-            Self::Deleted => StatusCode::GONE,
+            Self::Deleted | Self::CursorExpired => StatusCode::GONE,
             Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Self::BadRange => StatusCode::RANGE_NOT_SATISFIABLE,
             Self::Internal => StatusCode::INTERNAL_SERVER_ERROR,
@@ -93,6 +95,7 @@ impl From<Error> for ApiError {
             Error::NotFound(_) => Code::NotFound,
             Error::NotJoined(_) => return Code::NotFound.because(format!("{error}; a PUT of its `types` joins it")),
             Error::Deleted(_) => Code::Deleted,
+            Error::CursorExpired(_) => Code::CursorExpired,
             Error::KeyReused(_) => Code::KeyReused,
             Error::UnsavedWrites(_) => Code::UnsavedWrites,
             Error::TooLarge(_) => Code::TooLarge,

@@ -64,7 +64,7 @@ pub fn heads(name: &str, list: Option<String>) -> Result<Option<Heads>> {
 
 /// A number of any size, since every use lowers it to a limit.
 #[derive(Clone, Copy)]
-struct Amount(u64);
+pub struct Amount(u64);
 
 impl FromStr for Amount {
     type Err = ParseIntError;
@@ -199,7 +199,8 @@ impl PagingByPlace {
     }
 }
 
-fn page_items(limit: Option<Amount>) -> usize {
+/// The most items to return, given a `limit` or none.
+pub fn page_items(limit: Option<Amount>) -> usize {
     limit.map_or(limits::DEFAULT_PAGE_ITEMS, |limit| limit.0.min(limits::PAGE_ITEMS as u64) as usize)
 }
 

@@ -30,6 +30,9 @@ pub enum Error {
     /// A write to an object that the device knows to be deleted.
     #[error("{0}")]
     Deleted(String),
+    /// The device no longer knows what has changed since the cursor. Begin again without one.
+    #[error("{0}")]
+    CursorExpired(String),
     /// The key has already created an object of that type, with another payload.
     #[error("{0}")]
     KeyReused(String),
@@ -92,6 +95,7 @@ impl Error {
             Self::NotHeld(_) => "not_held",
             Self::NotFound(_) | Self::NotJoined(_) => "not_found",
             Self::Deleted(_) => "deleted",
+            Self::CursorExpired(_) => "cursor_expired",
             Self::KeyReused(_) => "key_reused",
             Self::UnsavedWrites(_) => "unsaved_writes",
             Self::TooLarge(_) => "too_large",
@@ -140,6 +144,7 @@ impl From<instep_replica::Error> for Error {
             Cause::NotHeld(_) | Cause::Damaged => Self::NotHeld(text),
             Cause::NotFound(_) => Self::NotFound(text),
             Cause::Deleted(_) => Self::Deleted(text),
+            Cause::CursorExpired => Self::CursorExpired(text),
             Cause::KeyReused(_) => Self::KeyReused(text),
             Cause::UnsavedWrites { .. } => Self::UnsavedWrites(text),
             Cause::TooLarge(_) => Self::TooLarge(text),

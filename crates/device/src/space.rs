@@ -1,6 +1,7 @@
 //! Reading and writing one space.
 
 use std::{
+    collections::HashMap,
     fmt,
     sync::Arc,
     time::{Duration, Instant},
@@ -10,8 +11,8 @@ use instep_model::{ChangeId, Digest, Heads, Selection, SpaceId, TreeId, TypeName
 use instep_replica::{Filter, Replica, SaveState, Target};
 
 use crate::{
-    ChangeInfo, Content, Entry, Error, Event, EventCursor, Object, Page, PayloadReader, Query, RefusedChange, Result,
-    State, Status, SyncId, UnsavedChange, Write, Written,
+    ChangeInfo, Changed, ChangedCursor, Content, Entry, Error, Event, EventCursor, Object, Page, PayloadReader, Query,
+    RefusedChange, Result, State, Status, SyncId, UnsavedChange, Write, Written,
     batch::Batch,
     driver::{Driver, Topic},
 };
@@ -401,6 +402,34 @@ impl Space {
     /// [`Status::digest`] alone.
     pub fn digest(&self) -> Result<Digest> {
         self.driver.read(|replica| replica.digest(self.id))
+    }
+
+    /// The selected and pinned objects that have changed since `after`, or else all of them, and the cursor to go on from.
+    /// A page is short only if there are no more for now.
+    ///
+    /// The cursor outlives restarts and crashes. No object is missed, and some may come more than once. The first call
+    /// has the device keep a log of the last million ids; a cursor beyond that fails with [`Error::CursorExpired`].
+    pub fn changed(&self, after: Option<&ChangedCursor>, limit: usize) -> Result<(Vec<Changed>, ChangedCursor)> {
+        check_limit(limit)?;
+        let first = || self.driver.update(|core, now| Ok(core.replica.first_changed_cursor(self.id, now)?));
+        let mut cursor = after.cloned().map_or_else(first, Ok)?;
+        let (mut objects, mut places) = (Vec::new(), HashMap::new());
+        while objects.len() < limit {
+            let before = cursor.clone();
+            for object in self.driver.read(|replica| replica.changed(self.id, &mut cursor, limit - objects.len()))? {
+                match *places.entry(object.id).or_insert(objects.len()) {
+                    place if place < objects.len() => objects[place] = object,
+                    _ => objects.push(object),
+                }
+            }
+            if cursor == before {
+                break;
+            }
+        }
+        if after != Some(&cursor) {
+            self.driver.commit(|replica, now| Ok((replica.make_durable(now), ())))?;
+        }
+        Ok((objects, cursor))
     }
 
     /// The cursor of the latest event. Take it before reading the state that events are to keep fresh.

@@ -56,6 +56,9 @@ pub enum InstepError {
     /// The space cannot be left while it has unsaved or refused writes.
     #[error("{0}")]
     UnsavedWrites(String),
+    /// The device no longer knows what has changed since the cursor. Begin again without one.
+    #[error("{0}")]
+    CursorExpired(String),
 }
 
 impl<E: Into<Error>> From<E> for InstepError {
@@ -67,6 +70,7 @@ impl<E: Into<Error>> From<E> for InstepError {
             Error::NotHeld(_) => Self::NotHeld,
             Error::NotFound(_) | Error::NotJoined(_) => Self::NotFound,
             Error::Deleted(_) => Self::Deleted,
+            Error::CursorExpired(_) => Self::CursorExpired,
             Error::KeyReused(_) => Self::KeyReused,
             Error::UnsavedWrites(_) => Self::UnsavedWrites,
             Error::TooLarge(_) => Self::TooLarge,

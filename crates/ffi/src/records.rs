@@ -257,6 +257,36 @@ impl From<device::ChangeInfo> for ChangeInfo {
     }
 }
 
+/// An object that has changed, as it is now.
+#[derive(uniffi::Record)]
+pub struct ChangedObject {
+    /// The object.
+    pub id: String,
+    /// Its type.
+    pub type_name: String,
+    /// Its current heads; empty if it no longer exists. If it is pending, it is listed again when its content arrives.
+    pub heads: Vec<String>,
+    /// Whether a tombstone is held.
+    pub deleted: bool,
+    /// Whether the device no longer keeps it: it was narrowed away or unpinned, or its creation was refused.
+    pub gone: bool,
+}
+
+impl From<device::Changed> for ChangedObject {
+    fn from(device::Changed { id, ty, heads, deleted, gone }: device::Changed) -> Self {
+        Self { id: id.to_string(), type_name: ty.to_string(), heads: texts(&heads), deleted, gone }
+    }
+}
+
+/// Some changed objects. It is short only if there are no more for now.
+#[derive(uniffi::Record)]
+pub struct ChangedPage {
+    /// The objects.
+    pub items: Vec<ChangedObject>,
+    /// The cursor to go on from, after a restart too.
+    pub next: String,
+}
+
 /// A write that waits to be saved.
 #[derive(uniffi::Record)]
 pub struct UnsavedChange {

@@ -13,8 +13,8 @@ use instep_device::{Error, Query};
 use instep_disk::durable;
 
 use crate::{
-    ChangePage, Content, Entry, EntryPage, EventPage, ObjectPage, ObjectView, RefusedPage, Status, UnsavedPage, Write,
-    Written,
+    ChangePage, ChangedPage, Content, Entry, EntryPage, EventPage, ObjectPage, ObjectView, RefusedPage, Status,
+    UnsavedPage, Write, Written,
     error::Result,
     records::{State, heads, selection},
 };
@@ -171,6 +171,14 @@ impl Space {
     /// The digest, the counts and the progress.
     pub fn status(&self) -> Result<Status> {
         Ok(self.0.status()?.into())
+    }
+
+    /// The selected and pinned objects that have changed since the cursor `after`, or else all of them. The cursor
+    /// outlives restarts and crashes. No object is missed, and some may come more than once.
+    #[uniffi::method(default(after = None, limit = 1000))]
+    pub fn changed(&self, after: Option<String>, limit: u32) -> Result<ChangedPage> {
+        let (objects, next) = self.0.changed(parse(after)?.as_ref(), limit as usize)?;
+        Ok(ChangedPage { items: objects.into_iter().map(Into::into).collect(), next: next.to_string() })
     }
 
     /// The cursor of the latest event. Take it before reading the state that events are to keep fresh.

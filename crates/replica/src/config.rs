@@ -23,6 +23,8 @@ pub struct Config {
     /// The memory, in each space, for received changes that cannot be stored yet. Those that wait for large payloads get
     /// twice this. What does not fit is fetched again.
     pub stash_bytes: usize,
+    /// How many ids the log of changed objects keeps for each space that has one. Each takes 32 bytes of disk.
+    pub changed_log_objects: u64,
     /// Over how many further connections a large payload goes up. Only a congestion control that takes loss for
     /// congestion needs any.
     pub upload_lanes: usize,
@@ -42,6 +44,7 @@ impl Config {
             beat: Duration::from_secs(1),
             scrub_pause: Some(Duration::from_millis(100)),
             overlay_bytes: None,
+            changed_log_objects: 1_000_000,
             stash_bytes: 4 << 20,
             reserve_bytes: 1 << 20,
             upload_lanes: 0,

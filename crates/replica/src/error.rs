@@ -31,6 +31,9 @@ pub enum Error {
     /// A write to an object whose held history has a tombstone.
     #[error("the object {0} is deleted, and takes no more changes")]
     Deleted(TreeId),
+    /// The log of changed objects no longer reaches back to the cursor.
+    #[error("the cursor is too old, or is not of this device's copy of the space: begin again without one")]
+    CursorExpired,
     /// The key has created this object, with another payload.
     #[error("the key has already created the object {0}, with another payload")]
     KeyReused(TreeId),
@@ -68,6 +71,7 @@ impl Error {
             Self::NotHeld(_) | Self::Damaged => "not_held",
             Self::NotJoined(_) | Self::NotFound(_) => "not_found",
             Self::Deleted(_) => "deleted",
+            Self::CursorExpired => "cursor_expired",
             Self::KeyReused(_) => "key_reused",
             Self::UnsavedWrites { .. } => "unsaved_writes",
             Self::TooLarge(_) => "too_large",

@@ -220,6 +220,7 @@ impl Space {
             match &damage {
                 Damage::Entries { space, ty } if *space == self.id => {
                     self.set_index_complete(core, false)?;
+                    self.changed_log.discard(&mut core.store)?;
                     self.distrust(ty);
                     self.content_lost(core, ty)?;
                 }
@@ -246,6 +247,7 @@ impl Space {
 
     /// Writes again what memory still knows, and forgets what cannot be trusted.
     fn metadata_lost(&mut self, core: &mut Core) -> Result<()> {
+        self.changed_log.discard(&mut core.store)?;
         self.marks.distrust(&mut core.store, self.id)?;
         self.joined.index_complete = false;
         Table::Spaces.put(&mut core.store, self.id, &[], &self.joined)?;

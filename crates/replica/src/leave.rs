@@ -52,10 +52,7 @@ impl Replica {
 }
 
 fn remove_stored(store: &mut Store, space: SpaceId) -> Result<()> {
-    for table in Table::OF_A_SPACE {
-        let names = table.scan(store, space).map(|record| Ok(record?.0)).collect::<Result<Vec<_>>>()?;
-        names.iter().try_for_each(|name| table.remove(store, space, name))?;
-    }
+    Table::OF_A_SPACE.into_iter().try_for_each(|table| table.clear(store, space))?;
     store.remove_space(space)?;
     Table::Left.put(store, space, &[], &())
 }

@@ -8,6 +8,7 @@
 //! the cluster goes through `stream`. `read` lays the first over the second.
 
 mod agenda;
+mod changed;
 mod config;
 mod content;
 mod core;
@@ -35,6 +36,7 @@ mod value;
 mod verify;
 mod view;
 
+pub use changed::{Changed, ChangedCursor};
 pub use config::Config;
 pub use content::{Content, PayloadReader, Stager};
 pub use error::{Error, Result};

@@ -42,6 +42,8 @@ pub(crate) enum Table {
     Discarded = b'd',
     /// A type's name, a zero byte and an application's key; what was created with that key.
     Keys = b'i',
+    /// No name, and the extent of the log of changed objects; or a big-endian number, and that note of it.
+    Changed = b'j',
     /// No name and no value. The device has left the space, whose large payloads may still be on the disk.
     Left = b'l',
 }
@@ -54,7 +56,7 @@ pub(crate) struct Joined {
 
 impl Table {
     /// All that a joined space has records in.
-    pub const OF_A_SPACE: [Self; 12] = [
+    pub const OF_A_SPACE: [Self; 13] = [
         Self::Spaces,
         Self::Cursors,
         Self::Pins,
@@ -67,6 +69,7 @@ impl Table {
         Self::Refused,
         Self::Discarded,
         Self::Keys,
+        Self::Changed,
     ];
 
     pub fn key(self, space: SpaceId, name: &[u8]) -> Vec<u8> {
@@ -83,6 +86,12 @@ impl Table {
 
     pub fn remove(self, store: &mut Store, space: SpaceId, name: &[u8]) -> Result<()> {
         Ok(store.remove_meta(&self.key(space, name))?)
+    }
+
+    /// Removes all of a space's records.
+    pub fn clear(self, store: &mut Store, space: SpaceId) -> Result<()> {
+        let names = self.scan(store, space).map(|record| Ok(record?.0)).collect::<Result<Vec<_>>>()?;
+        names.iter().try_for_each(|name| self.remove(store, space, name))
     }
 
     /// The value of a key that is known to be there.

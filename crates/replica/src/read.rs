@@ -86,7 +86,7 @@ impl Space {
     }
 
     /// The entries of one type after `after`, in order.
-    fn entries<'a>(
+    pub fn entries<'a>(
         &'a self,
         core: &'a Core,
         ty: &'a TypeName,

@@ -34,6 +34,12 @@ impl Space {
             for ty in moved.iter().filter(|ty| self.pins.remains.has(ty)) {
                 Remains::store(&mut core.store, self.id, ty, None)?;
             }
+            for ty in &moved {
+                self.changed_log.add_type(&mut core.store, ty)?;
+                // Those that the index lacks may be refused before that note is read.
+                let queued = self.outbox.types.get(ty).into_iter().flat_map(|overlay| &overlay.trees);
+                self.changed_log.add_objects(&mut core.store, ty, queued.copied())?;
+            }
             Table::Spaces.put(&mut core.store, self.id, &[], &joined)
         })?;
         self.joined = joined;
@@ -51,7 +57,10 @@ impl Space {
         if self.pins.len() >= PINS {
             return Err(Error::TooLarge(format!("at most {PINS} objects of a space can be pinned")));
         }
-        let (commit, ()) = core.transact(|core| Table::Pins.put(&mut core.store, self.id, &tree.0, &ty))?;
+        let (commit, ()) = core.transact(|core| {
+            self.changed_log.add_objects(&mut core.store, &ty, [tree])?;
+            Table::Pins.put(&mut core.store, self.id, &tree.0, &ty)
+        })?;
         self.pins.add(tree, ty.clone(), stub.as_ref());
         self.reclaim.interrupt();
         self.owe_again(&ty);
@@ -84,6 +93,7 @@ impl Space {
                 core.store.update(self.id, &ty, &Stub { held: Tip::default(), ..stub.clone() })?;
                 Remains::store(&mut core.store, self.id, &ty, Some(remains))?;
             }
+            self.changed_log.add_objects(&mut core.store, &ty, [tree])?;
             Table::Pins.remove(&mut core.store, self.id, &tree.0)
         })?;
         self.pins.remove(tree);

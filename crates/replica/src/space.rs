@@ -14,6 +14,7 @@ use instep_wire::{Cursor, Cut, Goal};
 
 use crate::{
     Commit, Error, Event, Result, State,
+    changed::ChangedLog,
     core::Core,
     meta::{self, Joined, Table, undamaged},
     outbox::{Marks, Offers, Outbox, RefusedList, Seq},
@@ -62,6 +63,7 @@ pub(crate) struct Space {
     pub marks: Marks,
     pub refused: RefusedList,
     pub likely_types: LikelyTypes,
+    pub changed_log: ChangedLog,
 
     pub route: Route,
     pub session: Option<Session>,
@@ -97,6 +99,7 @@ impl Space {
             marks: Marks::default(),
             refused: RefusedList::default(),
             likely_types: LikelyTypes::default(),
+            changed_log: ChangedLog::open(&core.store, id, core.config.changed_log_objects),
             route: Route::new(core, id),
             session: None,
             denied: None,
@@ -191,6 +194,7 @@ impl Space {
 
     pub fn commit(&mut self, core: &mut Core) -> Result<()> {
         self.refresh_overlays(core, true)?;
+        self.uncommitted.changed.iter().try_for_each(|(ty, objects)| self.log_changed(core, ty, objects))?;
         let before = core.store.committed();
         if self.uncommitted.is_received {
             core.store.commit_written()?;
@@ -252,6 +256,8 @@ impl Space {
     /// Brings all that depends on a tree's entry up to date with it. `None` means that it is gone.
     pub fn note_entry(&mut self, core: &mut Core, ty: &TypeName, tree: TreeId, stub: Option<&Stub>) -> Result<()> {
         self.uncommitted.changed(ty, tree);
+        // A note of its whole type may still be unread, and would no longer find it.
+        self.changed_log.add_objects(&mut core.store, ty, stub.is_none().then_some(tree))?;
         self.outbox.note_entry(tree);
         self.pins.note(tree, stub);
         if stub.is_none_or(Stub::is_present) {

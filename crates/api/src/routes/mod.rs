@@ -1,5 +1,6 @@
 //! The list of routes, from which both the router and the OpenAPI description are made.
 
+mod changed;
 mod contents;
 mod events;
 mod parameters;
@@ -38,7 +39,7 @@ const FAILURES: [(Code, &str); 10] = [
     (Code::NotPermitted, "`type_not_selected` or `not_permitted`"),
     (Code::NotFound, "`not_found`"),
     (Code::NotHeld, "`not_held`, `timed_out`, `key_reused` or `unsaved_writes`"),
-    (Code::Deleted, "`deleted`"),
+    (Code::Deleted, "`deleted` or `cursor_expired`"),
     (Code::TooLarge, "`too_large`"),
     (Code::Internal, "`internal`"),
     (Code::Unavailable, "`unavailable`"),
@@ -67,6 +68,7 @@ fn described() -> OpenApiRouter<Api> {
         .routes(routes!(contents::get_content))
         .routes(routes!(contents::list_contents))
         .routes(routes!(writes::write_batch))
+        .routes(routes!(changed::list_changed))
         .routes(routes!(events::stream_events))
 }
 

@@ -1,4 +1,4 @@
-//! `instep ls`, `log`, `conflicts`, `unsaved` and `refused`: lists of any length, printed a page at a time.
+//! `instep ls`, `log`, `changed`, `conflicts`, `unsaved` and `refused`: lists of any length, printed a page at a time.
 
 use std::{
     io::{self, BufWriter, StdoutLock, Write},
@@ -9,7 +9,7 @@ use anyhow::Result;
 use clap::Args;
 use instep_api::{
     Code,
-    bodies::{Changes, Conflicted, Entries, Listed, Object, Refusals, Status, UnsavedChanges},
+    bodies::{ChangedObjects, Changes, Conflicted, Entries, Listed, Object, Refusals, Status, UnsavedChanges},
     limits::PAGE_ITEMS,
 };
 use instep_device::ChangeId;
@@ -53,11 +53,17 @@ impl Listing {
         Ok(())
     }
 
-    fn finish(mut self) -> Result<()> {
+    fn finish(self) -> Result<()> {
+        self.finish_at(None)
+    }
+
+    /// Ends a list, with the `cursor` that goes on from it if there is one.
+    fn finish_at(mut self, cursor: Option<&str>) -> Result<()> {
+        let next = cursor.map_or(String::new(), |cursor| format!(",\"next\":\"{cursor}\""));
         match (self.json_field, self.started) {
-            (None, _) => {}
-            (Some(field), false) => writeln!(self.out, "{{\"{field}\":[]}}")?,
-            (Some(_), true) => writeln!(self.out, "\n]}}")?,
+            (None, _) => cursor.into_iter().try_for_each(|cursor| writeln!(self.out, "next {cursor}"))?,
+            (Some(field), false) => writeln!(self.out, "{{\"{field}\":[]{next}}}")?,
+            (Some(_), true) => writeln!(self.out, "\n]{next}}}")?,
         }
         Ok(self.out.flush()?)
     }
@@ -120,6 +126,37 @@ impl Action for Log {
             })
         })?;
         listing.finish()
+    }
+}
+
+#[derive(Args)]
+pub struct Changed {
+    /// The cursor that an earlier run gave [default: list all selected and pinned objects]
+    #[arg(long, value_name = "CURSOR")]
+    after: Option<String>,
+}
+
+impl Action for Changed {
+    fn run(mut self, space: &Space, format: Format) -> Result<()> {
+        let mut listing = Listing::new(format, "objects");
+        loop {
+            let request = space.get("/changed").query_if("after", self.after).query("limit", PAGE_ITEMS);
+            let ChangedObjects { objects, next } = space.client.call(request)?;
+            listing.add(&objects, |object| {
+                let mark = if object.gone {
+                    "  (gone)"
+                } else if object.deleted {
+                    "  (deleted)"
+                } else {
+                    ""
+                };
+                format!("{}  {}{mark}", object.id, object.ty)
+            })?;
+            if objects.len() < PAGE_ITEMS {
+                return listing.finish_at(Some(&next));
+            }
+            self.after = Some(next);
+        }
     }
 }
 

@@ -86,6 +86,9 @@ pub enum Command {
     /// List the fields that concurrent changes have written differently, with each side's value
     #[command(after_help = "Examples:\n  instep conflicts --type work_order\n  instep conflicts 3fa9 --json")]
     Conflicts(OnSpace<lists::Conflicts>),
+    /// List the kept objects that have changed since a cursor, and give the next cursor
+    #[command(after_help = "Examples:\n  instep changed --json\n  instep changed --after CURSOR")]
+    Changed(OnSpace<lists::Changed>),
     /// Print events as they happen, until interrupted
     #[command(after_help = "Example:\n  instep watch --type work_order --json")]
     Watch(OnSpace<watch::Watch>),
@@ -126,6 +129,7 @@ impl Command {
             Self::Rm(command) => command.run(),
             Self::Ls(command) => command.run(),
             Self::Conflicts(command) => command.run(),
+            Self::Changed(command) => command.run(),
             Self::Watch(command) => command.run(),
             Self::Status(command) => command.run(),
             Self::Sync(command) => command.run(),

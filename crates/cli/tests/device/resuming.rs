@@ -1,5 +1,6 @@
-//! Keys, unsaved writes, the changes since some heads, and leaving, by commands and over HTTP.
+//! Keys, unsaved writes, the changes since some heads or a cursor, and leaving, by commands and over HTTP.
 
+use rustix::process::Signal;
 use serde_json::json;
 
 use crate::fixture::{Cluster, JSON};
@@ -45,4 +46,35 @@ fn a_space_is_left_once_its_writes_are_saved() {
     assert_eq!(api.call("POST /sync").json(200)["present"], 1);
     api.call("DELETE").bytes(204);
     api.call("GET").fails(404, "not_found");
+}
+
+#[test]
+fn a_cursor_of_changed_objects_outlives_a_kill_and_ends_with_a_leave() {
+    let cluster = Cluster::start();
+    let (office, tablet) = (cluster.device("office", "--all"), cluster.device("tablet", "order"));
+    let [kept, removed, _photo] =
+        ["order", "order", "photo"].map(|ty| office.pipe(&format!("put - --type {ty}"), "{}").text());
+    office.sync();
+    let mut api = tablet.serve();
+    api.call("POST /sync").json(200);
+    let all = api.call("GET /changed").json(200);
+    let cursor = all["next"].as_str().unwrap();
+    assert_eq!(all["objects"].as_array().unwrap().len(), 2);
+    assert_eq!(api.call(&format!("GET /changed?after={cursor}")).json(200), json!({"objects": [], "next": cursor}));
+    api.call("GET /changed?after=zz").fails(400, "invalid");
+    let tombstone = office.run(&format!("rm {removed} --wait --json")).json()["change"].take();
+    api.call("POST /sync").json(200);
+    api.process.stop(Signal::KILL);
+
+    let news = tablet.run(&format!("changed --after {cursor} --json")).json();
+    assert_eq!(
+        news["objects"],
+        json!([{"id": removed, "type": "order", "heads": [tombstone], "deleted": true, "gone": false}])
+    );
+    tablet.run("select --none").text();
+    let since_news = format!("changed --after {}", news["next"].as_str().unwrap());
+    assert!(tablet.run(&since_news).text().contains(&format!("{kept}  order  (gone)\n")));
+    tablet.run("leave").text();
+    tablet.run("select order --space depot").text();
+    tablet.run(&since_news).fails(3, "begin again");
 }

@@ -142,8 +142,11 @@ impl Space {
         }
         let (space, LongWrite { first, tag, mut apart, binder, created, placed, .. }) = (self.id, write);
         let seqs = first..first + apart.changes.len() as u64;
-        let (commit, written) =
-            self.write_with(core, edits, time_ms, binder, |store| Marks::finish(store, space, tag, &seqs))?;
+        let log = self.changed_log;
+        let (commit, written) = self.write_with(core, edits, time_ms, binder, |store| {
+            created.iter().try_for_each(|(ty, objects)| log.add_objects(store, ty, objects.iter().copied()))?;
+            Marks::finish(store, space, tag, &seqs)
+        })?;
         self.marks.note_finished(tag, seqs.clone());
         self.unconfirmed.push((commit, seqs));
         placed.into_iter().for_each(Placed::keep);

@@ -109,7 +109,7 @@ pub(crate) struct Overlay {
     pub heads: Heads,
     pub held: Heads,
     /// Whether the outbox has a tombstone of it.
-    deleted: bool,
+    pub deleted: bool,
 }
 
 impl Overlay {

@@ -92,10 +92,13 @@ impl Space {
         let (count, first) = (edits.len(), self.outbox.next_seq(Lane::Local));
         let mut batch =
             Batch { written: Vec::with_capacity(count), queued: Vec::with_capacity(count), binder, ..Batch::default() };
+        let mut changed = BTreeMap::<_, Vec<_>>::new();
         let (commit, ()) = core.transact(|core| {
             edits.into_iter().try_for_each(|edit| self.add_edit(core, &mut batch, edit, time_ms))?;
             batch.drafts.drain(..).try_for_each(|(draft, ty, tree)| draft.keep(self.id, &ty, tree).map(drop))?;
             batch.binder.store(&mut core.store, self.id)?;
+            batch.trees.iter().for_each(|(tree, (ty, _))| changed.entry(ty.clone()).or_default().push(*tree));
+            changed.iter().try_for_each(|(ty, objects)| self.log_changed(core, ty, objects))?;
             also(&mut core.store)?;
             Ok(if count >= MANY_EDITS { core.store.commit_written() } else { Ok(()) }?)
         })?;
@@ -109,11 +112,7 @@ impl Space {
             queued.commit = commit.0;
             self.outbox.insert(seq, &batch.trees[&queued.tree].0, queued);
         }
-        let mut changed = BTreeMap::<_, Vec<_>>::new();
-        for (tree, (ty, overlay)) in batch.trees {
-            self.outbox.set_overlay(tree, overlay);
-            changed.entry(ty).or_default().push(tree);
-        }
+        batch.trees.into_iter().for_each(|(tree, (_, overlay))| self.outbox.set_overlay(tree, overlay));
         self.tell_written(core, changed);
         Ok((commit, batch.written))
     }

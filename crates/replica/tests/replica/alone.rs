@@ -29,10 +29,14 @@ pub fn key(number: u8) -> SecretKey {
 
 /// Opens a device of a cluster whose admin has the key 9.
 pub fn open(disk: &SimDisk) -> Result<Replica> {
+    Replica::open(disk.shared(), config(), disk.writes(), Now::ZERO)
+}
+
+pub fn config() -> Config {
     let node =
         |index| NodeInfo { index, id: key(index as u8).id(), address: format!("n{index}:1"), zone: String::new() };
     let map = ClusterMap::new(&key(9), (0..3).map(node).collect()).unwrap();
-    Replica::open(disk.shared(), Config::new(key(8), map), disk.writes(), Now::ZERO)
+    Config::new(key(8), map)
 }
 
 impl Alone {

@@ -2,6 +2,7 @@
 
 mod alone;
 mod backlogs;
+mod changed;
 mod conflicts;
 mod cut_off;
 mod damaged_batches;
