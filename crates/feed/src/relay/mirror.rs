@@ -17,7 +17,7 @@ use instep_wire::{
 use super::{
     copy::Copy,
     load::Duty,
-    note::{Asked, Down, Note, Outbox, StreamId, Up},
+    note::{Asked, Down, Note, Outbox, StreamId, Up, widen},
 };
 use crate::{seam::Standing, space::Space};
 
@@ -234,7 +234,7 @@ impl Mirror {
 
     /// From now on, has these types come with their content too.
     pub fn carry(&mut self, selection: &Selection, outbox: &mut Outbox) {
-        if self.content.widen(selection) {
+        if widen(&mut self.content, selection) {
             self.send(Up::Carry(self.content.clone()), outbox);
         }
     }

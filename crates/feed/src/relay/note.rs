@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use super::load::Load;
 
+/// Notes name at most so many types. Devices choose those names, before their roles are checked.
+const MOST_NAMED_TYPES: usize = 256;
+
 /// Notes on their way out, each with the node that it is for.
 pub(crate) type Outbox = VecDeque<(NodeIndex, SpaceId, Note)>;
 
@@ -107,11 +110,34 @@ impl Down {
     }
 }
 
+/// Adds to the types that are `carried` with their content, and says whether any was new. Too many stand for all.
+pub(crate) fn widen(carried: &mut Selection, more: &Selection) -> bool {
+    let is_wider = carried.widen(more);
+    if matches!(carried, Selection::Only(types) if types.len() > MOST_NAMED_TYPES) {
+        *carried = Selection::All;
+    }
+    is_wider
+}
+
 /// The size of the content in an answer.
 pub(crate) fn answer_bytes(answer: &ToDevice) -> usize {
     match answer {
         ToDevice::Page { batch, .. } | ToDevice::Pulled { batch, .. } => batch.len(),
         ToDevice::Payload(PayloadMessage::Part { bytes, .. }) => bytes.len(),
         _ => 0,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn made_up_types_cannot_make_notes_long() {
+        let mut carried = Selection::from_iter([]);
+        for ty in (0..10_000).map(|number| TypeName::new(&format!("{number:064}")).unwrap()) {
+            widen(&mut carried, &Selection::from_iter([ty.clone()]));
+            assert!(carried.contains(&ty) && instep_wire::encode(&carried).len() < 20_000);
+        }
     }
 }

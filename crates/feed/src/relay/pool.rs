@@ -256,7 +256,7 @@ impl Pool {
         // The others that have too many choose alike.
         let handing = self.members.values().filter(|member| self.excess(member) > 0).count() as u64;
         self.members.entry(node).and_modify(|member| member.coming += handing.clamp(1, OWNERS as u64));
-        self.members.entry(self.me).and_modify(|own| own.load.devices -= 1);
+        self.members.entry(self.me).and_modify(|own| own.load.devices = own.load.devices.saturating_sub(1));
         Some(node)
     }
 }

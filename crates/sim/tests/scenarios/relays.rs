@@ -207,6 +207,13 @@ fn every_relay_keeps_its_devices_while_each_owner_in_turn_dies_or_falls_silent_a
     let (relayed, comparisons) = (hot.relayed(), hot.comparisons());
     assert_eq!(BTreeSet::from_iter(relayed.iter().map(|(_, relay)| relay)).len(), 6, "{:?}", hot.spread());
     hot.moves.take();
+    let trickle_for = |hot: &mut HotSpace, seconds: usize| {
+        for _ in 0..seconds {
+            hot.world.edit(hot.writer, hot.objects[0]);
+            hot.world.run_for(secs(1));
+        }
+        Vec::from_iter(hot.readers.iter().map(|reader| hot.node_of(*reader)))
+    };
     for (owner, is_silent) in hot.world.owners(hot.space).into_iter().flat_map(|it| [(it, false), (it, true)]) {
         if is_silent {
             hot.world.set_paused(owner, true)
@@ -222,12 +229,12 @@ fn every_relay_keeps_its_devices_while_each_owner_in_turn_dies_or_falls_silent_a
         } else {
             hot.world.start(owner)
         }
-        // Long enough for relays to go back to it, and for devices to have looked for their first choice.
-        for _ in 0..35 {
-            hot.world.edit(hot.writer, hot.objects[0]);
-            hot.world.run_for(secs(1));
-        }
+        // Long enough for relays to go back to it.
+        trickle_for(&mut hot, 35);
     }
+    // Each device of an owner looks for its first choice within 120 s. After that nobody moves.
+    let places = trickle_for(&mut hot, 125);
+    assert!(places.iter().all(Option::is_some) && trickle_for(&mut hot, 125) == places, "{places:?}");
     let moved = hot.moves.take();
     assert!(relayed.iter().all(|(reader, relay)| hot.node_of(*reader) == Some(*relay) && !moved.contains(reader)));
     assert_eq!(hot.comparisons(), comparisons);
@@ -363,8 +370,8 @@ fn relays_keep_their_devices_while_all_owners_restart_and_lose_their_histories()
     hot.world.settle();
 }
 
-#[test]
-fn a_crowd_without_cursors_is_started_a_few_at_a_time_and_then_handed_on() {
+/// Sixty readers are away and have no cursors. Their owners will start five of them a second.
+fn crowd_without_cursors() -> HotSpace {
     let feed = FeedConfig { serve_bytes_per_s: 1, crowd_starts: 1, ..FeedConfig::default() };
     let mut hot = HotSpace::quiet(9, 72, feed);
     hot.write_for(5);
@@ -374,6 +381,27 @@ fn a_crowd_without_cursors_is_started_a_few_at_a_time_and_then_handed_on() {
     for reader in &hot.readers {
         hot.world.call(*reader, |replica, now| replica.forget_cursors(now)).unwrap();
     }
+    hot
+}
+
+#[test]
+fn an_admin_does_not_wait_behind_a_crowd() {
+    let mut hot = crowd_without_cursors();
+    let admin = hot.readers.pop().unwrap();
+    let grant = hot.world.grant(&[admin], Some(Role::Admin));
+    hot.world.wait_saved(grant);
+    hot.bring_readers_back();
+    hot.world.isolate(admin);
+    hot.world.run_for(ms(500));
+    hot.world.heal();
+    hot.world.call(admin, |replica, now| replica.wake(now));
+    let took = hot.world.sync(admin);
+    assert!(took < ms(500) && hot.spread().values().sum::<usize>() <= 40, "{took:?}, {:?}", hot.spread());
+}
+
+#[test]
+fn a_crowd_without_cursors_is_started_a_few_at_a_time_and_then_handed_on() {
+    let mut hot = crowd_without_cursors();
     hot.bring_readers_back();
     hot.write_for(1);
     let served: usize = hot.spread().values().sum();

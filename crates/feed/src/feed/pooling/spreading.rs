@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use instep_model::{DeviceId, NodeIndex, OWNERS, Selection, SpaceId, TypeName};
+use instep_model::{DeviceId, NodeIndex, OWNERS, Role, Selection, SpaceId, TypeName};
 use instep_store::Offset;
 use instep_wire::{Channel, ConnId, Cursor, End, Now};
 
@@ -10,7 +10,7 @@ use crate::{
     connection::Connection,
     feed::Feed,
     origin::Origin,
-    relay::{Duty, Load, Meter, Mirror, Note, Pool, Waiter, nodes_needed},
+    relay::{Duty, Load, Meter, Mirror, Note, Pool, Waiter, nodes_needed, widen},
     seam::Source,
     session::Session,
 };
@@ -76,7 +76,7 @@ impl Feed {
                 let selected = self.selected(space);
                 self.relays.pools.entry(space).and_modify(|pool| {
                     (pool.own_bytes_per_s, pool.own_late_percent) = (bytes_per_s, meter.late_percent());
-                    pool.selected.widen(&selected);
+                    widen(&mut pool.selected, &selected);
                 });
             }
         }
@@ -89,7 +89,7 @@ impl Feed {
         let (mut selected, mut full, mut all) = (Selection::from_iter([]), 0, 0);
         for selection in self.device_sessions(space).map(|it| &it.session.selection) {
             all += 1;
-            if *selection == Selection::All { full += 1 } else { _ = selected.widen(selection) }
+            if *selection == Selection::All { full += 1 } else { _ = widen(&mut selected, selection) }
         }
         if full * FULL_SHARE > all { Selection::All } else { selected }
     }
@@ -110,7 +110,7 @@ impl Feed {
         let count = self.spaces.follow(|space| source.last_changes(space), space, self.now).count();
         let pool = self.relays.pools.entry(space).or_insert_with(|| Pool::new(source.me()));
         pool.hear(node, load, count, self.now);
-        pool.selected.widen(selected);
+        widen(&mut pool.selected, selected);
     }
 
     pub(super) fn tend_pools(&mut self, me: NodeIndex) {
@@ -242,7 +242,9 @@ impl Feed {
             return Welcome::Redirect(relay);
         }
         let is_crowded = pool.own().duty == Duty::Owner && pool.spare() > 0 && !pool.wanted().is_empty();
-        if !is_crowded || pool.line.waiters.is_empty() && pool.line.starts_one(self.config.crowd_starts) {
+        // An admin may have come to revoke a device, and that must not wait for a crowd.
+        let must_queue = is_crowded && source.role(id, &device) != Ok(Some(Role::Admin));
+        if !must_queue || pool.line.waiters.is_empty() && pool.line.starts_one(self.config.crowd_starts) {
             return Welcome::Serve;
         }
         pool.line.waiters.push_back(Waiter { conn, channel, reached });
