@@ -329,8 +329,8 @@ impl World {
             let durable = self.replica(host).durable();
             let app = self.apps.get_mut(&tablet).expect("it was just listed");
             let allowed = match &kept {
-                // After a restore from a copy, there is nothing to go by.
                 Some(kept) if app.in_doubt.contains(kept) => true,
+                // After a restore from a copy, there is nothing to go by.
                 Some(kept) => app.selections.is_empty() || app.selections.iter().any(|(_, made)| made == kept),
                 None => app.selections.iter().all(|(commit, _)| commit.is_some()),
             };

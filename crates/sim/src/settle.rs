@@ -42,7 +42,8 @@ impl World {
         });
         // What a restored cluster has lost has to go up again before there are heads to agree on.
         let for_heads = if self.record.cluster_restored { limit } else { CONVERGENCE + self.time_for_missed_heads() };
-        self.wait_until("all digests agree and all writes are decided", for_heads, |world| {
+        let left = for_heads.min(limit.saturating_sub(self.now - began));
+        self.wait_until("all digests agree and all writes are decided", left, |world| {
             world.is_map_in_force() && world.undecided_write().is_none() && world.digests_agree()
         });
         let took = self.now - began;
