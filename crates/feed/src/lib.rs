@@ -7,8 +7,8 @@
 //! memory. For the rest it pays the node a short [visit](Feed::visit), and sees it as a [`Source`]. Each connection has a
 //! [`Port`], which runs on the thread that owns the socket, and is all that a device in step needs.
 //!
-//! Each folder is one part, and uses only those before it: `history`, `seam`, `space`, `relay`, `runs`, `stream`, `port`,
-//! `ring`, `session`, `requests`, `connection`, `feed`. `docs/catch-up.md` follows a change through them.
+//! Each folder is one part, and uses only those before it: `history`, `seam`, `port`, `space`, `relay`, `requests`, `runs`,
+//! `stream`, `ring`, `session`, `connection`, `feed`. `docs/catch-up.md` follows a change through them.
 
 mod config;
 mod connection;

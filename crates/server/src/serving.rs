@@ -110,7 +110,7 @@ impl Serving {
             // Processors that are half in use hold nobody up.
             let share = threads.div_duration_f64(elapsed).max(2.0 * self.cpu_use.take_share() - 1.0);
             self.busy_share = self.busy_share.midpoint(share.min(1.0));
-            self.feed.set_cpu_percent((100.0 * self.busy_share) as u8);
+            self.feed.set_busy_percent((100.0 * self.busy_share) as u8);
         }
     }
 

@@ -32,7 +32,7 @@ pub(crate) struct Load {
     pub devices: u64,
     /// What it takes to keep them all in step, or what it sends them if that is more.
     pub bytes_per_s: u64,
-    /// How near the whole node is to its limit, by its processors, its timers or its devices that are behind.
+    /// How near the whole node is to its limit, by its threads, its processors, its timers or its devices that are behind.
     pub busy_percent: u8,
 }
 
@@ -86,7 +86,8 @@ impl Meter {
 /// How near a node is to its limit.
 #[derive(Debug, Default)]
 pub(crate) struct Strain {
-    pub cpu_percent: u8,
+    /// See [`crate::Feed::set_busy_percent`].
+    pub busy_percent: u8,
     /// How late the feed's timers have been of late.
     lateness: Duration,
 }
@@ -100,7 +101,7 @@ impl Strain {
     }
 
     pub fn percent(&self) -> u8 {
-        self.cpu_percent.max((100.0 * self.lateness.div_duration_f64(Self::FULL_LATENESS)).min(100.0) as u8)
+        self.busy_percent.max((100.0 * self.lateness.div_duration_f64(Self::FULL_LATENESS)).min(100.0) as u8)
     }
 }
 
@@ -127,7 +128,7 @@ mod tests {
 
     #[test]
     fn one_late_timer_is_no_strain_and_many_are() {
-        let mut strain = Strain { cpu_percent: 20, ..Strain::default() };
+        let mut strain = Strain { busy_percent: 20, ..Strain::default() };
         strain.note_lateness(Duration::from_secs(1));
         assert_eq!(strain.percent(), 25);
         (0..20).for_each(|_| strain.note_lateness(Duration::from_millis(40)));

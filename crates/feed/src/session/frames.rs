@@ -77,8 +77,9 @@ impl Session {
                 && track.has_news(&space.types[*place], walk.goal.offset, walk.aim)
         };
         let earlier = if walk.aim == Aim::Content { 0..walk.place.min(self.tracks.len()) } else { 0..0 };
-        walk.place = (walk.place..self.tracks.len()).chain(earlier).find(has_news).unwrap_or(usize::MAX);
-        walk.place != usize::MAX
+        let next = (walk.place..self.tracks.len()).chain(earlier).find(has_news);
+        (walk.place, walk.is_through) = (next.unwrap_or(self.tracks.len()), next.is_none());
+        next.is_some()
     }
 
     /// The next frame of the round, which begins if it is time.
@@ -91,7 +92,7 @@ impl Session {
             }
         };
         let mut frame = self.advance(turn, &mut round);
-        if matches!(frame, Ok(None)) && round.walk.aim == Aim::Heads && round.walk.place == usize::MAX {
+        if matches!(frame, Ok(None)) && round.walk.aim == Aim::Heads && round.walk.is_through {
             match turn.is_ready() {
                 Ok(is_ready) => return Ok(self.end_round(turn, &round, is_ready)),
                 Err(failure) => frame = Err(failure),
@@ -149,7 +150,7 @@ impl Session {
                 if !self.is_flowing() {
                     return Ok(None);
                 }
-                let Walk { goal, aim, place } = &round.walk;
+                let Walk { goal, aim, place, .. } = &round.walk;
                 let piece_bytes = round.piece_bytes(turn.config.frame_bytes);
                 let mut frame = self.frame(turn, (*place, goal, *aim), piece_bytes)?;
                 if let Some(ToDevice::Feed { batch, is_for_goal, state, .. }) = &mut frame {

@@ -25,11 +25,13 @@ pub(crate) struct Walk {
     pub aim: Aim,
     /// The type whose turn it is.
     pub place: usize,
+    /// Whether no type has anything left to send.
+    pub is_through: bool,
 }
 
 impl Walk {
     pub fn new(goal: Arc<Mark>, aim: Aim) -> Self {
-        Self { goal, aim, place: 0 }
+        Self { goal, aim, place: 0, is_through: false }
     }
 
     /// Ends the turn of a type of content, if that `has_sent` its frame.

@@ -16,9 +16,9 @@ impl Feed {
         self.relays.outbox.pop_front().map(|(node, space, note)| (node, instep_wire::encode(&(space, note))))
     }
 
-    /// Says how much of the processors' time has been in use of late. Busy nodes get fewer of a pool's devices.
-    pub fn set_cpu_percent(&mut self, percent: u8) {
-        self.relays.strain.cpu_percent = percent;
+    /// Says how near its threads or its processors have lately been to their limit. Busy nodes get fewer of a pool's devices.
+    pub fn set_busy_percent(&mut self, percent: u8) {
+        self.relays.strain.busy_percent = percent;
     }
 
     /// Takes a message from another node's [`Feed::poll_relay`].
