@@ -1,7 +1,7 @@
 //! Stories about spaces that are served by more nodes than own them.
 
 use std::{
-    cell::RefCell,
+    cell::{Cell, RefCell},
     collections::{BTreeMap, BTreeSet},
     rc::Rc,
 };
@@ -169,6 +169,26 @@ fn a_device_on_a_relay_writes_syncs_and_widens_and_is_cut_off_when_revoked() {
     let secret = hot.world.create(hot.writer, "order");
     hot.write_for(3);
     assert!(hot.world.list(revoked).unwrap().iter().all(|entry| entry.id != secret.object));
+    hot.world.settle();
+}
+
+#[test]
+fn a_device_that_must_compare_is_not_passed_to_and_fro() {
+    let mut hot = HotSpace::new();
+    for (reader, _) in hot.relayed() {
+        let (before, mut is_spoilt, ends) = (hot.comparisons(), false, Rc::new(Cell::new(0)));
+        let counted = ends.clone();
+        hot.world.intercept(reader, move |message| match message {
+            ToDevice::Feed { state: Some(state), .. } if !is_spoilt => {
+                (state.digest.0[0], is_spoilt) = (!state.digest.0[0], true)
+            }
+            ToDevice::Ended { .. } => counted.set(counted.get() + 1),
+            _ => {}
+        });
+        hot.write_for(3);
+        hot.world.sync(reader);
+        assert!(hot.comparisons() > before && ends.get() == 1, "it was sent on {} times", ends.get());
+    }
     hot.world.settle();
 }
 
