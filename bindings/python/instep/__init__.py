@@ -12,10 +12,10 @@ from typing import Any
 
 from ._native import instep as _native
 from ._native.instep import (
-    ChangeInfo,
-    ChangePage,
     ChangedObject,
     ChangedPage,
+    ChangeInfo,
+    ChangePage,
     Conflict,
     Content,
     Device,
