@@ -240,7 +240,9 @@ fn copy_folder(from: &Path, to: &Path) -> io::Result<()> {
         if entry.file_type().is_dir() {
             fs::create_dir_all(target)?;
         } else {
-            fs::copy(entry.path(), target)?;
+            // The copy has to outlast a power cut, as the disk that it stands for would.
+            fs::copy(entry.path(), &target)?;
+            fs::File::open(target)?.sync_all()?;
         }
     }
     Ok(())
