@@ -8,6 +8,7 @@ import tempfile
 from pathlib import Path
 
 import record
+from disks import enter_own_mounts
 from rig import Rig, Stalled
 from scenario import Scenario
 from tampering import every_lie_is_caught
@@ -34,7 +35,8 @@ def main() -> bool:
     parser.add_argument("--seconds", type=float, default=120, help="how long to go on starting faults")
     parser.add_argument("--upgrade-from", type=Path, help="begin with this binary, and upgrade everything later")
     parser.add_argument("--faults", nargs="+", default=[], help="play each of these, and no others after the opening")
-    parser.add_argument("--relays", action="store_true", help="run five nodes, which serve so little that they relay")
+    parser.add_argument("--relays", action="store_true", help="run six nodes, which serve so little that they relay")
+    parser.add_argument("--small-disks", action="store_true", help="give each process a tmpfs, and fill some")
     parser.add_argument("--record", type=Path, help="judge this record.jsonl instead of making one")
     options = parser.parse_args()
     if options.record:
@@ -48,11 +50,16 @@ def main() -> bool:
     if options.upgrade_from and first.samefile(options.instep):
         parser.error("--upgrade-from and --instep are the same file, so nothing would be upgraded")
 
+    has_small_disks = options.small_disks and enter_own_mounts()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    rig = Rig(first.resolve(), Path(tempfile.mkdtemp(prefix="instep-promises-")))
+    rig = Rig(first.resolve(), Path(tempfile.mkdtemp(prefix="instep-promises-")), has_small_disks)
     print(f"seed {options.seed}; unless all holds, the record, logs and data stay in {rig.folder}")
     play(rig, options)
-    if passed := judge(rig.entries) and every_lie_is_caught(rig.entries):
+    passed = judge(rig.entries) and every_lie_is_caught(rig.entries)
+    for process in rig.processes:
+        if process.disk:
+            process.disk.unmount(keep_in=None if passed else rig.folder)
+    if passed:
         shutil.rmtree(rig.folder)
     return passed
 

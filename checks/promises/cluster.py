@@ -5,12 +5,13 @@ import json
 import re
 import shutil
 from contextlib import closing
+from pathlib import Path
 
 from network import HOST, Network, Port, Proxy
 from record import NO_ANSWER, OK
 from rig import Process, Rig, Stalled, wait_for
 
-MOST_NODES = 9
+MOST_NODES = 10
 # Labels of copies of a node's folder: one of any age, one made just now, and one made under the map in force.
 OLD_COPY = ".old"
 NEW_COPY = ".new"
@@ -38,11 +39,14 @@ class Node(Process):
             *(f"--route={peer.front.port}={proxy.port}" for peer, proxy in self.routes.items()),
         )
 
+    def copy(self, label: str) -> Path:
+        return self.rig.folder / (self.name + label)
+
     def back_up(self, label: str) -> None:
         """As an atomic snapshot of the file system would."""
-        shutil.rmtree(self.data.with_suffix(label), ignore_errors=True)
+        shutil.rmtree(self.copy(label), ignore_errors=True)
         with self.frozen():
-            shutil.copytree(self.data, self.data.with_suffix(label))
+            shutil.copytree(self.data, self.copy(label))
 
     def wipe(self) -> None:
         self.stop()
@@ -50,7 +54,7 @@ class Node(Process):
 
     def put_back(self, label: str) -> None:
         self.wipe()
-        shutil.copytree(self.data.with_suffix(label), self.data)
+        shutil.copytree(self.copy(label), self.data)
 
     def ask(self, path: str) -> tuple[int, str]:
         try:
@@ -91,7 +95,7 @@ class Cluster:
     def __init__(self, rig: Rig, relays: bool) -> None:
         self.rig = rig
         self.relays = relays
-        self.least = 5 if relays else 3
+        self.least = 6 if relays else 3
         self.network = Network()
         self.folder = rig.folder / "cluster"
         self.file = self.folder / "cluster.toml"
@@ -144,7 +148,7 @@ class Cluster:
         self.operate("status", "--wait", 100)
         self.back_up()
         for node in self.nodes:
-            if not node.data.with_suffix(OLD_COPY).exists():
+            if not node.copy(OLD_COPY).exists():
                 node.back_up(OLD_COPY)
 
     def space(self, *words: object) -> str:

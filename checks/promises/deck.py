@@ -1,22 +1,24 @@
 """Which fault comes when."""
 
 import signal
-import time
 from collections.abc import Callable
 from pathlib import Path
 from random import Random
 
 from cluster import OLD_COPY, Cluster
-from device import Client
+from dead_ends import DeadEnds
+from device import Client, Device
 from faults import Faults
 from moves import Cast, Moves
 from refills import Refills
+from relaying import Relaying
+from rig import Process, wait_for
 from starts import Starts
 from writes import Writes
 
 Fault = Callable[[], None]
 
-SECONDS_TO_RELAY = 5
+OTHER_VERSION = "refused a device or node of another version"
 
 
 class Deck(Moves):
@@ -26,6 +28,8 @@ class Deck(Moves):
         self.starts = starts = Starts(cluster, cast, self.random)
         self.writes = writes = Writes(cluster, cast, self.random)
         self.refills = refills = Refills(cluster, cast, self.random)
+        self.relaying = relaying = Relaying(cluster, cast, self.random)
+        ends = DeadEnds(cluster, cast, self.random)
         self.scarred_before_upgrade = (0, 1, 3)[seed % 3]
         # Every run plays these, so that every promise is put to the test.
         self.opening: list[Fault] = [faults.revoke, faults.lose_quorum, faults.lose_machine, faults.kill_watcher]
@@ -38,14 +42,27 @@ class Deck(Moves):
         self.usual += [writes.flap_thin_link, starts.ravage_node]
         self.usual += [refills.scar_beside_dead_node, refills.scar_while_resizing, refills.salvage_only_copy]
         self.usual += [refills.cut_copy, writes.write_many_types]
+        self.usual += [starts.stop_beside_silent_node, starts.recall_from_starter]
+        self.usual += [ends.remove_folder, ends.remove_device_folder, ends.leave_logs_unread]
+        self.usual += [relaying.hit_relays, relaying.hit_owners] * cluster.relays
+        self.skipped: list[Fault] = []
+        filling: list[Fault] = [ends.fill_disk, ends.fill_all_disks, ends.fill_pledged_disk]
+        filling += [ends.upload_too_much, ends.widen_past_disk]
+        self._add_if(self.rig.has_small_disks, "--small-disks, and a system that allows `unshare -rm`", filling)
+        self._add_if(bool(self.rig.hang_library), "a C compiler", [ends.hang_disk, ends.hang_two_disks])
         # Each with the seconds that must be left for it.
         self.slow: dict[Fault, int] = {faults.replace: 60, refills.scar_running_node: 60, starts.outlive_dead_node: 240}
 
+    def _add_if(self, is_possible: bool, need: str, faults: list[Fault]) -> None:
+        (self.usual if is_possible else self.skipped).extend(faults)
+        if not is_possible:
+            print(f"skipped, for want of {need}: {', '.join(fault.__name__ for fault in faults)}")
+
     def named(self, names: list[str]) -> list[Fault]:
-        known = {fault.__name__: fault for fault in [*self.opening, *self.usual, *self.slow]}
+        known = {fault.__name__: fault for fault in [*self.opening, *self.usual, *self.slow, *self.skipped]}
         if unknown := set(names) - known.keys():
             raise SystemExit(f"no such fault: {', '.join(sorted(unknown))}. There are {', '.join(sorted(known))}")
-        return [known[name] for name in names]
+        return [known[name] for name in names if known[name] not in self.skipped]
 
     def play(self, seconds: float, chosen: list[Fault], upgrade_to: Path | None) -> None:
         end = self.rig.now() + seconds
@@ -72,39 +89,44 @@ class Deck(Moves):
             self._play(deck.pop())
 
     def _play(self, fault: Fault) -> None:
-        relayed = self._relayed()
+        relayed = sum(self.relaying.relays().values())
         print(f"{self.rig.now():6.1f} s  {fault.__name__}" + f", with {relayed} on relays" * bool(relayed), flush=True)
         with self.rig.during("operator", "fault", name=fault.__name__, relayed=relayed):
             fault()
             self.cluster.wait_until_whole()
         self._linger(0.5)
 
-    def _relayed(self) -> int:
-        """How many streams are on relays. If there are to be any, it gives them some seconds to form."""
-        spaces, deadline = list(self.cast.devices[0].spaces.values()), self.rig.now() + SECONDS_TO_RELAY
-        while self.cluster.relays and self.rig.now() < deadline:
-            if relayed := sum(node.relayed(spaces) for node in self.cluster.nodes):
-                return relayed
-            time.sleep(0.2)
-        return 0
-
     def _upgrade(self, binary: Path) -> None:
-        """All at once, with unsaved and refused writes on the devices and one node behind. Some are killed."""
+        """With unsaved and refused writes on the devices and one node behind. Some are killed.
+
+        One device goes first, and meets old nodes. The others go last, and work on beside new nodes until then.
+        """
         print(f"{self.rig.now():6.1f} s  upgrade", flush=True)
         guest = self.writes.refuse_backlog()
-        running = [process for process in self.rig.processes if process.is_running()]
+        devices = [p for p in self.rig.processes if p.is_running() and isinstance(p, Device)]
+        early = self.random.choice(self.cast.devices)
+        version = self.rig.must("--version").split()[-1]
         self._node().stop()
         self._probe()
-        with self._devices_offline():
-            self._linger()
-            with self._without_load():
-                for process in running:
-                    process.stop(self.random.choice([signal.SIGTERM, signal.SIGKILL]))
-                self.rig.binary = binary
-                for process in self.rig.processes:
-                    process.binary = binary
-                self.rig.note("operator", "upgrade")
-                for process in running:
-                    process.start()
+        self._switch([early], binary)
+        self._linger()
+        self._switch([*self.cluster.nodes], binary)
+        self.rig.binary = binary
         self.cluster.operate("status", "--wait", 100)
+        wait_for(
+            "an old device to meet a new node", lambda: any(n.times_logged(OTHER_VERSION) for n in self.cluster.nodes)
+        )
+        self._linger(8)
+        self._switch([*devices], binary)
+        for process in self.rig.processes:
+            process.binary = binary
+        self.rig.note("operator", "upgrade", earlier=version)
         self.writes.retry_refused(guest)
+
+    def _switch(self, processes: list[Process], binary: Path) -> None:
+        with self._without_load():
+            for process in processes:
+                process.stop(self.random.choice([signal.SIGTERM, signal.SIGKILL]))
+            for process in processes:
+                process.binary = binary
+                process.start()

@@ -29,6 +29,7 @@ class Device(Process):
         self.cluster = cluster
         self.starts = 0
         self.id = self.rig.must("device", "init", self.data, "--cluster", cluster.file)
+        self.token = (self.data / "token").read_text().strip()
         for space in spaces:
             self.grant(space, role)
 
@@ -68,8 +69,7 @@ class Client:
             # The connection has gone with the last process, and would lose this request.
             self._connection.close()
             self._starts = starts
-        token = (self.device.data / "token").read_text().strip()
-        headers = {"Authorization": f"Bearer {token}", "Content-Type": media}
+        headers = {"Authorization": f"Bearer {self.device.token}", "Content-Type": media}
         self._connection.request(method, f"/v1/spaces/{self.space_id}{path}", body, headers)
         return self._connection.getresponse()
 

@@ -12,6 +12,7 @@ AUDITOR = "auditor"
 AFTER_RESTORE = "after-restore"
 AFTER_LOSS = "after-loss"
 RETIRED = "retired"
+LATECOMER = "latecomer"
 
 
 @dataclass(frozen=True)
@@ -47,7 +48,7 @@ def shown(entry: Entry) -> list[dict[str, Any]]:
 class History:
     """`changes` and `payloads` are what the auditor found in the cluster at the end.
 
-    `entries` stop where the whole cluster is restored, since most promises end there. What an earlier release did not
+    `entries` stop where the whole cluster is restored, since most promises end there. What 0.5.0 did not
     promise is judged from `upgraded` on.
     """
 
@@ -59,7 +60,7 @@ class History:
         self.grants = {e.who: e.asked for e in self.of("grant")}
         self.revoked = {e.who: e.end for e in self.of("revoke")}
         self.regranted = {who: again.start for who in self.revoked for again in self.of("grant", who)[1:]}
-        self.upgraded = max((e.end for e in self.of("upgrade")), default=0)
+        self.upgraded = max((e.end for e in self.of("upgrade") if e.asked["earlier"] < "0.6"), default=0)
         self.writes = {e.answer["change"]: e for e in self.of("write") if e.ok}
         self.attempts = {e.asked["payload"]: e for e in self.of("write") if e.asked["payload"]}
         self.payloads = {e.asked["change"]: e.answer for e in self.of("payload", AUDITOR) if e.ok}

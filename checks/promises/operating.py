@@ -3,7 +3,7 @@
 import re
 from collections.abc import Iterator
 
-from history import AFTER_LOSS, AFTER_RESTORE, RETIRED, History
+from history import AFTER_LOSS, AFTER_RESTORE, LATECOMER, RETIRED, History
 
 
 def _names(text: str, node: int) -> bool:
@@ -32,13 +32,13 @@ def no_loss_is_accepted_unasked(history: History) -> Iterator[str]:
 
 
 def a_restored_cluster_stays_closed(history: History) -> Iterator[str]:
-    """Until `cluster open`, so that a revocation can be repeated first."""
+    """Until `cluster open`, so that a revocation can be repeated first. It outranks a grant that comes back."""
     (closed,) = (entry for entry in history.after_restore if entry.op == "closed")
     found = history.payloads_found_by(AFTER_RESTORE)
     for entry in history.after_restore:
         if entry.op == "open" and not entry.ok:
             yield f"the cluster could not be opened: {entry}"
-        elif entry.who == RETIRED and entry.ok and entry.end < closed.end:
+        elif entry.ok and (entry.who == LATECOMER or (entry.who == RETIRED and entry.end < closed.end)):
             if entry.op == "sync" or (
                 entry.op == "write" and (entry.answer["saved"] or entry.answer["change"] in found)
             ):

@@ -9,6 +9,8 @@ from record import NO_ANSWER, Entry
 from views import saved_by
 
 CONVERGENCE_SECONDS = 60
+# A thirtieth of what the device waits with.
+MOST_BYTES_WHILE_WAITING = 1 << 20
 
 
 def _is_kept(history: History, write: Entry) -> bool:
@@ -115,12 +117,12 @@ def replicas_converge(history: History) -> Iterator[str]:
 
 
 def nothing_is_saved_by_one_node(history: History) -> Iterator[str]:
-    for outage in history.of("no_quorum"):
+    for outage in history.of("no_quorum") + history.of("one_disk"):
         entries = _within(history, outage)
         written = {entry.answer["change"]: entry for entry in entries if entry.op == "write" and entry.ok}
         yield from (f"saved with no quorum: {write}" for write in written.values() if write.answer["saved"])
         for entry in entries:
-            if entry.op == "sync" and entry.ok:
+            if entry.op == "sync" and entry.ok and outage.op == "no_quorum":
                 yield f"synced with no quorum: {entry}"
             for item in shown(entry):
                 if any(head in written and written[head].who != entry.who for head in item["heads"]):
@@ -132,6 +134,12 @@ def saving_goes_on_without_one_node(history: History) -> Iterator[str]:
         writes = [entry for entry in _within(history, probe) if entry.op == "write" and entry.who == probe.who]
         if not any(write.ok and write.answer["saved"] for write in writes):
             yield f"nothing was saved during {probe}"
+
+
+def waiting_costs_little(history: History) -> Iterator[str]:
+    for entry in history.of("traffic"):
+        if entry.asked["bytes"] > MOST_BYTES_WHILE_WAITING:
+            yield f"it moved what could not be stored: {entry}"
 
 
 def revocation_holds(history: History) -> Iterator[str]:
@@ -151,9 +159,14 @@ def revocation_holds(history: History) -> Iterator[str]:
 
 
 def errors_are_the_documented_ones(history: History) -> Iterator[str]:
-    """Bad input is named as such. No disk fails here, damage is answered with `not_held`, and 503 needs a stop."""
+    """Bad input is named as such. Damage is answered with `not_held`, 503 needs a stop, and 500 a lost folder."""
     restarts = history.of("restart")
+    doomed = [e for gone in history.of("no_folder") for e in _within(history, gone) if e.who == gone.who]
     for entry in history.entries:
+        if entry in doomed:
+            if entry.status != 500:
+                yield f"a device with no folder did not fail a write: {entry}"
+            continue
         if entry.status == 503 and any(r.who == entry.who and r.start < entry.end < r.end for r in restarts):
             continue
         if entry.status >= 500:

@@ -1,5 +1,6 @@
 """What every part of a run shares: the binary, the folder, the clock, the record and the processes."""
 
+import fcntl
 import os
 import signal
 import subprocess
@@ -11,6 +12,7 @@ from pathlib import Path
 from random import Random
 from typing import Any
 
+from disks import SmallDisk, build_hang_library
 from record import OK, Entry
 
 # For waits on which the manual sets no limit: long enough that only a hang exceeds it.
@@ -31,10 +33,18 @@ def wait_for(what: str, done: Callable[[], bool]) -> None:
         time.sleep(0.05)
 
 
+def _full_pipe() -> tuple[int, ...]:
+    ends = os.pipe()
+    os.write(ends[1], bytes(fcntl.fcntl(ends[1], fcntl.F_GETPIPE_SZ)))
+    return ends
+
+
 class Rig:
-    def __init__(self, binary: Path, folder: Path) -> None:
+    def __init__(self, binary: Path, folder: Path, has_small_disks: bool) -> None:
         self.binary = binary
         self.folder = folder
+        self.has_small_disks = has_small_disks
+        self.hang_library = build_hang_library(folder)
         self.entries: list[Entry] = []
         self.processes: list[Process] = []
         self.environment = {k: v for k, v in os.environ.items() if not k.startswith("INSTEP_")}
@@ -88,7 +98,11 @@ class Process:
     def __init__(self, rig: Rig, name: str) -> None:
         self.rig = rig
         self.name = name
-        self.data = rig.folder / name
+        self.disk = SmallDisk(rig.folder / f"{name}.disk") if rig.has_small_disks else None
+        self.data = (self.disk.path if self.disk else rig.folder) / name
+        # Whether its next start has standard error on a full pipe.
+        self.is_unread = False
+        self._hang_flag = rig.folder / f"{name}.hung"
         self.binary = rig.binary
         self._child: subprocess.Popen[bytes] | None = None
         rig.processes.append(self)
@@ -100,9 +114,38 @@ class Process:
         with (self.rig.folder / f"{self.name}.log").open("a") as log:
             print(f"== started at {self.rig.now():.3f}", file=log, flush=True)
             line = [str(word) for word in (self.binary, *words)]
+            environment = dict(self.rig.environment)
+            if self.rig.hang_library:
+                environment |= {"LD_PRELOAD": str(self.rig.hang_library), "HANG_WHILE": str(self._hang_flag)}
+            pipe = _full_pipe() if self.is_unread else ()
             self._child = subprocess.Popen(
-                line, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=self.rig.environment
+                line + ["--log=debug"] * self.is_unread,
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=pipe[1] if pipe else log,
+                # With the reading end too, so that its writes wait instead of failing.
+                pass_fds=pipe,
+                env=environment,
             )
+            for end in pipe:
+                os.close(end)
+
+    @contextmanager
+    def hung(self) -> Iterator[None]:
+        """No fsync that it begins in the block returns before the end."""
+        self._hang_flag.touch()
+        with self.rig.during(self.name, "hung"):
+            yield
+        self._hang_flag.unlink()
+
+    def wait_until_it_fails(self, cause: str) -> None:
+        child = self._child
+        assert child
+        wait_for(f"{self.name} to exit", lambda: child.poll() is not None)
+        self._child = None
+        said = (self.rig.folder / f"{self.name}.log").read_text().rpartition("== started at")[2]
+        if child.returncode <= 0 or cause not in said:
+            self.rig.note(self.name, "failure", why=f"exited with {child.returncode}, and should have said `{cause}`")
 
     @contextmanager
     def frozen(self) -> Iterator[None]:

@@ -10,7 +10,7 @@ from random import Random
 from cluster import BACKUP, Cluster, Node
 from deck import Deck
 from device import Client, Device
-from history import AFTER_LOSS, AFTER_RESTORE, AUDITOR, RETIRED, History
+from history import AFTER_LOSS, AFTER_RESTORE, AUDITOR, LATECOMER, RETIRED, History
 from load import RECEIPT, TYPES, User
 from moves import Cast
 from network import Link
@@ -81,13 +81,28 @@ class Scenario:
             raise Stalled("no fault began while a device was on a relay")
         self._write_a_sample(self.users[0])
         self.retired.client.device.revoke(SPACES[0])
+        latecomer = self._come_and_go()
         clients = [*(user.client for user in self.users), self.prober.client, self.courier.client, watcher]
         self._settle(clients)
         self._audit([*self.devices, self.prober.client.device, self.courier.client.device, watcher.device])
         self._lose_two_owners()
         self._damage()
-        self._restore_cluster()
+        self._restore_cluster(latecomer)
         self._accept_loss(deck)
+
+    def _stranger(self) -> str:
+        folder = self.rig.folder / f"stranger-{next(self.guests)}"
+        return self.rig.must("device", "init", folder, "--cluster", self.cluster.file)
+
+    def _come_and_go(self) -> User:
+        """A device whose grant no backup has, nor those just before it. It never hears of its revocation."""
+        for _ in range(3):
+            self.cluster.space("grant", self.spaces[SPACES[0]], self._stranger(), "--role", "reader")
+        latecomer = self._single_user(LATECOMER, SPACES[0], ["order"])
+        latecomer.client.catch_up()
+        latecomer.client.device.stop()
+        latecomer.client.device.revoke(SPACES[0])
+        return latecomer
 
     def _write_a_sample(self, user: User) -> None:
         """What the tampering needs, which a short load may not have done."""
@@ -179,14 +194,19 @@ class Scenario:
                     client.wait_for_payload(target, name)
         office.stop(signal.SIGTERM)
 
-    def _restore_cluster(self) -> None:
+    def _restore_cluster(self, latecomer: User) -> None:
         print(f"{self.rig.now():6.1f} s  restore_cluster", flush=True)
         self.rig.note("operator", "restore_cluster")
         for node in self.cluster.nodes:
             node.put_back(BACKUP)
         for node in self.cluster.nodes:
             node.start("--recover")
-        self._open()
+        self._open(latecomer.client.device)
+        latecomer.client.device.start()
+        latecomer.create("order", 1500)
+        latecomer.client.wait_until_nothing_is_unsaved()
+        latecomer.client.sync(1)
+        latecomer.client.device.stop()
         for device in self.devices:
             device.start()
         clients = [user.client for user in self.users]
@@ -195,7 +215,7 @@ class Scenario:
             self._wait_until_in_step(client)
         self._witness(AFTER_RESTORE, SPACES)
 
-    def _open(self) -> None:
+    def _open(self, latecomer: Device) -> None:
         """A device that was revoked after the backup comes first. A restart without the flag opens nothing."""
         client = self.retired.client
         with self.rig.during("operator", "closed"):
@@ -206,6 +226,7 @@ class Scenario:
                 node.stop()
                 node.start()
             self.retired.create("order", 1500)
+        latecomer.revoke(client.space)
         client.device.revoke(client.space)
         self.rig.attempt("open", "cluster", "open", self.cluster.folder)
         client.wait_until_nothing_is_unsaved()

@@ -184,6 +184,54 @@ class Starts(Moves):
             # Later faults go back to this disk, with its pledge and its note.
             others[0].back_up(OLD_COPY)
 
+    def stop_beside_silent_node(self) -> None:
+        """The clean stop comes while the link to the silent one still stands."""
+        silent, stopped, _ = self._owners(self.cast.prober)
+        with self._away(silent, "frozen"):
+            self._restart([stopped], signal.SIGTERM)
+
+    def recall_from_starter(self) -> None:
+        """Two are pledged, and a batch reaches one alone. That one starts again, meets the device, and is wiped."""
+        onlooker = self.cast.courier.client
+        guest = self.cast.welcome(onlooker.space)
+        client = guest.client
+        client.select([RECEIPT])
+        third, taker, partner = self._owners(guest)
+        with self._without_load():
+            with self._away(third, "dead"):
+                time.sleep(SECONDS_TO_GO_WRONG)
+                self._restart([taker], signal.SIGTERM)
+                partner.front.link = Link.RESETTING
+                guest.save(RECEIPT, 40)
+                between = [partner.routes[taker], taker.routes[partner]]
+                for route in between:
+                    route.link = Link.SILENT
+                # So long that the device asks whether it is saved before it sends it again.
+                for _ in range(10):
+                    parts = [guest.opaque(10_000) for _ in range(2)]
+                    client.batch([described | {"data": data, "type": RECEIPT} for data, described in parts])
+                time.sleep(0.2)
+                taker.stop()
+                for route in (*between, partner.routes[third], third.routes[partner], third.front, taker.front):
+                    route.link = Link.RESETTING
+            taker.start()
+            # The third acknowledges the batch meanwhile.
+            time.sleep(2)
+            taker.front.link = Link.OPEN
+            client.sync(SECONDS_TO_GO_WRONG + 2)
+            client.call("outbox", "GET", "")
+            client.device.stop()
+            taker.wipe()
+            with self._away(third, "frozen"):
+                for route in (partner.front, *between):
+                    route.link = Link.OPEN
+                taker.start()
+                onlooker.sync(3 * SECONDS_TO_GO_WRONG)
+                onlooker.objects(RECEIPT)
+        self.cluster.network.heal()
+        client.device.start()
+        self._dismiss(client)
+
     def outlive_dead_node(self) -> None:
         """The others are then killed singly and together, and come back on old and empty disks too."""
         dead, one, other = self._owners(self.cast.prober)

@@ -8,7 +8,7 @@ from typing import Any
 import operating
 import outcomes
 import views
-from history import AFTER_LOSS, AUDITOR, RETIRED, History
+from history import AFTER_LOSS, AUDITOR, LATECOMER, RETIRED, History
 from record import OK, Entry
 from verdict import PROMISES, Promise, spaces
 
@@ -44,6 +44,12 @@ def _lies(history: History) -> Iterator[Lie]:
     outage = history.of("no_quorum")[0]
     alone = last("write", "prober", lambda e: outage.start < e.start < outage.end)
     yield outcomes.nothing_is_saved_by_one_node, "one node says saved", alone, _answering(alone, saved=True)
+    around = replace(outage, op="one_disk", start=saved.start - 1e-6, end=saved.end + 1e-6)
+    yield outcomes.nothing_is_saved_by_one_node, "one disk is enough", outage, around
+    gone = replace(around, who=saved.who, op="no_folder")
+    yield outcomes.errors_are_the_documented_ones, "a write needs no folder", outage, gone
+    upload = replace(outage, op="traffic", asked={"bytes": 32 << 20})
+    yield outcomes.waiting_costs_little, "it is all sent", outage, upload
     probe = replace(outage, who="prober", op="must_save")
     yield outcomes.saving_goes_on_without_one_node, "saving stops", outage, probe
 
@@ -101,6 +107,8 @@ def _lies(history: History) -> Iterator[Lie]:
     yield operating.no_loss_is_accepted_unasked, "more is lost", left, replace(left, op="status")
     knock = next(entry for entry in history.after_restore if (entry.who, entry.op) == (RETIRED, "sync"))
     yield operating.a_restored_cluster_stays_closed, "a device is let in", knock, replace(knock, status=OK)
+    late = next(entry for entry in history.after_restore if (entry.who, entry.op) == (LATECOMER, "sync"))
+    yield operating.a_restored_cluster_stays_closed, "a lost grant comes back", late, replace(late, status=OK)
     verify = last("verify")
     yield outcomes.stores_verify, "a store is damaged", verify, replace(verify, asked={"code": 1})
 

@@ -14,6 +14,7 @@ PROMISES: list[Promise] = [
     outcomes.saved_means_safe,
     outcomes.nothing_is_saved_by_one_node,
     outcomes.saving_goes_on_without_one_node,
+    outcomes.waiting_costs_little,
     outcomes.no_write_is_dropped,
     outcomes.nothing_is_invented,
     outcomes.values_are_the_merged_patches,
