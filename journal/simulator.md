@@ -121,3 +121,18 @@ Both showed at 7d43391, after 5,000 to 30,000 seeds had passed on each commit be
 |---|---|---|
 | 30,209 | The node had room for a small pull and put off a large one. That paused all fetches, so the small type moved by one answer in each pause, and the large one never. | an answered fetch may be replaced during the pause |
 | 45,614 | A saved change was still in the outbox when a restore took it from the cluster, and its payload was damaged. Only unsaved changes were refused for that, so it was offered for ever. | a node's asking for the payload shows that it is not saved any more |
+
+## Seeds after the rebuild of saving and serving
+
+About one seed in 4,000 failed, all in the checks of progress, of waiting traffic or of the 60 s. None lost data or gave a wrong answer.
+A seed's number holds only for its commit, so each cause got a scenario where a short one would show it.
+
+| what it showed | cure | its scenario, before and after |
+|---|---|---|
+| "A parent is missing" ended probing, but a node that cannot save says that too. | It earns twice the batch's bytes, which may go between probes. Ignoring the verdict would leave a thousand such changes to go one in 4 s, and none would ever be refused. | 10 MB a minute; under 0.5 |
+| After a round of the owners a device asks other nodes for a newer map. Their redirect drew an owner at random, so the one that worked lost 13 draws running. The first guess was that it stayed suspect. | Such a redirect leaves the device's own order alone. | worst of 60 cases 22 s; 8 s |
+| On 20 kbit/s, a quiet space's overdue heads took turns with another space's content. | They go first. That is only for quiet spaces, since a busy one would then have the link for ever. | over 60 s; 49 s |
+| A reload of the outbox forgot that the cluster could not save. | Probing outlasts it. | none: it takes damage to a device's own tables, found by the scrub during an outage |
+
+A seed takes 0.4 core-seconds, and the profile is flat: copying, hashing and signatures take 6% each, and the checks about 15%. mimalloc gained nothing
+(34.5 s against 34.0 s, side by side on a busy machine).
