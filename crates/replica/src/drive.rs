@@ -10,7 +10,7 @@ use instep_wire::{
     limits::{HUSHED_FRAME_BYTES, OPEN_REQUESTS},
 };
 
-use crate::{Output, Replica, agenda::Setting, core::Level, links::Upload, meta, stream::Session};
+use crate::{Output, Replica, agenda::Setting, core::Level, links::Upload, meta, stream::{NEWS_BYTES, Session}};
 
 /// Nodes get no more credit while this much waits to be applied, beyond what the link holds.
 pub(crate) const INBOX_BYTES: isize = 2 << 20;
@@ -156,6 +156,13 @@ impl Replica {
     pub(crate) fn inbox_bytes(&self) -> usize {
         let sessions = self.agenda.receiving.iter().filter_map(|id| self.spaces.get(id)?.session.as_ref());
         sessions.map(|session| session.inbox.bytes).sum()
+    }
+
+    /// Whether the jobs labelled [`PREPARE_JOB`](crate::PREPARE_JOB) have only a little news to prepare. Waking another
+    /// thread for them would then cost more than it gains.
+    pub fn has_only_news(&self) -> bool {
+        let mut sessions = self.agenda.receiving.iter().filter_map(|id| self.spaces.get(id)?.session.as_ref());
+        self.inbox_bytes() <= NEWS_BYTES && sessions.all(|session| session.beat.is_some() && session.inbox.is_all_feed())
     }
 
     fn renew_credit(&mut self) {

@@ -3,7 +3,7 @@
 use instep_disk::Job;
 use instep_model::SpaceId;
 use instep_net::LinkEvent;
-use instep_replica::{Commit, Now, Output, Replica};
+use instep_replica::{Commit, Now, Output, PREPARE_JOB, Replica};
 use tokio::sync::Notify;
 
 use super::{
@@ -20,11 +20,13 @@ pub(crate) struct Core {
     pub(crate) clock: Clock,
     links: Links,
     jobs: Jobs,
+    /// Short jobs, which the driver's thread does itself once it has given up the lock.
+    own_jobs: Vec<Job>,
 }
 
 impl Core {
     pub(super) fn new(replica: Replica, links: Links, waiters: Waiters, jobs: Jobs) -> Self {
-        Self { replica, waiters, clock: Clock::start(), links, jobs }
+        Self { replica, waiters, clock: Clock::start(), links, jobs, own_jobs: Vec::new() }
     }
 
     /// The time. After a sleep, the links are given up before anything that waited in them is taken for news.
@@ -60,8 +62,16 @@ impl Core {
             }
         }
         self.replica.tick(now);
-        self.drain(now);
+        let has_only_news = self.replica.has_only_news();
+        while let Some(job) = self.next_job(now) {
+            if has_only_news && job.label() == PREPARE_JOB { self.own_jobs.push(job) } else { self.jobs.spawn(job) }
+        }
         self.replica.next_wake()
+    }
+
+    /// The jobs that [`Core::step`] has left to its caller.
+    pub(super) fn take_own_jobs(&mut self) -> Vec<Job> {
+        std::mem::take(&mut self.own_jobs)
     }
 
     /// Does all that the replica asks for.
@@ -72,17 +82,23 @@ impl Core {
     /// [`Core::drain`], except that an fsync of the commits is left to the caller. One at most is out at a time.
     pub(super) fn drain_but_fsync(&mut self, now: Now) -> Option<Job> {
         let mut fsync = None;
-        while let Some(output) = self.replica.poll(now) {
-            match output {
+        while let Some(job) = self.next_job(now) {
+            if fsync.is_none() && is_fsync(&job) { fsync = Some(job) } else { self.jobs.spawn(job) }
+        }
+        fsync
+    }
+
+    /// Does what the replica asks for, up to its next job.
+    fn next_job(&mut self, now: Now) -> Option<Job> {
+        loop {
+            match self.replica.poll(now)? {
                 Output::Dial { conn, node, approach } => self.links.dial(conn, node, approach),
                 Output::Send { conn, frame } => self.links.send(conn, frame),
                 Output::Close { conn } => self.links.close(conn),
                 Output::Event(event) => self.waiters.tell(event, &self.replica, now),
-                Output::Job(job) if fsync.is_none() && is_fsync(&job) => fsync = Some(job),
-                Output::Job(job) => self.jobs.spawn(job),
+                Output::Job(job) => return Some(job),
             }
         }
-        fsync
     }
 
     /// Makes every commit durable, and tells those who wait for that. No other work is started.

@@ -328,12 +328,15 @@ impl Shared {
 
     async fn serve(&self, mut inbox: Inbox) {
         let mut arrived = Vec::new();
-        while let Ok((began, calls, wake_in)) = self.update(|core, now| {
+        while let Ok((began, calls, wake_in, own_jobs)) = self.update(|core, now| {
             self.signal.waiting.fetch_sub(self.signal.unseen_fsyncs.swap(0, SeqCst), SeqCst);
             let (began, calls) = (Instant::now(), self.calls.load(Relaxed));
-            Ok((began, calls, core.step(arrived.drain(..), now).map(|at| at.saturating_sub(now))))
+            let wake_in = core.step(arrived.drain(..), now).map(|at| at.saturating_sub(now));
+            Ok((began, calls, wake_in, core.take_own_jobs()))
         }) {
             self.give_way(calls, began.elapsed());
+            let wake_in = if own_jobs.is_empty() { wake_in } else { Some(Duration::ZERO) };
+            own_jobs.into_iter().for_each(|job| self.signal.guard(|| job.run()));
             let pause = wake_in.map_or(IDLE, |time| time.saturating_sub(began.elapsed()).min(IDLE));
             if pause.is_zero() {
                 // Lets the links that share this thread run between two slices.

@@ -29,6 +29,9 @@ pub const HEADS_JOB: &str = "write heads";
 
 /// How many frames are prepared ahead.
 const READ_AHEAD: usize = 4;
+/// In step, the frames of one flush come together and take less than this. So many of them are prepared together.
+pub(crate) const NEWS_BYTES: usize = 48 << 10;
+const NEWS_READ_AHEAD: usize = 16;
 /// A batch up to this size is read on the spot, and this many signatures are checked on the spot: a job would take longer.
 const SMALL_BATCH_BYTES: usize = 4 << 10;
 const FEW_SIGNATURES: usize = 4;
@@ -66,16 +69,27 @@ impl Inbox {
         self.arrivals.is_empty()
     }
 
+    /// Whether it has no answer to a request, which may take long however short it is.
+    pub fn is_all_feed(&self) -> bool {
+        self.arrivals.iter().all(|arrival| matches!(arrival.message, ToDevice::Feed { .. } | ToDevice::Beat { .. }))
+    }
+
+    /// How many of the arrivals may be prepared now.
+    fn ahead(&self) -> usize {
+        self.arrivals.len().min(if self.bytes <= NEWS_BYTES { NEWS_READ_AHEAD } else { READ_AHEAD })
+    }
+
     /// Takes in finished jobs, and says whether a slice would find something to do.
     pub fn has_work(&mut self) -> bool {
-        for Arrival { steps, .. } in self.arrivals.iter_mut().take(READ_AHEAD) {
+        let ahead = self.ahead();
+        for Arrival { steps, .. } in self.arrivals.iter_mut().take(ahead) {
             if let Steps::Reading(ticket) | Steps::Checking(ticket) = steps
                 && let Some(done) = ticket.take()
             {
                 *steps = done;
             }
         }
-        !self.is_held && (0..self.arrivals.len().min(READ_AHEAD)).any(|place| self.may_move(place))
+        !self.is_held && (0..ahead).any(|place| self.may_move(place))
     }
 
     /// Whether the arrival at this place can take its next step.
@@ -116,7 +130,7 @@ impl Inbox {
         slice: &mut Slice,
         is_bulk: IsBulk<'_>,
     ) -> Result<()> {
-        for place in 0..self.arrivals.len().min(READ_AHEAD) {
+        for place in 0..self.ahead() {
             if self.may_move(place) && slice.lasts() {
                 slice.spent += begin(core, space, &mut self.arrivals[place]);
             }

@@ -22,6 +22,7 @@ use std::{
 };
 
 pub(crate) use apply::Source;
+pub(crate) use inbox::NEWS_BYTES;
 pub use inbox::{HEADS_JOB, PREPARE_JOB};
 use instep_compare::AskId;
 use instep_model::{ChangeId, NodeIndex, Prefix, Selection, TreeId, TypeName};
