@@ -17,6 +17,7 @@ use super::{
     Asked, Request, Session,
     brief::{self, Search},
     resolve::RecentIds,
+    signatures::{FEW_CHANGES, JointCheck},
     slice::Slice,
     steps::{Step, Steps},
 };
@@ -130,11 +131,12 @@ impl Inbox {
         slice: &mut Slice,
         is_bulk: IsBulk<'_>,
     ) -> Result<()> {
+        let joint = &mut None;
         for place in 0..self.ahead() {
             if self.may_move(place) && slice.lasts() {
                 slice.spent += begin(core, space, &mut self.arrivals[place]);
             }
-            if self.may_move(place) && !self.resolve(core, space, place, slice, is_bulk)? {
+            if self.may_move(place) && !self.resolve(core, space, place, slice, (is_bulk, joint))? {
                 break;
             }
         }
@@ -148,7 +150,7 @@ impl Inbox {
         space: SpaceId,
         place: usize,
         slice: &mut Slice,
-        is_bulk: IsBulk<'_>,
+        (is_bulk, joint): (IsBulk<'_>, &mut Option<Arc<JointCheck>>),
     ) -> Result<bool> {
         let Arrival { steps, message, .. } = &mut self.arrivals[place];
         let Steps::Read(read) = steps else { return Ok(true) };
@@ -168,18 +170,22 @@ impl Inbox {
             read.next += 1;
         }
         let is_bulk = |ty| matches!(message, ToDevice::Feed { .. }) && is_bulk(ty);
-        let Steps::Read(read) = std::mem::take(steps) else { return Ok(true) };
+        let Steps::Read(mut read) = std::mem::take(steps) else { return Ok(true) };
         let search = read.brief.as_ref().map(|brief| Search {
             writer: is_bulk(&read.ty).then(|| core.store.heads_writer()).flatten(),
             own: core.store.stub_range(space, &read.ty, brief::range(brief, &read.steps)),
         });
         let label = if search.as_ref().is_some_and(|search| search.writer.is_some()) { HEADS_JOB } else { PREPARE_JOB };
         *steps = match read.steps.iter().filter_map(Step::change).count() {
-            few @ ..=FEW_SIGNATURES if search.is_none() => {
+            few @ ..=FEW_SIGNATURES if search.is_none() && (few == 0 || joint.is_none()) => {
                 slice.spent += few * SIGNATURE_COST;
                 read.checked(None)
             }
-            _ => Steps::Checking(core.spawn(label, move || read.checked(search))),
+            count => {
+                let changes = read.steps.iter().filter_map(Step::change);
+                read.share = (1..=FEW_CHANGES).contains(&count).then(|| joint.get_or_insert_default().join(changes));
+                Steps::Checking(core.spawn(label, move || read.checked(search)))
+            }
         };
         Ok(true)
     }

@@ -1,6 +1,6 @@
 //! A space's subscription: one ordered stream from one node, and all that the device asks for on it.
 //!
-//! `inbox` queues frames, `steps` reads and checks them, `resolve` and `brief` work out what they name briefly, `apply` writes them to the store, `compare` mends heads that
+//! `inbox` queues frames, `steps` and `signatures` read and check them, `resolve` and `brief` work out what they name briefly, `apply` writes them to the store, `compare` mends heads that
 //! differ, `fill` fetches pending content, `cover` keeps content within the known heads, and `stash` keeps changes that
 //! cannot be stored yet.
 
@@ -12,6 +12,7 @@ mod fill;
 mod inbox;
 mod lacking;
 mod resolve;
+mod signatures;
 mod slice;
 mod stash;
 mod steps;

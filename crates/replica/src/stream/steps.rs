@@ -9,7 +9,7 @@ use instep_model::{Change, Prefix, Root, SpaceId, TreeId, TypeName, verify_chang
 use instep_store::{Foreseen, HeadsRun, LookAhead};
 use instep_wire::{BatchReader, BriefStubs, Codebook, Item, Malformed, Told, TreeRef};
 
-use super::{brief::Search, cover::Cover, resolve::RecentIds};
+use super::{brief::Search, cover::Cover, resolve::RecentIds, signatures::Share};
 
 /// One item of a batch, ready to be applied.
 #[derive(Debug)]
@@ -75,6 +75,8 @@ pub(super) struct Read {
     pub next: usize,
     /// Stubs whose trees are still to be found.
     pub brief: Option<BriefStubs>,
+    /// Set if its signatures are checked together with other frames'.
+    pub share: Option<Share>,
     /// What the disk has for each step. It is larger than a step, so it stays where the look-up left it.
     foreseen: Vec<Option<Foreseen>>,
 }
@@ -91,12 +93,12 @@ pub(super) struct Ready {
 
 impl Read {
     fn new(ty: TypeName, steps: Vec<Step>) -> Self {
-        Self { ty, steps, next: 0, brief: None, foreseen: Vec::new() }
+        Self { ty, steps, next: 0, brief: None, share: None, foreseen: Vec::new() }
     }
 
     /// Checks the signatures, and finds the trees of any stubs with brief names.
     pub fn checked(mut self, search: Option<Search>) -> Steps {
-        if !verify_changes(self.steps.iter().filter_map(Step::change)) {
+        if !self.share.as_ref().is_some_and(Share::is_signed) && !verify_changes(self.steps.iter().filter_map(Step::change)) {
             let is_signed = |step: &Step| step.change().is_none_or(Change::is_signed);
             self.foreseen.clear();
             self.steps.retain(|step| !matches!(step, Step::Ready { is_guess: true, .. }) || is_signed(step));
