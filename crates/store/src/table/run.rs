@@ -195,6 +195,16 @@ pub enum Probe<T> {
     Unsure,
 }
 
+/// The start of a key that is looked up among many.
+#[derive(Debug, Clone, Copy)]
+pub struct Sought {
+    pub start: [u8; 16],
+    /// For the filters.
+    pub hash: u64,
+    /// Its place among all, until a run has answered for it.
+    pub place: Option<u32>,
+}
+
 /// The last block that a probe read, and its offset: probes in key order mostly want it again.
 pub type LastBlock = Option<(u64, Block)>;
 
@@ -259,13 +269,13 @@ impl Run {
         }
     }
 
-    /// The places of those (start, filter hash) of which [`Run::probe`] could say anything but "absent".
-    pub fn sift(&self, sought: &[(&[u8; 16], u64)], places: &mut Vec<usize>) -> io::Result<()> {
+    /// The places of those keys of which [`Run::probe`] could say anything but "absent".
+    pub fn sift(&self, sought: &[Sought], places: &mut Vec<usize>) -> io::Result<()> {
         places.clear();
         places.extend(0..sought.len());
         // The ranks that lie strictly inside the last group met, and its filter.
         let (mut inside, mut bits, mut kept) = (0..0, &[][..], 0);
-        for (place, &(start, hash)) in sought.iter().enumerate() {
+        for (place, &Sought { ref start, hash, .. }) in sought.iter().enumerate() {
             places[kept] = place;
             if !inside.contains(&rank(start)) {
                 let Some(at) = self.group_of(start) else { continue };

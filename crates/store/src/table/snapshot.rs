@@ -13,7 +13,7 @@ use super::{
     Cursor, Gathered, Shape, Table,
     key::Key,
     overlay::Overlay,
-    run::{Probe, Run},
+    run::{Probe, Run, Sought},
     shards::Shards,
 };
 use crate::Result;
@@ -93,25 +93,27 @@ impl Snapshot {
         starts: &[[u8; 16]],
         mut answer: impl FnMut(usize, Option<(&[u8], &[u8])>),
     ) -> io::Result<()> {
-        let sought: Vec<_> = starts.iter().map(|start| (start, self.shape.hash(start))).collect();
-        let (mut is_settled, mut suspects) = (vec![false; starts.len()], Vec::new());
+        let sought = |(&start, place)| Sought { start, hash: self.shape.hash(&start), place: Some(place) };
+        let (mut sought, mut suspects) = (Vec::from_iter(starts.iter().zip(0..).map(sought)), Vec::new());
         for run in &self.runs {
             let mut block = None;
             run.sift(&sought, &mut suspects)?;
-            for &place in &suspects {
-                if is_settled[place] {
-                    continue;
-                }
+            for &at in &suspects {
+                let Sought { start, hash, place: Some(place) } = sought[at] else { continue };
                 let found = |[shared, rest]: [&[u8]; 2], value: Option<&[u8]>| {
                     let mut key = Key::from_slice(shared);
                     key.extend_from_slice(rest);
-                    value.into_iter().for_each(|value| answer(place, Some((&key, value))));
+                    value.into_iter().for_each(|value| answer(place as usize, Some((&key, value))));
                 };
-                let (start, hash) = sought[place];
-                is_settled[place] = !matches!(run.probe_with(|| &mut block, start, hash, found)?, Probe::Absent);
+                if !matches!(run.probe_with(|| &mut block, &start, hash, found)?, Probe::Absent) {
+                    sought[at].place = None;
+                }
+            }
+            if !suspects.is_empty() {
+                sought.retain(|sought| sought.place.is_some());
             }
         }
-        (0..starts.len()).filter(|place| !is_settled[*place]).for_each(|place| answer(place, None));
+        sought.iter().filter_map(|sought| sought.place).for_each(|place| answer(place as usize, None));
         Ok(())
     }
 }
