@@ -1,17 +1,14 @@
 //! A device's store, which keeps each type's changes in files of its own and can give those up.
 
-use instep_model::{Change, Kind, Prefix, SpaceId, TreeId, TypeName};
-use smallvec::SmallVec;
+use instep_model::{Change, Kind, SpaceId, TreeId, TypeName};
 
 use crate::{
     Error, Layout, Offset, Result, StoreOf, StoredChange, Stub, Tip,
     folder::{Folder, Upgrade},
-    index::{Index, TableId, TypeState},
+    index::{Index, TypeState},
     log::{View, put_record},
     record::Link,
     side::Keeper,
-    stub::prefix_key,
-    table::WARMED_KEYS,
 };
 
 /// Room for the content of one commit, so that it seldom has to move as it grows.
@@ -62,20 +59,6 @@ impl Store {
         tip.heads.advance(change);
         tip.has_tombstone |= change.kind == Kind::Tombstone;
         self.note_place(number, change.tree(), tip, change.id())
-    }
-
-    /// Speeds up writing these trees next, each with whether it is new. It changes nothing, and is worth it for up to
-    /// [`WARMED_TREES`](crate::WARMED_TREES).
-    pub fn warm_writes(&self, space: SpaceId, ty: &TypeName, trees: impl Iterator<Item = (Prefix, bool)>) {
-        let Some(number) = self.index.catalog.number(space, ty) else { return };
-        let [mut all, mut new] = [(); 2].map(|()| SmallVec::<[u128; WARMED_KEYS]>::new());
-        for (prefix, is_new) in trees {
-            let rank = u128::from_be_bytes(prefix_key(number, prefix));
-            all.push(rank);
-            new.extend(is_new.then_some(rank));
-        }
-        self.index.table(TableId::Stubs).warm(&mut all, true);
-        self.index.table(TableId::Roots).warm(&mut new, true);
     }
 
     /// Whether a history has a tombstone, which need not be a head. Reads nothing once the store is upgraded.

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use instep_model::{Change, Heads, Root, TypeName};
-use instep_store::{Foreseen, Found, HeadsRun, Stub, WARMED_TREES};
+use instep_store::{Foreseen, Found, HeadsRun, Stub};
 use instep_wire::{Item, ToDevice, Told, TreeRef};
 
 use super::{
@@ -116,14 +116,7 @@ impl Space {
             self.session.iter_mut().for_each(|session| session.is_level = false);
         }
         let cover = cover.get_or_insert_with(|| self.cover_of(&ty, &arrival.message));
-        let mut warmed = 0_usize;
         while slice.lasts() {
-            if warmed == 0 {
-                let next = steps.as_slice().iter().take(WARMED_TREES);
-                warmed = next.len();
-                core.store.warm_writes(self.id, &ty, next.filter_map(|step| Some((step.prefix()?, step.has_root()))));
-            }
-            warmed = warmed.saturating_sub(1);
             let Some(step) = steps.next() else {
                 let Some(run) = run.take() else { break };
                 if self.install_heads(core, &ty, &run)? {
