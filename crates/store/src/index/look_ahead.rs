@@ -103,7 +103,8 @@ fn foresee(
     era: u64,
     sought: impl Iterator<Item = Option<(u64, Prefix, Offset)>>,
 ) -> Vec<Option<Foreseen>> {
-    let (mut sorted, mut found) = (Vec::new(), Vec::new());
+    let most = sought.size_hint().1.unwrap_or_default();
+    let (mut sorted, mut found) = (Vec::with_capacity(most), Vec::with_capacity(most));
     for sought in sought {
         sorted.extend(sought.map(|sought| (sought, found.len())));
         found.push(None);
