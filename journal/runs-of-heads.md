@@ -1,7 +1,8 @@
 # A tablet's catch-up, and runs of heads
 
 **Problem.** On a quarter of a core, 0.6.0 took longer to catch up than its link did. The goal was 0.9 core-seconds for the
-catch-up, and in step 4% of a core and 0.6 MB/s of flash. **All three are missed.** The catch-up is a fifth cheaper, and being in step costs what it did.
+catch-up, and in step 4% of a core and 0.6 MB/s of flash. **All three are missed.** The catch-up is a fifth cheaper. Being in step cost what it did, until
+[a second pass](#a-second-pass) took a sixth off that.
 
 ## How it was measured
 
@@ -93,9 +94,40 @@ whole cycle, which a short window does not show. So 0.6 MB/s means that no commi
 ## Reads beside bulk work
 
 No hold of the lock in a catch-up took over 2.3 ms of CPU on the busy machine. On the quiet one, the device's thread was preempted 148 times in a catch-up, for up to 5.9 ms, and
-waited for the disk for 1 ms in all. So the tail is probably the scheduler's: the thread wakes jobs while it holds the lock. Waking them afterwards has not been tried.
+waited for the disk for 1 ms in all. So the tail is probably the scheduler's: the thread wakes jobs while it holds the lock. In step it now wakes none for its frames. In a catch-up, waking them afterwards has not been tried.
 In a widening, appends also waited up to 6 ms for pages that an fsync had locked. Ending slices sooner, and keeping the scrub out of them, has not been measured by itself.
 
 ## Names of 32 bits in step
 
 They would save 17 KB/s, and were not built. About 3% of their groups would need a search of every run, for an estimated 0.5% of a core, and all filters would have to change.
+
+## A second pass
+
+All figures here are from the busy machine, at a load of 50 to 400. Runs in turn differed by a fifth there. So each variant ran **at the same time, tied to the same
+one or two processors**, on a copy of one tablet, with a temporary switch for each change. Catch-ups then agreed within 2%. Each row adds one change to the row before.
+
+| in step for 42 s | CPU, not tied | CPU, tied | verdict |
+|---|---|---|---|
+| before | 3.85 s | 3.80 s | |
+| older runs' filters are spared the keys that a newer run has answered | 3.65 s | 3.57 s | Kept. This step is also between two builds. |
+| the device's thread prepares a flush's frames itself, outside the lock, and 16 at a time | 3.23 s | 3.29 s | Kept. It saves two wake-ups and often a commit for each job. |
+| one check for the signatures of all those frames | 3.32 s | 3.20 s | Kept, on the tied run and on a count of curve operations, which gives 2.7%. |
+| warming the overlay for the next 64 steps, as a node does | 3.34 s | 3.25 s | Removed. It is in the commit "Warm the overlay for a device's next steps". |
+| batches from 512 bytes on go to a job, so that their lookups overlap | | 3.26 s | Not kept. On the spot, a tree that the overlay has needs no read. |
+
+A catch-up of 17.6 MB took 2.31 and 2.00 s before, 2.28 and 1.95 s with the first row, and 2.24 and 1.93 s with the warming too. The other rows are not about it.
+**So the catch-up is as dear as it was.** A new profile of it shows why no small change helps:
+
+| share | spent on |
+|---|---|
+| 22% | signatures |
+| 10% | the digest |
+| 14% | applying steps under the lock |
+| 7% | finding brief names |
+| 7% | looking up changes' trees, of which the kernel's reads from its cache are over half |
+| 8% | reading batches, of which codebooks are 5% |
+| 6% | writes and fsyncs |
+| 5%; 2.5% | the allocator; page faults. They overlap the other rows, and no caller has over 0.5% |
+
+The wrong guess was that allocation, copies or wake-ups hid one large item. What could still gain several percent each is a change of design: mapping the runs
+into memory, which needs unsafe code and turns a disk's error into a signal; content outside the commit log; and a verifier that keeps authors' keys decompressed.
