@@ -2,7 +2,7 @@
 
 **Problem.** On a quarter of a core, 0.6.0 took longer to catch up than its link did. The goal was 0.9 core-seconds for the
 catch-up, and in step 4% of a core and 0.6 MB/s of flash. **All three are missed.** The catch-up is a fifth cheaper. Being in step cost what it did, until
-[a second pass](#a-second-pass) took a sixth off that.
+[a second pass](#a-second-pass) took about an eighth off that.
 
 ## How it was measured
 
@@ -104,16 +104,19 @@ They would save 17 KB/s, and were not built. About 3% of their groups would need
 ## A second pass
 
 All figures here are from the busy machine, at a load of 50 to 400. Runs in turn differed by a fifth there. So each variant ran **at the same time, tied to the same
-one or two processors**, on a copy of one tablet, with a temporary switch for each change. Catch-ups then agreed within 2%. Each row adds one change to the row before.
+one or two processors**, on a copy of one tablet, with a temporary switch for each change. Alike runs then mostly agreed within 2%. Each row adds one change to the row before.
 
 | in step for 42 s | CPU, not tied | CPU, tied | verdict |
 |---|---|---|---|
 | before | 3.85 s | 3.80 s | |
 | older runs' filters are spared the keys that a newer run has answered | 3.65 s | 3.57 s | Kept. This step is also between two builds. |
 | the device's thread prepares a flush's frames itself, outside the lock, and 16 at a time | 3.23 s | 3.29 s | Kept. It saves two wake-ups and often a commit for each job. |
-| one check for the signatures of all those frames | 3.32 s | 3.20 s | Kept, on the tied run and on a count of curve operations, which gives 2.7%. |
+| one check for the signatures of all those frames | 3.32 s | 3.20 s | Kept, on the tied run and on an estimate of the curve operations, which gives about 3%. |
 | warming the overlay for the next 64 steps, as a node does | 3.34 s | 3.25 s | Removed. It is in the commit "Warm the overlay for a device's next steps". |
 | batches from 512 bytes on go to a job, so that their lookups overlap | | 3.26 s | Not kept. On the spot, a tree that the overlay has needs no read. |
+
+Two later tied runs of all that was kept gave 4.26 against 3.66 s, and 4.52 to 4.60 against 4.13 to 4.18 s. So the gain is 9 to 16%. They include sizing a look-ahead's lists once,
+which could not be told from the noise. Warming the groups' indexes for 64 probes at a time gave 3.78 against 3.66 s, and was not kept.
 
 A catch-up of 17.6 MB took 2.31 and 2.00 s before, 2.28 and 1.95 s with the first row, and 2.24 and 1.93 s with the warming too. The other rows are not about it.
 **So the catch-up is as dear as it was.** A new profile of it shows why no small change helps:

@@ -10,7 +10,14 @@ use instep_wire::{
     limits::{HUSHED_FRAME_BYTES, OPEN_REQUESTS},
 };
 
-use crate::{Output, Replica, agenda::Setting, core::Level, links::Upload, meta, stream::{NEWS_BYTES, Session}};
+use crate::{
+    Output, Replica,
+    agenda::Setting,
+    core::Level,
+    links::Upload,
+    meta,
+    stream::{NEWS_BYTES, Session},
+};
 
 /// Nodes get no more credit while this much waits to be applied, beyond what the link holds.
 pub(crate) const INBOX_BYTES: isize = 2 << 20;
@@ -162,7 +169,8 @@ impl Replica {
     /// thread for them would then cost more than it gains.
     pub fn has_only_news(&self) -> bool {
         let mut sessions = self.agenda.receiving.iter().filter_map(|id| self.spaces.get(id)?.session.as_ref());
-        self.inbox_bytes() <= NEWS_BYTES && sessions.all(|session| session.beat.is_some() && session.inbox.is_all_feed())
+        self.inbox_bytes() <= NEWS_BYTES
+            && sessions.all(|session| session.beat.is_some() && session.inbox.is_all_feed())
     }
 
     fn renew_credit(&mut self) {

@@ -98,7 +98,9 @@ impl Read {
 
     /// Checks the signatures, and finds the trees of any stubs with brief names.
     pub fn checked(mut self, search: Option<Search>) -> Steps {
-        if !self.share.as_ref().is_some_and(Share::is_signed) && !verify_changes(self.steps.iter().filter_map(Step::change)) {
+        if !self.share.as_ref().is_some_and(Share::is_signed)
+            && !verify_changes(self.steps.iter().filter_map(Step::change))
+        {
             let is_signed = |step: &Step| step.change().is_none_or(Change::is_signed);
             self.foreseen.clear();
             self.steps.retain(|step| !matches!(step, Step::Ready { is_guess: true, .. }) || is_signed(step));
