@@ -148,8 +148,10 @@ class DeadEnds(Refills, Writes):
         self.rig.note(client.device.name, "traffic", client.space, bytes=used, seconds=self.rig.now() - start)
 
     def hang_disk(self) -> None:
+        self._hang(self._owners(self.cast.prober)[0])
+
+    def _hang(self, node: Node) -> None:
         """The node must stop calling itself ready, and then healthy. It comes back by itself, or is killed."""
-        node = self._owners(self.cast.prober)[0]
         with node.hung():
             self._probe_small_and_large()
             self._expect(node, "the disk does not answer", lambda: node.ask("/readyz")[1])
@@ -160,6 +162,16 @@ class DeadEnds(Refills, Writes):
                 node.stop()
         if is_killed:
             node.start()
+
+    def hang_after_start(self) -> None:
+        """A node that has just started does some things for the first time, and none may wait for the disk."""
+        node = self._owners(self.cast.prober)[0]
+        node.stop()
+        self._linger(3)
+        node.start()
+        node.wait_until_whole()
+        self._linger(0.5)
+        self._hang(node)
 
     def hang_two_disks(self) -> None:
         """A node that confirmed a change before its fsync had returned would show here."""

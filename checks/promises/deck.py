@@ -49,7 +49,8 @@ class Deck(Moves):
         filling: list[Fault] = [ends.fill_disk, ends.fill_all_disks, ends.fill_pledged_disk]
         filling += [ends.upload_too_much, ends.widen_past_disk]
         self._add_if(self.rig.has_small_disks, "--small-disks, and a system that allows `unshare -rm`", filling)
-        self._add_if(bool(self.rig.hang_library), "a C compiler", [ends.hang_disk, ends.hang_two_disks])
+        hanging: list[Fault] = [ends.hang_disk, ends.hang_after_start, ends.hang_two_disks]
+        self._add_if(bool(self.rig.hang_library), "a C compiler", hanging)
         # Each with the seconds that must be left for it.
         self.slow: dict[Fault, int] = {faults.replace: 60, refills.scar_running_node: 60, starts.outlive_dead_node: 240}
 

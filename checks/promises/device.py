@@ -138,10 +138,11 @@ class Client:
                 return self._record(op, start, status, asked, items)
             after = f"&after={page['next']}"
 
-    def listen(self) -> None:
+    def listen(self, to_the_end: bool = True) -> None:
         """Gives this client over to recording events until the device stops."""
         stream = self._request("GET", "/events", b"", JSON)
-        self.rig.note(self.device.name, "listen", self.space)
+        if to_the_end:
+            self.rig.note(self.device.name, "listen", self.space)
 
         def record_events() -> None:
             with suppress(OSError, http.client.HTTPException):

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 
 from cluster import NEW_COPY, OLD_COPY, Node
+from device import Client
 from load import RECEIPT, SIZES, TYPES, User
 from moves import Moves
 from network import Link
@@ -196,19 +197,22 @@ class Starts(Moves):
         guest = self.cast.welcome(onlooker.space)
         client = guest.client
         client.select([RECEIPT])
+        Client(client.device, client.space).listen(to_the_end=False)
         third, taker, partner = self._owners(guest)
         with self._without_load():
-            with self._away(third, "dead"):
+            # Not dead, since the acknowledgements of a node that has just started do not count.
+            with self._away(third, "frozen"):
                 time.sleep(SECONDS_TO_GO_WRONG)
                 self._restart([taker], signal.SIGTERM)
                 partner.front.link = Link.RESETTING
                 guest.save(RECEIPT, 40)
                 between = [partner.routes[taker], taker.routes[partner]]
+                # Enough for the question that comes before a write is logged, and too little for the write.
                 for route in between:
-                    route.link = Link.SILENT
+                    route.link = Link.THIN
                 # So long that the device asks whether it is saved before it sends it again.
-                for _ in range(10):
-                    parts = [guest.opaque(10_000) for _ in range(2)]
+                for _ in range(6):
+                    parts = [guest.opaque(15_000) for _ in range(3)]
                     client.batch([described | {"data": data, "type": RECEIPT} for data, described in parts])
                 time.sleep(0.2)
                 taker.stop()
@@ -219,7 +223,6 @@ class Starts(Moves):
             time.sleep(2)
             taker.front.link = Link.OPEN
             client.sync(SECONDS_TO_GO_WRONG + 2)
-            client.call("outbox", "GET", "")
             client.device.stop()
             taker.wipe()
             with self._away(third, "frozen"):

@@ -77,7 +77,7 @@ def _lies(history: History) -> Iterator[Lie]:
     yield outcomes.replicas_converge, "it takes 61 s", converge, replace(converge, start=converge.end - 61)
     bad = last("bad", fits=lambda e: e.status)
     yield outcomes.errors_are_the_documented_ones, "bad input is taken", bad, replace(bad, status=OK)
-    event = last("event", fits=lambda e: e.answer["event"] == "saved")
+    event = last("event", "prober", fits=lambda e: e.answer["event"] == "saved")
     yield outcomes.events_tell_of_everything, "an event is lost", event, _answering(event, event="progress")
     back = next(entry for entry in history.after_restore if entry.op == "payload" and entry.asked == payload.asked)
     yield outcomes.held_content_outlives_a_restore, "it stays lost", back, replace(back, op="status")

@@ -83,9 +83,10 @@ def saved_by(history: History) -> list[tuple[float, str]]:
         saved = [head for item in shown(entry) for head in item["heads"] if not history.is_by(head, entry.who)]
         if entry.op == "write" and entry.ok:
             (saved if entry.answer["saved"] else unsynced[entry.who]).append(entry.answer["change"])
-        elif entry.ok and entry.who not in history.revoked:
-            if entry.op == "sync" or (entry.op == "outbox" and entry.answer["unsaved"] == 0):
-                saved = unsynced.pop(entry.who, [])
+        elif entry.op == "sync" and entry.ok and entry.who not in history.revoked:
+            saved = unsynced.pop(entry.who, [])
+        elif entry.op == "event" and entry.answer["event"] == "saved":
+            saved = [entry.answer["change"]]
         for change in saved:
             times.setdefault(change, entry.end)
     for batch in history.batches.values():
