@@ -138,7 +138,9 @@ impl ClusterMap {
 
     /// The node with this number.
     pub fn node(&self, index: NodeIndex) -> Option<&NodeInfo> {
-        self.nodes.iter().find(|node| node.index == index)
+        // Nodes are mostly listed in order, but a map need not be.
+        let found = self.nodes.binary_search_by_key(&index, |node| node.index).ok();
+        found.map(|at| &self.nodes[at]).or_else(|| self.nodes.iter().find(|node| node.index == index))
     }
 
     /// The node with this key.

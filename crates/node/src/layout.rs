@@ -81,7 +81,8 @@ impl Layout {
 
     /// The nodes of both maps, each once.
     pub fn nodes(&self) -> impl Iterator<Item = &NodeInfo> {
-        let leaving = self.origin().nodes.iter().filter(|node| self.target().node(node.index).is_none());
+        let old = if self.extra_lane().is_some() { &self.origin().nodes[..] } else { &[] };
+        let leaving = old.iter().filter(|node| self.target().node(node.index).is_none());
         self.target().nodes.iter().chain(leaving)
     }
 

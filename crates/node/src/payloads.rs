@@ -63,6 +63,13 @@ pub(crate) struct Lacking<'a> {
 }
 
 impl Lacking<'_> {
+    /// Whether every record has its own, whatever the pair.
+    pub fn is_empty(&self) -> bool {
+        self.payloads.missing.is_empty()
+            && self.payloads.unlisted_from().is_none()
+            && !self.payloads.has_unlisted_unsaved
+    }
+
     /// Whether the records before `end` have theirs, in the spaces shared with `pair`.
     pub fn has_all(&self, shared: &Shared, pair: Pair, end: Offset) -> bool {
         let firsts = || {

@@ -113,6 +113,8 @@ pub struct Counters {
     pub shipped_bytes: u64,
     /// Group commits.
     pub log_syncs: u64,
+    /// Pairs of co-owners gone over, for a start or for pledges.
+    pub pairs_reviewed: u64,
     /// Trees that a comparison of digests found short of a change, and fetched from a peer.
     pub repaired_trees: u64,
     /// Changes taken back from a damaged log that was set apart, because the peers had not brought them.

@@ -88,6 +88,8 @@ pub(crate) struct Peers {
     pub has_entered_whole: bool,
     /// Something has happened that may let a pact take a step.
     has_news: bool,
+    /// Until then, news is gathered for the next review.
+    review_at: Now,
     stopping: Option<Stopping>,
     /// The spaces that wait for a copy.
     withheld: BTreeSet<SpaceId>,
@@ -126,6 +128,7 @@ impl Peers {
             past: Past::Unproven,
             has_entered_whole: false,
             has_news: true,
+            review_at: shared.now,
             stopping: None,
             withheld: BTreeSet::new(),
             suspects_loss: false,
@@ -154,7 +157,7 @@ impl Peers {
         };
         self.followers = all.map(follower).collect();
         self.exchange.leave_stage();
-        self.has_news = true;
+        (self.has_news, self.review_at) = (true, shared.now);
         self.withheld.clear();
         self.stage_began = shared.now;
         self.read.clear();
@@ -488,6 +491,7 @@ impl Peers {
         followers
             .chain(shippers)
             .chain(self.ping_at())
+            .chain((self.has_news && self.review_at > now).then_some(self.review_at))
             .chain(self.standby.next_wake())
             .fold(self.heartbeat_at, Now::min)
     }

@@ -34,14 +34,25 @@ impl Pledges {
         Kept { pledge, notes: Sides(pair.sides().map(|(_, pledger, third)| self.notes.contains(&(pledger, third)))) }
     }
 
-    /// Replaces all pledges and notes.
-    pub(super) fn keep(&mut self, all: impl Iterator<Item = (Pair, Kept)>) {
-        (self.given, self.notes) = Default::default();
+    /// Replaces all pledges and notes. Returns whether that changes any.
+    pub(super) fn keep(&mut self, all: impl Iterator<Item = (Pair, Kept)>) -> bool {
+        let (mut given, mut notes) = (Vec::new(), Vec::new());
         for (pair, kept) in all {
-            self.given.extend(kept.pledge.map(|side| (pair, pair.on(side))));
+            given.extend(kept.pledge.map(|side| (pair, pair.on(side))));
             let noted = pair.sides().into_iter().filter(|(side, ..)| kept.notes[*side]);
-            self.notes.extend(noted.map(|(_, pledger, third)| (pledger, third)));
+            notes.extend(noted.map(|(_, pledger, third)| (pledger, third)));
         }
+        let (given, notes) = (BTreeMap::from_iter(given), BTreeSet::from_iter(notes));
+        let has_changed = given != self.given || notes != self.notes;
+        (self.given, self.notes) = (given, notes);
+        has_changed
+    }
+
+    /// Logs a change. The whole table would be thousands of entries in a large cluster.
+    pub(super) fn log_change(&self) {
+        let left_out: BTreeSet<_> = self.given.iter().map(|(pair, partner)| pair.other(*partner)).collect();
+        let (pledges, notes) = (self.given.len(), self.notes.len());
+        tracing::info!(pledges, notes, ?left_out, given_up = ?self.given_up, "the pledges have changed");
     }
 }
 

@@ -1,6 +1,9 @@
 //! Joining the pacts to the node: telling them what the links and the log show, and acting on what they say.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use instep_model::NodeIndex;
 use instep_rules::{Facts, Kept, Side, Word};
@@ -20,6 +23,10 @@ use crate::{
     shared::Shared,
     standing::{Pair, Past},
 };
+
+/// A review goes over all pacts, and a node of a hundred starts with 4,851. So it is followed by a pause of a millisecond
+/// for each so many, which keeps reviews to a small share of the thread however much news there is.
+const PACTS_PER_MILLISECOND: usize = 50;
 
 /// The node, as its pact with one pair sees it.
 #[derive(Clone, Copy)]
@@ -157,25 +164,31 @@ impl Peers {
         let is_out_of_date = |(&pair, pact): (&Pair, &Pact)| {
             pact.is_short() != pact.lacks_payloads(&Beside { pair, peers: self, shared, lacking })
         };
-        if !(self.has_news || beat || self.votes.is_moving() || self.votes.pacts.iter().any(is_out_of_date)) {
+        // A lack of payloads bars acknowledgements, so it cannot wait. Other news is as if it had come later.
+        let is_urgent =
+            (self.votes.has_short_pacts() || !lacking.is_empty()) && self.votes.pacts.iter().any(is_out_of_date);
+        self.has_news |= beat || self.votes.is_moving();
+        if !(is_urgent || self.has_news && shared.now >= self.review_at) {
             return;
         }
         self.has_news = false;
-        let (before, owed) = (shared.ledger.pledges.clone(), shared.ledger.owed.len());
+        shared.counters.pairs_reviewed += self.votes.pacts.len() as u64;
+        let (given_up, owed) = (shared.ledger.pledges.given_up.clone(), shared.ledger.owed.len());
         let restore = shared.ledger.restore.clone();
         self.pass_over_given_up(shared);
         self.make_pledges(shared, lacking);
         let has_advanced = self.advance_pacts(shared, lacking) | self.advance_late_spaces(shared, lacking);
         self.update_standing(shared);
         self.review_restore(shared);
-        shared.ledger.pledges.keep(self.votes.pacts.iter().map(|(pair, pact)| (*pair, pact.kept())));
+        let kept = self.votes.pacts.iter().map(|(pair, pact)| (*pair, pact.kept()));
+        let has_changed = shared.ledger.pledges.keep(kept) || shared.ledger.pledges.given_up != given_up;
         shared.ledger.owed.retain(|peer| self.standing.awaited.contains(peer));
         if shared.ledger.owed.len() < owed {
             shared.ledger.review_loss();
             self.update_standing(shared);
         }
-        if shared.ledger.pledges != before {
-            tracing::info!(pledges = ?shared.ledger.pledges, "the pledges have changed");
+        if has_changed {
+            shared.ledger.pledges.log_change();
             shared.save_ledger();
         // A node that has reported itself recovered should not be found recovering again after a restart.
         } else if (shared.ledger.owed.len() < owed || shared.ledger.restore != restore)
@@ -183,11 +196,12 @@ impl Peers {
         {
             tracing::warn!(%error, "cannot yet record the progress of the recovery");
         }
-        if has_advanced || shared.ledger.pledges != before {
+        if has_advanced || has_changed {
             (shared.busy, self.has_news) = (true, true);
             self.followers.values_mut().for_each(|follower| follower.wants_ping = true);
         }
         self.send_words(shared, lacking);
+        self.review_at = shared.now + Duration::from_millis((self.votes.pacts.len() / PACTS_PER_MILLISECOND) as u64);
     }
 
     /// Returns whether the node's vote has changed beside any pair.

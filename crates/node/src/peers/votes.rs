@@ -27,6 +27,8 @@ pub(super) struct Votes {
     /// These are as of the last [`Votes::derive`].
     abstentions: BTreeMap<NodeIndex, Abstention>,
     has_waiting_pacts: bool,
+    has_moving_pacts: bool,
+    has_short_pacts: bool,
 }
 
 /// The third owners of the spaces in which this node's answers do not count for one peer.
@@ -49,43 +51,57 @@ impl Votes {
         self.pacts.get(&pair).copied().unwrap_or_default()
     }
 
-    /// The pacts that a peer is part of, each with its side and the third owner.
-    fn pacts_with(&mut self, peer: NodeIndex) -> impl Iterator<Item = (&mut Pact, Side, NodeIndex)> {
-        self.pacts.iter_mut().filter_map(move |(pair, pact)| Some((pact, pair.side_of(peer)?, pair.other(peer))))
+    /// Visits the pacts that a peer is part of, each with its side and the third owner, and skips over the rest.
+    fn visit_pacts_with(&mut self, peer: NodeIndex, mut visit: impl FnMut(&mut Pact, Side, NodeIndex)) {
+        let [first, second] = Side::BOTH;
+        let mut from = 0;
+        while let Some((&Pair([low, high]), pact)) = self.pacts.range_mut(Pair([from, peer])..).next()
+            && low < peer
+        {
+            if high == peer {
+                visit(pact, second, low);
+            }
+            from = if high < peer { low } else { low + 1 };
+        }
+        for (pair, pact) in self.pacts.range_mut(Pair([peer, 0])..=Pair([peer, NodeIndex::MAX])) {
+            visit(pact, first, pair.other(peer));
+        }
     }
 
     /// [`Pact::hear`], for each pair that `is_known`.
     pub fn hear(&mut self, peer: NodeIndex, said: &Said, answered: Option<&Said>, is_known: impl Fn(Pair) -> bool) {
         let named = said.beside.keys().filter(|third| **third != peer).map(|third| Pair::new(peer, *third));
         named.filter(|pair| is_known(*pair)).for_each(|pair| _ = self.pacts.entry(pair).or_default());
-        for (pact, side, third) in self.pacts_with(peer) {
+        self.visit_pacts_with(peer, |pact, side, third| {
             pact.hear(side, said.word(third), answered.map(|told| told.word(third)));
-        }
+        });
     }
 
     /// [`Pact::read`]. Returns whether that is news.
     pub fn read(&mut self, peer: NodeIndex, said: Option<&Said>, end: Offset) -> bool {
-        self.pacts_with(peer).fold(false, |is_news, (pact, side, third)| {
+        let mut is_news = false;
+        self.visit_pacts_with(peer, |pact, side, third| {
             let before = *pact;
             pact.read(side, said.map(|said| said.word(third)), end);
-            is_news || *pact != before
-        })
+            is_news |= *pact != before;
+        });
+        is_news
     }
 
     /// [`Pact::lose_link`].
     pub fn lose_link(&mut self, peer: NodeIndex) {
-        self.pacts_with(peer).for_each(|(pact, side, _)| pact.lose_link(side));
+        self.visit_pacts_with(peer, |pact, side, _| pact.lose_link(side));
     }
 
     /// [`Pact::give_up`], given what any `other` peer has said last.
     pub fn give_up<'a>(&mut self, peer: NodeIndex, other: impl Fn(NodeIndex) -> Option<&'a Said>) {
         self.note_read(peer, &BTreeSet::new());
-        for (pact, side, third) in self.pacts_with(peer) {
+        self.visit_pacts_with(peer, |pact, side, third| {
             pact.give_up(side);
             if let Some(said) = other(third).filter(|_| pact.vote() == Vote::Asking) {
                 pact.hear(side.other(), said.word(peer), None);
             }
-        }
+        });
     }
 
     /// Notes that a peer has been read, but for the `withheld` spaces. Returns whether that is news.
@@ -142,7 +158,12 @@ impl Votes {
 
     /// Whether a step waits for a payload or an acknowledgement, which any turn may bring.
     pub fn is_moving(&self) -> bool {
-        self.pacts.values().any(Pact::is_moving) || self.late.values().any(|(_, vote)| vote.has_read())
+        self.has_moving_pacts || self.late.values().any(|(_, vote)| vote.has_read())
+    }
+
+    /// Whether the node confirms nothing beside some pair, for lack of a payload.
+    pub fn has_short_pacts(&self) -> bool {
+        self.has_short_pacts
     }
 
     pub fn lacked_beside(&self, peer: NodeIndex) -> &[SpaceId] {
@@ -175,6 +196,26 @@ impl Votes {
         }
         self.abstentions = abstentions;
         self.has_waiting_pacts = self.pacts.values().any(|pact| pact.vote() != Vote::Whole);
+        self.has_moving_pacts = self.pacts.values().any(Pact::is_moving);
+        self.has_short_pacts = self.pacts.values().any(Pact::is_short);
         awaited.into_iter().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_visit_finds_just_the_pacts_of_its_peer_in_every_table_of_five_nodes() {
+        let nodes = [0, 1, 3, 4, NodeIndex::MAX];
+        let all: Vec<_> =
+            nodes.iter().flat_map(|a| nodes.map(|b| Pair([*a, b]))).filter(|it| it.0[0] < it.0[1]).collect();
+        for (table, peer) in (0..1 << all.len()).flat_map(|table| nodes.map(|peer| (table, peer))) {
+            let pairs = || all.iter().enumerate().filter(|(bit, _)| table >> bit & 1 == 1).map(|(_, pair)| *pair);
+            let (mut votes, mut seen) = (Votes::starting(pairs().map(|pair| (pair, Kept::default()))), Vec::new());
+            votes.visit_pacts_with(peer, |_, side, third| seen.push((side, third)));
+            assert_eq!(seen, Vec::from_iter(pairs().filter_map(|it| Some((it.side_of(peer)?, it.other(peer))))));
+        }
     }
 }

@@ -9,6 +9,7 @@ mod damage;
 mod formats;
 mod going_on;
 mod holes;
+mod large;
 mod load;
 mod maps;
 mod misreads;
