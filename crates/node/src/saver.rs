@@ -57,6 +57,8 @@ impl Saver {
         let disk = ForgivingDisk::shared(disk);
         let mut shared = start::open(&disk, config, seed, now)?;
         let files = Files::open(disk.clone()).map_err(instep_store::Error::from)?;
+        // The saving thread must never wait for an fsync, or it could not tell that the disk hangs.
+        files.sync_folders();
         let feed = Feed::new(shared.config.feed.clone(), shared.ledger.layout.map.clone());
         let saver = Self {
             peers: Peers::new(&shared),

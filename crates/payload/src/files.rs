@@ -148,6 +148,15 @@ impl Files {
         durable || self.sync_folder(folder).is_ok()
     }
 
+    /// Makes the names in all folders durable now, so that [`Files::has`] need not wait for the disk later. It tries again
+    /// with a folder that fails here.
+    pub fn sync_folders(&self) {
+        let inside = |folder: String| {
+            self.disk.list(&folder).unwrap_or_default().into_iter().map(move |name| format!("{folder}/{name}"))
+        };
+        inside("payloads".into()).flat_map(inside).for_each(|folder| _ = self.sync_folder(&folder));
+    }
+
     /// Whether the payload is known not to be here. A disk that cannot answer may still have it.
     pub fn lacks(&self, key: &PayloadKey) -> bool {
         self.disk.open(&path(key)).is_err_and(|error| error.kind() == ErrorKind::NotFound)

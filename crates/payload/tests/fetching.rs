@@ -387,3 +387,18 @@ fn a_request_that_finds_no_room_does_not_cost_a_thin_link_the_part_on_its_way() 
     assert!(rig.setbacks.is_empty() && rig.bytes_received < MIB + 1000, "{} bytes", rig.bytes_received);
     assert_eq!(content(&target, &key).unwrap(), bytes);
 }
+
+#[test]
+fn once_its_folders_are_synced_asking_for_a_payload_waits_for_no_fsync() {
+    let (disk, files) = sim_files(0);
+    let key = store(&files, &noise(0, MIB));
+    for is_synced in [false, true] {
+        let files = Files::open(disk.shared()).unwrap();
+        if is_synced {
+            files.sync_folders();
+        }
+        let syncs = disk.syncs();
+        assert!(files.has(&key));
+        assert_eq!(disk.syncs() == syncs, is_synced);
+    }
+}
