@@ -16,6 +16,7 @@ use std::{
 use instep_device::{Content, Kind, Options};
 use instep_net::{Dialer, Dialing, Stream, TcpDialer};
 use instep_server::testing::wait_for;
+use rand::{RngCore, SeedableRng, rngs::SmallRng};
 use site::{Site, create_many, only};
 use tokio::sync::Semaphore;
 
@@ -37,6 +38,16 @@ impl Dialer for Dropping {
     }
 }
 
+/// Bytes that do not compress, so that all of them cross the link.
+struct Noise(SmallRng);
+
+impl Read for Noise {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.0.fill_bytes(buffer);
+        Ok(buffer.len())
+    }
+}
+
 fn peak_memory_bytes() -> u64 {
     let status = fs::read_to_string("/proc/self/status").unwrap();
     let kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.split_whitespace().next());
@@ -49,7 +60,9 @@ fn a_gigabyte_resumes_in_bounded_memory_and_holds_up_none_of_a_thousand_small_ob
     let site = Site::start();
     let (_office, writer) = site.open("office", only(["file"]));
     create_many(&writer, "file", 500);
-    let huge = writer.create("file", Content::stream(Kind::Opaque, io::repeat(7).take(HUGE_BYTES))).unwrap();
+    let huge = writer
+        .create("file", Content::stream(Kind::Opaque, Noise(SmallRng::seed_from_u64(7)).take(HUGE_BYTES)))
+        .unwrap();
     create_many(&writer, "file", 500);
     writer.sync(PATIENCE).unwrap();
 

@@ -64,7 +64,7 @@ impl Action for Select {
             _ => return Err(failure(Code::Invalid, "every type is selected; name the ones to keep instead")),
         };
         let status: Status = space.client.write_json(space.request(Method::PUT, ""), &bodies::Select { types })?;
-        warn_of_unknown_types(&named, &status);
+        warn_of_unknown_types(&named, &status, true);
         for (ty, counts) in before.iter().flat_map(|before| &before.by_type) {
             let dropped = counts.present.saturating_sub(status.by_type.get(ty).map_or(0, |now| now.present));
             if dropped > 0 && !status.types.contains(ty) {
@@ -79,7 +79,8 @@ impl Action for Select {
 }
 
 /// A type may be selected before its first object is written, but a name that the space lacks is more often misspelt.
-pub fn warn_of_unknown_types(names: &[String], status: &Status) {
+/// Unless that `is_news`, it is only said of a name that is much like a type which is not selected.
+pub fn warn_of_unknown_types(names: &[String], status: &Status, is_news: bool) {
     if status.by_type.is_empty() {
         return;
     }
@@ -87,9 +88,11 @@ pub fn warn_of_unknown_types(names: &[String], status: &Status) {
     for name in names.iter().filter(|name| !status.by_type.contains_key(*name)) {
         let likeness = |ty: &&String| strsim::jaro(&ty.to_lowercase(), &name.to_lowercase());
         let nearest = status.by_type.keys().max_by(|one, other| likeness(one).total_cmp(&likeness(other)));
-        let hint =
-            nearest.filter(|ty| likeness(ty) > 0.8).map_or(String::new(), |ty| format!("; did you mean {ty:?}?"));
-        note(format_args!("warning: the space has no type {name:?}{so_far}{hint}"));
+        let meant = nearest.filter(|ty| likeness(ty) > 0.8);
+        if is_news || meant.is_some_and(|ty| !names.contains(ty)) {
+            let hint = meant.map_or(String::new(), |ty| format!("; did you mean {ty:?}?"));
+            note(format_args!("warning: the space has no type {name:?}{so_far}{hint}"));
+        }
     }
 }
 

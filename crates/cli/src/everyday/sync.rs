@@ -124,9 +124,9 @@ impl Action for Sync {
     fn run(self, space: &Space, format: Format) -> Result<()> {
         let before = space.status()?;
         let status = wait_until_synced(space, &before, self.timeout)?;
-        // `select` could not tell yet.
-        if let (false, Types::Only(names)) = (before.index_complete, &status.types) {
-            warn_of_unknown_types(names, &status);
+        // `select` may not have been able to tell, and the index can have come in since.
+        if let Types::Only(names) = &status.types {
+            warn_of_unknown_types(names, &status, !before.index_complete);
         }
         let (present, skipped) = (HumanCount(status.present), HumanCount(status.skipped));
         format.print(&status, format_args!("synced: {present} present, {skipped} skipped, digest {}", status.digest))
