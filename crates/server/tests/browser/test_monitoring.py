@@ -102,6 +102,8 @@ def test_the_status_page_follows_the_cluster_and_keeps_names_as_text(cluster, pa
     expect(page.get_by_role("status")).to_contain_text("no answer")
     assert nodes[0].wait() == 0
     logged = [json.loads(line)["fields"]["message"] for line in Path("node-0.log").read_text().splitlines()]
+    # Whether it warns of its limit on open files depends on the machine.
+    logged = [message for message in logged if not message.startswith("the limit on open files")]
     assert (logged[0], logged[-1]) == ("listening", "stopped")
 
 
