@@ -1,6 +1,6 @@
 # What real machines showed
 
-[docs/scale.md](../docs/scale.md) has the machines and today's figures. Relays gave way on real machines, and later so did saving under
+[scale-0.6.0.md](scale-0.6.0.md) has the machines of the earlier runs here, and [docs/scale.md](../docs/scale.md) has today's figures. Relays gave way on real machines, and later so did saving under
 overload. Nothing on one machine had shown either: in the simulator, work takes no time and links are not shared.
 
 ## Relays, in five rounds
@@ -93,7 +93,7 @@ The saves of 13.8 s were all of the one device that writes most, and their cause
 
 ## Larkspur in full
 
-At e926db3, after serving had left the saving thread. [docs/scale.md](../docs/scale.md#larkspur) has the figures. The run before, of 240 s with half the real tablets on the busy space, had crowds of up to 19.8 s and saves of up
+At e926db3, after serving had left the saving thread. [scale-0.6.0.md](scale-0.6.0.md#larkspur) has the figures. The run before, of 240 s with half the real tablets on the busy space, had crowds of up to 19.8 s and saves of up
 to 7.5 s, and its wiped owner served the busy space 92 s after the last write. The two do not compare well: that run had 26 fleet machines that received all they could, and
 wiped an owner of the busy space. Seeds 1 and 2 wiped other nodes.
 
@@ -179,3 +179,25 @@ records nothing before its own part begins play, and loses its last block in a p
   their ids. 100 tablets joined in 110 s. With 200 the load did not finish in the 190 s allowed, so the runs use 100.
 - **Refilling an owner of the busy space** took 114 s for 8.1M changes, under overload, with its core thread full.
 - **`malloc`** was 11 to 14% of an overloaded owner's core thread. Another allocator was not tried.
+
+## Larkspur with 0.7.0
+
+[slow-returns.md](slow-returns.md) has the two runs that shaped the pool of relays, and those after them.
+
+## Capacity
+
+Capacity had been inferred from a thread's busy share, as 73% at 30 nodes. Driven to saturation on one-core nodes it is 72% at 10 and 40% at 30. [docs/scale.md](../docs/scale.md#capacity) has the method.
+
+- The first try offered each node 15,000 changes a second beside 600 light tablets. It saved about 2,000, and had not settled 165 s after play. A part then took its swamped node's silence for the end of the run, which may be why.
+- A node sent 10,000 to 13,000 TCP segments a second at every size, while its changes fell. At 30 nodes the tunnel had 30% of the profile's samples, against 19% at 3, and the node had twice as many device connections. The rest of the profile is flat, and led by the devices' threads.
+- The fleet's machines were 86 to 91% busy while writing. The nodes were the limit all the same: they stayed full once the writers only drained, and the ratios were then 61% and 35%.
+- Nothing was tried against it. Bounding a node's peers, by owner triples in the map, is the next step.
+
+**100 one-core nodes never became ready,** with no space yet. The runner set that off, since its 138 parts each asked every node for its status five times a second. But it stayed so for 30 s with all of them stopped. The saving thread
+took all the processor that it could get, mostly in walks of ordered maps. Each node lost one to three peers a second, and logged its whole table of pledges, 18 KB, at each change. The likely cause is that every lost peer makes a node review all its 4,851 pairs, which makes it lose more.
+
+## Faults from outside, with 0.7.0
+
+The first run failed: a rewound node refused to start, since its checkpoint failed its checksum. The runner had copied that disk without an fsync, and power had been cut since. It now syncs the copy. The second run, with a `sync` before play in place of that change, broke no promise.
+
+A slow disk on one node now held a save up for 7.1 s in the first run and 14.7 s in the second, where an earlier version took 2.8 s. The cause is not known.

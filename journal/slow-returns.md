@@ -57,6 +57,19 @@ The collapse also showed what the small spaces cost by themselves: with no relay
 
 **Wrong guess:** that full fleet machines could be found and left out beforehand. Time stolen in a test of 5 s did not predict time stolen in play.
 
+## Two whole runs
+
+At e011028, hot relays pass arrivals on and shed catch-ups. [docs/scale.md](../docs/scale.md#larkspur) has the figures: medians of 5.1 to 5.4 s, and p99s of 7.2 to 18.9 s against a target of 6. The roofline is 5.0 s, which is 4.8 for the bytes and the rest for the dial.
+
+- In the first crowds the slow returns sat on about five relays a run, whose serving threads were 60 to 80% busy and whose hosts took up to 1.2 cores. Those examined were moved after 3 to 9 s, some to another hot relay, and some three or four times.
+- **A refilled owner can send a returning tablet ten times its bytes.** Three returns that were examined got 125 MB at their link's full rate, each from the owner that had been wiped, once it was whole. That is about all of the run's changes, so it probably could not place their cursors. This was not fixed. In seed 6 such a tablet returned just before the end, and digests agreed only 54 s after play.
+- The longest save and the wiped owner's digests are worse than with 0.6.0: 3.9 and 4.8 s against 3.0, and 14.5 and 13.1 s against 9.4. Each 0.6.0 figure is of one run on other machines. Neither was looked into.
+
+## One return in a hundred
+
+In the main job about one return in a hundred had taken a second longer. **The root was not found.** A small copy of the job, on one 8-core machine with a node killed in each of 12 crowds, gave 1,200 returns with a median of 1.9 s, and none more than 0.9 s above that. The
+slowest had either met a full machine just after the kill, or changed node late in their catch-up. Those that changed node received up to 0.3 MB more at the median, and 0.5 MB at most, on 1.1 MB. That is 0.7 s of their link, and the place to look next.
+
 ## The runner's own changes
 
 None of these is a gain of the product.

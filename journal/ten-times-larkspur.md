@@ -1,6 +1,6 @@
 # What breaks first at ten times Larkspur
 
-On paper, from the figures in [docs/scale.md](../docs/scale.md). Ten times can mean two things, and all numbers here are
+On paper, from the figures in [scale-0.6.0.md](scale-0.6.0.md). Ten times can mean two things, and all numbers here are
 estimates.
 
 ## Ten times as many: 300 nodes, 20,000 spaces, 400,000 tablets
