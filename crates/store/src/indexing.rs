@@ -145,7 +145,9 @@ impl<S: Side> StoreOf<S> {
         let stubs = stubs.take(*budget).collect::<Result<Vec<_>>>()?;
         let long: Vec<_> = stubs.iter().filter(|stub| self.lacks_index(stub)).map(|stub| (number, stub.id)).collect();
         self.backlog.trees.extend(long);
-        self.backlog.types.extend(stubs.last().map(|last| (number, [&tree_key(number, last.id)[..], &[0]].concat())));
+        let next = stubs.last().map(|last| [&tree_key(number, last.id)[..], &[0]].concat());
+        // Keys that damage has put out of order must not keep it going round.
+        self.backlog.types.extend(next.filter(|next| *next > from).map(|next| (number, next)));
         *budget -= stubs.len().max(1);
         Ok(())
     }
