@@ -24,11 +24,9 @@ const COOLING: Duration = Duration::from_secs(10);
 /// An owner keeps a device for this long that a relay could not serve.
 const STAY: Duration = Duration::from_secs(15);
 /// A node is hot if it is this busy, and this far above the relays' median. It then takes no devices, and if that lasts it sheds some.
-const HOT_FOR: Duration = Duration::from_millis(400);
-const HOT_PERCENT: u64 = 45;
+const HOT_FOR: Duration = Duration::from_secs(1);
+const HOT_PERCENT: u64 = 60;
 const HOT_ABOVE_MEDIAN: u64 = 15;
-/// In choosing a relay, a point of being busy counts as much as so many hundredths of a share of devices.
-const BUSY_WEIGHT: u64 = 4;
 
 /// A count of a space's changes, from any start. Unlike an offset, a difference of two means the same on every node.
 pub(crate) type Count = i64;
@@ -226,11 +224,6 @@ impl Pool {
         })
     }
 
-    /// Whether this node sheds devices because it is hot.
-    pub fn is_shedding(&self) -> bool {
-        self.members.get(&self.me).is_some_and(|own| own.shedding > 0)
-    }
-
     /// How many devices this node should hand on.
     pub fn spare(&self) -> u64 {
         self.members.get(&self.me).map_or(0, |own| self.excess(own))
@@ -256,9 +249,7 @@ impl Pool {
             let Duty::Relay { is_filled, .. } = it.load.duty else { return None };
             let devices = it.load.devices.saturating_add(it.coming);
             let has_room = node != self.me && !it.is_hot() && devices < most && now < it.heard_at + DOUBT;
-            // A slow relay has few devices because it has shed them, so being busy counts for more.
-            let burden = u64::from(it.load.busy_percent) * BUSY_WEIGHT + devices.saturating_mul(100) / most.max(1);
-            let burden = burden.saturating_add(it.coming);
+            let burden = devices.saturating_add(1).saturating_mul(100 + u64::from(it.load.busy_percent));
             (has_room && it.begins <= count && (is_filled || is_swamped)).then_some((!is_filled, burden, node))
         });
         let (.., node) = open.min()?;
@@ -341,6 +332,7 @@ mod tests {
         assert_eq!(cluster.run(5, 100_000), 0);
         let before = cluster.devices[5];
         cluster.busy_percent = [50, 50, 50, 50, 50, 95, 50, 50, 50];
+        assert_eq!(cluster.run(1, 100_000), 0);
         cluster.run(1, 100_000);
         assert!(cluster.devices[5] < before * 7 / 8, "{:?}", cluster.devices);
     }

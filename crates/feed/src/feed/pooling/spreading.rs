@@ -160,9 +160,8 @@ impl Feed {
         let Some(mut pool) = self.relays.pools.remove(&id) else { return };
         let mut handed = Vec::new();
         if let Some(space) = self.spaces.peek(id).filter(|_| pool.spare() > 0 && !pool.wanted().is_empty()) {
-            // One that is catching up loses a few round trips by a move, which a hot node or an owner's crowd is worth.
-            let is_crowded = pool.own().duty == Duty::Owner && pool.spare() > pool.own().devices / 2;
-            let must = is_swamped || is_crowded || pool.is_shedding();
+            // One that is catching up loses a few round trips by a move, which an owner's crowd is worth.
+            let must = is_swamped || pool.own().duty == Duty::Owner && pool.spare() > pool.own().devices / 2;
             let spare = pool.spare() as usize;
             let movable = self.device_sessions(id).filter(|it| it.may_move(must, now)).filter_map(|it| {
                 let count = space.count_for(it.session.reached(space)?);
