@@ -409,7 +409,10 @@ impl Space {
         }
         let may_doubt = self.is_denied() || self.session.as_ref().is_some_and(|session| session.covers(0));
         if !self.offers.has_any_to_send(&self.outbox, may_doubt) {
-            self.offers.hedging.rest();
+            // A connection that ends under an offer must count against its node, or that is dialled again without a pause.
+            if self.offers.sent.is_empty() {
+                self.offers.hedging.rest();
+            }
             return Ok(());
         }
         let Some(conn) = self.saver(core) else { return Ok(()) };
