@@ -75,6 +75,18 @@ pool's mean was near 60. Their serving threads, whose time includes waiting for 
 They were measured together (af1815a, 31 nodes, 40,000 devices): all 27 relays kept sending through the three stages, with a dip from 16.7 to 15 Gbit/s for 2 s, and no tablet fell on an owner. With all three owners killed for 2 s,
 the relays kept their tablets and were at full rate 2 s after the restart. Which of 1's changes would have been enough alone is not known.
 
+## Shedding sooner, which did not help
+
+In the two full runs (e011028) the slow returns still sat on about five relays, whose threads were 60 to 80% busy. They were moved after 3 to 9 s, some to another slow relay.
+35bd02d called a relay hot from 45%, shed its catch-ups after 0.4 s, and chose their next relay mostly by how busy it was. 9fa9e44 takes it out again.
+
+| seed 5, on the same machines: median, p99, share within 6 s | e011028 | shedding sooner |
+|---|---|---|
+| the crowd at 90 s | 5.18, 8.7 s, 89% | 5.21, 8.2 s, 93% |
+| at 190 s | 5.17, 7.9 s, 95% | 5.24, 9.6 s, 83% |
+
+A move costs half a second, and these machines have too little to spare in a crowd for moving load about to help. The next step is to make a crowd cheaper for a relay.
+
 ## Left
 
 A relay spends about 0.5 cores on encoding for its 35 returns of a crowd, more than on TLS and sockets, since every relay encodes the crowd's runs for itself. Fetching the runs from an owner would cost each relay about 200 MB of
