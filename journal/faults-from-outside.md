@@ -34,4 +34,7 @@ Each of these was played on 0.6.0, with `--instep OLD --seed 12 --seconds 1 --fa
 ## What it found
 
 A node whose disk hung within a second of a start never said so, in two of six tries. The first look into each folder of payloads
-fsynced it on the saving thread, which also runs the watch on the disk. Peers dropped the node and saving went on. `hang_after_start` aims at that moment.
+fsynced it on the saving thread, which also runs the watch on the disk. Peers dropped the node and saving went on. `hang_after_start` aims at that moment. It failed at its first play, and passed seven plays once the folders were synced at the start.
+
+`waiting_costs_little` once counted 2.6 MB against a tablet that had just said that its disk was full. The record showed four more photos becoming present in
+those seconds, and 124 bytes in the next four. The check was wrong, and now leaves out what the device keeps.

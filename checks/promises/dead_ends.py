@@ -142,9 +142,12 @@ class DeadEnds(Refills, Writes):
 
     @contextmanager
     def _sparing(self, client: Client, counter: str) -> Iterator[None]:
-        start, before = self.rig.now(), client.insist("status", "GET", "").answer[counter]
+        """A device says that its disk is full while the last photos that fit are still coming. Those do not count."""
+        start, before = self.rig.now(), client.insist("status", "GET", "").answer
         yield
-        used = client.insist("status", "GET", "").answer[counter] - before
+        after = client.insist("status", "GET", "").answer
+        kept = (before["pending"] - after["pending"]) * LARGE_BYTES
+        used = after[counter] - before[counter] - max(0, kept)
         self.rig.note(client.device.name, "traffic", client.space, bytes=used, seconds=self.rig.now() - start)
 
     def hang_disk(self) -> None:
