@@ -85,6 +85,7 @@ In the two full runs (e011028) the slow returns still sat on about five relays, 
 | the crowd at 90 s | 5.18, 8.7 s, 89% | 5.21, 8.2 s, 93% |
 | at 190 s | 5.17, 7.9 s, 95% | 5.24, 9.6 s, 83% |
 | at 290 s | 5.21, 10.3 s | 5.20, 8.3 s |
+| at 390 s, p99 | 7.5 s | 9.7 s |
 
 That is within the noise either way. A move costs half a second, and my guess is that these machines have too little to spare in a crowd for moving load about to help. The next step is to make a crowd cheaper for a relay.
 
