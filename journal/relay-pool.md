@@ -72,7 +72,7 @@ pool's mean was near 60. Their serving threads, whose time includes waiting for 
 | every stream has a turn in each visit | 2 |
 | heat is measured from the median | a new, empty relay had pulled the mean down, and three late ones had shed everything onto it |
 
-They were measured together (af1815a, 31 nodes, 40,000 devices): all 27 relays kept sending through the three stages, with a dip from 16.7 to 15 Gbit/s for 2 s, and no tablet fell on an owner. With all three owners killed for 2 s,
+They were measured together (5e285de, 31 nodes, 40,000 devices): all 27 relays kept sending through the three stages, with a dip from 16.7 to 15 Gbit/s for 2 s, and no tablet fell on an owner. With all three owners killed for 2 s,
 the relays kept their tablets and were at full rate 2 s after the restart. Which of 1's changes would have been enough alone is not known.
 
 ## Shedding sooner, which did not help
