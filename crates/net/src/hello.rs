@@ -9,8 +9,8 @@ use tokio::io::{AsyncWrite, AsyncWriteExt};
 
 use crate::LinkError;
 
-/// The versions that this program speaks, to devices and nodes alike. Version 2 was that of 0.6.0.
-pub const VERSIONS: RangeInclusive<u16> = 3..=3;
+/// The versions that this program speaks, to devices and nodes alike. Version 3 was that of 0.7.0.
+pub const VERSIONS: RangeInclusive<u16> = 4..=4;
 /// How far ahead a node may be, and still be known for one.
 const LATER_VERSIONS: u16 = 32;
 const PREFIX: &str = "instep/";

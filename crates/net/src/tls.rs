@@ -266,10 +266,10 @@ mod tests {
     #[tokio::test]
     async fn two_ends_take_a_version_that_both_speak_or_learn_which_is_behind() {
         use {LinkError::Version, Mismatch::*};
-        assert!(matches!(meet(Some(&["instep/4", "instep/3"]), None).await, [Ok(()), Ok(())]));
-        assert!(matches!(meet(Some(&["instep/2"]), None).await, [Err(Version(Newer)), Err(Version(Older))]));
-        assert!(matches!(meet(Some(&["instep/4"]), None).await, [Err(Version(Older)), Err(Version(Newer))]));
-        assert!(matches!(meet(None, Some(&["instep/2"])).await, [Err(Version(Older)), Err(_)]));
+        assert!(matches!(meet(Some(&["instep/5", "instep/4"]), None).await, [Ok(()), Ok(())]));
+        assert!(matches!(meet(Some(&["instep/3"]), None).await, [Err(Version(Newer)), Err(Version(Older))]));
+        assert!(matches!(meet(Some(&["instep/5"]), None).await, [Err(Version(Older)), Err(Version(Newer))]));
+        assert!(matches!(meet(None, Some(&["instep/3"])).await, [Err(Version(Older)), Err(_)]));
         for stranger in [&[][..], &["h2"]] {
             assert!(matches!(meet(Some(stranger), None).await, [_, Err(LinkError::Handshake(_))]));
         }
