@@ -214,6 +214,11 @@ impl Members {
         self.members.contains_key(device)
     }
 
+    /// Whether any grant has named `device`.
+    pub fn has_granted(&self, device: &DeviceId) -> bool {
+        self.members.get(device).is_some_and(|member| member.highest_ever.is_some())
+    }
+
     /// Whether `author` may now write a change to a tree of `ty`.
     pub fn may_write(&self, author: &DeviceId, ty: &TypeName) -> bool {
         self.role(author) >= Some(Role::to_write(ty))

@@ -197,10 +197,11 @@ async fn set_role(client: &Client, whom: Whom, role: Option<Role>) -> Result<()>
     Ok(())
 }
 
-/// Fails if the space has never heard of one of `devices`, since revoking a mistyped id would leave the real device in.
+/// Fails if the space has never had one of `devices`, since revoking a mistyped id would leave the real device in.
+/// Their revocation is stored all the same: a grant that timed out may yet be saved, and nothing else outranks it.
 /// A restored space may have lost the grant, so until it is opened, a note has to do.
 async fn ensure_known(client: &Client, space: SpaceId, devices: &[DeviceId], members: &Members) -> Result<()> {
-    let strangers = Vec::from_iter(devices.iter().filter(|device| !members.has_named(device)));
+    let strangers = Vec::from_iter(devices.iter().filter(|device| !members.has_granted(device)).copied());
     if strangers.is_empty() {
         return Ok(());
     }
@@ -210,8 +211,14 @@ async fn ensure_known(client: &Client, space: SpaceId, devices: &[DeviceId], mem
     }
     let is_closed = client.id() == client.map().admin
         && Survey::take(client, Depth::Spaces).await.spaces().iter().any(|it| it.id == space && it.closed);
-    let cause = format!("nothing was changed: the space has never had {named}; `instep space members` shows the ids");
-    ensure!(is_closed, failure(Code::NotFound, cause));
+    if !is_closed {
+        client.set_role(space, &strangers, None).await.context("no member was revoked")?;
+        let cause = format!(
+            "no member was revoked: the space has never had {named}; `instep space members` shows the ids. A grant to \
+             those that is still on its way will not let them in"
+        );
+        return Err(failure(Code::NotFound, cause));
+    }
     note(format_args!("the backup has no grant for {named}; check that no id is mistyped"));
     Ok(())
 }
