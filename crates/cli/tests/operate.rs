@@ -362,16 +362,15 @@ fn a_revocation_outranks_a_first_grant_that_is_saved_after_it() {
     let cluster = TestCluster::start(3);
     let shell = Shell::beside(&cluster);
     let (space, device) = (cluster.create_space("north"), DeviceId([0xa1; 32]));
-    let admin = instep_net::read_key(&shell.path("c/admin.key")).unwrap();
+    let admin = cluster.admin();
     let (root, grant) =
         (Root::members(space, admin.id()), Members::new(space, admin.id()).edits(&[device], Some(Role::Writer)));
     let parents = Heads::one(root.id().as_change());
-    let change = Change::sign(&admin, root.id(), parents, 1, Kind::Opaque, grant[0].payload()).unwrap();
+    let change = Change::sign(admin, root.id(), parents, 1, Kind::Opaque, grant[0].payload()).unwrap();
 
     shell.fails(3, &format!("space revoke north {device} {ACCESS}"), "never had");
-    let client = instep_net::Client::new(admin, instep_net::read_cluster(&shell.path("c/cluster.toml")).unwrap());
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-    runtime.block_on(client.offer(space, &[instep_wire::Record { ty: root.ty, nonce: None, change }])).unwrap();
+    let record = instep_wire::Record { ty: root.ty, nonce: Some(root.nonce), change };
+    instep_server::testing::block_on(cluster.client().offer(space, &[record])).unwrap();
     assert_eq!(shell.run(&format!("space members north {ACCESS}")), "");
 
     shell.run(&format!("space grant north {device} --role reader {ACCESS}"));
