@@ -3,6 +3,8 @@
 //! It only ever describes the fsynced part of the log, so it can be written at any time, and mostly lazily. There are
 //! two copies, overwritten in place, so that neither a torn write nor a full disk can leave the node without one.
 
+mod earlier;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
@@ -23,10 +25,7 @@ use crate::{
 };
 
 pub(crate) const COPIES: [&str; 2] = ["ledger-0", "ledger-1"];
-/// The first two formats end before the pledges.
-const FIRST_FORMAT: u8 = 1;
-const SECOND_FORMAT: u8 = 2;
-const FORMAT: u8 = 3;
+const FORMAT: u8 = 4;
 /// Files grow in steps of this size, so that most writes need no new disk space.
 const ROOM_BYTES: usize = 16 << 10;
 /// A position from a boot older than this many is no longer understood, which costs its holder a fresh start.
@@ -70,13 +69,9 @@ pub(crate) struct Ledger {
     pub sealed_at: Offset,
     /// Whether this disk holds all that was saved under the sealed map.
     pub settled: bool,
-    /// This and what follows is stored after the rest.
-    #[serde(skip)]
     pub pledges: Pledges,
-    #[serde(skip)]
     pub restore: Restore,
     /// Where each space begins on the lanes that are not yet read to the end.
-    #[serde(skip)]
     pub floors: BTreeMap<(NodeIndex, Lane), Floors>,
 }
 
@@ -302,7 +297,7 @@ impl LedgerFile {
 
 /// A checksum and a length, then what they cover: the format, the generation and the ledger.
 fn frame(generation: u64, ledger: &Ledger) -> Vec<u8> {
-    let body = instep_wire::encode(&(FORMAT, generation, ledger, &ledger.pledges, &ledger.restore, &ledger.floors));
+    let body = instep_wire::encode(&(FORMAT, generation, ledger));
     [&xxh3_64(&body).to_le_bytes()[..], &(body.len() as u32).to_le_bytes(), &body].concat()
 }
 
@@ -312,15 +307,9 @@ fn parse(bytes: &[u8]) -> io::Result<Option<(u64, Ledger)>> {
     let (Ok(checksum), Ok(len)) = (input.array(), input.array()) else { return Ok(None) };
     let body = input.slice(u32::from_le_bytes(len) as usize).ok();
     let Some(body) = body.filter(|body| xxh3_64(body) == u64::from_le_bytes(checksum)) else { return Ok(None) };
-    let earlier = || instep_wire::decode::<(u8, u64, Ledger)>(body).ok();
     let found = match body.first() {
-        Some(&FIRST_FORMAT | &SECOND_FORMAT) => earlier().map(|(_, generation, ledger)| (generation, ledger)),
-        Some(&FORMAT) => (instep_wire::decode::<(u8, u64, Ledger, _, _, _)>(body).ok()).map(
-            |(_, generation, ledger, pledges, restore, floors)| {
-                (generation, Ledger { pledges, restore, floors, ..ledger })
-            },
-        ),
-        _ => None,
+        Some(&FORMAT) => instep_wire::decode(body).ok().map(|(_, generation, ledger): (u8, _, _)| (generation, ledger)),
+        _ => earlier::decode(body),
     };
     found
         .map(Some)

@@ -1,0 +1,83 @@
+//! The ledger as releases up to 0.7.0 wrote it. The encoding is positional, so nothing here may change. Whoever changes
+//! a type that is used here first copies its old form into this file.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use instep_model::{DeviceId, NodeIndex, SpaceId};
+use instep_store::Offset;
+use instep_wire::{BootId, Position};
+use serde::Deserialize;
+
+use super::{Boots, Ledger};
+use crate::{
+    agreement::Agreement,
+    layout::{Lane, Layout},
+    peers::{Floors, Pledges, Restore},
+};
+
+/// All of formats 1 and 2, and the start of format 3. [`Ledger`] explains the fields.
+#[derive(Deserialize)]
+struct Head {
+    id: DeviceId,
+    index: NodeIndex,
+    layout: Layout,
+    confirmed: bool,
+    agreement: Agreement,
+    boots: Boots,
+    synced: Offset,
+    saved: Offset,
+    payloads_held: Offset,
+    cursors: BTreeMap<(NodeIndex, Lane), Vec<Position>>,
+    witnessed: BTreeMap<NodeIndex, Position>,
+    owed: BTreeSet<NodeIndex>,
+    lossy: bool,
+    lost_boots: Vec<BootId>,
+    old_holes: BTreeMap<Offset, u8>,
+    dropped: BTreeMap<SpaceId, Offset>,
+    copied: BTreeMap<NodeIndex, Vec<Position>>,
+    sealed_at: Offset,
+    settled: bool,
+}
+
+/// The rest of format 3.
+#[derive(Default, Deserialize)]
+struct Tail {
+    pledges: Pledges,
+    restore: Restore,
+    floors: BTreeMap<(NodeIndex, Lane), Floors>,
+}
+
+/// The generation and the ledger, if `body` is of an earlier format.
+pub(super) fn decode(body: &[u8]) -> Option<(u64, Ledger)> {
+    let (_, generation, head, tail): (u8, u64, Head, Tail) = match body.first()? {
+        1 | 2 => {
+            instep_wire::decode(body).map(|(format, generation, head)| (format, generation, head, Tail::default()))
+        }
+        3 => instep_wire::decode(body),
+        _ => return None,
+    }
+    .ok()?;
+    let ledger = Ledger {
+        confirmed: head.confirmed,
+        agreement: head.agreement,
+        boots: head.boots,
+        synced: head.synced,
+        saved: head.saved,
+        payloads_held: head.payloads_held,
+        cursors: head.cursors,
+        witnessed: head.witnessed,
+        owed: head.owed,
+        lossy: head.lossy,
+        lost_boots: head.lost_boots,
+        old_holes: head.old_holes,
+        dropped: head.dropped,
+        copied: head.copied,
+        sealed_at: head.sealed_at,
+        settled: head.settled,
+        pledges: tail.pledges,
+        restore: tail.restore,
+        floors: tail.floors,
+        ..Ledger::new(head.id, head.index, head.layout)
+    };
+    Some((generation, ledger))
+}
