@@ -141,6 +141,8 @@ pub(crate) struct Edited {
     pub overlay: Overlay,
     /// How many of its changes are not overlaid.
     detached: usize,
+    /// Whether the index covers any that have to stay until a verdict.
+    is_shown_early: bool,
 }
 
 /// What has happened to a tree since its overlay was made.
@@ -320,7 +322,8 @@ impl Outbox {
     fn insert(&mut self, seq: Seq, ty: &TypeName, queued: Queued) {
         let edited = self.trees.entry(queued.tree).or_insert_with(|| {
             self.types.entry(ty.clone()).or_default().trees.insert(queued.tree);
-            Edited { ty: ty.clone(), seqs: VecDeque::with_capacity(1), overlay: Overlay::default(), detached: 0 }
+            let seqs = VecDeque::with_capacity(1);
+            Edited { ty: ty.clone(), seqs, overlay: Overlay::default(), detached: 0, is_shown_early: false }
         });
         edited.seqs.insert(edited.seqs.partition_point(|earlier| *earlier < seq), seq);
         edited.detached += usize::from(!queued.overlaid);

@@ -1,5 +1,8 @@
 //! Where the outbox meets the index. A change leaves only once it is saved and the index covers it, and content that the
 //! cluster has lost comes back in.
+//!
+//! The cluster can show a change whose large payload has fewer than two copies. So for a batch with such a payload, being
+//! shown proves nothing: it stays unsaved, and keeps its files, until a node's verdict.
 
 use std::collections::BTreeSet;
 
@@ -43,6 +46,27 @@ impl Outbox {
         all
     }
 
+    /// Takes out of a tree's `covered` changes those that only a verdict can show to be saved, and all that follow them.
+    fn split_off_unproven(&self, covered: &mut BTreeSet<Seq>) -> BTreeSet<Seq> {
+        let mut unproven = BTreeSet::new();
+        for &seq in covered.iter() {
+            if self.unsaved.contains(&seq) && self.size(self.batches.last_of(seq)).payload.is_some()
+                || !unproven.is_empty() && self.parents_of(seq).any(|parent| unproven.contains(&parent))
+            {
+                unproven.insert(seq);
+            }
+        }
+        covered.retain(|seq| !unproven.contains(seq));
+        unproven
+    }
+
+    /// Notes a verdict on a change of this tree, which may have been all that kept some in the outbox.
+    pub(super) fn note_proof(&mut self, tree: TreeId) {
+        if self.trees.get(&tree).is_some_and(|edited| edited.is_shown_early) {
+            self.upset(tree);
+        }
+    }
+
     /// A tree's overlay on an entry that has moved forward, where `retired` has the changes that have left, and their parents.
     fn moved_overlay(&self, tree: TreeId, stub: Option<&Stub>, retired: Vec<ChangeId>) -> Overlay {
         let (Edited { seqs, overlay: old, detached, .. }, new) = (&self.trees[&tree], Overlay::of(stub));
@@ -80,15 +104,21 @@ impl Space {
             let (ty, old_end) = (edited.ty.clone(), edited.overlay.stored_to);
             let stub = undamaged(core.store.stub(self.id, &ty, tree))?.flatten();
             let end = stub.as_ref().and_then(|stub| stub.held.last);
-            is_upset |= end < old_end || has_parent && end > old_end;
+            is_upset |= end < old_end || has_parent && end > old_end || edited.is_shown_early;
             if is_upset {
                 shown = self.place_anew(core, &ty, tree, stub.as_ref())?;
             }
             shown.extend(stub.iter().flat_map(|stub| self.outbox.among_heads(tree, &stub.known, is_upset)));
             // A tree that is present shows exactly what its heads cover, whatever a beat implied.
             shown.extend(due.iter().filter(|_| stub.as_ref().is_some_and(|stub| !stub.is_present())));
-            let covered = self.outbox.with_ancestors(if stub.is_some() { shown } else { Vec::new() });
-            due.into_iter().filter(|seq| !covered.contains(seq)).for_each(|seq| self.offers.offer_again(seq));
+            let mut covered = self.outbox.with_ancestors(if stub.is_some() { shown } else { Vec::new() });
+            due.iter().filter(|seq| !covered.contains(seq)).for_each(|seq| self.offers.offer_again(*seq));
+            let unproven = self.outbox.split_off_unproven(&mut covered);
+            self.outbox.trees.entry(tree).and_modify(|edited| edited.is_shown_early = !unproven.is_empty());
+            if !unproven.is_empty() && !is_upset {
+                self.outbox.stale.insert(tree, News { is_upset: true, due, ..News::default() });
+                continue;
+            }
             if let Some(stub) = stub.clone().filter(|_| !covered.is_empty()) {
                 if retiring {
                     for queued in covered.iter().map(|seq| &self.outbox.changes[seq]) {
@@ -104,7 +134,14 @@ impl Space {
             }
             let overlay = if is_upset {
                 let mut overlay = Overlay::of(stub.as_ref());
-                self.outbox.of_tree(tree).filter(|(seq, _)| !covered.contains(seq)).for_each(|(_, it)| overlay.add(it));
+                for (seq, queued) in self.outbox.of_tree(tree).filter(|(seq, _)| !covered.contains(seq)) {
+                    if !unproven.contains(&seq) {
+                        overlay.add(queued);
+                    } else if queued.overlaid {
+                        overlay.deleted |= queued.is_tombstone;
+                        overlay.held.replace(&queued.parents, queued.id);
+                    }
+                }
                 overlay
             } else {
                 self.outbox.moved_overlay(tree, stub.as_ref(), retired)

@@ -62,6 +62,7 @@ impl Space {
             let Queued { id, tree, .. } = self.outbox.changes[&seq];
             core.tell(Event::Saved { space: self.id, object: tree, change: id });
             self.offers.note_saved(seq);
+            self.outbox.note_proof(tree);
             self.await_cover(seq, core.clock.now);
             self.meter.moved = true;
         }

@@ -481,13 +481,15 @@ impl Space {
         for last in Vec::from_iter(lasts.extract_if(.., is_begun)) {
             self.begin_parts(core, round, last);
         }
+        // A recall tells only that the node shows a change, and nothing of its large payloads.
+        lasts.retain(|last| self.outbox.size(*last).payload.is_none());
         if lasts.iter().map(|last| self.outbox.size(*last).bytes).sum::<usize>() <= 2 * core.links.frame_bytes() {
             return;
         }
         self.offers.last_request += 1;
         let (request, mut changes) = (self.offers.last_request, BTreeMap::<TypeName, Vec<_>>::new());
         for &last in &lasts {
-            let (queued, size) = (&self.outbox.changes[&last], Size { payload: None, ..self.outbox.size(last) });
+            let (queued, size) = (&self.outbox.changes[&last], self.outbox.size(last));
             let ty = self.outbox.trees[&queued.tree].ty.clone();
             changes.entry(ty).or_default().push(ShortName::of(queued.tree, queued.id));
             self.offers.note_sent(last, round.sent(size, Stage::Recalled(request)));
