@@ -76,6 +76,8 @@ impl<'a> Batch<'a> {
         }
         let Self { driver, space, time_ms, waiting, long, written, .. } = self;
         let mut rest = Edits::sign(&driver.stager, space, waiting, time_ms)?;
+        let type_of = |object| driver.read(|replica| replica.entry(space, object)).map(|entry| entry.ty);
+        driver.stager.file_drafts(space, &mut rest.edits, type_of)?;
         let held = held_heads(driver, space, &rest.edits)?;
         sign_edits(&driver.stager, &mut rest.edits, held, time_ms);
         Ok(Closed { space, time_ms, long, rest, written })

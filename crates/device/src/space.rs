@@ -13,7 +13,7 @@ use instep_replica::{Filter, Replica, SaveState, Target};
 use crate::{
     ChangeInfo, Changed, ChangedCursor, Content, Entry, Error, Event, EventCursor, Object, Page, PayloadReader, Query,
     RefusedChange, Result, State, Status, SyncId, UnsavedChange, Write, Written,
-    batch::Batch,
+    batch::{Batch, Closed},
     driver::{Driver, Topic},
 };
 
@@ -59,11 +59,16 @@ impl Space {
     /// Forgets the space, and frees its disk. Durable on return; works offline. The device stays a member, and can join
     /// again. Fails with [`Error::UnsavedWrites`] while there are unsaved or refused changes.
     pub fn leave(&self) -> Result<()> {
-        self.driver.update(|core, now| {
-            core.replica.leave(self.id, now)?;
+        let freed = self.driver.commit_in_core(|core, now| {
+            let commit = core.replica.leave(self.id, now)?;
             core.waiters.forget_space(self.id);
-            Ok(())
-        })
+            Ok((commit, core.waiters.begin(Topic::Left(self.id))))
+        })?;
+        match self.driver.finish(freed, Duration::MAX) {
+            // The space is left, and the next opening frees the rest.
+            Err(Error::Closed) => Ok(()),
+            outcome => outcome,
+        }
     }
 
     /// Keeps one object of a skipped type, read-only, and keeps it current.
@@ -110,7 +115,7 @@ impl Space {
     /// [`Space::create`], safe to repeat: if `key` has already created an object of this type on this device, it gives
     /// that first change again, and writes nothing. Fails with [`Error::KeyReused`] if the payloads differ.
     pub fn create_keyed(&self, ty: &str, key: &str, content: Content<'_>) -> Result<Written> {
-        let batch = self.stage([Write::create(ty.parse()?, content)])?.close()?;
+        let batch = self.stage([Write::create(ty.parse()?, content)])?;
         self.driver.commit(|replica, now| batch.commit_keyed(key, replica, now))
     }
 
@@ -135,7 +140,7 @@ impl Space {
     /// Any number of new objects is stored a slice at a time, unseen. Other calls wait while changes to existing objects
     /// are stored, so keep those to some dozens where reads must stay quick.
     pub fn batch<'a>(&self, writes: impl IntoIterator<Item = Write<'a>>) -> Result<Vec<Written>> {
-        let batch = self.stage(writes)?.close()?;
+        let batch = self.stage(writes)?;
         self.driver.commit(|replica, now| batch.commit(replica, now))
     }
 
@@ -146,7 +151,7 @@ impl Space {
         write: Write<'_>,
         on_durable: impl FnOnce(Result<&Written>) + Send + 'static,
     ) -> Result<Written> {
-        let batch = self.stage([write])?.close()?;
+        let batch = self.stage([write])?;
         self.driver.update(|core, now| {
             let (commit, mut written) = batch.commit(&mut core.replica, now)?;
             let told = written[0].clone();
@@ -155,9 +160,17 @@ impl Space {
         })
     }
 
-    fn stage<'a>(&self, writes: impl IntoIterator<Item = Write<'a>>) -> Result<Batch<'_>> {
-        // Staging writes to the folder, which may be another process's once this device has closed.
+    /// Does all for a batch but its commit.
+    fn stage<'a>(&self, writes: impl IntoIterator<Item = Write<'a>>) -> Result<Closed> {
+        // Staging writes to the folder, which may be another opening's once this device has closed.
         self.driver.ensure_writable()?;
+        // That opening clears away this one's drafts, which is no fault of the disk.
+        self.stage_each(writes)
+            .and_then(Batch::close)
+            .map_err(|error| self.driver.ensure_writable().err().unwrap_or(error))
+    }
+
+    fn stage_each<'a>(&self, writes: impl IntoIterator<Item = Write<'a>>) -> Result<Batch<'_>> {
         let (mut batch, mut selection) = (Batch::new(&self.driver, self.id), None);
         for write in writes {
             // Better to refuse now than after gigabytes have been copied.
@@ -172,7 +185,11 @@ impl Space {
                     return Err(Error::TypeNotSelected(ty));
                 }
             }
-            batch.push(write.stage(&self.driver.stager)?)?;
+            let staged = write.stage(&self.driver.stager)?;
+            if staged.contents.iter().any(instep_replica::Content::is_draft) {
+                self.driver.ensure_writable()?;
+            }
+            batch.push(staged)?;
         }
         Ok(batch)
     }

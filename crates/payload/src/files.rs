@@ -14,7 +14,7 @@ use instep_disk::{Disk, File, folder_of};
 use instep_model::{ChunkHash, SpaceId, TreeId, TypeName, chunk_count, chunk_hash, large_payload_hash, limits};
 use instep_wire::{PayloadKey, PayloadMessage, PayloadPart, RequestId};
 
-use crate::{Reader, Writer};
+use crate::{Lease, Reader, Writer, leases::Leases};
 
 const DRAFTS: &str = "payloads/drafts";
 /// How many damaged payloads are remembered until [`Files::take_damaged`]. Others are found by not being held.
@@ -25,7 +25,10 @@ pub(crate) const HASH_BYTES: u64 = size_of::<ChunkHash>() as u64;
 #[derive(Debug, Clone)]
 pub struct Files {
     pub(crate) disk: Arc<dyn Disk>,
+    pub(crate) leases: Arc<Leases>,
     state: Arc<Mutex<State>>,
+    /// On a device, what tells this opening from others.
+    opening: Option<u64>,
 }
 
 #[derive(Debug, Default)]
@@ -40,7 +43,7 @@ struct State {
     arriving: BTreeMap<PayloadKey, Option<(u32, Bytes)>>,
 }
 
-fn type_folder(space: SpaceId, ty: &TypeName) -> String {
+pub(crate) fn type_folder(space: SpaceId, ty: &TypeName) -> String {
     format!("payloads/{space}/{}", hex::encode(ty.as_str()))
 }
 
@@ -50,6 +53,14 @@ pub(crate) fn path(key: &PayloadKey) -> String {
 
 pub(crate) fn partial_path(key: &PayloadKey) -> String {
     path(key) + ".part"
+}
+
+/// The payload whose whole file has this `name`.
+pub(crate) fn key_of(space: SpaceId, ty: &TypeName, name: &str) -> Option<PayloadKey> {
+    let mut words = name.split('-');
+    let (tree, hash) = (words.next()?.parse().ok()?, words.next()?.parse().ok()?);
+    let len = words.next()?.parse().ok().filter(|len| *len <= limits::PAYLOAD_BYTES)?;
+    Some(PayloadKey { space, ty: ty.clone(), tree, hash, len })
 }
 
 /// Where a chunk starts, and its length.
@@ -128,7 +139,15 @@ impl Files {
     /// Opens the payloads under `payloads/`, and clears away unfinished drafts. Hold the disk's lock first.
     pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
         disk.remove_dir(DRAFTS)?;
-        Ok(Self { disk, state: Arc::default() })
+        Ok(Self { disk, leases: Arc::default(), state: Arc::default(), opening: None })
+    }
+
+    /// [`Files::open`] for a device. Its app's threads can outlast an opening, so drafts are named for the `opening`, which
+    /// must be random. And it asks [`Files::has`] under its lock, so that never fsyncs.
+    pub fn open_on_device(disk: Arc<dyn Disk>, opening: u64) -> io::Result<Self> {
+        let files = Self { opening: Some(opening), ..Self::open(disk)? };
+        files.sync_folders();
+        Ok(files)
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -138,14 +157,14 @@ impl Files {
     /// Whether the payload is here, whole and fsynced. It does not read the bytes.
     pub fn has(&self, key: &PayloadKey) -> bool {
         let path = path(key);
-        if self.disk.open(&path).is_err() {
+        if !self.leases.spare(&path) || self.disk.open(&path).is_err() {
             return false;
         }
         let folder = folder_of(&path);
         let state = self.state();
         let durable = state.synced_folders.contains(folder) && !state.unsynced_names.contains(&path);
         drop(state);
-        durable || self.sync_folder(folder).is_ok()
+        durable || self.opening.is_none() && self.sync_folder(folder).is_ok()
     }
 
     /// Makes the names in all folders durable now, so that [`Files::has`] need not wait for the disk later. It tries again
@@ -173,6 +192,7 @@ impl Files {
 
     /// Gives fsynced files their payloads' names, durably, with one sync for each folder.
     pub(crate) fn publish(&self, files: &[(String, &PayloadKey)]) -> io::Result<()> {
+        let leases = Vec::from_iter(files.iter().map(|(_, key)| Lease::take(self, (*key).clone())));
         let paths: Vec<_> = files.iter().map(|(_, key)| path(key)).collect();
         self.state().unsynced_names.extend_from_slice(&paths);
         let mut result = files.iter().zip(&paths).try_for_each(|((from, _), to)| self.disk.rename(from, to));
@@ -180,6 +200,7 @@ impl Files {
             result = result.and(self.sync_folder(folder));
         }
         self.state().unsynced_names.retain(|name| !paths.contains(name));
+        leases.into_iter().for_each(Lease::hand_over);
         result
     }
 
@@ -187,7 +208,7 @@ impl Files {
     pub fn writer(&self) -> io::Result<Writer> {
         let mut state = self.state();
         state.drafts += 1;
-        let path = format!("{DRAFTS}/{}", state.drafts);
+        let path = format!("{DRAFTS}/{:x}-{}", self.opening.unwrap_or(0), state.drafts);
         drop(state);
         Writer::create(self.clone(), path)
     }
@@ -268,45 +289,21 @@ impl Files {
         std::mem::take(&mut self.state().damaged)
     }
 
-    /// Removes a payload, or what has arrived of it.
-    pub fn remove(&self, key: &PayloadKey) -> io::Result<()> {
-        self.disk.remove(&path(key))?;
-        self.disk.remove(&partial_path(key))
-    }
-
-    /// Removes a type's payloads, whole or not, except those of the trees to `keep`.
-    pub fn remove_type(&self, space: SpaceId, ty: &TypeName, keep: impl Fn(TreeId) -> bool) -> io::Result<()> {
-        let folder = type_folder(space, ty);
-        for name in self.disk.list(&folder)? {
-            if !name.split('-').next().and_then(|tree| tree.parse().ok()).is_some_and(&keep) {
-                self.disk.remove(&format!("{folder}/{name}"))?;
-            }
-        }
-        Ok(())
+    /// The types of a space that have a folder.
+    pub(crate) fn types(&self, space: SpaceId) -> io::Result<Vec<TypeName>> {
+        let type_of = |name| TypeName::stored(str::from_utf8(&hex::decode(name).ok()?).ok()?).ok();
+        Ok(self.disk.list(&format!("payloads/{space}"))?.into_iter().filter_map(type_of).collect())
     }
 
     /// The payloads of which a part is here, as far as the disk tells.
     pub(crate) fn partial_keys(&self) -> Vec<PayloadKey> {
-        let list = |folder: &str| self.disk.list(folder).unwrap_or_default().into_iter();
         let mut keys = Vec::new();
         for space in self.spaces().unwrap_or_default() {
-            let type_of = |name| TypeName::stored(str::from_utf8(&hex::decode(name).ok()?).ok()?).ok();
-            for ty in list(&format!("payloads/{space}")).filter_map(type_of) {
-                keys.extend(list(&type_folder(space, &ty)).filter_map(|name| {
-                    let mut words = name.strip_suffix(".part")?.split('-');
-                    let (tree, hash) = (words.next()?.parse().ok()?, words.next()?.parse().ok()?);
-                    let len = words.next()?.parse().ok().filter(|len| *len <= limits::PAYLOAD_BYTES)?;
-                    Some(PayloadKey { space, ty: ty.clone(), tree, hash, len })
-                }));
+            for ty in self.types(space).unwrap_or_default() {
+                let names = self.disk.list(&type_folder(space, &ty)).unwrap_or_default();
+                keys.extend(names.iter().filter_map(|name| key_of(space, &ty, name.strip_suffix(".part")?)));
             }
         }
         keys
-    }
-
-    /// Removes all of a space's payloads, durably.
-    pub fn remove_space(&self, space: SpaceId) -> io::Result<()> {
-        let had_any = self.spaces()?.contains(&space);
-        self.disk.remove_dir(&format!("payloads/{space}"))?;
-        if had_any { self.disk.sync_dir("payloads") } else { Ok(()) }
     }
 }

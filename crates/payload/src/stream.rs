@@ -12,7 +12,7 @@ use instep_model::{
 };
 use instep_wire::PayloadKey;
 
-use crate::{Files, files::read_chunk};
+use crate::{Files, Lease, files::read_chunk};
 
 /// A file that is removed when this is dropped, unless it has been renamed.
 #[derive(Debug)]
@@ -126,9 +126,18 @@ impl Draft {
     }
 
     /// Files it under a tree, durably. Do this before storing the change that names it.
+    pub fn lease(self, space: SpaceId, ty: &TypeName, tree: TreeId) -> io::Result<Lease> {
+        let Scratch { files, path } = &self.scratch;
+        let lease = Lease::take(files, PayloadKey { space, ty: ty.clone(), tree, hash: self.hash, len: self.len });
+        files.publish(&[(path.clone(), lease.key())])?;
+        Ok(lease)
+    }
+
+    /// [`Draft::lease`], where nothing else removes payloads meanwhile.
     pub fn keep(self, space: SpaceId, ty: &TypeName, tree: TreeId) -> io::Result<PayloadKey> {
-        let key = PayloadKey { space, ty: ty.clone(), tree, hash: self.hash, len: self.len };
-        self.scratch.files.publish(&[(self.scratch.path.clone(), &key)])?;
+        let lease = self.lease(space, ty, tree)?;
+        let key = lease.key().clone();
+        lease.hand_over();
         Ok(key)
     }
 }

@@ -150,9 +150,9 @@ fn a_written_payload_reads_back_at_every_awkward_length() {
     }
     files.writer().unwrap().write_all(&noise(0, MIB)).unwrap();
     let ty = TypeName::new("photo").unwrap();
-    files.remove_type(SpaceId::default(), &ty, |tree| tree == TreeId([7; 32])).unwrap();
+    files.sweep().remove_type(SpaceId::default(), &ty, |key| key.tree == TreeId([7; 32])).unwrap();
     assert_eq!(disk.files().len(), 5);
-    files.remove_type(SpaceId::default(), &ty, |_| false).unwrap();
+    files.sweep().remove_type(SpaceId::default(), &ty, |_| false).unwrap();
     assert_eq!(disk.used_bytes(), 0);
 }
 

@@ -11,7 +11,7 @@ use instep_model::{
     limits::{INLINE_PAYLOAD_BYTES, PATCH_BYTES},
     parse_patch,
 };
-use instep_payload::{Draft, Files, Reader};
+use instep_payload::{Draft, Files, Lease, Reader};
 
 use rand::rngs::StdRng;
 
@@ -27,6 +27,8 @@ pub struct Content {
     pub(crate) payload: Payload,
     /// A large payload's bytes, until they are filed under a tree.
     pub(crate) draft: Option<Draft>,
+    /// Their file, from then until the change is stored.
+    pub(crate) lease: Option<Lease>,
     /// The change that [`Stager::sign`] has made of it.
     pub(crate) signed: Option<Signed>,
     /// The change that [`Stager::sign_edits`] has made of it, which is used if its parents turn out right.
@@ -44,8 +46,13 @@ impl Content {
         Self::inline(Kind::Patch, Bytes::new())
     }
 
+    /// Whether it has a large payload that has yet to be filed under its object.
+    pub fn is_draft(&self) -> bool {
+        self.draft.is_some()
+    }
+
     fn inline(kind: Kind, bytes: Bytes) -> Self {
-        Self { kind, payload: Payload::Inline(bytes), draft: None, signed: None, guess: None }
+        Self { kind, payload: Payload::Inline(bytes), draft: None, lease: None, signed: None, guess: None }
     }
 }
 
@@ -87,7 +94,7 @@ impl Stager {
         let mut writer = self.files.writer()?;
         io::copy(&mut input, &mut writer)?;
         let draft = writer.finish()?;
-        Ok(Content { kind: Kind::Opaque, payload: draft.payload(), draft: Some(draft), signed: None, guess: None })
+        Ok(Content { payload: draft.payload(), draft: Some(draft), ..Content::inline(Kind::Opaque, Bytes::new()) })
     }
 }
 

@@ -139,11 +139,13 @@ impl Core {
         Ok((self.hurry(), value))
     }
 
-    /// [`Core::transact`] for a step that may free room, which gets all of the reserve if it needs that. It waits for the
-    /// fsync, so a step that has failed never shows.
+    /// [`Core::transact`] for a step that may free room, which gets all of the reserve if it needs that. It is written at
+    /// once, so a step that does not fit never shows.
     pub fn transact_freeing(&mut self, writes: impl Fn(&mut Self) -> Result<()>) -> Result<Commit> {
+        // A full disk is what the step is for.
+        self.check_disk().or_else(|error| if matches!(error, Error::StorageFull) { Ok(()) } else { Err(error) })?;
         let attempt = |core: &mut Self| {
-            core.commit(|core| writes(core).and_then(|()| Ok(core.store.commit_durably()?))).map(|()| core.hurry())
+            core.commit(|core| writes(core).and_then(|()| Ok(core.store.commit_written()?))).map(|()| core.hurry())
         };
         match attempt(self) {
             Err(Error::StorageFull) => {

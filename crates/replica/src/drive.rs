@@ -242,6 +242,8 @@ impl Replica {
 
     fn take_turns(&mut self) {
         self.stirred = false;
+        self.go_on_leaving();
+        self.take_abandoned_payloads();
         let core = &mut self.core;
         core.room.keep_time(core.clock.now, core.store.committed());
         let was_full = self.agenda.setting.level == Level::Nothing;

@@ -106,6 +106,11 @@ pub enum Event {
         /// The call.
         token: SyncToken,
     },
+    /// A space has been left durably, and its large payloads are removed.
+    Left {
+        /// The space.
+        space: SpaceId,
+    },
     /// A `sync` cannot finish, because the cluster does not let this device read the space.
     SyncDenied {
         /// The space.

@@ -3,17 +3,31 @@
 //! One commit removes its index, content and records. Large payloads are files of their own, which must outlast that
 //! commit's fsync, so it leaves a record by which the next opening finishes the work after a crash.
 
+use std::io;
+
+use instep_disk::Ticket;
 use instep_model::SpaceId;
+use instep_payload::Sweep;
 use instep_store::device::Store;
 use instep_wire::Now;
 
 use crate::{
-    Commit, Error, Replica, Result,
+    Commit, Error, Event, Replica, Result,
     meta::{Table, undamaged},
 };
 
+/// A space that has been left, and whose large payloads are still here.
+#[derive(Debug)]
+pub(crate) struct Leaving {
+    space: SpaceId,
+    commit: Commit,
+    /// It has begun with the commit, so it spares what the space has been given since by joining it again.
+    sweep: Option<Sweep>,
+    job: Option<Ticket<io::Result<()>>>,
+}
+
 impl Replica {
-    /// Forgets a space, and frees its disk. Fails while it has unsaved or refused changes. It waits for the fsync.
+    /// Forgets a space, and frees its disk. Fails while it has unsaved or refused changes. [`Event::Left`] follows.
     pub fn leave(&mut self, id: SpaceId, now: Now) -> Result<Commit> {
         let (space, core) = self.enter(id, now)?;
         let (unsaved, refused) = (space.outbox.unsaved.len() as u64, space.refused.changes.len() as u64);
@@ -30,23 +44,43 @@ impl Replica {
         (core.long_histories, core.checkpoints) = Default::default();
         self.spaces.remove(&id);
         self.agenda.forget(id);
-        self.finish_leaving();
+        self.leavings.push(Leaving { space: id, commit, sweep: Some(self.core.files.sweep()), job: None });
         Ok(commit)
     }
 
-    /// Removes the large payloads of the spaces that have been left. What fails is tried again at the next opening.
+    /// Has the large payloads of spaces removed once their leaving is durable.
+    pub(crate) fn go_on_leaving(&mut self) {
+        let mut ended = Vec::new();
+        self.leavings.retain_mut(|Leaving { space, commit, sweep, job }| {
+            let space = *space;
+            if let Some(sweep) = sweep.take_if(|_| commit.0 <= self.core.store.synced()) {
+                *job = Some(self.core.spawn("remove payloads", move || sweep.remove_space(space)));
+            }
+            job.as_ref().and_then(Ticket::take).map(|removal| ended.push((space, removal))).is_none()
+        });
+        for (space, removal) in ended {
+            if self.leavings.iter().all(|later| later.space != space) {
+                self.end_leaving(space, removal);
+                self.core.tell(Event::Left { space });
+            }
+        }
+    }
+
+    /// Removes the large payloads of the spaces that an earlier opening has left.
     pub(crate) fn finish_leaving(&mut self) {
         let prefix = [Table::Left as u8];
         let records = self.core.store.scan_meta(&prefix, &prefix).map_while(|record| undamaged(record).ok()).flatten();
         for id in Vec::from_iter(records.filter_map(|(key, _)| Table::space_of(&key))) {
-            let finished = self.core.commit(|core| {
-                if !self.spaces.contains_key(&id) {
-                    core.files.remove_space(id)?;
-                }
-                Table::Left.remove(&mut core.store, id, &[])
-            });
-            finished
-                .unwrap_or_else(|error| tracing::warn!(%error, "cannot remove the payloads of a space that was left"));
+            let removal = if self.spaces.contains_key(&id) { Ok(()) } else { self.core.files.remove_space(id) };
+            self.end_leaving(id, removal);
+        }
+    }
+
+    /// A `removal` that has failed is tried again at the next opening.
+    fn end_leaving(&mut self, id: SpaceId, removal: io::Result<()>) {
+        let forget = |()| self.core.commit(|core| Table::Left.remove(&mut core.store, id, &[]));
+        if let Err(error) = removal.map_err(Error::from).and_then(forget) {
+            tracing::warn!(%error, "cannot remove the payloads of a space that was left");
         }
     }
 }

@@ -14,7 +14,7 @@ use instep_model::TypeName;
 use instep_store::Stub;
 use instep_wire::{PayloadKey, TreeRef};
 
-use crate::{Result, core::Core, space::Space};
+use crate::{Replica, Result, core::Core, space::Space};
 
 #[derive(Debug)]
 struct Running {
@@ -66,6 +66,29 @@ impl Reclaim {
     }
 }
 
+impl Replica {
+    /// Has the payloads that failed writes have left looked at.
+    pub(crate) fn take_abandoned_payloads(&mut self) {
+        // A space that is being left needs its payloads until that is durable.
+        if !self.leavings.is_empty() {
+            return;
+        }
+        for key in self.core.files.take_abandoned() {
+            match self.spaces.get_mut(&key.space) {
+                Some(space) => {
+                    space.reclaim.note_payload(Some(&key));
+                    self.agenda.stir(key.space);
+                }
+                None => remove(&self.core, &key),
+            }
+        }
+    }
+}
+
+fn remove(core: &Core, key: &PayloadKey) {
+    core.files.remove(key).unwrap_or_else(|error| tracing::warn!(%error, "cannot remove a payload that nothing needs"));
+}
+
 impl Space {
     pub fn reclaim_payloads(&mut self, core: &mut Core) {
         self.free_remains(core);
@@ -85,10 +108,8 @@ impl Space {
             return;
         }
         for key in std::mem::take(&mut reclaim.payloads) {
-            if !self.needs_payload(core, &key).unwrap_or(true)
-                && let Err(error) = core.files.remove(&key)
-            {
-                tracing::warn!(%error, "cannot remove a payload that nothing needs");
+            if !self.needs_payload(core, &key).unwrap_or(true) {
+                remove(core, &key);
             }
         }
         if !self.reclaim.due.is_empty() {
@@ -113,13 +134,17 @@ impl Space {
 
     fn remove_skipped_payloads(&mut self, core: &mut Core) {
         let reclaim = &mut self.reclaim;
-        let (queued, refused) = (self.outbox.trees_with_payloads(), self.refused.payloads.keys().map(|key| key.tree));
-        let keep: BTreeSet<_> = self.pins.trees().chain(queued).chain(refused).collect();
+        let pinned = BTreeSet::from_iter(self.pins.trees());
+        let edited = BTreeSet::from_iter(self.outbox.trees_with_payloads());
+        let queued =
+            edited.iter().flat_map(|tree| self.outbox.of_tree(*tree)).filter_map(|(_, it)| it.large.as_deref());
+        let local = BTreeSet::from_iter(queued.chain(self.refused.payloads.keys()).cloned());
         let (types, interrupted) = (std::mem::take(&mut reclaim.due), Arc::new(AtomicBool::new(false)));
-        let (space, files, job_types, stop) = (self.id, core.files.clone(), types.clone(), interrupted.clone());
+        let (space, sweep, job_types, stop) = (self.id, core.files.sweep(), types.clone(), interrupted.clone());
         let ticket = core.spawn("remove payloads", move || {
-            let keep = |tree| stop.load(Ordering::SeqCst) || keep.contains(&tree);
-            job_types.iter().try_for_each(|ty| files.remove_type(space, ty, keep))
+            let keep =
+                |key: &PayloadKey| stop.load(Ordering::SeqCst) || pinned.contains(&key.tree) || local.contains(key);
+            job_types.iter().try_for_each(|ty| sweep.remove_type(space, ty, keep))
         });
         (reclaim.running, reclaim.after) = (Some(Running { types, interrupted, ticket }), None);
     }

@@ -14,6 +14,7 @@ use crate::{
     agenda::Agenda,
     core::{Clock, Core, DiskRoom},
     heal::Scrub,
+    leave::Leaving,
     meta::{self, Joined, Table, undamaged},
     space::Space,
 };
@@ -23,6 +24,7 @@ use crate::{
 pub struct Replica {
     pub(crate) core: Core,
     pub(crate) spaces: BTreeMap<SpaceId, Space>,
+    pub(crate) leavings: Vec<Leaving>,
     pub(crate) scrub: Scrub,
     pub(crate) agenda: Agenda,
     /// Whether there has been input since the spaces last took their turn.
@@ -56,7 +58,7 @@ impl Replica {
         }
         meta::claim(&mut store, config.key.id())?;
         let room = DiskRoom::new(disk.clone(), config.reserve_bytes);
-        let files = Files::open(disk)?;
+        let files = Files::open_on_device(disk, seed)?;
         let scrub = Scrub::new(now, config.scrub_pause);
         let nonces = Arc::new(StdRng::from_rng(&mut rng).into());
         let mut core = Core {
@@ -89,6 +91,7 @@ impl Replica {
         let mut replica = Self {
             core,
             spaces,
+            leavings: Vec::new(),
             scrub,
             agenda: Agenda::default(),
             stirred: true,

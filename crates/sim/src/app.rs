@@ -390,7 +390,7 @@ impl World {
                     .filter(|(tablet, _)| tablet.host == host)
                     .for_each(|(_, app)| app.unsynced.clear());
             }
-            Event::Changed { .. } | Event::Refused { .. } | Event::Progress { .. } => {}
+            Event::Changed { .. } | Event::Refused { .. } | Event::Progress { .. } | Event::Left { .. } => {}
         }
     }
 

@@ -212,12 +212,17 @@ impl Driver {
 
     /// Makes a commit, and waits until it is durable.
     pub(crate) fn commit<T>(&self, change: impl FnOnce(&mut Replica, Now) -> Result<(Commit, T)>) -> Result<T> {
+        self.commit_in_core(|core, now| change(&mut core.replica, now))
+    }
+
+    /// [`Driver::commit`], for a change that needs more than the replica.
+    pub(crate) fn commit_in_core<T>(&self, change: impl FnOnce(&mut Core, Now) -> Result<(Commit, T)>) -> Result<T> {
         self.ensure_writable()?;
         let (tell, told) = mpsc::sync_channel(1);
         let shared = &*self.shared;
         shared.calls.fetch_add(1, Relaxed);
         let made = shared.update(|core, now| {
-            let (commit, value) = change(&mut core.replica, now)?;
+            let (commit, value) = change(core, now)?;
             core.when_durable(commit, Box::new(move |outcome| drop(tell.send(outcome))));
             Ok((value, core.drain_but_fsync(now).map(|job| (job, shared.app_jobs.read()))))
         });

@@ -25,6 +25,8 @@ pub(crate) enum Topic {
     Saved(ChangeId),
     /// The sync is done or denied.
     Synced(SpaceId, SyncId),
+    /// The space's disk is freed.
+    Left(SpaceId),
     /// The object's heads or content change.
     Changed(TreeId),
 }
@@ -133,6 +135,7 @@ impl Waiters {
                 self.publish(space, Event::Synced { sync: SyncId(token.0) });
                 self.end(Topic::Synced(space, SyncId(token.0)), || Ok(()));
             }
+            Told::Left { space } => self.end(Topic::Left(space), || Ok(())),
             Told::SyncDenied { space, token, reason } => {
                 self.publish(space, Event::SyncDenied { sync: SyncId(token.0), reason: reason.clone() });
                 self.end(Topic::Synced(space, SyncId(token.0)), || Err(Error::NotPermitted(reason.clone())));
@@ -147,7 +150,7 @@ impl Waiters {
             match topic {
                 Topic::Synced(of, _) if of == space => self.end(topic, || Err(Error::NotJoined(space))),
                 Topic::Changed(_) => self.end(topic, || Ok(())),
-                Topic::Synced(..) | Topic::Saved(_) => {}
+                Topic::Synced(..) | Topic::Saved(_) | Topic::Left(_) => {}
             }
         }
     }

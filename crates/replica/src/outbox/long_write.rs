@@ -9,13 +9,13 @@ use std::{
 };
 
 use instep_model::{SpaceId, TreeId, TypeName};
+use instep_payload::Lease;
 
 use super::{
     Lane, Outbox, Queued, Seq, Signed,
     batches::Binder,
     marks::{Deselected, Marks, SLICE_RECORDS, Tag, encode_tagged, split_tag},
     put_record,
-    sign::Placed,
 };
 use crate::{Commit, Edit, Error, Result, Stager, Written, core::Core, space::Space};
 
@@ -34,7 +34,7 @@ pub struct LongWrite {
     apart: Outbox,
     binder: Binder,
     created: BTreeMap<TypeName, Vec<TreeId>>,
-    placed: Vec<Placed>,
+    leases: Vec<Lease>,
     unstored: VecDeque<(Seq, Vec<u8>)>,
 }
 
@@ -61,11 +61,14 @@ impl LongWrite {
             signed.check_place(&self.stager, self.space, target, &written)?;
             written.push(Written::of(&signed.record.change));
         }
-        edits.into_iter().filter_map(|edit| edit.content.signed).for_each(|signed| self.queue(signed));
+        for Edit { content, .. } in edits {
+            self.leases.extend(content.lease);
+            content.signed.into_iter().for_each(|signed| self.queue(signed));
+        }
         Ok(written)
     }
 
-    fn queue(&mut self, Signed { record, placed, .. }: Signed) {
+    fn queue(&mut self, Signed { record, .. }: Signed) {
         let encoded = encode_tagged(&record, self.tag);
         let queued = Queued { overlaid: true, ..Queued::new(self.space, &record, split_tag(&encoded).1.len(), 0) };
         if self.apart.seqs.contains_key(&queued.id) {
@@ -78,7 +81,6 @@ impl LongWrite {
         self.apart.insert(seq, &record.ty, queued);
         self.apart.set_overlay(tree, overlay);
         self.unstored.push_back((seq, encoded));
-        self.placed.extend(placed);
         if record.change.is_first() {
             self.created.entry(record.ty).or_default().push(tree);
         }
@@ -91,7 +93,7 @@ impl Space {
         let (first, deselected) = (self.outbox.next_seq(Lane::Local), Arc::default());
         let tag = self.marks.begin(core, self.id, first, &deselected)?;
         self.outbox.keep_clear_of(&self.marks);
-        let (apart, binder, created, placed, unstored) = Default::default();
+        let (apart, binder, created, leases, unstored) = Default::default();
         Ok(LongWrite {
             space: self.id,
             stager: core.stager.clone(),
@@ -101,7 +103,7 @@ impl Space {
             apart,
             binder,
             created,
-            placed,
+            leases,
             unstored,
         })
     }
@@ -140,7 +142,7 @@ impl Space {
         if !write.unstored.is_empty() {
             return Err(Error::Invalid("a write is finished only once all of it is stored".into()));
         }
-        let (space, LongWrite { first, tag, mut apart, binder, created, placed, .. }) = (self.id, write);
+        let (space, LongWrite { first, tag, mut apart, binder, created, leases, .. }) = (self.id, write);
         let seqs = first..first + apart.changes.len() as u64;
         let log = self.changed_log;
         let (commit, written) = self.write_with(core, edits, time_ms, binder, |store| {
@@ -149,7 +151,7 @@ impl Space {
         })?;
         self.marks.note_finished(tag, seqs.clone());
         self.unconfirmed.push((commit, seqs));
-        placed.into_iter().for_each(Placed::keep);
+        leases.into_iter().for_each(Lease::hand_over);
         apart.changes.values_mut().for_each(|queued| queued.commit = commit.0);
         self.outbox.absorb(apart);
         self.offers.go_back_to(first);

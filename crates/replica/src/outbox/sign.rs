@@ -4,29 +4,11 @@
 use std::{collections::HashMap, sync::PoisonError};
 
 use instep_model::{Change, Heads, Root, SpaceId, TreeId, TypeName, limits::PARENTS};
-use instep_payload::Files;
-use instep_wire::{PayloadKey, Record};
+use instep_payload::Lease;
+use instep_wire::Record;
 use rand::Rng;
 
 use crate::{Content, Edit, Error, Result, Stager, Target, Written};
-
-/// The payload file of an object that does not exist yet. It is removed unless the write goes through.
-#[derive(Debug)]
-pub(crate) struct Placed(Option<(Files, PayloadKey)>);
-
-impl Placed {
-    pub fn keep(mut self) {
-        self.0 = None;
-    }
-}
-
-impl Drop for Placed {
-    fn drop(&mut self) {
-        if let Some(Err(error)) = self.0.as_ref().map(|(files, key)| files.remove(key)) {
-            tracing::warn!(%error, "cannot remove the payload of a write that failed");
-        }
-    }
-}
 
 /// An edit of an existing object, signed on the heads that it had a moment ago.
 #[derive(Debug)]
@@ -40,7 +22,6 @@ pub(crate) struct Guess {
 pub(crate) struct Signed {
     pub space: SpaceId,
     pub record: Record,
-    pub placed: Option<Placed>,
 }
 
 impl Signed {
@@ -89,9 +70,8 @@ impl Stager {
                         continue;
                     };
                     let Record { ty, change, .. } = &before.record;
-                    let signed =
-                        self.sign_next(space, (ty, change.tree()), Heads::one(change.id()), content, time_ms)?;
-                    self.place(signed, content)?
+                    content.file_under_new(space, ty, change.tree())?;
+                    self.sign_next(space, (ty, change.tree()), Heads::one(change.id()), content, time_ms)?
                 }
                 Target::Append { .. } => continue,
             };
@@ -134,6 +114,34 @@ impl Stager {
         }
     }
 
+    /// Files the large payloads that are still drafts, which takes an fsync, so that the write needs none. Call it after
+    /// [`Stager::sign`], with a way to find the type of an existing object.
+    pub fn file_drafts<E: From<Error>>(
+        &self,
+        space: SpaceId,
+        edits: &mut [Edit],
+        mut type_of: impl FnMut(TreeId) -> Result<TypeName, E>,
+    ) -> Result<(), E> {
+        for at in 0..edits.len() {
+            if !edits[at].content.is_draft() {
+                continue;
+            }
+            let mut first = at;
+            while let Target::After(earlier) = edits[first].target
+                && earlier < first
+            {
+                first = earlier;
+            }
+            if let Some(Signed { record, .. }) = &edits[first].content.signed {
+                let (ty, tree) = (record.ty.clone(), record.change.tree());
+                edits[at].content.file_under_new(space, &ty, tree)?;
+            } else if let Target::Append { object, .. } = edits[first].target {
+                edits[at].content.file_under(space, &type_of(object)?, object)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Makes a new object's first change.
     pub(super) fn sign_first(
         &self,
@@ -147,7 +155,8 @@ impl Stager {
         let tree = root.id();
         let mut signed = self.sign_next(space, (&root.ty, tree), Heads::one(tree.as_change()), content, time_ms)?;
         signed.record.nonce = Some(nonce);
-        self.place(signed, content)
+        content.file_under_new(space, &root.ty, tree)?;
+        Ok(signed)
     }
 
     /// Makes a change, and leaves its large payload a draft.
@@ -160,14 +169,23 @@ impl Stager {
         time_ms: u64,
     ) -> Result<Signed> {
         let change = Change::sign(&self.key, tree, parents, time_ms, content.kind, content.payload.clone())?;
-        Ok(Signed { space, record: Record { ty: ty.clone(), nonce: None, change }, placed: None })
+        Ok(Signed { space, record: Record { ty: ty.clone(), nonce: None, change } })
+    }
+}
+
+impl Content {
+    /// Files the large payload, if it is still a draft.
+    pub(super) fn file_under(&mut self, space: SpaceId, ty: &TypeName, tree: TreeId) -> Result<()> {
+        if let Some(draft) = self.draft.take() {
+            self.lease = Some(draft.lease(space, ty, tree)?);
+        }
+        Ok(())
     }
 
-    fn place(&self, mut signed: Signed, content: &mut Content) -> Result<Signed> {
-        if let Some(draft) = content.draft.take() {
-            let key = draft.keep(signed.space, &signed.record.ty, signed.record.change.tree())?;
-            signed.placed = Some(Placed(Some((self.files.clone(), key))));
-        }
-        Ok(signed)
+    /// The same for a tree that this write makes.
+    fn file_under_new(&mut self, space: SpaceId, ty: &TypeName, tree: TreeId) -> Result<()> {
+        self.file_under(space, ty, tree)?;
+        self.lease = self.lease.take().map(Lease::of_new_tree);
+        Ok(())
     }
 }

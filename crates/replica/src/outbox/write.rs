@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, btree_map};
 
 use instep_model::{Change, ChangeId, Heads, TreeId, TypeName, limits::PARENTS};
-use instep_payload::Draft;
+use instep_payload::Lease;
 use instep_store::device::Store;
 use instep_wire::Record;
 
-use super::{Lane, Overlay, Queued, Seq, Signed, batches::Binder, encode_record, put_record, sign::Placed};
+use super::{Lane, Overlay, Queued, Seq, Signed, batches::Binder, encode_record, put_record};
 use crate::{Commit, Content, Error, Event, Result, State, core::Core, meta::undamaged, space::Space};
 
 /// A write of this many edits goes to the system at once. Each job that has to fsync it would otherwise take a copy.
@@ -69,9 +69,10 @@ struct Batch {
     trees: BTreeMap<TreeId, (TypeName, Overlay)>,
     /// The tree of each change so far.
     ids: foldhash::HashMap<ChangeId, TreeId>,
-    placed: Vec<Placed>,
+    leases: Vec<Lease>,
     binder: Binder,
-    drafts: Vec<(Draft, TypeName, TreeId)>,
+    /// Whether an edit has turned out to be here already, so that one which follows it may be too.
+    has_repeats: bool,
 }
 
 impl Space {
@@ -95,7 +96,6 @@ impl Space {
         let mut changed = BTreeMap::<_, Vec<_>>::new();
         let (commit, ()) = core.transact(|core| {
             edits.into_iter().try_for_each(|edit| self.add_edit(core, &mut batch, edit, time_ms))?;
-            batch.drafts.drain(..).try_for_each(|(draft, ty, tree)| draft.keep(self.id, &ty, tree).map(drop))?;
             batch.binder.store(&mut core.store, self.id)?;
             batch.trees.iter().for_each(|(tree, (ty, _))| changed.entry(ty.clone()).or_default().push(*tree));
             changed.iter().try_for_each(|(ty, objects)| self.log_changed(core, ty, objects))?;
@@ -105,7 +105,7 @@ impl Space {
         core.expect_writes();
         self.unconfirmed.retain(|(earlier, _)| earlier.0 > core.store.synced());
         self.unconfirmed.push((commit, first..self.outbox.next_seq(Lane::Local)));
-        batch.placed.into_iter().for_each(Placed::keep);
+        batch.leases.into_iter().for_each(Lease::hand_over);
         self.outbox.batches.bind(&batch.binder);
         self.outbox.trees.reserve(batch.trees.len());
         for (seq, mut queued) in batch.queued {
@@ -151,7 +151,7 @@ impl Space {
     fn add_edit(&mut self, core: &mut Core, batch: &mut Batch, edit: Edit, time_ms: u64) -> Result<()> {
         let Edit { target, mut content } = edit;
         let chosen_parents = matches!(target, Target::Append { parents: Some(_), .. });
-        let Signed { record, placed, .. } = match (content.signed.take(), target) {
+        let Signed { record, .. } = match (content.signed.take(), target) {
             (Some(signed), target) => {
                 self.check_writable(core, &signed.record.ty)?;
                 signed.check_place(&core.stager, self.id, &target, &batch.written)?;
@@ -174,10 +174,12 @@ impl Space {
             }
         };
         batch.written.push(Written::of(&record.change));
-        if self.add_record(core, batch, &record, chosen_parents)? {
-            batch.placed.extend(placed);
-            batch.drafts.extend(content.draft.map(|draft| (draft, record.ty, record.change.tree())));
+        batch.has_repeats |= !self.add_record(core, batch, &record, chosen_parents || batch.has_repeats)?;
+        content.file_under(self.id, &record.ty, record.change.tree())?;
+        if content.lease.as_ref().map(Lease::key) != record.large_payload(self.id).as_ref() {
+            return Err(Error::Invalid("the edit's payload was filed under another object".into()));
         }
+        batch.leases.extend(content.lease);
         Ok(())
     }
 
@@ -192,7 +194,7 @@ impl Space {
     ) -> Result<Signed> {
         let is_right = |it: &Change| (it.tree(), &it.parents, it.author) == (tree, &parents, core.config.key.id());
         if let Some(change) = content.guess.take().map(|guess| guess.change).filter(is_right) {
-            return Ok(Signed { space: self.id, record: Record { ty: ty.clone(), nonce: None, change }, placed: None });
+            return Ok(Signed { space: self.id, record: Record { ty: ty.clone(), nonce: None, change } });
         }
         self.outbox.work.signings += 1;
         core.stager.sign_next(self.id, (ty, tree), parents, content, time_ms)

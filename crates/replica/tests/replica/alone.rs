@@ -83,7 +83,7 @@ impl Alone {
         Edit { target, content: self.replica.stager().patch(value.to_string().into()).unwrap() }
     }
 
-    fn photo(&self, bytes: &[u8]) -> Edit {
+    pub fn photo(&self, bytes: &[u8]) -> Edit {
         Edit { target: Target::Create(ty("photo")), content: self.replica.stager().stream(&mut &*bytes).unwrap() }
     }
 
@@ -121,7 +121,7 @@ impl Alone {
         self.replica.list(SPACE, &Filter::default(), None, 1000).unwrap().items.len()
     }
 
-    fn payload_files(&self) -> usize {
+    pub fn payload_files(&self) -> usize {
         self.disk.files().iter().filter(|(path, _)| path.starts_with("payloads/")).count()
     }
 }

@@ -58,8 +58,9 @@ fn a_power_cut_during_a_leave_keeps_all_of_the_space_or_nothing() {
         std::io::copy(&mut &[3; 200_000][..], &mut writer).unwrap();
         let payload = writer.finish().unwrap().keep(SPACE, &ty("photo"), TreeId([1; 32])).unwrap();
         alone.disk.crash_after(writes);
-        let confirmed = alone.replica.leave(SPACE, alone.now).is_ok();
-        alone.run();
+        let commit = alone.replica.leave(SPACE, alone.now);
+        let events = alone.run();
+        let confirmed = commit.is_ok_and(|commit| events.contains(&Event::Durable(commit)));
         let alone = alone.lose_power();
         let is_left = matches!(alone.replica.digest(SPACE), Err(Error::NotJoined(_)));
         let files = Files::open(alone.disk.shared()).unwrap();

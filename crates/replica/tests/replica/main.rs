@@ -7,6 +7,7 @@ mod conflicts;
 mod cut_off;
 mod damaged_batches;
 mod fetching;
+mod leases;
 mod links;
 mod many_heads;
 mod pins;

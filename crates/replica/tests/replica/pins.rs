@@ -65,6 +65,9 @@ fn freeing_it_outlasts_power_cuts_edits_and_new_pins() {
                 depot.world.run_for(ms(1));
             }
             if at % 13 == 0 {
+                // Only an unpinning that has been confirmed has to last.
+                let last = depot.world.call(crew, |replica, now| replica.make_durable(now));
+                depot.world.wait_until("it is durable", secs(1), |world| world.replica(crew).durable() >= last);
                 depot.world.crash(crew, Crash::PowerLoss);
                 depot.world.start(crew);
             }

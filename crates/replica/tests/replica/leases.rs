@@ -1,0 +1,144 @@
+//! A write owns its large payloads from their filing to its outcome, whatever other calls overlap it. None of those fsyncs.
+
+use std::io::Read;
+
+use instep_disk::Job;
+use instep_model::{Selection, TreeId};
+use instep_replica::{Edit, Error, Output, Replica, Target, Written};
+use serde_json::json;
+
+use crate::{
+    alone::{Alone, SPACE, after, config, note},
+    ty,
+};
+
+static PIXELS: [u8; 50_000] = [5; 50_000];
+
+impl Alone {
+    /// Does all for a photo that the driver does before it takes the lock.
+    fn file(&self, target: Target) -> Vec<Edit> {
+        let (stager, mut edits) = (self.replica.stager(), vec![Edit { target, ..self.photo(&PIXELS) }]);
+        stager.sign(SPACE, &mut edits, 1).unwrap();
+        stager.file_drafts(SPACE, &mut edits, |_| Ok::<_, Error>(ty("photo"))).unwrap();
+        edits
+    }
+
+    /// Runs jobs until one is to remove payloads, and gives that.
+    fn until_removal(&mut self) -> Job {
+        for _ in 0..100 {
+            self.replica.tick(self.now);
+            while let Some(output) = self.replica.poll(self.now) {
+                match output {
+                    Output::Job(job) if job.label() == "remove payloads" => return job,
+                    Output::Job(job) => job.run(),
+                    _ => {}
+                }
+            }
+        }
+        panic!("nothing is removed");
+    }
+
+    fn assert_has(&self, written: &Written) {
+        let mut bytes = Vec::new();
+        self.replica.payload(SPACE, written.object, written.change).unwrap().read_to_end(&mut bytes).unwrap();
+        assert!(bytes == PIXELS);
+    }
+
+    fn small_photo(&mut self) -> TreeId {
+        self.write(vec![self.photo(b"small")]).unwrap()[0].object
+    }
+}
+
+#[test]
+fn narrowing_and_widening_during_a_write_take_none_of_its_payloads() {
+    for is_edit in [false, true] {
+        let mut alone = Alone::new(0);
+        let old = alone.small_photo();
+        let edits = alone.file(if is_edit { after(old, &[]) } else { Target::Create(ty("photo")) });
+        alone.select(&["note"]);
+        alone.select(&["note", "photo"]);
+        let written = alone.write(edits).unwrap().remove(0);
+        alone.run();
+        alone.lose_power().assert_has(&written);
+    }
+}
+
+#[test]
+fn leaving_and_joining_take_no_payload_of_a_write_however_late_the_removal_runs() {
+    // The write files its payload before the leave or after the join, and commits before the removal or after it.
+    for (files_first, commits_first) in [(true, true), (true, false), (false, true), (false, false)] {
+        let mut alone = Alone::new(1);
+        let file = |alone: &Alone| alone.file(Target::Create(ty("photo")));
+        let early = files_first.then(|| file(&alone));
+        alone.replica.leave(SPACE, alone.now).unwrap();
+        let mut removal = Some(alone.until_removal());
+        alone.select(&["photo"]);
+        let edits = early.unwrap_or_else(|| file(&alone));
+        removal.take_if(|_| !commits_first).into_iter().for_each(Job::run);
+        let written = alone.write(edits).unwrap().remove(0);
+        removal.into_iter().for_each(Job::run);
+        alone.run();
+        alone.lose_power().assert_has(&written);
+    }
+}
+
+#[test]
+fn a_failed_edit_frees_its_payload_unless_another_change_has_the_same() {
+    let mut alone = Alone::new(2);
+    let old = alone.small_photo();
+    drop(alone.file(after(old, &[])));
+    (0..2).for_each(|_| drop(alone.run()));
+    assert_eq!(alone.payload_files(), 0);
+
+    let (failed, kept) = (alone.file(after(old, &[])), alone.file(after(old, &[])));
+    drop(failed);
+    (0..2).for_each(|_| drop(alone.run()));
+    let written = alone.write(kept).unwrap().remove(0);
+    drop(alone.file(after(old, &[])));
+    (0..2).for_each(|_| drop(alone.run()));
+    alone.assert_has(&written);
+}
+
+#[test]
+fn a_draft_from_an_earlier_opening_never_takes_the_place_of_a_new_one() {
+    let Alone { disk, replica, .. } = Alone::new(3);
+    let open = |replica, seed| {
+        drop::<Replica>(replica);
+        let replica = Replica::open(disk.shared(), config(), seed, Default::default()).unwrap();
+        Alone { disk: disk.clone(), replica, now: Default::default() }
+    };
+    let earlier = open(replica, 1);
+    let stager = earlier.replica.stager();
+    let mut alone = open(earlier.replica, 2);
+    let edit = alone.photo(&PIXELS);
+    drop(stager.bytes(vec![6; 60_000].into()).unwrap());
+    let written = alone.write(vec![edit]).unwrap().remove(0);
+    alone.assert_has(&written);
+}
+
+#[test]
+fn no_call_waits_for_an_fsync() {
+    let mut alone = Alone::new(4);
+    let old = alone.small_photo();
+    let edits = alone.file(after(old, &[]));
+    let (syncs, now) = (alone.disk.syncs(), alone.now);
+    alone.write(edits).unwrap();
+    alone.replica.pin(SPACE, old, true, now).unwrap();
+    alone.replica.select(SPACE, Selection::from_iter([ty("note")]), now).unwrap();
+    alone.replica.pin(SPACE, old, false, now).unwrap();
+    let other = instep_model::SpaceId([8; 32]);
+    alone.replica.select(other, Selection::All, now).unwrap();
+    alone.replica.leave(other, now).unwrap();
+    assert_eq!(alone.disk.syncs(), syncs);
+}
+
+#[test]
+fn the_same_two_step_edit_twice_in_a_millisecond_is_queued_once() {
+    let mut alone = Alone::new(5);
+    let first = alone.write_patch(note(), json!({})).unwrap();
+    let [once, again] = [(); 2].map(|()| {
+        let steps = [after(first.object, &[first.change]), Target::After(0)];
+        alone.write(steps.map(|target| alone.patch(target, json!(1))).into()).unwrap()
+    });
+    assert_eq!((once, alone.replica.status(SPACE, alone.now).unwrap().unsaved), (again, 3));
+}
