@@ -258,6 +258,11 @@ impl LedgerFile {
         Ok((Self { copies, generation }, newest.map(|(_, ledger)| ledger)))
     }
 
+    /// Counts the writes of either copy.
+    pub fn generation(&self) -> u64 {
+        self.generation
+    }
+
     /// Makes both copies durable before it returns. For the rare facts that peers must not hear of any sooner.
     pub fn save(&mut self, ledger: &Ledger) -> io::Result<()> {
         self.writer(ledger)()?;

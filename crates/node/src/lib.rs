@@ -16,6 +16,7 @@ mod damage;
 mod disk_watch;
 mod driver;
 mod foresight;
+mod imprint;
 mod incoming;
 mod intake;
 mod layout;

@@ -107,6 +107,6 @@ impl Shared {
     pub fn try_save_ledger(&mut self) -> std::io::Result<()> {
         // The cursors describe the log as far as it is durable now, so any shorter log has to show as a loss.
         self.ledger.synced = self.log.synced();
-        self.ledger_file.save(&self.ledger)
+        self.ledger_file.save(&self.ledger).map(|()| self.imprint_ledger())
     }
 }

@@ -8,9 +8,10 @@ use instep_wire::Now;
 
 use crate::{
     Config, Counters, Error, damage,
+    imprint::Imprint,
     layout::{Layout, Placements},
     ledger::{Ledger, LedgerFile},
-    log::Log,
+    log::{Log, replay::is_index_of_this_log},
     peers::{Restore, Source},
     salvage::Salvaged,
     shared::Shared,
@@ -29,8 +30,9 @@ fn try_open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result
     settings.overlay_bytes = config.overlay_bytes.unwrap_or(settings.overlay_bytes);
     settings.recent_bytes = config.recent_bytes.unwrap_or(settings.recent_bytes);
     let store = Store::open(disk.clone(), settings)?;
+    let is_index_foreign = !is_index_of_this_log(&store);
     let (ledger_file, found) = LedgerFile::open(&**disk).map_err(Error::Ledger)?;
-    let lost = config.recover || found.as_ref().is_none_or(|ledger| store.log_end() < ledger.synced);
+    let mut lost = config.recover || found.is_none();
     let source = if config.recover { Some(Source::Backup) } else { found.is_none().then_some(Source::Empty) };
     let mut ledger = match (found, config.map.node_with_id(&config.id)) {
         (Some(ledger), _) if ledger.id == config.id && ledger.layout.map.admin == config.map.admin => ledger,
@@ -38,15 +40,27 @@ fn try_open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result
         (None, Some(node)) => Ledger::new(config.id, node.index, Layout::steady(config.map.clone(), false)),
         (None, None) => return Err(Error::NotInMap),
     };
+    if is_index_foreign {
+        // It may be the log that has been swapped, and then the ledger describes another one too.
+        tracing::warn!("the log lacks the last change of the index");
+        ledger.boots = Default::default();
+        ledger.start_over();
+        lost = true;
+    } else if let Some(imprint) = Imprint::load(&store).filter(|it| it.contradicts(&ledger, &ledger_file)) {
+        tracing::warn!("the ledger is lost, or from another time than the store");
+        imprint.correct(&mut ledger);
+        lost = true;
+    }
     let has_old_holes = !std::mem::take(&mut ledger.old_holes).is_empty() && store.log_end() > 0;
     if has_old_holes || store.has_old_repairs() {
         damage::set_apart(&store, &ledger)?;
         return Err(Error::Damaged);
     }
     source.into_iter().for_each(|source| ledger.restore = Restore::from(source));
-    if store.log_end() < ledger.synced {
+    if store.log_end() < ledger.synced || store.has_lost_its_end() {
         tracing::warn!(expected = ledger.synced, found = store.log_end(), "the log has lost its end");
         ledger.start_over();
+        lost = true;
     }
     if lost {
         ledger.lossy = true;
@@ -84,8 +98,10 @@ fn try_open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result
         fatal: None,
     };
     let damaged = shared.log.store.take_damage().contains(&Damage::Index);
-    catch_up_index(&mut shared, damaged)?;
+    // First, since a new index no longer shows what has been lost.
     shared.ledger_file.save(&shared.ledger).map_err(Error::Ledger)?;
+    catch_up_index(&mut shared, damaged || is_index_foreign)?;
+    shared.imprint_ledger();
     Ok(shared)
 }
 

@@ -330,8 +330,10 @@ impl Saver {
         self.close_links();
         self.turn_devices_away();
         self.shared.ledger.saved = self.shared.ledger.saved.max(self.shared.log.all_visible_to());
-        if let Err(error) = start::catch_up_index(&mut self.shared, true) {
-            self.shared.fatal = Some(error);
+        match start::catch_up_index(&mut self.shared, true) {
+            // The new index has no imprint of the ledger yet.
+            Ok(()) => drop(self.shared.try_save_ledger()),
+            Err(error) => self.shared.fatal = Some(error),
         }
         self.peers.restart(&self.shared);
     }

@@ -1,5 +1,7 @@
 //! A node's one log of changes: appending, reading and indexing.
 
+mod accord;
+
 use std::sync::Arc;
 
 use instep_disk::Job;
@@ -38,6 +40,10 @@ pub struct NodeLog {
     has_repairs: bool,
     /// The index knows that the log is durable up to here.
     marked: Offset,
+    /// It knows of the extents that end by here.
+    noted_extents: Offset,
+    /// Whether opening found the log shorter than the index knew it to be.
+    has_lost_its_end: bool,
     /// How far the log had parity when it was opened.
     pub(crate) covered_at_opening: Offset,
     syncing: SyncJob,
@@ -94,19 +100,21 @@ fn open(folder: &Folder, index: Result<(Index, bool)>) -> Result<(Index, NodeLog
     let files = log_files(folder, "store")?;
     folder.disk.remove_dir(DRAFTS)?;
     let stored_end = files.stored_end()?;
+    let mut has_lost_its_end = false;
     let trusted = index.and_then(|(index, lost)| {
         let marked = index.number(Section::LogMark, 0)?.unwrap_or(0);
         let has_repairs = index.table(TableId::Meta).scan(&[Section::Repair as u8], &[]).advance()?;
+        has_lost_its_end = marked > stored_end;
         match () {
             () if lost || index.holes() > 0 => Err(Error::Damaged("part of the index is lost")),
-            () if marked > stored_end => Err(Error::Damaged("the log is shorter than the index says")),
-            () => Ok((index, marked, has_repairs, false)),
+            () if has_lost_its_end => Err(Error::Damaged("the log is shorter than the index says")),
+            () => Ok((accord::check(&index, &files)?, index, marked, has_repairs, false)),
         }
     });
-    let (index, marked, mut has_repairs, reset) = match trusted {
+    let (noted_extents, index, marked, mut has_repairs, reset) = match trusted {
         Err(error @ Error::Damaged(_)) => {
             tracing::warn!(%error, "starting the index afresh, to be built from the log");
-            (Index::create(folder, 0)?, 0, false, true)
+            (0, Index::create(folder, 0)?, 0, false, true)
         }
         other => other?,
     };
@@ -115,7 +123,12 @@ fn open(folder: &Folder, index: Result<(Index, bool)>) -> Result<(Index, NodeLog
         !Ties::split(body[0]).1.to_next
     })?;
     let covered_at_opening = log.segments().parity().map_or(Ok(0), |parity| parity.cut_off(log.end()))?;
-    Ok((index, NodeLog { log, has_repairs, marked, covered_at_opening, syncing: None, error: None }, reset))
+    let (syncing, error) = (None, None);
+    Ok((
+        index,
+        NodeLog { log, has_repairs, marked, noted_extents, has_lost_its_end, covered_at_opening, syncing, error },
+        reset,
+    ))
 }
 
 impl Keeper for NodeLog {
@@ -130,12 +143,16 @@ impl Keeper for NodeLog {
         Some(self.log.view())
     }
 
-    /// Adds to the commit how far the log is durable.
+    /// Adds to the commit how far the log is durable, and its new extents.
     fn commit(&mut self, index: &mut Index, reach: Reach) -> Result<()> {
         let mark = index.has_writes().then(|| self.log.synced());
         mark.filter(|mark| *mark > self.marked).inspect(|mark| index.put_number(Section::LogMark, 0, *mark));
+        let extents_end = mark.map_or(self.noted_extents, |_| self.log.segments().extents_end());
+        if extents_end > self.noted_extents {
+            accord::note_extents(index, self.log.segments(), self.noted_extents);
+        }
         index.commit(reach)?;
-        self.marked = mark.unwrap_or(self.marked);
+        (self.marked, self.noted_extents) = (mark.unwrap_or(self.marked), extents_end);
         Ok(())
     }
 
@@ -255,6 +272,11 @@ impl Store {
         self.side.has_repairs
     }
 
+    /// Whether the log had lost a part that the index knew to be durable, when the store was opened.
+    pub fn has_lost_its_end(&self) -> bool {
+        self.side.has_lost_its_end
+    }
+
     /// Where the log ends. 0 if it is empty.
     pub fn log_end(&self) -> Offset {
         self.side.log.end()
@@ -346,7 +368,7 @@ impl Store {
         self.index = Index::create(&self.index.folder, self.index.commits.end())?;
         self.index.era += era + 1;
         self.index.revision += revision + 1;
-        self.side.marked = 0;
+        (self.side.marked, self.side.noted_extents) = (0, 0);
         (self.backlog, self.suspects, self.scrub) = Default::default();
         Ok(())
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use instep_model::{Change, SpaceId};
 use instep_store::{Entry, Logged, Offset, Record, Result, Tip};
 
-use super::{INDEXED, Log, record_of};
+use super::{INDEXED, Log, record_of, start_of};
 use crate::{Error, second_look::LOOKS_AT_START};
 
 /// How many records are read at a time.
@@ -21,8 +21,22 @@ pub(crate) struct Replay {
 }
 
 /// The offset before which a node's index has every record.
-fn indexed(store: &instep_store::Store) -> Result<Offset> {
-    Ok(store.meta(INDEXED)?.and_then(|bytes| bytes.try_into().ok()).map_or(0, u64::from_le_bytes))
+pub(crate) fn indexed(store: &instep_store::Store) -> Result<Offset> {
+    Ok(store.meta(INDEXED)?.and_then(|bytes| bytes.first_chunk().copied()).map_or(0, u64::from_le_bytes))
+}
+
+/// The value of [`INDEXED`]: that offset, then where the `newest` change of the commit is, and the start of its id.
+pub(super) fn indexed_value(indexed: Offset, newest: &Logged) -> Vec<u8> {
+    [&indexed.to_le_bytes()[..], &start_of(newest).to_le_bytes(), &newest.id.0[..8]].concat()
+}
+
+/// Whether the log has the change that the index took in last. A log that is long enough may still be another one, as
+/// when either has been put back from before a refill.
+pub(crate) fn is_index_of_this_log(store: &instep_store::Store) -> bool {
+    let stored = store.meta(INDEXED).ok().flatten().unwrap_or_default();
+    let [_, start, id] = stored.as_chunks::<8>().0 else { return true };
+    let record = read_patiently(store, u64::from_le_bytes(*start)).next();
+    matches!(record, Some(Ok(Record { entry: Entry::Change(logged, _), .. })) if logged.id.0.starts_with(id))
 }
 
 /// The log's records from `from` on. One is given as damaged only if it stays so, however often it is read.

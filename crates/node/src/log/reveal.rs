@@ -6,7 +6,7 @@ use instep_feed::Recorder;
 use instep_model::SpaceId;
 use instep_store::{Logged, Offset, Prior, Result, SHARDS, Shard, Store, WARMED_TREES};
 
-use super::{INDEXED, Log, start_of, weight};
+use super::{INDEXED, Log, replay::indexed_value, start_of, weight};
 use crate::{crew, share::fair_share, unsaved::Unsaved};
 
 /// The fewest of a space's saved changes that one commit takes, however many spaces there are.
@@ -45,9 +45,10 @@ impl Log {
             indexed = unsaved.changes().get(count).map_or(indexed, |logged| indexed.min(start_of(logged)));
             counts.extend((count > 0).then_some((*space, count)));
         }
-        if counts.is_empty() {
+        let lasts = counts.iter().map(|(space, count)| &self.unsaved[space].changes()[count - 1]);
+        let Some(indexed) = lasts.max_by_key(|last| last.end).map(|newest| indexed_value(indexed, newest)) else {
             return Ok(Revealed { count: 0, more: false });
-        }
+        };
         counts.sort_unstable();
         let chosen: Vec<_> = counts.iter().map(|(space, count)| (&self.unsaved[space], *count)).collect();
         for ((space, count), (unsaved, _)) in counts.iter().zip(&chosen) {
@@ -57,7 +58,7 @@ impl Log {
             Some(shards) => index_in_shards(&mut self.store, &shards, &chosen, recorder),
             None => index(&mut self.store, &steps(&chosen, |_| true), recorder),
         };
-        (indexing.and_then(|()| self.store.put_meta(INDEXED, &indexed.to_le_bytes())))
+        (indexing.and_then(|()| self.store.put_meta(INDEXED, &indexed)))
             .and_then(|()| self.store.commit())
             .inspect_err(|_| self.store.rollback())?;
         counts.iter().for_each(|&(space, count)| self.drop_indexed(space, count));

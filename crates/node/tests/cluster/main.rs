@@ -21,4 +21,5 @@ mod replays;
 mod salvage;
 mod saving;
 mod shuffled;
+mod single_files;
 mod streams;

@@ -6,7 +6,7 @@ use super::{
     Index, Section, TableId, TypeState,
     open::{checkpoint_path, index_dir},
 };
-use crate::{Result, folder::write_numbers};
+use crate::{Error, Result, folder::write_numbers};
 
 impl Index {
     /// Sets `count` type numbers aside, and returns the first. They are safe from any later type once this is committed.
@@ -30,6 +30,20 @@ impl Index {
         disk.sync_dir(&index_dir(self.edition))?;
         self.forget_recent();
         write_numbers(&*disk, &checkpoint_path(self.edition), &[generation, flushed, self.first_of_changes])
+    }
+
+    /// How many flushes the checkpoint counts, ingested runs included; or 0 while one is under way.
+    pub fn durable_flushes(&self) -> u64 {
+        self.next_generation().map_or(0, |next| next - 1)
+    }
+
+    /// Fails if the commits that reserved the numbers of ingested runs are lost. A new type would then take such a
+    /// number, and with it the entries of another.
+    pub fn check_ingested(&self) -> Result<()> {
+        match self.table(TableId::Stubs).scan(&[], &self.next_number().to_be_bytes()).advance()? {
+            true => Err(Error::Damaged("the commits are older than the checkpoint")),
+            false => Ok(()),
+        }
     }
 
     /// Adds a type whose entries have been ingested, as part of the next commit.

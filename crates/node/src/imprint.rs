@@ -1,0 +1,75 @@
+//! What the index remembers of the ledger, by which a start tells that the ledger has gone back without the store.
+//!
+//! Such a ledger is worse than none. Its boots would make peers' cursors point into records that those have never
+//! read, and its offsets would call records saved, or given up, that were written later.
+
+use std::collections::BTreeMap;
+
+use instep_model::SpaceId;
+use instep_store::{Offset, Store};
+use instep_wire::BootId;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    ledger::{Ledger, LedgerFile},
+    log::replay::indexed,
+    shared::Shared,
+};
+
+const KEY: &[u8] = b"ledger";
+
+/// It is stored only after both copies of the ledger are durable, so no crash leaves it ahead of either.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Imprint {
+    boot: BootId,
+    /// That of the older copy.
+    generation: u64,
+    /// Nothing else in the store tells dead records from live ones.
+    dropped: BTreeMap<SpaceId, Offset>,
+    /// How much of that boot's log the index has.
+    #[serde(skip)]
+    indexed: Offset,
+}
+
+impl Imprint {
+    /// `None` for an index that is new, or from before 0.8.0.
+    pub fn load(store: &Store) -> Option<Self> {
+        let stored: Self = instep_wire::decode(&store.meta(KEY).ok()??).ok()?;
+        Some(Self { indexed: indexed(store).ok()?, ..stored })
+    }
+
+    pub fn contradicts(&self, ledger: &Ledger, file: &LedgerFile) -> bool {
+        !self.is_of_a_boot_of(ledger) || file.generation() < self.generation
+    }
+
+    fn is_of_a_boot_of(&self, ledger: &Ledger) -> bool {
+        ledger.boots.extents().any(|(boot, extent)| boot == self.boot && self.indexed <= extent)
+    }
+
+    /// Takes out of a ledger that is behind all that may be untrue of the log.
+    pub fn correct(self, ledger: &mut Ledger) {
+        if !self.is_of_a_boot_of(ledger) {
+            (ledger.boots, ledger.saved) = Default::default();
+        }
+        // The log may have records of a later stage, so the node must not go on as one that has seen each begin.
+        (ledger.confirmed, ledger.sealed_at, ledger.dropped) = (false, 0, self.dropped);
+        ledger.start_over();
+    }
+}
+
+impl Shared {
+    /// Call it when both copies of the ledger have just been written.
+    pub(crate) fn imprint_ledger(&mut self) {
+        let (boot, generation) = (self.boot(), self.ledger_file.generation() - 1);
+        let bytes =
+            instep_wire::encode(&Imprint { boot, generation, dropped: self.ledger.dropped.clone(), indexed: 0 });
+        let store = &mut self.log.store;
+        // On a full disk it waits in memory, with the other commits.
+        let stored = (store.put_meta(KEY, &bytes).and_then(|()| store.commit_written()))
+            .or_else(|_| store.put_meta(KEY, &bytes).and_then(|()| store.commit()));
+        if let Err(error) = stored {
+            tracing::warn!(%error, "cannot note the ledger's progress in the index");
+            store.rollback();
+        }
+    }
+}
