@@ -5,6 +5,7 @@
 
 mod behind;
 mod pledged;
+mod single_files;
 mod strikes;
 mod work;
 
@@ -162,6 +163,7 @@ impl Run {
                     fault,
                     Fault::WipedNode
                         | Fault::RestoredNode
+                        | Fault::FileGoneBack
                         | Fault::LossBesideAbsence
                         | Fault::RestartBesideThird
                         | Fault::CorruptNode

@@ -30,6 +30,7 @@ pub(crate) enum Fault {
     FullDisk,
     WipedNode,
     RestoredNode,
+    FileGoneBack,
     LossBesideAbsence,
     RestartBesideThird,
     RestoredDevice,
@@ -43,7 +44,7 @@ pub(crate) enum Fault {
 }
 
 /// Each fault, the percentage of seeds that have it, and its weight among the faults of such a seed.
-pub(super) const FAULTS: [(Fault, u32, u32); 27] = [
+pub(super) const FAULTS: [(Fault, u32, u32); 28] = [
     (Fault::Reset, 50, 4),
     (Fault::OneWayCut, 50, 4),
     (Fault::Partition, 50, 4),
@@ -61,6 +62,7 @@ pub(super) const FAULTS: [(Fault, u32, u32); 27] = [
     (Fault::FullDisk, 25, 2),
     (Fault::WipedNode, 30, 2),
     (Fault::RestoredNode, 25, 2),
+    (Fault::FileGoneBack, 20, 2),
     (Fault::LossBesideAbsence, 25, 2),
     (Fault::RestartBesideThird, 20, 2),
     (Fault::RestoredDevice, 15, 1),
@@ -233,7 +235,11 @@ impl Run {
                 }
                 self.later(move |world| world.set_free_bytes(host, None));
             }
-            Fault::WipedNode | Fault::RestoredNode | Fault::CorruptNode | Fault::ReplacedDeadNode
+            Fault::WipedNode
+            | Fault::RestoredNode
+            | Fault::FileGoneBack
+            | Fault::CorruptNode
+            | Fault::ReplacedDeadNode
                 if !self.world.may_lose_data(node) =>
             {
                 return;
@@ -252,6 +258,10 @@ impl Run {
             }
             Fault::WipedNode => {
                 self.world.wipe(node);
+                self.world.crash_for(node, how, downtime);
+            }
+            Fault::FileGoneBack => {
+                self.take_file_back(node);
                 self.world.crash_for(node, how, downtime);
             }
             Fault::RestoredNode | Fault::RestoredDevice => {
