@@ -4,7 +4,7 @@
 //! role counts. So a revocation outranks even a grant that a restored cluster has lost, and gets back later.
 
 use std::{
-    cmp::Reverse,
+    cmp::{Reverse, max_by_key},
     collections::{BTreeMap, BTreeSet},
 };
 
@@ -19,6 +19,14 @@ const REPLACED: usize = 1024;
 
 /// The start of the id of an edit's change.
 type EditTag = [u8; 8];
+/// The generation and the role of a [`MemberEdit::Set`].
+type SetRole = (u64, Option<Role>);
+/// What an edit has seen of one device: the edits that stood, and the [`MemberEdit::Set`] that ranked highest.
+type Seen = (Vec<EditTag>, SetRole);
+
+fn rank((generation, role): &SetRole) -> impl Ord + use<> {
+    (*generation, Reverse(*role))
+}
 
 /// What a member may do. Each role includes those before it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -47,7 +55,7 @@ pub enum MemberEdit {
         /// The space's name.
         name: String,
     },
-    /// What releases up to 0.6.0 stored for [`MemberEdit::Assign`]. It counts only for devices that none of those names.
+    /// What releases up to 0.6.0 stored for [`MemberEdit::Replace`].
     Set {
         /// The highest decides, and on a tie the lesser role.
         generation: u64,
@@ -56,12 +64,19 @@ pub enum MemberEdit {
         /// Those who get it.
         devices: Vec<DeviceId>,
     },
-    /// Gives devices a role, or takes it away. [`Members::edits`] makes it.
+    /// What 0.7.0 stored for [`MemberEdit::Replace`]. It replaces every [`MemberEdit::Set`], seen or not.
     Assign {
         /// The new role; `None` revokes.
         role: Option<Role>,
         /// Groups of devices, each after the edits that this one replaces for them.
         groups: Vec<(Vec<EditTag>, Vec<DeviceId>)>,
+    },
+    /// Gives devices a role, or takes it away. [`Members::edits`] makes it.
+    Replace {
+        /// The new role; `None` revokes.
+        role: Option<Role>,
+        /// Groups of devices, each after what this edit has seen, and so replaces, for them.
+        groups: Vec<(Seen, Vec<DeviceId>)>,
     },
 }
 
@@ -86,17 +101,20 @@ struct Member {
     standing: Vec<(EditTag, Option<Role>)>,
     /// Edits may be applied after those that replace them, or twice.
     replaced: BTreeSet<EditTag>,
-    /// The generation and the role of the [`MemberEdit::Set`] that ranks highest.
-    set: (u64, Option<Role>),
+    /// The [`MemberEdit::Set`] that ranks highest, and the highest that a later kind of edit replaces.
+    set: SetRole,
+    replaced_set: SetRole,
     highest_ever: Option<Role>,
 }
 
 impl Member {
     fn role(&self) -> Option<Role> {
-        self.standing.iter().map(|(_, role)| *role).min().unwrap_or(self.set.1)
+        let set = (rank(&self.set) > rank(&self.replaced_set)).then_some(self.set.1);
+        self.standing.iter().map(|(_, role)| *role).chain(set).min().flatten()
     }
 
-    fn assign(&mut self, tag: EditTag, role: Option<Role>, replaces: &[EditTag]) {
+    fn assign(&mut self, tag: EditTag, role: Option<Role>, (replaces, set): &Seen) {
+        self.replaced_set = max_by_key(self.replaced_set, *set, rank);
         self.replaced.extend(replaces);
         if let Err(at) = self.standing.binary_search(&(tag, role)) {
             self.standing.insert(at, (tag, role));
@@ -134,18 +152,22 @@ impl Members {
             Some(MemberEdit::Set { generation, role, devices }) => {
                 for device in devices {
                     let member = self.name_member(device, role);
-                    if (generation, Reverse(role)) > (member.set.0, Reverse(member.set.1)) {
-                        member.set = (generation, role);
-                    }
+                    member.set = max_by_key(member.set, (generation, role), rank);
                 }
             }
             Some(MemberEdit::Assign { role, groups }) => {
-                let tag = change.id().0.as_chunks().0[0];
-                for (replaces, devices) in groups {
-                    devices.into_iter().for_each(|device| self.name_member(device, role).assign(tag, role, &replaces));
-                }
+                let groups = groups.into_iter().map(|(tags, devices)| ((tags, (u64::MAX, None)), devices));
+                self.replace(change, role, groups.collect());
             }
+            Some(MemberEdit::Replace { role, groups }) => self.replace(change, role, groups),
             _ => {}
+        }
+    }
+
+    fn replace(&mut self, change: &Change, role: Option<Role>, groups: Vec<(Seen, Vec<DeviceId>)>) {
+        let tag = change.id().0.as_chunks().0[0];
+        for (seen, devices) in groups {
+            devices.into_iter().for_each(|device| self.name_member(device, role).assign(tag, role, &seen));
         }
     }
 
@@ -157,28 +179,26 @@ impl Members {
 
     /// The edits that give `devices` a role, or revoke them with `None`, in place of all edits seen here.
     pub fn edits(&self, devices: &[DeviceId], role: Option<Role>) -> Vec<MemberEdit> {
-        let replaces = |device| -> Vec<_> {
-            let standing = self.members.get(device).into_iter().flat_map(|member| &member.standing);
-            standing.map(|(tag, _)| *tag).take(REPLACED).collect()
-        };
-        let (mut edits, mut room) = (Vec::<Vec<(Vec<EditTag>, Vec<DeviceId>)>>::new(), 0);
-        for (tags, device) in BTreeSet::from_iter(devices.iter().map(|device| (replaces(device), *device))) {
+        let seen = |member: &Member| (member.standing.iter().map(|(tag, _)| *tag).take(REPLACED).collect(), member.set);
+        let seen = |device| -> Seen { self.members.get(device).map(seen).unwrap_or_default() };
+        let (mut edits, mut room) = (Vec::<Vec<(Seen, Vec<DeviceId>)>>::new(), 0);
+        for (seen, device) in BTreeSet::from_iter(devices.iter().map(|device| (seen(device), *device))) {
             // Each of a group's two lists begins with its length.
-            let (device_bytes, group_bytes) = (size_of::<DeviceId>(), size_of_val(&*tags) + 4);
+            let (device_bytes, group_bytes) = (size_of::<DeviceId>(), size_of_val(&*seen.0) + size_of::<SetRole>() + 4);
             match edits.last_mut().and_then(|groups| groups.last_mut()) {
-                Some((last, devices)) if *last == tags && room >= device_bytes => devices.push(device),
+                Some((last, devices)) if *last == seen && room >= device_bytes => devices.push(device),
                 _ => {
                     if room < group_bytes + device_bytes {
                         edits.push(Vec::new());
                         room = GROUPS_BYTES;
                     }
-                    edits.last_mut().into_iter().for_each(|groups| groups.push((tags.clone(), vec![device])));
+                    edits.last_mut().into_iter().for_each(|groups| groups.push((seen.clone(), vec![device])));
                     room -= group_bytes;
                 }
             }
             room -= device_bytes;
         }
-        edits.into_iter().map(|groups| MemberEdit::Assign { role, groups }).collect()
+        edits.into_iter().map(|groups| MemberEdit::Replace { role, groups }).collect()
     }
 
     /// The state of these devices alone, which is enough to grant or revoke them, but takes no more changes.

@@ -61,3 +61,23 @@ fn devices_with_many_different_pasts_are_granted_by_edits_that_stay_inline() {
     assign(&mut history, seen, &devices, Some(Role::Writer));
     assert_eq!(after(&history).iter().filter(|(_, role)| *role == Role::Writer).count(), devices.len());
 }
+
+fn set(generation: u64, role: Option<Role>) -> Change {
+    sign(&MemberEdit::Set { generation, role, devices: vec![TABLET] }, 0)
+}
+
+#[test]
+fn a_revocation_by_0_6_0_outranks_a_grant_that_has_not_seen_it() {
+    let mut history = vec![set(1, Some(Role::Writer))];
+    assign(&mut history, 1, &[TABLET], Some(Role::Writer));
+    history.push(set(2, None));
+    assert_eq!([after(&history).role(&TABLET), after(history.iter().rev()).role(&TABLET)], [None; 2]);
+    assign(&mut history, 3, &[TABLET], Some(Role::Writer));
+    assert_eq!(after(&history).role(&TABLET), Some(Role::Writer));
+}
+
+#[test]
+fn a_grant_by_0_7_0_still_undoes_a_revocation_by_0_6_0() {
+    let grant = MemberEdit::Assign { role: Some(Role::Reader), groups: vec![(Vec::new(), vec![TABLET])] };
+    assert_eq!(after(&[set(2, None), sign(&grant, 1)]).role(&TABLET), Some(Role::Reader));
+}
