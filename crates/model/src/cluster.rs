@@ -13,6 +13,9 @@ use crate::{
 /// How many nodes own each space. A change is saved once two of them have it.
 pub const OWNERS: usize = 3;
 
+/// A map's version is its era times this, plus the number of maps so far.
+const ERA_VERSIONS: u64 = 1_000_000;
+
 /// A node's number in the map. It is never given to another node.
 pub type NodeIndex = u16;
 
@@ -54,7 +57,7 @@ pub struct NodeInfo {
 pub struct ClusterMap {
     /// The key that creates spaces and signs maps.
     pub admin: DeviceId,
-    /// 1 for a new cluster, then one more for each successor.
+    /// 1 for a new cluster, then one more for each successor, except for [the first of an era](ClusterMap::begin_era).
     pub version: u64,
     /// The [`ClusterMap::hash`] of the version before; zero for the first.
     pub previous: Digest,
@@ -74,6 +77,17 @@ impl ClusterMap {
     /// The map that follows this one.
     pub fn successor(&self, admin: &SecretKey, nodes: Vec<NodeInfo>) -> Result<Self, MapError> {
         Self::signed(admin, self.version + 1, self.hash(), nodes)
+    }
+
+    /// A successor with the same nodes, for a cluster that has been restored and may have forgotten later maps. Devices
+    /// and lost nodes still hold those, and everybody goes by the higher version, so this one has to pass them all.
+    ///
+    /// The backups cannot say by how much, since they can be restored twice. So the era is the `clock`, in seconds, unless
+    /// this map or the highest version that is `known` otherwise has got that far.
+    pub fn begin_era(&self, admin: &SecretKey, known: u64, clock: u32) -> Result<Self, MapError> {
+        let era = u64::from(clock).max(known.max(self.version) / ERA_VERSIONS + 1);
+        let version = era.saturating_mul(ERA_VERSIONS).saturating_add(self.version % ERA_VERSIONS + 1);
+        Self::signed(admin, version, self.hash(), self.nodes.clone())
     }
 
     fn signed(admin: &SecretKey, version: u64, previous: Digest, nodes: Vec<NodeInfo>) -> Result<Self, MapError> {
@@ -131,9 +145,7 @@ impl ClusterMap {
 
     /// Whether the map comes right after `earlier`, and is signed by the same admin.
     pub fn succeeds(&self, earlier: &Self) -> bool {
-        self.version.checked_sub(1) == Some(earlier.version)
-            && self.previous == earlier.hash()
-            && self.is_signed_by(&earlier.admin)
+        self.version > earlier.version && self.previous == earlier.hash() && self.is_signed_by(&earlier.admin)
     }
 
     /// The node with this number.

@@ -65,6 +65,22 @@ impl Layout {
         matches!(self.phase, Phase::Sealed { .. })
     }
 
+    /// Whether `other` is this very stage. After a restore, a map that the backups lacked may have the same version.
+    pub fn is_same_stage(&self, other: &Self) -> bool {
+        self.stage() == other.stage() && self.origin() == other.origin() && self.target() == other.target()
+    }
+
+    /// Whether every space keeps at least two of its owners. A replacement in another zone can push out a second one.
+    pub fn moves_one_owner_at_most(&self) -> bool {
+        let (origin, target) = (self.origin(), self.target());
+        let leaving = Vec::from_iter(origin.nodes.iter().filter(|node| target.node(node.index) != Some(node)));
+        let joining = Vec::from_iter(target.nodes.iter().filter(|node| origin.node(node.index) != Some(node)));
+        match (&leaving[..], &joining[..]) {
+            ([old], [new]) => old.zone == new.zone,
+            _ => leaving.len() + joining.len() <= 1,
+        }
+    }
+
     /// The lane that runs beside [`Lane::Kept`] in this phase.
     pub fn extra_lane(&self) -> Option<Lane> {
         match self.phase {
@@ -182,4 +198,25 @@ impl Placements {
     pub fn peek(&self, layout: &Layout, space: SpaceId) -> Placement {
         self.0.get(&space).copied().unwrap_or_else(|| layout.place(&space))
     }
+}
+
+#[test]
+fn a_change_that_is_said_to_move_one_owner_at_most_does_so_in_every_arrangement_of_zones() {
+    let admin = instep_model::SecretKey::from_seed([9; 32]);
+    let mut has_moved_two = false;
+    for zones in 0..4usize.pow(5) {
+        let node = |index: NodeIndex| {
+            let zone = ["", "a", "b", "c"][zones >> (2 * index) & 3].into();
+            NodeInfo { index, id: DeviceId([index as u8; 32]), address: format!("n:{index}"), zone }
+        };
+        let map = ClusterMap::new(&admin, (0..4).map(node).collect()).unwrap();
+        for nodes in [1..5, 0..5, 1..4] {
+            let next = map.successor(&admin, nodes.map(node).collect()).unwrap();
+            let layout = Layout { map: map.clone(), phase: Phase::Copying { next } };
+            let moves_two = (0..24).any(|space| layout.place(&SpaceId([space; 32])).holders().count() > OWNERS + 1);
+            assert!(!(moves_two && layout.moves_one_owner_at_most()), "{layout:?}");
+            has_moved_two |= moves_two;
+        }
+    }
+    assert!(has_moved_two);
 }

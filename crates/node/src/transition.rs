@@ -26,7 +26,11 @@ impl Saver {
         let ledger = &self.shared.ledger;
         let is_later = match ledger.confirmed {
             true => theirs.layout.stage() > ledger.layout.stage(),
-            false => theirs.layout.target().version >= ledger.layout.map.version,
+            // The file may have a map that is only proposed, or that a restore has undone.
+            false => {
+                theirs.layout.index_of(&ledger.id).is_some()
+                    || theirs.layout.target().version >= ledger.layout.map.version
+            }
         };
         let known = ledger.layout.index_of(&sender);
         let is_genuine = || {
@@ -131,14 +135,14 @@ impl Saver {
         let read_enough = match old.filter(|node| !has_read(*node)).collect::<Vec<_>>()[..] {
             [] => true,
             // Beside a node that has lost data, the absent one may have the only copy of a change. If it is itself
-            // what leaves a space, the other two owners stay, and have read it or hold each other's notes.
+            // all that leaves a space, the other two owners stay, and have read it or hold each other's notes.
             [absent] => {
                 let own = is_old(&ledger.index).then_some(standing.seal.past).filter(|_| ledger.layout.is_sealed());
                 let worst = standing.seal.doubted.iter().map(|(_, past)| *past).chain(own).max().unwrap_or_default();
                 let is_leaving = ledger.layout.target().node(absent).is_none();
                 let is_spare = match worst {
                     Past::Whole => ledger.layout.is_sealed() || !(ledger.lossy && is_old(&ledger.index)),
-                    Past::Unproven => is_leaving,
+                    Past::Unproven => is_leaving && ledger.layout.moves_one_owner_at_most(),
                     Past::Lost => false,
                 };
                 let is_away = self.is_absent(absent, LINKS_UP)
@@ -197,8 +201,9 @@ impl Saver {
         let layout = &ledger.layout;
         tracing::info!(map = layout.map.version, lane = ?layout.extra_lane(), "entering a new stage of the map");
 
-        let finishes = before.is_sealed() && ledger.settled && layout.origin().version == before.map.version;
-        let continues = layout.origin().version == before.origin().version;
+        let finishes = before.is_sealed() && ledger.settled && *layout.origin() == before.map;
+        let continues =
+            layout.origin() == before.origin() && (before.extra_lane().is_none() || layout.target() == before.target());
         let may_drop = layout.phase == Phase::Steady { complete: true } && finishes && !ledger.is_removed();
         let mut dropped = BTreeSet::new();
         for space in shared.log.spaces() {
@@ -213,7 +218,7 @@ impl Saver {
                 dropped.insert(space);
             }
         }
-        if layout.target().version != before.target().version {
+        if layout.target() != before.target() {
             ledger.agreement = Agreement::default();
         }
         ledger.agreement.done.clear();

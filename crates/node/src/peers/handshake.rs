@@ -114,7 +114,7 @@ impl Peers {
     /// The stream that a node asks for, if the two are at the same stage.
     fn agreed_lane(&self, shared: &Shared, id: DeviceId, follow: &Follow) -> Option<LaneOf> {
         let (ledger, theirs) = (&shared.ledger, &follow.view);
-        let agreed = ledger.confirmed && theirs.confirmed && ledger.layout.stage() == theirs.layout.stage();
+        let agreed = ledger.confirmed && theirs.confirmed && ledger.layout.is_same_stage(&theirs.layout);
         let lane = ledger.layout.index_of(&id).map(|peer| (peer, follow.lane));
         lane.filter(|lane| agreed && self.followers.contains_key(lane))
     }

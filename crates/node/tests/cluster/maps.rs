@@ -348,3 +348,17 @@ fn a_node_that_slept_through_its_removal_does_not_leave_on_the_word_of_one() {
     cluster.start(0);
     cluster.until_changed();
 }
+
+#[test]
+fn a_wiped_node_whose_file_has_a_map_that_is_only_proposed_joins_the_one_in_force() {
+    let mut cluster = Cluster::new(3);
+    let spaces = cluster.fill(3, 5);
+    (0..2).for_each(|node| cluster.stop(node));
+    cluster.wipe(2);
+    (0..2).for_each(|node| cluster.start(node));
+    cluster.propose(0, &[0, 1, 2, 3]);
+    cluster.machines[2].config.map = cluster.map.clone();
+    (2..4).for_each(|node| cluster.start(node));
+    cluster.until_changed();
+    cluster.assert_placed(&spaces, 5);
+}
