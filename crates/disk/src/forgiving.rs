@@ -7,7 +7,7 @@ use crate::{Disk, File, Lock, Room};
 /// The system's number for a read that the medium has failed. It is the same on every Unix.
 pub(crate) const EIO: i32 = 5;
 /// What one bad sector takes with it: a page of the system's cache.
-const PAGE_BYTES: u64 = 4096;
+pub const PAGE_BYTES: u64 = 4096;
 
 /// Turns `EIO` from a read into damage, which the reader's checksums then find. Other errors pass.
 #[derive(Debug)]
@@ -61,7 +61,8 @@ impl Disk for ForgivingDisk {
     }
 }
 
-fn is_bad_sector(outcome: &io::Result<()>) -> bool {
+/// Whether the medium has failed a read.
+pub fn is_bad_sector(outcome: &io::Result<()>) -> bool {
     outcome.as_ref().is_err_and(|error| error.raw_os_error() == Some(EIO))
 }
 
@@ -83,7 +84,22 @@ impl File for ForgivingFile {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.0.write_at(offset, bytes)
+        let outcome = self.0.write_at(offset, bytes);
+        if !is_bad_sector(&outcome) {
+            return outcome;
+        }
+        // The system reads a page before it changes a part of it, so a bad sector can only be written whole.
+        let (len, end) = (self.0.len()?, offset + bytes.len() as u64);
+        let start = offset - offset % PAGE_BYTES;
+        let mut pages = vec![0; (end.next_multiple_of(PAGE_BYTES) - start) as usize];
+        let stored = len.saturating_sub(start).min(pages.len() as u64) as usize;
+        if !is_bad_sector(&self.0.read_at(start, &mut pages[..stored])) {
+            return outcome;
+        }
+        self.read_at(start, &mut pages[..stored])?;
+        pages[(offset - start) as usize..][..bytes.len()].copy_from_slice(bytes);
+        self.0.write_at(start, &pages)?;
+        if len.max(end) < start + pages.len() as u64 { self.0.truncate(len.max(end)) } else { Ok(()) }
     }
 
     fn len(&self) -> io::Result<u64> {

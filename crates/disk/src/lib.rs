@@ -23,7 +23,7 @@ mod simulated;
 
 use std::{fmt::Debug, io, sync::Arc};
 
-pub use forgiving::ForgivingDisk;
+pub use forgiving::{ForgivingDisk, PAGE_BYTES, is_bad_sector};
 pub use job::{Job, Ticket};
 pub use lock::close_inherited_locks;
 pub use real::RealDisk;

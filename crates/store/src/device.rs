@@ -29,8 +29,7 @@ impl Keeper for ContentFiles {
         let (index, has_lost_commit) = open_index()?;
         let mut store = Store::resume(index, Self, has_lost_commit);
         if has_lost_commit {
-            store.suspect_everything(true);
-            (store.scrub.lost_commit, store.index.doubts_places) = (true, true);
+            store.suspect_lost_commit();
         }
         store.recall_losses().map(|()| store)
     }
@@ -43,6 +42,12 @@ impl Keeper for ContentFiles {
 }
 
 impl Store {
+    /// Has the commit that is being made count as durable only once it is fsynced in both copies of the commit log.
+    /// That takes a second fsync, so it is for what no node can give back.
+    pub fn make_durable_twice(&mut self) {
+        self.index.commits.insist_on_spare();
+    }
+
     /// Stores a change that is [`Fit::New`](crate::Fit::New), and advances `tip`. Then pass the stub to [`Store::update`].
     pub fn append(&mut self, space: SpaceId, ty: &TypeName, tip: &mut Tip, change: &Change) -> Result<()> {
         let (number, salt) = (self.index.add_type(space, ty), self.index.folder.salt);

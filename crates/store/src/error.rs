@@ -65,7 +65,16 @@ pub enum Damage {
         /// The tree.
         tree: TreeId,
     },
-    /// Some metadata, or a whole commit, is lost. Trust no cursor.
+    /// A device has dropped some of this type's histories, and does not know which.
+    Content {
+        /// The space.
+        space: SpaceId,
+        /// The type.
+        ty: TypeName,
+    },
+    /// A device has lost a whole commit, so any entry may be older than it was. [`Damage::Metadata`] comes with it.
+    Commit,
+    /// Some metadata is lost in both its copies, and what that had replaced or removed may be back. Trust no cursor.
     Metadata,
     /// The index cannot be trusted. Call [`crate::Store::reset_index`] and index the log again from 0.
     Index,

@@ -2,17 +2,18 @@
 
 use std::{io::ErrorKind, sync::Arc};
 
-use instep_disk::{Disk, Lock};
+use instep_disk::{Disk, ForgivingDisk, Lock};
 
 use crate::{
     Error, Result,
+    spare::{Mends, Twins, spare_path},
     table::{seal, unseal},
 };
 
 /// The file without which the folder holds no store.
 pub const FORMAT_PATH: &str = "store/format";
 const MAGIC: u64 = u64::from_le_bytes(*b"instep\0\0");
-const VERSION: u64 = 4;
+const VERSION: u64 = 5;
 /// A history of this many changes is long, and a tree with more than this many heads is crowded.
 const LONG_HISTORY: u64 = 128;
 pub const FEW_HEADS: usize = 16;
@@ -70,6 +71,7 @@ pub struct Folder {
     pub overlay_bytes: usize,
     pub recent_bytes: usize,
     pub upgrade: Upgrade,
+    pub mends: Mends,
     /// Whether it is still marked with an earlier format, so that nothing may be committed.
     is_marked_earlier: bool,
     _lock: Arc<Lock>,
@@ -107,18 +109,40 @@ impl Folder {
             overlay_bytes,
             recent_bytes,
             upgrade,
+            mends: Mends::default(),
             is_marked_earlier: version < VERSION,
             _lock: lock,
         };
         // On a full disk the first commit tries again.
         folder.reach(Upgrade::Begun).ok();
+        if !folder.is_marked_earlier {
+            folder.read_small_file(FORMAT_PATH)?;
+        }
         Ok((folder, stored.is_none()))
     }
 
     /// Marks the store as made.
     pub fn write_format(&self, upgrade: Upgrade) -> Result<()> {
         let numbers = [MAGIC, VERSION, self.layout as u64, self.salt, u64::from(upgrade != Upgrade::Done)];
-        write_numbers(&*self.disk, FORMAT_PATH, &numbers)
+        self.write_small_file(FORMAT_PATH, &numbers)
+    }
+
+    /// Writes the format or a checkpoint, on a device twice.
+    pub fn write_small_file(&self, path: &str, numbers: &[u64]) -> Result<()> {
+        write_numbers(&*self.disk, path, numbers)?;
+        if self.is_node() { Ok(()) } else { write_numbers(&*self.disk, &spare_path(path), numbers) }
+    }
+
+    /// Reads the format or a checkpoint, and on a device mends either copy from the other.
+    pub fn read_small_file(&self, path: &str) -> Result<Option<Vec<u64>>> {
+        let twins = Twins::read(&*self.disk, path)?;
+        twins.iter().filter(|_| !self.is_node()).for_each(|twins| twins.mend(&*self.disk, path, &self.mends));
+        Ok(twins.map(|twins| twins.numbers))
+    }
+
+    /// The disk for what can be fetched again. An unreadable sector there is damage like any other.
+    pub fn forgiving_disk(&self) -> Arc<dyn Disk> {
+        if self.is_node() { self.disk.clone() } else { ForgivingDisk::shared(self.disk.clone()) }
     }
 
     /// Marks the store with this format, and records that the upgrade has come this far, unless it had.
@@ -153,7 +177,7 @@ pub fn read_format(disk: &dyn Disk) -> Result<Option<(Layout, u64, Upgrade, u64)
     let found = |layout, salt, upgrade, version| {
         Ok(Some((if layout == 0 { Layout::Node } else { Layout::Device }, salt, upgrade, version)))
     };
-    match read_numbers(disk, FORMAT_PATH)?.as_deref() {
+    match Twins::read(disk, FORMAT_PATH)?.map(|twins| twins.numbers).as_deref() {
         None => Ok(None),
         Some(&[MAGIC, version @ 1..=2, layout @ 0..=1, salt]) => found(layout, salt, Upgrade::Begun, version),
         Some(&[MAGIC, version @ 3..=VERSION, layout @ 0..=1, salt, is_begun @ 0..=1]) => {

@@ -26,6 +26,8 @@ mod record;
 mod scrub;
 mod set_apart;
 mod side;
+mod spare;
+mod spot;
 mod store;
 mod stub;
 mod sweep;

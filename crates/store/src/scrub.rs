@@ -15,6 +15,7 @@ use crate::{
     history::HistoryCheck,
     index::{Index, Recount, Section, TableId, Tally, last_number},
     locked,
+    spot::Spots,
     stub::{Edition, tree_key, tree_of},
     table::Cursor,
 };
@@ -23,10 +24,6 @@ use crate::{
 const SUSPECT_HISTORIES: usize = 100_000;
 /// After a type of this many trees, the pass stores how far it is, so that restarts do not starve the later types.
 const MARKED_TREES: u64 = 10_000;
-/// The entries in one spot check.
-const SPOT_TREES: usize = 4;
-/// The way from one spot check to the next, as a share of 2^64: the golden ratio, which leaves the smallest gaps.
-const SPOT_STRIDE: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// A node that commits nothing for this many scrub steps flushes its overlay, to give the memory back,
 const IDLE_STEPS: u32 = 32;
@@ -35,6 +32,10 @@ const IDLE_OVERLAY_BYTES: usize = 1 << 20;
 
 /// Stands for the metadata among the numbers of the types that have lost entries.
 const METADATA: u64 = u64::MAX;
+/// The same for a whole commit.
+const COMMIT: u64 = u64::MAX - 1;
+/// Added to the number of a type that has lost only content.
+const CONTENT: u64 = 1 << 62;
 
 /// What reads have met.
 #[derive(Debug, Default)]
@@ -53,8 +54,7 @@ pub(crate) struct Scrub {
     urgent: Option<u64>,
     /// The slow pass is at the first type whose number is at least this.
     next_type: u64,
-    /// Where the last spot check was, as a share of all entries.
-    spot: u64,
+    pub spots: Spots,
     /// Whether the commit log has a damaged record, which every opening would meet until a flush retires it.
     pub lost_commit: bool,
     /// Whether a half-written pair has made every type suspect since the slow pass last ran.
@@ -69,12 +69,12 @@ pub(crate) struct Scrub {
 
 /// The check of a history that takes more than one step.
 #[derive(Debug)]
-struct LongCheck {
+pub(crate) struct LongCheck {
     number: u64,
-    tree: TreeId,
+    pub tree: TreeId,
     /// A history only grows while this stays the same.
     edition: Option<Edition>,
-    check: HistoryCheck,
+    pub check: HistoryCheck,
     /// Whether a read has met damage in it.
     is_suspect: bool,
 }
@@ -102,14 +102,14 @@ pub(crate) enum Flaw {
 
 /// What a look at some of a type's entries has found.
 #[derive(Default)]
-struct Inspected {
-    flaws: Vec<Flaw>,
+pub(crate) struct Inspected {
+    pub flaws: Vec<Flaw>,
     /// The histories that it has left unread.
-    long: Vec<LongCheck>,
+    pub long: Vec<LongCheck>,
     /// The sound ones that lack an index.
     unindexed: Vec<TreeId>,
     /// Whether the entries were the type's last.
-    ended: bool,
+    pub ended: bool,
 }
 
 impl Suspects {
@@ -119,6 +119,8 @@ impl Suspects {
             self.damage.insert(Damage::History { space, ty: ty.clone(), tree });
             let number = index.catalog.number(space, ty).filter(|_| !index.folder.is_node());
             self.histories.extend(number.map(|number| (number, tree)));
+        } else if !index.folder.is_node() {
+            self.damage.insert(Damage::Content { space, ty: ty.clone() });
         }
     }
 
@@ -142,8 +144,8 @@ pub(crate) trait Witness {
 }
 
 /// A scrub step, which says nothing of what it finds but through [`Damage`].
-struct Quiet {
-    content: bool,
+pub(crate) struct Quiet {
+    pub content: bool,
 }
 
 impl Witness for Quiet {
@@ -173,6 +175,18 @@ impl<S: Side> StoreOf<S> {
         }
     }
 
+    /// Follows a device's opening with a damaged commit, which may have held anything.
+    pub(crate) fn suspect_lost_commit(&mut self) {
+        self.suspect_everything(true);
+        locked(&self.suspects).damage.insert(Damage::Commit);
+        (self.scrub.lost_commit, self.index.doubts_places) = (true, true);
+    }
+
+    /// Whether [`Damage::Commit`] is yet to be taken. Until then too, entries may be older than they were.
+    pub fn has_lost_commit(&self) -> bool {
+        locked(&self.suspects).damage.contains(&Damage::Commit)
+    }
+
     /// Reports again the losses that the caller may not have acted on before the store was last closed.
     pub(crate) fn recall_losses(&mut self) -> Result<()> {
         let notes = self.index.table(TableId::Meta).scan(&[Section::Loss as u8], &[]);
@@ -183,6 +197,10 @@ impl<S: Side> StoreOf<S> {
                 suspects.damage.insert(Damage::Entries { space: state.space, ty: state.ty.clone() });
             } else if number == METADATA {
                 suspects.damage.insert(Damage::Metadata);
+            } else if number == COMMIT {
+                suspects.damage.insert(Damage::Commit);
+            } else if let Some(state) = self.index.catalog.get(number ^ CONTENT) {
+                suspects.damage.insert(Damage::Content { space: state.space, ty: state.ty.clone() });
             }
         }
         Ok(())
@@ -205,6 +223,7 @@ impl<S: Side> StoreOf<S> {
     pub fn needs_scrub(&self) -> bool {
         let is_checking = self.scrub.long.front().is_some_and(|long| long.is_suspect);
         let is_indexing = self.index.doubts_places || self.is_indexing();
+        let is_checking = is_checking || self.scrub.spots.sweep.is_some();
         self.entries_in_doubt() || is_indexing || is_checking || !locked(&self.suspects).histories.is_empty()
     }
 
@@ -216,14 +235,18 @@ impl<S: Side> StoreOf<S> {
     }
 
     /// The damage met since the last call, at opening too. Commit what follows from it before the next scrub step:
-    /// until then a device's store remembers [`Damage::Entries`] and [`Damage::Metadata`] across restarts.
+    /// until then a device's store remembers it across restarts, a [`Damage::History`] as [`Damage::Content`].
     pub fn take_damage(&mut self) -> Vec<Damage> {
         self.heed_alarm();
         let damage = std::mem::take(&mut locked(&self.suspects).damage);
         self.scrub.taken.extend(damage.iter().filter_map(|damage| match damage {
             Damage::Entries { space, ty } => self.index.catalog.number(*space, ty),
             Damage::Metadata => Some(METADATA),
-            Damage::History { .. } | Damage::Index => None,
+            Damage::Commit => Some(COMMIT),
+            Damage::History { space, ty, .. } | Damage::Content { space, ty } if !S::IS_NODE => {
+                self.index.catalog.number(*space, ty).map(|number| number | CONTENT)
+            }
+            Damage::History { .. } | Damage::Content { .. } | Damage::Index => None,
         }));
         damage.into_iter().collect()
     }
@@ -266,8 +289,10 @@ impl<S: Side> StoreOf<S> {
         for number in std::mem::take(&mut self.scrub.taken) {
             self.index.put(TableId::Meta, &Section::Loss.key(number), None);
         }
-        if locked(&self.suspects).damage.contains(&Damage::Metadata) {
-            self.note_loss(METADATA);
+        for (damage, number) in [(Damage::Metadata, METADATA), (Damage::Commit, COMMIT)] {
+            if locked(&self.suspects).damage.contains(&damage) {
+                self.note_loss(number);
+            }
         }
         while *budget > 0
             && let Some((number, tree)) = { locked(&self.suspects).histories.pop_first() }
@@ -307,8 +332,10 @@ impl<S: Side> StoreOf<S> {
             self.scrub.lost_commit = false;
         }
         self.index_backlog(budget)?;
-        if !S::IS_NODE {
-            self.check_a_spot()?;
+        if self.scrub.spots.sweep.is_some() {
+            return self.sweep_content(budget).map(|()| false);
+        } else if !S::IS_NODE {
+            self.check_spots()?;
         }
         while *budget > 0 && !self.scrub.alerted {
             if !self.scrub.long.is_empty() {
@@ -331,28 +358,6 @@ impl<S: Side> StoreOf<S> {
             }
         }
         Ok(false)
-    }
-
-    /// Looks at a few pairs far from the last. A pass over a large store takes an hour or more, while these find damage to
-    /// a hundredth of it in about a hundred steps, wherever that lies.
-    fn check_a_spot(&mut self) -> Result<()> {
-        let sizes = || self.index.catalog.from(0).map(|(number, state)| (number, u128::from(state.summary.trees)));
-        self.scrub.spot = self.scrub.spot.wrapping_add(SPOT_STRIDE);
-        // In units of 2^-64 trees.
-        let mut place = u128::from(self.scrub.spot).saturating_mul(sizes().map(|(_, trees)| trees).sum());
-        for (number, trees) in sizes() {
-            if let Some(beyond) = place.checked_sub(trees << 64) {
-                place = beyond;
-                continue;
-            }
-            let mut from = Recount::default();
-            from.next.0[..8].copy_from_slice(&((place / trees) as u64).to_be_bytes());
-            if !self.inspect(number, &mut from, &mut { SPOT_TREES }, &mut Quiet { content: false })?.flaws.is_empty() {
-                self.suspect_type(number);
-            }
-            break;
-        }
-        Ok(())
     }
 
     /// The number and size of the first type from `first` on.
@@ -414,6 +419,7 @@ impl<S: Side> StoreOf<S> {
         if !S::IS_NODE {
             locked(&self.suspects).histories.remove(&(number, stub.id));
             self.index.put_stub(number, stub.id, Some(stub), Some(Stub { held: Tip::default(), ..stub.clone() }))?;
+            self.note_loss(number | CONTENT);
         }
         Ok(())
     }
@@ -461,7 +467,7 @@ impl<S: Side> StoreOf<S> {
     }
 
     /// Reads both halves of the entries from `recount.next` on, and tallies them as they will be once mended.
-    fn inspect(
+    pub(crate) fn inspect(
         &self,
         number: u64,
         recount: &mut Recount,

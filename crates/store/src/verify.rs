@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use instep_disk::Disk;
+use instep_disk::{Disk, ForgivingDisk};
 use instep_model::{Change, SpaceId, TreeId, TypeName, verify_changes};
 
 use crate::{
@@ -105,6 +105,8 @@ impl Witness for Auditor<'_> {
 /// Checks a stopped node's or device's store in full, and drops what cannot be trusted so that the next sync refills it.
 /// `each` sees every sound change, so that the caller can check large payloads, and returns a problem if there is one.
 pub fn verify(disk: Arc<dyn Disk>, each: Check<'_>) -> Result<Report> {
+    // A device waits for a sector that it cannot read in either copy. This is what gives it up.
+    let disk = ForgivingDisk::shared(disk);
     let (layout, salt, ..) = read_format(&*disk)?.ok_or_else(|| Error::Format("there is no store in it".into()))?;
     let mut report = Report::default();
     if layout == Layout::Device {
@@ -163,6 +165,10 @@ impl<S: Side> StoreOf<S> {
         }
         self.index.table(TableId::Meta).scan(&[], &[]).read_through()?;
         self.index.table(TableId::Changes).scan(&[], &[]).read_through()?;
+        self.index.table(TableId::Meta).check_spares();
+        if let files @ 1.. = self.index.folder.mends.count() {
+            report.add(format!("{files} files are damaged; their second copies are enough to mend them"));
+        }
         if let holes @ 1.. = self.index.holes() {
             report.add(format!("{holes} blocks of the index fail their checksums"));
         }

@@ -31,10 +31,12 @@ fn leaving_keeps_unsaved_writes_frees_the_disk_and_allows_a_return() {
     let other = device.join(device.space_id("south"), Selection::All).unwrap();
     space.leave().unwrap();
     assert!(matches!(space.get(photo.id), Err(Error::NotJoined(_))));
-    // The newest file of the commit log, which all spaces share, stays until it is full.
-    let (store, log) = (folder.join("store"), folder.join("store/index-1/commits"));
+    // The newest file of the commit log, which all spaces share, stays until it is full. So does its second copy.
+    let (store, logs) =
+        (folder.join("store"), ["commits", "spare-commits"].map(|log| folder.join("store/index-1").join(log)));
     wait_for("the disk to be freed", || {
-        (bytes_in(&store).saturating_sub(bytes_in(&log)) < 10_000 && bytes_in(&log) <= 4 << 20).then_some(())
+        let [log, spare] = logs.each_ref().map(|log| bytes_in(log));
+        (bytes_in(&store).saturating_sub(log + spare) < 10_000 && log.max(spare) <= 4 << 20).then_some(())
     });
     assert_eq!(bytes_in(&folder.join("payloads")), 0);
     device.abort();

@@ -206,6 +206,12 @@ impl SimDisk {
         }
     }
 
+    /// Ends every [`SimDisk::misread`], and every [`SimDisk::fail_reads`] too.
+    pub fn end_read_faults(&self) {
+        self.end_misreads();
+        locked(&self.0).names.values().for_each(|inode| locked(inode).unreadable.clear());
+    }
+
     /// Ends every [`SimDisk::misread`].
     pub fn end_misreads(&self) {
         let state = locked(&self.0);

@@ -170,7 +170,7 @@ fn is_finished(file: &Path) -> bool {
     let name = file.file_name().and_then(|name| name.to_str()).unwrap_or_default();
     if let Ok(segment) = name.parse::<u64>() {
         let next = file.with_file_name(format!("{:0width$}", segment + 1, width = name.len()));
-        return next.exists() && !file.parent().is_some_and(|folder| folder.ends_with("commits"));
+        return next.exists() && !file.parent().is_some_and(|folder| folder.to_string_lossy().ends_with("commits"));
     }
     let parts: Vec<_> = name.split('-').collect();
     parts.len() == 3 && parts[2].parse::<u64>().is_ok()

@@ -174,6 +174,7 @@ impl Marks {
 
     /// Writes what makes the records `seqs` count. Call [`Marks::note_finished`] once that is committed.
     pub(super) fn finish(store: &mut Store, space: SpaceId, tag: Tag, seqs: &Range<Seq>) -> Result<()> {
+        store.make_durable_twice();
         Table::Receipts.put(store, space, &tag.to_be_bytes(), seqs)?;
         remove_mark(store, space, seqs.start)
     }

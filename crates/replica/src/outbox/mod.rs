@@ -505,5 +505,6 @@ fn encode_record(record: &Record) -> Vec<u8> {
 }
 
 fn put_record(store: &mut Store, space: SpaceId, seq: Seq, record: &[u8]) -> Result<()> {
+    store.make_durable_twice();
     Ok(store.put_meta(&Table::Outbox.key(space, &seq.to_be_bytes()), record)?)
 }

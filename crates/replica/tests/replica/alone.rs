@@ -225,13 +225,16 @@ fn the_same_edit_twice_in_a_millisecond_is_one_change() {
 #[test]
 fn many_writes_share_one_fsync_and_are_confirmed_only_after_it() {
     let mut alone = Alone::new(4);
+    // The first write also makes the name of the second copy durable.
+    alone.write_patch(note(), json!({})).unwrap();
+    alone.run();
     let syncs = alone.disk.syncs();
     let write = |_| alone.replica.write(SPACE, vec![alone.patch(note(), json!({}))], 1, alone.now).unwrap().0;
     let last = (0..100).map(write).last().unwrap();
     assert!(alone.replica.durable() < last && alone.disk.syncs() == syncs);
     assert!(alone.run().contains(&Event::Durable(last)));
-    assert_eq!(alone.disk.syncs(), syncs + 1);
-    assert_eq!(alone.lose_power().objects(), 100);
+    assert_eq!(alone.disk.syncs(), syncs + 2, "one for each copy of the commit log");
+    assert_eq!(alone.lose_power().objects(), 101);
 }
 
 #[test]
@@ -300,7 +303,7 @@ fn a_long_write_appears_all_at_once_and_as_it_does_after_opening() {
 #[test]
 fn a_power_cut_at_any_point_keeps_all_of_a_long_write_or_leaves_nothing_of_it() {
     let mut outcomes = [0, 0];
-    for (writes, seed) in (0..24).flat_map(|writes| (0..3).map(move |seed| (writes, seed))) {
+    for (writes, seed) in (0..48).flat_map(|writes| (0..3).map(move |seed| (writes, seed))) {
         let mut alone = Alone::new(seed);
         alone.disk.crash_after(writes);
         let commit = alone.begin(399).and_then(|write| alone.finish(write));

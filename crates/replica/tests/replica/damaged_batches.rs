@@ -18,6 +18,11 @@ const BATCH: usize = 200;
 const SLICE: usize = 64;
 const TAG_BYTES: usize = 9;
 
+/// Flips a byte of the commit log or the metadata, and the same one of its spare, so that it is lost.
+pub fn flip_both(disk: &SimDisk, path: &str, offset: u64) {
+    [path, &path.replace("index-1/", "index-1/spare-")].iter().for_each(|path| disk.flip_byte(path, offset));
+}
+
 impl Alone {
     /// Writes one note durably. Damage before it then cannot pass for a torn write.
     fn write_note(&mut self) -> TreeId {
@@ -54,7 +59,7 @@ impl Alone {
         self.replica.status(SPACE, self.now).unwrap().unsaved as usize
     }
 
-    /// For each commit after the first, which joined the space: the device as it opens with that one damaged.
+    /// For each commit after the first, which joined the space: the device as it opens with both its copies damaged.
     fn with_each_commit_damaged(&self) -> Vec<Self> {
         let (path, _) = self.disk.files().into_iter().find(|(path, _)| path.contains("/commits/")).unwrap();
         let (log, mut starts) = (self.disk.shared().read(&path).unwrap().unwrap(), vec![0]);
@@ -63,7 +68,7 @@ impl Alone {
         }
         let damaged = |start: &usize| {
             let disk = self.disk.snapshot();
-            disk.flip_byte(&path, *start as u64 + 16);
+            flip_both(&disk, &path, *start as u64 + 16);
             Self::on(disk)
         };
         starts[1..starts.len() - 1].iter().map(damaged).collect()
@@ -203,7 +208,7 @@ fn a_write_fails_if_damage_is_found_while_it_goes_on() {
     alone.replica.store_mut().narrow(SPACE, &ty("photo"), &[]).unwrap();
     let mut alone = alone.settled();
     let (path, len) = alone.disk.files().into_iter().find(|(path, _)| path.contains("/meta-")).unwrap();
-    alone.disk.flip_byte(&path, len / 2);
+    flip_both(&alone.disk, &path, len / 2);
     assert!(alone.stored(b"o") < BATCH);
     let mut alone = alone.settled();
     assert!(alone.finish(write).is_err());

@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     Error, Offset, Result,
-    folder::{Folder, write_numbers},
+    folder::Folder,
     log::{Log, Segments, View},
     table::{LiveTypes, Remains, Rewrite, Run, Table},
 };
@@ -106,6 +106,7 @@ struct Flush {
     generation: u64,
     first_of_changes: u64,
     commit_files: Arc<Segments>,
+    spare_commit_files: Option<Arc<Segments>>,
     commits: Range<Offset>,
     content: WrittenContent,
     /// Whether the content has to be copied from the commits again, because writes of it may have been lost.
@@ -126,12 +127,13 @@ impl Flush {
         self.content.values().try_for_each(|(files, range)| files.sync(range.clone()))?;
         let runs = self.rewrites.iter().map(Rewrite::run).collect::<Result<_>>()?;
         disk.sync_dir(&index_dir(self.edition))?;
-        write_numbers(
-            &**disk,
+        self.folder.write_small_file(
             &checkpoint_path(self.edition),
             &[self.generation, self.commits.end, self.first_of_changes],
         )?;
-        self.commit_files.drop_before(self.commits.end).ok();
+        for files in [&self.commit_files].into_iter().chain(&self.spare_commit_files) {
+            files.drop_before(self.commits.end).ok();
+        }
         Ok(runs)
     }
 }
@@ -270,6 +272,7 @@ impl Index {
                 generation: jobs.generation,
                 first_of_changes: self.first_of_changes,
                 commit_files: self.commits.segments().clone(),
+                spare_commit_files: self.commits.spare_segments().cloned(),
                 commits: std::mem::replace(&mut jobs.flushed, self.commits.end())..self.commits.end(),
                 content: std::mem::take(&mut jobs.content),
                 recopy: std::mem::take(&mut jobs.recopy),
@@ -407,7 +410,10 @@ impl Index {
         }
         let mended = mended && !self.folder.is_node() && !self.is_alarmed();
         // Jobs are asked for all the time, and the answer only changes with the runs.
-        if !(std::mem::take(&mut self.jobs.runs_changed) || (mended && self.holes() > 0)) {
+        if !(std::mem::take(&mut self.jobs.runs_changed)
+            || self.table(TableId::Meta).is_worn()
+            || (mended && self.holes() > 0))
+        {
             return None;
         }
         let trees = self.catalog.from(0).map(|(_, state)| state.summary.trees).sum();

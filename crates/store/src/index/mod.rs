@@ -330,7 +330,7 @@ impl Index {
 
     fn content_files(&self, number: u64) -> Option<Arc<Segments>> {
         let files =
-            || Segments::new(self.folder.disk.clone(), format!("store/content/{number}"), CONTENT_SEGMENT_BYTES);
+            || Segments::new(self.folder.forgiving_disk(), format!("store/content/{number}"), CONTENT_SEGMENT_BYTES);
         (!self.folder.is_node()).then(files)
     }
 

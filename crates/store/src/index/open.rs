@@ -13,8 +13,8 @@ use super::{
 };
 use crate::{
     Error, Offset, Result, Stub,
-    folder::{Folder, read_numbers, write_numbers},
-    log::{Log, Segments},
+    folder::Folder,
+    log::{Log, Segments, Spare},
     plausible,
     stub::{PREFIX_KEY_BYTES, tree_of},
     table::{Shape, Table},
@@ -45,7 +45,7 @@ impl Index {
     /// running: that is why it has a folder of its own.
     pub fn create(folder: &Folder, from: Offset) -> Result<Self> {
         let edition = editions(folder)?.into_iter().max().unwrap_or(0) + 1;
-        write_numbers(&*folder.disk, &checkpoint_path(edition), &[0, from.next_multiple_of(COMMIT_SEGMENT_BYTES), 1])?;
+        folder.write_small_file(&checkpoint_path(edition), &[0, from.next_multiple_of(COMMIT_SEGMENT_BYTES), 1])?;
         Ok(Self::open(folder)?.0)
     }
 
@@ -53,12 +53,12 @@ impl Index {
     pub fn open(folder: &Folder) -> Result<(Self, bool)> {
         let (disk, editions) = (&folder.disk, editions(folder)?);
         let edition = editions.iter().copied().max().unwrap_or(0);
-        let (generation, flushed, first_of_changes) = match read_numbers(&**disk, &checkpoint_path(edition))?.as_deref()
-        {
-            Some(&[generation, flushed]) => (generation, flushed, plausible(generation)? + 1),
-            Some(&[generation, flushed, first]) => (generation, flushed, plausible(first)?),
-            _ => return Err(Error::Damaged("the index has no checkpoint")),
-        };
+        let (generation, flushed, first_of_changes) =
+            match folder.read_small_file(&checkpoint_path(edition))?.as_deref() {
+                Some(&[generation, flushed]) => (generation, flushed, plausible(generation)? + 1),
+                Some(&[generation, flushed, first]) => (generation, flushed, plausible(first)?),
+                _ => return Err(Error::Damaged("the index has no checkpoint")),
+            };
         let (dir, generation, flushed) = (index_dir(edition), plausible(generation)?, plausible(flushed)?);
         // The last process may have died between writing the checkpoint and syncing its name.
         disk.sync_dir(&dir)?;
@@ -66,7 +66,9 @@ impl Index {
         let alarm = Arc::<AtomicBool>::default();
         let table = |name, filtered_bytes, most_runs| {
             let is_changes = name == "changes";
-            let (disk, dir, alarm) = (disk.clone(), dir.clone(), alarm.clone());
+            let is_kept_twice = name == "meta" && !folder.is_node();
+            let disk = if is_kept_twice { disk.clone() } else { folder.forgiving_disk() };
+            let (dir, alarm) = (dir.clone(), alarm.clone());
             let shape = Shape {
                 disk,
                 dir,
@@ -79,6 +81,8 @@ impl Index {
                 is_split: folder.is_node() && name != "meta",
                 strict: folder.is_node(),
                 alarm,
+                spares: is_kept_twice.then(|| folder.mends.clone()),
+                lasting_section: is_kept_twice.then_some(Section::Caller as u8),
             };
             Table::open(shape, generation)
         };
@@ -92,10 +96,12 @@ impl Index {
             table("changes", trees, 24)?,
         ];
 
-        let files = Segments::new(disk.clone(), format!("{dir}/commits"), COMMIT_SEGMENT_BYTES);
+        let commits_dir = format!("{dir}/commits");
+        let files = Segments::new(disk.clone(), commits_dir.clone(), COMMIT_SEGMENT_BYTES);
         files.drop_before(flushed)?;
+        let spare = (!folder.is_node()).then(|| Spare::open(folder, &commits_dir, &files, flushed)).transpose()?;
         let mut settled = Vec::new();
-        let commits = Log::open(files, folder.salt, flushed, 0, |offset, body| {
+        let commits = Log::open_with(files, spare, folder.salt, flushed, 0, |offset, body| {
             settled.extend((body[0] == operation::SETTLED).then_some(offset));
             true
         })?;

@@ -7,6 +7,7 @@
 mod frame;
 mod parity;
 mod segments;
+mod spare;
 
 use std::{
     io,
@@ -20,6 +21,7 @@ use std::{
 pub use frame::{BODY_BYTES, HEADER_BYTES, View, put_record};
 pub use parity::{Parity, STRIPE_BYTES};
 pub use segments::Segments;
+pub use spare::Spare;
 
 use crate::{Offset, locked};
 
@@ -29,6 +31,7 @@ const KEPT_ROOM_BYTES: usize = 2 << 20;
 #[derive(Debug)]
 struct Shared {
     segments: Arc<Segments>,
+    spare: Option<Spare>,
     synced: AtomicU64,
     /// Held from a write to the end of its fsync, because the system reports a lost write to one fsync only.
     writing: Mutex<()>,
@@ -48,6 +51,7 @@ impl Shared {
             let from = synced.max(start);
             let written = self.segments.write(from, &bytes[(from - start) as usize..]);
             self.note(written.and_then(|()| self.segments.sync(synced..end)))?;
+            self.spare.iter().for_each(|spare| spare.follow(&self.segments, end));
             self.synced.store(end, Ordering::Release);
         }
         Ok(())
@@ -96,10 +100,25 @@ impl Log {
         salt: u64,
         from: Offset,
         keep_bytes: usize,
+        each: impl FnMut(Offset, &[u8]) -> bool,
+    ) -> io::Result<Self> {
+        Self::open_with(segments, None, salt, from, keep_bytes, each)
+    }
+
+    /// [`Log::open`], for a log that may have a spare, and with that the end of what is known to have been durable.
+    pub fn open_with(
+        segments: Arc<Segments>,
+        spare: Option<(Spare, Offset)>,
+        salt: u64,
+        from: Offset,
+        keep_bytes: usize,
         mut each: impl FnMut(Offset, &[u8]) -> bool,
     ) -> io::Result<Self> {
-        let stored_end = segments.stored_end()?;
-        let (mut synced, mut bad) = (from.max(segments.extents_end()), std::collections::VecDeque::new());
+        let (spare, durable) = spare.map_or((None, 0), |(spare, durable)| (Some(spare), durable));
+        // A lost end stays a gap, which reads as damage. So no place in the log is ever used twice.
+        let stored_end = segments.stored_end()?.max(durable);
+        let mut synced = from.max(segments.extents_end()).max(durable);
+        let mut bad = std::collections::VecDeque::new();
         let stored = || View { segments: &segments, salt, tail_start: stored_end, tail: &[] };
         let (mut records, mut looks) = (stored().records(from), 1);
         // Where the records begin that are waiting for one after which the log may end.
@@ -140,7 +159,8 @@ impl Log {
             }
         }
         let (writing, has_failed) = Default::default();
-        let shared = Arc::new(Shared { segments, synced: synced.into(), writing, has_failed });
+        spare.iter().filter(|_| synced > from).for_each(|spare| spare.follow(&segments, synced));
+        let shared = Arc::new(Shared { segments, spare, synced: synced.into(), writing, has_failed });
         let mut log = Self { shared, salt, tail, tail_start: synced, written: synced, keep_bytes };
         if let Err(error) = log.sync() {
             tracing::warn!(%error, "the end of a log is readable but not yet durable");
@@ -158,6 +178,15 @@ impl Log {
 
     pub fn segments(&self) -> &Arc<Segments> {
         &self.shared.segments
+    }
+
+    /// Has the spare fsynced too, up to the end of the next record.
+    pub fn insist_on_spare(&self) {
+        self.shared.spare.iter().for_each(|spare| spare.insist_on(self.end()));
+    }
+
+    pub fn spare_segments(&self) -> Option<&Arc<Segments>> {
+        self.shared.spare.as_ref().map(Spare::files)
     }
 
     pub fn view(&self) -> View<'_> {

@@ -12,7 +12,7 @@ use std::{
     },
 };
 
-use instep_disk::{Disk, File};
+use instep_disk::{Disk, File, PAGE_BYTES, is_bad_sector};
 
 use super::Parity;
 use crate::{locked, plausible};
@@ -36,6 +36,8 @@ pub struct Segments {
     extents_end: AtomicU64,
     /// Only a node's log has any.
     parity: OnceLock<Parity>,
+    /// A copy, from which the pages are read that the disk fails to read here.
+    stand_in: OnceLock<Arc<Segments>>,
 }
 
 #[derive(Debug, Clone)]
@@ -59,8 +61,17 @@ fn read_or_zeros(file: &dyn File, offset: u64, buffer: &mut [u8]) -> io::Result<
 impl Segments {
     /// Touches no file.
     pub fn new(disk: Arc<dyn Disk>, dir: String, segment_bytes: u64) -> Arc<Self> {
-        let (files, named, floor, owed, extents, extents_end, parity) = Default::default();
-        Arc::new(Self { disk, dir, segment_bytes, files, named, floor, owed, extents, extents_end, parity })
+        let (files, named, floor, owed, extents, extents_end, parity, stand_in) = Default::default();
+        Arc::new(Self { disk, dir, segment_bytes, files, named, floor, owed, extents, extents_end, parity, stand_in })
+    }
+
+    /// Files of the same size in another folder.
+    pub fn alike(&self, disk: Arc<dyn Disk>, dir: String) -> Arc<Self> {
+        Self::new(disk, dir, self.segment_bytes)
+    }
+
+    pub fn stand_in(&self, copy: Arc<Self>) {
+        self.stand_in.get_or_init(|| copy);
     }
 
     pub fn parity(&self) -> Option<&Parity> {
@@ -179,8 +190,29 @@ impl Segments {
                 .then(|| ((from - offset) as usize, bytes[(from - start) as usize..(to - start) as usize].to_vec()))
         };
         let owed: Vec<_> = locked(&self.owed).range(..end).rev().map_while(part).collect();
-        self.read_files(offset, buffer)?;
+        match (self.read_files(offset, buffer), self.stand_in.get()) {
+            (outcome, Some(copy)) if is_bad_sector(&outcome) => self.read_around_bad_sectors(copy, offset, buffer)?,
+            (outcome, _) => outcome?,
+        }
         owed.iter().for_each(|(at, bytes)| buffer[*at..][..bytes.len()].copy_from_slice(bytes));
+        Ok(())
+    }
+
+    #[cold]
+    fn read_around_bad_sectors(&self, copy: &Self, mut offset: u64, mut buffer: &mut [u8]) -> io::Result<()> {
+        while !buffer.is_empty() {
+            let within = offset % PAGE_BYTES;
+            let (page, rest) = buffer.split_at_mut(buffer.len().min((PAGE_BYTES - within) as usize));
+            match self.read_files(offset, page) {
+                outcome if is_bad_sector(&outcome) && offset - within < copy.stored_end()? => {
+                    copy.read_files(offset, page)?;
+                    // The copy's owner deletes its files, and their room comes back only once they are closed.
+                    locked(&copy.files).clear();
+                }
+                outcome => outcome?,
+            }
+            (offset, buffer) = (offset + page.len() as u64, rest);
+        }
         Ok(())
     }
 
@@ -207,7 +239,8 @@ impl Segments {
         Ok(())
     }
 
-    fn read_files(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+    /// [`Segments::read`], of just what these files have.
+    pub fn read_files(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.split(offset, buffer.len(), |extent, at, part| match extent {
             Some(file) => read_or_zeros(file, at, &mut buffer[part]),
             None => self.read_segments(at, &mut buffer[part]),
@@ -302,6 +335,11 @@ impl Segments {
         drop(closing);
         locked(&self.named).retain(|&segment| segment >= first);
         self.stored()?.range(..first).try_for_each(|&segment| self.disk.remove(&self.path(segment)))
+    }
+
+    /// Where the segments begin that have not been dropped.
+    pub fn first_kept(&self) -> u64 {
+        self.floor.load(Ordering::Relaxed) * self.segment_bytes
     }
 
     /// The first offset, not less than `offset`, at which a segment starts.

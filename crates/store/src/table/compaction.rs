@@ -7,7 +7,7 @@ use std::{
 
 use instep_model::codec::Reader;
 
-use instep_disk::File;
+use instep_disk::{File, folder_of};
 
 use super::{
     Cursor, GrowingFile, Shape, Table,
@@ -15,7 +15,10 @@ use super::{
     shards::Shards,
     writer::RunWriter,
 };
-use crate::{Error, Result};
+use crate::{Error, Result, spare::spare_path};
+
+/// How much of a run is copied to its spare at a time.
+const COPIED_BYTES: u64 = 256 << 10;
 
 /// A table is rewritten whole once it has this many entries for every two that count.
 const ENTRIES_PER_TWO_LIVE: u64 = 3;
@@ -59,9 +62,35 @@ impl Rewrite {
             disk.remove(&draft).ok();
         }
         written?;
+        if self.shape.spares.is_some() {
+            self.write_spare(&path)?;
+        }
         let mut run = Run::new(self.generations, Arc::new(RunFile::open(&**disk, &path, &self.shape)?));
         run.absorbed_holes = self.known_holes;
         Ok(run)
+    }
+
+    /// A full disk needs its flushes and merges most, so there the run goes without a spare until the next opening.
+    fn write_spare(&self, path: &str) -> Result<()> {
+        let (disk, spare) = (&self.shape.disk, spare_path(path));
+        let draft = format!("{spare}.new");
+        let copy = || {
+            // Then a spare without its original always means damage.
+            disk.sync_dir(folder_of(path))?;
+            let (from, to) = (disk.open(path)?, disk.create(&draft)?);
+            let len = from.len()?;
+            for offset in (0..len).step_by(COPIED_BYTES as usize) {
+                let mut bytes = vec![0; (len - offset).min(COPIED_BYTES) as usize];
+                from.read_at(offset, &mut bytes)?;
+                to.write_at(offset, &bytes)?;
+            }
+            to.sync()?;
+            disk.rename(&draft, &spare)
+        };
+        match copy().inspect_err(|_| drop(disk.remove(&draft))).map_err(Error::from) {
+            Err(Error::Full) => Ok(disk.remove(&spare)?),
+            outcome => outcome,
+        }
     }
 
     fn write(&self, path: &str) -> Result<()> {
@@ -100,7 +129,10 @@ impl Rewrite {
 
     /// The files that the new run replaces.
     pub fn replaced(&self) -> impl Iterator<Item = String> {
-        self.runs.iter().filter(|run| run.0 != self.generations).map(|run| self.shape.path(run.0))
+        self.runs
+            .iter()
+            .filter(|run| run.0 != self.generations)
+            .flat_map(|run| self.shape.copies(&self.shape.path(run.0)))
     }
 }
 
@@ -159,7 +191,7 @@ impl Table {
                 (outgrown && runs.len() >= FEWEST_MERGED) || 4 * total(|run| run.removals) > total(|run| run.entries)
             }
         };
-        let count = if known_holes > 0 || (wasteful && runs.len() > 1) {
+        let count = if known_holes > 0 || self.is_worn() || (wasteful && runs.len() > 1) {
             runs.len()
         } else if runs.len() > self.shape.most_runs {
             // The newest runs, up to one that is much larger than they are.

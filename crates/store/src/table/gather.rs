@@ -151,7 +151,7 @@ impl Gathered {
             let group_end = run.group_end(at);
             let Some(group) = run.child(&run.top, at, Vec::new())? else {
                 let from = fence(&run.top, at).unwrap_or_default();
-                self.holes.push((self.layers, Hole { from, to: Some(group_end) }));
+                self.holes.push((self.layers, Hole { from, to: Some(group_end), ..Hole::default() }));
                 continue;
             };
             let blocks: Vec<_> = wanted
@@ -170,7 +170,8 @@ impl Gathered {
                     self.search_block(&block, span, &mut wanted);
                 } else {
                     let to = fence(&group, at + 1).unwrap_or_else(|| group_end.clone());
-                    self.holes.push((self.layers, Hole { from: fence(&group, *at).unwrap_or_default(), to: Some(to) }));
+                    let from = fence(&group, *at).unwrap_or_default();
+                    self.holes.push((self.layers, Hole { from, to: Some(to), ..Hole::default() }));
                 }
             }
         }

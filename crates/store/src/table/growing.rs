@@ -186,7 +186,10 @@ impl Table {
             Some(run) if run.file.is_lost() => run.file.note_hole(0),
             Some(_) => {}
             // If this fails, the next run of that name replaces it.
-            None => drop(self.shape.disk.remove(&self.shape.path((generation, generation)))),
+            None => self
+                .shape
+                .copies(&self.shape.path((generation, generation)))
+                .for_each(|path| drop(self.shape.disk.remove(&path))),
         }
     }
 

@@ -19,6 +19,7 @@ mod writer;
 
 use std::{
     cmp::Reverse,
+    collections::BTreeSet,
     sync::{Arc, atomic::AtomicBool},
 };
 
@@ -40,7 +41,10 @@ pub use snapshot::{Excerpt, Snapshot};
 pub use writer::RunWriter;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::Result;
+use crate::{
+    Result,
+    spare::{self, Mends, spare_path},
+};
 
 /// The longest key.
 pub const KEY_BYTES: usize = 4 << 10;
@@ -68,6 +72,11 @@ pub struct Shape {
     pub strict: bool,
     /// Raised when a damaged block is first met, on any thread.
     pub alarm: Arc<AtomicBool>,
+    /// Set if each run has a second copy.
+    pub spares: Option<Mends>,
+    /// A damaged block hides its range of keys in older runs too, lest outdated values come back. That suits only what
+    /// can be fetched again, so keys that begin with this byte are never hidden.
+    pub lasting_section: Option<u8>,
 }
 
 impl Shape {
@@ -77,6 +86,11 @@ impl Shape {
 
     fn path(&self, (first, last): (u64, u64)) -> String {
         format!("{}/{}-{first}-{last}", self.dir, self.name)
+    }
+
+    /// The paths of a run's copies.
+    fn copies(&self, path: &str) -> impl Iterator<Item = String> + use<> {
+        self.spares.as_ref().map(|_| spare_path(path)).into_iter().chain([path.to_owned()])
     }
 }
 
@@ -95,7 +109,9 @@ impl Table {
     /// Opens the runs that hold the flushes up to `generation`, and deletes what interrupted jobs left behind.
     pub fn open(shape: Shape, generation: u64) -> Result<Self> {
         let (disk, mut stored, mut stale) = (&*shape.disk, Vec::new(), Vec::new());
-        for name in disk.list(&shape.dir)? {
+        let names = disk.list(&shape.dir)?;
+        // A run is there if either of its copies is.
+        for name in BTreeSet::from_iter(names.iter().map(|name| name.strip_prefix(spare::PREFIX).unwrap_or(name))) {
             let Some(range) = name.strip_prefix(shape.name).and_then(|rest| rest.strip_prefix('-')) else { continue };
             match range.split_once('-').map(|(first, last)| (first.parse::<u64>(), last.parse::<u64>())) {
                 Some((Ok(first), Ok(last))) if first <= last && last <= generation => {
@@ -125,11 +141,12 @@ impl Table {
             if file.is_lost() {
                 file.note_hole(0);
             }
+            file.expect_spare();
             runs.push(Arc::new(Run::new(range, Arc::new(file))));
         }
         if !stale.is_empty() {
             disk.sync_dir(&shape.dir)?;
-            stale.iter().try_for_each(|path| disk.remove(path))?;
+            stale.iter().flat_map(|path| shape.copies(path)).try_for_each(|path| disk.remove(&path))?;
         }
         Ok(Self { overlay: Shards::new(shape.is_split), shape: Arc::new(shape), frozen: None, runs, growing: None })
     }
@@ -142,6 +159,16 @@ impl Table {
     /// How many damaged blocks have been met in the present runs.
     pub fn holes(&self) -> usize {
         self.runs.iter().map(|run| run.file.holes()).sum()
+    }
+
+    /// Whether some run is sound only thanks to its spare, or lacks a sound one. A merge then writes both anew.
+    pub fn is_worn(&self) -> bool {
+        self.runs.iter().any(|run| run.file.is_worn())
+    }
+
+    /// Compares the two copies of each run in full.
+    pub fn check_spares(&self) {
+        self.runs.iter().for_each(|run| run.file.check_spare());
     }
 
     fn overlays(&self) -> impl Iterator<Item = &Shards> {

@@ -20,9 +20,14 @@ use super::{
     filter,
     key::{Key, rank},
 };
-use crate::locked;
+use crate::{
+    locked,
+    spare::{Mends, spare_path},
+};
 
 const TRAILER_BYTES: usize = 32;
+/// How much of a run is compared with its spare at a time.
+const COMPARED_BYTES: u64 = 256 << 10;
 
 /// Keys whose entries in a run cannot be read. Older runs say nothing true about them either.
 #[derive(Debug, Clone, Default)]
@@ -30,11 +35,15 @@ pub struct Hole {
     pub from: Key,
     /// The first key beyond it, if there is one.
     pub to: Option<Key>,
+    /// See [`Shape::lasting_section`].
+    pub lasting_section: Option<u8>,
 }
 
 impl Hole {
     pub fn has(&self, key: &[u8]) -> bool {
-        key >= &self.from[..] && self.to.as_ref().is_none_or(|to| key < &to[..])
+        key >= &self.from[..]
+            && self.to.as_ref().is_none_or(|to| key < &to[..])
+            && self.lasting_section.is_none_or(|section| key.first() != Some(&section))
     }
 }
 
@@ -56,18 +65,59 @@ pub struct RunFile {
     holed: AtomicBool,
     /// Raised on meeting one for the first time.
     alarm: Arc<AtomicBool>,
+    pub lasting_section: Option<u8>,
+    /// Set in a table whose runs have spares.
+    twin: Option<Twin>,
+}
+
+/// What a run knows of its second copy.
+#[derive(Debug)]
+struct Twin {
+    /// The copy that is not being read, if that could be opened.
+    other: Option<Arc<dyn File>>,
+    /// Whether either copy has been found wanting.
+    is_worn: AtomicBool,
+    path: String,
+    mends: Mends,
+}
+
+impl Twin {
+    fn note_damage(&self) {
+        if !self.is_worn.swap(true, Ordering::AcqRel) {
+            self.mends.note(&self.path);
+        }
+    }
 }
 
 impl RunFile {
     pub fn open(disk: &dyn Disk, path: &str, shape: &Shape) -> io::Result<Self> {
-        let (salt, alarm) = (shape.salt, shape.alarm.clone());
-        let (top, holes, holed) = Default::default();
-        let lost = Self { file: None, salt, top, bytes: 0, entries: 0, removals: 0, holes, holed, alarm };
+        let main = Self::open_copy(disk, path, shape);
+        let Some(mends) = shape.spares.clone() else { return main };
+        let twin = |other| Twin { other, is_worn: false.into(), path: path.into(), mends };
+        match (main, Self::open_copy(disk, &spare_path(path), shape)) {
+            (Ok(main), spare) if !main.is_lost() => {
+                // A crash can leave the spare of an earlier run that had this name.
+                let size = |run: &Self| (run.bytes, run.entries, run.removals);
+                let other = spare.ok().filter(|spare| size(spare) == size(&main)).and_then(|spare| spare.file);
+                Ok(Self { twin: Some(twin(other)), ..main })
+            }
+            (_, Ok(spare)) if !spare.is_lost() => {
+                // The original may have only lost its end.
+                let twin = twin(disk.open(path).ok());
+                twin.note_damage();
+                Ok(Self { twin: Some(twin), ..spare })
+            }
+            (main, spare) => spare.and(main),
+        }
+    }
+
+    fn open_copy(disk: &dyn Disk, path: &str, shape: &Shape) -> io::Result<Self> {
+        let lost = Self::growing(shape, None, Block::default(), (0, 0), None);
         let file = match disk.open(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(lost),
             other => other?,
         };
-        let bytes = file.len()?;
+        let (salt, bytes) = (shape.salt, file.len()?);
         let Some(trailers_start) = bytes.checked_sub(2 * TRAILER_BYTES as u64) else { return Ok(lost) };
         let mut trailers = [0; 2 * TRAILER_BYTES];
         file.read_at(trailers_start, &mut trailers)?;
@@ -101,7 +151,35 @@ impl RunFile {
     ) -> Self {
         let holes = before.map(|before| locked(&before.holes).clone()).unwrap_or_default();
         let (holed, holes) = ((!holes.is_empty()).into(), holes.into());
-        Self { file, salt: shape.salt, top, bytes, entries, removals: 0, holes, holed, alarm: shape.alarm.clone() }
+        let (salt, alarm, lasting_section) = (shape.salt, shape.alarm.clone(), shape.lasting_section);
+        Self { file, salt, top, bytes, entries, removals: 0, holes, holed, alarm, lasting_section, twin: None }
+    }
+
+    /// Has a run written anew that should have a spare and has none. An earlier format or a crash leaves it so.
+    pub fn expect_spare(&self) {
+        self.twin
+            .iter()
+            .filter(|twin| twin.other.is_none())
+            .for_each(|twin| twin.is_worn.store(true, Ordering::Release));
+    }
+
+    pub fn is_worn(&self) -> bool {
+        self.twin.as_ref().is_some_and(|twin| twin.is_worn.load(Ordering::Acquire))
+    }
+
+    /// Compares the run with its spare, which other reads leave alone.
+    pub fn check_spare(&self) {
+        let Some(twin @ Twin { other: Some(other), .. }) = &self.twin else { return };
+        let (mut own, mut others) = (Vec::new(), Vec::new());
+        let is_alike = |start: u64| {
+            let range = start..self.bytes.min(start + COMPARED_BYTES);
+            let read =
+                self.read(range.clone(), &mut own).and_then(|()| self.read_copy(Some(other), range, &mut others));
+            read.is_ok() && own == others
+        };
+        if !(0..self.bytes).step_by(COMPARED_BYTES as usize).all(is_alike) {
+            twin.note_damage();
+        }
     }
 
     /// The first key beyond a group. The last group ends just after the last key.
@@ -136,7 +214,16 @@ impl RunFile {
 
     /// Fills `bytes` with those in `range`, or empties it if the file does not have them.
     pub fn read(&self, range: Range<u64>, bytes: &mut Vec<u8>) -> io::Result<()> {
-        let Some(file) = self.file.as_ref().filter(|_| range.start <= range.end && range.end <= self.bytes) else {
+        self.read_copy(self.file.as_ref(), range, bytes)
+    }
+
+    /// [`RunFile::read`] before [`RunFile::parse_or_mend`], which deals with a failure block by block if there is a spare.
+    pub fn read_ahead(&self, range: Range<u64>, bytes: &mut Vec<u8>) -> io::Result<()> {
+        self.read(range, bytes).or_else(|error| if self.twin.is_some() { Ok(()) } else { Err(error) })
+    }
+
+    fn read_copy(&self, file: Option<&Arc<dyn File>>, range: Range<u64>, bytes: &mut Vec<u8>) -> io::Result<()> {
+        let Some(file) = file.filter(|_| range.start <= range.end && range.end <= self.bytes) else {
             bytes.clear();
             return Ok(());
         };
@@ -156,11 +243,35 @@ impl RunFile {
         block
     }
 
+    /// [`RunFile::parse`] for the `bytes` that were read from `range`, or else for those of the spare.
+    pub fn parse_or_mend(&self, range: Range<u64>, bytes: Vec<u8>) -> io::Result<Option<Block>> {
+        let Some(twin) = self.twin.as_ref().filter(|_| !self.is_hole(range.start)) else {
+            return Ok(self.parse(range.start, bytes));
+        };
+        let seed = self.salt ^ range.start;
+        if let Some(block) = Block::parse(bytes, seed) {
+            return Ok(Some(block));
+        }
+        let mut failure = Ok(());
+        for (file, is_other) in [(&self.file, false), (&twin.other, true)] {
+            let mut bytes = Vec::new();
+            failure = failure.and(self.read_copy(file.as_ref(), range.clone(), &mut bytes));
+            if let Some(block) = Block::parse(bytes, seed) {
+                is_other.then(|| twin.note_damage());
+                return Ok(Some(block));
+            }
+        }
+        // A disk that fails reads may recover, and a hole would give up for good what no node can give back.
+        failure?;
+        self.note_hole(range.start);
+        Ok(None)
+    }
+
     /// The block that entry `at` of `index` names, or `None` if it is damaged. It reuses `bytes`.
     pub fn child(&self, index: &Block, at: usize, mut bytes: Vec<u8>) -> io::Result<Option<Block>> {
         let range = place(index, at);
-        self.read(range.clone(), &mut bytes)?;
-        Ok(self.parse(range.start, bytes))
+        self.read_ahead(range.clone(), &mut bytes)?;
+        self.parse_or_mend(range, bytes)
     }
 }
 

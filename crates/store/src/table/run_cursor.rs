@@ -79,7 +79,7 @@ impl<'a> RunCursor<'a> {
     fn load_block(&mut self, within: &[u8]) -> io::Result<Option<Step>> {
         let (file, top) = (&self.run.file, &self.run.file.top);
         let beyond = |fence: &Key| **fence > *within && !fence.starts_with(within);
-        let hole = |from, to| Step::Hole(Box::new(Hole { from, to }));
+        let hole = |from, to| Step::Hole(Box::new(Hole { from, to, lasting_section: file.lasting_section }));
         let mut buffer = std::mem::take(&mut self.block).into_bytes();
         if file.is_lost() {
             return Ok(Some(self.seeking.take().map_or(Step::End, |_| hole(Key::new(), None))));
@@ -94,14 +94,14 @@ impl<'a> RunCursor<'a> {
             // The groups of a growing run lie in the file in any order.
             if range.start < self.ahead_start || range.end > self.ahead_start + self.ahead.len() as u64 {
                 let last = group.len().min(self.next_block + self.blocks_ahead) - 1;
-                file.read(range.start..place(group, last).end, &mut self.ahead)?;
+                file.read_ahead(range.start..place(group, last).end, &mut self.ahead)?;
                 (self.ahead_start, self.blocks_ahead) = (range.start, MOST_BLOCKS_AHEAD.min(2 * self.blocks_ahead));
             }
             let [start, end] = [range.start, range.end].map(|offset| offset.wrapping_sub(self.ahead_start) as usize);
             self.ahead.get(start..end).unwrap_or_default().clone_into(&mut buffer);
             self.next_block += 1;
             let seeking = self.seeking.take();
-            let Some(block) = file.parse(range.start, buffer) else {
+            let Some(block) = file.parse_or_mend(range, buffer)? else {
                 let to = fence(group, self.next_block).unwrap_or_else(|| file.group_end(self.next_group - 1));
                 return Ok(Some(hole(from, Some(to))));
             };

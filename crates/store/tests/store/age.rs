@@ -185,7 +185,10 @@ fn a_lost_commit_leaves_neither_a_gap_in_the_table_of_changes_nor_wrong_heads() 
         add_all(&mut store, &poll, forks, 10);
     }
     drop(store);
-    assert_eq!(flip(&disk, "store/index-1/commits", b"commit 4"), 1);
+    assert_eq!(
+        ["commits", "spare-commits"].map(|log| flip(&disk, &format!("store/index-1/{log}"), b"commit 4")),
+        [1, 1]
+    );
     let mut store = open::<ContentFiles>(&disk);
     assert_eq!(store.fit(SPACE, &board.ty, &stub(&store, &board).held, &row[220]).unwrap(), Fit::Held);
     assert_eq!(store.stub(SPACE, &poll.ty, poll.id()).unwrap(), None);

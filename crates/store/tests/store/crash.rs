@@ -100,7 +100,8 @@ fn a_commit_beyond_a_torn_one_does_not_come_back() {
     let mut store = device(&disk, 1 << 20);
     put(&mut store, b"torn");
     put(&mut store, b"later");
-    store.sync().unwrap();
+    // Only what has had no fsync can be torn.
+    store.commit_written().unwrap();
     disk.kill();
     assert_eq!(flip(&disk, "store/index-1/commits", b"torn"), 1);
     let mut store = device(&disk, 1 << 20);

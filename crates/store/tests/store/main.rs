@@ -12,4 +12,5 @@ mod history;
 mod node;
 mod parity;
 mod shards;
+mod spares;
 mod world;

@@ -1,0 +1,201 @@
+//! The second copy of a device's commit log, and the note of the log's length.
+//!
+//! Both are written just after each fsync of the log, and before that is reported. So they never show more than was
+//! durable, and whatever they have that the log lacks is damage, never a torn write. The copy is fsynced only
+//! for commits that insist on it. What a power cut takes from it is copied again at the next opening.
+
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    io,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicU64, Ordering},
+    },
+};
+
+use instep_disk::{Disk, File, ForgivingDisk, PAGE_BYTES};
+
+use super::{Segments, View};
+use crate::{
+    Offset,
+    folder::Folder,
+    locked,
+    spare::spare_path,
+    table::{seal, unseal},
+};
+
+/// How much is compared or copied at a time.
+const PIECE_BYTES: u64 = 256 << 10;
+/// Opening searches a lost end for records, so it believes in no longer one than this.
+const MOST_LOST_BYTES: u64 = 64 << 20;
+
+#[derive(Debug)]
+pub struct Spare {
+    files: Arc<Segments>,
+    disk: Arc<dyn Disk>,
+    length_path: String,
+    salt: u64,
+    written: Mutex<Written>,
+    /// The copy is fsynced until it is durable up to here.
+    wanted: AtomicU64,
+}
+
+#[derive(Debug)]
+struct Written {
+    /// The copy equals the log up to here.
+    end: Offset,
+    synced: Offset,
+    length_file: Option<Arc<dyn File>>,
+}
+
+impl Spare {
+    /// Mends the `log` in the folder `dir` from its spare, from `from` on. Also says how far the log had been durable.
+    pub fn open(folder: &Folder, dir: &str, log: &Segments, from: Offset) -> io::Result<(Self, Offset)> {
+        let disk = ForgivingDisk::shared(folder.disk.clone());
+        let files = log.alike(disk.clone(), spare_path(dir));
+        files.drop_before(from)?;
+        // A disk that fails all reads for a while must give an error here, not zeros that would pass for a loss.
+        log.stand_in(log.alike(folder.disk.clone(), spare_path(dir)));
+        let written = Written { end: from, synced: from, length_file: None }.into();
+        let spare =
+            Self { files, disk, length_path: format!("{dir}-length"), salt: folder.salt, written, wanted: 0.into() };
+        let (end, mut durable) = (spare.files.stored_end()?.max(from), from);
+        let agreed = spare.agreed_end(log, from, end)?;
+        if agreed < end {
+            let (pages, sound_end) = spare.mended_pages(log, from, end)?;
+            if !pages.is_empty() {
+                folder.mends.note(dir);
+            }
+            write_back(log, pages, sound_end);
+            durable = sound_end;
+        }
+        locked(&spare.written).end = agreed;
+        // An earlier format has left unsaved writes with no copy, and damage may have.
+        if agreed < end || end == from && from < log.stored_end()? {
+            spare.insist_on(from);
+        }
+        let noted = spare.noted_length()?.min(log.stored_end()?.max(durable) + MOST_LOST_BYTES);
+        Ok((spare, durable.max(noted)))
+    }
+
+    pub fn files(&self) -> &Arc<Segments> {
+        &self.files
+    }
+
+    /// Has the record at `offset` fsynced here too, before it counts as durable.
+    pub fn insist_on(&self, offset: Offset) {
+        self.wanted.fetch_max(offset + 1, Ordering::AcqRel);
+    }
+
+    fn noted_length(&self) -> io::Result<Offset> {
+        let bytes = self.disk.read(&self.length_path)?.unwrap_or_default();
+        Ok(unseal(&bytes, self.salt).and_then(|sound| sound.try_into().ok()).map_or(0, u64::from_le_bytes))
+    }
+
+    /// Where the first piece begins in which the two copies differ, or else `end`.
+    fn agreed_end(&self, log: &Segments, mut at: Offset, end: Offset) -> io::Result<Offset> {
+        while at < end {
+            let [mut main, mut spare] = [(); 2].map(|()| vec![0; (end - at).min(PIECE_BYTES) as usize]);
+            self.files.read(at, &mut spare)?;
+            if log.read_files(at, &mut main).is_err() || main != spare || log.stored_end()? < at + main.len() as u64 {
+                break;
+            }
+            at += main.len() as u64;
+        }
+        Ok(at)
+    }
+
+    /// The log's pages, as they should be, in which it lacks a record that is sound here. Also the last such record's end.
+    fn mended_pages(&self, log: &Segments, from: Offset, end: Offset) -> io::Result<(Pages, Offset)> {
+        let log_end = log.stored_end()?;
+        let main = View { segments: log, salt: self.salt, tail_start: log_end, tail: &[] };
+        let mut records = View { segments: &self.files, tail_start: end, ..main }.records(from);
+        let (mut pages, mut sound_end) = (Pages::new(), from);
+        while let Some(record) = records.next()? {
+            if record.body.is_none() {
+                continue;
+            }
+            let mut stored = vec![0; record.bytes.len()];
+            let is_read = log.read_files(record.offset, &mut stored).is_ok();
+            if !is_read || stored != record.bytes || log_end < record.end {
+                // The log was put back from an old copy and has gone another way since, so the rest here is not of it.
+                if main.record(record.offset).is_ok_and(|own| own != record.bytes) {
+                    self.files.truncate(record.offset)?;
+                    break;
+                }
+                lay_over(&mut pages, log, record.offset, record.bytes)?;
+            }
+            sound_end = record.end;
+        }
+        Ok((pages, sound_end))
+    }
+
+    /// Takes in that the `log` is durable up to `end`. The commits count without this, so the next call makes up for a failure.
+    pub fn follow(&self, log: &Segments, end: Offset) {
+        let written = &mut *locked(&self.written);
+        let (copied, noted) = (self.copy(log, written, end), self.note_length(&mut written.length_file, end));
+        if let Err(error) = copied.and(noted) {
+            tracing::debug!(%error, "the second copy of the commit log is behind");
+        }
+    }
+
+    fn copy(&self, log: &Segments, written: &mut Written, end: Offset) -> io::Result<()> {
+        let Written { end: copied, synced, .. } = written;
+        (*copied, *synced) = (log.first_kept().max(*copied), log.first_kept().max(*synced));
+        while *copied < end {
+            let mut bytes = vec![0; (end - *copied).min(PIECE_BYTES) as usize];
+            log.read(*copied, &mut bytes)?;
+            self.files.write(*copied, &bytes)?;
+            *copied += bytes.len() as u64;
+        }
+        if *synced < self.wanted.load(Ordering::Acquire) {
+            // A failed fsync may have dropped what was written.
+            self.files.sync(*synced..end).inspect_err(|_| *copied = *synced)?;
+            *synced = end;
+        }
+        Ok(())
+    }
+
+    fn note_length(&self, file: &mut Option<Arc<dyn File>>, end: Offset) -> io::Result<()> {
+        let file = match file {
+            Some(file) => file,
+            None => file.insert(self.disk.open_or_create(&self.length_path)?),
+        };
+        let mut bytes = end.to_le_bytes().to_vec();
+        seal(&mut bytes, 0, self.salt);
+        file.write_at(0, &bytes)
+    }
+}
+
+/// Whole pages of the log, by their start.
+type Pages = BTreeMap<Offset, Vec<u8>>;
+
+fn lay_over(pages: &mut Pages, log: &Segments, mut offset: Offset, mut bytes: &[u8]) -> io::Result<()> {
+    while !bytes.is_empty() {
+        let within = offset % PAGE_BYTES;
+        let page = match pages.entry(offset - within) {
+            Entry::Occupied(page) => page.into_mut(),
+            Entry::Vacant(page) => {
+                let mut stored = vec![0; PAGE_BYTES as usize];
+                log.read(offset - within, &mut stored)?;
+                page.insert(stored)
+            }
+        };
+        let (part, rest) = bytes.split_at(bytes.len().min((PAGE_BYTES - within) as usize));
+        page[within as usize..][..part.len()].copy_from_slice(part);
+        (offset, bytes) = (offset + part.len() as u64, rest);
+    }
+    Ok(())
+}
+
+/// A disk takes a bad sector back only if it is written whole. Opening cuts off the zeros that this adds to the log's end.
+/// What cannot be written is read from memory, and mended again at the next opening.
+fn write_back(log: &Segments, pages: Pages, sound_end: Offset) {
+    let Some((&first, _)) = pages.first_key_value() else { return };
+    for (start, page) in pages {
+        if log.write(start, &page).is_err() {
+            log.write_or_owe(start, &page[..(sound_end - start).min(PAGE_BYTES) as usize]);
+        }
+    }
+    log.sync(first..sound_end).ok();
+}

@@ -1,0 +1,206 @@
+//! A device's second copies: no one fault takes a commit or any metadata, and a fault in both copies is reported.
+
+use std::collections::BTreeMap;
+
+use instep_disk::SimDisk;
+use instep_store::{Damage, Error, device::Store, verify};
+
+use crate::world::*;
+
+const OVERLAY_BYTES: usize = 8 << 10;
+const PAGE: u64 = 4096;
+
+type Keys = BTreeMap<Vec<u8>, Vec<u8>>;
+
+fn keys(store: &Store) -> Keys {
+    store.scan_meta(&[], &[]).map(Result::unwrap).collect()
+}
+
+fn put(store: &mut Store, number: u32) {
+    store.put_meta(&number.to_be_bytes(), format!("write {number}.").repeat(20).as_bytes()).unwrap();
+    store.remove_meta(&(number / 7 * 3).to_be_bytes()).unwrap();
+    store.make_durable_twice();
+    store.commit_durably().unwrap();
+}
+
+/// A store after a power cut, with keys in several runs and in several pages of commits. Also the disk as it was earlier.
+fn filled() -> (SimDisk, Keys, SimDisk) {
+    let disk = SimDisk::new(0);
+    let mut store = device(&disk, OVERLAY_BYTES);
+    let mut earlier = disk.snapshot();
+    for number in 1..150 {
+        put(&mut store, number);
+        (number < 100).then(|| store.run_jobs());
+        earlier = if number == 50 { disk.snapshot() } else { earlier };
+    }
+    let keys = keys(&store);
+    disk.power_loss();
+    (disk, keys, earlier)
+}
+
+fn problems(disk: &SimDisk) -> u64 {
+    verify(disk.snapshot().shared(), &mut |_, _, _| None).unwrap().problem_count
+}
+
+fn healed(disk: &SimDisk) -> (Keys, Vec<Damage>) {
+    let mut store = device(disk, OVERLAY_BYTES);
+    keys(&store);
+    scrub_all(&mut store);
+    store.run_jobs();
+    store.sync().unwrap();
+    (keys(&store), store.take_damage())
+}
+
+fn spare_of(path: &str) -> String {
+    let at = path.find("commits/").unwrap_or_else(|| path.rfind('/').unwrap() + 1);
+    format!("{}spare-{}", &path[..at], &path[at..])
+}
+
+type Fault<'a> = Box<dyn Fn(&SimDisk, &str) + 'a>;
+
+fn faults(len: u64, earlier: &SimDisk) -> Vec<(String, Fault<'_>)> {
+    let mut faults: Vec<(String, Fault)> =
+        vec![("removed".into(), Box::new(|disk, path| disk.shared().remove(path).unwrap()))];
+    let go_back = |disk: &SimDisk, path: &str| {
+        earlier.shared().read(path).unwrap().inspect(|old| disk.shared().replace(path, old).unwrap());
+    };
+    faults.push(("gone back".into(), Box::new(go_back)));
+    for at in (0..len).rev().step_by(len as usize / 12 + 1).chain([0]) {
+        let page = at / PAGE * PAGE..len.min(at / PAGE * PAGE + PAGE);
+        faults.push((format!("flipped at {at}"), Box::new(move |disk, path| disk.flip_byte(path, at))));
+        faults.push((format!("unreadable at {at}"), Box::new(move |disk, path| disk.fail_reads(path, page.clone()))));
+        let cut = move |disk: &SimDisk, path: &str| disk.shared().open(path).unwrap().truncate(at).unwrap();
+        faults.push((format!("cut at {at}"), Box::new(cut)));
+    }
+    faults
+}
+
+#[test]
+fn no_fault_in_one_file_takes_any_metadata_and_the_file_is_made_again() {
+    let (sound, keys, earlier) = filled();
+    assert!(sound.files().iter().filter(|(path, _)| path.contains("/meta-")).count() > 1);
+    for (path, len) in sound.files() {
+        let is_kept_twice = sound.shared().open(&spare_of(&path)).is_ok();
+        for (name, fault) in faults(len, &earlier) {
+            let disk = sound.snapshot();
+            fault(&disk, &path);
+            assert!(healed(&disk) == (keys.clone(), Vec::new()), "{path} {name}");
+            // The copy that has stood in may go next.
+            if is_kept_twice && !name.starts_with("flipped") {
+                disk.shared().remove(&spare_of(&path)).unwrap();
+                assert!(healed(&disk) == (keys.clone(), Vec::new()), "{path} {name}, and then its spare");
+            }
+        }
+    }
+}
+
+#[test]
+fn verify_reports_what_a_spare_makes_good_and_mends_it() {
+    let (sound, keys, _) = filled();
+    assert_eq!(problems(&sound), 0);
+    for (path, len) in sound.files().into_iter().filter(|(path, _)| sound.shared().open(&spare_of(path)).is_ok()) {
+        let disk = sound.snapshot();
+        disk.shared()
+            .open(&path)
+            .unwrap()
+            .write_at(len.saturating_sub(PAGE), &vec![0; len.min(PAGE) as usize])
+            .unwrap();
+        assert_eq!(verify(disk.shared(), &mut |_, _, _| None).unwrap().problem_count, 1, "{path}");
+        assert_eq!((problems(&disk), &healed(&disk).0), (0, &keys), "{path}");
+    }
+}
+
+#[test]
+fn a_commit_log_that_is_harmed_in_both_copies_is_never_short_in_silence() {
+    let (disk, keys, earlier) = filled();
+    // The note of the log's length is not fsynced, so a power cut can set it back. Opening writes it again.
+    drop(device(&disk, OVERLAY_BYTES));
+    let (path, len) = disk.files().into_iter().find(|(path, _)| path.contains("/commits/")).unwrap();
+    let mut losses = 0;
+    for (name, fault) in faults(len, &earlier).into_iter().filter(|(name, _)| !name.starts_with("unreadable")) {
+        let disk = disk.snapshot();
+        [path.clone(), spare_of(&path)].iter().for_each(|path| fault(&disk, path));
+        let (problems, (left, damage)) = (problems(&disk), healed(&disk));
+        assert!(left == keys || problems > 0 && damage == [Damage::Commit, Damage::Metadata], "{name}: {damage:?}");
+        losses += usize::from(left != keys);
+    }
+    assert!(losses > 10, "{losses}");
+}
+
+#[test]
+fn a_block_that_is_lost_in_both_copies_takes_no_key_of_an_older_run() {
+    let disk = SimDisk::new(0);
+    let mut store = device(&disk, 1);
+    for batch in [Vec::from_iter(100..600u32), vec![1, 1000]] {
+        batch
+            .iter()
+            .for_each(|number| store.put_meta(&number.to_be_bytes(), format!("<{number}>").as_bytes()).unwrap());
+        store.commit_durably().unwrap();
+        store.run_jobs();
+    }
+    drop(store);
+    assert_eq!(["meta", "spare-meta"].map(|name| flip(&disk, &format!("store/index-1/{name}"), b"<1000>")), [1, 1]);
+    let (left, damage) = healed(&disk);
+    assert_eq!((left.len(), damage), (500, vec![Damage::Metadata]));
+    assert_eq!((problems(&disk), healed(&disk).0), (0, left));
+}
+
+#[test]
+fn a_disk_that_fails_reads_of_both_copies_for_a_while_loses_nothing() {
+    let (sound, all, _) = filled();
+    for part in ["commits/", "meta-"] {
+        let disk = sound.snapshot();
+        for (path, len) in disk.files().into_iter().filter(|(path, _)| path.contains(part)) {
+            disk.fail_reads(&path, 0..if part == "meta-" { 100 } else { len });
+        }
+        let read = Store::open(disk.shared(), instep_store::Config::device(0)).and_then(|mut store| {
+            store.scrub(100).ok();
+            store.run_jobs();
+            store.scan_meta(&[], &[]).try_for_each(|entry| entry.map(drop))
+        });
+        assert!(matches!(read, Err(Error::Io(_))), "{part}: {read:?}");
+        disk.end_read_faults();
+        assert!(healed(&disk) == (all.clone(), Vec::new()), "{part}");
+    }
+}
+
+#[test]
+fn an_unreadable_sector_of_what_can_be_fetched_again_is_damage_like_any_other() {
+    for part in ["/stubs-", "/roots-", "/content/"] {
+        let (disk, order) = (SimDisk::new(0), ty("order"));
+        let mut store = device(&disk, 1);
+        (0..300).for_each(|number| drop(hold(&mut store, &root(&order, number), "text").unwrap()));
+        store.commit_durably().unwrap();
+        store.run_jobs();
+        drop(store);
+        let (path, _) = disk.files().into_iter().find(|(path, _)| path.contains(part)).unwrap();
+        disk.fail_reads(&path, 0..PAGE);
+        assert!(!healed(&disk).1.is_empty(), "{part}");
+        assert!((1..300).contains(&device(&disk, 1).summary(SPACE, &order).present), "{part}");
+    }
+}
+
+#[test]
+fn spot_checks_find_the_ruined_content_of_a_small_type_beside_a_large_one() {
+    for changes in [1, 40] {
+        let (disk, order) = (SimDisk::new(0), ty("order"));
+        let mut store = device(&disk, 16 << 10);
+        (0..20_000).for_each(|number| _ = store.insert(&root(&ty("log"), number), head(1)).unwrap());
+        for step in 0..20 * changes {
+            hold(&mut store, &root(&order, step % 20), &format!("step {step}")).unwrap();
+        }
+        store.commit_durably().unwrap();
+        store.run_jobs();
+        let (path, len) = disk.files().into_iter().find(|(path, _)| path.contains("/content/")).unwrap();
+        disk.shared().open(&path).unwrap().write_at(0, &vec![0; len as usize]).unwrap();
+        assert!((0..4).any(|_| !store.scrub(1).unwrap() && store.needs_scrub()));
+        while store.needs_scrub() {
+            store.scrub(8).unwrap();
+        }
+        assert_eq!(store.summary(SPACE, &order).present, 0);
+        // The caller has not heard which histories went, so the next opening tells of their type.
+        store.sync().unwrap();
+        drop(store);
+        assert_eq!(device(&disk, 16 << 10).take_damage(), [Damage::Content { space: SPACE, ty: order }]);
+    }
+}
