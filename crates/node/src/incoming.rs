@@ -4,7 +4,7 @@ use std::fmt;
 
 use bytes::Bytes;
 use instep_model::{SpaceId, verify_changes};
-use instep_wire::{BatchName, Malformed, Offered, PayloadMessage, Record, ToNode, limits};
+use instep_wire::{BatchName, Malformed, Offered, PayloadMessage, Record, Standing, ToNode, limits};
 
 use crate::message::{Batch, MARK, Message, PIECE_MARK};
 
@@ -73,6 +73,7 @@ pub(crate) enum Frame {
 
 pub(crate) struct Offer {
     pub space: SpaceId,
+    pub standing: Option<Standing>,
     pub signed: Offered,
     /// The batches in which some signature is wrong.
     pub forged: Offered,
@@ -82,6 +83,7 @@ pub(crate) struct Offer {
 /// A part of a long batch.
 pub(crate) struct Part {
     pub space: SpaceId,
+    pub standing: Option<Standing>,
     pub batch: BatchName,
     pub after: u32,
     pub records: Vec<Record>,
@@ -119,14 +121,22 @@ pub fn decode(frame: Bytes) -> Result<Incoming, Malformed> {
             Frame::Peer(message, records)
         }
         Some(_) => match ToNode::read(&frame)? {
-            ToNode::Offer { space, records } => Frame::Offer(verify_offer(space, &records)?),
-            ToNode::OfferPart { space, batch, after, records } => {
+            ToNode::Offer { space, standing, records } => Frame::Offer(verify_offer(space, standing, &records)?),
+            ToNode::OfferPart { space, standing, batch, after, records } => {
                 let records = Offered::decode(&records, space, limits::OFFER_CHANGES)?.records;
-                Frame::Part(Part { space, batch, after, is_signed: are_signed(&records), records, piece: None })
+                Frame::Part(Part {
+                    space,
+                    standing,
+                    batch,
+                    after,
+                    is_signed: are_signed(&records),
+                    records,
+                    piece: None,
+                })
             }
-            ToNode::OfferPiece { space, batch, after, from, bytes, is_last } => {
+            ToNode::OfferPiece { space, standing, batch, after, from, bytes, is_last } => {
                 let piece = Some(RecordPiece { from: from as usize, bytes, is_last });
-                Frame::Part(Part { space, batch, after, is_signed: true, records: Vec::new(), piece })
+                Frame::Part(Part { space, standing, batch, after, is_signed: true, records: Vec::new(), piece })
             }
             ToNode::Recall { changes, .. }
                 if changes.iter().map(|(_, names)| names.len().max(1)).sum::<usize>() > limits::OFFER_CHANGES =>
@@ -143,7 +153,7 @@ fn are_signed(records: &[Record]) -> bool {
     verify_changes(records.iter().map(|record| &record.change))
 }
 
-fn verify_offer(space: SpaceId, bytes: &Bytes) -> Result<Offer, Malformed> {
+fn verify_offer(space: SpaceId, standing: Option<Standing>, bytes: &Bytes) -> Result<Offer, Malformed> {
     let (mut signed, mut forged) = (Offered::decode(bytes, space, limits::OFFER_CHANGES)?, Offered::default());
     if !are_signed(&signed.records) {
         for batch in std::mem::take(&mut signed).batches() {
@@ -151,5 +161,5 @@ fn verify_offer(space: SpaceId, bytes: &Bytes) -> Result<Offer, Malformed> {
             if is_signed { &mut signed } else { &mut forged }.push(batch.iter().cloned());
         }
     }
-    Ok(Offer { space, signed, forged, bytes: bytes.len() })
+    Ok(Offer { space, standing, signed, forged, bytes: bytes.len() })
 }

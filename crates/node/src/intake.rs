@@ -21,7 +21,7 @@ use gathering::{Gathered, Gathering};
 use instep_model::{ChangeId, DeviceId, Payload, SpaceId, TypeName};
 use instep_payload::Setback;
 use instep_store::{Found, Offset, Result};
-use instep_wire::{ConnId, Now, Offered, PayloadKey, Record, Refusal, ShortName, Verdict};
+use instep_wire::{ConnId, Now, Offered, PayloadKey, Record, Refusal, ShortName, Standing, Verdict};
 use uploads::{Parked, Uploads};
 
 use crate::{
@@ -53,6 +53,7 @@ const HOLD_AGAIN: Duration = Duration::from_secs(1);
 
 struct Waiting {
     conn: ConnId,
+    standing: Option<Standing>,
     offered: Arc<Offered>,
     foresight: Foresight,
     cost: usize,
@@ -125,16 +126,16 @@ pub(crate) struct Intake {
 
 impl Intake {
     pub fn offer(&mut self, shared: &mut Shared, peers: &mut Peers, conn: ConnId, sender: DeviceId, offer: Offer) {
-        let Offer { space, signed, forged, bytes } = offer;
+        let Offer { space, standing, signed, forged, bytes } = offer;
         shared.counters.offered += (signed.records.len() + forged.records.len()) as u64;
         rebuff_all(shared, conn, space, &forged, Rebuff::Invalid);
         let cost = weight(bytes, signed.records.len() + 1);
-        self.enqueue(shared, peers, (conn, sender), space, Arc::new(signed), cost);
+        self.enqueue(shared, peers, (conn, sender, standing), space, Arc::new(signed), cost);
     }
 
     /// Takes a part of a long batch, which is offered once all are here.
     pub fn offer_part(&mut self, shared: &mut Shared, peers: &mut Peers, conn: ConnId, sender: DeviceId, part: Part) {
-        let Part { space, batch, .. } = part;
+        let Part { space, standing, batch, .. } = part;
         shared.counters.offered +=
             part.records.len() as u64 + u64::from(part.piece.as_ref().is_some_and(|it| it.is_last));
         let gathered = if is_owner_or_tells(shared, conn, space) {
@@ -148,7 +149,14 @@ impl Intake {
             Gathered::All(all) => {
                 shared.replies.gathered(conn, space, batch, (batch.changes, 0));
                 // Its records have their room already.
-                return self.enqueue(shared, peers, (conn, sender), space, all, weight(0, batch.changes as usize));
+                return self.enqueue(
+                    shared,
+                    peers,
+                    (conn, sender, standing),
+                    space,
+                    all,
+                    weight(0, batch.changes as usize),
+                );
             }
             Gathered::Saved => match Clearance::of(peers, shared, space) {
                 Some(cleared) => {
@@ -168,7 +176,7 @@ impl Intake {
         &mut self,
         shared: &mut Shared,
         peers: &mut Peers,
-        (conn, sender): (ConnId, DeviceId),
+        (conn, sender, standing): (ConnId, DeviceId, Option<Standing>),
         space: SpaceId,
         offered: Arc<Offered>,
         cost: usize,
@@ -189,7 +197,7 @@ impl Intake {
         }
         let round = peers.begin_saving_round(space);
         let foresight = Foresight::default();
-        let waiting = Waiting { conn, offered, foresight, cost, round, since: shared.now };
+        let waiting = Waiting { conn, standing, offered, foresight, cost, round, since: shared.now };
         self.waiting.entry(space).or_default().push_back(waiting);
     }
 
@@ -214,7 +222,7 @@ impl Intake {
         for ((&space, queue), passed) in queues {
             let mut budget = if self.admitted < most { share } else { 0 };
             while budget > 0
-                && let Some(Waiting { conn, offered, foresight, cost, round, .. }) = queue
+                && let Some(Waiting { conn, standing, offered, foresight, cost, round, .. }) = queue
                     .pop_front_if(|it| it.round <= passed || self.has_waited_in_vain(shared, peers, space, it.since))
             {
                 budget = budget.saturating_sub(offered.records.len());
@@ -222,7 +230,9 @@ impl Intake {
                 self.total.waiting_bytes -= cost;
                 self.loads.entry(conn).and_modify(|load| load.waiting_bytes -= cost);
                 match Clearance::of(peers, shared, space).filter(|_| round <= passed) {
-                    Some(cleared) => self.log(shared, payloads, conn, cleared, (&offered, foresight), false),
+                    Some(cleared) => {
+                        self.log(shared, payloads, (conn, standing), cleared, (&offered, foresight), false)
+                    }
                     None => rebuff_all(shared, conn, space, &offered, Rebuff::Unavailable),
                 }
             }
@@ -252,7 +262,7 @@ impl Intake {
         &mut self,
         shared: &mut Shared,
         payloads: &mut Payloads,
-        conn: ConnId,
+        (conn, standing): (ConnId, Option<Standing>),
         cleared: Clearance<'_>,
         (offered, foresight): (&Offered, Foresight),
         are_payloads_held: bool,
@@ -260,11 +270,12 @@ impl Intake {
         let space = cleared.space();
         let (mut later, mut at_once, mut done) = (Vec::with_capacity(offered.batches().count()), Vec::new(), 0);
         let mut run = Run { space, start: shared.log.end(), records: std::mem::take(&mut self.run_buffer) };
+        let outdated = standing.and_then(|seen| self.outdating(shared, conn, space, seen));
         for batch in offered.batches() {
             shared.log.warm(space, done, offered.records[done..].iter());
             let plan = shared.log.plan(space, batch, foresight.from(done));
             done += batch.len();
-            let outcome = plan.and_then(|plan| self.decide(shared, conn, space, plan));
+            let outcome = plan.and_then(|plan| self.decide(shared, (conn, outdated), space, plan));
             match outcome.unwrap_or(Outcome::Now(Verdict::Unavailable)) {
                 Outcome::Then(verdict) => later.push(Ruling::on(batch, verdict)),
                 Outcome::Now(verdict) => at_once.push(Ruling::on(batch, verdict)),
@@ -274,7 +285,7 @@ impl Intake {
                         let logged = run.log(shared, &new).map_err(|_| Rebuff::Unavailable);
                         logged.map(|()| later.push(Ruling::on(batch, Verdict::Saved)))
                     } else if self.loads.contains_key(&conn) {
-                        self.uploads.park(&mut payloads.fetcher, (conn, space), batch, large)
+                        self.uploads.park(&mut payloads.fetcher, (conn, space, standing), batch, large)
                     } else {
                         Err(Rebuff::Unavailable)
                     };
@@ -292,7 +303,21 @@ impl Intake {
         }
     }
 
-    fn decide<'a>(&self, shared: &mut Shared, conn: ConnId, space: SpaceId, plan: Plan<'a>) -> Result<Outcome<'a>> {
+    /// The verdict for what could be logged of an offer, if that was not made under its sender's present standing.
+    fn outdating(&self, shared: &mut Shared, conn: ConnId, space: SpaceId, seen: Standing) -> Option<Verdict> {
+        // With its connection, the sender is forgotten. It offers again what it still wants.
+        let Some(&Load { sender, .. }) = self.loads.get(&conn) else { return Some(Verdict::Unavailable) };
+        let Ok(members) = shared.log.members(space) else { return Some(Verdict::Unavailable) };
+        Some(Standing::of(&members.logged, &sender)).filter(|now| *now != seen).map(Verdict::Outdated)
+    }
+
+    fn decide<'a>(
+        &self,
+        shared: &mut Shared,
+        (conn, outdated): (ConnId, Option<Verdict>),
+        space: SpaceId,
+        plan: Plan<'a>,
+    ) -> Result<Outcome<'a>> {
         let refuse = |why| Ok(Outcome::Then(Verdict::Refused(why)));
         let (new, orphan) = match plan {
             // A repeat is answered as the first offer was, even if its author has been revoked since.
@@ -320,6 +345,10 @@ impl Intake {
         };
         if records().any(|record| record.ty.is_members() && is_misplaced(record)) {
             return refuse(Refusal::Invalid);
+        }
+        // Only once it is saved can no other owner refuse what is offered under the new standing.
+        if let Some(verdict) = outdated {
+            return Ok(Outcome::Then(verdict));
         }
         if orphan.is_some() {
             return Ok(Outcome::Now(Verdict::ParentMissing));
@@ -372,10 +401,10 @@ impl Intake {
             return self.abandon(shared, key, |_| true);
         };
         let is_current = |link| peers.sinks(shared.me(), &place).any(|shipper| shipper.conn == link);
-        for Parked { conn, records, .. } in self.uploads.held(&mut payloads.fetcher, key, link, is_current) {
+        for Parked { conn, standing, records, .. } in self.uploads.held(&mut payloads.fetcher, key, link, is_current) {
             let mut batch = Offered::default();
             batch.push(records);
-            self.log(shared, payloads, conn, cleared, (&batch, Foresight::default()), true);
+            self.log(shared, payloads, (conn, standing), cleared, (&batch, Foresight::default()), true);
         }
     }
 
@@ -568,6 +597,8 @@ fn count(counters: &mut Counters, verdict: Verdict, changes: u32) {
     *match verdict {
         Verdict::Saved => &mut counters.saved,
         Verdict::Refused(_) => &mut counters.refused,
-        Verdict::ParentMissing | Verdict::Unavailable | Verdict::Crowded | Verdict::NoRoom => &mut counters.deferred,
+        Verdict::ParentMissing | Verdict::Unavailable | Verdict::Crowded | Verdict::NoRoom | Verdict::Outdated(_) => {
+            &mut counters.deferred
+        }
     } += u64::from(changes);
 }

@@ -61,7 +61,9 @@ pub(crate) struct Syncs {
     last: u64,
     /// The last token used. A barrier stands for all earlier ones, on any node.
     token: u64,
-    /// Whether the first round should be moved on, to writes that have been saved since its barrier.
+    /// That of the last subscription.
+    opening_token: u64,
+    /// Whether the feed should be moved on, to writes that have been saved since its barrier.
     is_hurried: bool,
     /// When the last sync's end was told, while the inbox is held for that.
     ended_at: Option<Now>,
@@ -78,6 +80,7 @@ impl Syncs {
     pub fn open(&mut self, goal: Option<Goal>, has_samples: bool) -> Opening {
         self.token += 1;
         let token = self.token;
+        self.opening_token = token;
         self.waiters.values_mut().for_each(|it| (it.barrier, it.denied) = (it.barrier.or(Some(token)), false));
         self.saved.clear();
         (self.covering, self.is_hurried) = (None, false);
@@ -88,8 +91,13 @@ impl Syncs {
         !self.waiters.is_empty()
     }
 
+    /// Takes in that the subscription was refused. That answer may be older than a call which came after it was sent, so
+    /// such a call has the device ask again.
     pub fn deny(&mut self) {
-        self.waiters.values_mut().for_each(|waiter| waiter.denied = waiter.barrier.is_some());
+        for waiter in self.waiters.values_mut() {
+            waiter.barrier = waiter.barrier.filter(|barrier| *barrier <= self.opening_token);
+            waiter.denied = waiter.barrier.is_some();
+        }
     }
 
     pub fn cancel(&mut self, token: SyncToken) {
@@ -221,7 +229,10 @@ impl Space {
             return Ok(true);
         }
         if writes_saved && !std::mem::replace(&mut waiter.has_saved, true) {
-            self.syncs.is_hurried |= self.session.as_ref().is_some_and(|session| session.beat.is_none());
+            // The feed does not echo a write during its first round, or one of a type that it has yet to name.
+            self.syncs.is_hurried |= self.session.as_ref().is_some_and(|session| {
+                session.beat.is_none() || self.outbox.types.keys().any(|ty| !session.types.contains_key(ty))
+            });
             core.clock.again();
         }
         let (Some(session), Some(barrier)) = (self.session.as_ref().filter(|s| s.started), waiter.barrier) else {

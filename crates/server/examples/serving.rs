@@ -69,7 +69,7 @@ fn time_saves(cluster: &TestCluster, space: SpaceId, go_on: impl Fn(Duration) ->
             let mut records = Vec::new();
             changes::chain(cluster.admin(), space, 1)[0].encode(&mut records);
             let offered = Instant::now();
-            session.send(&ToNode::Offer { space, records: records.into() });
+            session.send(&ToNode::Offer { space, standing: None, records: records.into() });
             let answer = session.receive().await.expect("the writer's link holds");
             assert!(
                 matches!(&answer, ToDevice::Verdicts { verdicts, .. } if verdicts[0].1 == Verdict::Saved),

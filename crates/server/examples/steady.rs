@@ -107,7 +107,7 @@ async fn play(
         tokio::select! {
             () = tokio::time::sleep_until(due.into()), if has_more => {
                 let (records, count) = offers.next().expect("there is one more");
-                session.send(&ToNode::Offer { space, records });
+                session.send(&ToNode::Offer { space, standing: None, records });
                 open.extend(std::iter::repeat_n(Instant::now(), count));
                 due += pause();
             }

@@ -34,7 +34,7 @@ fn copy_all(cluster: &mut TestCluster, from: &str, to: &str) {
 fn save(cluster: &TestCluster, space: SpaceId, record: &Record) {
     let mut records = Vec::new();
     record.encode(&mut records);
-    let offer = ToNode::Offer { space, records: records.into() };
+    let offer = ToNode::Offer { space, standing: None, records: records.into() };
     let verdict = || async {
         let mut session = cluster.client().session(&cluster.map().nodes[2]);
         session.send(&offer);

@@ -48,7 +48,7 @@ impl Operator {
                 for (space, record) in &self.unsaved {
                     let mut records = Vec::new();
                     record.encode(&mut records);
-                    let offer = ToNode::Offer { space: *space, records: records.into() };
+                    let offer = ToNode::Offer { space: *space, standing: None, records: records.into() };
                     self.actions.push_back(Action::Send(conn, encode(&offer)));
                 }
                 let open = (!self.unopened.is_empty()).then(|| ToNode::Admin(encode(&AdminRequest::Open)));

@@ -71,7 +71,11 @@ impl World {
                 match verdict {
                     Verdict::Saved => self.note_saved(*change, node),
                     Verdict::Refused(why) => self.check_refusal(*change, *why, node),
-                    Verdict::ParentMissing | Verdict::Unavailable | Verdict::Crowded | Verdict::NoRoom => {}
+                    Verdict::ParentMissing
+                    | Verdict::Unavailable
+                    | Verdict::Crowded
+                    | Verdict::NoRoom
+                    | Verdict::Outdated(_) => {}
                 }
             }
         }
@@ -91,10 +95,10 @@ impl World {
         let traffic = self.wiretap.traffic.entry(device).or_default();
         traffic.bytes_up += frame.len();
         match &message {
-            ToNode::Offer { space, records } | ToNode::OfferPart { space, records, .. } => {
+            ToNode::Offer { space, records, .. } | ToNode::OfferPart { space, records, .. } => {
                 return self.overhear_offer(device, node, *space, records);
             }
-            ToNode::OfferPiece { space, batch, after, from, bytes, is_last } => {
+            ToNode::OfferPiece { space, batch, after, from, bytes, is_last, .. } => {
                 let (record, from) = (self.wiretap.pieces.entry((batch.last, *after)).or_default(), *from as usize);
                 record.extend(bytes.iter().skip(record.len().checked_sub(from).expect("pieces leave no gap")));
                 let whole = Bytes::from(if *is_last { record.clone() } else { Vec::new() });

@@ -15,6 +15,7 @@ mod offer;
 mod payload;
 mod record;
 mod sample;
+mod standing;
 mod to_device;
 mod to_node;
 
@@ -32,6 +33,7 @@ pub use payload::{PayloadKey, PayloadMessage, PayloadPart};
 pub use record::Record;
 pub use sample::Sample;
 use serde::{Serialize, de::DeserializeOwned};
+pub use standing::Standing;
 pub use to_device::{End, Refusal, ToDevice, TypeState, Verdict};
 pub use to_node::{Fetch, Opening, ToNode};
 

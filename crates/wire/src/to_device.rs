@@ -206,6 +206,8 @@ pub enum Verdict {
     Crowded,
     /// Like `Unavailable`, but because this node's disk has no room for its large payloads. Other changes may still fit.
     NoRoom,
+    /// Its sender's role has been edited since the offer's standing. If it is still wanted, offer it again with this one.
+    Outdated(crate::Standing),
 }
 
 /// Why a change was refused for good.

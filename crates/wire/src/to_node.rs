@@ -77,6 +77,8 @@ pub enum ToNode {
     Offer {
         /// The space.
         space: SpaceId,
+        /// The sender's, as it knows it. A sender that never discards what it has offered needs none.
+        standing: Option<crate::Standing>,
         /// See [`crate::Offered`].
         records: Bytes,
     },
@@ -106,6 +108,8 @@ pub enum ToNode {
     OfferPart {
         /// The space.
         space: SpaceId,
+        /// As in `Offer`. That of the part which completes the batch counts.
+        standing: Option<crate::Standing>,
         /// The batch.
         batch: BatchName,
         /// How many of its changes come before these.
@@ -127,6 +131,8 @@ pub enum ToNode {
     OfferPiece {
         /// The space.
         space: SpaceId,
+        /// As in `Offer`. That of the part which completes the batch counts.
+        standing: Option<crate::Standing>,
         /// The batch, which may be of this change alone.
         batch: BatchName,
         /// How many of its changes come before this one,

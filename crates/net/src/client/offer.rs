@@ -76,7 +76,7 @@ impl<P: Fn(&PayloadKey) -> Option<Bytes>> Offering<'_, P> {
                 }
                 if !offer.is_empty() {
                     undecided_bytes += offer.len();
-                    session.send(&ToNode::Offer { space: self.space, records: offer.into() });
+                    session.send(&ToNode::Offer { space: self.space, standing: None, records: offer.into() });
                 }
             }
             if undecided.is_empty() {
@@ -90,7 +90,7 @@ impl<P: Fn(&PayloadKey) -> Option<Bytes>> Offering<'_, P> {
                             Verdict::Saved => drop(self.unsaved.remove(&id)),
                             Verdict::Refused(why) => return Err(ClientError::Refused(id, why)),
                             Verdict::ParentMissing => drop(setback.get_or_insert(ClientError::ParentMissing(id))),
-                            Verdict::Unavailable | Verdict::Crowded | Verdict::NoRoom => {
+                            Verdict::Unavailable | Verdict::Crowded | Verdict::NoRoom | Verdict::Outdated(_) => {
                                 setback = Some(ClientError::Unavailable)
                             }
                         }

@@ -65,7 +65,7 @@ pub(super) struct Gathering {
 
 impl Gathering {
     pub fn add(&mut self, sender: DeviceId, is_member: bool, part: Part, now: Now) -> Gathered {
-        let Part { space, batch: name, after, records: mut new, is_signed, piece } = part;
+        let Part { space, batch: name, after, records: mut new, is_signed, piece, .. } = part;
         let (key, changes, size) = ((space, name, sender), name.changes as usize, name.bytes as usize);
         if !is_signed || changes > limits::BATCH_CHANGES || size > limits::BATCH_BYTES {
             return Gathered::Invalid;
@@ -125,6 +125,10 @@ impl Gathering {
 
     /// Frees the records of a batch that has been saved or refused.
     pub fn conclude(&mut self, space: SpaceId, last: ChangeId, changes: u32, verdict: Verdict) {
+        // It is about to be offered again.
+        if matches!(verdict, Verdict::Outdated(_)) {
+            return;
+        }
         let key = |bytes, sender| (space, BatchName { last, changes, bytes }, DeviceId([sender; 32]));
         let concluded = self
             .batches

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use instep_model::{ChangeId, SpaceId};
 use instep_payload::Fetcher;
 use instep_wire::{
-    ConnId, Now, PayloadKey, Record,
+    ConnId, Now, PayloadKey, Record, Standing,
     limits::{BATCH_PAYLOADS, OFFERED_PAYLOADS},
 };
 
@@ -23,6 +23,7 @@ type Name = (ConnId, ChangeId);
 pub(super) struct Parked {
     pub conn: ConnId,
     pub space: SpaceId,
+    pub standing: Option<Standing>,
     pub records: Vec<Record>,
     /// The last is asked for next.
     unasked: Vec<PayloadKey>,
@@ -62,7 +63,7 @@ impl Uploads {
     pub fn park(
         &mut self,
         fetcher: &mut Fetcher,
-        (conn, space): (ConnId, SpaceId),
+        (conn, space, standing): (ConnId, SpaceId, Option<Standing>),
         batch: &[Record],
         mut payloads: Vec<PayloadKey>,
     ) -> Result<(), Rebuff> {
@@ -88,8 +89,10 @@ impl Uploads {
         }
         payloads.reverse();
         let (awaited, held) = Default::default();
-        self.parked
-            .insert(name, Parked { conn, space, records: batch.to_vec(), unasked: payloads, awaited, held, load });
+        self.parked.insert(
+            name,
+            Parked { conn, space, standing, records: batch.to_vec(), unasked: payloads, awaited, held, load },
+        );
         self.ask_for_more(fetcher, name);
         Ok(())
     }

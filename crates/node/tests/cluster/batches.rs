@@ -33,7 +33,7 @@ impl Cluster {
         }
         let (conn, mut header) = (self.connect(node, writer().id()), Vec::new());
         Offered::begin_batch(&mut header, batch.len());
-        self.send(conn, encode(&ToNode::Offer { space, records: encoded(batch, header).into() }));
+        self.send(conn, encode(&ToNode::Offer { space, standing: None, records: encoded(batch, header).into() }));
         conn
     }
 
@@ -42,7 +42,7 @@ impl Cluster {
         let batch = BatchName { last: all[all.len() - 1].change.id(), changes: all.len() as u32, bytes };
         for at in (some.start..some.end.max(some.start + 1)).step_by(200) {
             let records = encoded(&all[at..some.end.min(at + 200)], Vec::new()).into();
-            self.send(conn, encode(&ToNode::OfferPart { space, batch, after: at as u32, records }));
+            self.send(conn, encode(&ToNode::OfferPart { space, standing: None, batch, after: at as u32, records }));
         }
         conn
     }
@@ -146,7 +146,7 @@ fn a_batch_beyond_either_limit_is_refused_at_its_first_part() {
         let (changes, bytes) = ((BATCH_CHANGES + more_changes) as u32, (BATCH_BYTES + more_bytes) as u32);
         let batch = BatchName { last: part[1].change.id(), changes, bytes };
         let records = encoded(&part[..1], Vec::new()).into();
-        cluster.send(conn, encode(&ToNode::OfferPart { space, batch, after: 0, records }));
+        cluster.send(conn, encode(&ToNode::OfferPart { space, standing: None, batch, after: 0, records }));
         cluster.run(seconds(1));
         assert_eq!(cluster.verdict(conn, &part[1]), verdict);
     }

@@ -116,7 +116,7 @@ impl Cluster {
         for part in records.chunks(500) {
             let mut bytes = Vec::new();
             part.iter().for_each(|record| record.encode(&mut bytes));
-            self.send(conn, encode(&ToNode::Offer { space, records: bytes.into() }));
+            self.send(conn, encode(&ToNode::Offer { space, standing: None, records: bytes.into() }));
         }
         conn
     }

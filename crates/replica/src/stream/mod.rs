@@ -412,7 +412,8 @@ impl Space {
         frames.extend(Some(frame).filter(|frame| !frame.is_empty()));
         self.denied = Some(Denial { appealed: stub.held.heads.to_vec(), ..Denial::default() });
         for records in &frames {
-            self.meter.sent += core.send(conn, &ToNode::Offer { space: self.id, records: records.clone().into() });
+            self.meter.sent +=
+                core.send(conn, &ToNode::Offer { space: self.id, standing: None, records: records.clone().into() });
         }
         Ok(!frames.is_empty())
     }

@@ -106,7 +106,7 @@ impl Writer {
                 && due <= Instant::now()
                 && let Some((records, count)) = offers.next()
             {
-                session.send(&ToNode::Offer { space: self.space, records: records.clone() });
+                session.send(&ToNode::Offer { space: self.space, standing: None, records: records.clone() });
                 (sent, due) = (sent + count, due + every);
                 open.push_back((sent, Instant::now()));
             }

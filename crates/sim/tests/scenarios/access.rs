@@ -85,3 +85,47 @@ fn a_lying_node_cannot_make_a_device_hold_forged_content_or_skip_a_selected_tree
         assert_eq!(world.verify_disk(victim), [""; 0]);
     }
 }
+
+#[test]
+fn an_offer_that_a_paused_node_reads_after_its_refusal_and_a_new_grant_is_not_saved() {
+    for (paused, bytes) in (0..3).flat_map(|node| [None, Some(16_000)].map(|bytes| (node, bytes))) {
+        let (mut world, space, owners) = cluster(Options::large(5));
+        let tablet = world.join(space, &["order"]);
+        world.reach_only(tablet, owners[paused]);
+        let first = world.create(tablet, "order").change;
+        world.wait_saved(first);
+        world.sync(tablet);
+        world.set_paused(owners[paused], true);
+        let demotion = world.grant(&[tablet], Some(Role::Reader));
+        world.wait_saved(demotion);
+        let late = world.try_create(tablet, "order", bytes).unwrap().change;
+        world.run_for(instep_sim::ms(100));
+        world.heal();
+        world.wait_until("it is refused", secs(30), |world| world.status(tablet).refused == 1);
+        world.call(tablet, |replica, _| replica.discard_refused(space, late)).unwrap();
+        let grant = world.grant(&[tablet], Some(Role::Writer));
+        world.wait_saved(grant);
+        world.set_paused(owners[paused], false);
+        world.run_for(secs(5));
+        let next = world.create(tablet, "order").change;
+        world.wait_saved(next);
+        world.settle();
+        assert!(!world.is_saved(late));
+    }
+}
+
+#[test]
+fn a_sync_that_is_called_after_the_grant_is_not_ended_by_an_older_refusal() {
+    let (mut world, space, _) = cluster(Options::large(6));
+    let tablet = world.add_device(space);
+    world.set_link(tablet, instep_sim::Link { delay: secs(1), ..instep_sim::Link::LAN });
+    world.select(tablet, &["order"]);
+    world.wait_until("it is refused", secs(30), |world| matches!(world.status(tablet).link, Link::Denied(_)));
+    // This has it ask again, and the grant is saved while the answer is on its way.
+    world.start_sync(tablet).unwrap();
+    world.run_for(instep_sim::ms(1200));
+    let grant = world.grant(&[tablet], Some(Role::Reader));
+    assert!(world.wait_saved(grant) < instep_sim::ms(700));
+    world.sync(tablet);
+    assert!(world.status(tablet).in_step);
+}

@@ -48,7 +48,7 @@ impl ToNode {
 
 #[test]
 fn a_frame_unpacks_to_what_it_was_and_never_to_far_more_than_its_size() {
-    let offer = |bytes| ToNode::Offer { space: Default::default(), records: vec![7; bytes].into() };
+    let offer = |bytes| ToNode::Offer { space: Default::default(), standing: None, records: vec![7; bytes].into() };
     for bytes in [0, 500, 5000, 1 << 20] {
         let frame = offer(bytes).pack();
         assert!(ToNode::read(&frame).unwrap() == offer(bytes) && frame.len() < 100 + bytes / 30);

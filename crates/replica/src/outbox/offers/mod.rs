@@ -23,7 +23,7 @@ use confirming::Confirmed;
 use hedging::Hedging;
 use instep_model::{NodeIndex, TypeName};
 use instep_wire::{
-    ConnId, Now, Offered, PayloadKey, RequestId, ShortName, ToNode, encode,
+    ConnId, Now, Offered, PayloadKey, RequestId, ShortName, Standing, ToNode, encode,
     limits::{BATCH_PAYLOADS, OFFER_CHANGES, OFFERED_PAYLOADS},
 };
 use parts::{Parts, goes_in_parts};
@@ -145,6 +145,8 @@ pub(crate) struct Offers {
     /// These two outlast connections, since a cluster that cannot save mostly ends its streams too.
     probing: Probing,
     aside: Aside,
+    /// The standing that a node has told of, after the one that the held membership gave then.
+    told_standing: Option<(Standing, Standing)>,
 }
 
 impl Offers {
@@ -451,6 +453,12 @@ impl Space {
         Ok(())
     }
 
+    /// This device's standing, by the later of what it has been told and what it holds.
+    fn standing(&self, core: &Core) -> Standing {
+        let held = Standing::of(&self.members, &core.config.key.id());
+        self.offers.told_standing.filter(|(then, _)| *then == held).map_or(held, |(_, told)| told)
+    }
+
     /// Whether the subscription has yet to reach a node.
     pub fn is_seeking_node(&self) -> bool {
         self.denied.is_none() && !self.session.as_ref().is_some_and(|session| session.subscribed)
@@ -524,7 +532,13 @@ impl Space {
             if records.len() < frame_bytes && long.is_none() {
                 self.offers.gathered_at = round.now + self.offers.gathering(round.now);
             }
-            self.send_for(core, round.conn, ToNode::Offer { space: self.id, records: records.into() }.pack(), lasts);
+            let standing = Some(self.standing(core));
+            self.send_for(
+                core,
+                round.conn,
+                ToNode::Offer { space: self.id, standing, records: records.into() }.pack(),
+                lasts,
+            );
         }
         let Some(last) = long else { return Ok(is_any) };
         if self.offers.sent.contains_key(&last) {

@@ -82,7 +82,8 @@ impl Space {
         self.offers.note_sent(last, round.sent(size, Stage::InParts(Box::new(parts))));
         self.offers.review_parts(last);
         if is_begun {
-            let question = ToNode::OfferPart { space: self.id, batch, after: 0, records: Bytes::new() };
+            let standing = Some(self.standing(core));
+            let question = ToNode::OfferPart { space: self.id, standing, batch, after: 0, records: Bytes::new() };
             self.send_for(core, round.conn, encode(&question), [last]);
         }
     }
@@ -112,7 +113,7 @@ impl Space {
         last: Seq,
         &Parts { name: batch, next: (after, from), .. }: &Parts,
     ) -> Result<(Bytes, Reach)> {
-        let (space, frame_bytes) = (self.id, core.links.frame_bytes());
+        let (space, standing, frame_bytes) = (self.id, Some(self.standing(core)), core.links.frame_bytes());
         let is_long = |seq: &Seq| goes_in_parts(Size::of(&self.outbox.changes[seq]), frame_bytes);
         let mut members = self.outbox.members(last).skip(after as usize).peekable();
         let Some(seq) = members.next_if(|seq| from > 0 || is_long(seq)) else {
@@ -121,7 +122,10 @@ impl Space {
                 records.extend_from_slice(&read_encoded(&core.store, space, seq)?);
                 changes += 1;
             }
-            return Ok((ToNode::OfferPart { space, batch, after, records: records.into() }.pack(), (changes, 0)));
+            return Ok((
+                ToNode::OfferPart { space, standing, batch, after, records: records.into() }.pack(),
+                (changes, 0),
+            ));
         };
         let record = Bytes::from(read_encoded(&core.store, space, seq)?);
         let rest = record.slice(record.len().min(from as usize)..);
@@ -129,7 +133,7 @@ impl Space {
             let (bytes, is_last) =
                 (rest.slice(..rest.len().min(frames * frame_bytes)), rest.len() <= frames * frame_bytes);
             let reach = if is_last { (after + 1, 0) } else { (after, from + bytes.len() as u32) };
-            (ToNode::OfferPiece { space, batch, after, from, bytes, is_last }.pack(), reach)
+            (ToNode::OfferPiece { space, standing, batch, after, from, bytes, is_last }.pack(), reach)
         };
         let fitting = PIECE_FRAMES.into_iter().map(piece).find(|(frame, _)| frame.len() <= 2 * frame_bytes);
         Ok(fitting.unwrap_or_else(|| piece(1)))

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use instep_model::ChangeId;
-use instep_wire::{ConnId, Now, Refusal, RequestId, Verdict};
+use instep_wire::{ConnId, Now, Refusal, RequestId, Standing, Verdict};
 
 use super::{Offers, Seq, Stage};
 use crate::{Result, core::Core, outbox::Reason, route::Backoff, space::Space};
@@ -50,7 +50,7 @@ impl Space {
                 _ => {}
             }
             match (verdict, sent) {
-                (Verdict::Saved | Verdict::Refused(_), _) => offers.probing.note_decided(),
+                (Verdict::Saved | Verdict::Refused(_) | Verdict::Outdated(_), _) => offers.probing.note_decided(),
                 (Verdict::ParentMissing, Some(sent)) => offers.probing.note_parent_missing(sent),
                 (Verdict::Unavailable, Some(sent)) => offers.probing.note_failed(sent),
                 _ => {}
@@ -67,6 +67,11 @@ impl Space {
                         offers.aside.note_turned_away(core, last, bytes, verdict == Verdict::NoRoom);
                     }
                     *(if payload.is_some() { &mut is_upload_turned_away } else { &mut unavailable }) = true;
+                }
+                (Verdict::Outdated(standing), _) => {
+                    offers.told_standing = Some((Standing::of(&self.members, &core.config.key.id()), standing));
+                    offers.forget(last);
+                    offers.again.insert(last);
                 }
                 (Verdict::ParentMissing, _) | (Verdict::Refused(Refusal::NotPermitted), Some(false)) => {
                     offers.forget(last);
