@@ -8,6 +8,7 @@ mod earlier;
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
+    ops::Range,
     sync::{Arc, Mutex, PoisonError},
 };
 
@@ -21,7 +22,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{
     agreement::Agreement,
     layout::{Lane, Layout, Placements},
-    peers::{Floors, Pledges, Restore},
+    peers::{Floors, Pledges},
+    restore::Losses,
 };
 
 pub(crate) const COPIES: [&str; 2] = ["ledger-0", "ledger-1"];
@@ -70,7 +72,9 @@ pub(crate) struct Ledger {
     /// Whether this disk holds all that was saved under the sealed map.
     pub settled: bool,
     pub pledges: Pledges,
-    pub restore: Restore,
+    pub losses: Losses,
+    /// Where the log has the spaces that were given up with no handover, while losses may make these the last copies.
+    pub leftovers: BTreeMap<SpaceId, Range<Offset>>,
     /// Where each space begins on the lanes that are not yet read to the end.
     pub floors: BTreeMap<(NodeIndex, Lane), Floors>,
 }
@@ -98,7 +102,8 @@ impl Ledger {
             sealed_at: 0,
             settled: false,
             pledges: Pledges::default(),
-            restore: Restore::default(),
+            losses: Losses::default(),
+            leftovers: BTreeMap::new(),
             floors: BTreeMap::new(),
         }
     }
@@ -120,7 +125,7 @@ impl Ledger {
     }
 
     pub fn is_removed(&self) -> bool {
-        self.layout.nodes().all(|node| node.index != self.index)
+        self.layout.index_of(&self.id).is_none()
     }
 
     /// Whether a record of `space` that ends at `end` has been given up.
@@ -353,7 +358,7 @@ fn the_first_format_is_read_with_its_holes() {
 fn the_second_format_is_read_with_its_holes_and_has_no_pledges() {
     let ledger = parse(include_bytes!("../tests/fixtures/ledger-format-2")).unwrap().unwrap().1;
     assert!(ledger.old_holes.len() == 2 && ledger.cursors.len() == 2);
-    assert_eq!((&ledger.pledges, &ledger.restore), (&Pledges::default(), &Restore::default()));
+    assert_eq!((&ledger.pledges, &ledger.losses), (&Pledges::default(), &Losses::default()));
     assert_eq!(parse(&frame(1, &ledger)).unwrap(), Some((1, ledger)));
 }
 

@@ -15,6 +15,7 @@ use crate::{
     audit, copying,
     layout::{Lane, Layout, Placement},
     peers::{Floors, Stamp, Words},
+    restore::{Losses, Parcel},
     standing::Standing,
 };
 
@@ -67,6 +68,12 @@ pub(crate) enum Message {
     Copy(copying::Note),
     /// Shipper: the next bytes of a frame that is too long to go in one.
     Fragment { bytes: Bytes, is_last: bool },
+    /// Shipper, before any `Pong` and at each change: whether it has lost data, and what is closed to devices.
+    Losses(Box<Losses>),
+    /// Shipper: changes of a closed space that it no longer owns, and the follower does.
+    HandOver(Box<Parcel>),
+    /// Follower: whether those are saved, with their payloads here. If not, they are to be offered again.
+    HandedOver { name: Offset, is_saved: bool },
 }
 
 impl Message {

@@ -8,9 +8,7 @@ use instep_store::Shown;
 use instep_wire::ConnId;
 
 use crate::{
-    AdminReply, AdminRequest, Counters, PeerStatus, Saver, SpaceStatus, Status,
-    disk_watch::Health,
-    layout::{Lane, Placement},
+    AdminReply, AdminRequest, Counters, PeerStatus, Saver, SpaceStatus, Status, disk_watch::Health, layout::Lane,
 };
 
 /// Both sides of a node at one moment.
@@ -60,10 +58,12 @@ impl Report<'_> {
         let hears_voter = kept().any(|follower| {
             follower.is_lively(shared.now) && follower.pong.as_ref().is_some_and(|pong| pong.is_whole_for(ledger.index))
         });
+        let handing_over = self.saver.handover.spaces_left(shared) as u64;
         Status {
             index: ledger.index,
             ready: self.saver.peers.is_all_whole()
                 && !ledger.lossy
+                && handing_over == 0
                 && serves_all
                 && hears_voter
                 && !self.saver.intake.paused,
@@ -74,10 +74,14 @@ impl Report<'_> {
             storage_full: self.saver.timers.is_disk_failing(),
             storage_stalled: self.saver.disk_watch.health() > Health::Sound,
             map: ledger.layout.map.clone(),
+            confirmed: ledger.confirmed,
             transition: self.saver.transition_status(),
             removed: ledger.is_removed(),
             spaces: places.len() as u64,
-            closed_spaces: places.iter().filter(|place| self.saver.is_closed(place)).count() as u64,
+            closed_spaces: places.iter().filter(|place| shared.is_closed(place.space)).count() as u64,
+            closure: ledger.losses.closure().clone(),
+            has_loss: ledger.losses.own.is_some(),
+            handing_over,
             devices: feed.connections as u64,
             subscriptions: feed.subscriptions as u64,
             catching_up: feed.catching_up as u64,
@@ -119,7 +123,15 @@ impl Report<'_> {
         let devices = subscriptions.get(&space).map_or(0, |count| *count as u64);
         if let Some(Shown { digest, objects, .. }) = self.saver.taking.shown(space) {
             let name = shared.log.has_saved(space).then(|| shared.log.name(space)).flatten();
-            return Some(SpaceStatus { space, name, devices, digest, objects, serving: false, closed: false });
+            return Some(SpaceStatus {
+                space,
+                name,
+                devices,
+                digest,
+                objects,
+                serving: false,
+                closed: shared.is_closed(space),
+            });
         }
         let types = self.saver.shared.log.store.types(space).filter(|(ty, _)| !ty.is_members());
         (shared.log.has_saved(space) && place.is_holder(shared.me())).then(|| SpaceStatus {
@@ -128,7 +140,7 @@ impl Report<'_> {
             devices,
             digest: self.saver.shared.log.store.space_digest(space),
             objects: types.map(|(_, summary)| summary.trees).sum(),
-            closed: self.saver.is_closed(&place),
+            closed: shared.is_closed(space),
             serving: self.saver.peers.is_clear(shared, &place),
         })
     }
@@ -140,17 +152,6 @@ impl Saver {
         self.shared.disk_bytes = bytes;
     }
 
-    /// Until it has heard from its co-owners, a restored node cannot tell.
-    fn is_closed(&self, place: &Placement) -> bool {
-        let me = self.shared.me();
-        self.shared.ledger.restore.closes(me, place) && !self.peers.is_reading(me, place)
-    }
-
-    fn open_to_devices(&mut self) {
-        self.shared.ledger.restore = Default::default();
-        self.shared.save_ledger();
-    }
-
     pub(crate) fn answer_operator(&mut self, feed: &Feed, conn: ConnId, id: DeviceId, request: &[u8]) {
         let status = |saver: &Self| AdminReply::Status(Report { saver, feed }.status().into());
         let outcome = match instep_wire::decode(request) {
@@ -159,7 +160,9 @@ impl Saver {
             Ok(AdminRequest::Status) => Ok(status(self)),
             Ok(AdminRequest::Spaces) => Ok(AdminReply::Spaces(Report { saver: self, feed }.spaces())),
             Ok(AdminRequest::Open) => {
-                self.open_to_devices();
+                let losses = &self.shared.ledger.losses;
+                let opened = Vec::from_iter(losses.closure().losses().chain(losses.own.map(|own| own.id)));
+                self.peers.change_losses(&mut self.shared, |losses| losses.open(opened.into_iter()));
                 Ok(status(self))
             }
             Ok(AdminRequest::Propose(map)) => self.propose(map, false).map(|()| status(self)),

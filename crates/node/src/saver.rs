@@ -20,6 +20,7 @@ use crate::{
     message::{Follow, Inventory, Message},
     payloads::Payloads,
     peers::{Dial, LaneOf, Peers, STALL_REQUEST},
+    restore::{Closure, Handover},
     salvage::Salvage,
     serving::Serving,
     sessions::Barriers,
@@ -38,6 +39,9 @@ pub struct Saver {
     pub(crate) serving: Serving,
     pub(crate) payloads: Payloads,
     pub(crate) salvage: Salvage,
+    pub(crate) handover: Handover,
+    /// The closure for which sessions were last ended.
+    pub(crate) enforced: Closure,
     pub(crate) giving: Giving,
     pub(crate) taking: Taking,
     pub(crate) scrub: Scrub,
@@ -67,6 +71,8 @@ impl Saver {
             serving: Serving::default(),
             payloads: Payloads::new(files.clone(), shared.ledger.payloads_held),
             salvage: Salvage::new(&mut shared)?,
+            handover: Handover::default(),
+            enforced: Closure::default(),
             giving: Giving::new(files.clone()),
             taking: Taking::new(files),
             scrub: Scrub::new(&shared),
@@ -231,6 +237,11 @@ impl Saver {
                 sender.into_iter().for_each(|sender| _ = self.compare_views(sender, &view));
             }
             Message::Agreement(agreement) => self.hear(agreement),
+            Message::Losses(losses) => {
+                peers.hear_losses(shared, lane.0, &losses);
+                self.enforce_closure();
+            }
+            Message::HandOver(parcel) => return self.take_parcel(conn, *parcel),
             Message::Words(words) if lane.1 == Lane::Kept => peers.hear_words(shared, lane.0, *words),
             Message::Uploading(key) => self.payloads.follow(shared, conn, &key),
             Message::Hold(key) => self.payloads.hold(shared, conn, key),
@@ -262,6 +273,7 @@ impl Saver {
             Message::Payload(PayloadMessage::Want { request, key, part }) => {
                 peers.shippers.entry(lane).and_modify(|shipper| shipper.parts.want(request, key, part));
             }
+            Message::HandedOver { name, is_saved } => self.handover.hear(shared, conn, name, is_saved),
             Message::WantHistory { request, tree, held } => {
                 let (batch, more) = shared.log.history(&tree, &held).ok().unzip();
                 shared.send(conn, &Message::History { request, batch, more: more == Some(true) });
@@ -317,6 +329,7 @@ impl Saver {
         }
         let others = [
             self.payloads.fetcher.next_wake(),
+            self.handover.next_wake(self.timers.turned_at),
             self.giving.next_wake(self.timers.turned_at),
             Some(self.peers.next_wake(self.timers.turned_at)),
         ];

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use instep_model::{DeviceId, NodeIndex, SpaceId};
+use instep_model::{NodeIndex, SpaceId};
 use instep_store::Offset;
 use instep_wire::{BootId, ConnId, Now, Position};
 
@@ -72,12 +72,6 @@ impl Shared {
 
     pub fn peek_place(&self, space: SpaceId) -> Placement {
         self.places.peek(&self.ledger.layout, space)
-    }
-
-    /// Whether the space has been restored, and lets in nobody but the admin.
-    pub fn is_closed_to(&mut self, device: DeviceId, space: SpaceId) -> bool {
-        let (place, ledger) = (self.place(space), &self.ledger);
-        device != ledger.layout.map.admin && ledger.restore.closes(ledger.index, &place)
     }
 
     pub fn view(&self) -> View {

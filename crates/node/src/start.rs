@@ -12,7 +12,7 @@ use crate::{
     layout::{Layout, Placements},
     ledger::{Ledger, LedgerFile},
     log::{Log, replay::is_index_of_this_log},
-    peers::{Restore, Source},
+    restore::LossId,
     salvage::Salvaged,
     shared::Shared,
 };
@@ -33,7 +33,7 @@ fn try_open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result
     let is_index_foreign = !is_index_of_this_log(&store);
     let (ledger_file, found) = LedgerFile::open(&**disk).map_err(Error::Ledger)?;
     let mut lost = config.recover || found.is_none();
-    let source = if config.recover { Some(Source::Backup) } else { found.is_none().then_some(Source::Empty) };
+    let may_be_new = !config.recover && found.is_none() && store.log_end() == 0;
     let mut ledger = match (found, config.map.node_with_id(&config.id)) {
         (Some(ledger), _) if ledger.id == config.id && ledger.layout.map.admin == config.map.admin => ledger,
         (Some(_), _) => return Err(Error::ForeignDisk),
@@ -56,7 +56,6 @@ fn try_open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result
         damage::set_apart(&store, &ledger)?;
         return Err(Error::Damaged);
     }
-    source.into_iter().for_each(|source| ledger.restore = Restore::from(source));
     if store.log_end() < ledger.synced || store.has_lost_its_end() {
         tracing::warn!(expected = ledger.synced, found = store.log_end(), "the log has lost its end");
         ledger.start_over();
@@ -73,6 +72,7 @@ fn try_open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result
     offsets.into_iter().chain(ledger.dropped.values_mut()).for_each(|offset| *offset = store.log_end().min(*offset));
     ledger.boots.begin(xxhash_rust::xxh3::xxh3_64_with_seed(&config.id.0, seed), store.log_end());
     if lost {
+        ledger.losses.lose(LossId(ledger.boots.current().0), !may_be_new);
         ledger.doubt_earlier_boots();
         ledger.boots.forget_emptied();
     }

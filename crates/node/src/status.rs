@@ -3,6 +3,8 @@
 use instep_model::{ClusterMap, Digest, NodeIndex, SpaceId};
 use serde::{Deserialize, Serialize};
 
+use crate::Closure;
+
 /// A node at one instant.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
@@ -24,14 +26,22 @@ pub struct Status {
     pub storage_stalled: bool,
     /// The map in force.
     pub map: ClusterMap,
+    /// False while that is only the map of its cluster file, which no peer has confirmed.
+    pub confirmed: bool,
     /// The change of map that is under way.
     pub transition: Option<Transition>,
     /// Whether the node has left the cluster, and can be switched off.
     pub removed: bool,
     /// How many spaces it has.
     pub spaces: u64,
-    /// How many of those have been restored on all their owners, and admit no device until they are opened.
+    /// How many of those admit no device until they are opened.
     pub closed_spaces: u64,
+    /// Why they are closed.
+    pub closure: Closure,
+    /// Whether it has lost data, or begun empty, and has yet to read its co-owners. Until then the closure may grow.
+    pub has_loss: bool,
+    /// How many closed spaces it has yet to hand over, since its backup is from before they moved.
+    pub handing_over: u64,
     /// How many device connections it has.
     pub devices: u64,
     /// How many subscriptions they have.
@@ -148,7 +158,7 @@ pub struct SpaceStatus {
     pub objects: u64,
     /// Whether the node owns it and has caught up on it.
     pub serving: bool,
-    /// Whether it has been restored on all its owners, and admits no device until it is opened.
+    /// Whether two of its owners have lost data together, so that it admits no device until it is opened.
     pub closed: bool,
 }
 
@@ -183,7 +193,7 @@ pub enum AdminRequest {
     /// [`AdminRequest::Propose`], and no node is to wait for those that the map leaves out. A change that was saved
     /// with one of them alone is lost.
     ProposeAcceptingLoss(ClusterMap),
-    /// Lets devices into the node's restored spaces. Answered by [`AdminReply::Status`] once that is on its disk.
+    /// Lets devices into the closed spaces. Answered by [`AdminReply::Status`] once that is on its disk.
     Open,
 }
 

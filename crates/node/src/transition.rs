@@ -205,7 +205,9 @@ impl Saver {
         let continues =
             layout.origin() == before.origin() && (before.extra_lane().is_none() || layout.target() == before.target());
         let may_drop = layout.phase == Phase::Steady { complete: true } && finishes && !ledger.is_removed();
-        let mut dropped = BTreeSet::new();
+        // The nodes that were given a space may have lost it again, and be back on older disks than this one.
+        let keeps_all = ledger.losses.may_hold_last_copies();
+        let (may_drop, mut dropped) = (may_drop && !keeps_all, BTreeSet::new());
         for space in shared.log.spaces() {
             let (place, held) = (layout.place(&space), before.place(&space).is_holder(me));
             // A node that has missed some stages may have lost the space in one of them.
@@ -213,10 +215,24 @@ impl Saver {
             if !holds {
                 shared.log.discard(space);
             }
+            if keeps_all && !(holds && held) {
+                ledger
+                    .leftovers
+                    .entry(space)
+                    .or_insert(ledger.dropped.get(&space).copied().unwrap_or(0)..log_end)
+                    .end = log_end;
+            }
             // What is left over from an earlier time as an owner cannot be part of a fresh copy.
             if if holds { !held } else { may_drop } {
                 dropped.insert(space);
             }
+        }
+        if ledger.is_removed() && !finishes && !shared.log.spaces().is_empty() {
+            tracing::warn!(
+                spaces = ?shared.log.spaces(),
+                "the cluster's map leaves this node out, and no handover of these spaces is known here; if the cluster \
+                 has been restored, this folder may have changes that it lacks"
+            );
         }
         if layout.target() != before.target() {
             ledger.agreement = Agreement::default();
@@ -279,7 +295,9 @@ impl Saver {
         if let Err(error) = store.remove_space(space).and_then(|()| store.commit()) {
             // The next start tries again, before it takes in anything of the space.
             self.shared.fatal = Some(error.into());
-        } else if let Err(error) = self.payloads.files.remove_space(space) {
+        } else if !self.shared.ledger.leftovers.contains_key(&space)
+            && let Err(error) = self.payloads.files.remove_space(space)
+        {
             tracing::warn!(%space, %error, "cannot remove the payloads of a space that has moved away");
         }
     }

@@ -119,6 +119,7 @@ impl Saver {
         self.look_after_store();
         self.peers.review(&mut self.shared, &self.payloads, beat);
         self.advance_transition();
+        self.watch_losses();
 
         let passed = self.barriers.advance(&mut self.shared, &self.peers, beat);
         for (conn, message) in self.shared.replies.take() {

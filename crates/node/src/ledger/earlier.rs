@@ -12,7 +12,8 @@ use super::{Boots, Ledger};
 use crate::{
     agreement::Agreement,
     layout::{Lane, Layout},
-    peers::{Floors, Pledges, Restore},
+    peers::{Floors, Pledges},
+    restore::{LossId, Losses},
 };
 
 /// All of formats 1 and 2, and the start of format 3. [`Ledger`] explains the fields.
@@ -43,8 +44,18 @@ struct Head {
 #[derive(Default, Deserialize)]
 struct Tail {
     pledges: Pledges,
-    restore: Restore,
+    source: Source,
+    _keepers: BTreeSet<NodeIndex>,
     floors: BTreeMap<(NodeIndex, Lane), Floors>,
+}
+
+/// Where the node's data had come from, until it had been opened or had found out that it need not be.
+#[derive(Default, PartialEq, Deserialize)]
+enum Source {
+    #[default]
+    Kept,
+    Empty,
+    Backup,
 }
 
 /// The generation and the ledger, if `body` is of an earlier format.
@@ -57,6 +68,11 @@ pub(super) fn decode(body: &[u8]) -> Option<(u64, Ledger)> {
         _ => return None,
     }
     .ok()?;
+    // All nodes start together after an upgrade, so those that were still closed meet each other's losses, and stay so.
+    let mut losses = Losses::default();
+    if tail.source != Source::Kept || head.lossy {
+        losses.lose(LossId(head.boots.current().0), tail.source != Source::Empty);
+    }
     let ledger = Ledger {
         confirmed: head.confirmed,
         agreement: head.agreement,
@@ -75,7 +91,7 @@ pub(super) fn decode(body: &[u8]) -> Option<(u64, Ledger)> {
         sealed_at: head.sealed_at,
         settled: head.settled,
         pledges: tail.pledges,
-        restore: tail.restore,
+        losses,
         floors: tail.floors,
         ..Ledger::new(head.id, head.index, head.layout)
     };

@@ -490,7 +490,7 @@ impl Link {
 }
 
 /// Logs a peer's change unless it is here already. Returns false if a parent is missing.
-pub(super) fn log_record(
+pub(crate) fn log_record(
     shared: &mut Shared,
     space: SpaceId,
     record: &Record,

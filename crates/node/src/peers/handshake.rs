@@ -150,6 +150,7 @@ impl Peers {
         self.conns.insert(conn, (lane, false));
         self.has_news = true;
         shared.send(conn, &Message::Agreement(shared.ledger.agreement.clone()));
+        shared.send(conn, &Message::Losses(Box::new(shared.ledger.losses.clone())));
     }
 
     pub fn welcomed(&mut self, shared: &mut Shared, lane: LaneOf, boot: BootId, start: Offset, seen: Option<Position>) {
@@ -160,8 +161,13 @@ impl Peers {
     /// Compares the log with what a peer was once told is durable. One recovery makes up for all of a lost boot, so a
     /// peer that goes on remembering it does not start another.
     fn check_witness(&mut self, shared: &mut Shared, witnessed: Option<Position>) {
-        let lost = witnessed.filter(|durable| shared.resolve(durable) != Some(durable.offset));
-        if lost.is_some_and(|lost| shared.ledger.note_lost(lost.boot)) {
+        let Some(lost) = witnessed.filter(|durable| shared.resolve(durable) != Some(durable.offset)) else { return };
+        // After an earlier loss, a boot that the node does not know may be from before that, and long made up for.
+        let is_certain = shared.ledger.lost_boots.is_empty() || shared.resolve(&lost).is_some();
+        if shared.ledger.note_lost(lost.boot) {
+            if shared.ledger.losses.own.is_some() || is_certain && !self.is_all_whole() {
+                self.confirm_loss(shared);
+            }
             self.suspect_loss(shared);
         }
     }

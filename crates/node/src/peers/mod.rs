@@ -11,7 +11,6 @@ mod pace;
 mod parts;
 mod pledges;
 mod read_back;
-mod restore;
 mod review;
 mod shipper;
 mod standby;
@@ -25,7 +24,7 @@ use std::{
 };
 
 pub(crate) use backfill::Backfill;
-pub(crate) use follower::{Absorbed, Follower, STALL_REQUEST};
+pub(crate) use follower::{Absorbed, Follower, STALL_REQUEST, log_record};
 pub(crate) use handshake::Dial;
 use instep_model::{NodeIndex, SpaceId};
 use instep_store::Offset;
@@ -34,7 +33,6 @@ use pace::Pace;
 pub use pace::TICK;
 use pledges::Stopping;
 pub(crate) use pledges::{LINKS_UP, Pledges};
-pub(crate) use restore::{Restore, Source};
 use shipper::Shipper;
 use standby::Standby;
 use votes::Votes;
@@ -47,6 +45,7 @@ use crate::{
     damage::is_damage,
     layout::{Lane, Placement},
     message::{Batch, Message, Pong},
+    restore::Heard,
     salvage::Salvaged,
     second_look::Urgency,
     share::{STARTING_TURN_CHANGES, fair_share, keeping_up},
@@ -101,6 +100,7 @@ pub(crate) struct Peers {
     suspects_loss: bool,
     /// Whether a peer has said, since this node started, that it has lost data.
     has_heard_of_loss: bool,
+    pub heard_losses: Heard,
     /// Peers that have the same guess at the layout, and nothing better.
     guessing: BTreeSet<NodeIndex>,
     /// The peers seen at a stage without this node.
@@ -133,6 +133,7 @@ impl Peers {
             withheld: BTreeSet::new(),
             suspects_loss: false,
             has_heard_of_loss: false,
+            heard_losses: Heard::default(),
             departure_known_to: BTreeSet::new(),
             guessing: BTreeSet::new(),
             stage_began: shared.now,

@@ -79,6 +79,7 @@ impl Peers {
         shared.ledger.pledges.given_up.clone_from(&given_up);
         given_up.retain(|node| self.is_gone(shared, *node));
         for gone in &given_up {
+            self.note_given_up(shared, *gone);
             self.votes.give_up(*gone, |other| self.exchange.last(other).filter(|_| !given_up.contains(&other)));
         }
     }

@@ -174,12 +174,10 @@ impl Peers {
         self.has_news = false;
         shared.counters.pairs_reviewed += self.votes.pacts.len() as u64;
         let (given_up, owed) = (shared.ledger.pledges.given_up.clone(), shared.ledger.owed.len());
-        let restore = shared.ledger.restore.clone();
         self.pass_over_given_up(shared);
         self.make_pledges(shared, lacking);
         let has_advanced = self.advance_pacts(shared, lacking) | self.advance_late_spaces(shared, lacking);
         self.update_standing(shared);
-        self.review_restore(shared);
         let kept = self.votes.pacts.iter().map(|(pair, pact)| (*pair, pact.kept()));
         let has_changed = shared.ledger.pledges.keep(kept) || shared.ledger.pledges.given_up != given_up;
         shared.ledger.owed.retain(|peer| self.standing.awaited.contains(peer));
@@ -191,7 +189,7 @@ impl Peers {
             shared.ledger.pledges.log_change();
             shared.save_ledger();
         // A node that has reported itself recovered should not be found recovering again after a restart.
-        } else if (shared.ledger.owed.len() < owed || shared.ledger.restore != restore)
+        } else if shared.ledger.owed.len() < owed
             && let Err(error) = shared.try_save_ledger()
         {
             tracing::warn!(%error, "cannot yet record the progress of the recovery");
@@ -261,7 +259,6 @@ impl Peers {
                 given_up: shared.ledger.pledges.given_up.clone(),
                 has_firm_seal: self.standing.seal.is_firm,
                 barred: if shared.ledger.layout.is_sealed() { self.votes.acks_barred(peer) } else { &[] }.to_vec(),
-                source: shared.ledger.restore.towards(peer),
             };
             if let Some(words) = self.exchange.tell((peer, shipper.conn), shared.boot(), said) {
                 shared.send(shipper.conn, &Message::Words(Box::new(words)));

@@ -11,7 +11,7 @@ use instep_store::Offset;
 use instep_wire::{BootId, ConnId};
 use serde::{Deserialize, Serialize};
 
-use super::{LaneOf, Source};
+use super::LaneOf;
 use crate::layout::Lane;
 
 /// Names one [`Words`].
@@ -42,7 +42,6 @@ pub(super) struct Said {
     pub has_firm_seal: bool,
     /// After a seal: the third owners beside which its own does not count for the receiver.
     pub barred: Vec<NodeIndex>,
-    pub source: Source,
 }
 
 impl Said {

@@ -29,6 +29,7 @@ fn opens_whole(harm: impl FnOnce(&instep_disk::SimDisk)) -> Cluster {
     assert!(is_mended(&cluster, 0));
     assert_eq!(cluster.agree(space), 41);
     assert_eq!(cluster.node(1).space(space).unwrap().digest.to_string(), DIGEST);
+    cluster.open();
     cluster.write(0, space, 1, 100);
     cluster
 }

@@ -196,6 +196,7 @@ fn a_log_that_was_made_afresh_can_be_damaged_again() {
         cluster.blocked.clear();
         cluster.until_ready();
         cluster.until("mended", seconds(5), |it| is_mended(it, 0));
+        cluster.open();
         assert_eq!(cluster.read(2, space), Ok(10_008));
         assert!((0..3).all(|node| records.iter().all(|record| cluster.shows(node, space, record))));
     }
@@ -313,6 +314,7 @@ fn lost_for_good() -> (Cluster, instep_model::SpaceId, [Record; 2]) {
     damage(&cluster, 0, &lost);
     (1..3).for_each(|node| cluster.start(node));
     cluster.until("all ready", seconds(60), |it| (0..3).all(|node| it.status(node).ready));
+    cluster.open();
     (cluster, space, [lost, child])
 }
 

@@ -131,6 +131,7 @@ fn a_wiped_node_does_not_recover_from_a_peer_that_has_just_failed_to_read_a_chan
     assert_eq!(cluster.read(1, space), Err(End::Unavailable));
     undo();
     cluster.until("it is ready", seconds(30), |it| it.status(1).ready);
+    cluster.open();
     assert_eq!(cluster.read(1, space), Ok(2));
 }
 

@@ -22,6 +22,16 @@ pub fn assert_no_quorum(cluster: &mut Cluster, space: SpaceId) {
     }
 }
 
+impl Cluster {
+    /// Lets devices in after two owners have lost data together.
+    pub fn open(&mut self) {
+        self.ask(0, &admin(), &AdminRequest::Open);
+        self.until("all are open", seconds(1), |it| {
+            it.live().into_iter().all(|node| it.status(node).closure.is_empty())
+        });
+    }
+}
+
 #[test]
 fn the_first_start_needs_all_three_and_names_the_missing_one() {
     let mut cluster = Cluster::cold(3, 0);
@@ -185,8 +195,7 @@ fn a_whole_cluster_restored_from_backups_of_different_ages_takes_their_union() {
         assert_eq!(cluster.decide(node, space, &lost[..1]), [Verdict::Unavailable]);
         assert_eq!((cluster.read(node, space), cluster.status(node).closed_spaces), (Err(End::Unavailable), 1));
     }
-    cluster.ask(0, &admin(), &AdminRequest::Open);
-    cluster.run(seconds(1));
+    cluster.open();
     cluster.save(1, space, &lost);
     assert_eq!(cluster.agree(space), 35);
 }

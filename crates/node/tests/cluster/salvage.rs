@@ -71,6 +71,7 @@ fn a_space_that_was_once_dropped_is_salvaged_too() {
         cluster.start(node);
     }
     cluster.until("mended", seconds(30), |it| (0..3).all(|node| is_mended(it, node)));
+    cluster.open();
     assert_eq!(cluster.read(1, space), Ok(3));
 }
 

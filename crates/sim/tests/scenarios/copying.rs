@@ -371,6 +371,9 @@ fn a_sector_that_cannot_be_read_stops_no_refill_no_change_of_map_and_no_scrub() 
         world.run_for(secs(5));
         world.wipe(c);
         world.fail_log_reads(a, 8192..8704);
+        if !has_parity {
+            world.keep_opening();
+        }
         world.separate(c, &[b]);
         world.start(c);
         world.run_for(secs(10));

@@ -364,7 +364,12 @@ fn relays_keep_their_devices_through_a_change_of_map_whose_links_are_slow_to_com
     }
     hot.write_for(5);
     let moved = hot.moves.take();
-    assert!(relayed.iter().all(|(reader, relay)| hot.node_of(*reader) == Some(*relay) && !moved.contains(reader)));
+    // The new node may join the pool, and a relay whose stream is late may then hand it a device, once.
+    let new = hot.world.nodes().len() - 1;
+    for (reader, relay) in relayed {
+        let fate = (hot.node_of(reader), moved.iter().filter(|it| **it == reader).count());
+        assert!([(Some(relay), 0), (Some(new), 1)].contains(&fate), "{fate:?}");
+    }
     assert_eq!(hot.comparisons(), comparisons);
     hot.world.settle();
 }

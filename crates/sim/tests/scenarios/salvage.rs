@@ -16,6 +16,7 @@ fn fragile(seed: u64) -> (World, SpaceId, [Host; 3], Tablet) {
     let options = Options { has_parity: false, shipment_bytes: Some(0), recent_bytes: Some(0), ..Options::large(seed) };
     let (mut world, space, owners) = cluster(Options { scrub_trees_per_s: Some(0), ..options });
     let writer = world.join(space, &["order"]);
+    world.keep_opening();
     (world, space, owners, writer)
 }
 

@@ -490,6 +490,8 @@ fn a_repeated_revocation_or_demotion_outranks_the_grants_that_a_restore_has_lost
             world.select(tablet, &["order"]);
             world.settle();
             world.isolate(tablet);
+            // A frame that waits on a cut link would bring the tablet this edit once the link heals.
+            world.drop_connections(tablet, None);
             let limit = world.grant(&[tablet], role);
             world.wait_saved(limit);
 

@@ -1,0 +1,147 @@
+//! Which spaces are closed to devices. That is a stored fact, which spreads to every node and which only the operator
+//! ends, so no restart, later loss or change of map can open a space.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use instep_model::{ClusterMap, NodeIndex, SpaceId, limits};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::{
+    layout::{Layout, Owners},
+    standing::QUORUM,
+};
+
+/// How many opened losses are remembered. A node that has slept through more closes the spaces again, which is safe.
+const OPENED: usize = 4 * limits::NODES;
+
+/// Names one loss of data. It is random, since the same backup can be restored twice.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LossId(pub(crate) u64);
+
+impl LossId {
+    /// The name of a further loss, that of `what`, which has come to light together with this one.
+    pub(crate) fn beside(self, what: &[u8]) -> Self {
+        Self(xxh3_64_with_seed(what, self.0))
+    }
+}
+
+/// The losses that keep devices out until an operator has opened the cluster.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Closure {
+    /// The nodes that have lost data at the same time as another.
+    nodes: BTreeMap<LossId, NodeIndex>,
+    /// The maps of that time. A later one may give a space owners that have lost nothing, but also never had it.
+    maps: Vec<ClusterMap>,
+    /// The spaces that no node had any more, and that a device has brought back.
+    spaces: BTreeMap<LossId, SpaceId>,
+}
+
+impl Closure {
+    /// Whether it closes nothing.
+    pub fn is_empty(&self) -> bool {
+        self.nodes.is_empty() && self.spaces.is_empty()
+    }
+
+    /// What [`crate::AdminRequest::Open`] has to name to end it.
+    pub fn losses(&self) -> impl Iterator<Item = LossId> {
+        self.nodes.keys().chain(self.spaces.keys()).copied()
+    }
+
+    /// The nodes that have lost data.
+    pub fn nodes(&self) -> BTreeSet<NodeIndex> {
+        self.nodes.values().copied().collect()
+    }
+
+    /// Whether it closes a space, which need not exist.
+    pub fn closes(&self, space: &SpaceId) -> bool {
+        self.closes_given(space, |map| map.owners(space))
+    }
+
+    /// [`Closure::closes`], for a caller that may know the space's `owners` under a map already.
+    pub(crate) fn closes_given(&self, space: &SpaceId, owners: impl Fn(&ClusterMap) -> Owners) -> bool {
+        let has_lost = |owner: &NodeIndex| self.nodes.values().any(|node| node == owner);
+        self.spaces.values().any(|closed| closed == space)
+            || self.maps.iter().any(|map| owners(map).into_iter().filter(has_lost).count() >= QUORUM)
+    }
+
+    /// Adds what another closes.
+    pub fn merge(&mut self, other: &Self) {
+        self.nodes.extend(&other.nodes);
+        self.spaces.extend(&other.spaces);
+        for map in &other.maps {
+            if !self.maps.contains(map) {
+                self.maps.push(map.clone());
+            }
+        }
+    }
+}
+
+/// A node's own loss, from when it is known until the node has made up for it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct OwnLoss {
+    pub id: LossId,
+    /// False for an empty disk that no peer remembers, which is also how every new node begins.
+    pub is_certain: bool,
+}
+
+/// What the ledger keeps, and what each peer is told before any `Pong`.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Losses {
+    pub own: Option<OwnLoss>,
+    closure: Closure,
+    /// Newest last.
+    opened: VecDeque<LossId>,
+}
+
+impl Losses {
+    pub fn closure(&self) -> &Closure {
+        &self.closure
+    }
+
+    /// Whether a space that this node no longer owns may be missing on the nodes that do.
+    pub fn may_hold_last_copies(&self) -> bool {
+        self.own.is_some() || !self.closure.is_empty()
+    }
+
+    /// Notes a loss of this node's. An empty disk does not make an earlier loss any less certain.
+    pub fn lose(&mut self, id: LossId, is_certain: bool) {
+        self.own = Some(OwnLoss { id, is_certain: is_certain || self.own.is_some_and(|own| own.is_certain) });
+    }
+
+    /// Closes the spaces that `me` shares with a `peer` that has lost data, if `me` has too.
+    pub fn meet(&mut self, layout: &Layout, me: NodeIndex, (peer, theirs): (NodeIndex, OwnLoss)) {
+        let Some(own) = self.own.filter(|own| own.is_certain || theirs.is_certain) else { return };
+        let both = [(own, me), (theirs, peer)];
+        // A node that is being added has had nothing to lose.
+        let has_lost = |(loss, node): &(OwnLoss, NodeIndex)| loss.is_certain || layout.origin().node(*node).is_some();
+        let is_news = |(loss, _): &(OwnLoss, NodeIndex)| !self.closure.nodes.contains_key(&loss.id);
+        if both.iter().all(has_lost) && both.iter().any(is_news) {
+            let (nodes, maps) = (both.map(|(loss, node)| (loss.id, node)), [layout.origin(), layout.target()]);
+            self.close(&Closure { nodes: nodes.into(), maps: maps.map(Clone::clone).into(), ..Closure::default() });
+        }
+    }
+
+    /// Takes in what a peer knows of closures.
+    pub fn merge(&mut self, theirs: &Self) {
+        self.open(theirs.opened.iter().copied());
+        self.close(&theirs.closure);
+    }
+
+    /// Ends the closure if all its losses have now been opened. One that has grown since the operator looked may close
+    /// spaces that the operator has not seen, so it stays whole.
+    pub fn open(&mut self, losses: impl Iterator<Item = LossId>) {
+        let mut known: BTreeSet<_> = self.opened.iter().copied().collect();
+        self.opened.extend(losses.filter(|loss| known.insert(*loss)));
+        self.opened.drain(..self.opened.len().saturating_sub(OPENED));
+        if self.closure.losses().all(|loss| known.contains(&loss)) {
+            self.closure = Closure::default();
+        }
+    }
+
+    fn close(&mut self, closure: &Closure) {
+        if closure.losses().any(|loss| !self.opened.contains(&loss)) {
+            self.closure.merge(closure);
+        }
+    }
+}

@@ -1,0 +1,244 @@
+//! Bringing a closed space from a node that no longer owns it to one that does.
+//!
+//! A change of map hands spaces over as it goes. But a backup from before the change can be restored beside one from
+//! after it, or beside empty disks, and the former owner then has the only copy. So it reads its log, and offers a part
+//! at a time to an owner, again and again until that says that the part is saved. The owner keeps nothing between
+//! offers, and logs only what is new to it, so a repeat after any crash does no harm.
+
+use std::{collections::BTreeMap, ops::Range, time::Duration};
+
+use instep_disk::{Job, Ticket};
+use instep_model::{NodeIndex, SpaceId};
+use instep_payload::Files;
+use instep_store::{Entry, Error, Offset, Result};
+use instep_wire::{ConnId, Now, Offered, PayloadKey};
+use serde::{Deserialize, Serialize};
+
+use super::Closure;
+use crate::{
+    Output, Saver,
+    clearance::Clearance,
+    damage::is_damage,
+    layout::Lane,
+    log::{BATCH_BYTES, record_of},
+    message::{Batch, Message},
+    peers::{Peers, log_record},
+    second_look::Urgency,
+    share::TURN_CHANGES,
+    shared::Shared,
+};
+
+/// How much of the log one job reads. The next is not read until all of it is saved, so parents go first.
+const JOB_BYTES: u64 = 1 << 20;
+/// The first and the longest pause before a parcel is offered again.
+const PAUSES: Range<Duration> = Duration::from_millis(20)..Duration::from_secs(1);
+/// How many of a parcel's payloads an owner begins to fetch at one offer.
+const FETCHES: usize = 64;
+
+/// Some changes of one space, parents first.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Parcel {
+    /// Where the first ends in the sender's log, which names the parcel.
+    pub name: Offset,
+    pub batch: Batch,
+    /// Those of their large payloads that the sender has.
+    payloads: Vec<PayloadKey>,
+}
+
+struct Unsaved {
+    parcel: Parcel,
+    /// The link on which an answer is due.
+    asked: Option<ConnId>,
+    due: Now,
+    pause: Duration,
+}
+
+/// The parcels in a part of the log, and where that ends.
+type Read = (Vec<Parcel>, Offset);
+
+#[derive(Default)]
+pub(crate) struct Handover {
+    /// What the work is for. If either changes, other spaces may be closed or have other owners, and it begins again.
+    begun_at: Option<(Closure, (u64, u8))>,
+    /// Each space, and where its records are.
+    spaces: BTreeMap<SpaceId, Range<Offset>>,
+    next: Offset,
+    reading: Option<Ticket<Result<Read>>>,
+    read_at: Now,
+    unsaved: Vec<Unsaved>,
+}
+
+impl Handover {
+    /// How many spaces have yet to be handed over.
+    pub fn spaces_left(&self, shared: &Shared) -> usize {
+        if self.is_current(shared) { self.spaces.len() } else { closed_leftovers(shared).len() }
+    }
+
+    fn is_current(&self, Shared { ledger, .. }: &Shared) -> bool {
+        let is_same =
+            |(closure, stage): &(Closure, _)| closure == ledger.losses.closure() && *stage == ledger.layout.stage();
+        self.begun_at.as_ref().is_some_and(is_same)
+    }
+
+    pub fn advance(&mut self, shared: &mut Shared, peers: &Peers, files: &Files) {
+        if !shared.ledger.losses.may_hold_last_copies() {
+            shared.ledger.leftovers.clear();
+        }
+        if !self.is_current(shared) {
+            let spaces = closed_leftovers(shared);
+            if !spaces.is_empty() {
+                tracing::info!(spaces = spaces.len(), "handing closed spaces over to their present owners");
+            }
+            let next = spaces.values().map(|records| records.start).min().unwrap_or(0);
+            let begun_at = Some((shared.ledger.losses.closure().clone(), shared.ledger.layout.stage()));
+            *self = Self { begun_at, spaces, next, ..Self::default() };
+        }
+        if self.unsaved.is_empty() && !self.spaces.is_empty() {
+            self.read_on(shared);
+        }
+        self.offer(shared, peers, files);
+    }
+
+    fn read_on(&mut self, shared: &mut Shared) {
+        let end = self.spaces.values().map(|records| records.end).max().unwrap_or(0);
+        let part = self.next..end.min(self.next + JOB_BYTES);
+        match self.reading.as_ref().map(Ticket::take) {
+            None if part.is_empty() => self.spaces.clear(),
+            None if shared.now >= self.read_at && shared.log.synced() >= end => {
+                let (log, spaces) = (shared.log.store.durable_log(), self.spaces.clone());
+                let (job, ticket) = Job::new("read to hand over", move || pack(log.read(part.start), part, &spaces));
+                self.reading = Some(ticket);
+                shared.outputs.push_back(Output::Job(job));
+            }
+            None | Some(None) => {}
+            Some(Some(outcome)) => {
+                (self.reading, shared.busy) = (None, true);
+                if is_damage(&outcome) {
+                    shared.suspect(part, Urgency::AtOnce);
+                }
+                match outcome {
+                    Ok((parcels, next)) => {
+                        let unsaved = |parcel| Unsaved { parcel, asked: None, due: shared.now, pause: PAUSES.start };
+                        (self.unsaved, self.next) = (parcels.into_iter().map(unsaved).collect(), next);
+                    }
+                    Err(error) => {
+                        tracing::error!(%error, "cannot read the log to hand spaces over");
+                        self.read_at = shared.now + PAUSES.end;
+                    }
+                }
+            }
+        }
+    }
+
+    fn offer(&mut self, shared: &mut Shared, peers: &Peers, files: &Files) {
+        let link = |owner: NodeIndex| peers.shippers.get(&(owner, Lane::Kept)).map(|shipper| shipper.conn);
+        for unsaved in &mut self.unsaved {
+            let links = || shared.peek_place(unsaved.parcel.batch.space).owners().into_iter().filter_map(link);
+            unsaved.asked.take_if(|asked| links().all(|conn| conn != *asked));
+            if unsaved.asked.is_some() || shared.now < unsaved.due {
+                continue;
+            }
+            // One owner may be unable to save. So once the pauses are at their longest, they take turns.
+            let turn =
+                if unsaved.pause < PAUSES.end { 0 } else { shared.now.as_secs() as usize % links().count().max(1) };
+            unsaved.asked = links().nth(turn);
+            if let Some(conn) = unsaved.asked {
+                unsaved.parcel.payloads.retain(|key| files.has(key));
+                shared.send(conn, &Message::HandOver(Box::new(unsaved.parcel.clone())));
+            }
+        }
+    }
+
+    /// Takes an owner's answer.
+    pub fn hear(&mut self, shared: &mut Shared, conn: ConnId, name: Offset, is_saved: bool) {
+        let Some(at) = self.unsaved.iter().position(|it| it.parcel.name == name && it.asked == Some(conn)) else {
+            return;
+        };
+        if is_saved {
+            self.unsaved.remove(at);
+        } else {
+            let unsaved = &mut self.unsaved[at];
+            (unsaved.asked, unsaved.due) = (None, shared.now + unsaved.pause);
+            unsaved.pause = PAUSES.end.min(2 * unsaved.pause);
+        }
+    }
+
+    /// When a parcel is next due, if the last turn was at `now`.
+    pub fn next_wake(&self, now: Now) -> Option<Now> {
+        self.unsaved.iter().map(|unsaved| unsaved.due).filter(|due| *due > now).min()
+    }
+}
+
+/// The closed spaces of which the log has records that no stream ships.
+fn closed_leftovers(shared: &Shared) -> BTreeMap<SpaceId, Range<Offset>> {
+    let ledger = &shared.ledger;
+    if ledger.losses.closure().is_empty() || ledger.is_removed() {
+        return BTreeMap::new();
+    }
+    let unowned = shared.log.spaces().into_iter().filter(|space| !shared.peek_place(*space).is_holder(ledger.index));
+    let unowned = unowned.map(|space| (space, ledger.dropped.get(&space).copied().unwrap_or(0)..shared.log.end()));
+    let noted =
+        ledger.leftovers.iter().map(|(space, records)| (*space, records.start..records.end.min(shared.log.end())));
+    unowned.chain(noted).filter(|(space, _)| shared.is_closed(*space)).collect()
+}
+
+/// Packs the records of `spaces` that start in `part`.
+fn pack(
+    mut records: impl Iterator<Item = Result<instep_store::Record>>,
+    part: Range<Offset>,
+    spaces: &BTreeMap<SpaceId, Range<Offset>>,
+) -> Result<Read> {
+    let (mut packed, mut next) = (BTreeMap::<_, Vec<(Offset, Vec<u8>, usize, Vec<PayloadKey>)>>::new(), part.start);
+    while next < part.end {
+        let stored = records.next().ok_or(Error::Invalid("the log has no record where the handover left off"))??;
+        next = stored.end;
+        match stored.entry {
+            Entry::Change(logged, body) if spaces.get(&logged.space).is_some_and(|it| it.contains(&stored.offset)) => {
+                let (record, parcels) = (record_of(&logged, body)?, packed.entry(logged.space).or_default());
+                let has_room = |(_, bytes, changes, _): &mut (_, Vec<u8>, usize, _)| {
+                    bytes.len() < BATCH_BYTES && *changes < TURN_CHANGES
+                };
+                let (name, mut bytes, changes, mut payloads) =
+                    parcels.pop_if(has_room).unwrap_or((stored.end, Vec::new(), 0, Vec::new()));
+                record.encode(&mut bytes);
+                payloads.extend(record.large_payload(logged.space));
+                parcels.push((name, bytes, changes + 1, payloads));
+            }
+            Entry::Change(..) | Entry::Note(_) => {}
+            Entry::Damaged => return Err(Error::Damaged("a record fails its checksum")),
+        }
+    }
+    let parcels = packed.into_iter().flat_map(|(space, parcels)| {
+        let parcel = move |(name, bytes, _, payloads): (_, Vec<u8>, _, _)| Parcel {
+            name,
+            batch: Batch::loose(space, bytes.into()),
+            payloads,
+        };
+        parcels.into_iter().map(parcel)
+    });
+    Ok((parcels.collect(), next))
+}
+
+impl Saver {
+    /// Takes a former owner's parcel, and answers whether it is saved. Returns false if it is malformed.
+    pub(crate) fn take_parcel(&mut self, conn: ConnId, Parcel { name, batch, payloads }: Parcel) -> bool {
+        let (shared, space) = (&mut self.shared, batch.space);
+        let Ok(Offered { records, .. }) = Offered::decode(&batch.records, space, TURN_CHANGES) else { return false };
+        // Devices must not see half a batch, and a parcel may end in the middle of one.
+        let may_log = shared.is_closed(space) && Clearance::of(&self.peers, shared, space).is_some();
+        let has_room = !self.intake.paused && !shared.has_too_much_unsaved() && !shared.log.store.is_backlogged();
+        let lacking: Vec<_> = payloads.into_iter().filter(|key| !self.payloads.files.has(key)).take(FETCHES).collect();
+        let is_saved = if !may_log || !has_room {
+            false
+        } else if lacking.is_empty() {
+            let absorbed = &mut self.peers.absorbed;
+            let is_logged = |record| log_record(shared, space, record, None, None, absorbed).unwrap_or(false);
+            records.iter().all(is_logged) && !shared.log.has_unsaved(space)
+        } else {
+            lacking.into_iter().for_each(|key| self.payloads.hold(shared, conn, key));
+            false
+        };
+        shared.send(conn, &Message::HandedOver { name, is_saved });
+        true
+    }
+}

@@ -1,0 +1,14 @@
+//! What happens once two owners of a space have lost data together, as in a restore from backups.
+//!
+//! The space may have forgotten a revocation, and only the operator can know of that. So `closure` keeps devices out
+//! until the operator has opened it, and `watch` tells the peers and acts on what they tell. Backups may also be of
+//! different maps, so `handover` brings the spaces of former owners to the present ones meanwhile.
+
+mod closure;
+mod handover;
+mod watch;
+
+pub use closure::{Closure, LossId};
+pub(crate) use closure::{Losses, OwnLoss};
+pub(crate) use handover::{Handover, Parcel};
+pub(crate) use watch::Heard;

@@ -1,0 +1,117 @@
+//! Finding out that two nodes have lost data together, and telling the others.
+//!
+//! A node that has lost data reads its co-owners before it votes, and each of them tells of its own loss first. The
+//! closure then goes ahead of this node's `Pong`s in the same way. So no round passes in a space that ought to be
+//! closed before both nodes of that round know that it is.
+
+use std::collections::BTreeMap;
+
+use instep_model::{ClusterMap, DeviceId, NodeIndex, SpaceId};
+
+use super::{LossId, Losses, OwnLoss};
+use crate::{Saver, message::Message, peers::Peers, shared::Shared};
+
+/// The losses that peers have told of since this node was last whole. It may yet learn that it has had one all along.
+#[derive(Default)]
+pub(crate) struct Heard(BTreeMap<NodeIndex, OwnLoss>);
+
+impl Shared {
+    pub fn is_closed(&self, space: SpaceId) -> bool {
+        let layout = &self.ledger.layout;
+        self.ledger.losses.closure().closes_given(&space, |map: &ClusterMap| match &map.signature {
+            it if *it == layout.origin().signature => self.peek_place(space).old,
+            it if *it == layout.target().signature => self.peek_place(space).new,
+            _ => map.owners(&space),
+        })
+    }
+
+    /// Whether the space is closed, which lets in nobody but the admin.
+    pub fn is_closed_to(&self, device: DeviceId, space: SpaceId) -> bool {
+        device != self.ledger.layout.map.admin && self.is_closed(space)
+    }
+}
+
+impl Peers {
+    /// Changes what is known of losses. If that closes or opens anything, it is durable before the peers hear of it.
+    pub fn change_losses(&mut self, shared: &mut Shared, change: impl FnOnce(&mut Losses)) {
+        let ledger = &mut shared.ledger;
+        let before = ledger.losses.clone();
+        change(&mut ledger.losses);
+        for (peer, loss) in &self.heard_losses.0 {
+            ledger.losses.meet(&ledger.layout, ledger.index, (*peer, *loss));
+        }
+        let closure = ledger.losses.closure();
+        if closure != before.closure() {
+            match closure.is_empty() {
+                true => tracing::info!("the cluster is open to devices"),
+                false => tracing::warn!(lost = ?closure.nodes(), "spaces are closed to devices until `cluster open`"),
+            }
+            shared.save_ledger();
+        } else if ledger.losses.own == before.own {
+            return;
+        }
+        self.tell_losses(shared);
+    }
+
+    pub fn tell_losses(&self, shared: &mut Shared) {
+        let frame = Message::Losses(Box::new(shared.ledger.losses.clone())).frame();
+        self.shippers.values().for_each(|shipper| shared.send_frame(shipper.conn, frame.clone()));
+    }
+
+    pub fn hear_losses(&mut self, shared: &mut Shared, peer: NodeIndex, theirs: &Losses) {
+        self.heard_losses.0.extend(theirs.own.map(|loss| (peer, loss)));
+        self.change_losses(shared, |losses| losses.merge(theirs));
+    }
+
+    /// Takes a peer's proof that this disk once had more.
+    pub fn confirm_loss(&mut self, shared: &mut Shared) {
+        let id = shared.ledger.losses.own.map_or(LossId(shared.boot().0), |own| own.id);
+        self.change_losses(shared, |losses| losses.lose(id, true));
+    }
+
+    /// A peer that an operator gives up while this node waits for its log is as good as wiped.
+    pub fn note_given_up(&mut self, shared: &mut Shared, peer: NodeIndex) {
+        let own = shared.ledger.losses.own.filter(|own| own.is_certain && self.standing.awaited.contains(&peer));
+        if let Some(own) = own {
+            self.heard_losses.0.insert(peer, OwnLoss { id: own.id.beside(&peer.to_le_bytes()), ..own });
+            self.change_losses(shared, |_| ());
+        }
+    }
+
+    /// Forgets the own loss once it is made up for, which is before the node says that it is ready.
+    fn review_loss(&mut self, shared: &mut Shared) {
+        if !self.is_all_whole() || shared.ledger.lossy {
+            return;
+        }
+        self.heard_losses.0.clear();
+        if shared.ledger.losses.own.is_some() {
+            self.change_losses(shared, |losses| losses.own = None);
+            // Otherwise a restart would bring the loss back, and a later one of a peer's would close spaces.
+            if let Err(error) = shared.try_save_ledger() {
+                tracing::warn!(%error, "cannot yet record the end of the recovery");
+            }
+        }
+    }
+}
+
+impl Saver {
+    /// Takes a turn's steps.
+    pub(crate) fn watch_losses(&mut self) {
+        self.peers.review_loss(&mut self.shared);
+        self.enforce_closure();
+        self.handover.advance(&mut self.shared, &self.peers, &self.payloads.files);
+    }
+
+    /// Ends the sessions and the offers that were under way in the spaces that have been closed since the last call.
+    pub(crate) fn enforce_closure(&mut self) {
+        let closure = self.shared.ledger.losses.closure();
+        if *closure == self.enforced {
+            return;
+        }
+        self.enforced.clone_from(closure);
+        self.intake.withdraw(&mut self.shared, Shared::is_closed);
+        self.barriers.forget(|space| self.shared.is_closed(*space));
+        let closed = self.shared.log.spaces().into_iter().filter(|space| self.shared.is_closed(*space));
+        self.end_sessions(Vec::from_iter(closed));
+    }
+}
