@@ -394,6 +394,8 @@ pub struct Opaque {
 pub struct Contents {
     /// The objects.
     pub objects: Vec<Content>,
+    /// Whether the index was complete as this page was read. If not, objects may be missing from it.
+    pub index_complete: bool,
     /// The next `after`, or null at the end.
     #[schema(value_type = Option<Id>)]
     pub next: Option<TreeId>,

@@ -21,6 +21,8 @@ use crate::{
     server::{Api, blocking},
 };
 
+const WAIT_SLICE: Duration = Duration::from_secs(1);
+
 /// A route's path parameters.
 pub struct Path<T>(pub T);
 
@@ -40,6 +42,10 @@ impl<T: de::DeserializeOwned, S: Sync> FromRequestParts<S> for Query<T> {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
+        // The parser would replace such bytes, and so take different keys or types for one.
+        if percent_encoding::percent_decode_str(parts.uri.query().unwrap_or_default()).decode_utf8().is_err() {
+            return Err(Code::Invalid.because("the query is wrong: it is not UTF-8"));
+        }
         let query = axum::extract::Query::try_from_uri(&parts.uri);
         query.map(|query| Self(query.0)).map_err(|rejection| {
             let cause = rejection.source().map_or_else(|| rejection.body_text(), ToString::to_string);
@@ -149,6 +155,23 @@ impl Joined {
             self.call(work).await
         };
         self.api.stopping.run_until_cancelled(waiting).await.ok_or(instep_device::Error::Closed)?
+    }
+
+    /// [`Joined::wait`] for what loses nothing by being asked again. It gives up its thread every [`WAIT_SLICE`], so
+    /// that a client which has left does not keep one.
+    pub async fn wait_in_slices<T: Send + 'static>(
+        &self,
+        timeout: Duration,
+        wait: impl FnOnce(Space, Duration) -> instep_device::Result<T> + Clone + Send + 'static,
+    ) -> Result<T> {
+        let deadline = tokio::time::Instant::now() + timeout;
+        loop {
+            let slice = deadline.saturating_duration_since(tokio::time::Instant::now()).min(WAIT_SLICE);
+            match self.wait(slice, wait.clone()).await {
+                Err(error) if error.error == Code::TimedOut && tokio::time::Instant::now() < deadline => {}
+                outcome => return outcome,
+            }
+        }
     }
 }
 

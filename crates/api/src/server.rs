@@ -49,10 +49,10 @@ pub struct Server {
 }
 
 impl Server {
-    /// Serves `device` on `listener`, to the requests that bear `token`.
-    pub fn start(device: Device, listener: TcpListener, token: &str) -> io::Result<Self> {
-        let token: Arc<str> = token.trim().into();
-        if token.is_empty() {
+    /// Serves `device` on `listener`, to the requests that bear one of `tokens`.
+    pub fn start(device: Device, listener: TcpListener, tokens: &[&str]) -> io::Result<Self> {
+        let tokens: Arc<[String]> = tokens.iter().map(|token| token.trim().into()).collect();
+        if tokens.iter().any(String::is_empty) {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, "the device's token is empty"));
         }
         let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -70,7 +70,7 @@ impl Server {
         };
         let router = routes::router()
             .layer(middleware::from_fn(streams::drain_unread_body))
-            .layer(middleware::from_fn_with_state(token, authorize))
+            .layer(middleware::from_fn_with_state(tokens, authorize))
             .layer(middleware::map_response(async |answer: Response| ([(VERSION_HEADER, VERSION)], answer)))
             .with_state(api);
         listener.set_nonblocking(true)?;
@@ -96,10 +96,11 @@ impl Drop for Server {
     }
 }
 
-async fn authorize(State(token): State<Arc<str>>, request: Request, next: Next) -> Result<Response> {
+async fn authorize(State(tokens): State<Arc<[String]>>, request: Request, next: Next) -> Result<Response> {
     let header = request.headers().get(AUTHORIZATION).and_then(|header| header.to_str().ok());
     let (scheme, given) = header.and_then(|header| header.split_once(' ')).unwrap_or_default();
-    if scheme.eq_ignore_ascii_case("bearer") && given.trim().as_bytes().ct_eq(token.as_bytes()).into() {
+    let is_given = |token: &String| given.trim().as_bytes().ct_eq(token.as_bytes()).into();
+    if scheme.eq_ignore_ascii_case("bearer") && tokens.iter().any(is_given) {
         Ok(next.run(request).await)
     } else {
         Err(Code::Unauthorized.because("send `Authorization: Bearer` with the text of the device's `token` file"))

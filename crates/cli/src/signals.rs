@@ -2,7 +2,10 @@
 
 use std::{
     process,
-    sync::{Mutex, MutexGuard, OnceLock, PoisonError},
+    sync::{
+        Arc, LazyLock, Mutex, PoisonError,
+        atomic::{AtomicUsize, Ordering::SeqCst},
+    },
     thread,
     time::Duration,
 };
@@ -10,14 +13,20 @@ use std::{
 use anyhow::{Result, ensure};
 use signal_hook::{
     consts::{SIGINT, SIGTERM},
+    flag,
     iterator::Signals,
 };
 
-/// How long a command that is [`Tidy`] gets to end by itself.
-const TIDYING_TIME: Duration = Duration::from_secs(5);
+use crate::output::note;
 
-static EXIT_CODE: OnceLock<u8> = OnceLock::new();
-static TIDY: Mutex<()> = Mutex::new(());
+/// How long a command that is [`tidy`] gets to end by itself.
+const TIDYING_TIME: Duration = Duration::from_secs(5);
+const NO_SIGNAL: usize = usize::MAX;
+
+/// The handler itself sets this. Ctrl-C also ends whatever feeds the input, and a thread that has yet to wake would
+/// let that pass for the input's end.
+static EXIT_CODE: LazyLock<Arc<AtomicUsize>> = LazyLock::new(|| Arc::new(NO_SIGNAL.into()));
+static LAST_WORDS: Mutex<Option<String>> = Mutex::new(None);
 
 /// What a signal means to a command.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -30,33 +39,44 @@ pub enum Meaning {
 
 /// Makes a signal call `close`, and then end the process.
 pub fn handle(meaning: Meaning, close: impl FnOnce() + Send + 'static) -> Result<()> {
+    let code_of = move |signal| if meaning == Meaning::Stop { 0 } else { 128 + signal };
+    for signal in [SIGINT, SIGTERM] {
+        flag::register_usize(signal, EXIT_CODE.clone(), code_of(signal) as usize)?;
+    }
     let mut signals = Signals::new([SIGINT, SIGTERM])?;
     thread::spawn(move || {
         let Some(signal) = signals.forever().next() else { return };
-        let code = *EXIT_CODE.get_or_init(|| if meaning == Meaning::Stop { 0 } else { 128 + signal as u8 });
         // A second signal does not wait for anything.
-        thread::spawn(move || signals.forever().next().map(|signal| process::exit(128 + signal)));
-        if TIDY.try_lock().is_err() {
+        thread::spawn(move || {
+            if let Some(signal) = signals.forever().next() {
+                last_words().inspect(|words| note(words));
+                process::exit(128 + signal);
+            }
+        });
+        if last_words().is_some() {
             thread::sleep(TIDYING_TIME);
+            last_words().inspect(|words| note(words));
         }
         close();
         crate::logging::drain();
-        process::exit(code.into());
+        process::exit(code_of(signal));
     });
     Ok(())
 }
 
-/// While this is held, a signal leaves it to the command to call [`check`], tidy up and say how far it got.
-pub struct Tidy(#[expect(dead_code, reason = "it is only held")] MutexGuard<'static, ()>);
+/// From now on, a signal leaves it to the command to call [`check`], tidy up and say how far it got. If it is too slow,
+/// `last_words` are said for it.
+pub fn tidy(last_words: impl ToString) {
+    *LAST_WORDS.lock().unwrap_or_else(PoisonError::into_inner) = Some(last_words.to_string());
+}
 
-/// See [`Tidy`].
-pub fn tidy() -> Tidy {
-    Tidy(TIDY.lock().unwrap_or_else(PoisonError::into_inner))
+fn last_words() -> Option<String> {
+    LAST_WORDS.lock().unwrap_or_else(PoisonError::into_inner).clone()
 }
 
 /// The code to exit with, if a signal has come.
 pub fn exit_code() -> Option<u8> {
-    EXIT_CODE.get().copied()
+    EXIT_CODE.load(SeqCst).try_into().ok()
 }
 
 /// Fails if a signal has come.

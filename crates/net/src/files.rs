@@ -96,26 +96,6 @@ pub fn is_secret_file(path: &Path) -> bool {
             && path.canonicalize().into_iter().chain([path.into()]).any(is_named_so)
 }
 
-/// [`is_secret_file`], for a file among a user's own. Many programs keep 64 hex digits in a `.key` file, so those count
-/// only if they are a key of the cluster in `cluster_file`, lie beside such a file, or have a name that instep gives.
-pub fn is_instep_secret(path: &Path, cluster_file: &Path) -> bool {
-    let Some(text) = is_secret_file(path).then(|| read_text(path).ok()).flatten() else { return false };
-    let is_placed_so = |path: PathBuf| {
-        let name = path.file_name().unwrap_or_default().to_string_lossy().to_lowercase();
-        let stem = name.split('.').next().unwrap_or_default();
-        matches!(stem, "admin" | "device" | "token")
-            || stem.strip_prefix("node-").is_some_and(|number| number.parse::<u16>().is_ok())
-            || read_cluster(&path.with_file_name("cluster.toml")).is_ok()
-    };
-    let is_in_cluster = |key: SecretKey| {
-        let is_other = |map: ClusterMap| map.admin != key.id() && map.nodes.iter().all(|node| node.id != key.id());
-        !read_cluster(cluster_file).is_ok_and(is_other)
-    };
-    text.trim().starts_with(SECRET_MARK)
-        || text.trim().parse().is_ok_and(is_in_cluster)
-        || path.canonicalize().into_iter().chain([path.into()]).any(is_placed_so)
-}
-
 /// Reads a cluster file, and checks that it is as the admin key named in it signed it.
 pub fn read_cluster(path: &Path) -> Result<ClusterMap, FileError> {
     if path.is_dir() {

@@ -26,8 +26,8 @@ pub use client::{Client, ClientError, Session};
 pub use dial::{ByteStream, Dialer, Dialing, ProxyDialer, Rerouted, Stream, TcpDialer, Way, check_bbr, tune};
 pub use error::LinkError;
 pub use files::{
-    ClusterFolder, FileError, fresh_random, generate_key, is_instep_secret, is_secret_file, read_cluster, read_key,
-    write_cluster, write_key, write_token,
+    ClusterFolder, FileError, fresh_random, generate_key, is_secret_file, read_cluster, read_key, write_cluster,
+    write_key, write_token,
 };
 pub use hello::{Mismatch, VERSIONS};
 pub use instep_wire::Approach;

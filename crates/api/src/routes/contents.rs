@@ -1,18 +1,20 @@
 //! Routes that give objects' current content, many at a time, for exports and first screens.
 
-use std::io::Read;
+use std::{collections::HashSet, io::Read};
 
 use axum::Json;
-use instep_device::{self as device, ChangeInfo, Kind, Space, TreeId};
+use instep_device::{self as device, ChangeInfo, Heads, Kind, Space, TreeId};
 
 use super::reads::Filter;
 use crate::{
-    JsonText,
+    Code, JsonText,
     bodies::{Base64, Content, Contents, Entry, Opaque},
     error::Result,
     extract::{Joined, ObjectPath, Paging, Path, Query, SpacePath},
     limits,
 };
+
+const TRIES: usize = 8;
 
 /// An object's JSON and its last opaque payload, as far as they are held.
 #[utoipa::path(
@@ -31,15 +33,23 @@ pub async fn get_content(space: Joined, Path(path): Path<ObjectPath>) -> Result<
 pub async fn list_contents(space: Joined, filter: Query<Filter>, paging: Query<Paging>) -> Result<Json<Contents>> {
     let query = filter.0.query(&paging.0)?;
     let list = move |space: Space| {
+        // Damage can take objects from the index at any time, and they can be back soon after.
+        let was_complete = space.status()?.index_complete;
         let page = space.list(&query)?;
-        let mut contents = Contents { objects: Vec::new(), next: page.next };
+        let index_complete = was_complete && space.status()?.index_complete;
+        let mut contents = Contents { objects: Vec::new(), index_complete, next: page.next };
         let mut carried = 0;
         for entry in page.items {
             if carried >= limits::CONTENT_PAGE_BYTES {
                 contents.next = contents.objects.last().map(|last| last.id);
                 break;
             }
-            let content = content(&space, entry)?;
+            let id = entry.id;
+            let content = match content(&space, entry) {
+                // Its creation has been refused since it was listed.
+                Err(_) if matches!(space.entry(id), Err(device::Error::NotFound(_))) => continue,
+                content => content?,
+            };
             carried += content.json.as_ref().map_or(0, |json| json.0.len());
             carried += content.bytes.as_ref().and_then(|bytes| bytes.data.as_ref()).map_or(0, |data| data.0.len());
             contents.objects.push(content);
@@ -50,31 +60,72 @@ pub async fn list_contents(space: Joined, filter: Query<Filter>, paging: Query<P
 }
 
 fn content(space: &Space, entry: device::Entry) -> Result<Content> {
-    let held = !entry.held_heads.is_empty();
+    let (entry, history, value) = at_one_instant(space, entry)?;
     let Entry { id, ty, state, .. } = entry.into();
-    let history = if held { space.history(id, None, usize::MAX)?.items } else { Vec::new() };
     let of_kind = |kind| history.iter().filter(move |change| change.kind == Some(kind));
     let deleted = of_kind(Kind::Tombstone).next().is_some();
     let mut content = Content { id, ty, state, deleted, json: None, bytes: None };
     if deleted {
         return Ok(content);
     }
-    // An empty one only joins heads.
-    let mut patches = of_kind(Kind::Patch).filter(|patch| patch.size > 0);
-    content.json = match (patches.next(), patches.next()) {
-        (None, _) => None,
+    content.json = match (value, patches(&history).next()) {
+        (Some(value), _) => Some(JsonText(value.to_string())),
         // Merging would drop a record's nulls and reorder its fields.
-        (Some(only), None) => String::from_utf8(payload(space, id, only)?)
+        (None, Some(only)) => String::from_utf8(payload(space, id, only)?)
             .ok()
             .filter(|text| text.parse::<device::Json>().is_ok())
             .map(JsonText),
-        (Some(_), Some(_)) => Some(JsonText(space.get(id)?.value.to_string())),
+        (None, None) => None,
     };
     if let Some(last) = of_kind(Kind::Opaque).next_back() {
         let data = (last.size <= limits::INLINE_BYTES).then(|| payload(space, id, last)).transpose()?;
         content.bytes = Some(Opaque { change: last.id, size: last.size, data: data.map(Base64) });
     }
     Ok(content)
+}
+
+/// An object's entry, its history and, if that has patches to merge, its value, all at the same heads.
+fn at_one_instant(
+    space: &Space,
+    mut entry: device::Entry,
+) -> Result<(device::Entry, Vec<ChangeInfo>, Option<device::Json>)> {
+    let (id, mut value) = (entry.id, None);
+    // New changes are just left out. Only narrowing, damage or a refusal takes any back, so few tries are needed.
+    for _ in 0..TRIES {
+        if entry.held_heads.is_empty() {
+            return Ok((entry, Vec::new(), None));
+        }
+        match up_to(space.history(id, None, usize::MAX)?.items, &entry.held_heads) {
+            Some(history) if patches(&history).nth(1).is_none() => return Ok((entry, history, None)),
+            Some(history) if value.is_some() => return Ok((entry, history, value)),
+            history => {
+                let object = space.get(id)?;
+                if let Some(history) = history.filter(|_| object.entry.held_heads == entry.held_heads) {
+                    return Ok((entry, history, Some(object.value)));
+                }
+                (entry, value) = (object.entry, Some(object.value));
+            }
+        }
+    }
+    Err(Code::NotHeld.because(format!("the content of {id} keeps being taken back")))
+}
+
+/// The changes that `heads` cover, if `history` has them all.
+fn up_to(history: Vec<ChangeInfo>, heads: &Heads) -> Option<Vec<ChangeInfo>> {
+    let (mut wanted, mut covered) = (HashSet::<_>::from_iter(heads.iter().copied()), Vec::new());
+    for change in history.into_iter().rev() {
+        if wanted.remove(&change.id) {
+            wanted.extend(change.parents.iter());
+            covered.push(change);
+        }
+    }
+    covered.reverse();
+    wanted.is_empty().then_some(covered)
+}
+
+fn patches(history: &[ChangeInfo]) -> impl Iterator<Item = &ChangeInfo> {
+    // An empty one only joins heads.
+    history.iter().filter(|change| change.kind == Some(Kind::Patch) && change.size > 0)
 }
 
 fn payload(space: &Space, object: TreeId, change: &ChangeInfo) -> Result<Vec<u8>> {

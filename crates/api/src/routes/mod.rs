@@ -57,6 +57,7 @@ fn described() -> OpenApiRouter<Api> {
         .routes(routes!(reads::get_object, writes::delete_object))
         .routes(routes!(writes::change_object, reads::list_changes))
         .routes(routes!(reads::get_payload))
+        .routes(routes!(writes::wait_saved))
         .routes(routes!(writes::pin, writes::unpin))
         .routes(routes!(reads::fetch_object))
         .routes(routes!(reads::resolve_object))

@@ -144,7 +144,7 @@ pub async fn fetch_object(
     Path(path): Path<ObjectPath>,
     Query(patience): Query<Patience>,
 ) -> Result<Json<bodies::Object>> {
-    let object = space.wait(patience.timeout(), move |space, left| space.fetch(path.object, left)).await?;
+    let object = space.wait_in_slices(patience.timeout(), move |space, left| space.fetch(path.object, left)).await?;
     Ok(Json(object.into()))
 }
 

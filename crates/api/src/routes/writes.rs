@@ -12,22 +12,18 @@ use headers::{ContentLength, HeaderMapExt};
 use instep_device::{self as device, Content, Kind, TypeName, Write};
 use instep_model::limits::{PATCH_BYTES, PAYLOAD_BYTES};
 use serde::Deserialize;
-use tokio::time::Instant;
 use utoipa::{IntoParams, ToSchema};
 
 use crate::{
     ApiError, Code,
     bodies::{Batch, BatchWrite, BatchWritten, Entry, Type, Written},
     error::Result,
-    extract::{Joined, ObjectPath, Path, Patience, Query, SpacePath, heads},
+    extract::{ChangePath, Joined, ObjectPath, Path, Patience, Query, SpacePath, heads},
     limits,
     server::Api,
     streams::Upload,
     text::as_utf8,
 };
-
-/// A wait for the quorum gives up its thread this often, so that one whose client has left does not keep it.
-const WAIT_SLICE: Duration = Duration::from_secs(1);
 
 /// Any bytes.
 #[derive(ToSchema)]
@@ -64,19 +60,29 @@ impl UntilSaved {
     async fn answer(self, space: &Joined, written: device::Written) -> Answer {
         let unsaved = Written { id: written.id, change: written.change, saved: false };
         let Some(timeout) = self.0 else { return Ok((StatusCode::OK, Json(unsaved))) };
-        let deadline = Instant::now() + timeout;
-        loop {
-            let slice = deadline.saturating_duration_since(Instant::now()).min(WAIT_SLICE);
-            let written = written.clone();
-            match space.wait(slice, move |space, left| space.wait_saved(&written, left)).await {
-                Ok(()) => return Ok((StatusCode::OK, Json(Written { saved: true, ..unsaved }))),
-                Err(error) if error.error == Code::TimedOut && Instant::now() < deadline => {}
-                Err(error) if error.error == Code::NotPermitted => return Err(error),
-                // The change is durable and stays queued, so any other failure must not read as "nothing was written".
-                Err(_) => return Ok((StatusCode::ACCEPTED, Json(unsaved))),
-            }
+        match space.wait_in_slices(timeout, move |space, left| space.wait_saved(&written, left)).await {
+            Ok(()) => Ok((StatusCode::OK, Json(Written { saved: true, ..unsaved }))),
+            Err(error) if error.error == Code::NotPermitted => Err(error),
+            // The change is durable and stays queued, so any other failure must not read as "nothing was written".
+            Err(_) => Ok((StatusCode::ACCEPTED, Json(unsaved))),
         }
     }
+}
+
+/// Waits until two nodes have a change that this device has written. Unlike a write, it is safe to repeat.
+#[utoipa::path(
+    get, path = "/v1/spaces/{space}/objects/{object}/changes/{change}/saved", tag = "changes",
+    params(SpacePath, ChangePath, Patience),
+    responses((status = 200, description = "It is saved", body = Written)),
+)]
+pub async fn wait_saved(
+    space: Joined,
+    Path(ChangePath { object: id, change }): Path<ChangePath>,
+    Query(patience): Query<Patience>,
+) -> Result<Json<Written>> {
+    let written = device::Written { id, change, parents: device::Heads::default() };
+    space.wait_in_slices(patience.timeout(), move |space, left| space.wait_saved(&written, left)).await?;
+    Ok(Json(Written { id, change, saved: true }))
 }
 
 /// Accepts a request's body, of up to `limit` bytes.
@@ -118,6 +124,8 @@ pub struct NewObject {
     /// and writes nothing. At most 256 bytes.
     #[param(max_length = 256)]
     key: Option<String>,
+    /// A merge patch to write before the body, in one batch with it, such as a file's name. Not with a `key`.
+    patch: Option<String>,
 }
 
 fn type_name(name: &str) -> Result<TypeName> {
@@ -140,11 +148,15 @@ pub async fn create_object(
     headers: HeaderMap,
     body: Body,
 ) -> Answer {
-    let written =
-        write_body(&space, &headers, body, move |space, content| match new.key.filter(|key| !key.is_empty()) {
-            Some(key) => space.create_keyed(&new.ty, &key, content),
-            None => space.create(&new.ty, content),
-        });
+    let [key, patch] = [new.key, new.patch].map(|given| given.filter(|given| !given.is_empty()));
+    if key.is_some() && patch.is_some() {
+        return Err(Code::Invalid.because("give `key` or `patch`, not both"));
+    }
+    let written = write_body(&space, &headers, body, move |space, content| match (key, patch) {
+        (Some(key), _) => space.create_keyed(&new.ty, &key, content),
+        (_, Some(patch)) => space.write(Write::create(new.ty.parse()?, Content::json(&patch)).then(content)),
+        (None, None) => space.create(&new.ty, content),
+    });
     until.answer(&space, written.await?).await
 }
 

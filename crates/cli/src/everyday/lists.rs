@@ -12,7 +12,6 @@ use instep_api::{
     bodies::{ChangedObjects, Changes, Conflicted, Entries, Listed, Object, Refusals, Status, UnsavedChanges},
     limits::PAGE_ITEMS,
 };
-use instep_device::ChangeId;
 use serde::Serialize;
 use ureq::http::Method;
 
@@ -111,9 +110,11 @@ impl Action for Log {
     const READS: bool = true;
 
     fn run(self, space: &Space, format: Format) -> Result<()> {
-        let request = space.get(&format!("/objects/{}/changes", space.object(&self.object)?));
+        let object = space.object(&self.object)?;
+        let since = self.since.map(|since| space.heads(object, &since)).transpose()?;
+        let request = space.get(&format!("/objects/{object}/changes"));
         let mut listing = Listing::new(format, "changes");
-        space.each_page(request.query_if("since", self.since).query("limit", PAGE_ITEMS), |page: Changes| {
+        space.each_page(request.query_if("since", since).query("limit", PAGE_ITEMS), |page: Changes| {
             listing.add(&page.changes, |change| {
                 let (id, kind, author) = (change.id, &change.kind, change.author);
                 if change.parents.is_empty() {
@@ -228,7 +229,7 @@ impl Action for Unsaved {
 pub struct Refused {
     /// Take this change off the list, and free its payload
     #[arg(long, value_name = "CHANGE")]
-    discard: Option<ChangeId>,
+    discard: Option<String>,
     /// Offer them all again, as they were written
     #[arg(long, conflicts_with = "discard")]
     retry: bool,
@@ -238,7 +239,8 @@ impl Action for Refused {
     const READS: bool = true;
 
     fn run(self, space: &Space, format: Format) -> Result<()> {
-        if let Some(change) = self.discard {
+        if let Some(change) = &self.discard {
+            let change = space.refused_change(change)?;
             return space.client.open(space.request(Method::DELETE, &format!("/refused/{change}"))).map(drop);
         }
         if self.retry {

@@ -2,6 +2,7 @@
 
 mod device;
 mod lists;
+mod prefixes;
 mod read;
 mod select;
 mod space;
@@ -16,7 +17,7 @@ use self::space::Target;
 pub use self::{
     device::DeviceCommand,
     space::{SHORTEST_SPACE_PREFIX, Space},
-    sync::wait_until_synced,
+    sync::{wait_for_types, wait_until_synced},
 };
 use crate::{output::Format, signals::Meaning, transfer};
 
@@ -47,7 +48,7 @@ pub struct OnSpace<A: Args> {
 
 impl<A: Args + Action> OnSpace<A> {
     fn run(self) -> Result<()> {
-        self.target.with(A::SIGNAL, |space| {
+        self.target.with(A::SIGNAL, A::JOINS, |space| {
             if !A::READS {
                 space.client.link.ensure_writable()?;
             }

@@ -6,16 +6,16 @@ use anyhow::{Context, Result};
 use clap::Args;
 use instep_api::{
     Code,
-    bodies::{Changes, Content, Entry, Object, Opaque, State},
+    bodies::{Content, Entry, Object, Opaque, State},
 };
-use instep_device::{ChangeId, Json, TreeId};
+use instep_device::{Json, TreeId};
 use ureq::http::Method;
 
 use super::{Action, Space, space::parse_timeout};
 use crate::{
     exit::failure,
     output::{Format, byte_bar, note},
-    transfer::write_output,
+    transfer::{FileLabel, write_output},
 };
 
 pub const GET_EXAMPLES: &str = "\
@@ -46,12 +46,12 @@ impl Action for Get {
     fn run(self, space: &Space, format: Format) -> Result<()> {
         let id = space.object(&self.object)?;
         if let Some(change) = &self.change {
-            let payload = space.payload(id, find_change(space, id, change)?);
-            return write_output(&self.output, |mut out| space.client.download(payload, &mut out));
+            let payload = space.payload(id, space.change(id, change)?);
+            return write_output(space, &self.output, |mut out| space.client.download(payload, &mut out));
         }
         let object: Object = space.client.call(space.get(&format!("/objects/{id}")))?;
         if format.json {
-            return write_output(&self.output, |out| Ok(writeln!(out, "{}", serde_json::to_string(&object)?)?));
+            return write_output(space, &self.output, |out| Ok(writeln!(out, "{}", serde_json::to_string(&object)?)?));
         }
         let object = match object.entry.state {
             State::Present => object,
@@ -65,11 +65,15 @@ impl Action for Get {
                 return Err(failure(Code::NotHeld, message));
             }
         };
-        if object.deleted {
+        let content: Content = space.client.call(space.get(&format!("/objects/{id}/content")))?;
+        if object.deleted || content.deleted {
             return Err(failure(Code::NotFound, format!("{id} is deleted; `instep log` shows its history")));
         }
-        let content: Content = space.client.call(space.get(&format!("/objects/{id}/content")))?;
-        write_output(&self.output, |out| match &content.bytes {
+        if content.state != State::Present && content.json.is_none() && content.bytes.is_none() {
+            return Err(failure(Code::NotHeld, format!("{id} became {} meanwhile", content.state.as_str())));
+        }
+        FileLabel::ensure_has_bytes(&content)?;
+        write_output(space, &self.output, |out| match &content.bytes {
             // A bar would garble bytes that go to the same terminal.
             Some(bytes) if self.output.as_os_str() == "-" => space.copy_bytes(id, bytes, out),
             Some(bytes) => space.copy_bytes(id, bytes, &mut byte_bar("reading", bytes.size).wrap_write(out)),
@@ -91,23 +95,6 @@ impl Space {
 fn fetch(space: &Space, id: TreeId, timeout: Duration) -> Result<Object> {
     let request = space.request(Method::POST, &format!("/objects/{id}/fetch")).query("timeout_ms", timeout.as_millis());
     space.client.call(request).with_context(|| format!("{id} is still pending"))
-}
-
-/// The change of `object` whose id is, or starts with, `text`.
-fn find_change(space: &Space, object: TreeId, text: &str) -> Result<ChangeId> {
-    if let Ok(id) = text.parse() {
-        return Ok(id);
-    }
-    let (prefix, mut found) = (text.to_lowercase(), Vec::new());
-    space.each_page(space.get(&format!("/objects/{object}/changes")), |page: Changes| {
-        found.extend(page.changes.iter().map(|change| change.id).filter(|id| id.to_string().starts_with(&prefix)));
-        Ok(())
-    })?;
-    match found[..] {
-        [only] => Ok(only),
-        [] => Err(failure(Code::NotFound, format!("no change of the object starts with {text}"))),
-        _ => Err(failure(Code::Invalid, format!("{} changes start with {text}; give more digits", found.len()))),
-    }
 }
 
 #[derive(Args)]

@@ -10,7 +10,8 @@ use ureq::http::Method;
 
 use super::{Action, Space, sync::describe_types};
 use crate::{
-    exit::failure,
+    exit::{code_of, failure},
+    link::Turn,
     output::{Format, count, note, plain},
 };
 
@@ -50,7 +51,11 @@ impl Action for Select {
         }
         let is_edit = !(self.add.is_empty() && self.remove.is_empty());
         let named: Vec<_> = self.types.iter().chain(&self.add).chain(&self.remove).cloned().collect();
-        let before = space.joined.then(|| space.status()).transpose()?;
+        let _turn = space.client.link.take_turn(Turn::Select)?;
+        let before = match space.status() {
+            Err(error) if code_of(&error) == Some(Code::NotFound) => None,
+            status => Some(status?),
+        };
         let start = match &before {
             _ if self.all => Types::All(AllTypes::All),
             Some(before) if is_edit => before.types.clone(),
@@ -101,6 +106,7 @@ pub struct Leave {}
 
 impl Action for Leave {
     fn run(self, space: &Space, format: Format) -> Result<()> {
+        let _turn = space.client.link.take_turn(Turn::Select)?;
         let Status { id, name, .. } = space.status()?;
         space.client.open(space.request(Method::DELETE, ""))?;
         let name = name.unwrap_or_else(|| id.to_string());

@@ -11,9 +11,7 @@ use anyhow::Result;
 use clap::Args;
 use instep_api::{
     Code,
-    bodies::{
-        Changes, Conflicted, Content, Contents, DeviceInfo, Entries, Refusals, Resolved, Status, Types, UnsavedChanges,
-    },
+    bodies::{Changes, Conflicted, Contents, DeviceInfo, Entries, Refusals, Resolved, Status, Types, UnsavedChanges},
 };
 use instep_device::{ChangeId, SpaceId, TreeId};
 use serde::de::DeserializeOwned;
@@ -28,6 +26,8 @@ use crate::{
 
 /// A name that is a short run of hex digits, such as `db`, is not taken for the start of an id.
 pub const SHORTEST_SPACE_PREFIX: usize = 4;
+/// A device cannot tell which names exist. With this many digits, one matches an id by chance once in four billion.
+const SHORTEST_UNLIKELY_NAME: usize = 8;
 
 /// The options that say what a command works on.
 #[derive(Args)]
@@ -43,11 +43,11 @@ pub struct Target {
 
 impl Target {
     /// Does `work` on the space, and then closes the device if this process had it open.
-    pub fn with(&self, signal: Meaning, work: impl FnOnce(&Space) -> Result<()>) -> Result<()> {
-        with_device(&self.device, signal, |client| work(&self.find(client)?))
+    pub fn with(&self, signal: Meaning, may_join: bool, work: impl FnOnce(&Space) -> Result<()>) -> Result<()> {
+        with_device(&self.device, signal, |client| work(&self.find(client, may_join)?))
     }
 
-    fn find(&self, client: &Client) -> Result<Space> {
+    fn find(&self, client: &Client, may_join: bool) -> Result<Space> {
         let DeviceInfo { spaces, .. } = client.call(Request::new(Method::GET, "device"))?;
         let space = |id| Space { client: client.clone(), id, joined: spaces.contains(&id), given: self.space.clone() };
         let several = |among: &[SpaceId]| {
@@ -81,6 +81,14 @@ impl Target {
         match prefixed[..] {
             _ if named.joined || given.len() < SHORTEST_SPACE_PREFIX => Ok(named),
             [] => Ok(named),
+            [only] if may_join && given.len() < SHORTEST_UNLIKELY_NAME => Err(failure(
+                Code::Invalid,
+                format!(
+                    "{given} is how the id of a joined space starts, and may be the name of another; give an id:\n  \
+                     {only} (joined)\n  {} (named {given})",
+                    named.id
+                ),
+            )),
             [only] => Ok(space(only)),
             _ => Err(several(&prefixed)),
         }
@@ -161,12 +169,6 @@ impl Space {
             })?;
         }
         each(page)
-    }
-
-    /// Shows `each` the content of the objects of one type.
-    pub fn each_content(&self, ty: &str, mut each: impl FnMut(Content) -> Result<()>) -> Result<()> {
-        let request = self.get("/contents").query("type", ty);
-        self.each_page(request, |page: Contents| page.objects.into_iter().try_for_each(&mut each))
     }
 
     /// Says what it takes for this command's writes to reach the cluster, if nothing is running that sends them.

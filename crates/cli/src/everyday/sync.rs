@@ -1,6 +1,7 @@
 //! `instep status` and `instep sync`.
 
 use std::{
+    collections::BTreeSet,
     sync::mpsc,
     thread,
     time::{Duration, Instant},
@@ -14,6 +15,7 @@ use instep_api::{
     bodies::{Status, Types},
     limits,
 };
+use instep_device::ChangeId;
 use ureq::http::Method;
 
 use super::{Action, Space, select::warn_of_unknown_types, space::parse_timeout};
@@ -29,6 +31,7 @@ const OFFLINE_LIMIT: Duration = Duration::from_secs(30);
 /// `sync` says why it is waiting once it has had no connection for this long.
 const OFFLINE_NOTICE: Duration = Duration::from_secs(3);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
+const TYPES_POLL: Duration = Duration::from_millis(20);
 
 #[derive(Args)]
 pub struct ShowStatus {}
@@ -122,8 +125,8 @@ pub struct Sync {
 
 impl Action for Sync {
     fn run(self, space: &Space, format: Format) -> Result<()> {
-        let before = space.status()?;
-        let status = wait_until_synced(space, &before, self.timeout)?;
+        let (refused, before) = (space.refused(None)?, space.status()?);
+        let status = wait_until_synced(space, &refused, self.timeout)?;
         // `select` may not have been able to tell, and the index can have come in since.
         if let Types::Only(names) = &status.types {
             warn_of_unknown_types(names, &status, !before.index_complete);
@@ -133,8 +136,8 @@ impl Action for Sync {
     }
 }
 
-/// Syncs, with a progress bar. Fails if the cluster has refused any write since the status was `before`.
-pub fn wait_until_synced(space: &Space, before: &Status, timeout: Option<Duration>) -> Result<Status> {
+/// Syncs, with a progress bar. Fails if the cluster has refused any write but those of `before`.
+pub fn wait_until_synced(space: &Space, before: &BTreeSet<ChangeId>, timeout: Option<Duration>) -> Result<Status> {
     let (sender, outcome) = mpsc::channel();
     let waiting = space.clone();
     thread::spawn(move || {
@@ -179,7 +182,8 @@ pub fn wait_until_synced(space: &Space, before: &Status, timeout: Option<Duratio
     };
     drop(bar);
     let refusals = |number| format!("the cluster refused {}, which `instep refused` lists", count(number, "change"));
-    let refused = after.refused.saturating_sub(before.refused).max(space.client.link.refusals(after.id));
+    // Counts would not do, since older refusals can be discarded meanwhile.
+    let refused = (space.refused(None)?.difference(before).count() as u64).max(space.client.link.refusals(after.id));
     if refused > 0 {
         return Err(failure(Code::NotPermitted, refusals(refused)));
     }
@@ -187,4 +191,26 @@ pub fn wait_until_synced(space: &Space, before: &Status, timeout: Option<Duratio
         note(format_args!("earlier, {}", refusals(after.refused)));
     }
     Ok(after)
+}
+
+/// The status, once the index is complete and no wanted object is pending, or once they have stopped coming.
+pub fn wait_for_types(space: &Space, is_wanted: impl Fn(&str) -> bool) -> Result<Status> {
+    let (mut status, mut last_sound) = (space.status()?, Instant::now());
+    let is_whole = |status: &Status| {
+        status.index_complete && status.by_type.iter().all(|(ty, counts)| counts.pending == 0 || !is_wanted(ty))
+    };
+    // In a busy space something may always be pending, so only a new low counts as getting somewhere.
+    let mut least_pending = u64::MAX;
+    // A first connection can take long. One that has failed gives a problem.
+    let patience = |status: &Status| if status.problem.is_some() { OFFLINE_NOTICE } else { OFFLINE_LIMIT };
+    while !is_whole(&status) && last_sound.elapsed() < patience(&status) {
+        thread::sleep(TYPES_POLL);
+        status = space.status()?;
+        if status.index_complete && status.pending < least_pending {
+            (least_pending, last_sound) = (status.pending, Instant::now());
+        } else if !status.index_complete && status.connected && status.problem.is_none() {
+            last_sound = Instant::now();
+        }
+    }
+    Ok(status)
 }

@@ -4,10 +4,10 @@ use std::{
     fs::File,
     io::{self, Read, Seek},
     path::{Path, PathBuf},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::{ArgGroup, Args, ValueEnum, builder::NonEmptyStringValueParser};
 use indicatif::ProgressBar;
 use instep_api::{Code, as_utf8, bodies::Written};
@@ -17,10 +17,11 @@ use ureq::{SendBody, http::Method};
 
 use super::{Action, Space, space::parse_timeout};
 use crate::{
-    exit::failure,
+    exit::{code_of, failure},
     link::Request,
     output::{Format, byte_bar, note},
-    transfer::{is_instep_secret, open_input},
+    signals,
+    transfer::{Secrets, Steady, open_input},
 };
 
 pub const PUT_EXAMPLES: &str = "\
@@ -71,19 +72,41 @@ struct Waiting {
     timeout: Duration,
 }
 
+/// How long one request waits, and so how soon a signal is noticed.
+const WAIT_SLICE: Duration = Duration::from_millis(200);
+const CUT_OFF: &str = "the write was cut off, and may or may not have been made";
+const QUEUED: &str = "the change is on this device, and stays queued";
+
 impl Waiting {
-    fn request(&self, request: Request) -> Request {
-        if self.wait { request.query("wait", "saved").query("timeout_ms", self.timeout.as_millis()) } else { request }
+    fn report(&self, space: &Space, mut written: Written, format: Format) -> Result<()> {
+        if !self.wait {
+            let printed = format.print(&written, written.id);
+            space.note_if_queued();
+            return printed;
+        }
+        signals::tidy(QUEUED);
+        let waited = self.until_saved(space, &written);
+        if waited.as_ref().is_err_and(|error| code_of(error) == Some(Code::NotPermitted)) {
+            return waited;
+        }
+        written.saved = waited.is_ok();
+        let printed = format.print(&written, written.id);
+        waited.context(QUEUED).and(printed)
     }
 
-    fn report(&self, space: &Space, written: &Written, format: Format) -> Result<()> {
-        let printed = format.print(written, written.id);
-        if !self.wait {
-            space.note_if_queued();
-        } else if !written.saved {
-            return Err(failure(Code::TimedOut, "not saved in time; the change is on this device, and stays queued"));
+    /// A write keeps its host from stopping, so the wait is a request of its own, which any host can answer.
+    fn until_saved(&self, space: &Space, Written { id, change, .. }: &Written) -> Result<()> {
+        let started = Instant::now();
+        loop {
+            let slice = self.timeout.saturating_sub(started.elapsed()).min(WAIT_SLICE).as_millis();
+            let request = space.get(&format!("/objects/{id}/changes/{change}/saved")).query("timeout_ms", slice);
+            match space.client.call::<Written>(request) {
+                Err(error) if code_of(&error) == Some(Code::TimedOut) => {
+                    ensure!(started.elapsed() < self.timeout, failure(Code::TimedOut, "not saved in time"));
+                }
+                saved => return saved.map(drop),
+            }
         }
-        printed
     }
 }
 
@@ -94,19 +117,22 @@ impl Action for Put {
             Some(object) => space.request(Method::POST, &format!("/objects/{object}/changes")),
             None => space.request(Method::POST, "/objects"),
         };
-        let request = request.query_if("type", self.ty).query_if("key", self.key).query_if("parents", self.parents);
-        let request = self.waiting.request(request);
+        let parents = object.zip(self.parents).map(|(object, list)| space.heads(object, &list)).transpose()?;
+        let request = request.query_if("type", self.ty).query_if("key", self.key).query_if("parents", parents);
         let name = self.file.display();
-        if self.kind.is_none() && is_instep_secret(&self.file, space.client.link.dir()) {
+        let input = open_input(&self.file)?;
+        let file = seekable(input, space).with_context(|| format!("cannot copy {name} into the device's folder"))?;
+        signals::check()?;
+        if self.kind.is_none() && Secrets::of(space.client.link.dir()).are_in(&file, &self.file)? {
             let message =
                 format!("{name} is a secret, which every member could read; --as bytes stores it all the same");
             return Err(failure(Code::Invalid, message));
         }
-        let mut file = seekable(open_input(&self.file)?, space)
-            .with_context(|| format!("cannot copy {name} into the device's folder"))?;
-        let written = match self.kind.map_or_else(|| guess_kind(&self.file, &mut file, object.is_some()), Ok)? {
+        signals::tidy(CUT_OFF);
+        let guess = || guess_kind(&self.file, &file, object.is_some());
+        let written = match self.kind.map_or_else(guess, Ok)? {
             Kind::Json => {
-                let text = json_text(&file)?;
+                let text = json_text(&file).with_context(|| format!("cannot read {name}"))?;
                 let is_bad = text.len() as u64 > PATCH_BYTES || serde_json::from_slice::<IgnoredAny>(&text).is_err();
                 let how = if is_bad { " as JSON (--as bytes stores it as it is)" } else { "" };
                 space
@@ -115,11 +141,12 @@ impl Action for Put {
                     .with_context(|| format!("cannot put {name}{how}"))?
             }
             Kind::Bytes => {
-                let bar = byte_bar("storing", file.metadata()?.len());
+                let file = Steady::new(file)?;
+                let bar = byte_bar("storing", file.size());
                 space.upload(request, file, &bar).with_context(|| format!("cannot put {name}"))?
             }
         };
-        self.waiting.report(space, &written, format)
+        self.waiting.report(space, written, format)
     }
 }
 
@@ -149,12 +176,15 @@ fn file_in_memory() -> Option<File> {
     None
 }
 
-fn guess_kind(path: &Path, file: &mut File, is_change: bool) -> Result<Kind> {
+fn guess_kind(path: &Path, file: &File, is_change: bool) -> Result<Kind> {
     if let Some(extension) = path.extension() {
         return Ok(if extension.eq_ignore_ascii_case("json") { Kind::Json } else { Kind::Bytes });
     }
-    let text = json_text(&*file)?;
-    file.rewind()?;
+    let text = json_text(file)?;
+    if is_change && text.trim_ascii().is_empty() {
+        // This is what a program that has failed leaves in a pipe. As bytes, it would take the place of the value.
+        return Err(failure(Code::Invalid, "the input is empty or blank; --as bytes stores it as it is"));
+    }
     if !text.trim_ascii_start().starts_with(b"{") {
         return Ok(Kind::Bytes);
     }
@@ -171,30 +201,19 @@ fn guess_kind(path: &Path, file: &mut File, is_change: bool) -> Result<Kind> {
 /// Reads a patch, or enough of one to show that it is over the limit.
 fn json_text(file: &File) -> io::Result<Vec<u8>> {
     let mut text = Vec::new();
-    as_utf8(file).take(PATCH_BYTES + 1).read_to_end(&mut text)?;
+    as_utf8(Steady::new(file.try_clone()?)?).take(PATCH_BYTES + 1).read_to_end(&mut text)?;
     Ok(text)
 }
 
 impl Space {
     /// Streams `file` as the opaque payload of the write that `request` asks for.
-    pub fn upload(&self, request: Request, file: File, bar: &ProgressBar) -> Result<Written> {
-        let size = file.metadata()?.len();
+    pub fn upload(&self, request: Request, mut file: Steady, bar: &ProgressBar) -> Result<Written> {
+        let size = file.size();
         // With `expect`, a write that is refused for its size or place fails before the payload is sent.
         let request = if size > 0 { request.header("expect", "100-continue") } else { request };
         let request = request.header("content-type", "application/octet-stream").header("content-length", size);
-        self.client.write(request, SendBody::from_reader(&mut bar.wrap_read(Exactly(file.take(size)))))
-    }
-}
-
-/// Fails if a file ends early, which it does if it shrinks while it is read.
-struct Exactly(io::Take<File>);
-
-impl Read for Exactly {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        match self.0.read(buffer)? {
-            0 if self.0.limit() > 0 && !buffer.is_empty() => Err(io::Error::other("the file shrank as it was read")),
-            count => Ok(count),
-        }
+        let written = self.client.write(request, SendBody::from_reader(&mut bar.wrap_read(&mut file)));
+        written.map_err(|error| file.failure.unwrap_or(error))
     }
 }
 
@@ -209,7 +228,7 @@ pub struct Remove {
 impl Action for Remove {
     fn run(self, space: &Space, format: Format) -> Result<()> {
         let request = space.request(Method::DELETE, &format!("/objects/{}", space.object(&self.object)?));
-        let written = space.client.write(self.waiting.request(request), ())?;
-        self.waiting.report(space, &written, format)
+        signals::tidy(CUT_OFF);
+        self.waiting.report(space, space.client.write(request, ())?, format)
     }
 }

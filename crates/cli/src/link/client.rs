@@ -2,7 +2,6 @@
 
 use std::{
     io::{self, Read, Write},
-    net::SocketAddr,
     sync::Arc,
     thread,
     time::Duration,
@@ -16,7 +15,7 @@ use ureq::{
     http::{self, Method, Response},
 };
 
-use super::Link;
+use super::{Link, RESTART, folder::Address};
 use crate::signals;
 
 /// How often in a row a request is made again, and the pause before each.
@@ -65,6 +64,11 @@ enum Failure {
     Final(anyhow::Error),
 }
 
+/// The host went away during a write.
+#[derive(Debug, thiserror::Error)]
+#[error("the write was cut off, and may or may not have been made ({0})")]
+pub struct CutOff(String);
+
 /// Makes requests of one device.
 #[derive(Clone)]
 pub struct Client {
@@ -74,7 +78,7 @@ pub struct Client {
 }
 
 impl Client {
-    /// A client that never uses a proxy, which would learn the token.
+    /// A client that never uses a proxy, which would learn the pass.
     pub fn new(link: Arc<Link>) -> Self {
         let config = Agent::config_builder().proxy(None).http_status_as_error(false).max_redirects(0);
         let config =
@@ -95,9 +99,9 @@ impl Client {
     /// Makes a request that must happen at most once.
     pub fn write<T: DeserializeOwned>(&self, request: Request, body: impl AsSendBody) -> Result<T> {
         let (address, _writing) = self.link.address_for_write()?;
-        self.send(address, &request, body).and_then(parse).map_err(|failure| match failure {
+        self.send(&address, &request, body).and_then(parse).map_err(|failure| match failure {
             Failure::Final(error) => error,
-            Failure::Lost(why) => anyhow!("the write was cut off, and may or may not have been made ({why})"),
+            Failure::Lost(why) => CutOff(why).into(),
         })
     }
 
@@ -126,27 +130,27 @@ impl Client {
         })
     }
 
-    fn retry<T>(&self, mut attempt: impl FnMut(SocketAddr) -> Result<T, Failure>) -> Result<T> {
+    fn retry<T>(&self, mut attempt: impl FnMut(&Address) -> Result<T, Failure>) -> Result<T> {
         let (mut failures, mut last_host) = (0, None);
         loop {
             let address = self.link.address()?;
-            failures = if last_host.replace(address) == Some(address) { failures + 1 } else { 0 };
-            match attempt(address) {
+            failures = if last_host.replace(address.socket) == Some(address.socket) { failures + 1 } else { 0 };
+            match attempt(&address) {
                 Ok(answer) => return Ok(answer),
                 Err(Failure::Final(error)) => return Err(error),
                 Err(Failure::Lost(why)) if failures == RETRIES => {
-                    bail!("no answer from the device at {address}: {why}")
+                    bail!("no answer from the device at {}: {why}", address.socket)
                 }
                 Err(Failure::Lost(_)) => thread::sleep(RETRY_PAUSE),
             }
         }
     }
 
-    fn send(&self, address: SocketAddr, request: &Request, body: impl AsSendBody) -> Result<Response<Body>, Failure> {
+    fn send(&self, address: &Address, request: &Request, body: impl AsSendBody) -> Result<Response<Body>, Failure> {
         let mut head = http::Request::builder()
             .method(&request.method)
-            .uri(format!("http://{address}{}", request.target))
-            .header("authorization", format!("Bearer {}", self.link.folder.token));
+            .uri(format!("http://{}{}", address.socket, request.target))
+            .header("authorization", format!("Bearer {}", address.pass));
         for (name, value) in &request.headers {
             head = head.header(*name, value);
         }
@@ -158,7 +162,8 @@ impl Client {
         let mismatch = other_version(&response);
         let error: ApiError = parse(response)?;
         Err(match (error.error, mismatch) {
-            (Code::Unavailable, _) => lost(error),
+            // The next host may listen at the same address, and takes another pass.
+            (Code::Unavailable | Code::Unauthorized, _) => lost(error),
             // These are what a route or a parameter that the host lacks comes to.
             (Code::Invalid | Code::NotFound | Code::MethodNotAllowed, Some(mismatch)) => {
                 Failure::Final(error.error.because(format!("{error}; {mismatch}")).into())
@@ -174,9 +179,8 @@ fn lost(why: impl ToString) -> Failure {
 
 /// What to tell the user if the host is another version than this command.
 fn other_version(answer: &Response<Body>) -> Option<String> {
-    let host = answer.headers().get(VERSION_HEADER).and_then(|it| it.to_str().ok()).unwrap_or("0.6.0 or older");
-    let advice = "restart `instep device run` with this version";
-    (host != VERSION).then(|| format!("this is instep {VERSION}, but the device is served by {host}: {advice}"))
+    let host = answer.headers().get(VERSION_HEADER)?.to_str().ok()?;
+    (host != VERSION).then(|| format!("this is instep {VERSION}, but the device is served by {host}: {RESTART}"))
 }
 
 fn parse<T: DeserializeOwned>(answer: Response<Body>) -> Result<T, Failure> {

@@ -6,26 +6,65 @@
 //! | file | locked by |
 //! |---|---|
 //! | `host.lock` | the host, from before it opens the device until it has closed it |
-//! | `address` | the host, while it takes new writes. It holds the address, and counts only while it is locked. |
-//! | `write.lock` | each client (shared) during a write; the host (alone) before it stops, so no write is cut off |
+//! | `address` | the host, while it serves. It holds the [`Address`], and counts only while it is locked. |
+//! | `write.lock` | each client (shared) during a write, and a reader while it has the device open. The host waits for them |
 //! | `run.lock` | `device run`, to which any other host gives way |
+//! | `select.lock`, `import.lock` | a command whose [`Turn`] it is |
 //!
 //! A process that must not write in the folder can be a client. With no host, it reads the device for itself alone.
+//!
+//! Whoever can read a file can lock it, and so pose as the host. So `api/` is open only to those who can read the token.
 
 use std::{
-    fs::{self, File, OpenOptions, TryLockError},
-    io::{self, Write},
+    fs::{self, File, OpenOptions, Permissions, TryLockError},
+    io,
     net::SocketAddr,
+    os::unix::fs::{FileExt, MetadataExt, PermissionsExt},
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result};
-use instep_api::Code;
+use anyhow::{Context, Result, bail};
+use instep_api::{Code, VERSION};
 
+use super::RESTART;
 use crate::{exit::failure, ownership::why_read_only};
 
 /// A lock that lasts until it is dropped.
 pub struct Lock(#[expect(dead_code, reason = "it is only held")] Option<File>);
+
+/// Where a host is, and how to be let in.
+#[derive(Clone, PartialEq)]
+pub struct Address {
+    pub socket: SocketAddr,
+    /// What commands send in place of the token. A host can die at any moment, and anybody can then listen at its
+    /// address, so this is good for that host alone.
+    pub pass: String,
+    /// It does not while it waits to stop.
+    pub takes_writes: bool,
+}
+
+/// The host's entry in the folder, which counts until it is dropped.
+pub struct Announcement(File);
+
+/// The first byte of an announcement.
+const TAKES_WRITES: &str = "+";
+const TAKES_READS: &str = "-";
+
+impl Announcement {
+    /// Has clients keep their new writes for the next host.
+    pub fn end_writes(self) -> Option<Self> {
+        self.0.write_all_at(TAKES_READS.as_bytes(), 0).ok().map(|()| self)
+    }
+}
+
+/// What one command at a time does, since it acts on what it has read.
+#[derive(Clone, Copy)]
+pub enum Turn {
+    /// Changing a selection.
+    Select,
+    /// Importing a folder.
+    Import,
+}
 
 /// A device's folder.
 pub struct Folder {
@@ -52,6 +91,8 @@ impl Folder {
         let read_only = why_read_only(path);
         if read_only.is_none() {
             fs::create_dir_all(&locks).with_context(|| format!("cannot make {}", locks.display()))?;
+            // Where this fails, as on a file system without modes, the token is no better kept.
+            drop(keep_like(&locks, &path.join("token")));
         }
         Ok(Self { path: path.into(), token: token.trim().into(), read_only, locks })
     }
@@ -91,30 +132,57 @@ impl Folder {
         Ok(self.try_lock("write.lock", File::try_lock)?.is_none())
     }
 
-    /// Tells clients the host's address, until the lock is dropped. The file is overwritten in place, at a fixed
-    /// width, so that a device whose disk is full can still be read and narrowed.
-    pub fn announce(&self, address: SocketAddr) -> Result<Lock> {
+    /// Takes a turn, unless another command has it.
+    pub fn try_turn(&self, turn: Turn) -> Result<Option<Lock>> {
+        let is_full =
+            |error: &io::Error| matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
+        match turn {
+            Turn::Import => self.try_lock("import.lock", File::try_lock),
+            Turn::Select => match self.try_lock("select.lock", File::try_lock) {
+                // Narrowing is the way out of a full disk.
+                Err(error) if error.downcast_ref().is_some_and(is_full) => Ok(Some(Lock(None))),
+                lock => lock,
+            },
+        }
+    }
+
+    /// The pass of the host that has chosen `salt`.
+    pub fn pass(&self, salt: &str) -> String {
+        blake3::Hasher::new_derive_key("instep command pass 1")
+            .update(salt.as_bytes())
+            .update(self.token.as_bytes())
+            .finalize()
+            .to_string()
+    }
+
+    /// Tells clients the host's address. The file is overwritten in place, at a fixed width, so that a device whose
+    /// disk is full can still be read and narrowed.
+    pub fn announce(&self, socket: SocketAddr, salt: &str) -> Result<Announcement> {
         let path = self.locks.join("address");
         let announce = || {
-            let mut file = open_to_write(&path)?;
-            file.write_all(format!("{:79}\n", address.to_string()).as_bytes())?;
+            let file = open_to_write(&path)?;
+            file.write_all_at(format!("{:127}\n", format!("{TAKES_WRITES} {socket} {salt}")).as_bytes(), 0)?;
             file.lock()?;
-            io::Result::Ok(Lock(Some(file)))
+            io::Result::Ok(Announcement(file))
         };
         announce().with_context(|| format!("cannot write {}", path.display()))
     }
 
-    /// The address of the host, if there is one. The token never goes to an address that a dead host left behind.
-    pub fn address(&self) -> Result<Option<SocketAddr>> {
+    /// The address of the host, if there is one.
+    pub fn address(&self) -> Result<Option<Address>> {
         let file = match File::open(self.locks.join("address")) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             file => file?,
         };
-        match file.try_lock_shared() {
-            Ok(()) => Ok(None),
-            Err(TryLockError::WouldBlock) => Ok(Some(io::read_to_string(file)?.trim().parse()?)),
-            Err(TryLockError::Error(error)) => Err(error.into()),
-        }
+        let text = match file.try_lock_shared() {
+            Ok(()) => return Ok(None),
+            Err(TryLockError::WouldBlock) => io::read_to_string(file)?,
+            Err(TryLockError::Error(error)) => return Err(error.into()),
+        };
+        let [takes, socket, salt] = Vec::from_iter(text.split_whitespace())[..] else {
+            bail!("this is instep {VERSION}, but the device is served by an older one: {RESTART}");
+        };
+        Ok(Some(Address { socket: socket.parse()?, pass: self.pass(salt), takes_writes: takes == TAKES_WRITES }))
     }
 
     fn try_lock(&self, name: &str, lock: fn(&File) -> Result<(), TryLockError>) -> Result<Option<Lock>> {
@@ -138,4 +206,14 @@ impl Folder {
 
 fn open_to_write(path: &Path) -> io::Result<File> {
     OpenOptions::new().create(true).truncate(false).write(true).open(path)
+}
+
+/// Opens `folder` to those who can read `secret`, and to nobody else.
+fn keep_like(folder: &Path, secret: &Path) -> io::Result<()> {
+    let readers = fs::metadata(secret)?.mode() & 0o044;
+    let mode = 0o700 | readers | readers >> 2;
+    if fs::metadata(folder)?.mode() & 0o777 != mode {
+        fs::set_permissions(folder, Permissions::from_mode(mode))?;
+    }
+    Ok(())
 }

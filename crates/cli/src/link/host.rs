@@ -3,7 +3,6 @@
 use std::{
     net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener},
     thread,
-    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, bail};
@@ -12,39 +11,44 @@ use instep_device::{Device, Error, Observer, Options};
 
 use super::{
     POLL,
-    folder::{Folder, Lock},
+    folder::{Address, Announcement, Folder, Lock},
+    wait_for,
 };
-use crate::signals;
-
-/// How long other processes' writes get to finish once a signal has come.
-const HURRIED_STOP: Duration = Duration::from_secs(2);
 
 /// An open device, with its server.
 pub struct Host {
     device: Device,
     server: Server,
-    announced: Lock,
+    announced: Announcement,
     role: Lock,
 }
 
 impl Host {
     /// Opens the device and serves it on `listener`. `role` comes from [`Folder::try_host`].
     pub fn start(folder: &Folder, role: Lock, listener: TcpListener, observer: Observer) -> Result<Self> {
-        let device = open(folder, Options { observer: Some(observer), ..Options::default() })?;
-        let address = reachable(listener.local_addr()?);
-        let server = Server::start(device.clone(), listener, &folder.token)?;
-        Ok(Self { device, server, announced: folder.announce(address)?, role })
+        let device = wait_for(|| {
+            // A reader gives way once it sees that there is a host.
+            let may_be_read = folder.is_written_to()?;
+            let options = Options { observer: Some(observer.clone()), ..Options::default() };
+            match Device::open_with(&folder.path, options) {
+                Err(Error::Locked(_)) if may_be_read => Ok(None),
+                device => explain(folder, device).map(Some),
+            }
+        })?;
+        let (socket, salt) = (reachable(listener.local_addr()?), new_salt());
+        let server = Server::start(device.clone(), listener, &[&folder.token, &folder.pass(&salt)])?;
+        Ok(Self { device, server, announced: folder.announce(socket, &salt)?, role })
     }
 
-    /// Lets the writes in progress finish, and closes the device. Clients then find or become another host.
+    /// Lets the writes in progress finish, serving reads meanwhile, and closes the device. Clients then find or become
+    /// another host.
     pub fn stop(self, folder: &Folder) -> Result<()> {
         let Self { device, server, announced, role } = self;
-        drop(announced);
-        let started = Instant::now();
-        while folder.is_written_to()? && (signals::exit_code().is_none() || started.elapsed() < HURRIED_STOP) {
+        let announced = announced.end_writes();
+        while folder.is_written_to()? {
             thread::sleep(POLL);
         }
-        drop(server);
+        drop((announced, server));
         let closed = device.close();
         drop(role);
         closed.context("cannot close the device")
@@ -53,22 +57,46 @@ impl Host {
 
 /// A device that is open for reading only, and served to this process alone.
 pub struct Reader {
-    pub address: SocketAddr,
-    _server: Server,
+    pub address: Address,
+    device: Device,
+    server: Server,
+    reading: Lock,
 }
 
 impl Reader {
-    /// Opens the device without writing in its folder.
-    pub fn start(folder: &Folder, listener: TcpListener) -> Result<Self> {
-        let device = open(folder, Options { read_only: true, ..Options::default() })?;
-        Ok(Self { address: listener.local_addr()?, _server: Server::start(device, listener, &folder.token)? })
+    /// Opens the device without writing in its folder, unless there is a host.
+    pub fn start(folder: &Folder) -> Result<Option<Self>> {
+        // In this order, either the reader sees the host, or the host the reader.
+        let Some(reading) = folder.try_begin_write()? else { return Ok(None) };
+        if folder.has_host()? {
+            return Ok(None);
+        }
+        let device = match Device::open_with(&folder.path, Options { read_only: true, ..Options::default() }) {
+            Err(Error::Locked(_)) if folder.has_host()? => return Ok(None),
+            device => explain(folder, device)?,
+        };
+        let (listener, pass) = (TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?, folder.pass(&new_salt()));
+        let socket = listener.local_addr()?;
+        let server = Server::start(device.clone(), listener, &[&pass])?;
+        Ok(Some(Self { address: Address { socket, pass, takes_writes: false }, device, server, reading }))
+    }
+
+    /// Closes the device, so that a host can open it.
+    pub fn stop(self) {
+        drop(self.server);
+        self.device.abort();
+        drop(self.reading);
     }
 }
 
-fn open(folder: &Folder, options: Options) -> Result<Device> {
+fn new_salt() -> String {
+    format!("{:032x}", instep_net::fresh_random::<u128>())
+}
+
+fn explain(folder: &Folder, opened: instep_device::Result<Device>) -> Result<Device> {
     let dir = folder.path.display();
-    match Device::open_with(&folder.path, options) {
-        Err(Error::Locked(_)) => bail!("{dir} is held by an app, `instep verify` or another user; stop that first"),
+    match opened {
+        Err(Error::Locked(_)) => bail!("{dir} is held by an app or by `instep verify`; stop that first"),
         device => device.with_context(|| format!("cannot open the device in {dir}")),
     }
 }

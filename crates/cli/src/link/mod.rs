@@ -9,7 +9,7 @@ mod host;
 
 use std::{
     collections::HashMap,
-    net::{Ipv4Addr, SocketAddr, TcpListener},
+    net::{Ipv4Addr, TcpListener},
     path::Path,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
     thread,
@@ -19,9 +19,12 @@ use std::{
 use anyhow::{Result, bail, ensure};
 use instep_device::{Event, SpaceId};
 
-pub use self::client::{Client, Request};
+pub use self::{
+    client::{Client, Request},
+    folder::Turn,
+};
 use self::{
-    folder::{Folder, Lock},
+    folder::{Address, Folder, Lock},
     host::{Host, Reader},
 };
 use crate::{
@@ -31,10 +34,12 @@ use crate::{
 
 /// How often a lock that another process holds is tried.
 const POLL: Duration = Duration::from_millis(2);
-/// How often a command that is the host looks out for `device run`.
+/// How often a command that has the device open looks out for a process to give way to.
 const GIVE_WAY_POLL: Duration = Duration::from_millis(50);
 /// After this long without a host, the user is told what the command is waiting for.
 const QUIET_WAIT: Duration = Duration::from_secs(5);
+
+const RESTART: &str = "restart `instep device run` with this version";
 
 enum Role {
     Client,
@@ -118,12 +123,21 @@ impl Link {
         }
         match std::mem::replace(&mut *role, next) {
             Role::Host(host) => host.stop(&self.folder),
-            Role::Client | Role::Reader(_) | Role::Closed => Ok(()),
+            Role::Reader(reader) => {
+                reader.stop();
+                Ok(())
+            }
+            Role::Client | Role::Closed => Ok(()),
         }
     }
 
+    /// Waits until no other command has this turn, and keeps it until the lock is dropped.
+    pub fn take_turn(&self, turn: Turn) -> Result<Lock> {
+        wait_saying("waiting for another instep command that does the same", || self.folder.try_turn(turn))
+    }
+
     /// The host's address. This process becomes the host if there is none.
-    fn address(self: &Arc<Self>) -> Result<SocketAddr> {
+    fn address(self: &Arc<Self>) -> Result<Address> {
         wait_for(|| {
             if self.folder.read_only.is_some() {
                 return self.address_for_reader();
@@ -136,13 +150,16 @@ impl Link {
     }
 
     /// [`Link::address`] for a process that must not write in the folder.
-    fn address_for_reader(&self) -> Result<Option<SocketAddr>> {
+    fn address_for_reader(self: &Arc<Self>) -> Result<Option<Address>> {
         let mut role = self.role();
-        if matches!(*role, Role::Client) && !self.folder.has_host()? {
-            *role = Role::Reader(Reader::start(&self.folder, TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?)?);
+        if matches!(*role, Role::Client)
+            && let Some(reader) = Reader::start(&self.folder)?
+        {
+            *role = Role::Reader(reader);
+            self.give_way_to(Folder::has_host);
         }
         match &*role {
-            Role::Reader(reader) => Ok(Some(reader.address)),
+            Role::Reader(reader) => Ok(Some(reader.address.clone())),
             Role::Closed => bail!("the device is closed"),
             Role::Client | Role::Host(_) => self.folder.address(),
         }
@@ -154,14 +171,14 @@ impl Link {
     }
 
     /// The address of a host that will not stop of its own accord until the lock is dropped.
-    fn address_for_write(self: &Arc<Self>) -> Result<(SocketAddr, Lock)> {
+    fn address_for_write(self: &Arc<Self>) -> Result<(Address, Lock)> {
         wait_for(|| {
             self.address()?;
             if matches!(*self.role(), Role::Reader(_)) {
                 self.folder.ensure_writable()?;
             }
             let Some(writing) = self.folder.try_begin_write()? else { return Ok(None) };
-            Ok(self.folder.address()?.map(|address| (address, writing)))
+            Ok(self.folder.address()?.filter(|address| address.takes_writes).map(|address| (address, writing)))
         })
     }
 
@@ -175,16 +192,21 @@ impl Link {
         }
         let Some(hosting) = self.folder.try_host()? else { return Ok(()) };
         *role = self.host(hosting, TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?)?;
+        self.give_way_to(Folder::is_run);
+        Ok(())
+    }
+
+    /// Closes the device and becomes a client, once another process is there that has more right to it.
+    fn give_way_to(self: &Arc<Self>, is_there: fn(&Folder) -> Result<bool>) {
         let link = self.clone();
         thread::spawn(move || {
-            while !link.is_run() {
+            while !is_there(&link.folder).unwrap_or(false) {
                 thread::sleep(GIVE_WAY_POLL);
             }
             if let Err(error) = link.stop_hosting(Role::Client) {
                 note(format_args!("warning: {error:#}"));
             }
         });
-        Ok(())
     }
 
     fn host(&self, hosting: Lock, listener: TcpListener) -> Result<Role> {
@@ -203,7 +225,11 @@ impl Link {
 }
 
 /// Tries `attempt` until it gives something, fails, or a signal comes.
-fn wait_for<T>(mut attempt: impl FnMut() -> Result<Option<T>>) -> Result<T> {
+fn wait_for<T>(attempt: impl FnMut() -> Result<Option<T>>) -> Result<T> {
+    wait_saying("waiting for another instep command to open or close the device", attempt)
+}
+
+fn wait_saying<T>(reason: &str, mut attempt: impl FnMut() -> Result<Option<T>>) -> Result<T> {
     let mut quiet_until = Some(Instant::now() + QUIET_WAIT);
     loop {
         signals::check()?;
@@ -211,7 +237,7 @@ fn wait_for<T>(mut attempt: impl FnMut() -> Result<Option<T>>) -> Result<T> {
             return Ok(found);
         }
         if quiet_until.take_if(|until| Instant::now() > *until).is_some() {
-            note("waiting for another instep command to open or close the device");
+            note(reason);
         }
         thread::sleep(POLL);
     }

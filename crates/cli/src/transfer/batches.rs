@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use indicatif::ProgressBar;
-use instep_api::bodies::{Batch, BatchWrite, BatchWritten, Written};
+use instep_api::bodies::{Batch, BatchWrite, BatchWritten};
 use ureq::http::Method;
 
 use crate::everyday::Space;
@@ -40,16 +40,16 @@ impl<'a> Batches<'a> {
         Ok(())
     }
 
-    /// Makes the writes so far durable, and returns the last of them.
-    pub fn flush(&mut self) -> Result<Option<Written>> {
+    /// Makes the writes so far durable.
+    pub fn flush(&mut self) -> Result<()> {
         if self.batch.writes.is_empty() {
-            return Ok(None);
+            return Ok(());
         }
         let request = self.space.request(Method::POST, "/batch");
-        let BatchWritten { mut writes } = self.space.client.write_json(request, &std::mem::take(&mut self.batch))?;
+        let BatchWritten { writes } = self.space.client.write_json(request, &std::mem::take(&mut self.batch))?;
         self.written += writes.len() as u64;
         self.bytes = 0;
         self.bar.inc(std::mem::take(&mut self.progress));
-        Ok(writes.pop())
+        Ok(())
     }
 }

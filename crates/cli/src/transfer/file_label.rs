@@ -6,9 +6,15 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use instep_api::bodies::{Base64, Content};
+use anyhow::Result;
+use instep_api::{
+    Code,
+    bodies::{Base64, Content},
+};
 use instep_device::TypeName;
 use serde::{Deserialize, Serialize};
+
+use crate::exit::failure;
 
 /// The JSON value of an imported file.
 #[derive(Serialize, Deserialize)]
@@ -36,6 +42,14 @@ impl FileLabel {
         // After a rename, which changes only `path`, the bytes are out of date.
         let exact = label.path_bytes.filter(|bytes| String::from_utf8_lossy(&bytes.0) == label.path);
         label.is_file.then(|| exact.map_or(label.path.into(), |bytes| OsString::from_vec(bytes.0).into()))
+    }
+
+    /// Fails if the object is a file that has only its label.
+    pub fn ensure_has_bytes(content: &Content) -> Result<()> {
+        let Some(path) = Self::path_of(content).filter(|_| content.bytes.is_none()) else { return Ok(()) };
+        let advice = "importing the file again, or `instep rm`, ends that";
+        let message = format!("the bytes of {path:?} ({}) have yet to come from their importer; {advice}", content.id);
+        Err(failure(Code::NotHeld, message))
     }
 }
 

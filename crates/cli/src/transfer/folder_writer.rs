@@ -19,7 +19,7 @@ use instep_api::Code;
 use instep_device::TreeId;
 use instep_disk::durable;
 
-use super::names::Names;
+use super::{leftovers::Mark, names::Names};
 use crate::{
     exit::failure,
     output::{count, note},
@@ -68,7 +68,8 @@ impl FolderWriter {
             return Err(failure(Code::Invalid, "that is the device's own folder; export to another"));
         }
         let root = Dir::open_ambient_dir(&folder, ambient_authority())?;
-        let mut names = Names::new(root.try_clone()?);
+        let mark = Mark::new(&folder).with_context(|| format!("cannot write in {folder:?}"))?;
+        let mut names = Names::new(root.try_clone()?, mark);
         if let Ok(inside) = device.strip_prefix(&folder) {
             names.reserve(inside).with_context(|| format!("cannot write in {folder:?}"))?;
         }
@@ -105,7 +106,7 @@ impl FolderWriter {
 
     fn draft(&mut self, id: TreeId, wanted: &Path, fill: impl FnOnce(&mut dyn Write) -> Result<()>) -> Result<PathBuf> {
         let path = self.names.pick(id, wanted)?;
-        let name = path.with_file_name(format!(".instep-{}-{id:.16}-{}", std::process::id(), self.drafts.len()));
+        let name = self.names.draft(id, &path, self.drafts.len());
         let mut file = self.root.open_with(&name, OpenOptions::new().write(true).create_new(true))?;
         fill(&mut file).inspect_err(|_| drop(self.root.remove_file(&name)))?;
         self.drafts.push(Draft { file, name, path: path.clone() });

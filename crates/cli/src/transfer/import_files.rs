@@ -2,7 +2,8 @@
 
 use std::{
     collections::{BTreeSet, HashMap},
-    fs::{self, File},
+    fs::File,
+    io::Read,
     panic::resume_unwind,
     path::{Path, PathBuf},
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
@@ -13,7 +14,7 @@ use anyhow::{Context, Result};
 use indicatif::{HumanBytes, HumanCount, ProgressBar};
 use instep_api::{
     Code, JsonText,
-    bodies::{Base64, BatchWrite, Content, Status},
+    bodies::{Base64, BatchWrite, Content},
 };
 use instep_device::{TreeId, TypeName};
 use instep_model::limits::{PAYLOAD_BYTES, TYPES_PER_SPACE};
@@ -22,22 +23,28 @@ use ureq::http::Method;
 use walkdir::WalkDir;
 
 use super::{
-    Summary,
+    Secrets, Steady, Summary,
     batches::Batches,
     ensure_selected,
     file_label::{FileLabel, default_type},
-    is_instep_secret,
+    holdings::Holdings,
+    leftovers,
+    steady::Changed,
 };
 use crate::{
-    everyday::Space,
+    everyday::{Space, wait_for_types},
     exit::failure,
+    link::Turn,
     output::{byte_bar, count, note},
     signals,
 };
 
+const STOPPED: &str = "the import stopped part way; run it again to finish it";
 /// Files up to this size travel in batches. Larger ones are streamed, one by one.
 const BATCHED_BYTES: u64 = 512 << 10;
 const THREADS: usize = 8;
+/// How often a file is read that changes each time.
+const TRIES: usize = 3;
 
 /// A file to import.
 struct Found {
@@ -57,30 +64,30 @@ enum Earlier {
 }
 
 /// Imports every file below `folder`.
-pub fn import(space: &Space, status: &Status, folder: &Path, ty: Option<&TypeName>, all_new: bool) -> Result<Summary> {
+pub fn import(space: &Space, folder: &Path, ty: Option<&TypeName>, all_new: bool) -> Result<Summary> {
     let (mut files, left_out) = find(folder, space.client.link.dir(), ty).context("nothing was imported")?;
     let types: BTreeSet<_> = files.iter().map(|file| file.ty.clone()).collect();
-    ensure_selected(status, &types)?;
+    let _turn = space.client.link.take_turn(Turn::Import)?;
+    ensure_selected(&space.status()?, &types)?;
     if types.len() >= TYPES_PER_SPACE {
         let message = format!("{} extensions are more types than a space can have; give --type", types.len());
         return Err(failure(Code::Invalid, message));
     }
     if !all_new {
-        let known = types.iter().filter(|ty| status.by_type.contains_key(ty.as_str()));
-        if let Some(ty) = known.clone().find(|ty| status.by_type[ty.as_str()].pending > 0) {
-            let message =
-                format!("nothing was imported: objects of type {ty:?} are pending, and may be these very files");
-            return Err(failure(Code::NotHeld, message));
-        }
-        match_earlier(space, folder, known, &mut files)?;
+        let is_wanted = |ty: &str| types.iter().any(|wanted| wanted.as_str() == ty);
+        let status = wait_for_types(space, is_wanted)?;
+        let earlier = Holdings::of(space, &status, is_wanted).context(
+            "nothing was imported, as objects that have yet to arrive may be these very files (--always-new does not look)",
+        )?;
+        match_earlier(&earlier, folder, &mut files).context("nothing was imported")?;
     }
     let unchanged = files.extract_if(.., |file| file.earlier == Earlier::Same).count() as u64;
     let new = files.iter().filter(|file| file.earlier == Earlier::Nothing).count() as u64;
     let (changed, bytes) = (files.len() as u64 - new, files.iter().map(|file| file.size).sum());
 
-    let _tidy = signals::tidy();
+    signals::tidy(STOPPED);
     let bar = byte_bar("importing", bytes);
-    store_all(space, folder, &files, &bar).context("the import stopped part way; run it again to finish it")?;
+    store_all(space, folder, &files, &bar).context(STOPPED)?;
 
     let report = json!({"imported": new + changed, "new": new, "changed": changed, "unchanged": unchanged, "left_out": left_out, "bytes": bytes});
     let mut text = format!("imported {}, {}", count(new + changed, "file"), HumanBytes(bytes));
@@ -104,11 +111,21 @@ fn find(folder: &Path, device: &Path, ty: Option<&TypeName>) -> Result<(Vec<Foun
     }
     let (folder, device) = (folder.canonicalize()?, device.canonicalize()?);
     let (mut files, mut left_out) = (Vec::new(), 0);
+    let secrets = Secrets::of(&device);
+    let is_secret = |path: &Path| {
+        File::open(path).and_then(|file| secrets.are_in(&file, path)).with_context(|| format!("cannot read {path:?}"))
+    };
     let mut walk = WalkDir::new(&folder).sort_by_file_name().into_iter();
     while let Some(entry) = walk.next() {
         let entry = entry?;
         let path = entry.path().strip_prefix(&folder)?;
-        if entry.file_type().is_file() && is_instep_secret(entry.path(), &device) {
+        if entry.depth() > 0 && leftovers::is_temporary(entry.file_name()) {
+            if entry.file_type().is_dir() {
+                walk.skip_current_dir();
+            }
+            note(format_args!("left out {path:?}: it is unfinished work of an export"));
+            left_out += 1;
+        } else if entry.file_type().is_file() && is_secret(entry.path())? {
             note(format_args!("left out {path:?}: it is a secret of instep's, which every member could read"));
             left_out += 1;
         } else if entry.file_type().is_file() {
@@ -131,26 +148,19 @@ fn find(folder: &Path, device: &Path, ty: Option<&TypeName>) -> Result<(Vec<Foun
     Ok((files, left_out))
 }
 
-/// Finds the objects that have the same type and path as one of `files`.
-fn match_earlier<'a>(
-    space: &Space,
-    folder: &Path,
-    types: impl Iterator<Item = &'a TypeName>,
-    files: &mut [Found],
-) -> Result<()> {
+/// Finds the objects that have the same type and path as one of `files`. Devices that import while apart can make
+/// several. An export gives the name to the first in this same order, so that one alone counts.
+fn match_earlier(earlier: &Holdings, folder: &Path, files: &mut [Found]) -> Result<()> {
     let places: HashMap<_, _> = files.iter().enumerate().map(|(index, file)| (file.path.clone(), index)).collect();
-    for ty in types {
-        space.each_content(ty.as_str(), |content| {
-            let Some(&index) = FileLabel::path_of(&content).and_then(|path| places.get(&path)) else { return Ok(()) };
-            let file = &mut files[index];
-            if file.ty == *ty && file.earlier != Earlier::Same {
-                let same = has_bytes_of(space, &content, &folder.join(&file.path), file.size)?;
-                file.earlier = if same { Earlier::Same } else { Earlier::Different(content.id) };
-            }
-            Ok(())
-        })?;
-    }
-    Ok(())
+    earlier.each("comparing", |content| {
+        let Some(&index) = FileLabel::path_of(content).and_then(|path| places.get(&path)) else { return Ok(()) };
+        let file = &mut files[index];
+        if file.ty == content.ty && file.earlier == Earlier::Nothing {
+            let same = has_bytes_of(earlier.space, content, &folder.join(&file.path), file.size)?;
+            file.earlier = if same { Earlier::Same } else { Earlier::Different(content.id) };
+        }
+        Ok(())
+    })
 }
 
 fn has_bytes_of(space: &Space, content: &Content, path: &Path, size: u64) -> Result<bool> {
@@ -168,11 +178,13 @@ fn store_all(space: &Space, folder: &Path, files: &[Found], bar: &ProgressBar) -
     let work = || {
         let mut batches = Batches::new(space, bar);
         while let Some(file) = files.get(next.fetch_add(1, Relaxed)) {
-            let stored = store(space, folder, file, &mut batches, bar).with_context(|| format!("at {:?}", file.path));
+            let mut tries = (0..TRIES).map(|_| store(space, folder, file, &mut batches, bar));
+            let stored = tries.find(|stored| !stored.as_ref().is_err_and(|error| error.is::<Changed>()));
+            let stored = stored.unwrap_or(Err(Changed.into())).with_context(|| format!("at {:?}", file.path));
             // After a failure the other threads take no more files.
             stored.inspect_err(|_| next.store(files.len(), Relaxed))?;
         }
-        batches.flush().map(drop)
+        batches.flush()
     };
     thread::scope(|scope| {
         let threads: Vec<_> = (0..THREADS).map(|_| scope.spawn(work)).collect();
@@ -181,24 +193,18 @@ fn store_all(space: &Space, folder: &Path, files: &[Found], bar: &ProgressBar) -
 }
 
 fn store(space: &Space, folder: &Path, file: &Found, batches: &mut Batches, bar: &ProgressBar) -> Result<()> {
-    let source = folder.join(&file.path);
-    let write = match file.earlier {
-        Earlier::Different(object) => BatchWrite { object: Some(object), ..BatchWrite::default() },
-        _ => {
-            let label = JsonText(serde_json::to_string(&FileLabel::new(&file.path))?);
-            BatchWrite { ty: Some(file.ty.to_string()), patch: Some(label), ..BatchWrite::default() }
-        }
-    };
-    if file.size <= BATCHED_BYTES {
-        return batches.add(BatchWrite { bytes: Some(Base64(fs::read(source)?)), ..write }, file.size);
+    let mut source = Steady::new(File::open(folder.join(&file.path))?)?;
+    let label = serde_json::to_string(&FileLabel::new(&file.path))?;
+    let object = if let Earlier::Different(object) = file.earlier { Some(object) } else { None };
+    if source.size() > BATCHED_BYTES {
+        let request = match object {
+            Some(object) => space.request(Method::POST, &format!("/objects/{object}/changes")),
+            None => space.request(Method::POST, "/objects").query("type", &file.ty).query("patch", label),
+        };
+        return space.upload(request, source, bar).map(drop);
     }
-    let source = File::open(source)?;
-    let object = match write.object {
-        Some(object) => object,
-        None => {
-            batches.add(write, 0)?;
-            batches.flush()?.context("the device did not report a write")?.id
-        }
-    };
-    space.upload(space.request(Method::POST, &format!("/objects/{object}/changes")), source, bar).map(drop)
+    let mut bytes = Vec::new();
+    source.read_to_end(&mut bytes).map_err(|error| source.failure.unwrap_or(error.into()))?;
+    let (ty, patch) = object.is_none().then(|| (file.ty.to_string(), JsonText(label))).unzip();
+    batches.add(BatchWrite { ty, object, patch, bytes: Some(Base64(bytes)), parents: None }, file.size)
 }

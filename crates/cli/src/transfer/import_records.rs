@@ -14,7 +14,7 @@ use instep_device::TypeName;
 use instep_model::{Json, limits::PATCH_BYTES};
 use serde_json::json;
 
-use super::{Summary, batches::Batches, ensure_selected, open_input};
+use super::{Summary, batches::Batches, ensure_selected, open_input, secrets::has_marked_secret};
 use crate::{
     everyday::Space,
     exit::failure,
@@ -31,7 +31,7 @@ pub fn import(space: &Space, status: &Status, path: &Path, ty: &TypeName, skip: 
     let mut checked = checked.into_inner()?;
     checked.rewind()?;
 
-    let _tidy = signals::tidy();
+    signals::tidy("interrupted");
     let bar = object_bar("importing", records.saturating_sub(skip));
     let mut batches = Batches::new(space, &bar);
     let stored = BufReader::new(checked).lines().skip(skip.try_into()?).try_for_each(|line| {
@@ -71,7 +71,13 @@ fn record(line: &[u8]) -> Result<&str, String> {
     }
     let text = str::from_utf8(line).ok().filter(|text| !text.contains('\0'));
     // Files that were joined together can have a byte order mark on any line.
-    let text = text.ok_or("is not UTF-8; save the file as UTF-8")?.trim_start_matches('\u{feff}').trim_end();
+    let text = text
+        .ok_or("is not UTF-8, or has half a character; save the file as UTF-8")?
+        .trim_start_matches('\u{feff}')
+        .trim_end();
+    if has_marked_secret(text) {
+        return Err("has a secret of instep's, which every member could read".into());
+    }
     match text.parse::<Json>() {
         _ if text.is_empty() => Ok(""),
         Ok(Json::Object(_)) if text.trim_start().len() as u64 <= PATCH_BYTES => Ok(text.trim_start()),

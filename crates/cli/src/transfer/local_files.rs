@@ -4,16 +4,18 @@ use std::{
     fs::{self, File, Permissions},
     io::{self, BufWriter, Write},
     os::{fd::AsFd, unix::fs::PermissionsExt},
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result};
 use instep_api::Code;
 use instep_disk::durable;
 
-use crate::{exit::failure, signals};
+use crate::{everyday::Space, exit::failure, signals};
 
 const BUFFER_BYTES: usize = 256 << 10;
+/// As many as Linux follows.
+const LINKS: usize = 40;
 
 /// Opens a file to read.
 pub fn open_input(path: &Path) -> Result<File> {
@@ -25,7 +27,8 @@ pub fn open_input(path: &Path) -> Result<File> {
     file.map_err(|error| failure(Code::Invalid, format!("cannot read {}: {error}", path.display())))
 }
 
-fn input_path(path: &Path) -> &Path {
+/// Where the file to read is.
+pub fn input_path(path: &Path) -> &Path {
     if path == "-" { Path::new("/dev/stdin") } else { path }
 }
 
@@ -34,13 +37,8 @@ pub fn is_secret_input(path: &Path) -> bool {
     instep_net::is_secret_file(input_path(path))
 }
 
-/// Whether a file that is to be stored through the device in the folder `device` is one of instep's keys or tokens.
-pub fn is_instep_secret(path: &Path, device: &Path) -> bool {
-    instep_net::is_instep_secret(input_path(path), &device.join("cluster.toml"))
-}
-
 /// Lets `fill` write a file. A plain file appears, or replaces the old one, only once it is whole, and is durable on return.
-pub fn write_output(path: &Path, fill: impl FnOnce(&mut dyn Write) -> Result<()>) -> Result<()> {
+pub fn write_output(space: &Space, path: &Path, fill: impl FnOnce(&mut dyn Write) -> Result<()>) -> Result<()> {
     let write = |file: &File| {
         let mut out = BufWriter::with_capacity(BUFFER_BYTES, file);
         fill(&mut out)?;
@@ -50,20 +48,39 @@ pub fn write_output(path: &Path, fill: impl FnOnce(&mut dyn Write) -> Result<()>
         return write(&io::stdout().as_fd().try_clone_to_owned()?.into());
     }
     let cannot = || format!("cannot write {}", path.display());
-    let old = fs::symlink_metadata(path).ok();
-    if old.as_ref().is_some_and(|old| !old.is_file()) {
-        // A device, a pipe, or a link, which may lead to a plain file.
+    let Some(path) = &plain_file_behind(path) else {
         let file = File::create(path).with_context(cannot)?;
         write(&file)?;
-        if let (true, Ok(real)) = (file.metadata()?.is_file(), path.canonicalize()) {
-            file.sync_all().and_then(|()| durable::sync_name(&real)).with_context(cannot)?;
-        }
-        return Ok(());
-    }
-    let _tidy = signals::tidy();
-    let permissions = old.map_or(Permissions::from_mode(0o666), |old| old.permissions());
+        return if file.metadata()?.is_file() { file.sync_all().with_context(cannot) } else { Ok(()) };
+    };
     let folder = durable::parent_of(path);
+    if folder.canonicalize().with_context(cannot)?.starts_with(space.client.link.dir().canonicalize()?) {
+        return Err(failure(
+            Code::Invalid,
+            format!("{} is in the device's own folder; write elsewhere", path.display()),
+        ));
+    }
+    signals::tidy("interrupted");
+    let old = fs::metadata(path).ok();
+    let permissions = old.map_or(Permissions::from_mode(0o666), |old| old.permissions());
     let draft = tempfile::Builder::new().permissions(permissions).tempfile_in(folder).with_context(cannot)?;
     write(draft.as_file())?;
     durable::keep(draft, path).with_context(cannot)
+}
+
+/// The plain file, old or new, that `path` names or links to. A device or a pipe is none, and neither is a file that
+/// another program has open for this one, such as `/dev/stdout`: replacing it would leave that program with the old one.
+fn plain_file_behind(path: &Path) -> Option<PathBuf> {
+    let mut path = path.to_owned();
+    for _ in 0..LINKS {
+        let folder = durable::parent_of(&path);
+        let Ok(target) = fs::read_link(&path) else {
+            return fs::metadata(&path).ok().is_none_or(|old| old.is_file()).then_some(path);
+        };
+        if folder.canonicalize().is_ok_and(|folder| folder.starts_with("/proc") || folder == Path::new("/dev/fd")) {
+            return None;
+        }
+        path = folder.join(target);
+    }
+    None
 }

@@ -4,10 +4,14 @@ mod batches;
 mod export;
 mod file_label;
 mod folder_writer;
+mod holdings;
 mod import_files;
 mod import_records;
+mod leftovers;
 mod local_files;
 mod names;
+mod secrets;
+mod steady;
 
 use std::path::PathBuf;
 
@@ -19,12 +23,16 @@ use serde_json::Value;
 
 pub use self::{
     export::{EXPORT_EXAMPLES, Export},
-    local_files::{is_instep_secret, is_secret_input, open_input, write_output},
+    file_label::FileLabel,
+    local_files::{is_secret_input, open_input, write_output},
+    secrets::Secrets,
+    steady::Steady,
 };
 use crate::{
     everyday::{Action, Space, wait_until_synced},
-    exit::failure,
+    exit::{code_of, failure},
     output::Format,
+    signals,
 };
 
 /// The examples in `instep import --help`.
@@ -65,14 +73,23 @@ type Summary = (Value, String);
 
 impl Action for Import {
     fn run(self, space: &Space, format: Format) -> Result<()> {
-        let status = space.status()?;
+        let refused = self.wait.then(|| space.refused(None)).transpose()?;
         let (report, text) = match (&self.folder, &self.records, &self.ty) {
-            (Some(folder), _, ty) => import_files::import(space, &status, folder, ty.as_ref(), self.always_new)?,
-            (None, Some(file), Some(ty)) => import_records::import(space, &status, file, ty, self.skip)?,
+            (Some(folder), _, ty) => import_files::import(space, folder, ty.as_ref(), self.always_new)?,
+            (None, Some(file), Some(ty)) => import_records::import(space, &space.status()?, file, ty, self.skip)?,
             _ => unreachable!("the parser requires a folder, or records and a type"),
         };
-        if self.wait {
-            wait_until_synced(space, &status, None)?;
+        if let Some(refused) = refused {
+            let mut done = format!("{text} on this device, and only the wait for the cluster is left");
+            if self.records.is_some() {
+                let all = self.skip + report["imported"].as_u64().unwrap_or_default();
+                done += &format!("; `instep sync`, or this command with --skip {all}, finishes it");
+            }
+            signals::tidy(&done);
+            wait_until_synced(space, &refused, None).map_err(|error| match code_of(&error) {
+                Some(Code::NotPermitted) => error.context(text.clone()),
+                _ => error.context(done),
+            })?;
         } else if report["imported"] != 0 {
             space.note_if_queued();
         }

@@ -17,6 +17,7 @@ use cap_std::fs::{Dir, OpenOptions};
 use instep_api::Code;
 use instep_device::TreeId;
 
+use super::leftovers::{self, Mark};
 use crate::exit::failure;
 
 /// The longest name that common file systems take, and one that leaves room for a suffix on the others.
@@ -34,8 +35,8 @@ enum Kind {
 /// The names that one export has used.
 pub struct Names {
     root: Dir,
-    /// The name of the hidden folders, which no writer can foresee.
-    claims: String,
+    /// The name of the hidden folders.
+    mark: Mark,
     /// The folders that have one.
     folders: BTreeSet<PathBuf>,
 }
@@ -48,8 +49,13 @@ impl Drop for Names {
 
 impl Names {
     /// Starts with all names below `root` free.
-    pub fn new(root: Dir) -> Self {
-        Self { root, claims: format!(".instep-{:016x}", rand::random::<u64>()), folders: BTreeSet::new() }
+    pub fn new(root: Dir, mark: Mark) -> Self {
+        Self { root, mark, folders: BTreeSet::new() }
+    }
+
+    /// A name beside `path` for its draft, which differs for each `number`.
+    pub fn draft(&self, id: TreeId, path: &Path, number: usize) -> PathBuf {
+        path.with_file_name(format!("{}-{id:.16}-{number}", self.mark.name))
     }
 
     /// Keeps files out of `path`, however they spell it.
@@ -84,14 +90,15 @@ impl Names {
     /// Removes the claims, and returns the folders in which any were made.
     pub fn release(&mut self) -> Vec<PathBuf> {
         let folders = std::mem::take(&mut self.folders);
-        folders.iter().for_each(|folder| drop(self.root.remove_dir_all(folder.join(&self.claims))));
+        folders.iter().for_each(|folder| drop(self.root.remove_dir_all(folder.join(&self.mark.name))));
         folders.iter().map(|folder| Path::new(".").join(folder)).collect()
     }
 
     /// Whether `name` in `folder` was free. A folder's name may be claimed any number of times.
     fn claim(&mut self, folder: &Path, name: &OsStr, kind: Kind) -> io::Result<bool> {
-        let claims = folder.join(&self.claims);
+        let claims = folder.join(&self.mark.name);
         if !self.folders.contains(folder) {
+            self.mark.clear_away(&self.root, folder);
             // It exists if the folder has been used under another spelling.
             self.root.create_dir_all(&claims)?;
             self.folders.insert(folder.into());
@@ -132,10 +139,12 @@ fn first_free<T>(name: &[u8], id: TreeId, mut claim: impl FnMut(&OsStr) -> io::R
     attempt(name).or_else(|refusal| attempt(&portable(name)).map_err(|_| refusal))
 }
 
-/// A name with no special meaning. `.` and `..`, and the zero byte, are spelled as in a URL.
+/// A name with no special meaning. `.` and `..`, the dot of what looks like a draft, and the zero byte are spelled as
+/// in a URL.
 fn ordinary(name: &[u8]) -> Vec<u8> {
     match name {
         b"." | b".." => b"%2E".repeat(name.len()),
+        _ if leftovers::is_temporary(OsStr::from_bytes(name)) => [b"%2E", &name[1..]].concat(),
         _ => name.split(|&byte| byte == 0).collect::<Vec<_>>().join(&b"%00"[..]),
     }
 }

@@ -3,9 +3,13 @@
 mod commands;
 mod fixture;
 mod folders;
+mod handing_over;
 mod http;
+mod meanwhile;
 mod mistakes;
 mod resuming;
+mod secrets;
 mod sharing;
 mod transfer;
 mod values;
+mod whole_or_error;

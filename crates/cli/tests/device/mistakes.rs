@@ -35,7 +35,7 @@ fn a_huge_list_is_refused_without_being_built() {
 
 #[test]
 fn a_key_file_of_the_users_own_is_imported_and_the_clusters_is_not() {
-    let cluster = Cluster::offline();
+    let cluster = Cluster::start();
     let (tablet, folder) = (cluster.device("tablet", "--all"), cluster.path("files"));
     fs::create_dir(&folder).unwrap();
     let admin = instep_net::read_key(&cluster.path("cluster/admin.key")).unwrap();
@@ -53,21 +53,26 @@ fn a_key_file_of_the_users_own_is_imported_and_the_clusters_is_not() {
 }
 
 #[test]
-fn a_command_says_when_an_older_program_serves_the_device() {
+fn a_command_says_when_another_version_serves_the_device() {
     let cluster = Cluster::offline();
-    let (tablet, older) = (cluster.device("tablet", "--all"), TcpListener::bind("127.0.0.1:0").unwrap());
-    let mut address = File::create(cluster.path("tablet/api/address")).unwrap();
-    write!(address, "{}", older.local_addr().unwrap()).unwrap();
+    let (tablet, other) = (cluster.device("tablet", "--all"), TcpListener::bind("127.0.0.1:0").unwrap());
+    let (path, socket) = (cluster.path("tablet/api/address"), other.local_addr().unwrap());
+    let address = File::open(&path).unwrap();
     address.lock().unwrap();
+    fs::write(&path, socket.to_string()).unwrap();
+    tablet.run("status").fails(1, "served by an older one: restart `instep device run`");
+
+    fs::write(&path, format!("+ {socket} salt")).unwrap();
     let no_route = r#"{"error": "not_found", "message": "there is no route"}"#;
     for (status, body, exit_code) in [(200, "{}", 1), (404, no_route, 3)] {
         thread::scope(|scope| {
             scope.spawn(|| {
-                let mut stream = older.accept().unwrap().0;
+                let mut stream = other.accept().unwrap().0;
                 BufReader::new(&stream).lines().find(|line| line.as_ref().unwrap().is_empty());
-                write!(stream, "HTTP/1.1 {status} X\r\ncontent-length: {}\r\n\r\n{body}", body.len()).unwrap();
+                let headers = format!("instep-version: 99.0.0\r\ncontent-length: {}", body.len());
+                write!(stream, "HTTP/1.1 {status} X\r\n{headers}\r\n\r\n{body}").unwrap();
             });
-            tablet.run("status").fails(exit_code, "served by 0.6.0 or older: restart `instep device run`");
+            tablet.run("status").fails(exit_code, "served by 99.0.0: restart `instep device run`");
         });
     }
 }

@@ -16,7 +16,7 @@ use rustix::process::Signal;
 use crate::fixture::{Cluster, Device, Process, noise_bytes};
 
 /// Starts `instep watch`, and waits until it is watching.
-fn watch(device: &Device) -> Process {
+pub fn watch(device: &Device) -> Process {
     let mut watch = Process::start(device.command("watch").stderr(Stdio::piped()));
     assert_eq!(BufReader::new(watch.0.stderr.take().unwrap()).lines().next().unwrap().unwrap(), "watching");
     watch

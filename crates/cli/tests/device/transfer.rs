@@ -13,22 +13,22 @@ use serde_json::json;
 
 use crate::fixture::{Cluster, JSON, noise_bytes};
 
-type Files = BTreeMap<PathBuf, Vec<u8>>;
+pub type Files = BTreeMap<PathBuf, Vec<u8>>;
 
-fn write_files(folder: &Path, files: &Files) {
+pub fn write_files(folder: &Path, files: &Files) {
     for (path, bytes) in files {
         fs::create_dir_all(folder.join(path).parent().unwrap()).unwrap();
         fs::write(folder.join(path), bytes).unwrap();
     }
 }
 
-fn read_files(folder: &Path) -> Files {
+pub fn read_files(folder: &Path) -> Files {
     let entries = walkdir::WalkDir::new(folder).into_iter().map(Result::unwrap);
     let read = |path: &Path| (path.strip_prefix(folder).unwrap().into(), fs::read(path).unwrap());
     entries.filter(|entry| entry.file_type().is_file()).map(|entry| read(entry.path())).collect()
 }
 
-fn files<const N: usize>(list: [(&str, &str); N]) -> Files {
+pub fn files<const N: usize>(list: [(&str, &str); N]) -> Files {
     list.into_iter().map(|(path, text)| (path.into(), text.into())).collect()
 }
 
@@ -106,7 +106,7 @@ fn export_fails_while_anything_asked_for_is_missing() {
 
 #[test]
 fn importing_again_takes_in_only_what_differs() {
-    let cluster = Cluster::offline();
+    let cluster = Cluster::start();
     let folder = cluster.path("in");
     write_files(&folder, &files([("same.txt", "same"), ("edited.txt", "old"), ("deep/er/a.md", "")]));
     symlink("../cluster/admin.key", folder.join("link.txt")).unwrap();
@@ -139,9 +139,9 @@ fn names_that_writers_choose_stay_inside_the_folder() {
     let written = read_files(&cluster.path("jail"));
     assert!(written.len() == 5 && written.keys().all(|path| path.starts_with("out")), "{written:?}");
 
+    device.run("export tablet").fails(2, "own folder");
     api.patch("/objects?type=txt", r#"{"$file": true, "path": "uploading"}"#);
     device.run("export jail/out").fails(4, "uploading");
-    device.run("export tablet").fails(2, "own folder");
 }
 
 #[test]

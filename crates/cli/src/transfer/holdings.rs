@@ -1,0 +1,86 @@
+//! All objects of some types, or an error. An export must leave none out, and an import must not take one for new.
+
+use std::collections::HashSet;
+
+use anyhow::{Result, ensure};
+use instep_api::{
+    Code,
+    bodies::{Content, Contents, State, Status, UnsavedChanges},
+    limits::PAGE_ITEMS,
+};
+
+use crate::{
+    everyday::Space,
+    exit::failure,
+    output::{count, object_bar},
+    signals,
+};
+
+const INCOMPLETE: &str = "the index is not complete, so objects may be missing";
+
+/// Objects that were all present when this was made.
+pub struct Holdings<'a> {
+    pub space: &'a Space,
+    /// Each with the number of its objects.
+    types: Vec<(&'a str, u64)>,
+    needs_index: bool,
+}
+
+impl<'a> Holdings<'a> {
+    /// The objects of the types that are wanted. Fails unless all of them are present.
+    pub fn of(space: &'a Space, status: &'a Status, is_wanted: impl Fn(&str) -> bool) -> Result<Self> {
+        ensure!(status.index_complete, failure(Code::NotHeld, INCOMPLETE));
+        Self::listed(space, status, is_wanted)
+    }
+
+    /// [`Holdings::of`], if the device has never reached the space and holds nothing but its own writes.
+    pub fn of_offline_work(space: &'a Space, status: &'a Status, is_wanted: impl Fn(&str) -> bool) -> Result<Self> {
+        let mut written = HashSet::new();
+        if status.name.is_none() {
+            space.each_page(space.get("/unsaved").query("limit", PAGE_ITEMS), |page: UnsavedChanges| {
+                written.extend(page.changes.iter().map(|change| change.object));
+                Ok(())
+            })?;
+        }
+        let known = status.present + status.pending + status.skipped;
+        ensure!(known > 0 && known <= written.len() as u64, failure(Code::NotHeld, INCOMPLETE));
+        Self::listed(space, status, is_wanted)
+    }
+
+    fn listed(space: &'a Space, status: &'a Status, is_wanted: impl Fn(&str) -> bool) -> Result<Self> {
+        let mut types = Vec::new();
+        for (ty, counts) in status.by_type.iter().filter(|(ty, _)| is_wanted(ty)) {
+            for (missing, state) in [(counts.skipped, "skipped"), (counts.pending, "pending")] {
+                let message = || format!("{} of type {ty:?} {state}", count(missing, "object"));
+                ensure!(missing == 0, failure(Code::NotHeld, message()));
+            }
+            types.push((ty.as_str(), counts.present));
+        }
+        Ok(Self { space, types, needs_index: status.index_complete })
+    }
+
+    /// Shows `each` those that are not deleted, by type and then id. Fails once any has stopped being present.
+    pub fn each(&self, doing: &'static str, mut each: impl FnMut(&Content) -> Result<()>) -> Result<()> {
+        let bar = object_bar(doing, self.types.iter().map(|(_, objects)| objects).sum());
+        for &(ty, objects) in &self.types {
+            let mut seen = 0;
+            self.space.each_page(self.space.get("/contents").query("type", ty), |page: Contents| {
+                ensure!(page.index_complete || !self.needs_index, failure(Code::NotHeld, INCOMPLETE));
+                for content in &page.objects {
+                    signals::check()?;
+                    let message = || format!("{} became {} meanwhile", content.id, content.state.as_str());
+                    ensure!(content.state == State::Present, failure(Code::NotHeld, message()));
+                    seen += 1;
+                    bar.inc(1);
+                    if !content.deleted {
+                        each(content)?;
+                    }
+                }
+                Ok(())
+            })?;
+            let message = || format!("{} of type {ty:?} left the device meanwhile", count(objects - seen, "object"));
+            ensure!(seen >= objects, failure(Code::NotHeld, message()));
+        }
+        Ok(())
+    }
+}

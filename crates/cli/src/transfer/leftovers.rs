@@ -1,0 +1,79 @@
+//! Names the hidden files that an export works with, and clears away those of exports that were killed.
+//!
+//! All of one export's begin with its *mark*. It locks a file of that name in the folder that it was given, so a mark
+//! without such a lock, here or in a folder above, is a dead export's.
+
+use std::{
+    ffi::OsStr,
+    fs::{self, File},
+    io,
+    path::{Path, PathBuf},
+};
+
+use cap_std::fs::Dir;
+
+const PREFIX: &str = ".instep-";
+const LOCK_SUFFIX: &str = ".lock";
+
+/// One export's claim to its hidden files.
+pub struct Mark {
+    /// No writer can foresee it.
+    pub name: String,
+    root: PathBuf,
+    _lock: File,
+}
+
+impl Mark {
+    /// For an export to `root`, which has no link in it.
+    pub fn new(root: &Path) -> io::Result<Self> {
+        let name = format!("{PREFIX}{:016x}", rand::random::<u64>());
+        let lock = File::create_new(root.join(format!("{name}{LOCK_SUFFIX}")))?;
+        // Where there are no locks, no export is taken for dead either.
+        drop(lock.lock());
+        Ok(Self { name, root: root.into(), _lock: lock })
+    }
+
+    /// Removes what dead exports have left in `folder`, below `root`. What cannot be removed does no harm.
+    pub fn clear_away(&self, root: &Dir, folder: &Path) {
+        for entry in root.read_dir(Path::new(".").join(folder)).into_iter().flatten().flatten() {
+            let name = entry.file_name();
+            if mark_of(&name).is_some_and(|mark| mark != self.name && self.is_dead(mark, folder)) {
+                let path = folder.join(name);
+                drop(root.remove_file(&path).or_else(|_| root.remove_dir_all(&path)));
+            }
+        }
+    }
+
+    fn is_dead(&self, mark: &str, folder: &Path) -> bool {
+        self.root.join(folder).ancestors().all(|above| match File::open(above.join(format!("{mark}{LOCK_SUFFIX}"))) {
+            Ok(lock) => lock.try_lock_shared().is_ok(),
+            Err(error) => error.kind() == io::ErrorKind::NotFound,
+        })
+    }
+}
+
+impl Drop for Mark {
+    fn drop(&mut self) {
+        drop(fs::remove_file(self.root.join(format!("{}{LOCK_SUFFIX}", self.name))));
+    }
+}
+
+/// Whether this is the name of a hidden file or folder of an export.
+pub fn is_temporary(name: &OsStr) -> bool {
+    mark_of(name).is_some()
+}
+
+/// A name is a mark, its lock, or a draft: a mark, the start of an id and a number. Up to 0.7.0 a draft had a process
+/// id for its mark.
+fn mark_of(name: &OsStr) -> Option<&str> {
+    let name = name.to_str()?;
+    let is_random = |part: &str| part.len() == 16 && part.bytes().all(|byte| byte.is_ascii_hexdigit());
+    let is_number = |part: &str| part.parse::<u32>().is_ok();
+    let rest = name.strip_prefix(PREFIX)?;
+    let mark = match Vec::from_iter(rest.strip_suffix(LOCK_SUFFIX).unwrap_or(rest).split('-'))[..] {
+        [mark] if is_random(mark) => mark,
+        [mark, id, number] if (is_random(mark) || is_number(mark)) && is_random(id) && is_number(number) => mark,
+        _ => return None,
+    };
+    Some(&name[..PREFIX.len() + mark.len()])
+}

@@ -1,0 +1,86 @@
+//! Reads a file that another program may be writing: what is read was all in the file at one time, or the read fails.
+
+use std::{
+    fs::File,
+    io::{self, Read, Seek},
+    time::SystemTime,
+};
+
+use anyhow::{Result, ensure};
+
+use crate::signals;
+
+/// Another program has written the file.
+#[derive(Debug, thiserror::Error)]
+#[error("the file changed as it was read")]
+pub struct Changed;
+
+/// A plain file, from its start to where it ended when this was made.
+pub struct Steady {
+    file: File,
+    size: u64,
+    modified: SystemTime,
+    read: blake3::Hasher,
+    /// Why a read failed. It fails before the last bytes, so that no receiver takes what it has for whole.
+    pub failure: Option<anyhow::Error>,
+}
+
+impl Steady {
+    /// Notes what the file is like now.
+    pub fn new(mut file: File) -> io::Result<Self> {
+        file.rewind()?;
+        let about = file.metadata()?;
+        Ok(Self { file, size: about.len(), modified: about.modified()?, read: blake3::Hasher::new(), failure: None })
+    }
+
+    /// How many bytes there are in all.
+    pub fn size(&self) -> u64 {
+        self.size
+    }
+
+    fn read_on(&mut self, buffer: &mut [u8]) -> Result<usize> {
+        signals::check()?;
+        let left = self.size - self.read.count();
+        if left == 0 || buffer.is_empty() {
+            return Ok(0);
+        }
+        let count = (&self.file).take(left).read(buffer)?;
+        self.read.update(&buffer[..count]);
+        ensure!(count > 0 && ((count as u64) < left || self.is_unchanged()?), Changed);
+        Ok(count)
+    }
+
+    fn is_unchanged(&mut self) -> io::Result<bool> {
+        let about = self.file.metadata()?;
+        if about.len() <= self.size {
+            return Ok((about.len(), about.modified()?) == (self.size, self.modified));
+        }
+        // A log that only grows is taken as it was.
+        self.file.rewind()?;
+        Ok(blake3::Hasher::new().update_reader((&self.file).take(self.size))?.finalize() == self.read.finalize())
+    }
+}
+
+impl Read for Steady {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.read_on(buffer).map_err(|error| io::Error::other(self.failure.insert(error).to_string()))
+    }
+}
+
+#[test]
+fn a_file_that_is_rewritten_is_never_read_to_its_end_and_one_that_grows_is() {
+    use std::os::unix::fs::FileExt;
+
+    let read_beside = |writes: &[(u64, &str)]| {
+        let file = tempfile::tempfile().unwrap();
+        file.write_all_at(b"aaaa", 0).and_then(|()| file.set_modified(SystemTime::UNIX_EPOCH)).unwrap();
+        let (mut steady, mut bytes) = (Steady::new(file.try_clone().unwrap()).unwrap(), vec![0; 2]);
+        steady.read_exact(&mut bytes).unwrap();
+        writes.iter().for_each(|(at, text)| file.write_all_at(text.as_bytes(), *at).unwrap());
+        (steady.read_to_end(&mut bytes).is_ok(), String::from_utf8(bytes).unwrap())
+    };
+    assert_eq!(read_beside(&[]), (true, "aaaa".into()));
+    assert_eq!(read_beside(&[(4, "bb")]), (true, "aaaa".into()));
+    assert_eq!(read_beside(&[(0, "bbbb")]), (false, "aa".into()));
+    assert_eq!(read_beside(&[(0, "bbbbbb")]), (false, "aa".into()));
+}

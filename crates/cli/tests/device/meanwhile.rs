@@ -1,0 +1,141 @@
+//! What a command has checked still holds when it acts, whatever other commands and signals do meanwhile.
+
+use std::{
+    fs,
+    io::{Read, Write},
+    iter,
+    process::Stdio,
+    sync::Barrier,
+    thread,
+};
+
+use instep_server::testing::wait_for;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::json;
+
+use crate::{
+    fixture::{Cluster, JSON, Process},
+    transfer::{Files, write_files},
+};
+
+fn signal(process: &Process, signal: Signal) {
+    kill_process(Pid::from_child(&process.0), signal).unwrap();
+}
+
+#[test]
+fn imports_at_once_make_each_file_once() {
+    let cluster = Cluster::start();
+    let device = cluster.device("office", "--all");
+    write_files(&cluster.path("in"), &Files::from_iter((0..500).map(|n| (format!("{n}.md").into(), vec![]))));
+    device.sync();
+    let _run = device.serve();
+    thread::scope(|scope| (0..4).for_each(|_| drop(scope.spawn(|| device.run("import in").text()))));
+    assert_eq!(device.run("ls").text().lines().count(), 500);
+}
+
+#[test]
+fn types_that_are_added_at_once_are_all_selected() {
+    let cluster = Cluster::offline();
+    let device = &cluster.device("tablet", "--none");
+    let _run = device.serve();
+    let add = |thread| (0..8).for_each(|n| drop(device.run(&format!("select --add t{thread}-{n}")).text()));
+    thread::scope(|scope| (0..8).for_each(|thread| drop(scope.spawn(move || add(thread)))));
+    assert_eq!(device.run("status --json").json()["types"].as_array().unwrap().len(), 64);
+}
+
+#[test]
+fn an_export_fails_if_objects_go_before_it_has_reached_them() {
+    let mut cluster = Cluster::start();
+    let record = format!("{{\"text\": \"{}\"}}\n", "x".repeat(500));
+    cluster.device("tablet", "--all").pipe("import --records - --type order --wait", record.repeat(4000)).text();
+    cluster.nodes.clear();
+    let mut export = Process::start(&mut cluster.command("export --records - --type order -d tablet"));
+    let (mut out, mut text) = (export.0.stdout.take().unwrap(), vec![0]);
+    out.read_exact(&mut text).unwrap();
+    // Meanwhile the first export fetches its second page, and then waits for its reader.
+    cluster.run("export --records - --type order -d tablet").text();
+    cluster.run("leave -d tablet").text();
+    cluster.run("select --all --space depot -d tablet").text();
+    out.read_to_end(&mut text).unwrap();
+    // It is 3 if the next page was asked for between those two commands.
+    assert!(matches!(export.0.wait().unwrap().code(), Some(3 | 4)));
+}
+
+#[test]
+fn content_is_of_one_instant_while_objects_are_deleted() {
+    let cluster = Cluster::offline();
+    let api = cluster.device("tablet", "--all").serve();
+    for _ in 0..20 {
+        let id = api.patch("/objects?type=order", "{}").0;
+        let edits = vec![json!({"object": id, "patch": {"a": 1}}); 300];
+        api.send("POST /batch", JSON, json!({"writes": edits}).to_string()).json(200);
+        let reading = Barrier::new(5);
+        let read_until_deleted = || {
+            let read = || api.call(&format!("GET /objects/{id}/content")).json(200);
+            read();
+            reading.wait();
+            for content in iter::repeat_with(read).take_while(|content| content["deleted"] == false) {
+                assert_eq!(content["json"], json!({"a": 1}));
+            }
+        };
+        thread::scope(|scope| {
+            (0..4).for_each(|_| drop(scope.spawn(read_until_deleted)));
+            reading.wait();
+            api.call(&format!("DELETE /objects/{id}")).json(200);
+        });
+    }
+}
+
+#[test]
+fn input_that_ends_because_of_ctrl_c_is_not_stored() {
+    let cluster = Cluster::offline();
+    let device = cluster.device("tablet", "--all");
+    let _run = device.serve();
+    for _ in 0..30 {
+        let mut put = Process::start(device.command("put - --type log").stderr(Stdio::null()));
+        // More than a pipe holds, so `put` is reading once this returns.
+        put.0.stdin.as_ref().unwrap().write_all(&[b'x'; 100_000]).unwrap();
+        [Signal::STOP, Signal::INT].into_iter().for_each(|it| signal(&put, it));
+        drop(put.0.stdin.take());
+        assert_eq!(put.stop(Signal::CONT), Some(130));
+    }
+    assert_eq!(device.run("ls").text(), "");
+}
+
+#[test]
+fn an_import_that_is_interrupted_as_it_waits_says_that_all_records_are_in() {
+    let cluster = Cluster::offline();
+    let device = cluster.device("tablet", "--all");
+    fs::write(cluster.path("in.jsonl"), "{}\n".repeat(30)).unwrap();
+    let mut import = Process::start(device.command("import --records in.jsonl -t log --wait").stderr(Stdio::piped()));
+    let (mut notes, mut said) = (import.0.stderr.take().unwrap(), vec![0]);
+    notes.read_exact(&mut said).unwrap();
+    assert_eq!(import.stop(Signal::INT), Some(130));
+    notes.read_to_end(&mut said).unwrap();
+    assert!(String::from_utf8(said).unwrap().contains("--skip 30"));
+}
+
+#[test]
+fn a_refusal_fails_a_waiting_import_although_an_older_one_is_discarded() {
+    let cluster = Cluster::start();
+    let device = cluster.device("tablet", "--all");
+    // A device that has heard of its role would refuse the write itself.
+    let demote_unheard = || {
+        cluster.admin(&format!("grant depot {} --role writer", device.id));
+        device.sync();
+        cluster.admin(&format!("grant depot {} --role reader", device.id));
+        cluster.nodes.iter().for_each(|node| signal(node, Signal::STOP));
+    };
+    demote_unheard();
+    let older = device.pipe("put - --type order --json", "{}").json()["change"].take();
+    cluster.nodes.iter().for_each(|node| signal(node, Signal::CONT));
+    device.run("sync").fails(5, "refused");
+    demote_unheard();
+    let run = device.serve();
+    fs::write(cluster.path("in.jsonl"), "{}").unwrap();
+    let mut import = Process::start(&mut device.command("import --records in.jsonl --type order --wait"));
+    wait_for("the write", || (run.call("GET").json(200)["unsaved"] == 1).then_some(()));
+    device.run(&format!("refused --discard {}", older.as_str().unwrap())).text();
+    cluster.nodes.iter().for_each(|node| signal(node, Signal::CONT));
+    assert_eq!(import.0.wait().unwrap().code(), Some(5));
+}

@@ -1,0 +1,64 @@
+//! Keys and tokens reach neither the space nor another user of the machine.
+
+use std::{
+    fs::{self, File},
+    io::{BufRead, BufReader},
+    net::TcpListener,
+    os::unix::fs::{MetadataExt, PermissionsExt},
+};
+
+use instep_model::DeviceId;
+
+use crate::fixture::{Cluster, Process};
+
+#[test]
+fn a_secret_is_not_stored_however_it_comes() {
+    let cluster = Cluster::offline();
+    let device = cluster.device("tablet", "--all");
+    let key = |path: &str| instep_net::read_key(&cluster.path(path)).unwrap();
+    let (admin, token) = (key("cluster/admin.key"), fs::read_to_string(cluster.path("tablet/token")).unwrap());
+    let [old_admin, old_device] = [&admin, &key("tablet/device.key")].map(|key| DeviceId(*key.seed()).to_string());
+    let mut forms = Vec::new();
+    for secret in [admin.reveal(), token, old_admin, old_device] {
+        let noted = format!("\u{feff}# keep safe\r\n{secret}\r\n");
+        forms.push(noted.encode_utf16().flat_map(u16::to_le_bytes).collect());
+        forms.push(secret.encode_utf16().flat_map(u16::to_be_bytes).collect());
+        forms.extend([noted, format!(r#"{{"key": "{secret}"}}"#), secret].map(String::into_bytes));
+    }
+    fs::create_dir(cluster.path("files")).unwrap();
+    for (number, form) in forms.iter().enumerate() {
+        device.pipe("put - --type note", form).fails(2, "is a secret");
+        fs::write(cluster.path(&format!("files/{number}.txt")), form).unwrap();
+    }
+    assert_eq!(device.run("import files --always-new --json").json()["left_out"], forms.len());
+    let record = format!(r#"{{"key": "{}"}}"#, admin.reveal());
+    device.pipe("import --records - --type note", record).fails(2, "line 1 has a secret");
+    assert_eq!(device.run("ls").text(), "");
+    device.pipe("put - --type note", "Keys begin with instep-secret-key-.").text();
+}
+
+#[test]
+fn who_poses_as_the_host_learns_nothing_that_the_next_host_takes() {
+    let cluster = Cluster::offline();
+    let (device, api) = (cluster.device("tablet", "--all"), cluster.path("tablet/api"));
+    // As 0.7.0 left it.
+    fs::set_permissions(&api, fs::Permissions::from_mode(0o755)).unwrap();
+    device.run("ls").text();
+    assert_eq!(api.metadata().unwrap().mode() & 0o777, 0o700);
+
+    let (stranger, address) = (TcpListener::bind("127.0.0.1:0").unwrap(), api.join("address"));
+    let stale = fs::read_to_string(&address).unwrap();
+    let port = stale.split_whitespace().find(|word| word.starts_with("127.")).unwrap();
+    fs::write(&address, stale.replace(port, &stranger.local_addr().unwrap().to_string())).unwrap();
+    let lock = File::open(&address).unwrap();
+    lock.lock().unwrap();
+    let command = Process::start(&mut device.command("status"));
+    let mut lines = BufReader::new(stranger.accept().unwrap().0).lines().map(Result::unwrap);
+    let learned = lines.find_map(|line| Some(line.split_once("Bearer ")?.1.to_owned())).unwrap();
+    drop(command);
+    lock.unlock().unwrap();
+
+    let mut next = device.serve();
+    next.token = learned;
+    next.call("GET").fails(401, "unauthorized");
+}

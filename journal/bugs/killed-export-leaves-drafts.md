@@ -1,0 +1,12 @@
+# A killed export leaves drafts that fail later exports and are imported
+
+**Found by** a model testing the commands.
+
+**Symptom.** In a container, every later export failed with "File exists". `import` stored the drafts as files.
+
+**Cause.** Drafts were named for the process id, and nothing knew them for drafts afterwards.
+
+**Fix.** An export's hidden files share a random mark, with a locked file of that name. A later export removes those whose lock is free, and `import` leaves them out.
+Locking the folder itself would deadlock `flock DIR instep export DIR`. Handling SIGHUP would undo `nohup`, and do nothing for SIGKILL.
+
+**Test.** `whole_or_error::what_a_killed_export_left…`.
