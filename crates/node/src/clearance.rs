@@ -9,7 +9,7 @@ use std::marker::PhantomData;
 use bytes::Bytes;
 use instep_model::{ChangeId, ClusterMap, SpaceId};
 use instep_store::{Result, Store};
-use instep_wire::{BatchName, ConnId, PayloadMessage, Refusal, RequestId, ToDevice, Verdict};
+use instep_wire::{BatchName, ConnId, PayloadKey, PayloadMessage, Refusal, RequestId, ToDevice, Verdict};
 
 use crate::{
     log::{Log, Membership},
@@ -106,6 +106,11 @@ impl Replies {
     /// Passes on a request for a payload that the device is uploading.
     pub fn ask_for_payload(&mut self, conn: ConnId, request: PayloadMessage) {
         self.0.push((conn, ToDevice::Payload(request)));
+    }
+
+    /// Asks a member whether it has these payloads, which no node has.
+    pub fn seek_payloads(&mut self, cleared: Clearance<'_>, conn: ConnId, keys: Vec<PayloadKey>) {
+        self.0.push((conn, ToDevice::Sought { space: cleared.space, keys }));
     }
 
     /// Answers an operator, who is told of each space whether the node serves it.

@@ -4,6 +4,9 @@
 //! logged, so any saved revocation; only then is membership checked and the change logged. Whatever is logged is
 //! finished unconditionally. Verdicts wait until the log as it was then is saved, so a refusal follows a full barrier.
 //!
+//! A record in the log says nothing of where its large payload is now. So a batch with such payloads is called saved only
+//! while this node holds them, and so does a co-owner by its word on a link that stands. That goes for a repeat as well.
+//!
 //! A batch is decided and logged as one, and has one verdict. A change that stands alone is a batch of one.
 
 mod gathering;
@@ -79,6 +82,8 @@ impl Ruling {
 struct Decided {
     conn: ConnId,
     after: Offset,
+    /// The links on which co-owners have said that they hold the batch's large payloads. These must still stand then.
+    second_copies: Vec<ConnId>,
     rulings: Vec<Ruling>,
 }
 
@@ -97,7 +102,7 @@ struct Load {
 
 #[allow(clippy::large_enum_variant, reason = "nearly all are the first, and a box would be made for each change")]
 enum Outcome<'a> {
-    /// These of its changes are new, and may be logged once two owners hold their payloads.
+    /// These of its changes are new, and may be logged once two owners hold the payloads of all.
     Log(News<'a>),
     /// To be said once the log as it is now is saved.
     Then(Verdict),
@@ -231,7 +236,7 @@ impl Intake {
                 self.loads.entry(conn).and_modify(|load| load.waiting_bytes -= cost);
                 match Clearance::of(peers, shared, space).filter(|_| round <= passed) {
                     Some(cleared) => {
-                        self.log(shared, payloads, (conn, standing), cleared, (&offered, foresight), false)
+                        self.log(shared, payloads, (conn, standing), cleared, (&offered, foresight), Vec::new())
                     }
                     None => rebuff_all(shared, conn, space, &offered, Rebuff::Unavailable),
                 }
@@ -257,7 +262,7 @@ impl Intake {
         shared.now >= since + patience
     }
 
-    /// Decides on batches that have had their round, and perhaps their large payloads.
+    /// Decides on batches that have had their round, or on one whose large payloads have their `second_copies`.
     fn log(
         &mut self,
         shared: &mut Shared,
@@ -265,7 +270,7 @@ impl Intake {
         (conn, standing): (ConnId, Option<Standing>),
         cleared: Clearance<'_>,
         (offered, foresight): (&Offered, Foresight),
-        are_payloads_held: bool,
+        second_copies: Vec<ConnId>,
     ) {
         let space = cleared.space();
         let (mut later, mut at_once, mut done) = (Vec::with_capacity(offered.batches().count()), Vec::new(), 0);
@@ -280,12 +285,12 @@ impl Intake {
                 Outcome::Then(verdict) => later.push(Ruling::on(batch, verdict)),
                 Outcome::Now(verdict) => at_once.push(Ruling::on(batch, verdict)),
                 Outcome::Log(new) => {
-                    let large: Vec<_> = new.iter().filter_map(|(record, _)| record.large_payload(space)).collect();
-                    let taken = if large.is_empty() || are_payloads_held {
-                        let logged = run.log(shared, &new).map_err(|_| Rebuff::Unavailable);
+                    let large: Vec<_> = batch.iter().filter_map(|record| record.large_payload(space)).collect();
+                    let taken = if large.is_empty() || !second_copies.is_empty() {
+                        let logged = run.log(shared, payloads, &new).map_err(|_| Rebuff::Unavailable);
                         logged.map(|()| later.push(Ruling::on(batch, Verdict::Saved)))
                     } else if self.loads.contains_key(&conn) {
-                        self.uploads.park(&mut payloads.fetcher, (conn, space, standing), batch, large)
+                        self.uploads.park(payloads, (conn, space, standing), batch, large)
                     } else {
                         Err(Rebuff::Unavailable)
                     };
@@ -298,7 +303,7 @@ impl Intake {
         self.run_buffer = run.records;
         answer(shared, cleared, conn, at_once);
         if !later.is_empty() {
-            let decided = Decided { conn, after: shared.log.end(), rulings: later };
+            let decided = Decided { conn, after: shared.log.end(), second_copies, rulings: later };
             self.decided.entry(space).or_default().push_back(decided);
         }
     }
@@ -321,7 +326,7 @@ impl Intake {
         let refuse = |why| Ok(Outcome::Then(Verdict::Refused(why)));
         let (new, orphan) = match plan {
             // A repeat is answered as the first offer was, even if its author has been revoked since.
-            Plan::Fits(new) if new.is_empty() => return Ok(Outcome::Then(Verdict::Saved)),
+            Plan::Fits(new) if new.is_empty() => return Ok(Outcome::Log(new)),
             Plan::Fits(new) => (new, None),
             Plan::Orphan(record) => (News::new(), Some(record)),
         };
@@ -400,11 +405,17 @@ impl Intake {
         let Some(cleared) = Clearance::of(peers, shared, key.space).filter(|_| may_log) else {
             return self.abandon(shared, key, |_| true);
         };
-        let is_current = |link| peers.sinks(shared.me(), &place).any(|shipper| shipper.conn == link);
-        for Parked { conn, standing, records, .. } in self.uploads.held(&mut payloads.fetcher, key, link, is_current) {
-            let mut batch = Offered::default();
-            batch.push(records);
-            self.log(shared, payloads, (conn, standing), cleared, (&batch, Foresight::default()), true);
+        for parked in self.uploads.held(payloads, key, link, |link| stands(shared, peers, key.space, link)) {
+            let (mut batch, second_copies) = (Offered::default(), parked.second_copies());
+            batch.push(parked.records);
+            self.log(
+                shared,
+                payloads,
+                (parked.conn, parked.standing),
+                cleared,
+                (&batch, Foresight::default()),
+                second_copies,
+            );
         }
     }
 
@@ -457,6 +468,10 @@ impl Intake {
             };
             let visible = shared.log.visible_to(*space);
             while let Some(decided) = queue.pop_front_if(|decided| decided.after <= visible) {
+                if !decided.second_copies.iter().all(|link| stands(shared, peers, *space, *link)) {
+                    decided.withdraw(shared, *space);
+                    continue;
+                }
                 for &Ruling { last, changes, verdict } in &decided.rulings {
                     self.gathering.conclude(*space, last, changes, verdict);
                 }
@@ -482,6 +497,11 @@ impl Intake {
     }
 }
 
+/// Whether what a peer has said on a `link` still counts: it owns the space now, and cannot have started again since.
+fn stands(shared: &Shared, peers: &Peers, space: SpaceId, link: ConnId) -> bool {
+    peers.sinks(shared.me(), &shared.peek_place(space)).any(|shipper| shipper.conn == link)
+}
+
 /// Has jobs look up the trees of the offers that the next turns will take, which each take about `share` changes, or one offer.
 fn look_ahead(shared: &mut Shared, space: SpaceId, queue: &mut VecDeque<Waiting>, share: usize) {
     let mut left = TURNS_AHEAD * share;
@@ -497,7 +517,7 @@ fn look_ahead(shared: &mut Shared, space: SpaceId, queue: &mut VecDeque<Waiting>
 }
 
 /// Tells a device which of some changes are heads in the index, and so saved. It needs no round: the device offers the
-/// others, and then gets the full answer.
+/// others, and then gets the full answer. It says nothing of large payloads, so no device asks about a batch that has any.
 pub(crate) fn recall(
     shared: &mut Shared,
     cleared: Clearance<'_>,
@@ -523,12 +543,17 @@ struct Run {
 
 impl Run {
     /// Logs the new changes of a batch. Several are shipped as a run of their own.
-    fn log(&mut self, shared: &mut Shared, new: &[(&Record, Basis)]) -> Result<()> {
+    fn log(&mut self, shared: &mut Shared, payloads: &mut Payloads, new: &[(&Record, Basis)]) -> Result<()> {
         let is_whole = new.len() > 1;
-        if is_whole {
+        if new.is_empty() {
+            return Ok(());
+        } else if is_whole {
             self.end(shared, false);
         }
-        shared.log.append_batch(self.space, new, None, |record, _| record.encode(&mut self.records))?;
+        shared.log.append_batch(self.space, new, None, |record, start| {
+            record.encode(&mut self.records);
+            record.large_payload(self.space).inspect(|key| payloads.note_logged(key, start));
+        })?;
         if is_whole || self.records.len() >= BATCH_BYTES {
             self.end(shared, is_whole);
         }

@@ -50,6 +50,12 @@ pub(crate) enum Message {
     Uploading(PayloadKey),
     /// Follower: that payload is durable here.
     Held(PayloadKey),
+    /// Follower: asks whether the shipper has a large payload that does not come.
+    WhetherHeld(PayloadKey),
+    /// Shipper: the answer, or `None` if its disk cannot tell.
+    Holding(PayloadKey, Option<bool>),
+    /// Shipper: it has got this payload, which it may have denied.
+    Arrived(PayloadKey),
     /// The follower asks for parts of a large payload, and the shipper answers.
     Payload(PayloadMessage),
     /// Follower: asks for the changes of a tree that `held` does not cover.

@@ -1,103 +1,72 @@
 //! Getting the large payloads that this node ought to have: those of its logged changes, and those that a peer wants
-//! a second copy of before it logs a change.
+//! a second copy of before it answers a device.
 //!
-//! Nothing here is stored but one log offset, before which every payload is held. The rest is found by reading on.
+//! `roll` finds what is missing, and `lacks` keeps all of that. A few thousand are fetched at a time. If one does not come,
+//! `searches` asks the other holders where it is, and if none has it, `appeals` asks the devices.
 
-mod shelf;
+mod appeals;
+mod lacks;
+mod roll;
+mod searches;
 
 use std::{
-    cell::OnceCell,
     collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
 };
 
-use instep_model::Payload;
+use appeals::Appeals;
+use instep_model::{DeviceId, Payload, SpaceId};
 use instep_payload::{Fetcher, Files, Setback};
+use instep_rules::{Finding, Search};
 use instep_store::{Entry, Offset, Result};
-use instep_wire::{ConnId, PayloadKey};
-use shelf::{Hope, Shelf};
+use instep_wire::{ConnId, Now, PayloadKey};
+pub(crate) use lacks::Lacking;
+use lacks::Lacks;
+use roll::Roll;
 
-use crate::{log::start_of, message::Message, peers::Peers, second_look::Urgency, shared::Shared, standing::Pair};
+use crate::{log::start_of, message::Message, peers::Peers, second_look::Urgency, shared::Shared};
 
-/// How many missing payloads are being fetched at once. Further ones are found by reading the log again.
+/// How many missing payloads are being fetched at once. As many again may be for those that cannot wait their turn.
 const MISSING: usize = 2048;
+/// With more than this many being fetched, one that cannot come now makes room for others.
+const CROWD: usize = MISSING / 4;
 /// How many requests for a second copy are open at once. A peer repeats those that are passed over.
 const HOLDS: usize = 4096;
-/// How many records one turn reads.
-const SCAN_RECORDS: usize = 2048;
-const QUEUED_RECORDS: usize = 64;
-/// After this many refusals, with every holder in reach, a payload no longer holds up a start or a change of map.
-const HOPELESS: u32 = 16;
-/// With more than this many being fetched, one makes room for others after this many refusals. It gets a second try later.
-const CROWD: usize = MISSING / 4;
-const REFUSALS_IN_CROWD: u32 = 4;
+/// How many that have waited are taken up in one turn, and how many that have made room on one beat.
+const TAKEN_UP: usize = 64;
+/// How often the log may say that payloads are lost.
+const WARN_EVERY: Duration = Duration::from_secs(10);
 
+/// A logged change's payload that is being fetched.
 struct Missing {
-    /// Where its change is in the log, or 0 if that is not known.
-    start: Offset,
-    refusals: u32,
-    hope: Hope,
+    /// Where the changes that name it are in the log.
+    starts: BTreeSet<Offset>,
+    search: Search,
+    search_at: Now,
+    /// The devices that have said that they have it.
+    bringers: BTreeSet<ConnId>,
 }
 
 pub(crate) struct Payloads {
     pub files: Files,
     pub fetcher: Fetcher,
+    roll: Roll,
+    lacks: Lacks,
+    appeals: Appeals,
+    /// Each of the `lacks` is in one of the next four.
     missing: BTreeMap<PayloadKey, Missing>,
+    untried: VecDeque<(SpaceId, Offset)>,
+    /// Those that could not come, and are waited for.
+    stuck: VecDeque<(SpaceId, Offset)>,
+    /// Those that could not come, and have a finding.
+    excused: VecDeque<(SpaceId, Offset)>,
+    /// Payloads that have ceased to be `missing`, and may still be being fetched.
+    pub put_aside: Vec<PayloadKey>,
     /// The links on which a `Held` is owed.
     holds: BTreeMap<PayloadKey, BTreeSet<ConnId>>,
-    /// Where in the log there may be missing payloads that are not listed.
-    unscanned: Option<Offset>,
-    /// Further records that have large payloads and are not listed, in order.
-    queued: VecDeque<Offset>,
-    shelf: Shelf,
-    /// Whether one of the `unscanned` was left out of the list while its change was unsaved.
-    has_unlisted_unsaved: bool,
-}
-
-/// Which payloads can still be had, by the co-owners of their spaces.
-pub(crate) struct Lacking<'a> {
-    payloads: &'a Payloads,
-    /// Where the first change that lacks one starts.
-    firsts: OnceCell<BTreeMap<Pair, Offset>>,
-    /// Where an unsaved change lacks one.
-    unsaved: OnceCell<BTreeSet<Pair>>,
-}
-
-impl Lacking<'_> {
-    /// Whether every record has its own, whatever the pair.
-    pub fn is_empty(&self) -> bool {
-        self.payloads.missing.is_empty()
-            && self.payloads.unlisted_from().is_none()
-            && !self.payloads.has_unlisted_unsaved
-    }
-
-    /// Whether the records before `end` have theirs, in the spaces shared with `pair`.
-    pub fn has_all(&self, shared: &Shared, pair: Pair, end: Offset) -> bool {
-        let firsts = || {
-            let mut firsts = BTreeMap::new();
-            for (key, missing) in self.payloads.missing.iter().filter(|(_, missing)| missing.hope != Hope::None) {
-                let place = shared.peek_place(key.space);
-                for pair in [place.old, place.new].into_iter().filter_map(|owners| Pair::among(owners, shared.me())) {
-                    let first = firsts.entry(pair).or_insert(missing.start);
-                    *first = missing.start.min(*first);
-                }
-            }
-            firsts
-        };
-        self.payloads.unlisted_from().is_none_or(|from| from >= end)
-            && self.firsts.get_or_init(firsts).get(&pair).is_none_or(|first| *first >= end)
-    }
-
-    /// Whether the unsaved records have theirs, in the spaces shared with `pair`.
-    pub fn has_all_unsaved(&self, shared: &Shared, pair: Pair) -> bool {
-        let pairs = || {
-            let is_unsaved = |(key, missing): &(&PayloadKey, &Missing)| {
-                missing.hope != Hope::None && missing.start >= shared.log.visible_to(key.space)
-            };
-            let unsaved = self.payloads.missing.iter().filter(is_unsaved);
-            unsaved.filter_map(|(key, _)| Pair::among(shared.peek_place(key.space).owners(), shared.me())).collect()
-        };
-        !self.payloads.has_unlisted_unsaved && !self.unsaved.get_or_init(pairs).contains(&pair)
-    }
+    /// How many have been found lost since the last warning, and when the next may be.
+    newly_lost: u64,
+    warn_at: Now,
 }
 
 /// The name of a logged change's payload, if it is large.
@@ -119,53 +88,94 @@ pub(crate) fn payload_at(shared: &mut Shared, start: Offset) -> Result<Option<Pa
 }
 
 impl Payloads {
-    pub fn new(files: Files, held_before: Offset) -> Self {
-        let fetcher = Fetcher::new(files.clone());
+    pub fn new(files: Files, shared: &Shared) -> Self {
         Self {
+            fetcher: Fetcher::new(files.clone()),
             files,
-            fetcher,
+            roll: Roll::open(shared),
+            lacks: Lacks::default(),
+            appeals: Appeals::default(),
             missing: BTreeMap::new(),
+            untried: VecDeque::new(),
+            stuck: VecDeque::new(),
+            excused: VecDeque::new(),
+            put_aside: Vec::new(),
             holds: BTreeMap::new(),
-            unscanned: Some(held_before),
-            queued: VecDeque::new(),
-            shelf: Shelf::default(),
-            has_unlisted_unsaved: false,
+            newly_lost: 0,
+            warn_at: shared.now,
         }
+    }
+
+    /// Takes a change that a device has offered, and that is logged with its payload here.
+    pub fn note_logged(&mut self, key: &PayloadKey, start: Offset) {
+        self.roll.note(key, start);
     }
 
     /// Sees to it that the payload of the logged change at `start` gets here.
     pub fn need(&mut self, shared: &mut Shared, peers: &Peers, key: PayloadKey, start: Offset) {
-        if !self.shelf.has(start) {
-            self.list(shared, peers, key, start, Hope::FirstTry);
+        self.roll.note(&key, start);
+        if !self.is_newly_missing(shared, &key, start) {
+            return;
+        }
+        self.lacks.set(key.space, start, Finding::Owed);
+        if self.missing.len() < MISSING || self.fetcher.is_wanted(&key) && self.missing.len() < 2 * MISSING {
+            self.fetch(shared, peers, key, start);
+        } else {
+            self.untried.push_back((key.space, start));
         }
     }
 
-    fn list(&mut self, shared: &mut Shared, peers: &Peers, key: PayloadKey, start: Offset, hope: Hope) {
-        let place = shared.place(key.space);
-        if !place.is_holder(shared.me()) || self.missing.contains_key(&key) || self.files.has(&key) {
-            return;
-        }
-        if self.missing.len() >= MISSING {
-            self.scan_from(start);
-            self.has_unlisted_unsaved |= start >= shared.log.visible_to(key.space);
-        } else {
-            ask_holders(&mut self.fetcher, shared, peers, &key);
-            self.missing.insert(key, Missing { start, refusals: 0, hope });
+    fn is_newly_missing(&self, shared: &mut Shared, key: &PayloadKey, start: Offset) -> bool {
+        shared.place(key.space).is_holder(shared.me())
+            && self.lacks.finding(key.space, start).is_none()
+            && self.files.holds(key) != Some(true)
+    }
+
+    /// Looks for the payload of a record that the scrub has come to. If that has gone, others may have gone with it.
+    pub fn look_for(&mut self, shared: &mut Shared, key: &PayloadKey, start: Offset) {
+        if self.roll.unknown_from().is_none_or(|from| start < from) && self.is_newly_missing(shared, key, start) {
+            tracing::warn!(tree = %key.tree, "a large payload has gone from the disk; looking for all the others");
+            shared.counters.repaired_trees += 1;
+            self.roll.doubt_all();
         }
     }
 
     /// [`Payloads::need`], for the records of a copy.
     pub fn need_all(&mut self, records: Vec<Offset>) {
-        self.queued.extend(records);
+        self.roll.queue(records);
     }
 
-    /// The first record whose payload may be missing although it is not listed.
-    fn unlisted_from(&self) -> Option<Offset> {
-        self.unscanned.into_iter().chain(self.queued.front().copied()).chain(self.shelf.first_with_hope()).min()
+    /// Begins to fetch one of the `lacks`.
+    fn fetch(&mut self, shared: &mut Shared, peers: &Peers, key: PayloadKey, start: Offset) {
+        let finding = self.lacks.finding(key.space, start).unwrap_or_default();
+        if !self.missing.contains_key(&key) {
+            let is_uploading = self.fetcher.is_wanted(&key) && !self.holds.contains_key(&key);
+            let first = ask_holders(&mut self.fetcher, shared, peers, &key, false);
+            // Another owner has logged the change, so the device need not send its payload a second time.
+            first.filter(|_| is_uploading).into_iter().for_each(|conn| self.fetcher.turn_to(&key, conn));
+        }
+        let (starts, bringers, search) = (BTreeSet::new(), BTreeSet::new(), Search::after(finding));
+        let missing = self.missing.entry(key).or_insert(Missing { starts, search, search_at: shared.now, bringers });
+        missing.starts.insert(start);
     }
 
-    fn scan_from(&mut self, start: Offset) {
-        self.unscanned = Some(self.unscanned.map_or(start, |from| from.min(start)));
+    /// [`Payloads::fetch`], by the record alone. Gives the payload, if that is still missing.
+    fn take_up(&mut self, shared: &mut Shared, peers: &Peers, (space, start): (SpaceId, Offset)) -> Option<PayloadKey> {
+        self.lacks.finding(space, start)?;
+        match payload_at(shared, start) {
+            Ok(Some(key)) if self.files.holds(&key) != Some(true) => {
+                self.fetch(shared, peers, key.clone(), start);
+                return Some(key);
+            }
+            Ok(_) => self.lacks.remove(space, start),
+            Err(_) => self.stuck.push_back((space, start)),
+        }
+        None
+    }
+
+    /// Whether a logged change's payload is being fetched from the other holders.
+    pub fn is_missing(&self, key: &PayloadKey) -> bool {
+        self.missing.contains_key(key)
     }
 
     /// Takes a peer's `Hold`.
@@ -196,22 +206,41 @@ impl Payloads {
         }
     }
 
-    /// Asks again for what is missing, since the links have changed.
-    pub fn relink(&mut self, shared: &mut Shared, peers: &Peers) {
-        self.missing.retain(|key, _| {
-            let wanted = shared.place(key.space).is_holder(shared.me());
-            if wanted {
-                ask_holders(&mut self.fetcher, shared, peers, key)
-            } else {
-                self.fetcher.cancel(key)
+    /// Takes a device's answer to an appeal.
+    pub fn found(&mut self, shared: &mut Shared, peers: &Peers, conn: ConnId, space: SpaceId, held: &[bool]) {
+        for start in self.appeals.answered(conn, space, held, shared.now) {
+            if self.missing.len() >= 2 * MISSING {
+                return self.appeals.repeat(space);
+            } else if let Some(key) = self.take_up(shared, peers, (space, start)) {
+                self.fetcher.want(&key, conn, false);
+                self.missing.entry(key).and_modify(|missing| _ = missing.bringers.insert(conn));
             }
-            wanted
-        });
+        }
+    }
+
+    /// Asks again for what is missing, since there is a new link.
+    pub fn relink(&mut self, shared: &mut Shared, peers: &Peers) {
+        self.missing.keys().for_each(|key| _ = ask_holders(&mut self.fetcher, shared, peers, key, false));
+        self.untried.append(&mut self.stuck);
+    }
+
+    /// Forgets where payloads were found to be, since the stage of the map has changed. No link may be open.
+    pub fn enter_stage(&mut self, shared: &Shared) {
+        let is_kept = |space| shared.peek_place(space).is_holder(shared.me());
+        self.lacks.start_over(is_kept);
+        self.put_aside.extend(self.missing.extract_if(.., |key, _| !is_kept(key.space)).map(|(key, _)| key));
+        self.missing.values_mut().for_each(|it| (it.search, it.search_at) = (Search::default(), shared.now));
+        self.untried.append(&mut self.excused);
     }
 
     /// Forgets a connection. Returns the payloads that were wanted for its sake.
     pub fn closed(&mut self, conn: ConnId) -> Vec<PayloadKey> {
         self.fetcher.closed(conn);
+        for (key, missing) in &mut self.missing {
+            if missing.bringers.remove(&conn) {
+                self.appeals.repeat(key.space);
+            }
+        }
         let orphaned = self.holds.extract_if(.., |_, conns| conns.remove(&conn) && conns.is_empty());
         orphaned.map(|(key, _)| key).collect()
     }
@@ -224,7 +253,8 @@ impl Payloads {
     }
 
     pub fn fetched(&mut self, shared: &mut Shared, peers: &Peers, key: &PayloadKey) {
-        self.missing.remove(key);
+        self.missing.remove(key).into_iter().flat_map(|it| it.starts).for_each(|it| self.lacks.remove(key.space, it));
+        Self::tell_of_arrival(shared, peers, key);
         let (me, place) = (shared.me(), shared.place(key.space));
         let may_hear = |conn: &ConnId| {
             peers.sources(me, &place).any(|it| it.conn() == Some(*conn) && peers.works_with(it.peer, &place))
@@ -234,98 +264,105 @@ impl Payloads {
         }
     }
 
-    pub fn set_back(&mut self, shared: &Shared, peers: &Peers, key: &PayloadKey, setback: &Setback) {
+    pub fn set_back(&mut self, shared: &mut Shared, peers: &Peers, key: &PayloadKey, setback: &Setback) {
         if matches!(setback, Setback::NoRoom) {
             self.holds.remove(key);
         }
         if let Setback::Missing(conn) | Setback::Wrong(conn) = setback {
-            let all_asked = peers.reaches_all_holders(shared, &shared.peek_place(key.space));
-            if let Some(missing) = self.missing.get_mut(key) {
-                missing.refusals = if all_asked || missing.hope == Hope::None { missing.refusals + 1 } else { 0 };
-                if missing.refusals >= if missing.hope == Hope::FirstTry { HOPELESS } else { REFUSALS_IN_CROWD } {
-                    missing.hope = Hope::None;
-                }
-                let Missing { start, refusals, hope } = *missing;
-                let can_wait = hope == Hope::None || (1..shared.log.visible_to(key.space)).contains(&start);
-                if self.missing.len() > CROWD && refusals >= REFUSALS_IN_CROWD && can_wait {
-                    self.missing.remove(key);
-                    self.shelf.put(start, hope, shared.now);
-                }
-            }
             if self.holds.get_mut(key).is_some_and(|conns| conns.remove(conn) && conns.is_empty()) {
                 self.holds.remove(key);
             }
+            if self.missing.get_mut(key).is_some_and(|missing| missing.bringers.remove(conn)) {
+                self.fetcher.forget_source(key, *conn);
+                self.appeals.repeat(key.space);
+            }
+        }
+        self.search(shared, peers, key);
+    }
+
+    /// Shares uploads, looks for what is missing, and takes up more of that if there is room. Call it once the turn's new
+    /// records have been [needed](Payloads::need).
+    pub fn find_missing(&mut self, shared: &mut Shared, peers: &Peers) {
+        self.share_uploads(shared, peers);
+        let damaged = self.files.take_damaged();
+        if let Some(key) = damaged.first() {
+            tracing::warn!(count = damaged.len(), tree = %key.tree, "large payloads are damaged, and will be fetched again");
+            shared.counters.repaired_trees += damaged.len() as u64;
+        }
+        if std::mem::take(&mut shared.doubts_payloads) || !damaged.is_empty() {
+            self.roll.doubt_all();
+        }
+        for (key, start) in self.roll.advance(shared, &self.files) {
+            self.need(shared, peers, key, start);
+        }
+        self.roll.write(shared);
+        for _ in 0..TAKEN_UP {
+            let Some(record) = self.untried.pop_front_if(|_| self.missing.len() < MISSING) else { break };
+            self.take_up(shared, peers, record);
+            shared.busy = true;
         }
     }
 
-    /// Shares uploads, takes up payloads found damaged, and reads on in the log while there is room for more.
-    pub fn find_missing(&mut self, shared: &mut Shared, peers: &Peers) {
-        self.share_uploads(shared, peers);
-        for key in self.files.take_damaged() {
-            self.need(shared, peers, key, 0);
+    /// Tries again what has made no headway, and asks the `devices` for what is lost.
+    pub fn on_beat(&mut self, shared: &mut Shared, peers: &Peers, devices: &BTreeMap<ConnId, DeviceId>) {
+        let has_room = |missing: &BTreeMap<_, _>| missing.len() < MISSING;
+        for _ in 0..TAKEN_UP {
+            let next = [&mut self.stuck, &mut self.excused].map(|it| it.pop_front_if(|_| has_room(&self.missing)));
+            next.into_iter().flatten().for_each(|record| _ = self.take_up(shared, peers, record));
         }
-        if std::mem::take(&mut shared.doubts_payloads) {
-            self.scan_from(0);
+        if peers.is_short_of_payloads() {
+            self.hurry_unsaved(shared, peers);
         }
-        for _ in 0..QUEUED_RECORDS {
-            let Some(start) = self.queued.pop_front_if(|_| self.missing.len() < MISSING / 2) else { break };
-            match payload_at(shared, start) {
-                Ok(key) => key.into_iter().for_each(|key| self.need(shared, peers, key, start)),
-                Err(_) => self.scan_from(start),
-            }
-            shared.busy = true;
+        // A fetch that has no room, or nobody to ask, meets no further setbacks.
+        let idle = Vec::from_iter(self.missing.keys().filter(|key| self.fetcher.is_idle(key)).cloned());
+        idle.iter().for_each(|key| self.search(shared, peers, key));
+        self.appeals.advance(shared, peers, &self.lacks, devices);
+        if self.newly_lost > 0 && shared.now >= self.warn_at {
+            tracing::error!(count = self.newly_lost, "no node has these large payloads; asking the devices for them");
+            (self.newly_lost, self.warn_at) = (0, shared.now + WARN_EVERY);
         }
-        let room = (MISSING / 2).saturating_sub(self.missing.len()).min(QUEUED_RECORDS);
-        for (start, hope) in self.shelf.take_due(room, shared.now) {
-            match payload_at(shared, start) {
-                Ok(key) => key.into_iter().for_each(|key| self.list(shared, peers, key, start, hope)),
-                Err(_) => self.shelf.put(start, hope, shared.now),
-            }
-            shared.busy |= hope != Hope::None;
-        }
-        let Some(from) = self.unscanned.take_if(|_| self.missing.len() < MISSING / 2) else { return };
-        let mut records: Vec<_> = shared.log.store.read_log(from).take(SCAN_RECORDS).map_while(Result::ok).collect();
-        if let Some(at) = records.iter().position(|record| record.entry == Entry::Damaged) {
-            shared.suspect(records[at].offset..records[at].end, Urgency::AtOnce);
-            records.truncate(at);
-        }
-        let next = records.last().map_or(from, |record| record.end);
-        self.unscanned = Some(next).filter(|next| *next < shared.log.end());
-        self.has_unlisted_unsaved &= self.unscanned.is_some();
-        shared.busy |= self.unscanned.is_some() && next > from;
-        for (key, start) in records.iter().filter_map(|record| large_payload(&record.entry)) {
-            if !shared.ledger.is_dropped(key.space, start + 1) {
-                self.need(shared, peers, key, start);
+    }
+
+    /// A pledged node confirms nothing while it lacks an unsaved change's payload, so those go ahead of any backlog.
+    fn hurry_unsaved(&mut self, shared: &mut Shared, peers: &Peers) {
+        let unsaved =
+            |space| self.lacks.with(space, Finding::Owed, shared.log.visible_to(space)).map(move |it| (space, it));
+        for record in Vec::from_iter(self.lacks.spaces().flat_map(unsaved).take(TAKEN_UP)) {
+            if self.missing.len() < 2 * MISSING
+                && let Some(key) = self.take_up(shared, peers, record)
+            {
+                ask_holders(&mut self.fetcher, shared, peers, &key, true);
             }
         }
     }
 
     /// The offset before which every record's payload is here, given that all before `limit` have been seen.
     pub fn held_before(&self, limit: Offset) -> Offset {
-        let listed = self.missing.values().map(|missing| missing.start);
-        listed.chain(self.unlisted_from()).chain(self.shelf.first_hopeless()).fold(limit, Offset::min)
+        self.lacks.first().into_iter().chain(self.roll.unknown_from()).fold(limit, Offset::min)
     }
 
-    /// How many are known to be missing, and one more while the log has not been read through.
+    /// How many are known to be missing, and one more while not all have been looked for.
     pub fn missing_count(&self) -> u64 {
-        (self.missing.len() + self.queued.len() + self.shelf.len()) as u64 + u64::from(self.unscanned.is_some())
+        (self.lacks.len() + self.roll.unknown_count()) as u64
     }
 
     pub fn lacking(&self) -> Lacking<'_> {
-        Lacking { payloads: self, firsts: OnceCell::new(), unsaved: OnceCell::new() }
-    }
-
-    pub fn has_all_that_can_be_had(&self) -> bool {
-        self.unlisted_from().is_none() && self.missing.values().all(|missing| missing.hope == Hope::None)
+        Lacking::new(&self.lacks, self.roll.unknown_from())
     }
 }
 
-fn ask_holders(fetcher: &mut Fetcher, shared: &mut Shared, peers: &Peers, key: &PayloadKey) {
+/// Gives a fetch every holder in reach as a source, and returns the first.
+fn ask_holders(
+    fetcher: &mut Fetcher,
+    shared: &mut Shared,
+    peers: &Peers,
+    key: &PayloadKey,
+    is_urgent: bool,
+) -> Option<ConnId> {
     let mut conns: Vec<_> = peers.holders(&shared.place(key.space)).collect();
     // Payloads are spread over the sources by their hashes.
     let first = usize::from(key.hash.0[0]) % conns.len().max(1);
     conns.rotate_left(first);
-    for conn in conns {
-        fetcher.want(key, conn, false);
-    }
+    conns.iter().for_each(|conn| _ = fetcher.want(key, *conn, is_urgent));
+    conns.first().copied()
 }

@@ -69,7 +69,7 @@ impl Saver {
             intake: Intake::default(),
             barriers: Barriers::default(),
             serving: Serving::default(),
-            payloads: Payloads::new(files.clone(), shared.ledger.payloads_held),
+            payloads: Payloads::new(files.clone(), &shared),
             salvage: Salvage::new(&mut shared)?,
             handover: Handover::default(),
             enforced: Closure::default(),
@@ -178,6 +178,9 @@ impl Saver {
             Frame::Device(ToNode::Payload(answer)) => {
                 self.payloads.fetcher.received_from(conn, |other| self.devices.get(&other) == Some(&id), answer, now);
             }
+            Frame::Device(ToNode::Found { space, held }) => {
+                self.payloads.found(&mut self.shared, &self.peers, conn, space, &held);
+            }
             Frame::Peer(Message::Follow(follow), _) => return self.followed(conn, id, &follow),
             Frame::Peer(Message::Copy(copying::Note::Want(want)), _) => {
                 let Some(peer) = self.shared.ledger.layout.index_of(&id) else { return false };
@@ -245,6 +248,8 @@ impl Saver {
             Message::Words(words) if lane.1 == Lane::Kept => peers.hear_words(shared, lane.0, *words),
             Message::Uploading(key) => self.payloads.follow(shared, conn, &key),
             Message::Hold(key) => self.payloads.hold(shared, conn, key),
+            Message::Holding(key, has_it) => self.payloads.hear_holder(shared, peers, lane.0, &key, has_it),
+            Message::Arrived(key) => self.payloads.hear_of_arrival(shared, lane.0, &key),
             Message::Payload(answer) => self.payloads.fetcher.received(conn, answer, shared.now),
             Message::History { request: STALL_REQUEST, more, .. } => {
                 follower.history(shared, records.pop(), more, &mut peers.absorbed);
@@ -270,6 +275,10 @@ impl Saver {
             }
             Message::Held(key) if !peers.works_with(lane.0, &shared.place(key.space)) => {}
             Message::Held(key) => self.intake.held(shared, peers, &mut self.payloads, conn, &key),
+            Message::WhetherHeld(key) => {
+                let has_it = self.payloads.files.holds(&key);
+                shared.send(conn, &Message::Holding(key, has_it));
+            }
             Message::Payload(PayloadMessage::Want { request, key, part }) => {
                 peers.shippers.entry(lane).and_modify(|shipper| shipper.parts.want(request, key, part));
             }

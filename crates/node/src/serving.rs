@@ -90,6 +90,6 @@ impl Saver {
         });
         self.tell(Notice::Left(left.collect()));
         self.tell(Notice::Visit);
-        self.payloads.relink(&mut self.shared, &self.peers);
+        self.payloads.enter_stage(&self.shared);
     }
 }

@@ -151,7 +151,7 @@ impl Saver {
             }
             _ => false,
         };
-        read_enough && !self.peers.is_withholding() && self.payloads.has_all_that_can_be_had()
+        read_enough && !self.peers.is_withholding() && self.payloads.lacking().has_all_under_next_map(&self.shared)
     }
 
     fn is_absent(&self, node: NodeIndex, wait: Duration) -> bool {

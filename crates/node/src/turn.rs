@@ -93,6 +93,7 @@ impl Saver {
             self.forget_source(conn, Vec::new());
             self.audit.forget(conn);
             if lane == Lane::Kept {
+                self.payloads.lose_holder(&mut self.shared, peer);
                 self.tell(Notice::NodeLost(peer));
             }
         }
@@ -248,6 +249,9 @@ impl Saver {
         }
         peers.shippers.values_mut().for_each(|shipper| shipper.parts.serve(shared, shipper.conn, &payloads.files));
         payloads.find_missing(shared, peers);
+        for key in std::mem::take(&mut payloads.put_aside).iter().filter(|key| !intake.is_uploading(key)) {
+            payloads.release(key);
+        }
         while let Some(output) = payloads.fetcher.poll(shared.now) {
             match output {
                 Fetch::Send { conn, message } if self.devices.contains_key(&conn) => {
@@ -286,6 +290,7 @@ impl Saver {
         let Self { shared, peers, intake, timers, .. } = self;
         shared.leave_damaged_log(peers);
         intake.keep_time(shared, peers, &self.payloads);
+        self.payloads.on_beat(shared, peers, &self.devices);
         // A device should not wait here for what this node cannot finish. A repeat elsewhere does no harm.
         let paused = intake.paused;
         intake.withdraw(shared, |shared, space| paused || !peers.has_sink(shared, &shared.peek_place(space)));
@@ -320,7 +325,7 @@ impl Saver {
 
     /// Scrubs, and acts on whatever damage that or any read has met.
     fn look_after_store(&mut self) {
-        self.scrub.step(&mut self.shared, &self.peers, &mut self.payloads);
+        self.scrub.step(&mut self.shared, &mut self.payloads);
         if self.shared.take_damage() {
             self.rebuild_index();
         }

@@ -10,7 +10,6 @@ use instep_wire::{Now, PayloadKey};
 use crate::{
     Output,
     payloads::{Payloads, payload_at},
-    peers::Peers,
     shared::Shared,
     sweep::Sweeps,
 };
@@ -52,7 +51,7 @@ impl Scrub {
     }
 
     /// Checks more, if it is time. What it finds comes out of the store and the payload files as damage.
-    pub fn step(&mut self, shared: &mut Shared, peers: &Peers, payloads: &mut Payloads) {
+    pub fn step(&mut self, shared: &mut Shared, payloads: &mut Payloads) {
         let pace = shared.config.scrub_trees_per_s.div_ceil(Duration::from_secs(1).div_duration_f32(STEP) as usize);
         let hurried = shared.log.store.needs_scrub();
         if hurried && !self.failed || (hurried || pace > 0) && shared.now >= self.store_at {
@@ -72,11 +71,11 @@ impl Scrub {
         self.unchecked.extend(payloads_found);
         self.checking.take_if(|ticket| ticket.take().is_some());
         if shared.now >= self.payloads_at && self.checking.is_none() && !self.unchecked.is_empty() {
-            self.check_payloads(shared, peers, payloads);
+            self.check_payloads(shared, payloads);
         }
     }
 
-    fn check_payloads(&mut self, shared: &mut Shared, peers: &Peers, payloads: &mut Payloads) {
+    fn check_payloads(&mut self, shared: &mut Shared, payloads: &mut Payloads) {
         self.payloads_at = shared.now + STEP;
         let mut chunks: Vec<(PayloadKey, u32)> = Vec::new();
         for _ in 0..STEP_RECORDS {
@@ -88,7 +87,7 @@ impl Scrub {
                 if stop < chunk_count(key.len) {
                     break;
                 }
-                payloads.need(shared, peers, key, start);
+                payloads.look_for(shared, &key, start);
             }
             (_, self.next_chunk) = (self.unchecked.pop_front(), 0);
         }

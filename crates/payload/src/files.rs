@@ -176,6 +176,16 @@ impl Files {
         inside("payloads".into()).flat_map(inside).for_each(|folder| _ = self.sync_folder(&folder));
     }
 
+    /// [`Files::has`], for a word that others rely on: `None` if the disk cannot tell. A file that is too short is set aside.
+    pub fn holds(&self, key: &PayloadKey) -> Option<bool> {
+        match self.disk.open(&path(key)).and_then(|file| file.len()) {
+            Ok(len) if len >= key.len + chunk_count(key.len) * HASH_BYTES => return self.has(key).then_some(true),
+            Ok(_) => _ = self.noting_damage::<()>(key, Err(damage(key))),
+            Err(_) => {}
+        }
+        self.lacks(key).then_some(false)
+    }
+
     /// Whether the payload is known not to be here. A disk that cannot answer may still have it.
     pub fn lacks(&self, key: &PayloadKey) -> bool {
         self.disk.open(&path(key)).is_err_and(|error| error.kind() == ErrorKind::NotFound)

@@ -16,6 +16,7 @@ use crate::{
     core::Level,
     links::Upload,
     meta,
+    space::Space,
     stream::{NEWS_BYTES, Session},
 };
 
@@ -73,6 +74,11 @@ impl Replica {
                 let Some(space) = self.spaces.get_mut(&space) else { return };
                 space.meter.received += bytes as u64;
                 space.offers.take_recalled(request, self.core.clock.now);
+            }
+            ToDevice::Sought { space, keys } => {
+                let held = Vec::from_iter(keys.iter().map(|key| !self.core.files.lacks(key)));
+                self.core.links.open.entry(conn).and_modify(|link| link.brings_back |= held.contains(&true));
+                self.core.send(conn, &ToNode::Found { space, held });
             }
             ToDevice::Map(map) => self.learn_map(map),
             ToDevice::Payload(message) => self.payload_message(conn, message, bytes),
@@ -365,6 +371,7 @@ impl Replica {
         for conn in Vec::from_iter(core.links.open.keys().copied()) {
             core.open_lanes(conn);
             let main = core.links.main_of(conn);
+            let brings_back = core.links.open.get(&main).is_some_and(|link| link.brings_back);
             while let (has_room, frame_bytes) = (core.links.has_room_for_upload(conn), core.links.frame_bytes())
                 && (has_room && core.feed_lane(conn) || !core.links.leaves_to_lanes(conn))
                 && let Some(link) = core.links.open.get_mut(&conn)
@@ -372,7 +379,9 @@ impl Replica {
                 && let Some(Upload { request, key, part, rest }) = link.uploads.pop_front()
             {
                 // A payload that has gone to another owner since must not go up twice.
-                let Some(space) = self.spaces.get_mut(&key.space).filter(|space| space.is_uploading(&key, main)) else {
+                let is_due =
+                    |space: &&mut Space| space.is_uploading(&key, main) || brings_back && !core.files.lacks(&key);
+                let Some(space) = self.spaces.get_mut(&key.space).filter(is_due) else {
                     core.send(conn, &ToNode::Payload(PayloadMessage::Missing { request }));
                     continue;
                 };

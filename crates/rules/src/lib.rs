@@ -4,6 +4,7 @@
 //! [`Facts`] about the log, and says whom the node may work with. `cargo test` has a model checker explore this very
 //! code, in `model`. `docs/starting.md` explains the rule.
 
+mod holding;
 #[cfg(test)]
 mod model;
 mod pact;
@@ -11,6 +12,7 @@ mod pledging;
 mod sides;
 mod voting;
 
+pub use holding::{Finding, Holders, Search};
 pub use pact::{Facts, Kept, Pact, Pledged, Word};
 pub use sides::{Side, Sides};
 pub use voting::Vote;

@@ -31,7 +31,7 @@ impl World {
         self.disk(host).any_durable(|path, bytes| is_in_use(path) && signature.find(bytes).is_some())
     }
 
-    fn has_large_payload(&self, change: ChangeId, host: Host) -> bool {
+    pub(crate) fn has_large_payload(&self, change: ChangeId, host: Host) -> bool {
         let payload = self.record.changes[&change].payload.as_deref().unwrap_or_default();
         payload.len() <= INLINE_PAYLOAD_BYTES
             || self.disk(host).any_durable(|path, bytes| !path.ends_with(".part") && bytes.starts_with(payload))
@@ -45,7 +45,9 @@ impl World {
         }
         let parts =
             [("record", Self::has_record as fn(&Self, ChangeId, Host) -> bool), ("payload", Self::has_large_payload)];
-        for (part, has) in parts {
+        for (part, has) in
+            parts.into_iter().filter(|(part, _)| *part == "record" || !self.is_left_to_its_author(change))
+        {
             let counts = |node: &&Host| self.record.lossy_node == Some(**node) || has(self, change, **node);
             let copies: Vec<_> = self.nodes.iter().filter(counts).take(2).map(|node| self.name(*node)).collect();
             assert!(copies.len() == 2, "{why}, but the {part} of the saved {change:?} is fsynced on {copies:?} alone");
@@ -161,6 +163,9 @@ impl World {
         let seen = app.seen.iter().filter(|(_, seen)| !seen.is_empty() && !corrupted).map(|(tree, _)| *tree);
         for tree in expected.chain(seen).filter(|tree| self.is_object_of(tablet, *tree)) {
             assert!(listed.contains(&tree), "{tree:?} is silently missing on {name}");
+        }
+        if !corrupted {
+            self.check_waits_for_verdicts(tablet);
         }
         for (id, _) in self.record.owed().filter(|(_, change)| change.author == tablet && !corrupted) {
             let state = self.replica(tablet).save_state(tablet.space, *id);

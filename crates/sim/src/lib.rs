@@ -13,6 +13,7 @@ mod logs;
 mod machine;
 mod network;
 mod operator;
+mod payloads;
 mod process;
 mod progress;
 mod random;

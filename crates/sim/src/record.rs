@@ -25,6 +25,8 @@ pub(crate) struct Written {
     pub(crate) forbidden_at: Option<usize>,
     /// Its place in [`Record::saved`].
     pub(crate) saved: Option<usize>,
+    /// Whether a node has told a device so, if it has a large payload.
+    pub(crate) has_verdict: bool,
     /// Its key in [`Record::batches`].
     pub(crate) batch: Option<ChangeId>,
 }
@@ -50,6 +52,8 @@ pub(crate) struct Record {
     pub(crate) values: BTreeMap<Vec<ChangeId>, (bool, instep_model::Json)>,
     /// The one node that has lost data and is not yet known to have it back.
     pub(crate) lossy_node: Option<Host>,
+    /// Whether any node ever has.
+    pub(crate) has_lost_a_disk: bool,
     /// The whole cluster went back to a backup, so "saved" promises nothing about what came after it.
     pub(crate) cluster_restored: bool,
     /// The tablets that have subscribed since the last such restore.
@@ -68,8 +72,20 @@ impl Record {
             let new_tree = || Tree { space: author.space, ty: ty.clone(), changes: Vec::new() };
             self.trees.entry(tree).or_insert_with(new_tree).changes.push(id);
             let saved_before = self.saved.len();
-            let (required, signature, forbidden_at, saved, batch) = Default::default();
-            Written { author, tree, parents, payload, saved_before, required, signature, forbidden_at, saved, batch }
+            let (required, signature, forbidden_at, saved, has_verdict, batch) = Default::default();
+            Written {
+                author,
+                tree,
+                parents,
+                payload,
+                saved_before,
+                required,
+                signature,
+                forbidden_at,
+                saved,
+                has_verdict,
+                batch,
+            }
         })
     }
 

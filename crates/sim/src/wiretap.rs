@@ -69,7 +69,10 @@ impl World {
         if let ToDevice::Verdicts { verdicts, .. } = &message {
             for (change, verdict) in verdicts {
                 match verdict {
-                    Verdict::Saved => self.note_saved(*change, node),
+                    Verdict::Saved => {
+                        self.note_saved(*change, node);
+                        self.note_verdict(*change, node);
+                    }
                     Verdict::Refused(why) => self.check_refusal(*change, *why, node),
                     Verdict::ParentMissing
                     | Verdict::Unavailable

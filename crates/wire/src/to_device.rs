@@ -168,6 +168,13 @@ pub enum ToDevice {
     },
     /// Answers [`crate::ToNode::Sound`] with [`crate::limits::SOUNDING_BYTES`] of no meaning, ahead of all streams.
     Sounding(Bytes),
+    /// Asks a member for large payloads that no node has. The next comes only after its [`crate::ToNode::Found`].
+    Sought {
+        /// The space.
+        space: SpaceId,
+        /// The payloads.
+        keys: Vec<crate::PayloadKey>,
+    },
 }
 
 /// One type on the node at one instant.

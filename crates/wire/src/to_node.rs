@@ -151,6 +151,13 @@ pub enum ToNode {
     Hush(bool),
     /// Asks for a `Sounding`, whose time shows whether the link is fast. A node gives one a second at most.
     Sound,
+    /// Answers [`crate::ToDevice::Sought`].
+    Found {
+        /// The space.
+        space: SpaceId,
+        /// For each of the payloads, whether the device has it. It then answers this connection's requests for those.
+        held: Vec<bool>,
+    },
 }
 
 /// How a subscription's first round begins.

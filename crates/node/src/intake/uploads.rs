@@ -3,13 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use instep_model::{ChangeId, SpaceId};
-use instep_payload::Fetcher;
 use instep_wire::{
     ConnId, Now, PayloadKey, Record, Standing,
     limits::{BATCH_PAYLOADS, OFFERED_PAYLOADS},
 };
 
-use crate::clearance::Rebuff;
+use crate::{clearance::Rebuff, payloads::Payloads};
 
 /// How many payloads may be on their way from all devices.
 const PAYLOADS: usize = 8192;
@@ -31,6 +30,13 @@ pub(super) struct Parked {
     /// The payloads that have their second copy, by the link on which a co-owner said so.
     held: BTreeMap<ConnId, Vec<PayloadKey>>,
     load: Load,
+}
+
+impl Parked {
+    /// The links on which co-owners have said that they hold its payloads.
+    pub fn second_copies(&self) -> Vec<ConnId> {
+        self.held.keys().copied().collect()
+    }
 }
 
 #[derive(Default)]
@@ -62,12 +68,12 @@ impl Uploads {
     /// Starts fetching a batch's `payloads` from the device, unless too much is on its way or they would not fit.
     pub fn park(
         &mut self,
-        fetcher: &mut Fetcher,
+        store: &mut Payloads,
         (conn, space, standing): (ConnId, SpaceId, Option<Standing>),
         batch: &[Record],
         mut payloads: Vec<PayloadKey>,
     ) -> Result<(), Rebuff> {
-        let name = (conn, super::last_id(batch));
+        let (name, fetcher) = ((conn, super::last_id(batch)), &mut store.fetcher);
         if self.parked.contains_key(&name) {
             return Ok(());
         } else if !fetcher.has_room_for(&payloads) {
@@ -93,20 +99,24 @@ impl Uploads {
             name,
             Parked { conn, space, standing, records: batch.to_vec(), unasked: payloads, awaited, held, load },
         );
-        self.ask_for_more(fetcher, name);
+        self.ask_for_more(store, name);
         Ok(())
     }
 
-    fn ask_for_more(&mut self, fetcher: &mut Fetcher, name: Name) {
+    fn ask_for_more(&mut self, store: &mut Payloads, name: Name) {
         while let Some(batch) = self.parked.get_mut(&name).filter(|batch| batch.awaited.len() < BATCH_PAYLOADS)
             && let Some(key) = batch.unasked.pop()
         {
-            if !fetcher.want(&key, batch.conn, false) {
+            // What is on its way from other owners need not go up again.
+            let is_missing = store.is_missing(&key);
+            if !store.fetcher.want(&key, batch.conn, is_missing) {
                 let failed = self.remove(name);
                 return self.failed.extend(failed);
             }
             // Any earlier source may have fallen silent, which is why the batch is offered again.
-            fetcher.turn_to(&key, batch.conn);
+            if !is_missing {
+                store.fetcher.turn_to(&key, batch.conn);
+            }
             if batch.awaited.insert(key.clone()) {
                 self.payloads.entry(key).or_default().batches.push(name);
             }
@@ -131,7 +141,7 @@ impl Uploads {
     /// the link on which it came `is_current`, since the co-owner may have lost its disk since.
     pub fn held(
         &mut self,
-        fetcher: &mut Fetcher,
+        store: &mut Payloads,
         key: &PayloadKey,
         link: ConnId,
         is_current: impl Fn(ConnId) -> bool,
@@ -144,7 +154,7 @@ impl Uploads {
             batch.unasked.extend(batch.held.extract_if(.., |link, _| !is_current(*link)).flat_map(|(_, keys)| keys));
             match batch.unasked.is_empty() && batch.awaited.is_empty() {
                 true => ready.extend(self.remove(name)),
-                false => self.ask_for_more(fetcher, name),
+                false => self.ask_for_more(store, name),
             }
         }
         ready

@@ -212,12 +212,17 @@ impl Peers {
 
     /// The links on which to ask for content of a space.
     pub fn holders(&self, place: &Placement) -> impl Iterator<Item = ConnId> {
-        place.holders().filter_map(|peer| self.followers.get(&(peer, Lane::Kept))?.conn())
+        place.holders().filter_map(|peer| self.link_to(peer))
     }
 
-    /// Whether those are all that there are to ask.
-    pub fn reaches_all_holders(&self, shared: &Shared, place: &Placement) -> bool {
-        place.holders().all(|node| node == shared.me() || self.is_linked(node) || self.is_gone(shared, node))
+    /// The link on which to ask one peer.
+    pub fn link_to(&self, peer: NodeIndex) -> Option<ConnId> {
+        self.followers.get(&(peer, Lane::Kept))?.conn()
+    }
+
+    /// Whether the node confirms nothing beside some pair, since it is pledged and lacks a large payload.
+    pub fn is_short_of_payloads(&self) -> bool {
+        self.votes.has_short_pacts()
     }
 
     /// Whether a peer has lost data, or is in reach and has yet to say that it has not.

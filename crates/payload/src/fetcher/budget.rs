@@ -68,6 +68,10 @@ impl Budget {
         !self.waiting.is_empty()
     }
 
+    pub fn holds_up(&self, attempt: Attempt) -> bool {
+        self.waiting.contains_key(&attempt)
+    }
+
     pub fn next_look(&self) -> Option<Now> {
         self.is_waited_for().then_some(self.look_at)
     }

@@ -253,6 +253,13 @@ impl Fetcher {
         self.advance(attempt, true);
     }
 
+    /// Asks `source` no more for a payload, which it has just failed to give.
+    pub fn forget_source(&mut self, key: &PayloadKey, source: ConnId) {
+        let Some(&attempt) = self.attempts.get(key) else { return };
+        self.fetches.entry(attempt).and_modify(|fetch| fetch.sources.retain(|conn| *conn != source));
+        self.advance(attempt, false);
+    }
+
     /// Stops fetching a payload. What has arrived stays on disk for a later fetch: for an hour, or until its room is needed.
     pub fn cancel(&mut self, key: &PayloadKey) {
         let Some(&attempt) = self.attempts.get(key) else { return };
@@ -317,6 +324,16 @@ impl Fetcher {
     /// Whether a fetch waits because the disk has no room for it.
     pub fn lacks_room(&self) -> bool {
         self.budget.is_waited_for() || self.trouble.is_full() && !self.fetches.is_empty()
+    }
+
+    /// Whether this fetch does.
+    pub fn lacks_room_for(&self, key: &PayloadKey) -> bool {
+        self.attempts.get(key).is_some_and(|attempt| self.budget.holds_up(*attempt) || self.trouble.is_full())
+    }
+
+    /// Whether a payload is not being asked for, for want of room or of a source.
+    pub fn is_idle(&self, key: &PayloadKey) -> bool {
+        self.lacks_room_for(key) || self.fetch_of(key).is_none_or(|fetch| fetch.sources.is_empty())
     }
 
     /// Whether nothing is asked for at present, since the disk has failed.

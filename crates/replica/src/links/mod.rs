@@ -71,6 +71,8 @@ pub(crate) struct Connection {
     /// Bytes given to the driver that the socket has not yet taken.
     pub unsent: usize,
     pub uploads: VecDeque<Upload>,
+    /// Whether the node has been told that this device has a payload which the cluster has lost.
+    pub brings_back: bool,
     /// When the node last asked for part of a payload, or was sent some.
     pub uploaded: Now,
     /// The end of the last that it was sent.
@@ -104,6 +106,7 @@ impl Connection {
             bytes_per_s: LEAST_BYTES_PER_S,
             unsent: 0,
             uploads: VecDeque::new(),
+            brings_back: false,
             uploaded: now,
             upload_place: 0,
             downloads: BTreeMap::new(),

@@ -1,5 +1,7 @@
 //! The rule holds in every scope, and each flaw breaks it. `-- --nocapture` prints the counterexamples.
 
+use std::{fmt::Debug, hash::Hash};
+
 use stateright::{Checker, DiscoveryClassification, HasDiscoveries, Model};
 
 use super::{
@@ -13,10 +15,21 @@ use crate::{Kept, Side};
 /// The flaws that give no wrong answer, and leave sound owners waiting.
 pub const STALLS: [Flaw; 2] = [Flaw::NobodyIsExcused, Flaw::NoSecondPledge];
 
-/// Visits every state, breadth first, or stops at the shortest way to break a property.
 fn explore(scope: Scope, flaw: Option<Flaw>) -> (impl Checker<Rule>, Option<String>) {
-    let explored = Rule { scope, flaw }.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
-    println!("{scope:?}, {flaw:?}: {} states", explored.unique_state_count());
+    first_failure(Rule { scope, flaw })
+}
+
+/// Visits every state, breadth first, or stops at the shortest way to break a property.
+pub fn first_failure<M>(model: M) -> (impl Checker<M>, Option<String>)
+where
+    M: Model<State: Clone + PartialEq + Hash + Send + Sync, Action: Clone + PartialEq + Debug>
+        + Debug
+        + Send
+        + Sync
+        + 'static,
+{
+    let explored = model.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+    println!("{:?}: {} states", explored.model(), explored.unique_state_count());
     let is_failure = |name| matches!(explored.discovery_classification(name), DiscoveryClassification::Counterexample);
     let failure = explored.discoveries().into_iter().find(|(name, _)| is_failure(name));
     (explored, failure.map(|(name, path)| format!("not always \"{name}\": {:?}", path.into_actions())))

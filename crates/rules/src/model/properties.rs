@@ -64,7 +64,7 @@ fn pairs(nodes: Set) -> impl Iterator<Item = (Id, Id)> {
 /// Whether the `goal` is reached if the `live` nodes do all that they can for each other, and nothing else fails. One
 /// whose disk is `full` logs nothing. Two that are alone pledge.
 fn comes_to(rule: &Rule, world: &World, live: Set, full: Option<Id>, goal: impl Fn(&World) -> bool) -> bool {
-    // A payload that no live node has is waited for, or given up by a count of refusals that the model does not have.
+    // A payload that no live node has is waited for, or given up as `payloads` explores.
     let has = |part: fn(Content) -> bool| live.iter().any(|id| part(world[id].content));
     if has(|content| content.record) && !has(|content| content.payload) {
         return true;

@@ -4,6 +4,7 @@
 //! down, and never reach the states that need one fault several times over.
 
 mod behind;
+mod payloads;
 mod pledged;
 mod single_files;
 mod strikes;
@@ -114,6 +115,9 @@ pub fn run_seed(seed: u64, trace: bool) -> Outcome {
     for step in 0..steps {
         if can_hold_streams && step % 50 == 10 {
             run.return_far_behind();
+        }
+        if seed % 6 == 5 && step == 20 {
+            run.trouble_payloads();
         }
         let struck: u64 = run.struck.values().sum();
         if run.chance(fault_percent) {

@@ -12,6 +12,7 @@ mod far_behind;
 mod field_cases;
 mod links;
 mod maps;
+mod payloads;
 mod rebuilding;
 mod recovery;
 mod relays;

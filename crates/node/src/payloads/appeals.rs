@@ -1,0 +1,115 @@
+//! Asking devices for the payloads that no node has. The hash in the change makes it safe to take one from anybody.
+//!
+//! Each connected member is told of each lost payload, a page at a time, and says which it has. Then it is left in peace
+//! until it connects anew or there is more to tell. A device's "no" decides nothing.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use instep_model::{DeviceId, SpaceId};
+use instep_rules::Finding;
+use instep_store::Offset;
+use instep_wire::{ConnId, Now};
+
+use super::{lacks::Lacks, payload_at};
+use crate::{clearance::Clearance, peers::Peers, shared::Shared};
+
+/// How many payloads one page names, and how many pages go out on one beat.
+const PAGE: usize = 16;
+const PAGES: usize = 64;
+/// A device is left alone for this many times as long as its answer took, so that a thin link stays free for its work.
+const PAUSE_FACTOR: u32 = 4;
+/// How often the members of the spaces are matched with the connections.
+const MUSTER_EVERY: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+struct Appeal {
+    /// Where the pass goes on, if one is under way.
+    next: Option<Offset>,
+    /// [`Lacks::losses`] when the last pass began, unless another is due anyway.
+    losses: Option<u64>,
+    /// The records of the page that is out.
+    asked: Vec<Offset>,
+    /// When that went, or else when the next may.
+    at: Now,
+}
+
+#[derive(Default)]
+pub(super) struct Appeals {
+    appeals: BTreeMap<(SpaceId, ConnId), Appeal>,
+    muster_at: Now,
+}
+
+impl Appeals {
+    /// Sends the pages that are due.
+    pub fn advance(&mut self, shared: &mut Shared, peers: &Peers, lacks: &Lacks, devices: &BTreeMap<ConnId, DeviceId>) {
+        if shared.now >= self.muster_at {
+            self.muster_at = shared.now + MUSTER_EVERY;
+            self.muster(shared, peers, lacks, devices);
+        }
+        let now = shared.now;
+        let is_due =
+            |it: &Appeal| it.asked.is_empty() && now >= it.at && (it.next.is_some() || it.losses != Some(lacks.losses));
+        let mut due: Vec<_> = self.appeals.iter_mut().filter(|(_, appeal)| is_due(appeal)).collect();
+        due.sort_by_key(|(_, appeal)| appeal.at);
+        for (&(space, conn), appeal) in due.into_iter().take(PAGES) {
+            appeal.at = now;
+            let is_member = |cleared: &Clearance<'_>, shared: &mut Shared| {
+                let role = |id| cleared.members(&mut shared.log).ok()?.saved.role(id);
+                devices.get(&conn).and_then(role).is_some()
+            };
+            let Some(cleared) = Clearance::of(peers, shared, space).filter(|it| is_member(it, shared)) else {
+                continue;
+            };
+            if appeal.next.is_none() {
+                appeal.losses = Some(lacks.losses);
+            }
+            let starts = Vec::from_iter(lacks.with(space, Finding::Lost, appeal.next.unwrap_or(0)).take(PAGE));
+            appeal.next = starts.get(PAGE - 1).map(|last| last + 1);
+            let page = starts.into_iter().filter_map(|start| Some((start, payload_at(shared, start).ok()??)));
+            let (asked, keys): (Vec<_>, Vec<_>) = page.unzip();
+            if !asked.is_empty() {
+                shared.replies.seek_payloads(cleared, conn, keys);
+            }
+            appeal.asked = asked;
+        }
+    }
+
+    /// Keeps an appeal for each space that has lost a payload, and each of its members that is connected.
+    fn muster(&mut self, shared: &mut Shared, peers: &Peers, lacks: &Lacks, devices: &BTreeMap<ConnId, DeviceId>) {
+        let mut before = std::mem::take(&mut self.appeals);
+        let spaces = Vec::from_iter(lacks.spaces().filter(|it| lacks.with(*it, Finding::Lost, 0).next().is_some()));
+        if spaces.is_empty() {
+            return;
+        }
+        // A device's later connections only carry its uploads.
+        let conns: foldhash::HashMap<_, _> = devices.iter().rev().map(|(conn, id)| (*id, *conn)).collect();
+        for space in spaces {
+            let members = Clearance::of(peers, shared, space).and_then(|it| it.members(&mut shared.log).ok());
+            let members = members.into_iter().flat_map(|members| members.saved.iter());
+            for (id, conn) in Vec::from_iter(members.filter_map(|(id, _)| Some((id, *conns.get(&id)?)))) {
+                if !shared.is_closed_to(id, space) {
+                    self.appeals.insert((space, conn), before.remove(&(space, conn)).unwrap_or_default());
+                }
+            }
+        }
+    }
+
+    /// Takes a device's answer to a page, and gives the records whose payloads it has.
+    pub fn answered(&mut self, conn: ConnId, space: SpaceId, held: &[bool], now: Now) -> Vec<Offset> {
+        let Some(appeal) = self.appeals.get_mut(&(space, conn)).filter(|it| !it.asked.is_empty()) else {
+            return Vec::new();
+        };
+        appeal.at = now + PAUSE_FACTOR * now.saturating_sub(appeal.at);
+        std::mem::take(&mut appeal.asked)
+            .into_iter()
+            .zip(held)
+            .filter(|(_, is_held)| **is_held)
+            .map(|it| it.0)
+            .collect()
+    }
+
+    /// Has a space's devices asked once more, since a payload has not come from one that had it.
+    pub fn repeat(&mut self, space: SpaceId) {
+        self.appeals.range_mut((space, ConnId(0))..=(space, ConnId(u64::MAX))).for_each(|(_, it)| it.losses = None);
+    }
+}

@@ -1,0 +1,152 @@
+//! Every record whose large payload is known not to be here, and what that holds up.
+//!
+//! There can be millions, so each is kept as its offset alone.
+
+use std::{
+    cell::OnceCell,
+    collections::{BTreeMap, BTreeSet},
+};
+
+use instep_model::{NodeIndex, SpaceId};
+use instep_rules::{Finding, Holders};
+use instep_store::Offset;
+
+use crate::{
+    layout::{Owners, Placement},
+    shared::Shared,
+    standing::Pair,
+};
+
+/// The `chosen` ones among the nodes that keep a space.
+pub(super) fn holders(place: &Placement, chosen: impl Fn(NodeIndex) -> bool) -> Holders {
+    place.holders().enumerate().filter(|(_, node)| chosen(*node)).map(|(at, _)| at).collect()
+}
+
+#[derive(Default)]
+pub(super) struct Lacks {
+    /// No map or set in here is empty.
+    spaces: BTreeMap<SpaceId, BTreeMap<Finding, BTreeSet<Offset>>>,
+    /// How many have been found lost so far.
+    pub losses: u64,
+}
+
+impl Lacks {
+    pub fn finding(&self, space: SpaceId, start: Offset) -> Option<Finding> {
+        self.spaces.get(&space)?.iter().find(|(_, starts)| starts.contains(&start)).map(|(finding, _)| *finding)
+    }
+
+    pub fn set(&mut self, space: SpaceId, start: Offset, finding: Finding) {
+        if self.finding(space, start) != Some(finding) {
+            self.remove(space, start);
+            self.spaces.entry(space).or_default().entry(finding).or_default().insert(start);
+            self.losses += u64::from(finding == Finding::Lost);
+        }
+    }
+
+    pub fn remove(&mut self, space: SpaceId, start: Offset) {
+        let Some(findings) = self.spaces.get_mut(&space) else { return };
+        findings.retain(|_, starts| !(starts.remove(&start) && starts.is_empty()));
+        if findings.is_empty() {
+            self.spaces.remove(&space);
+        }
+    }
+
+    /// Forgets all findings, and all but the `kept` spaces.
+    pub fn start_over(&mut self, kept: impl Fn(SpaceId) -> bool) {
+        self.spaces.retain(|space, _| kept(*space));
+        for findings in self.spaces.values_mut() {
+            *findings = BTreeMap::from([(Finding::Owed, std::mem::take(findings).into_values().flatten().collect())]);
+        }
+    }
+
+    pub fn spaces(&self) -> impl Iterator<Item = SpaceId> {
+        self.spaces.keys().copied()
+    }
+
+    /// A space's records with this finding, `from` an offset on.
+    pub fn with(&self, space: SpaceId, finding: Finding, from: Offset) -> impl Iterator<Item = Offset> {
+        let starts = self.spaces.get(&space).and_then(|findings| findings.get(&finding));
+        starts.into_iter().flat_map(move |starts| starts.range(from..).copied())
+    }
+
+    fn all(&self) -> impl Iterator<Item = &BTreeSet<Offset>> {
+        self.spaces.values().flat_map(BTreeMap::values)
+    }
+
+    pub fn first(&self) -> Option<Offset> {
+        self.all().filter_map(|starts| starts.first().copied()).min()
+    }
+
+    pub fn len(&self) -> usize {
+        self.all().map(BTreeSet::len).sum()
+    }
+
+    /// The first and the last record of a space that this node, as one of the `owners`, may not go on without.
+    fn owed(&self, me: NodeIndex, place: &Placement, owners: Owners) -> Option<(Pair, Offset, Offset)> {
+        let pair = Pair::among(owners, me)?;
+        let co_owners = holders(place, |node| pair.0.contains(&node));
+        let owed = self.spaces.get(&place.space)?.iter().filter(|(finding, _)| !finding.excuses(co_owners));
+        let spans = owed.filter_map(|(_, starts)| Some((pair, *starts.first()?, *starts.last()?)));
+        spans.reduce(|(_, first, last), (_, other_first, other_last)| {
+            (pair, first.min(other_first), last.max(other_last))
+        })
+    }
+}
+
+/// The payloads that the node may not go on without, by the co-owners of their spaces.
+pub(crate) struct Lacking<'a> {
+    lacks: &'a Lacks,
+    /// The first record that has yet to be looked at.
+    unknown_from: Option<Offset>,
+    /// Where the first change that lacks one starts.
+    firsts: OnceCell<BTreeMap<Pair, Offset>>,
+    /// Where an unsaved change lacks one.
+    unsaved: OnceCell<BTreeSet<Pair>>,
+}
+
+impl<'a> Lacking<'a> {
+    pub(super) fn new(lacks: &'a Lacks, unknown_from: Option<Offset>) -> Self {
+        Self { lacks, unknown_from, firsts: OnceCell::new(), unsaved: OnceCell::new() }
+    }
+
+    /// Whether every record has its own, whatever the pair.
+    pub fn is_empty(&self) -> bool {
+        self.lacks.spaces.is_empty() && self.unknown_from.is_none()
+    }
+
+    fn places(&self, shared: &Shared) -> impl Iterator<Item = Placement> {
+        self.lacks.spaces().map(|space| shared.peek_place(space))
+    }
+
+    /// Whether the records before `end` have theirs, in the spaces shared with `pair`.
+    pub fn has_all(&self, shared: &Shared, pair: Pair, end: Offset) -> bool {
+        let firsts = || {
+            let mut firsts = BTreeMap::new();
+            for place in self.places(shared) {
+                let owed = [place.old, place.new].map(|owners| self.lacks.owed(shared.me(), &place, owners));
+                for (pair, start, _) in owed.into_iter().flatten() {
+                    let first = firsts.entry(pair).or_insert(start);
+                    *first = start.min(*first);
+                }
+            }
+            firsts
+        };
+        self.unknown_from.is_none_or(|from| from >= end)
+            && self.firsts.get_or_init(firsts).get(&pair).is_none_or(|first| *first >= end)
+    }
+
+    /// Whether the unsaved records have theirs, in the spaces shared with `pair`.
+    pub fn has_all_unsaved(&self, shared: &Shared, pair: Pair) -> bool {
+        let unsaved = |place: Placement| {
+            let (pair, _, last) = self.lacks.owed(shared.me(), &place, place.owners())?;
+            (last >= shared.log.visible_to(place.space)).then_some(pair)
+        };
+        !self.unsaved.get_or_init(|| self.places(shared).filter_map(unsaved).collect()).contains(&pair)
+    }
+
+    /// Whether all records have theirs in the spaces that this node owns under the map that is being entered.
+    pub fn has_all_under_next_map(&self, shared: &Shared) -> bool {
+        self.unknown_from.is_none()
+            && self.places(shared).all(|place| self.lacks.owed(shared.me(), &place, place.new).is_none())
+    }
+}

@@ -1,0 +1,212 @@
+//! Finding the records whose large payloads are not here.
+//!
+//! Files can go missing while the rest of the folder is sound, so each start looks for every one. Reading all of the log
+//! for that would take too long. So the index's metadata has a *roll* of the records that have large payloads, and only
+//! the log beyond the roll's end is read. Like the rest of the index, it can be made again from the log.
+
+use std::{collections::VecDeque, time::Duration};
+
+use instep_disk::{Job, Ticket};
+use instep_payload::Files;
+use instep_store::{Entry, Offset, Result, Store};
+use instep_wire::{Now, PayloadKey, decode, encode};
+
+use super::{large_payload, payload_at};
+use crate::{Output, second_look::Urgency, shared::Shared};
+
+/// The metadata key of the roll's end, and the start of each entry's.
+const END: &[u8] = b"payloads-end";
+const ENTRY: &[u8] = b"payload/";
+/// How many records one turn reads in order, and how many of a copy's.
+const SCAN_RECORDS: usize = 2048;
+const QUEUED_RECORDS: usize = 64;
+/// How many files one job looks for, and how many entries one commit writes.
+const ENTRIES: usize = 2048;
+const WRITE_EVERY: Duration = Duration::from_secs(1);
+
+/// A payload, and the start of its record.
+pub(super) type Named = (PayloadKey, Offset);
+
+/// Looking for the file of each entry.
+struct Call {
+    from: Offset,
+    /// Those that a job has not found, and where to go on.
+    job: Option<(Ticket<Vec<Named>>, Option<Offset>)>,
+}
+
+pub(super) struct Roll {
+    /// Every record before this that has a large payload is on the roll.
+    end: Offset,
+    /// Later ones that have been seen. While they cannot be written, only the first are kept.
+    unwritten: Vec<Named>,
+    /// The first of those that were not kept.
+    skipped_from: Option<Offset>,
+    write_at: Now,
+    call: Option<Call>,
+    /// Whether a file may have gone since the call under way passed it.
+    is_called_again: bool,
+    /// Where the log has yet to be read from.
+    unscanned: Option<Offset>,
+    /// Further records that have yet to be read, in order.
+    queued: VecDeque<Offset>,
+}
+
+fn entry_key(start: Offset) -> Vec<u8> {
+    [ENTRY, &start.to_be_bytes()].concat()
+}
+
+fn stored_end(store: &Store) -> Result<Offset> {
+    Ok(store.meta(END)?.and_then(|bytes| bytes.try_into().ok()).map_or(0, Offset::from_le_bytes))
+}
+
+impl Roll {
+    pub fn open(shared: &Shared) -> Self {
+        let end = stored_end(&shared.log.store).unwrap_or(0);
+        let (unwritten, skipped_from, write_at, call, is_called_again, unscanned, queued) = Default::default();
+        let mut roll = Self { end, unwritten, skipped_from, write_at, call, is_called_again, unscanned, queued };
+        roll.doubt_all();
+        roll
+    }
+
+    /// Has every payload looked for again.
+    pub fn doubt_all(&mut self) {
+        self.is_called_again = self.call.is_some();
+        self.call.get_or_insert(Call { from: 0, job: None });
+        self.scan_from(self.end);
+    }
+
+    /// Has these records read, each of which has a large payload.
+    pub fn queue(&mut self, records: Vec<Offset>) {
+        self.queued.extend(records);
+    }
+
+    fn scan_from(&mut self, start: Offset) {
+        self.unscanned = Some(self.unscanned.map_or(start, |from| from.min(start)));
+    }
+
+    /// Takes a record that has a large payload. Each must come here in the turn in which it is logged, or be queued.
+    pub fn note(&mut self, key: &PayloadKey, start: Offset) {
+        if start >= self.end && self.unwritten.len() < 64 * ENTRIES {
+            self.unwritten.push((key.clone(), start));
+        } else if start >= self.end {
+            self.skipped_from = Some(self.skipped_from.map_or(start, |from| from.min(start)));
+        }
+    }
+
+    fn unread_from(&self) -> Option<Offset> {
+        self.unscanned.into_iter().chain(self.queued.front().copied()).min()
+    }
+
+    /// The first record whose payload may be missing although [`Roll::advance`] has not given it.
+    pub fn unknown_from(&self) -> Option<Offset> {
+        let called_from = self.call.as_ref().map(|call| if self.is_called_again { 0 } else { call.from });
+        called_from.into_iter().chain(self.unread_from()).min()
+    }
+
+    /// How many records are known to be waiting, and one more while there may be others.
+    pub fn unknown_count(&self) -> usize {
+        self.queued.len() + usize::from(self.call.is_some() || self.unscanned.is_some())
+    }
+
+    /// Takes the next steps, and gives the payloads that may be missing.
+    pub fn advance(&mut self, shared: &mut Shared, files: &Files) -> Vec<Named> {
+        let mut found = self.call(shared, files);
+        for _ in 0..QUEUED_RECORDS {
+            let Some(start) = self.queued.pop_front() else { break };
+            match payload_at(shared, start) {
+                Ok(key) => found.extend(key.map(|key| (key, start))),
+                Err(_) => self.scan_from(start),
+            }
+            shared.busy = true;
+        }
+        found.extend(self.scan(shared));
+        found.retain(|(key, start)| !shared.ledger.is_dropped(key.space, start + 1));
+        found
+    }
+
+    fn scan(&mut self, shared: &mut Shared) -> Vec<Named> {
+        let Some(from) = self.unscanned else { return Vec::new() };
+        let mut records: Vec<_> = shared.log.store.read_log(from).take(SCAN_RECORDS).map_while(Result::ok).collect();
+        if let Some(at) = records.iter().position(|record| record.entry == Entry::Damaged) {
+            shared.suspect(records[at].offset..records[at].end, Urgency::AtOnce);
+            records.truncate(at);
+        }
+        let next = records.last().map_or(from, |record| record.end);
+        self.unscanned = Some(next).filter(|next| *next < shared.log.end());
+        shared.busy |= self.unscanned.is_some() && next > from;
+        records.iter().filter_map(|record| large_payload(&record.entry)).collect()
+    }
+
+    /// Collects what the last job has not found, and starts the next.
+    fn call(&mut self, shared: &mut Shared, files: &Files) -> Vec<Named> {
+        let Some(Call { from, job }) = &mut self.call else { return Vec::new() };
+        if let Some((ticket, next)) = job {
+            let Some(absent) = ticket.take() else { return Vec::new() };
+            let next = next.or(std::mem::take(&mut self.is_called_again).then_some(0));
+            self.call = next.map(|from| Call { from, job: None });
+            shared.busy = true;
+            return absent;
+        }
+        let named = |(name, value): (Vec<u8>, Vec<u8>)| {
+            Some((decode(&value).ok()?, Offset::from_be_bytes(name.strip_prefix(ENTRY)?.try_into().ok()?)))
+        };
+        let entries = shared.log.store.scan_meta(ENTRY, &entry_key(*from)).take(ENTRIES);
+        let entries: Option<Vec<Named>> = entries.map(|entry| named(entry.ok()?)).collect();
+        match entries.filter(|_| stored_end(&shared.log.store).is_ok_and(|end| end == self.end)) {
+            // The log still tells what the roll does not.
+            None => {
+                (self.call, self.is_called_again) = (None, false);
+                self.scan_from(0);
+            }
+            Some(entries) if entries.is_empty() && *from == 0 => (self.call, self.is_called_again) = (None, false),
+            Some(mut entries) => {
+                let (next, files) = (entries.get(ENTRIES - 1).map(|(_, start)| start + 1), files.clone());
+                entries.retain(|(key, start)| shared.ledger.is_live(&mut shared.places, key.space, start + 1));
+                let (look, ticket) = Job::new("look for payloads", move || {
+                    entries.retain(|(key, _)| files.holds(key) != Some(true));
+                    entries
+                });
+                *job = Some((ticket, next));
+                shared.outputs.push_back(Output::Job(look));
+            }
+        }
+        Vec::new()
+    }
+
+    /// Extends the roll over what is durable of the log, if it is time. All of that must have been [noted](Roll::note).
+    pub fn write(&mut self, shared: &mut Shared) {
+        if shared.now < self.write_at {
+            return;
+        }
+        self.write_at = shared.now + WRITE_EVERY;
+        let Ok(stored) = stored_end(&shared.log.store) else { return };
+        if stored != self.end {
+            // The index has been built again.
+            self.end = stored;
+            return self.scan_from(stored);
+        }
+        self.unwritten.sort_by_key(|(_, start)| *start);
+        self.unwritten.dedup_by_key(|(_, start)| *start);
+        let limits = [self.unread_from(), self.skipped_from, self.unwritten.get(ENTRIES).map(|(_, start)| *start)];
+        let end = limits.into_iter().flatten().fold(shared.log.synced(), Offset::min);
+        if end <= self.end {
+            return;
+        }
+        let (count, store) = (self.unwritten.partition_point(|(_, start)| *start < end), &mut shared.log.store);
+        let mut entries = self.unwritten[..count].iter();
+        let written = (entries.try_for_each(|(key, start)| store.put_meta(&entry_key(*start), &encode(key))))
+            .and_then(|()| store.put_meta(END, &end.to_le_bytes()))
+            .and_then(|()| store.commit());
+        if written.is_err() {
+            return store.rollback();
+        }
+        self.unwritten.drain(..count);
+        self.end = end;
+        if count == ENTRIES {
+            self.write_at = shared.now;
+        }
+        if let Some(from) = self.skipped_from.take_if(|_| self.unwritten.len() < ENTRIES) {
+            self.scan_from(from);
+        }
+    }
+}

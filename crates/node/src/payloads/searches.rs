@@ -1,0 +1,90 @@
+//! Finding out where a payload is that does not come. What follows from the answers is [`instep_rules::Search`]'s to say.
+
+use std::time::Duration;
+
+use instep_model::NodeIndex;
+use instep_rules::Finding;
+use instep_wire::PayloadKey;
+
+use super::{CROWD, Payloads, lacks::holders};
+use crate::{layout::Lane, message::Message, peers::Peers, shared::Shared};
+
+/// The pause between rounds while the node waits for the payload, and once it need not.
+const PAUSE: Duration = Duration::from_secs(1);
+const LONG_PAUSE: Duration = Duration::from_secs(5);
+
+impl Payloads {
+    /// Asks the other holders whether they have a payload, if it is time.
+    pub(super) fn search(&mut self, shared: &mut Shared, peers: &Peers, key: &PayloadKey) {
+        let is_due = |it: &&mut super::Missing| !it.search.is_asking() && shared.now >= it.search_at;
+        let Some(missing) = self.missing.get_mut(key).filter(is_due) else { return };
+        let place = shared.place(key.space);
+        let links = Vec::from_iter(place.holders().filter_map(|peer| Some((peer, peers.link_to(peer)?))));
+        missing.search.begin_round(holders(&place, |node| links.iter().any(|(peer, _)| *peer == node)));
+        links.iter().for_each(|(_, conn)| shared.send(*conn, &Message::WhetherHeld(key.clone())));
+        self.end_round(shared, peers, key);
+    }
+
+    /// Takes a `peer`'s word on whether it has a payload, which is `None` if it cannot tell.
+    pub fn hear_holder(
+        &mut self,
+        shared: &mut Shared,
+        peers: &Peers,
+        peer: NodeIndex,
+        key: &PayloadKey,
+        has_it: Option<bool>,
+    ) {
+        let Some(missing) = self.missing.get_mut(key).filter(|it| it.search.is_asking()) else { return };
+        let holder = holders(&shared.place(key.space), |node| node == peer);
+        match has_it {
+            Some(has_it) => missing.search.hear(holder, has_it),
+            None => missing.search.pass_over(holder),
+        }
+        self.end_round(shared, peers, key);
+    }
+
+    /// Takes a `peer`'s word that it has got a payload.
+    pub fn hear_of_arrival(&mut self, shared: &mut Shared, peer: NodeIndex, key: &PayloadKey) {
+        if let Some(missing) = self.missing.get_mut(key) {
+            missing.search.hear_of_arrival(holders(&shared.place(key.space), |node| node == peer));
+        }
+    }
+
+    /// Takes back any "no" that the other holders have had about a payload that is here now.
+    pub(super) fn tell_of_arrival(shared: &mut Shared, peers: &Peers, key: &PayloadKey) {
+        for shipper in shared.place(key.space).holders().filter_map(|peer| peers.shippers.get(&(peer, Lane::Kept))) {
+            shared.send(shipper.conn, &Message::Arrived(key.clone()));
+        }
+    }
+
+    /// The stream from a peer has ended.
+    pub fn lose_holder(&mut self, shared: &mut Shared, peer: NodeIndex) {
+        for (key, missing) in &mut self.missing {
+            missing.search.pass_over(holders(&shared.place(key.space), |node| node == peer));
+        }
+    }
+
+    /// Draws the conclusion, if all have answered.
+    fn end_round(&mut self, shared: &mut Shared, peers: &Peers, key: &PayloadKey) {
+        let is_crowded = self.missing.len() > CROWD;
+        let Some(missing) = self.missing.get_mut(key).filter(|it| !it.search.is_asking()) else { return };
+        let (place, lacks_room) = (shared.place(key.space), self.fetcher.lacks_room_for(key));
+        let others = holders(&place, |node| node != shared.me() && !peers.is_gone(shared, node));
+        let (before, finding) = (missing.search.finding(), missing.search.conclude(others, lacks_room));
+        if missing.search.wants_second_round(others) {
+            return self.search(shared, peers, key);
+        }
+        if finding == Finding::Lost && before != finding {
+            self.newly_lost += 1;
+        }
+        missing.starts.iter().for_each(|start| self.lacks.set(key.space, *start, finding));
+        missing.search_at = shared.now + if finding == Finding::Owed { PAUSE } else { LONG_PAUSE };
+        let can_come = !lacks_room && missing.search.is_held_by_any(holders(&place, |it| peers.link_to(it).is_some()));
+        if is_crowded && !can_come && missing.bringers.is_empty() {
+            let starts = self.missing.remove(key).into_iter().flat_map(|missing| missing.starts);
+            let queue = if finding == Finding::Owed { &mut self.stuck } else { &mut self.excused };
+            queue.extend(starts.map(|start| (key.space, start)));
+            self.put_aside.push(key.clone());
+        }
+    }
+}

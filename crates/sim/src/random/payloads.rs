@@ -1,0 +1,98 @@
+//! Faults that part a large payload from its record. Independent faults seldom last long enough, or line up like this.
+
+use rand::seq::SliceRandom;
+
+use super::{Run, strikes::Fault, work::TYPES};
+use crate::{Crash, Host, Tablet, ms, secs};
+
+const READING: &str = "read payloads";
+
+impl Run {
+    /// Deals one such episode, and ends its faults.
+    pub(super) fn trouble_payloads(&mut self) {
+        let tablet = self.pick(&self.tablets.clone());
+        let mut owners = self.world.owners(tablet.space);
+        owners.shuffle(&mut self.world.random);
+        // A backup of the cluster has to be a sound one, and of the map in force.
+        if self.faults.iter().any(|(fault, _)| *fault == Fault::RestoredCluster)
+            || owners.iter().any(|node| self.world.machines[node.0].retired)
+        {
+            return;
+        }
+        self.undos.drain(..).for_each(|(_, undo)| undo(&mut self.world));
+        self.world.run_for(secs(3));
+        match self.chance(40) && self.world.is_map_in_force() {
+            true => self.strand_a_record(tablet, owners),
+            false => self.lose_beside_a_laggard(tablet, owners),
+        }
+        for node in owners {
+            self.world.hold_jobs(node, None);
+            self.world.set_free_bytes(node, None);
+        }
+        self.count(format_args!("PayloadTrouble"));
+    }
+
+    fn take_photos(&mut self, tablet: Tablet, count: usize) {
+        for _ in 0..count {
+            if self.world.is_up(tablet) && self.world.apps.get(&tablet).is_some_and(|app| app.selection().is_some()) {
+                let (ty, bytes) = (self.pick(&TYPES), self.pick(&[17_000, 40_000]));
+                drop(self.world.try_create(tablet, ty, Some(bytes)));
+            }
+        }
+    }
+
+    /// Runs for a while, in which a node's links are reset again and again.
+    fn dwell(&mut self, flaky: Host, seconds: u64) {
+        let until = self.world.now + secs(seconds);
+        while self.world.now < until {
+            let pause = self.up_to(&[600, 2000]);
+            self.world.run_for(pause);
+            self.world.drop_connections(flaky, None);
+            self.world.note_recovery();
+            self.world.retire_removed_nodes();
+        }
+    }
+
+    /// One owner has no room for new payloads. Another then loses its copies, while the last is slow to give its own.
+    fn lose_beside_a_laggard(&mut self, tablet: Tablet, [victim, holder, laggard]: [Host; 3]) {
+        self.world.leave_no_room_for_payloads(laggard);
+        let count = self.pick(&[1, 4]);
+        self.take_photos(tablet, count);
+        self.world.run_for(secs(3));
+        if self.chance(50) {
+            self.world.crash_for(laggard, Crash::Kill, ms(100));
+        }
+        if !self.world.may_lose_data(victim) {
+            return;
+        }
+        if self.chance(50) {
+            self.world.wipe(victim)
+        } else {
+            self.world.lose_payload_files(victim)
+        }
+        match self.chance(70) {
+            true => self.world.hold_jobs(holder, Some(READING)),
+            false => self.world.leave_no_room_for_payloads(victim),
+        }
+        self.world.start(victim);
+        self.dwell(laggard, 40);
+    }
+
+    /// An owner is cut off just as it logs a change, and the one with the second copy is replaced meanwhile.
+    fn strand_a_record(&mut self, tablet: Tablet, [taker, second, third]: [Host; 3]) {
+        self.world.reach_only(tablet, taker);
+        self.world.separate(taker, &[third]);
+        self.take_photos(tablet, 1);
+        if self.world.run_until_logged(taker) {
+            self.world.isolate(taker);
+            self.world.drop_connections(taker, None);
+            let new = self.world.change_map(true, Some(second));
+            self.world.separate(taker, new.as_slice());
+            self.world.hold_jobs(taker, Some(READING));
+            self.world.run_until(secs(90), |world| world.try_node(second).is_none_or(|it| it.status().removed));
+        }
+        self.world.reconnect(taker);
+        self.world.reconnect(tablet);
+        self.dwell(second, 15);
+    }
+}
