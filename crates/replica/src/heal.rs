@@ -1,7 +1,12 @@
 //! Finding damage, by a paced scrub and from failed reads, and arranging for what was lost to be fetched again.
 
-use std::{collections::VecDeque, sync::PoisonError, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::PoisonError,
+    time::Duration,
+};
 
+use instep_disk::is_bad_sector;
 use instep_model::{Prefix, Since, SpaceId, TreeId, TypeName, chunk_count};
 use instep_store::{Damage, Tip};
 use instep_wire::{Now, PayloadKey, Record, TreeRef};
@@ -123,14 +128,8 @@ impl Replica {
         }
         // The store reports a damaged history before it has dropped it, and what follows from that must come after.
         if !self.core.store.needs_scrub() {
-            let mut damages = self.core.store.take_damage();
-            damages.dedup_by(|one, other| match (one, other) {
-                (Damage::History { space, ty, .. }, Damage::History { space: same, ty: alike, .. }) => {
-                    (space, ty) == (same, alike)
-                }
-                _ => false,
-            });
-            damages.into_iter().for_each(|damage| self.act_on(damage));
+            let damages = self.core.store.take_damage();
+            self.act_on(&damages);
         }
         let mut lost = self.core.files.take_damaged();
         lost.append(self.core.lost_payloads.get_mut().unwrap_or_else(PoisonError::into_inner));
@@ -148,10 +147,12 @@ impl Replica {
         if self.core.store.needs_scrub() { Some(self.scrub.repair_at) } else { paced }
     }
 
-    fn act_on(&mut self, damage: Damage) {
-        tracing::warn!(?damage, "stored data is damaged, and will be fetched again");
+    fn act_on(&mut self, damages: &[Damage]) {
+        let Some(damage) = damages.last() else { return };
+        tracing::warn!(?damage, places = damages.len(), "stored data is damaged, and will be fetched again");
         for space in self.spaces.values_mut() {
-            space.unheeded.insert(damage.clone());
+            let id = space.id;
+            space.unheeded.extend(damages.iter().filter(|it| it.space().is_none_or(|space| space == id)).cloned());
             space.guarded(&mut self.core, Space::heed_damage);
         }
         self.core.clock.again();
@@ -165,7 +166,13 @@ impl Replica {
             match core.files.verify_chunk(&key, chunk) {
                 Ok(()) if u64::from(chunk) + 1 < chunk_count(key.len) => scrub.payloads.push_front((key, chunk + 1)),
                 Ok(()) => {}
-                Err(_) => drop(core.lost_payloads.get_mut().unwrap_or_else(PoisonError::into_inner).insert(key)),
+                failed => {
+                    // The disk may yet read the only copy of an unsaved payload, but a saved one can be fetched again.
+                    if is_bad_sector(&failed) && self.spaces.get(&key.space).is_some_and(|it| !it.has_own(&key)) {
+                        core.files.remove(&key).ok();
+                    }
+                    core.lost_payloads.get_mut().unwrap_or_else(PoisonError::into_inner).insert(key);
+                }
             }
         }
         if !scrub.payloads.is_empty() {
@@ -214,22 +221,36 @@ impl Replica {
 }
 
 impl Space {
-    /// Acts on the damage that the store has told of. It tells only once, and the space may have been unreadable then.
+    /// Acts on the damage that the store has told of. It tells only once, so that stays noted until this is committed.
     pub fn heed_damage(&mut self, core: &mut Core) -> Result<()> {
-        while let Some(damage) = self.unheeded.first().cloned() {
-            match &damage {
-                Damage::Entries { space, ty } if *space == self.id => {
+        if self.unheeded.is_empty() {
+            return Ok(());
+        }
+        let mut types = BTreeSet::new();
+        for damage in self.unheeded.clone() {
+            match damage {
+                Damage::Entries { ty, .. } => {
                     self.set_index_complete(core, false)?;
                     self.changed_log.discard(&mut core.store)?;
-                    self.distrust(ty);
-                    self.content_lost(core, ty)?;
+                    self.distrust(&ty);
+                    types.insert(ty);
                 }
-                Damage::History { space, ty, .. } if *space == self.id => self.content_lost(core, ty)?,
+                Damage::History { ty, tree, .. } => {
+                    self.uncommitted.changed(&ty, tree);
+                    types.insert(ty);
+                }
+                Damage::Content { ty, .. } => {
+                    self.changed_log.add_type(&mut core.store, &ty)?;
+                    types.insert(ty);
+                }
+                Damage::Commit => self.set_outdated(&mut core.store, true)?,
                 Damage::Metadata => self.metadata_lost(core)?,
-                _ => {}
+                Damage::Index => {}
             }
-            self.unheeded.remove(&damage);
         }
+        types.iter().try_for_each(|ty| self.content_lost(core, ty))?;
+        self.commit(core)?;
+        self.unheeded.clear();
         Ok(())
     }
 
@@ -252,8 +273,16 @@ impl Space {
         self.joined.index_complete = false;
         Table::Spaces.put(&mut core.store, self.id, &[], &self.joined)?;
         self.pins.iter().try_for_each(|(tree, pin)| Table::Pins.put(&mut core.store, self.id, &tree.0, &pin.ty))?;
+        let is_outdated = self.is_outdated;
+        self.set_outdated(&mut core.store, is_outdated)?;
         self.forget_cursors(core)?;
-        self.load(core)
+        self.load(core)?;
+        self.outbox.clear_discarded(&mut core.store, self.id)
+    }
+
+    /// Whether a queued or refused change may need this payload.
+    fn has_own(&self, key: &PayloadKey) -> bool {
+        self.must_reload || self.outbox.with_payload(key).next().is_some() || self.refused.payloads.contains_key(key)
     }
 
     /// Deals with a large payload that is damaged or missing. Its tree turns pending until it has come again.

@@ -32,6 +32,7 @@ mod space;
 mod status;
 mod stream;
 mod syncs;
+mod trust;
 mod value;
 mod verify;
 mod view;

@@ -46,6 +46,8 @@ pub(crate) enum Table {
     Changed = b'j',
     /// No name and no value. The device has left the space, whose large payloads may still be on the disk.
     Left = b'l',
+    /// No name and no value. Damage may have set the index back, and it has not matched a node's since.
+    Outdated = b'h',
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -56,7 +58,7 @@ pub(crate) struct Joined {
 
 impl Table {
     /// All that a joined space has records in.
-    pub const OF_A_SPACE: [Self; 13] = [
+    pub const OF_A_SPACE: [Self; 14] = [
         Self::Spaces,
         Self::Cursors,
         Self::Pins,
@@ -70,6 +72,7 @@ impl Table {
         Self::Discarded,
         Self::Keys,
         Self::Changed,
+        Self::Outdated,
     ];
 
     pub fn key(self, space: SpaceId, name: &[u8]) -> Vec<u8> {
@@ -86,6 +89,18 @@ impl Table {
 
     pub fn remove(self, store: &mut Store, space: SpaceId, name: &[u8]) -> Result<()> {
         Ok(store.remove_meta(&self.key(space, name))?)
+    }
+
+    /// The spaces that have any record, at one look for each.
+    pub fn spaces(self, store: &Store) -> Result<Vec<SpaceId>> {
+        let (mut spaces, mut from) = (Vec::new(), Vec::new());
+        while let Some((key, _)) = store.scan_meta(&[self as u8], &from).next().transpose()?
+            && let Some(space) = Self::space_of(&key)
+        {
+            spaces.push(space);
+            from = self.key(space, &[u8::MAX; 1 << 10]);
+        }
+        Ok(spaces)
     }
 
     /// Removes all of a space's records.

@@ -46,6 +46,8 @@ pub enum Problem {
     ClusterFull(u64),
     /// Something is missing, and none of it has come for a while.
     NotArriving,
+    /// Damage has taken some of the device's own records in both their copies. It stays until a repair has reported it.
+    RecordsLost,
 }
 
 impl fmt::Display for Problem {
@@ -71,6 +73,9 @@ impl fmt::Display for Problem {
             Self::ClusterFull(bytes) => {
                 write!(f, "the nodes' disks have no room for a payload of {bytes} bytes, which is offered again")
             }
+            Self::RecordsLost => f.write_str(
+                "damage to this device's disk may have taken unsaved writes; `instep verify --repair` clears this notice",
+            ),
             Self::NotArriving => {
                 f.write_str("the node is not sending what this device lacks, which is asked for again")
             }
@@ -180,10 +185,14 @@ impl Space {
     }
 
     pub fn problem(&self, core: &Core) -> Option<Problem> {
+        self.obstacle(core).or(core.store.has_lost_metadata().then_some(Problem::RecordsLost))
+    }
+
+    fn obstacle(&self, core: &Core) -> Option<Problem> {
         if self.lacks_room(core) {
             return Some(Problem::DiskFull);
         }
-        let failure = core.check_disk().err().map(|error| error.to_string());
+        let failure = core.check_disk().and(self.check_loaded()).err().map(|error| error.to_string());
         if let Some(why) = self.meter.lag.storage_failure.clone().or(failure) {
             return Some(Problem::Storage(why));
         }

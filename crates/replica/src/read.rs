@@ -34,9 +34,13 @@ const NO_CONTENT: Error = Error::NotHeld("the object's content is not here");
 impl Space {
     /// A tree's type, and its stub unless it is only in the outbox.
     pub fn locate(&self, core: &Core, tree: TreeId) -> Result<(TypeName, Option<Stub>)> {
+        self.check_loaded()?;
         if let Some(edited) = self.outbox.trees.get(&tree) {
-            return Ok((edited.ty.clone(), core.store.stub(self.id, &edited.ty, tree)?));
+            let stub = core.store.stub(self.id, &edited.ty, tree)?;
+            stub.iter().try_for_each(|_| self.check_index(core))?;
+            return Ok((edited.ty.clone(), stub));
         }
+        self.check_index(core)?;
         let mut likely = self.likely_types.lock();
         let others = || core.store.types(self.id).map(|(ty, _)| ty).filter(|ty| !likely.iter().any(|it| it == *ty));
         let is_selected = |ty: &&TypeName| self.joined.selection.contains(ty) && !ty.is_members();
@@ -62,7 +66,7 @@ impl Space {
 
     /// Whether a tree that the index lacks does not exist.
     pub fn is_index_complete(&self, core: &Core) -> bool {
-        self.joined.index_complete && !core.store.entries_in_doubt()
+        self.joined.index_complete && !core.store.entries_in_doubt() && self.check_index(core).is_ok()
     }
 
     pub fn entry(&self, ty: TypeName, id: TreeId, stub: Option<Stub>) -> Entry {
@@ -156,7 +160,8 @@ impl Replica {
 
     /// [`Status::digest`] alone.
     pub fn digest(&self, space: SpaceId) -> Result<Digest> {
-        self.space(space)?.digest(&self.core)
+        let space = self.space(space)?;
+        space.check_loaded().and_then(|()| space.digest(&self.core))
     }
 
     /// A space's members, as far as the device knows them.
@@ -174,6 +179,7 @@ impl Replica {
     /// The entries of some objects of one type, as [`Replica::list`] has them: `None` for one that it lacks.
     pub fn entries(&self, space: SpaceId, ty: &TypeName, objects: &[TreeId]) -> Result<Vec<Option<Entry>>> {
         let (core, space) = (&self.core, self.space(space)?);
+        space.check_index(core)?;
         let entry = |&id: &TreeId| {
             let stub = core.store.stub(space.id, ty, id)?;
             let is_queued = || space.outbox.trees.get(&id).is_some_and(|edited| edited.ty == *ty);
@@ -299,6 +305,7 @@ impl Replica {
         limit: usize,
     ) -> Result<Page<Entry, TreeId>> {
         let (core, space) = (&self.core, self.space(space)?);
+        space.check_index(core)?;
         let first_type = match (&filter.ty, after) {
             (None, Some(after)) => Some(space.locate(core, after)?.0),
             (ty, _) => ty.clone(),
@@ -326,7 +333,7 @@ impl Replica {
 
     /// Up to `limit` unsaved changes in the order of writing, from just after the place `after`. Reads no disk.
     pub fn unsaved(&self, space: SpaceId, after: Option<u64>, limit: usize) -> Result<Page<Unsaved, u64>> {
-        let outbox = &self.space(space)?.outbox;
+        let outbox = self.space(space).and_then(|space| space.check_loaded().map(|()| &space.outbox))?;
         let seqs = outbox.unsaved.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
         let Page { items, next } = page(seqs, limit, |seq| **seq);
         let queued = items.into_iter().map(|seq| &outbox.changes[seq]);
@@ -336,6 +343,7 @@ impl Replica {
 
     /// Up to `limit` refused changes in the order of writing, from just after `after`.
     pub fn refused(&self, space: SpaceId, after: Option<ChangeId>, limit: usize) -> Result<Page<Refused, ChangeId>> {
+        self.space(space)?.check_loaded()?;
         let refused = self.space(space)?.refused_after(&self.core, after)?.take(limit.max(1).saturating_add(1));
         Ok(page(refused.collect::<Result<Vec<_>>>()?.into_iter(), limit, |refused| refused.id))
     }

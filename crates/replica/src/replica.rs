@@ -1,6 +1,10 @@
 //! The replica itself: opening it, and the calls with which an application changes it.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::Arc,
+};
 
 use instep_disk::Disk;
 use instep_model::{ChangeId, ClusterMap, Selection, SpaceId, TreeId, limits::TYPES_PER_SPACE};
@@ -16,6 +20,7 @@ use crate::{
     heal::Scrub,
     leave::Leaving,
     meta::{self, Joined, Table, undamaged},
+    outbox::decode_record,
     space::Space,
 };
 
@@ -300,7 +305,7 @@ impl Replica {
     }
 }
 
-/// The joined spaces. One whose record is lost to damage goes on with the types that it holds content of.
+/// The joined spaces. One whose record is lost to damage goes on with the types that it holds content or writes of.
 fn joined_spaces(store: &Store) -> Result<BTreeMap<SpaceId, Joined>> {
     let mut spaces = BTreeMap::new();
     let prefix = [Table::Spaces as u8];
@@ -309,10 +314,18 @@ fn joined_spaces(store: &Store) -> Result<BTreeMap<SpaceId, Joined>> {
             spaces.extend(Table::space_of(&key).zip(meta::decode(&value).ok()));
         }
     }
-    for id in store.spaces() {
-        let held = store.types(id).filter(|(ty, summary)| summary.present > 0 && !ty.is_members());
-        let selection = held.map(|(ty, _)| ty.clone()).collect();
-        spaces.entry(id).or_insert(Joined { selection, index_complete: false });
+    let mut ids = BTreeSet::from_iter(store.spaces());
+    for table in [Table::Outbox, Table::Refused] {
+        ids.extend(table.spaces(store)?);
+    }
+    for id in ids.into_iter().filter(|id| !spaces.contains_key(id)).collect::<Vec<_>>() {
+        let held = store.types(id).filter(|(_, summary)| summary.present > 0);
+        let mut types = BTreeSet::from_iter(held.map(|(ty, _)| ty.clone()));
+        for entry in Table::Outbox.scan(store, id) {
+            types.extend(decode_record(&entry?.1, id).map(|record| record.ty));
+        }
+        let selection = types.into_iter().filter(|ty| !ty.is_members()).collect();
+        spaces.insert(id, Joined { selection, index_complete: false });
     }
     Ok(spaces)
 }

@@ -84,6 +84,8 @@ pub(crate) struct Space {
     /// Memory does not match the store, and reading it again has failed.
     pub must_reload: bool,
     pub unheeded: BTreeSet<Damage>,
+    /// See [`crate::trust`].
+    pub is_outdated: bool,
 }
 
 impl Space {
@@ -115,6 +117,7 @@ impl Space {
             rest: Backoff::default(),
             must_reload: false,
             unheeded: BTreeSet::new(),
+            is_outdated: false,
         }
     }
 
@@ -124,6 +127,7 @@ impl Space {
         if let Some(value) = undamaged(Table::Spaces.get(store, id, &[]))? {
             self.joined = meta::decode(&value)?;
         }
+        self.load_outdated(store)?;
         self.cursors.clear();
         for entry in Table::Cursors.scan(store, id) {
             let (name, value) = entry?;
@@ -269,6 +273,9 @@ impl Space {
     }
 
     pub fn set_index_complete(&mut self, core: &mut Core, complete: bool) -> Result<()> {
+        if complete {
+            self.set_outdated(&mut core.store, false)?;
+        }
         if std::mem::replace(&mut self.joined.index_complete, complete) != complete {
             Table::Spaces.put(&mut core.store, self.id, &[], &self.joined)?;
         }

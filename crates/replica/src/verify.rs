@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use instep_disk::Disk;
+use instep_disk::{Disk, ForgivingDisk};
 use instep_model::{Change, Payload, SpaceId, TypeName};
 use instep_payload::Files;
 use instep_store::{Report, device::Store};
@@ -22,8 +22,12 @@ const PROBLEMS: usize = 100;
 /// Checks a stopped device's folder in full: index, content, large payloads, outbox and refused list.
 pub fn verify(disk: Arc<dyn Disk>) -> Result<Report> {
     // Opening the payloads clears away drafts, which a running device may be writing.
-    drop(disk.lock().map_err(|e| if e.kind() == std::io::ErrorKind::WouldBlock { Error::Locked } else { e.into() })?);
+    let lock =
+        disk.lock().map_err(|e| if e.kind() == std::io::ErrorKind::WouldBlock { Error::Locked } else { e.into() })?;
+    // A device waits for an unreadable sector of an unsaved payload. This is what gives it up.
+    let disk = ForgivingDisk::shared(disk);
     let files = Files::open(disk.clone())?;
+    drop(lock);
     let mut check_payload = |space: SpaceId, ty: &TypeName, change: &Change| {
         let Payload::Large { len, hash } = change.payload else { return None };
         let error = files.verify(&PayloadKey { space, ty: ty.clone(), tree: change.tree(), hash, len }).err()?;

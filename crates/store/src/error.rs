@@ -79,3 +79,13 @@ pub enum Damage {
     /// The index cannot be trusted. Call [`crate::Store::reset_index`] and index the log again from 0.
     Index,
 }
+
+impl Damage {
+    /// The space that it is confined to, if any.
+    pub fn space(&self) -> Option<SpaceId> {
+        match self {
+            Self::Entries { space, .. } | Self::History { space, .. } | Self::Content { space, .. } => Some(*space),
+            Self::Commit | Self::Metadata | Self::Index => None,
+        }
+    }
+}

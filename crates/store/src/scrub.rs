@@ -34,6 +34,8 @@ const IDLE_OVERLAY_BYTES: usize = 1 << 20;
 const METADATA: u64 = u64::MAX;
 /// The same for a whole commit.
 const COMMIT: u64 = u64::MAX - 1;
+/// The same for a loss of either that no person has been told of by `verify`.
+const UNREPORTED: u64 = u64::MAX - 2;
 /// Added to the number of a type that has lost only content.
 const CONTENT: u64 = 1 << 62;
 
@@ -57,6 +59,8 @@ pub(crate) struct Scrub {
     pub spots: Spots,
     /// Whether the commit log has a damaged record, which every opening would meet until a flush retires it.
     pub lost_commit: bool,
+    /// See [`StoreOf::has_lost_metadata`].
+    has_lost_metadata: bool,
     /// Whether a half-written pair has made every type suspect since the slow pass last ran.
     alerted: bool,
     /// The stored notes of loss that the caller has taken, and has had until the next step to act on.
@@ -172,6 +176,7 @@ impl<S: Side> StoreOf<S> {
         } else {
             suspects.types.extend(self.index.catalog.from(0).map(|(number, _)| number));
             suspects.damage.extend(metadata.then_some(Damage::Metadata));
+            self.scrub.has_lost_metadata |= metadata;
         }
     }
 
@@ -187,6 +192,17 @@ impl<S: Side> StoreOf<S> {
         locked(&self.suspects).damage.contains(&Damage::Commit)
     }
 
+    /// Whether a device has lost metadata, which nothing brings back, since [`crate::verify`] last reported that.
+    pub fn has_lost_metadata(&self) -> bool {
+        self.scrub.has_lost_metadata
+    }
+
+    pub(crate) fn forget_lost_metadata(&mut self) {
+        if std::mem::take(&mut self.scrub.has_lost_metadata) {
+            self.index.put(TableId::Meta, &Section::Loss.key(UNREPORTED), None);
+        }
+    }
+
     /// Reports again the losses that the caller may not have acted on before the store was last closed.
     pub(crate) fn recall_losses(&mut self) -> Result<()> {
         let notes = self.index.table(TableId::Meta).scan(&[Section::Loss as u8], &[]);
@@ -197,6 +213,8 @@ impl<S: Side> StoreOf<S> {
                 suspects.damage.insert(Damage::Entries { space: state.space, ty: state.ty.clone() });
             } else if number == METADATA {
                 suspects.damage.insert(Damage::Metadata);
+            } else if number == UNREPORTED {
+                self.scrub.has_lost_metadata = true;
             } else if number == COMMIT {
                 suspects.damage.insert(Damage::Commit);
             } else if let Some(state) = self.index.catalog.get(number ^ CONTENT) {
@@ -293,6 +311,9 @@ impl<S: Side> StoreOf<S> {
             if locked(&self.suspects).damage.contains(&damage) {
                 self.note_loss(number);
             }
+        }
+        if self.scrub.has_lost_metadata && self.index.number(Section::Loss, UNREPORTED)?.is_none() {
+            self.note_loss(UNREPORTED);
         }
         while *budget > 0
             && let Some((number, tree)) = { locked(&self.suspects).histories.pop_first() }

@@ -131,9 +131,13 @@ pub fn verify(disk: Arc<dyn Disk>, each: Check<'_>) -> Result<Report> {
 }
 
 /// Mends what the check has found, durably.
-fn finish<S: Side>(mut store: StoreOf<S>, report: Report) -> Result<Report> {
+fn finish<S: Side>(mut store: StoreOf<S>, mut report: Report) -> Result<Report> {
     while store.needs_scrub() {
         store.scrub(STEP)?;
+    }
+    if store.has_lost_metadata() {
+        report.add("some of the device's own records are lost in both copies; unsaved writes may be among them".into());
+        store.forget_lost_metadata();
     }
     store.commit_durably()?;
     store.run_jobs();

@@ -84,11 +84,12 @@ impl Replica {
     /// A crash can take back what it has passed, so give it out only once [`Replica::make_durable`] is.
     pub fn changed(&self, space: SpaceId, cursor: &mut ChangedCursor, limit: usize) -> Result<Vec<Changed>> {
         let (core, space) = (&self.core, self.space(space)?);
+        space.check_index(core)?;
         let mut moved = cursor.clone();
         let objects = space.pass_changed(core, &mut moved, limit.clamp(1, STEP))?;
         let changed = objects.into_iter().map(|(ty, id)| space.as_changed(core, ty, id)).collect::<Result<_>>()?;
         // The keys of a damaged block read as absent, and only the store's doubt shows it.
-        if core.store.entries_in_doubt() || space.must_reload || !space.unheeded.is_empty() {
+        if core.store.entries_in_doubt() || !space.unheeded.is_empty() {
             return Err(Error::Damaged);
         }
         *cursor = moved;

@@ -102,13 +102,27 @@ impl Batches {
                 .iter()
                 .all(|run| run.start < run.end && queued.range(run.clone()).count() as u64 == run.end - run.start)
         };
-        let mut batches = Self::default();
-        earlier.by_last.values().for_each(|batch| batches.insert(batch.clone()));
+        let mut found = earlier.by_last.clone();
         for entry in TABLES.into_iter().flat_map(|table| table.scan(store, space)) {
-            meta::decode(&entry?.1).into_iter().for_each(|batch| batches.insert(batch));
+            found.extend(meta::decode(&entry?.1).ok().map(|batch: Batch| (batch.last(), batch)));
+        }
+        // Up to 0.7.0 numbers were used again, so an entry that damage brings back can claim a later batch's changes.
+        // Each would wait for the other. The later one is known by its size.
+        let bytes = |run: &Range<Seq>| queued.range(run.clone()).map(|(_, it)| it.bytes as usize).sum::<usize>();
+        let fits = |batch: &Batch| is_whole(batch) && batch.runs.iter().map(bytes).sum::<usize>() == batch.size.bytes;
+        let (fitting, others): (Vec<_>, Vec<_>) = found.into_values().partition(fits);
+        let mut batches = Self::default();
+        for batch in fitting.into_iter().chain(others) {
+            if !batch.runs.iter().any(|run| batches.claims_any(run)) {
+                batches.insert(batch);
+            }
         }
         let broken = batches.by_last.values().filter(|batch| !is_whole(batch)).map(Batch::last).collect();
         Ok((batches, broken))
+    }
+
+    fn claims_any(&self, run: &Range<Seq>) -> bool {
+        self.runs.range(..run.end).next_back().is_some_and(|(_, (end, _))| *end > run.start)
     }
 
     pub fn bind(&mut self, binder: &Binder) {

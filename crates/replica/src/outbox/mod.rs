@@ -30,7 +30,12 @@ pub(crate) use refused::{Reason, RefusedList};
 pub(crate) use sign::{Guess, Signed};
 pub use write::{Edit, Target, Written};
 
-use crate::{Error, Result, core::Core, meta::Table, space::Space};
+use crate::{
+    Error, Result,
+    core::Core,
+    meta::{self, Table},
+    space::Space,
+};
 
 /// A change's place in the outbox. Parents come before their children, and changes are offered in this order.
 pub(crate) type Seq = u64;
@@ -44,6 +49,8 @@ pub(crate) enum Lane {
 }
 
 const LANE_BITS: u32 = 60;
+/// No byte of a commit takes more than 2 to this power of numbers. A long write's mark takes the most.
+const NUMBER_BITS_PER_BYTE: u32 = 16;
 
 impl Lane {
     fn of(seq: Seq) -> Self {
@@ -211,6 +218,8 @@ pub(crate) struct Outbox {
     /// Local writes that another key has signed, which are about to be refused. A node would take them from this device
     /// even if their author is revoked, as it takes the saved changes that it has lost.
     foreign: Vec<Seq>,
+    /// Stored records of changes that have been discarded, which damage has brought back.
+    discarded: Vec<Seq>,
     /// The changes with large payloads, by the start of the payload's hash.
     payloads: BTreeSet<(u64, Seq)>,
     /// The changes by the start of each parent's id, unless that is the root.
@@ -226,9 +235,16 @@ impl Outbox {
     /// The most changes in one space's outbox.
     const CAPACITY: usize = 4_000_000;
 
-    /// Reads a space's outbox, whose overlays are then all stale. Numbers that `earlier` gave out are not used again.
+    /// Reads a space's outbox, whose overlays are then all stale.
+    ///
+    /// Damage can bring back any record that was removed, and that must not claim a later write. So no number is used
+    /// twice: they go on from the length of the commit log, which never shrinks and needs no record of its own.
     fn load(store: &Store, (space, me): (SpaceId, DeviceId), earlier: &Self, marks: &mut Marks) -> Result<Self> {
-        let mut outbox = Self { taken: earlier.taken, ..Self::default() };
+        let unused = store.committed().min(1 << (LANE_BITS - 1 - NUMBER_BITS_PER_BYTE)) << NUMBER_BITS_PER_BYTE;
+        let mut outbox = Self { taken: earlier.taken.map(|taken| taken.max(unused)), ..Self::default() };
+        let discards =
+            Table::Discarded.scan(store, space).map(|entry| entry.map(|(id, it)| (id, meta::decode(&it).ok())));
+        let discards: HashMap<Vec<u8>, Option<Seq>> = discards.collect::<Result<_>>()?;
         for entry in Table::Outbox.scan(store, space) {
             let (name, value) = entry?;
             let (Ok(seq), Ok(record)) = (name.try_into().map(Seq::from_be_bytes), decode_record(&value, space)) else {
@@ -239,6 +255,10 @@ impl Outbox {
                 continue;
             }
             outbox.note_taken(seq);
+            if discards.get(&record.change.id().0[..]).is_some_and(|number| number.is_none_or(|it| it == seq)) {
+                outbox.discarded.push(seq);
+                continue;
+            }
             outbox.upset(record.change.tree());
             outbox.foreign.extend((Lane::of(seq) == Lane::Local && record.change.author != me).then_some(seq));
             let bytes = marks::split_tag(&value).1.len();
@@ -250,6 +270,11 @@ impl Outbox {
         outbox.batches.lasts().collect::<Vec<_>>().into_iter().for_each(|last| outbox.note_taken(last));
         outbox.keep_clear_of(marks);
         Ok(outbox)
+    }
+
+    /// Removes the records that loading has left out because they were discarded.
+    pub fn clear_discarded(&mut self, store: &mut Store, space: SpaceId) -> Result<()> {
+        take(&mut self.discarded).into_iter().try_for_each(|seq| Table::Outbox.remove(store, space, &seq.to_be_bytes()))
     }
 
     fn keep_clear_of(&mut self, marks: &Marks) {
@@ -274,7 +299,7 @@ impl Outbox {
     fn absorb(&mut self, mut other: Self) {
         if other.changes.len() > self.changes.len() {
             (other.taken, other.batches, other.broken) = (self.taken, take(&mut self.batches), take(&mut self.broken));
-            other.foreign = take(&mut self.foreign);
+            (other.foreign, other.discarded) = (take(&mut self.foreign), take(&mut self.discarded));
             std::mem::swap(self, &mut other);
         }
         let Self {
@@ -289,6 +314,7 @@ impl Outbox {
             batches: _,
             broken: _,
             foreign: _,
+            discarded: _,
             taken: _,
             work: _,
         } = other;

@@ -1,8 +1,8 @@
 //! Where the outbox meets the index. A change leaves only once it is saved and the index covers it, and content that the
 //! cluster has lost comes back in.
 //!
-//! The cluster can show a change whose large payload has fewer than two copies. So for a batch with such a payload, being
-//! shown proves nothing: it stays unsaved, and keeps its files, until a node's verdict.
+//! The cluster can show a change whose large payload has fewer than two copies, and after a restore it can show a part of
+//! a batch. So being shown proves only a lone, small change saved. Any other stays unsaved until a node's verdict.
 
 use std::collections::BTreeSet;
 
@@ -50,7 +50,10 @@ impl Outbox {
     fn split_off_unproven(&self, covered: &mut BTreeSet<Seq>) -> BTreeSet<Seq> {
         let mut unproven = BTreeSet::new();
         for &seq in covered.iter() {
-            if self.unsaved.contains(&seq) && self.size(self.batches.last_of(seq)).payload.is_some()
+            let last = self.batches.last_of(seq);
+            // What damage has left of a batch is never offered, and so gets no verdict.
+            let is_in_batch = self.batches.get(last).is_some() && !self.broken.contains(&last);
+            if self.unsaved.contains(&seq) && (is_in_batch || self.size(last).payload.is_some())
                 || !unproven.is_empty() && self.parents_of(seq).any(|parent| unproven.contains(&parent))
             {
                 unproven.insert(seq);
@@ -205,8 +208,7 @@ impl Space {
     fn retire(&mut self, core: &mut Core, ty: &TypeName, mut stub: Stub, covered: &BTreeSet<Seq>) -> Result<bool> {
         let (tree, held_before, mut dropped) = (stub.id, stub.held.last, Vec::new());
         for &seq in covered {
-            // The cluster shows no part of a batch before it has saved all.
-            self.confirm(core, self.outbox.batches.last_of(seq));
+            self.offers.forget(self.outbox.batches.last_of(seq));
             self.mark_saved(core, seq);
             self.offers.note_gone(seq);
             let Queued { id, overlaid, large, .. } = &self.outbox.changes[&seq];

@@ -18,6 +18,17 @@ const BATCH: usize = 200;
 const SLICE: usize = 64;
 const TAG_BYTES: usize = 9;
 
+/// The file of a short commit log, and where the body of each commit begins.
+pub fn commit_bodies(disk: &SimDisk) -> (String, Vec<u64>) {
+    let (path, _) = disk.files().into_iter().find(|(path, _)| path.contains("/commits/")).unwrap();
+    let (log, mut start, mut bodies) = (disk.shared().read(&path).unwrap().unwrap(), 0, Vec::new());
+    while let Some(len @ 1..) = log[start..].first_chunk().map(|len| u32::from_le_bytes(*len)) {
+        bodies.push(start as u64 + 16);
+        start += 16 + len as usize;
+    }
+    (path, bodies)
+}
+
 /// Flips a byte of the commit log or the metadata, and the same one of its spare, so that it is lost.
 pub fn flip_both(disk: &SimDisk, path: &str, offset: u64) {
     [path, &path.replace("index-1/", "index-1/spare-")].iter().for_each(|path| disk.flip_byte(path, offset));
@@ -41,7 +52,7 @@ impl Alone {
     }
 
     /// Lists an object that no test has written.
-    fn list_stranger(&mut self, name: &str) {
+    pub fn list_stranger(&mut self, name: &str) {
         let root = Root { space: SPACE, ty: ty(name), author: key(1).id(), nonce: [0; 16] };
         self.replica.store_mut().insert(&root, Heads::one(ChangeId([1; 32]))).unwrap();
     }
@@ -61,17 +72,13 @@ impl Alone {
 
     /// For each commit after the first, which joined the space: the device as it opens with both its copies damaged.
     fn with_each_commit_damaged(&self) -> Vec<Self> {
-        let (path, _) = self.disk.files().into_iter().find(|(path, _)| path.contains("/commits/")).unwrap();
-        let (log, mut starts) = (self.disk.shared().read(&path).unwrap().unwrap(), vec![0]);
-        while let Some(len @ 1..) = log[starts[starts.len() - 1]..].first_chunk().map(|len| u32::from_le_bytes(*len)) {
-            starts.push(starts[starts.len() - 1] + 16 + len as usize);
-        }
-        let damaged = |start: &usize| {
+        let (path, bodies) = commit_bodies(&self.disk);
+        let damaged = |body: &u64| {
             let disk = self.disk.snapshot();
-            flip_both(&disk, &path, *start as u64 + 16);
+            flip_both(&disk, &path, *body);
             Self::on(disk)
         };
-        starts[1..starts.len() - 1].iter().map(damaged).collect()
+        bodies[1..].iter().map(damaged).collect()
     }
 }
 

@@ -5,6 +5,7 @@ mod backlogs;
 mod changed;
 mod conflicts;
 mod cut_off;
+mod damage;
 mod damaged_batches;
 mod fetching;
 mod leases;

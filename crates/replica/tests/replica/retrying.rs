@@ -8,7 +8,7 @@ use crate::Depot;
 
 impl Depot {
     /// Has the crew make `writes` offline, and be revoked before it comes back.
-    fn be_refused<T>(&mut self, writes: impl FnOnce(&mut Self) -> T) -> T {
+    pub fn be_refused<T>(&mut self, writes: impl FnOnce(&mut Self) -> T) -> T {
         self.world.sync(self.crew);
         self.world.isolate(self.crew);
         let written = writes(self);
@@ -18,7 +18,7 @@ impl Depot {
         written
     }
 
-    fn set_role(&mut self, role: Option<Role>) {
+    pub fn set_role(&mut self, role: Option<Role>) {
         let change = self.world.grant(&[self.crew], role);
         self.world.wait_saved(change);
     }

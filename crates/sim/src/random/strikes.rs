@@ -1,5 +1,7 @@
 //! The faults of a random run, and how each is dealt.
 
+mod device_files;
+
 use std::collections::BTreeSet;
 
 use instep_model::Role;
@@ -38,13 +40,14 @@ pub(crate) enum Fault {
     ReplacedDeadNode,
     CorruptNode,
     CorruptDevice,
+    DamagedDeviceFile,
     LostCursors,
     RoleChange,
     MapChange,
 }
 
 /// Each fault, the percentage of seeds that have it, and its weight among the faults of such a seed.
-pub(super) const FAULTS: [(Fault, u32, u32); 28] = [
+pub(super) const FAULTS: [(Fault, u32, u32); 29] = [
     (Fault::Reset, 50, 4),
     (Fault::OneWayCut, 50, 4),
     (Fault::Partition, 50, 4),
@@ -70,6 +73,7 @@ pub(super) const FAULTS: [(Fault, u32, u32); 28] = [
     (Fault::ReplacedDeadNode, 8, 1),
     (Fault::CorruptNode, 10, 2),
     (Fault::CorruptDevice, 10, 2),
+    (Fault::DamagedDeviceFile, 25, 3),
     (Fault::LostCursors, 40, 3),
     (Fault::RoleChange, 30, 3),
     (Fault::MapChange, 20, 2),
@@ -279,6 +283,8 @@ impl Run {
             }
             Fault::CorruptNode => self.world.flip_random_byte(node),
             Fault::CorruptDevice => self.world.flip_random_byte(tablet),
+            Fault::DamagedDeviceFile if !self.damage_device_file(tablet.host) => return,
+            Fault::DamagedDeviceFile => self.world.crash_for(tablet.host, Crash::Kill, downtime),
             Fault::LostCursors if !self.world.is_up(tablet) => return,
             Fault::LostCursors => {
                 self.world.trace(tablet.host, format_args!("FORGETS CURSORS"));

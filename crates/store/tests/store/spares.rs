@@ -142,7 +142,7 @@ fn a_block_that_is_lost_in_both_copies_takes_no_key_of_an_older_run() {
     assert_eq!(["meta", "spare-meta"].map(|name| flip(&disk, &format!("store/index-1/{name}"), b"<1000>")), [1, 1]);
     let (left, damage) = healed(&disk);
     assert_eq!((left.len(), damage), (500, vec![Damage::Metadata]));
-    assert_eq!((problems(&disk), healed(&disk).0), (0, left));
+    assert_eq!((problems(&disk), healed(&disk).0), (1, left), "the loss is kept for `verify` to report");
 }
 
 #[test]

@@ -41,8 +41,15 @@ impl Space {
             let (runs, outbox) = (&mut self.offers.confirmed.runs, &self.outbox);
             let Some(run) = runs.pop_front() else { break };
             let Some(&seq) = outbox.unsaved.range(run.clone()).next() else { continue };
-            if let Some(parent) = outbox.parents_of(seq).find(|it| *it < seq && outbox.unsaved.contains(it)) {
+            let parent = outbox.parents_of(seq).find(|it| *it < seq && outbox.unsaved.contains(it));
+            if let Some(parent) = parent {
                 let last = outbox.batches.last_of(parent);
+                // After a restore the cluster can have a part of a batch, so a saved child proves nothing of the rest.
+                let is_confirmed = last == outbox.batches.last_of(seq) || runs.iter().any(|run| run.contains(&parent));
+                if outbox.batches.get(last).is_some() && !is_confirmed {
+                    self.await_parents(core, outbox.batches.last_of(seq));
+                    continue;
+                }
                 std::iter::once(run).chain(outbox.runs(last).rev()).for_each(|run| runs.push_front(run));
                 self.offers.forget(last);
             } else {
@@ -54,6 +61,17 @@ impl Space {
             true => self.offers.confirmed.latest = None,
             false => core.clock.again(),
         }
+    }
+
+    /// Has a saved batch offered again in a while, by when those that it follows should have verdicts of their own.
+    fn await_parents(&mut self, core: &mut Core, last: Seq) {
+        let (offers, batches) = (&mut self.offers, &self.outbox.batches);
+        offers.confirmed.runs.retain(|run| batches.last_of(run.start) != last);
+        offers.confirmed.latest = None;
+        if offers.resting.is_empty() {
+            offers.rest.pause(core);
+        }
+        offers.resting.push(last);
     }
 
     /// Marks one change as saved, and tells the application if that is news.

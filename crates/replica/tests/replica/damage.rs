@@ -1,0 +1,264 @@
+//! Damage to a device's own records. One copy's costs nothing. Both copies' costs only what it hits, and is told.
+
+use instep_disk::SimDisk;
+use instep_model::{ChangeId, Heads, Role, TreeId, codec::Reader};
+use instep_replica::{Error, Event, Problem, SaveState, State, Target, verify};
+use instep_sim::{Crash, secs};
+use instep_wire::{Record, ToDevice, Verdict};
+use serde_json::json;
+
+use crate::{
+    Depot,
+    alone::{Alone, SPACE, note},
+    damaged_batches::{commit_bodies, flip_both},
+    ty,
+};
+
+fn edit(object: TreeId) -> (Target, Option<usize>) {
+    (Target::Append { object, parents: None }, None)
+}
+
+fn orders(count: usize) -> Vec<(Target, Option<usize>)> {
+    (0..count).map(|_| (Target::Create(ty("order")), None)).collect()
+}
+
+/// Plays a story once for each commit that it leaves on the crew's disk, and has `check` go on with that one lost.
+fn with_each_commit_lost<T>(story: impl Fn(&mut Depot) -> T, mut check: impl FnMut(&mut Depot, T)) {
+    for lost in 0.. {
+        let mut depot = Depot::new(0);
+        let told = story(&mut depot);
+        depot.world.isolate(depot.crew);
+        depot.world.run_for(secs(2));
+        depot.world.crash(depot.crew, Crash::Kill);
+        let (path, bodies) = commit_bodies(depot.world.disk(depot.crew));
+        let Some(body) = bodies.get(lost) else { return assert!(lost > 3) };
+        println!("commit {lost} is lost");
+        depot.world.flip_both_copies(depot.crew.host, &path, *body);
+        depot.world.start(depot.crew);
+        check(&mut depot, told);
+    }
+}
+
+impl Depot {
+    fn office_has(&self, object: TreeId, change: ChangeId) -> bool {
+        let history = self.world.replica(self.office).history(self.space, object, None, 1000);
+        history.is_ok_and(|history| history.items.iter().any(|step| step.id == change))
+    }
+
+    fn catch_up(&mut self) {
+        self.come_back();
+        self.world.sync(self.crew);
+        self.world.sync(self.office);
+    }
+}
+
+#[test]
+fn no_damaged_commit_takes_a_confirmed_write_even_right_after_a_power_cut() {
+    let mut alone = Alone::new(0);
+    for number in 0..5 {
+        alone.write_patch(note(), json!(number)).unwrap();
+        alone.run();
+    }
+    alone.disk.lose_unsynced();
+    let (path, bodies) = commit_bodies(&alone.disk);
+    for body in bodies {
+        let disk = alone.disk.snapshot();
+        disk.flip_byte(&path, body);
+        assert_eq!(verify(disk.snapshot().shared()).unwrap().problem_count, 1);
+        assert_eq!(Alone::on(disk).objects(), 5);
+    }
+}
+
+#[test]
+fn no_number_of_the_outbox_is_used_again_after_a_restart() {
+    let (mut depot, mut numbers) = (Depot::new(0), Vec::new());
+    for _ in 0..3 {
+        depot.world.write_batch(depot.crew, orders(2)).unwrap();
+        numbers.extend(depot.world.replica(depot.crew).unsaved(depot.space, None, 1).unwrap().next);
+        depot.world.sync(depot.crew);
+        depot.world.crash(depot.crew, Crash::PowerLoss);
+        depot.world.start(depot.crew);
+    }
+    assert!(numbers.len() == 3 && numbers.is_sorted_by(|earlier, later| earlier + 1 < *later), "{numbers:?}");
+}
+
+#[test]
+fn an_old_commit_that_is_lost_costs_no_later_write() {
+    let story = |depot: &mut Depot| {
+        let order = depot.world.write_batch(depot.crew, orders(3)).unwrap()[0].object;
+        depot.world.sync(depot.crew);
+        depot.world.isolate(depot.crew);
+        depot.world.crash(depot.crew, Crash::Kill);
+        depot.world.start(depot.crew);
+        depot.world.write_batch(depot.crew, (0..10).map(|_| edit(order)).collect()).unwrap()
+    };
+    let mut hits = 0;
+    with_each_commit_lost(story, |depot, written| {
+        depot.catch_up();
+        let saved = written.iter().filter(|it| depot.office_has(it.object, it.change)).count();
+        let status = depot.world.status(depot.crew);
+        assert!(saved % 10 == 0 && status.refused == 0, "{saved} are saved: {status:?}");
+        assert_eq!(status.problem, Some(Problem::RecordsLost));
+        hits += usize::from(saved == 0);
+    });
+    assert_eq!(hits, 1, "only its own commit can take the batch");
+}
+
+#[test]
+fn a_lost_commit_brings_no_old_heads_back_until_a_sync_has_made_them_current() {
+    let story = |depot: &mut Depot| {
+        let order = depot.publish("order", 1, 10)[0];
+        depot.world.sync(depot.crew);
+        let closed = depot.world.edit(depot.office, order);
+        for _ in 0..3 {
+            depot.publish("order", 1, 10);
+            depot.world.sync(depot.crew);
+        }
+        (order, Heads::one(closed))
+    };
+    with_each_commit_lost(story, |depot, (order, heads)| {
+        for _ in 0..3 {
+            let replica = depot.world.replica(depot.crew);
+            let answers = (replica.entry(depot.space, order), depot.world.list(depot.crew));
+            assert!(matches!(answers, (Err(Error::NotHeld(_)), Err(Error::NotHeld(_)))), "{answers:?}");
+            depot.world.run_for(secs(2));
+            depot.world.crash(depot.crew, Crash::PowerLoss);
+            depot.world.start(depot.crew);
+        }
+        depot.catch_up();
+        assert_eq!(depot.world.heads(depot.crew, order), heads);
+    });
+}
+
+#[test]
+fn no_lost_commit_has_a_discarded_write_saved() {
+    let story = |depot: &mut Depot| {
+        let (crew, space) = (depot.crew, depot.space);
+        let mistake = depot.be_refused(|depot| depot.world.create(crew, "order"));
+        depot.world.call(crew, |replica, _| replica.discard_refused(space, mistake.change)).unwrap();
+        depot.set_role(Some(Role::Writer));
+        mistake
+    };
+    with_each_commit_lost(story, |depot, mistake| {
+        depot.world.run_for(secs(1));
+        depot.catch_up();
+        assert!(!depot.office_has(mistake.object, mistake.change));
+        assert_eq!(depot.world.call(depot.crew, |replica, _| replica.store_mut().scan_meta(b"o", b"o").count()), 0);
+    });
+}
+
+#[test]
+fn a_space_whose_joining_is_lost_keeps_its_writes_and_the_loss_is_told_until_a_repair() {
+    let mut alone = Alone::new(0);
+    alone.write_patch(note(), json!({})).unwrap();
+    alone.run();
+    let (path, bodies) = commit_bodies(&alone.disk);
+    flip_both(&alone.disk, &path, bodies[0]);
+    let mut alone = alone.lose_power();
+    for _ in 0..2 {
+        alone.run();
+        alone.write_patch(note(), json!({})).unwrap();
+        alone.run();
+        alone = alone.lose_power();
+    }
+    assert_eq!((alone.objects(), alone.replica.status(SPACE, alone.now).unwrap().unsaved), (3, 3));
+    let disk = alone.disk.snapshot();
+    let problem = |disk: &SimDisk| Alone::on(disk.snapshot()).replica.status(SPACE, alone.now).unwrap().problem;
+    assert_eq!(problem(&disk), Some(Problem::RecordsLost));
+    assert_eq!([(); 2].map(|()| verify(disk.shared()).unwrap().problem_count), [1, 0]);
+    assert_eq!(problem(&disk), None);
+}
+
+/// A record of the space that does not decode stands in for a disk that fails reads for a while.
+#[test]
+fn reads_fail_while_the_outbox_cannot_be_loaded() {
+    let mut alone = Alone::new(0);
+    let object = alone.write_patch(note(), json!({})).unwrap().object;
+    let store = alone.replica.store_mut();
+    let (name, sound) = store.scan_meta(b"s", b"s").next().unwrap().unwrap();
+    store.put_meta(&name, &[0xff]).and_then(|()| store.commit_durably()).unwrap();
+    let mut alone = alone.lose_power();
+    let replica = &alone.replica;
+    assert!(replica.object(SPACE, object).is_err() && replica.list(SPACE, &Default::default(), None, 9).is_err());
+    assert!(replica.unsaved(SPACE, None, 9).is_err() && replica.refused(SPACE, None, 9).is_err());
+    assert!(matches!(replica.status(SPACE, alone.now).unwrap().problem, Some(Problem::Storage(_))));
+    let store = alone.replica.store_mut();
+    store.put_meta(&name, &sound).and_then(|()| store.commit_durably()).unwrap();
+    (0..10).for_each(|_| drop(alone.run()));
+    assert_eq!(alone.objects(), 1);
+}
+
+#[test]
+fn content_that_damage_drops_is_told_of_as_a_change() {
+    for is_repaired_apart in [false, true] {
+        let mut alone = Alone::new(0);
+        let written = alone.write_patch(note(), json!({})).unwrap();
+        // Once the index shows the note, it moves from the outbox to the held content.
+        let store = alone.replica.store_mut();
+        let (_, record) = store.scan_meta(b"o", b"o").next().unwrap().unwrap();
+        let root = Record::decode(&mut Reader::new(&record), SPACE).unwrap().root(SPACE).unwrap();
+        store.insert(&root, Heads::one(written.change)).and_then(|_| store.commit_durably()).unwrap();
+        let mut alone = alone.lose_power();
+        alone.run();
+        // Narrowing writes the index out, and so drops the commit log's copy of the content.
+        alone.list_stranger("photo");
+        alone.select(&["note"]);
+        let mut cursor = alone.replica.first_changed_cursor(SPACE, alone.now).unwrap();
+        let mut changed = |alone: &Alone| {
+            Vec::from_iter((0..9).flat_map(|_| alone.replica.changed(SPACE, &mut cursor, 9).unwrap()).map(|it| it.id))
+        };
+        changed(&alone);
+        (0..3).for_each(|_| drop(alone.run()));
+        let disk = alone.disk.snapshot();
+        let (path, len) = disk.files().into_iter().find(|(path, _)| path.contains("/content/")).unwrap();
+        disk.flip_byte(&path, len - 1);
+        is_repaired_apart.then(|| verify(disk.shared()).unwrap());
+        let mut alone = Alone::on(disk);
+        drop(alone.replica.object(SPACE, written.object));
+        let (events, objects) = (alone.run(), vec![written.object]);
+        assert_eq!(alone.replica.entry(SPACE, written.object).unwrap().state, State::Pending);
+        assert_eq!(changed(&alone), objects);
+        assert!(is_repaired_apart || events.contains(&Event::Changed { space: SPACE, ty: ty("note"), objects }));
+    }
+}
+
+/// The crew never hears that its batch was saved. A restore takes it, and the office brings back only the order.
+#[test]
+fn a_part_of_a_batch_that_is_back_after_a_restore_proves_nothing_of_the_rest() {
+    for has_child in [false, true] {
+        let mut depot = Depot::new(0);
+        let (crew, office, space) = (depot.crew, depot.office, depot.space);
+        depot.world.select(crew, &["order", "log"]);
+        let log = depot.world.create(crew, "log").object;
+        depot.world.settle();
+        let backup = depot.world.back_up_cluster();
+        let batch = depot.world.write_batch(crew, vec![(Target::Create(ty("order")), None), edit(log)]).unwrap();
+        depot.world.wait_saved(batch[0].change);
+        depot.world.isolate(crew);
+        depot.world.crash(crew, Crash::Kill);
+        depot.world.start(crew);
+        assert_eq!(depot.world.status(crew).unsaved, 2);
+        has_child.then(|| depot.world.edit(crew, batch[0].object));
+        depot.world.sync(office);
+        depot.world.restore_cluster(&backup);
+        depot.world.sync(office);
+        if !has_child {
+            depot.set_role(Some(Role::Reader));
+        }
+
+        // The nodes put off the batch, while they show the order and save its edit.
+        let ids = [batch[0].change, batch[1].change];
+        depot.world.intercept(crew, move |message| {
+            if let ToDevice::Verdicts { verdicts, .. } = message {
+                verdicts.iter_mut().filter(|(id, _)| ids.contains(id)).for_each(|(_, it)| *it = Verdict::Crowded);
+            }
+        });
+        depot.come_back();
+        depot.world.run_for(secs(10));
+        assert_eq!(depot.world.replica(crew).save_state(space, ids[1]).unwrap(), SaveState::Unsaved);
+        depot.world.end_faults();
+        depot.catch_up();
+        let state = depot.world.replica(crew).save_state(space, ids[1]).unwrap();
+        assert_eq!([depot.world.heads(office, log).has(&ids[1]), state == SaveState::Saved], [has_child; 2]);
+    }
+}
