@@ -11,6 +11,7 @@
 
 mod gathering;
 mod uploads;
+mod vouching;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -26,6 +27,7 @@ use instep_payload::Setback;
 use instep_store::{Found, Offset, Result};
 use instep_wire::{ConnId, Now, Offered, PayloadKey, Record, Refusal, ShortName, Standing, Verdict};
 use uploads::{Parked, Uploads};
+use vouching::Vouched;
 
 use crate::{
     Counters,
@@ -116,6 +118,7 @@ pub(crate) struct Intake {
     waiting: BTreeMap<SpaceId, VecDeque<Waiting>>,
     decided: BTreeMap<SpaceId, VecDeque<Decided>>,
     uploads: Uploads,
+    vouched: Vouched,
     loads: BTreeMap<ConnId, Load>,
     total: Load,
     offered: BTreeSet<SpaceId>,
@@ -134,6 +137,11 @@ impl Intake {
         let Offer { space, standing, signed, forged, bytes } = offer;
         shared.counters.offered += (signed.records.len() + forged.records.len()) as u64;
         rebuff_all(shared, conn, space, &forged, Rebuff::Invalid);
+        if signed.records.iter().any(|record| record.ty.is_members())
+            && let Ok(members) = shared.log.members(space)
+        {
+            self.vouched.note(space, &members.logged, &signed.records);
+        }
         let cost = weight(bytes, signed.records.len() + 1);
         self.enqueue(shared, peers, (conn, sender, standing), space, Arc::new(signed), cost);
     }
@@ -332,13 +340,19 @@ impl Intake {
         };
         let records = || new.iter().map(|(record, _)| *record).chain(orphan);
         let admin = shared.ledger.layout.map.admin;
+        let sender = self.loads.get(&conn).map(|load| load.sender);
+        let (is_from_admin, is_closed) = (sender == Some(admin), shared.is_closed(space));
+        // The space has been closed since this offer came. The admin's own edits help to check its members.
+        if is_closed && !is_from_admin && !records().all(|it| it.ty.is_members() && it.change.author == admin) {
+            return Ok(Outcome::Now(Verdict::Unavailable));
+        }
         let members = &shared.log.members(space)?.logged;
         // Devices hold others' changes only once they are saved. So a writer that offers a former writer's change is
         // bringing back what a restored cluster has lost, and with it all the later work that descends from it.
-        let sender = self.loads.get(&conn).map(|load| load.sender).filter(|sender| *sender != admin);
-        let is_permitted = |Record { ty, change, .. }: &Record| {
+        let is_permitted = |record @ Record { ty, change, .. }: &Record| {
+            let is_passed_on = !is_from_admin && sender.is_some_and(|sender| members.may_write(&sender, ty));
             members.may_write(&change.author, ty)
-                || sender.is_some_and(|sender| members.may_write(&sender, ty))
+                || (is_passed_on || self.vouched.voucher(space, members, record).is_some())
                     && members.ever_allowed(&change.author, ty)
         };
         if !records().all(is_permitted) {
@@ -363,8 +377,14 @@ impl Intake {
             with_it.apply(&record.change);
             record.ty.is_members() && with_it.name().is_some()
         };
-        if members.name().is_none() && !records().all(creates) {
-            return refuse(Refusal::NotPermitted);
+        if members.name().is_none() {
+            if !records().all(creates) {
+                return refuse(Refusal::NotPermitted);
+            } else if sender.is_none() {
+                return Ok(Outcome::Now(Verdict::Unavailable));
+            } else if !is_from_admin && !is_closed {
+                shared.close_returning_space(space);
+            }
         }
         if !shared.log.has_room_for(space, records().filter(|it| it.nonce.is_some()).map(|record| &record.ty)) {
             return refuse(Refusal::TooManyTypes);

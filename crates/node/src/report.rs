@@ -76,6 +76,7 @@ impl Report<'_> {
             map: ledger.layout.map.clone(),
             confirmed: ledger.confirmed,
             transition: self.saver.transition_status(),
+            proposals: ledger.agreement.proposals.values().cloned().collect(),
             removed: ledger.is_removed(),
             spaces: places.len() as u64,
             closed_spaces: places.iter().filter(|place| shared.is_closed(place.space)).count() as u64,
@@ -159,9 +160,7 @@ impl Saver {
             Err(error) => Err(error.to_string()),
             Ok(AdminRequest::Status) => Ok(status(self)),
             Ok(AdminRequest::Spaces) => Ok(AdminReply::Spaces(Report { saver: self, feed }.spaces())),
-            Ok(AdminRequest::Open) => {
-                let losses = &self.shared.ledger.losses;
-                let opened = Vec::from_iter(losses.closure().losses().chain(losses.own.map(|own| own.id)));
+            Ok(AdminRequest::Open(opened)) => {
                 self.peers.change_losses(&mut self.shared, |losses| losses.open(opened.into_iter()));
                 Ok(status(self))
             }
@@ -193,7 +192,9 @@ impl Saver {
             }
             ledger.agreement.propose(ledger.layout.target(), map)?;
         }
-        ledger.pledges.given_up.extend(retired.iter().filter(|_| accepts_loss));
+        // A new map also leaves out those of the change that is under way, whose loss nobody has accepted.
+        let is_named = |peer: &&NodeIndex| !is_new || ledger.layout.target().node(**peer).is_some();
+        ledger.pledges.given_up.extend(retired.iter().filter(|peer| accepts_loss && is_named(peer)));
         if is_new || accepts_loss {
             self.shared.save_ledger();
             self.gossip();

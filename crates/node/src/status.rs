@@ -3,7 +3,7 @@
 use instep_model::{ClusterMap, Digest, NodeIndex, SpaceId};
 use serde::{Deserialize, Serialize};
 
-use crate::Closure;
+use crate::{Closure, LossId};
 
 /// A node at one instant.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +30,8 @@ pub struct Status {
     pub confirmed: bool,
     /// The change of map that is under way.
     pub transition: Option<Transition>,
+    /// The successors of the newest map that have been proposed, and of which none has been chosen yet.
+    pub proposals: Vec<ClusterMap>,
     /// Whether the node has left the cluster, and can be switched off.
     pub removed: bool,
     /// How many spaces it has.
@@ -193,8 +195,9 @@ pub enum AdminRequest {
     /// [`AdminRequest::Propose`], and no node is to wait for those that the map leaves out. A change that was saved
     /// with one of them alone is lost.
     ProposeAcceptingLoss(ClusterMap),
-    /// Lets devices into the closed spaces. Answered by [`AdminReply::Status`] once that is on its disk.
-    Open,
+    /// Lets devices into the closed spaces, if this names all the [losses](Closure::losses) that close them. One node is
+    /// enough. Answered by [`AdminReply::Status`] once that is on its disk.
+    Open(Vec<LossId>),
 }
 
 /// The answer, in `ToDevice::Admin`.

@@ -103,6 +103,7 @@ impl Saver {
         self.audit.advance(&mut self.shared, &mut self.peers);
         self.stop_serving_remnants();
         self.intake.admit(&mut self.shared, &self.peers, &mut self.payloads);
+        self.enforce_closure();
         if let Some(error) = self.shared.log.take_tear() {
             self.shared.fatal = Some(error.into());
             return;

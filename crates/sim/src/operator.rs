@@ -5,13 +5,13 @@ use std::{collections::VecDeque, time::Duration};
 use instep_model::{
     Change, ChangeId, ClusterMap, Heads, Kind, MemberEdit, Members, NodeIndex, Nonce, Role, Root, SpaceId, TypeName,
 };
-use instep_node::{AdminReply, AdminRequest};
+use instep_node::{AdminReply, AdminRequest, LossId};
 use instep_wire::{ConnId, Now, Record, ToDevice, ToNode, Verdict, decode, encode};
 
 use crate::{
     Host, Tablet, World, ms,
     process::{Action, Input, Process},
-    world::OPERATOR,
+    world::{Event, OPERATOR},
 };
 
 /// How long one node gets to answer.
@@ -24,8 +24,8 @@ pub(crate) struct Operator {
     proposal: Option<ClusterMap>,
     /// The node that it removes is known to have lost its disk.
     accepts_loss: bool,
-    /// The nodes that have yet to say that they are open.
-    unopened: Vec<NodeIndex>,
+    /// The losses to open, until a node has answered.
+    unopened: Vec<LossId>,
     /// All edits of memberships so far.
     edits: Vec<(SpaceId, Record)>,
     /// Counts attempts, and names the connection of the current one.
@@ -51,7 +51,8 @@ impl Operator {
                     let offer = ToNode::Offer { space: *space, standing: None, records: records.into() };
                     self.actions.push_back(Action::Send(conn, encode(&offer)));
                 }
-                let open = (!self.unopened.is_empty()).then(|| ToNode::Admin(encode(&AdminRequest::Open)));
+                let open = (!self.unopened.is_empty())
+                    .then(|| ToNode::Admin(encode(&AdminRequest::Open(self.unopened.clone()))));
                 self.actions.extend(open.map(|request| Action::Send(conn, encode(&request))));
                 let propose =
                     if self.accepts_loss { AdminRequest::ProposeAcceptingLoss } else { AdminRequest::Propose };
@@ -80,10 +81,10 @@ impl Operator {
                 }
             }
             ToDevice::Admin(reply) => {
-                let Ok(AdminReply::Status(status)) = decode(&reply) else { return };
-                self.unopened.retain(|node| *node != status.index);
+                let Ok(AdminReply::Status(_)) = decode(&reply) else { return };
+                self.unopened.clear();
                 // That node may yet lose its disk, so the proposal stands until the map is in force.
-                self.next_attempt_at = now + if self.unopened.is_empty() { PATIENCE } else { ms(10) };
+                self.next_attempt_at = now + PATIENCE;
             }
             _ => {}
         }
@@ -116,10 +117,15 @@ impl World {
     }
 
     pub(crate) fn edit_members(&mut self, space: SpaceId, edit: MemberEdit) -> ChangeId {
+        self.edit_members_as(OPERATOR, space, edit)
+    }
+
+    /// The operator offers the edit, with the key of `author`.
+    fn edit_members_as(&mut self, author: Host, space: SpaceId, edit: MemberEdit) -> ChangeId {
         let (tree, ty) = (Root::members(space, self.admin.id()).id(), TypeName::members());
         let last = self.member_edits(space).last().map(Change::id);
         let parents = Heads::one(last.unwrap_or(tree.as_change()));
-        let change = Change::sign(&self.admin, tree, parents.clone(), 0, Kind::Opaque, edit.payload());
+        let change = Change::sign(&self.machines[author.0].key, tree, parents.clone(), 0, Kind::Opaque, edit.payload());
         let change = change.expect("a membership edit is well-formed");
         let id = change.id();
         self.trace(OPERATOR, format_args!("EDIT {id:?} in {space:?}: {edit:?}"));
@@ -154,19 +160,48 @@ impl World {
 
     /// Starts to give tablets of one space a role, or to revoke them. Returns the membership change.
     pub fn grant(&mut self, tablets: &[Tablet], role: Option<Role>) -> ChangeId {
+        self.grant_as(OPERATOR, tablets, role)
+    }
+
+    /// [`World::grant`], by a machine that has the role of admin.
+    pub fn grant_as(&mut self, author: impl Into<Host>, tablets: &[Tablet], role: Option<Role>) -> ChangeId {
+        let author = author.into();
         let devices = Vec::from_iter(tablets.iter().map(|tablet| self.machines[tablet.host.0].key.id()));
         let (space, mut members) = (tablets[0].space, Members::new(tablets[0].space, self.admin.id()));
         self.member_edits(space).for_each(|change| members.apply(change));
-        let changes = members.edits(&devices, role).into_iter().map(|edit| self.edit_members(space, edit));
+        let changes = members.edits(&devices, role).into_iter().map(|edit| self.edit_members_as(author, space, edit));
         let change = changes.reduce(|_, later| later).expect("an edit");
         tablets.iter().for_each(|tablet| self.record.roles.entry(*tablet).or_default().push((change, role)));
         change
     }
 
-    /// Starts to let devices into a restored cluster.
+    /// Starts to let devices into a restored cluster, which waits until all its nodes have recovered.
     pub fn open_cluster(&mut self) {
-        self.trace(OPERATOR, format_args!("OPEN"));
-        self.instruct_operator(|operator| operator.unopened = operator.nodes.clone());
+        let statuses = self.map().nodes.iter().map(|node| self.try_node(self.nodes[usize::from(node.index)]));
+        let is_settled = statuses
+            .map(|node| node.map(|node| node.status()))
+            .all(|it| it.is_some_and(|it| !it.has_loss && it.handing_over == 0));
+        if !is_settled || self.open_closures() {
+            self.schedule(self.now + ms(100), Event::Call(Self::open_cluster));
+        }
+    }
+
+    /// From now on, has the operator open whatever is closed. That is for runs in which two owners lose data together.
+    pub fn keep_opening(&mut self) {
+        self.open_closures();
+        self.schedule(self.now + ms(2000), Event::Call(Self::keep_opening));
+    }
+
+    /// Returns whether there is any.
+    fn open_closures(&mut self) -> bool {
+        let closures = self.nodes.iter().filter_map(|node| Some(self.try_node(*node)?.status()));
+        let closures = Vec::from_iter(closures.filter(|status| !status.removed).map(|status| status.closure));
+        let losses = Vec::from_iter(closures.iter().flat_map(|closure| closure.losses()));
+        if !losses.is_empty() {
+            self.trace(OPERATOR, format_args!("OPEN"));
+            self.instruct_operator(|operator| operator.unopened.clone_from(&losses));
+        }
+        !losses.is_empty()
     }
 
     /// Starts a change of map that adds a new node, removes one, or both. Returns the new node.

@@ -100,7 +100,7 @@ pub(crate) enum Event {
     Handshake { from: Host, life: u64, dial: u64, to: Host, deadline: Now },
     Taken(PipeId, usize),
     Deliver(PipeId),
-    LookForClosure,
+    Call(fn(&mut World)),
 }
 
 /// A cluster with its devices, its operator and the network between them.
@@ -221,15 +221,6 @@ impl World {
         self.events.insert((at.max(self.now), self.scheduled), event);
     }
 
-    /// From now on, has the operator open whatever is closed. That is for runs in which two owners lose data together.
-    pub fn keep_opening(&mut self) {
-        let is_closed = |node: &Host| self.try_node(*node).is_some_and(|node| !node.status().closure.is_empty());
-        if self.nodes.iter().any(is_closed) {
-            self.open_cluster();
-        }
-        self.schedule(self.now + secs(2), Event::LookForClosure);
-    }
-
     /// A random delay of this many microseconds.
     pub(crate) fn jitter(&mut self, micros: Range<u64>) -> Duration {
         Duration::from_micros(self.random.random_range(micros))
@@ -249,7 +240,7 @@ impl World {
                 Event::Handshake { from, life, dial, to, deadline } => self.handshake(from, life, dial, to, deadline),
                 Event::Taken(pipe, bytes) => self.report_taken(pipe, bytes),
                 Event::Deliver(pipe) => self.deliver(pipe),
-                Event::LookForClosure => self.keep_opening(),
+                Event::Call(step) => step(self),
             }
             self.count_holes();
         }

@@ -183,8 +183,20 @@ async fn set_role(client: &Client, whom: Whom, role: Option<Role>) -> Result<()>
     let map = client.map();
     ensure!(!devices.contains(&map.admin), bad_input("the cluster's admin key always has every right"));
     let space = space_id(client, &whom.space).await?;
-    let members =
-        client.members_among(space, &device_list::to_look_up(&devices)).await.map_err(in_space(&whom.space))?;
+    let asked = device_list::to_look_up(&devices);
+    let mut members = client.members_among(space, &asked).await;
+    // Devices will bring back a space that the backups lack, with the members that they last saw.
+    if matches!(members, Err(ClientError::NoSuchSpace))
+        && role.is_none()
+        && parse_name(&whom.space).is_ok()
+        && !whom.space.contains(SECRET_MARK)
+        && is_closed(client, space).await
+    {
+        note(format_args!("the backup has no space {:?}, so it is created; check that the name is right", whom.space));
+        client.create_space(&whom.space).await?;
+        members = client.members_among(space, &asked).await;
+    }
+    let members = members.map_err(in_space(&whom.space))?;
     device_list::ensure_public(&devices, &map, &members)?;
     if role.is_none() {
         ensure_known(client, space, &devices, &members).await?;
@@ -209,9 +221,7 @@ async fn ensure_known(client: &Client, space: SpaceId, devices: &[DeviceId], mem
     if strangers.len() > STRANGERS_NAMED {
         named += &format!(" and {} more", strangers.len() - STRANGERS_NAMED);
     }
-    let is_closed = client.id() == client.map().admin
-        && Survey::take(client, Depth::Spaces).await.spaces().iter().any(|it| it.id == space && it.closed);
-    if !is_closed {
+    if !is_closed(client, space).await {
         client.set_role(space, &strangers, None).await.context("no member was revoked")?;
         let cause = format!(
             "no member was revoked: the space has never had {named}; `instep space members` shows the ids. A grant to \
@@ -221,6 +231,11 @@ async fn ensure_known(client: &Client, space: SpaceId, devices: &[DeviceId], mem
     }
     note(format_args!("the backup has no grant for {named}; check that no id is mistyped"));
     Ok(())
+}
+
+/// Only the cluster's admin can ask, and get into a space that is.
+async fn is_closed(client: &Client, space: SpaceId) -> bool {
+    client.id() == client.map().admin && Survey::take(client, Depth::Nodes).await.closure().closes(&space)
 }
 
 async fn list_spaces(access: &Access, format: Format) -> Result<()> {

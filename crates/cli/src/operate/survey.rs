@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use instep_model::{ClusterMap, NodeIndex, NodeInfo, OWNERS, SecretKey, SpaceId};
 use instep_net::{Client, read_key};
-use instep_node::{AdminReply, AdminRequest, SpaceStatus, Status};
+use instep_node::{AdminReply, AdminRequest, Closure, SpaceStatus, Status};
 use instep_wire::{ToDevice, ToNode};
 use serde::Serialize;
 use tokio::task::JoinSet;
@@ -55,9 +55,16 @@ pub struct SpaceSummary {
     /// The owners that are down, lack the space, or have not caught up on it.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub missing_on: Vec<NodeIndex>,
-    /// It has been restored, and admits no device until the cluster is opened.
+    /// Two of its owners have lost data together, and it admits no device until the cluster is opened.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub closed: bool,
+}
+
+impl SpaceSummary {
+    /// Its name, or else its id.
+    pub fn label(&self) -> String {
+        self.name.as_ref().map_or(self.id.to_string(), |name| format!("{name:?}"))
+    }
 }
 
 /// Whether a survey also lists each node's spaces.
@@ -100,9 +107,29 @@ impl Survey {
         self.nodes.values().filter_map(|(_, answer)| answer.as_ref().ok())
     }
 
-    /// The latest map in force on any node.
+    /// The latest map in force on any node. An empty node only guesses, from a file whose map may never be chosen.
     pub fn in_force(&self) -> Option<&ClusterMap> {
-        self.answers().map(|answer| &answer.status.map).max_by_key(|map| map.version)
+        let statuses = self.answers().map(|answer| &answer.status);
+        statuses.max_by_key(|status| (status.confirmed, status.map.version)).map(|status| &status.map)
+    }
+
+    /// Whether any node is moving to another map.
+    pub fn is_changing(&self) -> bool {
+        self.answers().any(|answer| answer.status.transition.is_some())
+    }
+
+    /// The successors of the newest map that wait to be chosen.
+    pub fn proposals(&self) -> Vec<&ClusterMap> {
+        let all = self.answers().flat_map(|answer| &answer.status.proposals);
+        let by_hash = BTreeMap::from_iter(all.map(|map| (map.hash(), map)));
+        by_hash.into_values().filter(|map| self.newest().is_some_and(|newest| map.succeeds(newest))).collect()
+    }
+
+    /// All that closes spaces on any node of the cluster.
+    pub fn closure(&self) -> Closure {
+        let mut closure = Closure::default();
+        self.answers().filter(|answer| !answer.status.removed).for_each(|answer| closure.merge(&answer.status.closure));
+        closure
     }
 
     /// The latest map that is in force, or that the cluster is moving to.
@@ -132,7 +159,7 @@ impl Survey {
                 summary.name = summary.name.take().or_else(|| space.name.clone());
                 summary.objects = summary.objects.max(space.objects);
                 summary.devices += space.devices;
-                summary.closed |= space.closed;
+                summary.closed |= space.closed && !status.removed;
                 summary.missing_on.retain(|&owner| owner != status.index || !space.serving);
             }
         }

@@ -122,6 +122,11 @@ impl Losses {
         }
     }
 
+    /// Closes a space that the cluster has lost altogether.
+    pub fn close_space(&mut self, id: LossId, space: SpaceId) {
+        self.close(&Closure { spaces: [(id, space)].into(), ..Closure::default() });
+    }
+
     /// Takes in what a peer knows of closures.
     pub fn merge(&mut self, theirs: &Self) {
         self.open(theirs.opened.iter().copied());

@@ -29,6 +29,14 @@ impl Shared {
     pub fn is_closed_to(&self, device: DeviceId, space: SpaceId) -> bool {
         device != self.ledger.layout.map.admin && self.is_closed(space)
     }
+
+    /// Closes a space whose creation a device is bringing back. No operator has seen it listed, or checked its members.
+    /// The peers hear of that from [`Saver::enforce_closure`], before they are sent anything of the space.
+    pub fn close_returning_space(&mut self, space: SpaceId) {
+        tracing::warn!(%space, "a device has brought back a space that no node had; it is closed until `cluster open`");
+        self.ledger.losses.close_space(LossId(self.boot().0).beside(&space.0), space);
+        self.save_ledger();
+    }
 }
 
 impl Peers {
@@ -109,6 +117,7 @@ impl Saver {
             return;
         }
         self.enforced.clone_from(closure);
+        self.peers.tell_losses(&mut self.shared);
         self.intake.withdraw(&mut self.shared, Shared::is_closed);
         self.barriers.forget(|space| self.shared.is_closed(*space));
         let closed = self.shared.log.spaces().into_iter().filter(|space| self.shared.is_closed(*space));

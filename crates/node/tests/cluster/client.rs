@@ -104,7 +104,7 @@ pub fn first(author: &SecretKey, root: &Root, payload: Payload) -> Record {
     Record { ty: root.ty.clone(), nonce: Some(root.nonce), change: change.unwrap() }
 }
 
-fn child(author: &SecretKey, parent: &Record, payload: Payload) -> Record {
+pub fn child(author: &SecretKey, parent: &Record, payload: Payload) -> Record {
     let change = Change::sign(author, parent.change.tree(), Heads::one(parent.change.id()), 0, Kind::Opaque, payload);
     Record { ty: parent.ty.clone(), nonce: None, change: change.unwrap() }
 }
@@ -112,7 +112,13 @@ fn child(author: &SecretKey, parent: &Record, payload: Payload) -> Record {
 impl Cluster {
     /// Offers changes on a connection of their own, from a device that is nobody's member.
     pub fn offer(&mut self, node: usize, space: SpaceId, records: &[Record]) -> ConnId {
-        let conn = self.connect(node, key(101).id());
+        // A space that anybody but the admin creates is closed.
+        let creates = records.iter().any(|record| record.ty.is_members() && record.nonce.is_some());
+        self.offer_as(&if creates { admin() } else { key(101) }, node, space, records)
+    }
+
+    pub fn offer_as(&mut self, sender: &SecretKey, node: usize, space: SpaceId, records: &[Record]) -> ConnId {
+        let conn = self.connect(node, sender.id());
         for part in records.chunks(500) {
             let mut bytes = Vec::new();
             part.iter().for_each(|record| record.encode(&mut bytes));

@@ -28,12 +28,12 @@ impl Cluster {
     }
 
     #[track_caller]
-    fn until_changed(&mut self) {
+    pub fn until_changed(&mut self) {
         self.until("the map has changed", seconds(70), Self::has_changed_map);
         self.until_ready();
     }
 
-    fn fill(&mut self, spaces: usize, objects: usize) -> Vec<SpaceId> {
+    pub fn fill(&mut self, spaces: usize, objects: usize) -> Vec<SpaceId> {
         let fill_one = |number: usize| {
             let space = self.create_space(&format!("s{number}"));
             self.write(self.owners(space)[1], space, objects - 1, 1000);
@@ -45,7 +45,7 @@ impl Cluster {
 
     /// Asserts that the owners, and nobody else, have the spaces and their one large payload each.
     #[track_caller]
-    fn assert_placed(&mut self, spaces: &[SpaceId], objects: u64) {
+    pub fn assert_placed(&mut self, spaces: &[SpaceId], objects: u64) {
         for space in spaces {
             assert_eq!(self.agree(*space), objects);
             for node in self.live() {

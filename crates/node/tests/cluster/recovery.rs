@@ -1,5 +1,7 @@
 //! Starting on sound, empty and rewound disks.
 
+mod closures;
+
 use std::time::Duration;
 
 use instep_model::SpaceId;
@@ -25,7 +27,9 @@ pub fn assert_no_quorum(cluster: &mut Cluster, space: SpaceId) {
 impl Cluster {
     /// Lets devices in after two owners have lost data together.
     pub fn open(&mut self) {
-        self.ask(0, &admin(), &AdminRequest::Open);
+        let losses =
+            Vec::from_iter(self.live().into_iter().flat_map(|node| Vec::from_iter(self.status(node).closure.losses())));
+        self.ask(self.live()[0], &admin(), &AdminRequest::Open(losses));
         self.until("all are open", seconds(1), |it| {
             it.live().into_iter().all(|node| it.status(node).closure.is_empty())
         });

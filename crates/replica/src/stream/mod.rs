@@ -62,6 +62,8 @@ pub(crate) struct Denial {
     pub is_final: bool,
     /// The heads of the membership that was offered in answer, until each has a verdict.
     appealed: Vec<ChangeId>,
+    /// Whether a node has decided on all of that. An appeal that is cut off or put off is made again.
+    is_heard: bool,
     backoff: Backoff,
 }
 
@@ -382,12 +384,13 @@ impl Space {
             End::NotAMember => {
                 self.end_session(core);
                 self.route.worked();
-                let appealed = self.denied.is_none() && self.appeal(core, conn)?;
+                let appealed = self.denied.as_ref().is_none_or(|it| !it.is_heard) && self.appeal(core, conn)?;
                 let denial = self.denied.get_or_insert_default();
                 denial.is_final = !appealed;
                 denial.backoff.pause_up_to(core, LONGEST_DENIAL_PAUSE);
                 if appealed {
-                    denial.backoff.until = core.clock.now + APPEAL_PATIENCE + 2 * core.links.lag();
+                    denial.backoff.until =
+                        denial.backoff.until.max(core.clock.now + APPEAL_PATIENCE + 2 * core.links.lag());
                 } else {
                     self.syncs.deny();
                     self.end_rest();
@@ -410,7 +413,7 @@ impl Space {
             }
         }
         frames.extend(Some(frame).filter(|frame| !frame.is_empty()));
-        self.denied = Some(Denial { appealed: stub.held.heads.to_vec(), ..Denial::default() });
+        self.denied.get_or_insert_default().appealed = stub.held.heads.to_vec();
         for records in &frames {
             self.meter.sent +=
                 core.send(conn, &ToNode::Offer { space: self.id, standing: None, records: records.clone().into() });
@@ -421,8 +424,12 @@ impl Space {
     /// Subscribes again once the node has decided on all the membership that it was offered.
     pub fn hear_appeal(&mut self, verdicts: &[(ChangeId, Verdict)]) {
         let Some(denial) = self.denied.as_mut().filter(|denial| !denial.appealed.is_empty()) else { return };
+        if verdicts.iter().any(|(_, verdict)| matches!(verdict, Verdict::Unavailable | Verdict::Crowded)) {
+            return denial.appealed.clear();
+        }
         denial.appealed.retain(|head| verdicts.iter().all(|(id, _)| id != head));
         if denial.appealed.is_empty() {
+            denial.is_heard = true;
             self.ask_again();
         }
     }

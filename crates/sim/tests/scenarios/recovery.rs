@@ -1,5 +1,7 @@
 //! Lost, old and damaged disks.
 
+mod members;
+
 use instep_model::Heads;
 use instep_sim::{Crash, Options, ms, secs};
 use instep_store::{Half, Harm};

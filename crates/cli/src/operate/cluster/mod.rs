@@ -1,6 +1,7 @@
 //! `instep cluster`: the commands that work from the folder with the cluster file and the keys.
 
 mod open;
+mod proposing;
 mod reshape;
 mod status;
 mod up;
@@ -37,7 +38,7 @@ pub enum Command {
     Up(up::Up),
     /// Show each node, how far behind it is, and which spaces lack a copy
     Status(status::Show),
-    /// Let devices into the spaces whose three owners were all restored from a backup
+    /// Let devices into the spaces that a restore, or a loss of data on two of their owners, has closed
     #[command(
         after_help = "A backup has forgotten later revocations. Check `instep space members` and revoke again first."
     )]
@@ -71,7 +72,7 @@ pub enum Command {
         folder: Folder,
         /// The old node's number
         index: NodeIndex,
-        /// The new node's address [default: the old one's, and its zone]
+        /// The new node's address [default: the old one's]. It keeps the old one's zone unless another is given; `@` alone is none
         #[arg(long, value_name = "HOST:PORT[@ZONE]")]
         address: Option<String>,
         #[command(flatten)]

@@ -1,26 +1,109 @@
-//! `instep cluster open`: lets devices into a cluster that was restored from a backup.
+//! `instep cluster open`: lets devices into the spaces that a restore, or a loss on two owners, has closed.
 
+use std::collections::BTreeSet;
 use std::io::{self, Write};
+use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Result, bail};
-use instep_net::ClusterFolder;
-use instep_node::{AdminReply, AdminRequest};
+use anyhow::{Result, bail, ensure};
+use instep_model::{ClusterMap, OWNERS};
+use instep_net::{Client, ClusterFolder, read_cluster, read_key, write_cluster};
+use instep_node::{AdminReply, AdminRequest, Status};
 
 use super::admin_client;
-use crate::operate::survey::{Depth, Survey, ask};
+use super::proposing::{LOOK_EVERY, propose, removal_mark, watch};
+use crate::operate::survey::{Depth, SpaceSummary, Survey, ask};
 use crate::output::note;
+
+/// How long nodes get for the last steps of a start, or of a change of map.
+const SETTLING: Duration = Duration::from_secs(10);
 
 pub async fn run(folder: &ClusterFolder) -> Result<()> {
     let client = admin_client(folder)?;
-    let survey = Survey::take(&client, Depth::Spaces).await;
-    survey.require_newest()?;
-    for (node, answer) in survey.nodes.values() {
-        if answer.is_err() {
-            note(format_args!("Node {} does not answer. It opens when it meets the others.", node.index));
-        } else if let AdminReply::Refused(why) = ask(&client, node, &AdminRequest::Open).await? {
-            bail!("node {} stays closed: {why}", node.index);
+    let first = Survey::take(&client, Depth::Spaces).await;
+    first.require_newest()?;
+    let listed: BTreeSet<_> = closed_spaces(&first).map(|space| space.id).collect();
+    let survey = settled(&client).await?;
+    let (closure, closed) = (survey.closure(), Vec::from_iter(closed_spaces(&survey)));
+    let late = Vec::from_iter(closed.iter().filter(|space| !listed.contains(&space.id)).map(SpaceSummary::label));
+    ensure!(
+        late.is_empty(),
+        "nothing was opened: {} have come back only now; check their members, and run this again",
+        late.join(", ")
+    );
+    if !closure.is_empty() {
+        let map = begin_era(folder, &client, &survey).await?;
+        let request = AdminRequest::Open(closure.losses().collect());
+        let mut is_open = false;
+        for node in &map.nodes {
+            match ask(&client, node, &request).await {
+                Ok(AdminReply::Status(status)) if status.closure.is_empty() => is_open = true,
+                Ok(AdminReply::Refused(why)) => bail!("node {} stays closed: {why}", node.index),
+                Ok(_) => bail!("more has been closed meanwhile; look at `instep cluster status`, and run this again"),
+                Err(_) => note(format_args!("Node {} does not answer. It opens when it meets the others.", node.index)),
+            }
+        }
+        ensure!(is_open, "nothing was opened: no node answers");
+        closed.iter().for_each(|space| note(format_args!("opened {}", space.label())));
+        for node in map.nodes.iter().filter(|node| removal_mark(folder, node.index).exists()) {
+            note(format_args!(
+                "warning: node {0} had been retired, and the restore has made its key valid again. If that key may \
+                 have leaked, run `instep cluster replace-node` for node {0} now.",
+                node.index
+            ));
         }
     }
-    let opened = survey.spaces().iter().filter(|space| space.closed).count();
-    Ok(writeln!(io::stdout(), "the cluster is open to devices; spaces that were closed: {opened}")?)
+    Ok(writeln!(io::stdout(), "the cluster is open to devices; spaces that were closed: {}", closed.len())?)
+}
+
+fn closed_spaces(survey: &Survey) -> impl Iterator<Item = SpaceSummary> {
+    survey.spaces().into_iter().filter(|space| space.closed)
+}
+
+/// A survey that shows every closed space, with all that the backups have of it.
+async fn settled(client: &Client) -> Result<Survey> {
+    let deadline = Instant::now() + SETTLING;
+    loop {
+        let survey = Survey::take(client, Depth::Spaces).await;
+        match why_unsettled(&survey) {
+            None => return Ok(survey),
+            Some(why) if Instant::now() >= deadline => bail!("nothing was opened: {why}"),
+            Some(_) => tokio::time::sleep(LOOK_EVERY).await,
+        }
+    }
+}
+
+/// Why more spaces, or more of their members, may yet turn up.
+pub fn why_unsettled(survey: &Survey) -> Option<String> {
+    let Some(map) = survey.in_force() else { return Some("no node answers".into()) };
+    let (lost, nodes) = (survey.closure().nodes(), || map.nodes.iter().map(|node| node.index));
+    let silent = Vec::from_iter(nodes().filter(|node| survey.answer(*node).is_none()));
+    let those = |is_so: fn(&Status) -> bool| {
+        let chosen = nodes().filter(|node| survey.answer(*node).is_some_and(|answer| is_so(&answer.status)));
+        Some(Vec::from_iter(chosen)).filter(|chosen| !chosen.is_empty())
+    };
+    let recovering = those(|status| status.has_loss);
+    if silent.len() >= OWNERS || silent.iter().any(|node| recovering.is_some() || lost.contains(node)) {
+        Some(format!(
+            "nodes {silent:?} do not answer; start them, or if they are gone for good, replace them with --accept-loss"
+        ))
+    } else if let Some(nodes) = recovering {
+        Some(format!("nodes {nodes:?} are still recovering"))
+    } else if let Some(nodes) = those(|status| status.handing_over > 0) {
+        Some(format!("nodes {nodes:?} are still handing over spaces that have moved since their backups"))
+    } else {
+        survey.is_changing().then(|| "the map is still changing".into())
+    }
+}
+
+/// Moves the cluster past every map that the backups may have missed, before any device saves in it again.
+async fn begin_era(folder: &ClusterFolder, client: &Client, survey: &Survey) -> Result<ClusterMap> {
+    let clock = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_secs().try_into().unwrap_or(u32::MAX));
+    let known = read_cluster(&folder.cluster_file())?.version;
+    let map = survey.require_newest()?.begin_era(&read_key(&folder.admin_key())?, known, clock)?;
+    propose(folder, client, survey, &AdminRequest::Propose(map.clone()), None, None).await?;
+    watch(client, &map, &[], false).await?;
+    let is_in_force = Survey::take(client, Depth::Nodes).await.in_force() == Some(&map);
+    ensure!(is_in_force, "nothing was opened: the map was being changed at the same time; run this again");
+    write_cluster(&folder.cluster_file(), &map)?;
+    Ok(map)
 }

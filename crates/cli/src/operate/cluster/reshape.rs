@@ -1,30 +1,27 @@
 //! Adding, removing and replacing nodes.
 //!
 //! A command only proposes the next map; the nodes move the data by themselves. It keeps no record of its own progress:
-//! run again, it finds that the cluster's newest map already does what was asked, and goes back to watching.
+//! run again, it finds a map that does what was asked, chosen or only proposed, and goes back to watching.
 
 use std::fs;
 use std::io::{self, Write};
-use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
-use indicatif::{ProgressBar, ProgressStyle};
+use anyhow::{Context, Result, ensure};
 use instep_api::Code;
-use instep_disk::durable;
 use instep_model::{ClusterMap, NodeIndex, NodeInfo, OWNERS, SecretKey};
-use instep_net::{Client, ClusterFolder, generate_key, read_key, write_cluster, write_key};
-use instep_node::{AdminReply, AdminRequest, Wait, WaitCause};
+use instep_net::{Client, ClusterFolder, generate_key, read_cluster, read_key, write_cluster};
+use instep_node::AdminRequest;
 
+use super::proposing::{LOOK_EVERY, STARTING, ensure_spare, propose, watch};
 use super::{admin_client, node_at};
 use crate::exit::{bad_input, failure};
 use crate::operate::signals::StopSignals;
-use crate::operate::survey::{Depth, Survey, ask};
+use crate::operate::survey::{Depth, Survey};
 use crate::output::note;
 
-const LOOK_EVERY: Duration = Duration::from_millis(250);
-/// How long a node that has just started may wait for a peer, before that is held against retiring the peer.
-const STARTING: Duration = Duration::from_secs(3);
+/// How long a proposal has to be the only one before `--no-wait` leaves it to the nodes. Later commands wait behind it.
+const UNRIVALLED: Duration = Duration::from_secs(1);
 
 /// What the operator asked for. Places are `HOST:PORT[@ZONE]`.
 pub enum Reshape {
@@ -33,32 +30,31 @@ pub enum Reshape {
     Replace(NodeIndex, Option<String>),
 }
 
+impl Reshape {
+    fn leaver(&self) -> Option<NodeIndex> {
+        match self {
+            Self::Add(_) => None,
+            Self::Remove(index) | Self::Replace(index, _) => Some(*index),
+        }
+    }
+
+    fn is_done_in(&self, map: &ClusterMap) -> bool {
+        match self {
+            Self::Add(place) => map.nodes.iter().any(|node| Some(&*node.address) == place.split('@').next()),
+            Self::Remove(index) | Self::Replace(index, _) => map.node(*index).is_none(),
+        }
+    }
+}
+
 pub async fn run(folder: &ClusterFolder, reshape: Reshape, accept_loss: bool, wait: bool) -> Result<()> {
     let mut signals = StopSignals::catch()?;
     let work = async {
         let client = admin_client(folder)?;
-        let survey = match reshape {
-            Reshape::Remove(index) | Reshape::Replace(index, _) if !accept_loss => {
-                survey_if_spare(&client, index).await.context("nothing was changed")?
-            }
-            _ => Survey::take(&client, Depth::Nodes).await,
-        };
-        let request = if accept_loss { AdminRequest::ProposeAcceptingLoss } else { AdminRequest::Propose };
-        let target = start(folder, &client, &survey, &reshape, request).await?;
-        write_cluster(&folder.cluster_file(), &target)?;
-        client.learn(&target);
-        let is_new = |node: &&NodeInfo| survey.in_force().is_some_and(|map| map.node(node.index).is_none());
-        for node in target.nodes.iter().filter(is_new).filter(|node| survey.answer(node.index).is_none()) {
-            let (cluster, key) = (folder.cluster_file(), folder.node_key(node.index));
-            note(format_args!(
-                "Start node {} at {}, unless `instep cluster up` is running and does so:",
-                node.index, node.address
-            ));
-            note(format_args!("  instep node run --cluster {cluster:?} --key {key:?} --data EMPTY_FOLDER"));
-        }
+        let mut command = Command { folder, client: &client, reshape, accept_loss, announced: None };
+        let (survey, target) = command.get_chosen(wait).await?;
         if wait {
             let leavers = survey.nodes.values().map(|(node, _)| node).filter(|node| target.node(node.index).is_none());
-            watch(folder, &client, &target, &leavers.collect::<Vec<_>>(), accept_loss).await?;
+            watch(&client, &target, &leavers.collect::<Vec<_>>(), accept_loss).await?;
         }
         let state = if wait { "is in force" } else { "is proposed" };
         Ok(writeln!(io::stdout(), "map version {} {state}, with {} nodes", target.version, target.nodes.len())?)
@@ -66,6 +62,147 @@ pub async fn run(folder: &ClusterFolder, reshape: Reshape, accept_loss: bool, wa
     tokio::select! {
         outcome = work => outcome,
         signal = signals.arrived() => Err(signal).context("the nodes finish what was proposed, and the same command picks up from there"),
+    }
+}
+
+struct Command<'a> {
+    folder: &'a ClusterFolder,
+    client: &'a Client,
+    reshape: Reshape,
+    accept_loss: bool,
+    /// The map that has been put in the cluster file, and when.
+    announced: Option<(ClusterMap, Instant)>,
+}
+
+impl Command<'_> {
+    /// Proposes until the cluster has chosen a map that does what was asked, or unless it is to `wait`, has no other to
+    /// choose. Returns the first survey, which has the nodes that leave, and that map.
+    async fn get_chosen(&mut self, wait: bool) -> Result<(Survey, ClusterMap)> {
+        let first = match self.reshape.leaver().filter(|_| !self.accept_loss) {
+            Some(leaver) => survey_if_spare(self.client, leaver).await.context("nothing was changed")?,
+            None => Survey::take(self.client, Depth::Nodes).await,
+        };
+        let newest = first.require_newest()?;
+        if self.reshape.is_done_in(newest) {
+            self.go_on_with(&first, newest).await?;
+        } else if first.proposals().iter().any(|map| !self.reshape.is_done_in(map)) && !self.accept_loss {
+            note("Another change of the map has been proposed, and goes first.");
+        }
+        let mut later = None;
+        loop {
+            if let Some(target) = self.step(later.as_ref().unwrap_or(&first), wait).await? {
+                return Ok((first, target));
+            }
+            tokio::time::sleep(LOOK_EVERY).await;
+            later = Some(Survey::take(self.client, Depth::Nodes).await);
+        }
+    }
+
+    /// Gives the map once there is nothing more to propose.
+    async fn step(&mut self, survey: &Survey, wait: bool) -> Result<Option<ClusterMap>> {
+        // The nodes may be restarting. Their proposals are on their disks.
+        let Some(newest) = survey.newest() else { return Ok(None) };
+        if self.reshape.is_done_in(newest) {
+            self.announce(survey, newest)?;
+            return Ok(Some(newest.clone()));
+        }
+        let proposals = survey.proposals();
+        let is_announced = |map: &ClusterMap| self.announced.as_ref().is_some_and(|(it, _)| it == map);
+        let (target, newcomer) = match proposals.iter().copied().find(|map| self.reshape.is_done_in(map)) {
+            Some(own) if is_announced(own) => {
+                let is_old = self.announced.as_ref().is_some_and(|(_, since)| since.elapsed() >= UNRIVALLED);
+                return Ok((!wait && is_old && proposals.len() == 1).then(|| own.clone()));
+            }
+            Some(own) => (own.clone(), None),
+            // A rival would take that one's place, or lose its own. But the nodes may be unable to choose at all until
+            // the loss is accepted.
+            None if !proposals.is_empty() && !self.accept_loss => return Ok(None),
+            None => self.successor(newest)?,
+        };
+        propose(self.folder, self.client, survey, &self.request(&target), self.reshape.leaver(), newcomer).await?;
+        self.announce(survey, &target)?;
+        Ok(None)
+    }
+
+    fn request(&self, map: &ClusterMap) -> AdminRequest {
+        (if self.accept_loss { AdminRequest::ProposeAcceptingLoss } else { AdminRequest::Propose })(map.clone())
+    }
+
+    /// Takes up a change that the cluster had chosen before this command began.
+    async fn go_on_with(&self, survey: &Survey, newest: &ClusterMap) -> Result<()> {
+        let Some(index) = self.reshape.leaver() else {
+            note("That address is already in the map.");
+            return Ok(());
+        };
+        ensure!(
+            index < unused_index(self.folder, newest)?,
+            failure(Code::NotFound, format!("there is no node {index}; `instep cluster status` lists them"))
+        );
+        note(format_args!("Node {index} is already out of the map."));
+        if survey.is_changing() {
+            // The change may be waiting for it, and the loss be accepted only now.
+            propose(self.folder, self.client, survey, &self.request(newest), Some(index), None).await?;
+        }
+        Ok(())
+    }
+
+    /// The map to follow `newest`, and the key of its new node if that has yet to be stored.
+    fn successor(&self, newest: &ClusterMap) -> Result<(ClusterMap, Option<(NodeIndex, SecretKey)>)> {
+        let leaver = self.reshape.leaver();
+        let place = match &self.reshape {
+            Reshape::Add(place) => Some(place.clone()),
+            Reshape::Remove(_) => None,
+            Reshape::Replace(_, Some(place)) if place.contains('@') => Some(place.clone()),
+            Reshape::Replace(index, address) => {
+                newest.node(*index).map(|old| format!("{}@{}", address.as_ref().unwrap_or(&old.address), old.zone))
+            }
+        };
+        let mut nodes: Vec<_> = newest.nodes.iter().filter(|node| Some(node.index) != leaver).cloned().collect();
+        let mut newcomer = None;
+        if let Some(place) = place {
+            let key = generate_key();
+            let node = node_at(&place, unused_index(self.folder, newest)?, key.id())?;
+            if let Some(there) = nodes.iter().find(|other| other.address == node.address) {
+                return Err(bad_input(format!("{} is the address of node {}", there.address, there.index)));
+            }
+            // The nodes can forget a map, as in a restore. The new node of the file's may be running already.
+            let file = read_cluster(&self.folder.cluster_file())?;
+            let is_alike = |(last, rest): (&NodeInfo, &[NodeInfo])| {
+                rest == nodes && (&last.address, &last.zone) == (&node.address, &node.zone)
+            };
+            if file.succeeds(newest) && file.nodes.split_last().is_some_and(is_alike) {
+                return Ok((file, None));
+            }
+            newcomer = Some((node.index, key));
+            nodes.push(node);
+        }
+        ensure!(
+            nodes.len() >= OWNERS,
+            bad_input(format!(
+                "nothing was changed: a cluster needs {OWNERS} nodes; run `add-node` first, or `replace-node` instead"
+            ))
+        );
+        let target = newest.successor(&read_key(&self.folder.admin_key())?, nodes).context("nothing was changed")?;
+        Ok((target, newcomer))
+    }
+
+    /// Puts a map in the cluster file, which its new nodes need to start, and says how to start them.
+    fn announce(&mut self, survey: &Survey, target: &ClusterMap) -> Result<()> {
+        if self.announced.replace((target.clone(), Instant::now())).is_some_and(|(earlier, _)| earlier == *target) {
+            return Ok(());
+        }
+        write_cluster(&self.folder.cluster_file(), target)?;
+        self.client.learn(target);
+        let is_new = |node: &&NodeInfo| survey.in_force().is_some_and(|map| map.node(node.index).is_none());
+        for node in target.nodes.iter().filter(is_new).filter(|node| survey.answer(node.index).is_none()) {
+            let (cluster, key) = (self.folder.cluster_file(), self.folder.node_key(node.index));
+            note(format_args!(
+                "Start node {} at {}, unless `instep cluster up` is running and does so:",
+                node.index, node.address
+            ));
+            note(format_args!("  instep node run --cluster {cluster:?} --key {key:?} --data EMPTY_FOLDER"));
+        }
+        Ok(())
     }
 }
 
@@ -95,113 +232,8 @@ fn ensure_others_answer(survey: &Survey, leaver: NodeIndex) -> Result<()> {
     Ok(())
 }
 
-fn ensure_spare(survey: &Survey, leaver: NodeIndex) -> Result<()> {
-    let needs_it = |wait: &Wait| wait.peer == leaver && wait.cause != WaitCause::Acknowledgement;
-    let waiting = survey.answers().map(|answer| &answer.status).filter(|status| status.waits.iter().any(needs_it));
-    let waiting: Vec<_> = waiting.map(|status| status.index).collect();
-    ensure!(
-        waiting.is_empty(),
-        "node {leaver} may be the only holder of a saved change, and nodes {waiting:?} wait for it; \
-         bring it back until they are ready, or give --accept-loss to go on without it"
-    );
-    Ok(())
-}
-
-/// Gets the cluster moving to a map that does what was asked, unless it has one already, and returns that map.
-async fn start(
-    folder: &ClusterFolder,
-    client: &Client,
-    survey: &Survey,
-    reshape: &Reshape,
-    request: fn(ClusterMap) -> AdminRequest,
-) -> Result<ClusterMap> {
-    let newest = survey.require_newest()?;
-    let (leaver, place) = match reshape {
-        Reshape::Add(place) => (None, Some(place.clone())),
-        Reshape::Remove(index) | Reshape::Replace(index, _) if newest.node(*index).is_none() => {
-            ensure!(
-                *index < unused_index(folder, newest)?,
-                failure(Code::NotFound, format!("there is no node {index}; `instep cluster status` lists them"))
-            );
-            note(format_args!("Node {index} is already out of the map."));
-            if survey.answers().any(|it| it.status.transition.is_some()) {
-                // The change may be waiting for it, and the loss be accepted only now.
-                propose(folder, client, survey, &request(newest.clone()), Some(*index), None).await?;
-            }
-            return Ok(newest.clone());
-        }
-        Reshape::Remove(index) => {
-            ensure!(
-                newest.nodes.len() > OWNERS,
-                bad_input(format!(
-                    "nothing was changed: a cluster needs {OWNERS} nodes; run `add-node` first, or `replace-node` instead"
-                ))
-            );
-            (Some(*index), None)
-        }
-        Reshape::Replace(index, place) => {
-            let same_place = newest.node(*index).map(|old| format!("{}@{}", old.address, old.zone));
-            (Some(*index), place.clone().or(same_place))
-        }
-    };
-    let mut nodes: Vec<_> = newest.nodes.iter().filter(|node| Some(node.index) != leaver).cloned().collect();
-    let mut newcomer = None;
-    if let Some(place) = place {
-        let key = generate_key();
-        let node = node_at(&place, unused_index(folder, newest)?, key.id())?;
-        if let Some(there) = nodes.iter().find(|other| other.address == node.address) {
-            ensure!(leaver.is_none(), bad_input(format!("{} is the address of node {}", there.address, there.index)));
-            note(format_args!("{} is already in the map, as node {}.", there.address, there.index));
-            return Ok(newest.clone());
-        }
-        newcomer = Some((node.index, key));
-        nodes.push(node);
-    }
-    let target = newest.successor(&read_key(&folder.admin_key())?, nodes).context("nothing was changed")?;
-    propose(folder, client, survey, &request(target.clone()), leaver, newcomer).await?;
-    Ok(target)
-}
-
-/// The new node's key is on disk before any node hears of it, and is kept if any node may have.
-async fn propose(
-    folder: &ClusterFolder,
-    client: &Client,
-    survey: &Survey,
-    request: &AdminRequest,
-    leaver: Option<NodeIndex>,
-    newcomer: Option<(NodeIndex, SecretKey)>,
-) -> Result<()> {
-    if let Some((index, key)) = &newcomer {
-        write_key(&folder.node_key(*index), key)?;
-    }
-    let (mut refusal, mut all_refused) = (String::new(), true);
-    let is_staying = |node: &&NodeInfo| Some(node.index) != leaver && survey.answer(node.index).is_some();
-    for node in survey.nodes.values().map(|(node, _)| node).filter(is_staying) {
-        match ask(client, node, request).await {
-            Ok(AdminReply::Refused(why)) => refusal += &format!("\n  node {}: {why}", node.index),
-            Ok(_) => {
-                let mark = |path: std::path::PathBuf| durable::keep(durable::draft_of(&path)?, &path);
-                return Ok(leaver.map_or(Ok(()), |index| mark(removal_mark(folder, index)))?);
-            }
-            Err(error) => {
-                refusal += &format!("\n  node {}: {error}", node.index);
-                all_refused = false;
-            }
-        }
-    }
-    if let Some((index, _)) = newcomer.filter(|_| all_refused) {
-        fs::remove_file(folder.node_key(index))?;
-    }
-    bail!("no node that stays has taken the new map{refusal}")
-}
-
-/// Keeps a number from being given out again, even after its key file has been deleted.
-fn removal_mark(folder: &ClusterFolder, index: NodeIndex) -> PathBuf {
-    folder.node_key(index).with_extension("removed")
-}
-
 /// One more than any number in the map, or in the name of a key file or a removal mark.
-fn unused_index(folder: &ClusterFolder, map: &ClusterMap) -> Result<NodeIndex> {
+pub fn unused_index(folder: &ClusterFolder, map: &ClusterMap) -> Result<NodeIndex> {
     let mut highest = map.nodes.iter().map(|node| node.index).max();
     for entry in fs::read_dir(&folder.0)? {
         let name = entry?.file_name();
@@ -209,67 +241,4 @@ fn unused_index(folder: &ClusterFolder, map: &ClusterMap) -> Result<NodeIndex> {
             highest.max(name.to_str().and_then(|name| name.strip_prefix("node-")?.split_once('.')?.0.parse().ok()));
     }
     highest.and_then(|index| index.checked_add(1)).context("no node number is left")
-}
-
-/// Shows progress until `target` is in force on every node that answers, and no node is still moving to it or handing
-/// its spaces over.
-async fn watch(
-    folder: &ClusterFolder,
-    client: &Client,
-    target: &ClusterMap,
-    leavers: &[&NodeInfo],
-    accept_loss: bool,
-) -> Result<()> {
-    let style = ProgressStyle::with_template("{bar:30} {bytes}/{total_bytes}, {eta} left  {wide_msg}")?;
-    let bar = ProgressBar::new(0).with_style(style);
-    let mut went_well_at = Instant::now();
-    loop {
-        let survey = Survey::take(client, Depth::Nodes).await;
-        let mut absent = leavers.iter().filter(|node| !accept_loss && survey.answer(node.index).is_none());
-        match absent.try_for_each(|node| ensure_spare(&survey, node.index)) {
-            Err(error) if went_well_at.elapsed() >= STARTING => return Err(error.context("the change cannot end")),
-            Err(_) => {}
-            Ok(()) => went_well_at = Instant::now(),
-        }
-        if let Some(rival) = survey.in_force().filter(|map| map.version == target.version && *map != target) {
-            write_cluster(&folder.cluster_file(), rival)?;
-            bail!("the cluster took another map proposed at the same time; run the command again");
-        }
-        let statuses = || survey.answers().map(|answer| &answer.status);
-        let moving: Vec<_> = statuses().filter_map(|status| status.transition.as_ref()).collect();
-        let arrived = statuses().filter(|status| status.map.version >= target.version && status.transition.is_none());
-        let down: Vec<_> =
-            target.nodes.iter().map(|node| node.index).filter(|&node| survey.answer(node).is_none()).collect();
-        if arrived.count() * 2 > target.nodes.len() && moving.is_empty() {
-            for leaver in leavers {
-                while has_left(client, leaver).await == Some(false) {
-                    tokio::time::sleep(LOOK_EVERY).await;
-                }
-            }
-            bar.finish_and_clear();
-            if !down.is_empty() {
-                note(format_args!(
-                    "warning: nodes {down:?} do not answer, and their spaces lack a copy until they run"
-                ));
-            }
-            return Ok(());
-        }
-        bar.set_length(moving.iter().map(|step| step.total_bytes).sum());
-        bar.set_position(moving.iter().map(|step| step.done_bytes).sum());
-        let step = if moving.iter().any(|step| step.sealed) { "finishing" } else { "copying" };
-        let message = if down.is_empty() { step.into() } else { format!("{step}; no answer from nodes {down:?}") };
-        if bar.is_hidden() && bar.message() != message {
-            note(format_args!("{message}"));
-        }
-        bar.set_message(message);
-        tokio::time::sleep(LOOK_EVERY).await;
-    }
-}
-
-/// Whether the node says that it has handed everything over, if it answers.
-pub async fn has_left(client: &Client, node: &NodeInfo) -> Option<bool> {
-    match ask(client, node, &AdminRequest::Status).await {
-        Ok(AdminReply::Status(status)) => Some(status.removed),
-        _ => None,
-    }
 }

@@ -10,7 +10,7 @@ use instep_model::NodeIndex;
 use instep_node::{Status, Transition};
 use serde::Serialize;
 
-use super::{Folder, admin_client};
+use super::{Folder, admin_client, open::why_unsettled};
 use crate::operate::survey::{Depth, SpaceSummary, Survey};
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
@@ -38,8 +38,13 @@ struct Report {
     nodes: Vec<NodeRow>,
     spaces: usize,
     spaces_lacking_a_copy: Vec<SpaceSummary>,
-    /// Restored on all their owners, and not yet opened.
+    /// Whether anything is closed to devices, if only spaces that no node has.
+    closed: bool,
+    /// The closed spaces whose members can be checked now, and those whose owners have yet to recover.
     closed_spaces: Vec<SpaceSummary>,
+    closed_spaces_recovering: Vec<SpaceSummary>,
+    /// Why these may not be all, so that `cluster open` refuses.
+    cannot_open: Option<String>,
 }
 
 #[derive(Serialize, Default)]
@@ -86,7 +91,7 @@ impl Report {
     fn of(survey: &Survey) -> Result<Self> {
         let newest = survey.require_newest()?;
         let map = survey.in_force().unwrap_or(newest);
-        let changing = survey.answers().any(|answer| answer.status.transition.is_some());
+        let changing = survey.is_changing();
         let mut nodes = Vec::new();
         for (&index, (node, answer)) in &survey.nodes {
             let row = NodeRow { index, address: node.address.clone(), zone: node.zone.clone(), ..NodeRow::default() };
@@ -99,7 +104,9 @@ impl Report {
         let mut spaces_lacking_a_copy = survey.spaces();
         let spaces = spaces_lacking_a_copy.len();
         spaces_lacking_a_copy.retain(|space| !space.missing_on.is_empty());
-        let closed_spaces: Vec<_> = survey.spaces().into_iter().filter(|space| space.closed).collect();
+        let (closed, closed_spaces) =
+            (!survey.closure().is_empty(), survey.spaces().into_iter().filter(|it| it.closed));
+        let (closed_spaces, closed_spaces_recovering) = closed_spaces.partition(|space| space.missing_on.len() <= 1);
         let healthy = !changing && spaces_lacking_a_copy.is_empty() && nodes.iter().all(|node| node.ready);
         let moving_to_version = changing.then_some(newest.version);
         Ok(Self {
@@ -109,7 +116,10 @@ impl Report {
             nodes,
             spaces,
             spaces_lacking_a_copy,
+            closed,
             closed_spaces,
+            closed_spaces_recovering,
+            cannot_open: why_unsettled(survey).filter(|_| closed),
         })
     }
 
@@ -128,7 +138,7 @@ impl Report {
         let moving = self.moving_to_version.map(|version| format!(", moving to {version}")).unwrap_or_default();
         let short = &self.spaces_lacking_a_copy;
         let verdict = match self.healthy {
-            true if self.closed_spaces.is_empty() => "healthy",
+            true if !self.closed => "healthy",
             true => "closed to devices",
             false => "not healthy",
         };
@@ -140,9 +150,16 @@ impl Report {
             short.len()
         )?;
         list(out, short, |space| format!("has no current copy on nodes {:?}", space.missing_on))?;
-        if !self.closed_spaces.is_empty() {
-            writeln!(out, "\nThese spaces were restored from a backup, and admit no device:")?;
+        if self.closed {
+            writeln!(
+                out,
+                "\nTwo or more nodes were restored or have lost data together. These spaces admit no device:"
+            )?;
             list(out, &self.closed_spaces, |space| format!("has {} objects", space.objects))?;
+            list(out, &self.closed_spaces_recovering, |_| "cannot be checked until its owners have recovered".into())?;
+            if let Some(why) = &self.cannot_open {
+                writeln!(out, "There may be more, and none can be opened yet: {why}.")?;
+            }
             writeln!(
                 out,
                 "A device that was revoked after the backup is a member again. Check each space with\n\
@@ -155,8 +172,7 @@ impl Report {
 
 fn list(out: &mut impl Write, spaces: &[SpaceSummary], state: impl Fn(&SpaceSummary) -> String) -> io::Result<()> {
     for space in spaces.iter().take(LISTED_SPACES) {
-        let name = space.name.as_ref().map_or(space.id.to_string(), |name| format!("{name:?}"));
-        writeln!(out, "  {name} {}", state(space))?;
+        writeln!(out, "  {} {}", space.label(), state(space))?;
     }
     if spaces.len() > LISTED_SPACES {
         writeln!(out, "  and {} more; --json lists all", spaces.len() - LISTED_SPACES)?;
@@ -172,6 +188,9 @@ impl NodeRow {
         }
         if status.ready && !status.can_restart_without.is_empty() {
             state += &format!(", can restart without nodes {:?}", status.can_restart_without);
+        }
+        if status.handing_over > 0 {
+            state += &format!(", handing over {} spaces", status.handing_over);
         }
         if status.lacks_bbr {
             state += ", slow on lossy links for lack of BBR";

@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use clap::Args;
+use instep_disk::RealDisk;
 use instep_model::{ClusterMap, NodeIndex, NodeInfo, OWNERS, limits};
-use instep_net::{Client, ClusterFolder, read_cluster};
+use instep_net::{Client, ClusterFolder, read_cluster, read_key};
 
-use super::{Folder, admin_client, init};
+use super::{Folder, admin_client, init, reshape::unused_index};
 use crate::exit::bad_input;
 use crate::operate::process::{NodeProcess, data_folder, free_local_addresses};
 use crate::operate::signals::StopSignals;
@@ -57,6 +58,22 @@ pub async fn run(up: Up) -> Result<()> {
     }
 }
 
+/// The nodes that the cluster file has left out, and that have yet to hand over. The others wait for them at a start.
+fn leavers(folder: &ClusterFolder, map: &ClusterMap) -> Result<Vec<NodeInfo>> {
+    let leaver = |index| {
+        let data = Some(data_folder(folder, index)).filter(|data| data.is_dir())?;
+        let address = instep_node::stored_address(&RealDisk::open(data).ok()?)?;
+        let id = read_key(&folder.node_key(index)).ok()?.id();
+        map.nodes.iter().all(|node| node.address != address).then(|| NodeInfo {
+            index,
+            id,
+            address,
+            zone: String::new(),
+        })
+    };
+    Ok((0..unused_index(folder, map)?).filter(|index| map.node(*index).is_none()).filter_map(leaver).collect())
+}
+
 struct Nodes {
     folder: ClusterFolder,
     client: Client,
@@ -68,7 +85,8 @@ struct Nodes {
 impl Nodes {
     async fn supervise(&mut self) -> Result<()> {
         let map = self.client.map();
-        self.start_missing(&map)?;
+        self.start_missing(&map.nodes)?;
+        self.start_missing(&leavers(&self.folder, &map)?)?;
         loop {
             let survey = Survey::take(&self.client, Depth::Nodes).await;
             if let Some(index) = self.reap()?.first() {
@@ -91,14 +109,14 @@ impl Nodes {
             }
             ensure!(self.started.values().any(|(_, process)| process.is_some()), "every node has stopped");
             if let Ok(map) = read_cluster(&self.folder.cluster_file()) {
-                self.start_missing(&map)?;
+                self.start_missing(&map.nodes)?;
                 self.stop_removed(&map).await;
             }
         }
     }
 
-    fn start_missing(&mut self, map: &ClusterMap) -> Result<()> {
-        for node in &map.nodes {
+    fn start_missing(&mut self, nodes: &[NodeInfo]) -> Result<()> {
+        for node in nodes {
             if self.started.contains_key(&node.index) {
                 continue;
             }
@@ -123,7 +141,7 @@ impl Nodes {
         for (node, process) in self.started.values_mut() {
             if process.is_some()
                 && map.node(node.index).is_none()
-                && super::reshape::has_left(&self.client, node).await == Some(true)
+                && super::proposing::has_left(&self.client, node).await == Some(true)
             {
                 *process = None;
             }

@@ -53,7 +53,7 @@ impl Feed {
 
     /// Looks at the timers and barriers of all three parts, after the cuts of a flush if it `is_flush`.
     pub(crate) fn tend_relays(&mut self, source: &mut impl Source, is_flush: bool) {
-        self.tend_mirrors(source.me());
+        self.tend_mirrors(source);
         self.tend_supplies(source, is_flush);
         self.tend_pools(source.me());
     }

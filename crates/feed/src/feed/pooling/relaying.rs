@@ -1,6 +1,6 @@
 //! A relay's part in the feed: taking up a space, passing on what its owner sends, and giving devices back.
 
-use instep_model::{Members, NodeIndex, OWNERS, Selection, SpaceId};
+use instep_model::{DeviceId, Members, NodeIndex, OWNERS, Selection, SpaceId};
 use instep_wire::{End, Malformed, Now, PayloadMessage, ToDevice};
 
 use crate::{
@@ -9,6 +9,11 @@ use crate::{
     requests::{Want, soon},
     seam::{Source, Standing},
 };
+
+/// The copy of a closed space may have changes and members that its owners have lost, and no device is there to serve.
+fn is_closed(source: &mut impl Source, space: SpaceId) -> bool {
+    source.is_closed_to(space, &DeviceId::default())
+}
 
 impl Feed {
     /// An owner wants this node as a relay.
@@ -25,7 +30,7 @@ impl Feed {
             let is_stranger = matches!(source.standing(space, None), Standing::Ended(End::Redirect(_)));
             let busiest = roster.iter().map(|(_, load)| load.bytes_per_s).max().unwrap_or(0);
             let busy_from = busiest.min(self.config.serve_bytes_per_s) / 2;
-            if !is_stranger || self.relays.bytes_per_s > busy_from {
+            if !is_stranger || is_closed(source, space) || self.relays.bytes_per_s > busy_from {
                 return self.relays.outbox.push_back((owner, space, Note::Decline));
             }
             self.reset([(space, End::Unavailable)]);
@@ -65,11 +70,11 @@ impl Feed {
     }
 
     /// Has each relay's hold look at its timers, acts on what has happened there, and gives up those that have ended.
-    pub(super) fn tend_mirrors(&mut self, me: NodeIndex) {
-        let now = self.now;
+    pub(super) fn tend_mirrors(&mut self, source: &mut impl Source) {
+        let (me, now) = (source.me(), self.now);
         for space in self.relays.mirrors.keys().copied().collect::<Vec<_>>() {
             let Some(mirror) = self.relays.mirrors.get_mut(&space) else { continue };
-            if mirror.has_ended(now) {
+            if mirror.has_ended(now) || is_closed(source, space) {
                 self.reset([(space, End::Redirect(self.map.owners(&space).to_vec()))]);
                 continue;
             }

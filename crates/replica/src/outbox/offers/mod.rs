@@ -10,6 +10,7 @@ mod parts;
 mod probing;
 mod turns;
 mod verdicts;
+mod vouching;
 mod window;
 
 use std::{
@@ -140,6 +141,9 @@ pub(crate) struct Offers {
     next_doubted: Seq,
     /// Whether a node has lacked one of them, so that they go first.
     has_seen_loss: bool,
+
+    /// The connection on which the lost membership has been shown newest first, and when.
+    vouched: Option<(ConnId, Now)>,
 
     hedging: Hedging,
     /// These two outlast connections, since a cluster that cannot save mostly ends its streams too.

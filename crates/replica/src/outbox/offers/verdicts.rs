@@ -39,6 +39,10 @@ impl Space {
                 self.refuse(core, [last], Reason::ParentLost)?;
                 continue;
             }
+            if verdict == Verdict::Refused(Refusal::NotPermitted) && self.is_lost_edit_disowned(core, conn, last)? {
+                self.refuse(core, [last], Refusal::NotPermitted.into())?;
+                continue;
+            }
             let offers = &mut self.offers;
             let sent = offers.sent.get(&last).filter(|sent| sent.conn == conn);
             sent.inspect(|sent| offers.hedging.note_verdict(sent, verdict == Verdict::Saved, now));

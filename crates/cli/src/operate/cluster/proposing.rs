@@ -1,0 +1,123 @@
+//! Handing the next map to the nodes, and watching them move to it.
+
+use std::fs;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use indicatif::{ProgressBar, ProgressStyle};
+use instep_disk::durable;
+use instep_model::{ClusterMap, NodeIndex, NodeInfo, SecretKey};
+use instep_net::{Client, ClusterFolder, write_key};
+use instep_node::{AdminReply, AdminRequest, Wait, WaitCause};
+
+use crate::operate::survey::{Depth, Survey, ask};
+use crate::output::note;
+
+pub const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// How long a node that has just started may wait for a peer, before that is held against retiring the peer.
+pub const STARTING: Duration = Duration::from_secs(3);
+
+pub fn ensure_spare(survey: &Survey, leaver: NodeIndex) -> Result<()> {
+    let needs_it = |wait: &Wait| wait.peer == leaver && wait.cause != WaitCause::Acknowledgement;
+    let waiting = survey.answers().map(|answer| &answer.status).filter(|status| status.waits.iter().any(needs_it));
+    let waiting: Vec<_> = waiting.map(|status| status.index).collect();
+    ensure!(
+        waiting.is_empty(),
+        "node {leaver} may be the only holder of a saved change, and nodes {waiting:?} wait for it; \
+         bring it back until they are ready, or give --accept-loss to go on without it"
+    );
+    Ok(())
+}
+
+/// The new node's key is on disk before any node hears of it, and is kept if any node may have.
+pub async fn propose(
+    folder: &ClusterFolder,
+    client: &Client,
+    survey: &Survey,
+    request: &AdminRequest,
+    leaver: Option<NodeIndex>,
+    newcomer: Option<(NodeIndex, SecretKey)>,
+) -> Result<()> {
+    if let Some((index, key)) = &newcomer {
+        write_key(&folder.node_key(*index), key)?;
+    }
+    let (mut refusal, mut all_refused) = (String::new(), true);
+    let is_staying = |node: &&NodeInfo| Some(node.index) != leaver && survey.answer(node.index).is_some();
+    for node in survey.nodes.values().map(|(node, _)| node).filter(is_staying) {
+        match ask(client, node, request).await {
+            Ok(AdminReply::Refused(why)) => refusal += &format!("\n  node {}: {why}", node.index),
+            Ok(_) => {
+                let mark = |path: std::path::PathBuf| durable::keep(durable::draft_of(&path)?, &path);
+                return Ok(leaver.map_or(Ok(()), |index| mark(removal_mark(folder, index)))?);
+            }
+            Err(error) => {
+                refusal += &format!("\n  node {}: {error}", node.index);
+                all_refused = false;
+            }
+        }
+    }
+    if let Some((index, _)) = newcomer.filter(|_| all_refused) {
+        fs::remove_file(folder.node_key(index))?;
+    }
+    bail!("no node that stays has taken the new map{refusal}")
+}
+
+/// Keeps a number from being given out again, even after its key file has been deleted.
+pub fn removal_mark(folder: &ClusterFolder, index: NodeIndex) -> PathBuf {
+    folder.node_key(index).with_extension("removed")
+}
+
+/// Shows progress until `target`, or a map that is no older, is in force on every node that answers, and no node is still moving to it or handing
+/// its spaces over.
+pub async fn watch(client: &Client, target: &ClusterMap, leavers: &[&NodeInfo], accept_loss: bool) -> Result<()> {
+    let style = ProgressStyle::with_template("{bar:30} {bytes}/{total_bytes}, {eta} left  {wide_msg}")?;
+    let bar = ProgressBar::new(0).with_style(style);
+    let mut went_well_at = Instant::now();
+    loop {
+        let survey = Survey::take(client, Depth::Nodes).await;
+        let mut absent = leavers.iter().filter(|node| !accept_loss && survey.answer(node.index).is_none());
+        match absent.try_for_each(|node| ensure_spare(&survey, node.index)) {
+            Err(error) if went_well_at.elapsed() >= STARTING => return Err(error.context("the change cannot end")),
+            Err(_) => {}
+            Ok(()) => went_well_at = Instant::now(),
+        }
+        let statuses = || survey.answers().map(|answer| &answer.status);
+        let moving: Vec<_> = statuses().filter_map(|status| status.transition.as_ref()).collect();
+        let arrived = statuses()
+            .filter(|status| status.confirmed && status.map.version >= target.version && status.transition.is_none());
+        let down: Vec<_> =
+            target.nodes.iter().map(|node| node.index).filter(|&node| survey.answer(node).is_none()).collect();
+        if arrived.count() * 2 > target.nodes.len() && moving.is_empty() {
+            for leaver in leavers {
+                while has_left(client, leaver).await == Some(false) {
+                    tokio::time::sleep(LOOK_EVERY).await;
+                }
+            }
+            bar.finish_and_clear();
+            if !down.is_empty() {
+                note(format_args!(
+                    "warning: nodes {down:?} do not answer, and their spaces lack a copy until they run"
+                ));
+            }
+            return Ok(());
+        }
+        bar.set_length(moving.iter().map(|step| step.total_bytes).sum());
+        bar.set_position(moving.iter().map(|step| step.done_bytes).sum());
+        let step = if moving.iter().any(|step| step.sealed) { "finishing" } else { "copying" };
+        let message = if down.is_empty() { step.into() } else { format!("{step}; no answer from nodes {down:?}") };
+        if bar.is_hidden() && bar.message() != message {
+            note(format_args!("{message}"));
+        }
+        bar.set_message(message);
+        tokio::time::sleep(LOOK_EVERY).await;
+    }
+}
+
+/// Whether the node says that it has handed everything over, if it answers.
+pub async fn has_left(client: &Client, node: &NodeInfo) -> Option<bool> {
+    match ask(client, node, &AdminRequest::Status).await {
+        Ok(AdminReply::Status(status)) => Some(status.removed),
+        _ => None,
+    }
+}

@@ -1,0 +1,229 @@
+//! Two owners that lose data together, and restores across changes of map.
+
+use instep_disk::SimDisk;
+use instep_model::{MemberEdit, Role, Root, SpaceId};
+use instep_node::AdminRequest;
+use instep_wire::{End, Refusal, Verdict};
+
+use crate::{
+    client::{child, first, writer},
+    network::{Cluster, admin, key, seconds},
+};
+
+impl Cluster {
+    fn back_up(&mut self) -> Vec<SimDisk> {
+        self.run(seconds(2));
+        self.machines.iter().map(|machine| machine.disk.snapshot()).collect()
+    }
+
+    /// Stops all these nodes, and then starts each with the flag on its backup, or on an empty disk if it has none.
+    fn restore(&mut self, nodes: &[usize], backups: &[SimDisk]) {
+        nodes.iter().for_each(|node| self.rewind(*node, backups.get(*node).unwrap_or(&SimDisk::new(0))));
+        for node in nodes {
+            self.machines[*node].config.recover = true;
+            self.start(*node);
+        }
+    }
+
+    fn grow_to(&mut self, count: usize) {
+        for new in self.machines.len()..count {
+            self.propose(0, &Vec::from_iter(0..=new));
+            self.start(new);
+            self.until_changed();
+        }
+    }
+
+    #[track_caller]
+    fn assert_closed(&mut self, space: SpaceId) {
+        let change = [self.client.create(&writer(), space, 10)];
+        for node in self.owners(space) {
+            assert_eq!(self.read(node, space), Err(End::Unavailable));
+            assert_eq!(self.decide(node, space, &change), [Verdict::Unavailable]);
+        }
+    }
+}
+
+#[test]
+fn two_owners_that_lose_data_beside_a_stale_third_close_the_space_with_or_without_the_flag() {
+    for how in ["restored", "rolled back", "wiped"] {
+        let mut cluster = Cluster::new(3);
+        let space = cluster.create_space("depot");
+        let backups = cluster.back_up();
+        cluster.write(0, space, 1, 10);
+        cluster.run(seconds(2));
+        let stream = cluster.subscribe(2, space);
+        cluster.run(seconds(1));
+        cluster.isolate(2);
+        let revocation = cluster.client.set_role(space, &writer(), None);
+        cluster.save(0, space, &[revocation]);
+        (0..2).for_each(|node| cluster.rewind(node, &backups[node]));
+        (0..2).filter(|_| how == "wiped").for_each(|node| cluster.wipe(node));
+        (0..2).for_each(|node| cluster.machines[node].config.recover = how == "restored");
+        (0..2).for_each(|node| cluster.start(node));
+        cluster.blocked.clear();
+        cluster.until_ready();
+        assert_eq!(cluster.client.streams[&stream], Err(End::Unavailable), "{how}");
+        cluster.assert_closed(space);
+        cluster.open();
+        assert_eq!(cluster.read(2, space), Ok(1));
+    }
+}
+
+#[test]
+fn owners_that_lose_data_in_turn_close_nothing_and_nor_do_new_nodes_after_them() {
+    let mut cluster = Cluster::new(3);
+    let spaces = cluster.fill(8, 2);
+    let backups = cluster.back_up();
+    for node in 0..3 {
+        // The restored node remembers a boot that the wiped one has never heard of.
+        cluster.stop(node);
+        cluster.start(node);
+        cluster.until_ready();
+        cluster.run(seconds(2));
+        cluster.wipe(node);
+        cluster.start(node);
+        cluster.until_ready();
+        cluster.stop(node);
+        cluster.restore(&[(node + 1) % 3], &backups);
+        cluster.start(node);
+        cluster.until_ready();
+    }
+    cluster.grow_to(5);
+    spaces.into_iter().for_each(|space| assert_eq!(cluster.read(cluster.owners(space)[0], space), Ok(2)));
+}
+
+#[test]
+fn a_space_stays_closed_when_all_its_owners_are_replaced() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    let backups = cluster.back_up();
+    cluster.restore(&[0, 1, 2], &backups);
+    cluster.until_ready();
+    for new in 3..6 {
+        cluster.propose(new - 1, &[new - 2, new - 1, new]);
+        cluster.start(new);
+        cluster.until_changed();
+        cluster.assert_closed(space);
+    }
+    cluster.open();
+    cluster.write(5, space, 1, 10);
+}
+
+#[test]
+fn giving_up_the_peer_that_a_restored_node_waits_for_closes_their_spaces() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    let backups = cluster.back_up();
+    cluster.stop(1);
+    cluster.restore(&[0], &backups);
+    cluster.map = cluster.map.successor(&admin(), [0, 2, 3].map(crate::network::info).into()).unwrap();
+    let new = cluster.add_machine();
+    cluster.start(new);
+    cluster.ask(0, &admin(), &AdminRequest::ProposeAcceptingLoss(cluster.map.clone()));
+    cluster.until_changed();
+    cluster.assert_closed(space);
+}
+
+#[test]
+fn opening_does_not_cover_a_loss_that_came_after_the_operator_looked() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    let backups = cluster.back_up();
+    cluster.restore(&[0, 1, 2], &backups);
+    cluster.until_ready();
+    let seen = cluster.status(0).closure.losses().collect();
+    cluster.restore(&[0, 1], &backups);
+    cluster.until_ready();
+    cluster.ask(2, &admin(), &AdminRequest::Open(seen));
+    cluster.run(seconds(1));
+    cluster.assert_closed(space);
+}
+
+#[test]
+fn a_space_that_a_device_brings_back_is_closed_and_listed() {
+    let mut cluster = Cluster::new(3);
+    let (other, space) = (cluster.create_space("yard"), SpaceId::named(&admin().id(), "depot"));
+    let create = MemberEdit::Create { name: "depot".into() }.payload();
+    let created = first(&admin(), &Root::members(space, admin().id()), create);
+    let grant = MemberEdit::Set { generation: 1, role: Some(Role::Writer), devices: vec![writer().id()] };
+    let granted = child(&admin(), &created, grant.payload());
+    cluster.offer_as(&writer(), 0, space, &[created, granted]);
+    cluster.until("it is listed", seconds(1), |it| (0..3).all(|node| it.node(node).space(space).is_some()));
+    cluster.assert_closed(space);
+    cluster.write(1, other, 1, 10);
+    cluster.open();
+    cluster.write(1, space, 1, 10);
+}
+
+#[test]
+fn a_former_admins_edit_is_taken_only_under_a_present_admins() {
+    let mut cluster = Cluster::new(3);
+    let (space, foreman) = (cluster.create_space("depot"), key(102));
+    let promotion = cluster.client.set_role(space, &foreman, Some(Role::Admin));
+    let hire = |generation| MemberEdit::Set { generation, role: Some(Role::Admin), devices: vec![key(103).id()] };
+    let lost = child(&foreman, &promotion, hire(3).payload());
+    let forged = child(&foreman, &promotion, hire(4).payload());
+    cluster.save(0, space, &[promotion]);
+    // While it is an admin, it cannot vouch for what it will offer once it is none.
+    assert_eq!(cluster.decide(0, space, &[child(&foreman, &forged, hire(5).payload())]), [Verdict::ParentMissing]);
+    let revocation = cluster.client.set_role(space, &foreman, None);
+    cluster.save(0, space, &[revocation]);
+    let refused = Verdict::Refused(Refusal::NotPermitted);
+    assert_eq!(cluster.decide(0, space, &[lost.clone(), forged.clone()]), [refused; 2]);
+    let later = child(&admin(), &lost, MemberEdit::Set { generation: 6, role: None, devices: Vec::new() }.payload());
+    assert_eq!(cluster.decide(0, space, &[lost, later, forged]), [Verdict::Saved, Verdict::Saved, refused]);
+}
+
+#[test]
+fn backups_from_before_and_after_changes_of_map_bring_back_every_space_with_its_payloads() {
+    let mut cluster = Cluster::new(3);
+    let spaces = cluster.fill(40, 5);
+    let mut backups = cluster.back_up();
+    cluster.grow_to(7);
+    assert!(spaces.iter().any(|space| cluster.owners(*space).iter().all(|owner| *owner >= 3)));
+    backups[0] = cluster.back_up().remove(0);
+    (0..7).for_each(|node| cluster.machines[node].config.map = cluster.map.clone());
+    cluster.restore(&Vec::from_iter(0..7), &backups);
+    cluster.until_ready();
+    // The former owners keep their copies until a change of map has ended in the open cluster.
+    cluster.open();
+    cluster.grow_to(8);
+    cluster.assert_placed(&spaces, 5);
+}
+
+#[test]
+fn a_restored_node_keeps_a_space_that_a_change_under_way_gives_back_to_it() {
+    let mut cluster = Cluster::new(3);
+    let spaces = cluster.fill(40, 5);
+    let mut backups = cluster.back_up();
+    cluster.grow_to(6);
+    cluster.isolate(5);
+    cluster.propose(0, &[0, 1, 2, 3, 4]);
+    cluster.until("it is chosen", seconds(1), |it| it.status(0).transition.is_some());
+    backups[0] = cluster.machines[0].disk.snapshot();
+    backups[2] = SimDisk::new(0);
+    cluster.blocked.clear();
+    cluster.restore(&Vec::from_iter(0..6), &backups);
+    cluster.until_changed();
+    spaces.into_iter().for_each(|space| assert_eq!(cluster.agree(space), 5));
+}
+
+#[test]
+fn the_nodes_of_a_lost_map_leave_a_restored_cluster_that_has_begun_an_era() {
+    let mut cluster = Cluster::new(3);
+    let spaces = cluster.fill(40, 2);
+    let (backups, restored) = (cluster.back_up(), cluster.map.clone());
+    cluster.grow_to(6);
+    (3..6).for_each(|node| cluster.stop(node));
+    cluster.restore(&[0, 1, 2], &backups);
+    cluster.map = restored.begin_era(&admin(), 0, 0).unwrap();
+    cluster.until_ready();
+    cluster.ask(0, &admin(), &AdminRequest::Propose(cluster.map.clone()));
+    cluster.until_changed();
+    cluster.open();
+    spaces.iter().for_each(|space| _ = cluster.write(0, *space, 1, 10));
+    (3..6).for_each(|node| cluster.start(node));
+    cluster.until("they have left", seconds(5), |it| (3..6).all(|node| it.status(node).removed));
+    assert!(cluster.has_changed_map());
+    spaces.into_iter().for_each(|space| assert_eq!(cluster.read(1, space), Ok(3)));
+}

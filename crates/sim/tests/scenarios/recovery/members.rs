@@ -1,0 +1,68 @@
+//! Devices that bring back the membership which a restore has lost.
+
+use std::{cell::Cell, rc::Rc};
+
+use instep_model::Role;
+use instep_sim::{Options, secs};
+use instep_wire::{End, ToDevice};
+
+use crate::{cluster, fill};
+
+#[test]
+fn a_tablet_whose_appeal_is_cut_off_makes_it_again() {
+    let (mut world, space, _) = cluster(Options::small(5));
+    world.settle();
+    let backup = world.back_up_cluster();
+    let tablet = world.join(space, &["order"]);
+    fill(&mut world, tablet, "order", 5, None);
+    world.settle();
+    let is_denied = Rc::new(Cell::new(false));
+    let noted = is_denied.clone();
+    world.intercept(tablet, move |message| {
+        noted.set(noted.get() || matches!(message, ToDevice::Ended { why: End::NotAMember, .. }));
+    });
+    world.restore_cluster(&backup);
+    while !is_denied.get() {
+        assert!(world.now() < secs(60));
+        world.run_for(std::time::Duration::from_micros(50));
+    }
+    world.drop_connections(tablet, None);
+    world.run_for(secs(30));
+    assert!(world.status(tablet).in_step);
+    assert_eq!(world.node(world.owners(space)[0]).space(space).unwrap().objects, 5);
+}
+
+/// The foreman's edits come back if the tablet also holds the revocation that vouches for them. Otherwise it drops them.
+#[test]
+fn a_former_admins_lost_edits_keep_no_tablet_out_of_step() {
+    for holds_revocation in [true, false] {
+        let (mut world, space, owners) = cluster(Options::small(6));
+        let (crew, foreman) = (world.join(space, &["order"]), world.add_device(space));
+        let backed_up = world.grant(&[foreman], Some(Role::Admin));
+        world.wait_saved(backed_up);
+        world.settle();
+        let backup = world.back_up_cluster();
+        // They are too many for one offer.
+        for _ in 0..400 {
+            let grant = world.grant_as(foreman, &[crew], Some(Role::Writer));
+            world.wait_saved(grant);
+        }
+        if holds_revocation {
+            let revocation = world.grant(&[foreman], None);
+            world.wait_saved(revocation);
+        }
+        world.sync(crew);
+        let lost = world.status(crew).digest;
+
+        world.restore_closed_cluster(&backup);
+        world.forget_member_edits_after(backed_up);
+        let repeated = world.grant(&[foreman], None);
+        world.wait_saved(repeated);
+        world.open_cluster();
+        world.run_for(secs(30));
+        let (status, shown) = (world.status(crew), world.node(owners[0]).space(space).unwrap());
+        assert!(status.in_step && status.digest == shown.digest && status.digest != lost, "{status:?}");
+        assert_eq!((status.unsaved, status.refused), (0, if holds_revocation { 0 } else { 400 }));
+        world.sync(crew);
+    }
+}
