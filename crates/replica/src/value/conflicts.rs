@@ -16,7 +16,7 @@ use instep_model::{ChangeId, Heads, TreeId, parse_patch, replay_order};
 
 use super::{
     STAGE_CHANGES,
-    fields::{Fork, Open, Patch},
+    fields::{Fork, Open, Origin, Patch},
     history::{AT_HAND_BYTES, History, Item, Step},
 };
 use crate::{Conflict, Error, Result};
@@ -77,13 +77,16 @@ impl Waists {
     }
 }
 
+/// False for a history that is plainly one line of changes.
+pub(super) fn are_possible(history: &History<'_>, loose: &[Item], is_long: bool) -> bool {
+    let heads = history.entry.held_heads.len();
+    heads > 1 || heads == 1 && (is_long || loose.iter().any(|item| item.parents.len() != 1))
+}
+
 /// The conflicts at a history's held heads, in order of path. `loose` are the changes that it has no ordinals for.
 /// Unless it `is_long`, nothing is remembered.
 pub(super) fn find(history: &History<'_>, loose: &[Item], is_long: bool) -> Result<Vec<Conflict>> {
     let (tree, heads, length) = (history.entry.id, &history.entry.held_heads, history.indexed_length());
-    if heads.is_empty() || !is_long && heads.len() == 1 && loose.iter().all(|item| item.parents.len() == 1) {
-        return Ok(Vec::new());
-    }
     let mut known = if is_long { history.waists.get(tree) } else { Known::default() };
     if known.heads != *heads {
         // In stages, so that a long history is not all in memory.
@@ -166,7 +169,7 @@ fn replay(history: &History<'_>, known: &mut Known, base: Waist, order: &[&Item]
             open.extend(mem::take(&mut fork).into_conflicts().into_iter().map(Arc::new));
         }
         let patch = if is_waist && open.is_empty() { None } else { read_patch(history, item)? };
-        patch.iter().for_each(|patch| open.retain(|conflict| patch.part(&conflict.path).is_none()));
+        patch.iter().for_each(|patch| open.retain(|conflict| !patch.writes(&conflict.path)));
         if is_waist {
             fork_start = at + 1;
             let depth = base.depth + fork_start as u64;
@@ -182,5 +185,5 @@ fn replay(history: &History<'_>, known: &mut Known, base: Waist, order: &[&Item]
 
 fn read_patch(history: &History<'_>, item: &Item) -> Result<Option<Patch>> {
     let Step::Patch { bytes, author, time_ms } = history.step(item, false)? else { return Ok(None) };
-    Ok(parse_patch(&bytes).ok().map(|json| Patch { change: item.id, author, time_ms, json }))
+    Ok(parse_patch(&bytes).ok().map(|json| Patch { origin: Origin { change: item.id, author, time_ms }, json }))
 }

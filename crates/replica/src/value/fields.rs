@@ -3,6 +3,8 @@
 //! Each field keeps the writes that no later write of it follows. To tell what follows what, the changes are laid out in
 //! *chains*, in which each follows the last, and each change knows how far along every chain it has seen.
 
+mod sides;
+
 use std::{collections::BTreeMap, rc::Rc};
 
 use instep_model::{ChangeId, DeviceId, Json};
@@ -26,29 +28,33 @@ impl Clock {
     }
 }
 
-pub(super) struct Patch {
+/// Who made a change, and when.
+#[derive(Clone, Copy)]
+pub(super) struct Origin {
     pub change: ChangeId,
     pub author: DeviceId,
     pub time_ms: u64,
+}
+
+pub(super) struct Patch {
+    pub origin: Origin,
     pub json: Json,
 }
 
 impl Patch {
-    /// Its part for the field at `path`, or whatever it replaces a field above that with.
-    pub fn part(&self, path: &[String]) -> Option<&Json> {
-        path.iter().try_fold(&self.json, |part, name| if is_merged(part) { part.get(name) } else { Some(part) })
+    /// Whether it writes the field at `path`, or replaces one above it.
+    pub fn writes(&self, path: &[String]) -> bool {
+        path.iter()
+            .try_fold(&self.json, |part, name| if part.is_object() { part.get(name) } else { Some(part) })
+            .is_some()
     }
-}
-
-/// Whether this part of a patch is merged into its field. Any other replaces it.
-fn is_merged(part: &Json) -> bool {
-    matches!(part, Json::Object(_))
 }
 
 struct Write {
     clock: Clock,
-    patch: Rc<Patch>,
-    is_merged: bool,
+    origin: Rc<Origin>,
+    /// What it replaces the field with. An object is merged into the field instead, and its parts are in those below.
+    value: Option<Box<Json>>,
 }
 
 #[derive(Default)]
@@ -61,16 +67,17 @@ struct Field {
 }
 
 impl Field {
-    fn write(&mut self, part: &Json, patch: &Rc<Patch>, clock: &Clock) {
-        if let Json::Object(parts) = part {
+    fn write(&mut self, part: Json, origin: &Rc<Origin>, clock: &Clock) {
+        let value = if let Json::Object(parts) = part {
             self.drop_seen(clock);
-            parts.iter().for_each(|(name, part)| self.below.entry(name.clone()).or_default().write(part, patch, clock));
+            parts.into_iter().for_each(|(name, part)| self.below.entry(name).or_default().write(part, origin, clock));
+            None
         } else {
             self.drop_all_seen(clock);
             self.replaced.insert(clock.chain, clock.place);
-        }
-        self.writes
-            .insert(clock.chain, Write { clock: clock.clone(), patch: patch.clone(), is_merged: is_merged(part) });
+            Some(Box::new(part))
+        };
+        self.writes.insert(clock.chain, Write { clock: clock.clone(), origin: origin.clone(), value });
     }
 
     /// It goes through whichever is shorter, so that thousands of concurrent writes do not each look at all the others.
@@ -94,31 +101,15 @@ impl Field {
         });
     }
 
-    fn is_in_conflict(&self, path: &[String]) -> bool {
+    /// Whether one of its writes can undo another. Whether they differ is left to the caller if all are merged.
+    fn may_clash(&self) -> bool {
         let mut writes = self.writes.values();
-        if writes.clone().all(|write| write.is_merged) {
+        if writes.clone().all(|write| write.value.is_none()) {
             let has_missed = |write: &Write| self.replaced.iter().any(|(chain, at)| !write.clock.sees(*chain, *at));
             return writes.len() > 1 && writes.any(has_missed);
         }
-        let first = writes.next().and_then(|write| write.patch.part(path));
-        writes.any(|write| write.patch.part(path) != first)
-    }
-
-    fn collect(self, path: &mut Vec<String>, found: &mut Vec<Open>) {
-        if self.is_in_conflict(path) {
-            let mut writes = Vec::from_iter(self.writes.values());
-            writes.sort_by_key(|write| write.clock.place);
-            let side = |write: &Write| {
-                let Patch { change, author, time_ms, .. } = *write.patch;
-                Side { value: write.patch.part(path).cloned().unwrap_or_default(), change, author, time_ms }
-            };
-            found.push(Open { path: path.clone(), sides: writes.into_iter().map(side).collect() });
-        }
-        for (name, field) in self.below {
-            path.push(name);
-            field.collect(path, found);
-            path.pop();
-        }
+        let first = writes.next().map(|write| &write.value);
+        writes.any(|write| Some(&write.value) != first)
     }
 }
 
@@ -166,15 +157,13 @@ impl Fork {
         };
         self.tails.resize(self.tails.len().max(clock.chain + 1), place);
         self.tails[clock.chain] = place;
-        if let Some(patch) = patch.map(Rc::new) {
-            self.value.write(&patch.json, &patch, &clock);
+        if let Some(Patch { origin, json }) = patch {
+            self.value.write(json, &Rc::new(origin), &clock);
         }
         self.clocks.push(clock);
     }
 
     pub fn into_conflicts(self) -> Vec<Open> {
-        let mut found = Vec::new();
-        self.value.collect(&mut Vec::new(), &mut found);
-        found
+        sides::conflicts(&self.value)
     }
 }

@@ -20,6 +20,7 @@ const QUEUED_AT_HAND: usize = 8;
 pub(crate) type Lend<'a> = &'a dyn Fn(&mut dyn FnMut(&Replica));
 
 /// A change that may have to be replayed.
+#[derive(Clone)]
 pub(super) struct Item {
     pub id: ChangeId,
     pub parents: Heads,
@@ -30,6 +31,7 @@ pub(super) struct Item {
     source: Source,
 }
 
+#[derive(Clone)]
 enum Source {
     AtHand(Box<Change>),
     Stored(Offset),

@@ -47,10 +47,11 @@ pub(crate) fn read_with_conflicts(
     tree: TreeId,
 ) -> Result<(Entry, (Merged, Vec<Conflict>))> {
     at_one_instant(lend, space, tree, |history, loose| {
-        let mut conflicts = conflicts::find(history, &loose, is_long(history, &loose))?;
+        let is_long = is_long(history, &loose);
+        let forked = conflicts::are_possible(history, &loose, is_long).then(|| loose.clone());
         let merged = merge(history, loose)?;
-        conflicts.retain(|_| !merged.deleted);
-        Ok((merged, conflicts))
+        let conflicts = forked.filter(|_| !merged.deleted).map(|loose| conflicts::find(history, &loose, is_long));
+        Ok((merged, conflicts.transpose()?.unwrap_or_default()))
     })
 }
 

@@ -48,6 +48,42 @@ fn only_writes_that_clash_are_conflicts_and_only_a_write_of_the_field_settles_on
     assert_eq!(conflicts_of(&refilled), json!({"/a": [r#"{"b":1}"#, r#"{"c":2}"#]}));
 }
 
+#[test]
+fn a_side_has_all_its_edits_that_the_other_has_not_seen() {
+    let tick = |name: &str| json!({"a": {name: true}});
+    let removal = (&[0][..], json!({"a": null}));
+    let ticks = [(&[0][..], tick("x")), (&[1], json!({"a": {"y": {"z": 1}}})), (&[2], tick("w")), removal.clone()];
+    assert_eq!(conflicts_of(&ticks), json!({"/a": ["null", r#"{"w":true,"x":true,"y":{"z":1}}"#]}));
+
+    let shared = [(&[0][..], tick("x")), (&[1], tick("y")), (&[1], tick("z")), removal];
+    assert_eq!(conflicts_of(&shared), json!({"/a": ["null", r#"{"x":true,"y":true}"#, r#"{"x":true,"z":true}"#]}));
+}
+
+#[test]
+fn sides_that_replace_an_object_clash_only_if_all_their_edits_differ() {
+    let both = |left: Value, right: Value| {
+        let (removal, last) = (|by: &str| json!({"a": null, by: 1}), json!({"a": {"last": 1}}));
+        let one = [(&[0][..], removal("one")), (&[1], json!({"a": left})), (&[2], last.clone())];
+        conflicts_of(&[one, [(&[0], removal("other")), (&[4], json!({"a": right})), (&[5], last)]].concat())
+    };
+    assert_eq!(both(json!({"x": 1}), json!({"x": 1})), json!({}));
+    assert_eq!(both(json!({"x": 1}), json!({"y": 1})), json!({"/a": [r#"{"last":1,"x":1}"#, r#"{"last":1,"y":1}"#]}));
+}
+
+#[test]
+fn a_list_of_conflicts_is_never_many_times_as_large_as_its_patches() {
+    let (name, fields) = ("k".repeat(4000), |side| BTreeMap::from_iter((0..500).map(|at| (at.to_string(), side))));
+    let long_paths = [1, 2].map(|side| (&[0][..], json!({&name: fields(side), "x": side})));
+    let sides = [1, 2].map(|side| json!(fields(side)).to_string());
+    assert!(conflicts_of(&long_paths) == json!({format!("/{name}"): sides, "/x": ["1", "2"]}));
+
+    // Each of many sides has seen one large edit, which a removal has not.
+    let mut crowd = vec![(&[0][..], json!({"a": {"text": "t".repeat(10_000)}})), (&[0], json!({"a": null}))];
+    crowd.extend((0..100).map(|at| (&[1][..], json!({"a": {format!("own{at}"): 1}}))));
+    let listed = conflicts_of(&crowd).to_string();
+    assert!((10_000..20_000).contains(&listed.len()) && (0..100).all(|at| listed.contains(&format!("own{at}"))));
+}
+
 /// Conflicts among flat patches by their definition, from each change's full ancestry.
 #[derive(Default)]
 struct Model {
