@@ -259,6 +259,10 @@ impl Space {
         };
         let is_covered = is_new || heads.is_some();
         heads.into_iter().for_each(|heads| stub.known = heads);
+        // The heads have to cover what is held, so what a restore has taken cannot wait for a pull to find it missing.
+        if source == Source::Comparison && !ty.is_members() && self.is_held_beyond_heads(core, ty, &stub)? {
+            self.rescue(core, ty, &mut stub)?;
+        }
         if let Some(change) = change.filter(|_| wanted)
             && (is_covered || stub.is_present() || cover.has(&stub, &change, rest))
         {
@@ -273,6 +277,15 @@ impl Space {
             self.note_pending(ty, stub.id);
         }
         Ok(())
+    }
+
+    /// Whether the held content has all the known heads, and more.
+    fn is_held_beyond_heads(&self, core: &Core, ty: &TypeName, stub: &Stub) -> Result<bool> {
+        if stub.held.heads.is_empty() || stub.is_present() {
+            return Ok(false);
+        }
+        let known = Vec::from_iter(stub.known.iter().copied());
+        Ok(undamaged(core.store.missing(self.id, ty, stub.id, &stub.held, &known))?.is_some_and(|it| it.is_empty()))
     }
 
     /// Acts on a message whose steps have all been applied.
