@@ -39,6 +39,12 @@ impl Origin<'_> {
         self.relays.get(space).map_or_else(|| self.node.standing(space, barrier), |mirror| mirror.standing(barrier))
     }
 
+    /// Notes as of when the origin is known to have all that was saved in `space`.
+    pub fn vouch(&self, space: &mut Space) {
+        let relayed = self.relays.get(space.id).map(|mirror| mirror.current_at());
+        space.current_at = relayed.or_else(|| self.node.current_at(space.id));
+    }
+
     pub fn is_member(&mut self, space: SpaceId, device: &DeviceId) -> Result<bool, End> {
         let role = self.relays.get(space).map(|mirror| Ok(mirror.copy.members.role(device)));
         Ok(role.unwrap_or_else(|| self.node.role(space, device))?.is_some())

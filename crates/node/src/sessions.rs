@@ -176,6 +176,10 @@ impl Source for Served<'_> {
         }
     }
 
+    fn current_at(&self, space: SpaceId) -> Option<Now> {
+        Some(self.peers.round_starts.of(self.barriers.spaces.get(&space).map_or(0, |barrier| barrier.passed)))
+    }
+
     fn role(&mut self, space: SpaceId, device: &DeviceId) -> Result<Option<Role>, End> {
         Ok(self.membership(space)?.saved.role(device))
     }

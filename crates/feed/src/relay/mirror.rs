@@ -82,6 +82,8 @@ struct Barriers {
     /// When the last was asked for, when the last that has passed was, and how long that took.
     asked_at: Now,
     fresh_at: Now,
+    /// When the last one that has passed was asked for.
+    vouched_at: Now,
     took: Duration,
 }
 
@@ -216,6 +218,11 @@ impl Mirror {
         let is_fresh = self.is_filled() && self.now < self.barriers.fresh_at + STALE;
         let has_passed = barrier.map_or(is_fresh, |barrier| self.barriers.passed >= barrier);
         if has_passed { Standing::Ready } else { Standing::Waiting }
+    }
+
+    /// When it asked for the last barrier that has passed.
+    pub fn current_at(&self) -> Now {
+        self.barriers.vouched_at
     }
 
     /// The owner that it follows.
@@ -416,6 +423,7 @@ impl Mirror {
         if barriers.passed < barriers.asked && token >= barriers.asked {
             // A new relay's first barrier has waited behind the backlog, and no beat rests on it yet.
             barriers.fresh_at = if is_filled { barriers.asked_at } else { self.now };
+            barriers.vouched_at = barriers.asked_at;
             (barriers.passed, barriers.took) = (barriers.asked, (self.now - barriers.fresh_at).min(QUIET));
             self.followed = self.owner().into_iter().collect();
         }

@@ -223,7 +223,7 @@ impl Ring {
         } else if is_ready {
             let Stop { content, heads, round, next_round } = &self.stop;
             let beat =
-                Piece::Beat { age: turn.space.cuts.age(heads, turn.now), is_level: content.offset <= heads.offset };
+                Piece::Beat { age: turn.space.age_of_heads(heads, turn.now), is_level: content.offset <= heads.offset };
             draft
                 .pieces
                 .push(((Audience::Round(*round), beat), Effect::Beat { goal: heads.offset, next_round: *next_round }));

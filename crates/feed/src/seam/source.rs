@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use instep_model::{DeviceId, Members, NodeIndex, Role, SpaceId, TypeName};
 use instep_store::{Offset, Store};
-use instep_wire::{BootId, Cut, End, PayloadKey, PayloadPart};
+use instep_wire::{BootId, Cut, End, Now, PayloadKey, PayloadPart};
 
 use super::notice::Recorder;
 
@@ -48,6 +48,12 @@ pub trait Source {
 
     /// Whether `space` may be served, and if a `barrier` is named, whether that has passed. Asked often.
     fn standing(&mut self, space: SpaceId, barrier: Option<u64>) -> Standing;
+
+    /// When the last barrier of `space` that has passed began. The node may lack what was saved since. `None` from a source
+    /// that never lacks anything.
+    fn current_at(&self, _space: SpaceId) -> Option<Now> {
+        None
+    }
 
     /// A device's role, by the visible changes, if the node may answer in `space`.
     fn role(&mut self, space: SpaceId, device: &DeviceId) -> Result<Option<Role>, End>;

@@ -207,7 +207,7 @@ impl Session {
             self.echo_until = Some(now + ECHO);
         }
         let is_level = self.furthest <= goal.offset;
-        let age_ms = age.as_millis().try_into().unwrap_or(u32::MAX);
+        let age_ms = turn.space.age_of_heads(goal, now).as_millis().try_into().unwrap_or(u32::MAX);
         is_ready.then_some(ToDevice::Beat { channel: self.channel, token: round.token, age_ms, is_level })
     }
 

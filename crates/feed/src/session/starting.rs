@@ -73,6 +73,7 @@ impl Session {
                     break;
                 }
             }
+            spaces.get(self.space).into_iter().for_each(|space| origin.vouch(space));
             self.barriers.pop_front();
             (self.token, self.next_round) = (token, (now, false));
         }

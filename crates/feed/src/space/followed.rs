@@ -6,7 +6,7 @@ use instep_model::{SetHash, SpaceId, TypeName};
 use instep_store::Offset;
 use instep_wire::{Cut, End, Now, TypeState};
 
-use super::cuts::Cuts;
+use super::cuts::{Cuts, Mark};
 use crate::{history::History, seam::Source};
 
 /// A cut of a quiet space is taken anew after this time, so that cursors name the owners as they are.
@@ -27,6 +27,8 @@ pub(crate) struct Space {
     pub changed_at: Now,
     /// Until when it may be served without asking the node again.
     pub ready_until: Now,
+    /// See [`crate::seam::Source::current_at`].
+    pub current_at: Option<Now>,
     pub(super) followed_at: Now,
     /// How many types it had when it was last followed. This node has given nobody a cursor for the later ones.
     pub(super) followed_types: usize,
@@ -45,10 +47,17 @@ impl Space {
             unstated,
             changed_at: now,
             ready_until,
+            current_at: None,
             followed_at: now,
             followed_types: 0,
             reordered_at,
         }
+    }
+
+    /// How long ago the heads at `mark` are known to have been all that was saved. A node that is cut off from the other
+    /// owners takes no new cuts, so the age of its last barrier counts too.
+    pub fn age_of_heads(&self, mark: &Mark, now: Now) -> Duration {
+        self.cuts.age(mark, now).max(now.saturating_sub(self.current_at.unwrap_or(now)))
     }
 
     /// On an owner, sees to it that the newest cut has all the changes shown so far.

@@ -35,7 +35,9 @@ impl Turn<'_, '_> {
     /// Whether the space may be served. A yes holds for one flush.
     pub fn is_ready(&mut self) -> Result<bool, Failure> {
         if self.now >= self.space.ready_until {
-            match self.visit.origin()?.standing(self.space.id, None) {
+            let origin = self.visit.origin()?;
+            origin.vouch(self.space);
+            match origin.standing(self.space.id, None) {
                 Standing::Ended(why) => return Err(why.into()),
                 Standing::Waiting => return Ok(false),
                 Standing::Ready => self.space.ready_until = self.now + FLUSH,

@@ -12,6 +12,7 @@ mod parts;
 mod pledges;
 mod read_back;
 mod review;
+mod round_starts;
 mod shipper;
 mod standby;
 mod votes;
@@ -107,6 +108,7 @@ pub(crate) struct Peers {
     pub departure_known_to: BTreeSet<NodeIndex>,
     stage_began: Now,
     pinged: Round,
+    pub round_starts: round_starts::RoundStarts,
     pub pace: Pace,
     standby: Standby,
     heartbeat_at: Now,
@@ -138,6 +140,7 @@ impl Peers {
             guessing: BTreeSet::new(),
             stage_began: shared.now,
             pinged: 0,
+            round_starts: Default::default(),
             pace: Pace::new(shared.config.stream_after),
             standby: Standby::default(),
             heartbeat_at: shared.now,
@@ -436,6 +439,7 @@ impl Peers {
         let heartbeat = shared.now >= self.heartbeat_at;
         if heartbeat || self.ping_at().is_some_and(|at| at <= shared.now) {
             self.pinged += 1;
+            self.round_starts.note(self.pinged, shared.now);
             self.pace.round_began(shared.now);
             self.choose_co_owners(shared);
             self.ping(shared, heartbeat);

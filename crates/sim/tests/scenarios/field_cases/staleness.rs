@@ -58,3 +58,22 @@ fn a_beat_that_has_waited_on_a_slow_device_is_as_old_as_its_arrival() {
     world.run_for(ms(100));
     assert!(age(&world, reader) + UNSEEN >= world.now() - cut_off, "{:?}", world.status(reader));
 }
+
+#[test]
+fn heads_from_a_node_that_is_cut_off_from_the_other_owners_are_as_old_as_the_cut() {
+    let (mut world, space, [home, second, third]) = cluster(Options::small(3));
+    let (writer, reader) = (world.join(space, &["order"]), world.join(space, &["order"]));
+    world.reach_only(reader, home);
+    world.reach_only(writer, second);
+    world.run_for(secs(10));
+    world.sync(reader);
+    world.separate(home, &[second, third]);
+    fill(&mut world, writer, "order", 1, None);
+
+    let saved_at = world.now();
+    for _ in 0..24 {
+        world.run_for(ms(250));
+        let status = world.status(reader);
+        assert!(status.counts.present == 0 && age(&world, reader) + UNSEEN >= world.now() - saved_at, "{status:?}");
+    }
+}
