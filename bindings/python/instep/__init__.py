@@ -6,6 +6,7 @@ and events, `patch`, and checks on the arguments that are easiest to get wrong.
 
 import json
 import os
+from collections.abc import Collection
 from datetime import timedelta
 from decimal import Decimal
 from typing import Any
@@ -58,29 +59,17 @@ def _as_json(value: Any) -> str:
     except TypeError:
         # `json` cannot write a Decimal, so what holds one is written part by part.
         if isinstance(value, Decimal):
-            return str(value)
+            return Decimal.__str__(value)
         if isinstance(value, list | tuple):
             return "[" + ",".join(map(_as_json, value)) + "]"
-        if isinstance(value, dict) and all(isinstance(name, str | int) for name in value):
-            return "{" + ",".join(f"{_as_json(str(name))}:{_as_json(part)}" for name, part in value.items()) + "}"
+        if isinstance(value, dict):
+            return "{" + ",".join(f"{_as_name(name)}:{_as_json(part)}" for name, part in value.items()) + "}"
         raise
 
 
-def _require(converter: Any, kinds: type | tuple[type, ...], expected: str) -> None:
-    """Makes a generated converter check its argument's type. Unchecked, a string passes for a list of its letters."""
-    generated = converter.check_lower
-
-    def check(value: Any) -> None:
-        if not isinstance(value, kinds):
-            raise TypeError(f"expected {expected}, not {type(value).__name__}")
-        generated(value)
-
-    converter.check_lower = staticmethod(check)
-
-
-_require(_native._UniffiFfiConverterSequenceString, (list, tuple, set, frozenset), "a list of strings")
-_require(_native._UniffiFfiConverterTypeContent, Content, "a Content, such as patch({...}) or Content.BYTES(...)")
-_require(_native._UniffiFfiConverterDuration, timedelta, "a timedelta")
+def _as_name(name: Any) -> str:
+    """Leaves it to `json` to spell a field's name, which `str` does otherwise for an enum or a bool."""
+    return json.dumps({name: 0}, ensure_ascii=False).removeprefix("{").removesuffix(": 0}")
 
 
 def _error(name: str) -> type[InstepError]:
@@ -105,6 +94,63 @@ TimedOut = _error("TimedOut")
 TooLarge = _error("TooLarge")
 TypeNotSelected = _error("TypeNotSelected")
 UnsavedWrites = _error("UnsavedWrites")
+
+# UniFFI gives lengths 31 bits.
+_MOST_BYTES = 2**31 - 1
+
+
+def _require(converter: Any, kinds: type | tuple[type, ...] = object, expected: str = "") -> None:
+    """Makes a generated converter raise the documented errors. Unchecked, a string passes for a list of its letters."""
+    generated = converter.check_lower
+
+    def check(value: Any) -> None:
+        if not isinstance(value, kinds):
+            raise TypeError(f"expected {expected}, not {type(value).__name__}")
+        try:
+            generated(value)
+        except ValueError as error:
+            raise Invalid(str(error)) from None
+
+    converter.check_lower = staticmethod(check)
+
+
+def _check_text(value: Any) -> None:
+    if not isinstance(value, str):
+        raise TypeError(f"expected a str, not {type(value).__name__}")
+    if (len(value) if value.isascii() else len(value.encode())) > _MOST_BYTES:
+        raise TooLarge("text of 2 GiB or more is over every limit")
+
+
+def _check_bytes(value: Any) -> None:
+    with memoryview(value) as view:
+        if view.nbytes > _MOST_BYTES:
+            raise TooLarge("Content.BYTES takes less than 2 GiB; Content.FILE takes more")
+
+
+def _write_bytes(value: Any, buffer: Any) -> None:
+    """The generated one counts items as bytes, and so cuts an array of wider items short."""
+    data = value if type(value) is bytes else memoryview(value).tobytes()
+    buffer.write_i32(len(data))
+    buffer.write(data)
+
+
+def _guard_converters() -> None:
+    text: Any = _native._UniffiFfiConverterString
+    data: Any = _native._UniffiFfiConverterBytes
+    text.check_lower = staticmethod(_check_text)
+    data.check_lower, data.write = staticmethod(_check_bytes), staticmethod(_write_bytes)
+    for converter in (text, _native._UniffiFfiConverterUInt32, _native._UniffiFfiConverterUInt64):
+        _require(converter)
+    _require(_native._UniffiFfiConverterSequenceString, (list, tuple, set, frozenset), "a list of strings")
+    _require(_native._UniffiFfiConverterSequenceTypeWrite, Collection, "a list of Write")
+    _require(_native._UniffiFfiConverterTypeContent, Content, "a Content, such as patch({...}) or Content.BYTES(...)")
+    _require(_native._UniffiFfiConverterTypeWrite, Write, "a Write, such as Write.CREATE(...)")
+    _require(_native._UniffiFfiConverterTypeWritten, Written, "the Written that a write has returned")
+    _require(_native._UniffiFfiConverterTypeState, State, "a State, such as State.PRESENT")
+    _require(_native._UniffiFfiConverterDuration, timedelta, "a timedelta")
+
+
+_guard_converters()
 
 ChangedEvent = _native.UniffiEnumVariantEventChanged
 ConnectedEvent = _native.UniffiEnumVariantEventConnected

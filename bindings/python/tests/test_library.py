@@ -1,6 +1,9 @@
 """The installed wheel against a real cluster."""
 
+import ctypes
+import enum
 import json
+import mmap
 import random
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
@@ -121,7 +124,32 @@ def test_an_argument_of_the_wrong_type_is_named_and_changes_nothing(site: Site) 
         space.create("note", {"n": 1})  # type: ignore[arg-type]
     with pytest.raises(TypeError, match="timedelta"):
         space.sync(30)  # type: ignore[arg-type]
+    with pytest.raises(TypeError, match="Write"):
+        space.batch([instep.patch({})])  # type: ignore[list-item]
+    with pytest.raises(TypeError, match="Written"):
+        space.wait_saved("a change", timedelta(0))  # type: ignore[arg-type]
+    with pytest.raises(TypeError, match="State"):
+        space.list_objects(state="present")
+    with pytest.raises(instep.Invalid, match="surrogate"):
+        space.create("note", instep.patch("\ud83d"))
+    with pytest.raises(instep.Invalid):
+        space.list_objects(limit=-1)
+    with pytest.raises(instep.TooLarge, match="FILE"), mmap.mmap(-1, 2**31) as untouched:
+        space.create("note", Content.BYTES(untouched))
     assert (space.status().types, space.status().unsaved) == (["note"], 0)
+
+
+def test_what_is_given_is_what_is_stored(site: Site) -> None:
+    class Field(str, enum.Enum):
+        COST = "cost"
+
+    space = site.join(site.enrol("tablet"), ["note"], offline=True)
+    note = space.create("note", instep.patch({Field.COST: Decimal("1.50"), True: 1, None: 2, 0.5: 3}))
+    assert space.get(note.id).json == '{"0.5":3,"cost":1.50,"null":2,"true":1}'
+    for data in ((ctypes.c_uint32 * 1000)(*range(1000)), bytearray(b"axle"), memoryview(b"a-x-l-e")[::2]):
+        reader = space.open_bytes(space.create("note", Content.BYTES(data)).id)
+        assert reader is not None
+        assert reader.read(0, 2**32 - 1) == bytes(data)
 
 
 def test_bad_input_names_its_cause_and_changes_nothing(site: Site) -> None:

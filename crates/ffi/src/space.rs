@@ -228,8 +228,14 @@ impl PayloadReader {
         self.size
     }
 
-    /// `length` bytes from `offset`, or fewer at the end.
+    /// `length` bytes from `offset`, or fewer at the end. One call gives less than 2 GiB.
     pub fn read(&self, offset: u64, length: u32) -> Result<Vec<u8>> {
+        // UniFFI gives lengths 31 bits, and panics beyond that.
+        if self.size.saturating_sub(offset).min(length.into()) > i32::MAX as u64 {
+            return Err(
+                Error::TooLarge("one read gives less than 2 GiB: read in parts, or use `save_to`".into()).into()
+            );
+        }
         let mut bytes = Vec::new();
         self.reader_at(offset)?.by_ref().take(length.into()).read_to_end(&mut bytes)?;
         Ok(bytes)

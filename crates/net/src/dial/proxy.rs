@@ -8,6 +8,7 @@ use std::time::Duration;
 use http::Uri;
 use hyper_util::client::proxy::matcher::{Intercept, Matcher};
 use instep_wire::Approach;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::Instant;
@@ -74,7 +75,7 @@ impl Dialer for ProxyDialer {
 impl ProxyDialer {
     /// `url` and `exempt` are written as in `HTTPS_PROXY` and `NO_PROXY`.
     pub fn new(url: &str, exempt: &str) -> Self {
-        Self { url: url.into(), exempt: exempt.into(), experience: Mutex::default() }
+        Self { url: with_login_escaped(url), exempt: exempt.into(), experience: Mutex::default() }
     }
 
     /// The one that those variables describe.
@@ -128,6 +129,14 @@ impl ProxyDialer {
         // To a proxy on another machine, a loopback address would mean that machine.
         Ok(find(&self.exempt).filter(|proxy| !is_exempt && (!is_loopback(&node) || is_loopback(proxy.uri()))))
     }
+}
+
+/// People write a password as it is. The URL's parser would cut it short at an `@`, or take a `/` for the host's end.
+fn with_login_escaped(url: &str) -> String {
+    const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b':').remove(b'%');
+    let Some((start, host)) = url.rsplit_once('@') else { return url.into() };
+    let (scheme, login) = start.split_at(start.find("://").map_or(0, |at| at + "://".len()));
+    format!("{scheme}{}@{host}", utf8_percent_encode(login, ESCAPED))
 }
 
 impl Experience {
@@ -219,6 +228,15 @@ mod tests {
         proxy.dial(&node).await.unwrap().write_all(b"hello").await.unwrap();
         let request = format!("CONNECT {node} HTTP/1.1\r\nHost: {node}\r\nProxy-Authorization: Basic Y3JldzpwQHNz\r\n");
         assert_eq!(heard.await.unwrap(), request + "\r\nhello");
+    }
+
+    #[tokio::test]
+    async fn a_password_is_sent_whole_whatever_is_in_it() {
+        for (password, login) in [("t@mper", "Y3Jldzp0QG1wZXI="), ("a/b#c?d:e", "Y3JldzphL2IjYz9kOmU=")] {
+            let ((at, heard), (node, _kept)) = (answering("HTTP/1.1 200 OK\r\n\r\n").await, refusing());
+            drop(ProxyDialer::new(&format!("http://crew:{password}@{at}"), "").dial(&node).await.unwrap());
+            assert!(heard.await.unwrap().contains(&format!("Basic {login}\r\n")), "{password}");
+        }
     }
 
     #[tokio::test]
