@@ -1,6 +1,9 @@
 //! A disk whose unreadable sectors read as zeros, for a program that checks all it reads and can get it again.
 
-use std::{io, sync::Arc};
+use std::{
+    io,
+    sync::{Arc, PoisonError, RwLock},
+};
 
 use crate::{Disk, File, Lock, Room};
 
@@ -13,8 +16,9 @@ pub const PAGE_BYTES: u64 = 4096;
 #[derive(Debug)]
 pub struct ForgivingDisk(Arc<dyn Disk>);
 
+/// Writing a bad sector whole touches other bytes than the caller's, so it takes the lock from all other writers.
 #[derive(Debug)]
-struct ForgivingFile(Arc<dyn File>);
+struct ForgivingFile(Arc<dyn File>, RwLock<()>);
 
 impl ForgivingDisk {
     /// Wraps `disk`.
@@ -25,11 +29,11 @@ impl ForgivingDisk {
 
 impl Disk for ForgivingDisk {
     fn open(&self, path: &str) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(ForgivingFile(self.0.open(path)?)))
+        Ok(Arc::new(ForgivingFile(self.0.open(path)?, RwLock::default())))
     }
 
     fn create(&self, path: &str) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(ForgivingFile(self.0.create(path)?)))
+        Ok(Arc::new(ForgivingFile(self.0.create(path)?, RwLock::default())))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -66,6 +70,13 @@ pub fn is_bad_sector(outcome: &io::Result<()>) -> bool {
     outcome.as_ref().is_err_and(|error| error.raw_os_error() == Some(EIO))
 }
 
+impl ForgivingFile {
+    fn beside_other_writers(&self, write: impl FnOnce(&dyn File) -> io::Result<()>) -> io::Result<()> {
+        let _shared = self.1.read().unwrap_or_else(PoisonError::into_inner);
+        write(&*self.0)
+    }
+}
+
 impl File for ForgivingFile {
     fn read_at(&self, mut offset: u64, mut buffer: &mut [u8]) -> io::Result<()> {
         let whole = self.0.read_at(offset, buffer);
@@ -84,10 +95,11 @@ impl File for ForgivingFile {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        let outcome = self.0.write_at(offset, bytes);
+        let outcome = self.beside_other_writers(|file| file.write_at(offset, bytes));
         if !is_bad_sector(&outcome) {
             return outcome;
         }
+        let _alone = self.1.write().unwrap_or_else(PoisonError::into_inner);
         // The system reads a page before it changes a part of it, so a bad sector can only be written whole.
         let (len, end) = (self.0.len()?, offset + bytes.len() as u64);
         let start = offset - offset % PAGE_BYTES;
@@ -111,7 +123,12 @@ impl File for ForgivingFile {
     }
 
     fn truncate(&self, len: u64) -> io::Result<()> {
-        self.0.truncate(len)
+        let outcome = self.beside_other_writers(|file| file.truncate(len));
+        if !is_bad_sector(&outcome) || len.is_multiple_of(PAGE_BYTES) {
+            return outcome;
+        }
+        // Cutting a page changes a part of it.
+        self.write_at(len, &[0]).and_then(|()| self.beside_other_writers(|file| file.truncate(len)))
     }
 
     fn sync(&self) -> io::Result<()> {

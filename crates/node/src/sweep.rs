@@ -13,6 +13,7 @@ const SCRUBBED: &[u8] = b"scrubbed";
 /// The pause between jobs, and between passes of the scrub.
 const STEP: Duration = Duration::from_millis(250);
 const REST: Duration = Duration::from_secs(30);
+const COMPLAINT_PAUSE: Duration = Duration::from_secs(60);
 /// The most that one job reads, and the least that one of the scrub does. That has to take in several stripes.
 const MOST_BYTES: u64 = 32 << 20;
 const LEAST_BYTES: u64 = 4 << 20;
@@ -30,6 +31,7 @@ pub(crate) struct Sweeps {
     /// How far this pass has reported what it found.
     reported: Offset,
     scrub_at: Now,
+    complain_at: Now,
 }
 
 impl Sweeps {
@@ -38,7 +40,16 @@ impl Sweeps {
         let stored = store.meta(SCRUBBED).ok().flatten().and_then(|bytes| bytes.try_into().ok());
         let scrub_from = stored.map(u64::from_le_bytes).filter(|from| *from < store.log_synced()).unwrap_or(0);
         let (covered, cover_from) = store.parity_at_opening();
-        Self { job: None, covered, cover_from, cover_at: first, scrub_from, reported: scrub_from, scrub_at: first }
+        Self {
+            job: None,
+            covered,
+            cover_from,
+            cover_at: first,
+            scrub_from,
+            reported: scrub_from,
+            scrub_at: first,
+            complain_at: shared.now,
+        }
     }
 
     /// Takes in the last job, and starts the next if it is due. The scrub goes on only if it `may_scrub`.
@@ -48,10 +59,22 @@ impl Sweeps {
         if let Some((outcome, is_scrub)) = self.job.as_ref().and_then(|(job, is_scrub)| Some((job.take()?, *is_scrub)))
         {
             self.job = None;
-            match outcome {
-                Ok(swept) if is_scrub => payloads = self.scrubbed(shared, swept),
-                Ok(swept) => (self.covered, self.cover_from) = (swept.covered, swept.resume),
-                Err(error) => tracing::debug!(%error, "the sweep of the log has to wait"),
+            let failure = match outcome {
+                Ok(mut swept) => {
+                    let failure = swept.parity_error.take().map(Into::into);
+                    if is_scrub {
+                        payloads = self.scrubbed(shared, swept);
+                    } else if failure.is_none() {
+                        (self.covered, self.cover_from) = (swept.covered, swept.resume);
+                        shared.log.store.note_parity(swept.covered).unwrap_or_else(|_| shared.log.store.rollback());
+                    }
+                    failure
+                }
+                Err(error) => Some(error),
+            };
+            if let Some(error) = failure.filter(|_| shared.now >= self.complain_at) {
+                tracing::warn!(%error, "cannot check the log or renew its parity; trying again");
+                self.complain_at = shared.now + COMPLAINT_PAUSE;
             }
         }
         if self.job.is_none() {

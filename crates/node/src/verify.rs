@@ -8,8 +8,10 @@ use instep_store::{Entry, Record, Report, Store};
 
 use crate::{
     Error, damage,
+    imprint::Imprint,
     layout::Placements,
     ledger::{self, LedgerFile},
+    log::replay::is_index_of_this_log,
     payloads::large_payload,
 };
 
@@ -29,7 +31,7 @@ pub fn stored_address(disk: &dyn Disk) -> Option<String> {
 pub fn verify(disk: Arc<dyn Disk>) -> Result<Report, Error> {
     let disk = ForgivingDisk::shared(disk);
     let mut report = instep_store::verify(disk.clone(), &mut |_, _, _| None)?;
-    let store = Store::open(disk.clone(), instep_store::Config::node(0))?;
+    let mut store = Store::open(disk.clone(), instep_store::Config::node(0))?;
     let (mut file, ledger) = LedgerFile::open(&*disk).map_err(Error::Ledger)?;
     let Some(mut ledger) = ledger else {
         report.add("neither copy of the ledger can be read; the node will recover from its peers".into());
@@ -37,6 +39,12 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Report, Error> {
     };
     if store.log_end() < ledger.synced {
         report.add("the log has lost its end; the node will recover from its peers".into());
+    }
+    if Imprint::load(&store).is_some_and(|imprint| imprint.contradicts(&ledger, &file)) {
+        report.add("the ledger is from another time than the store; the node will recover from its peers".into());
+    }
+    if !is_index_of_this_log(&store) {
+        report.add("the log lacks the last change of the index; the node will recover from its peers".into());
     }
     if !ledger.old_holes.is_empty() || store.has_old_repairs() {
         report.add("an earlier version has mended the log; the node will copy it afresh from its peers".into());
@@ -58,6 +66,9 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Report, Error> {
         }
     }
     report.add_mended(&store);
+    if !is_damaged && let stripes @ 1.. = store.check_parity()? {
+        report.add(format!("{stripes} MiB of the log have lost their parity; the node will make it again"));
+    }
     if let Some(offset) = first_unsound {
         ledger.payloads_held = ledger.payloads_held.min(offset);
         file.save(&ledger).map_err(Error::Ledger)?;

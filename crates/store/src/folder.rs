@@ -127,16 +127,21 @@ impl Folder {
         self.write_small_file(FORMAT_PATH, &numbers)
     }
 
-    /// Writes the format or a checkpoint, on a device twice.
-    pub fn write_small_file(&self, path: &str, numbers: &[u64]) -> Result<()> {
-        write_numbers(&*self.disk, path, numbers)?;
-        if self.is_node() { Ok(()) } else { write_numbers(&*self.disk, &spare_path(path), numbers) }
+    /// A node can do without its checkpoint, since it builds the index again, but not without the salt in its format.
+    fn has_spare_of(&self, path: &str) -> bool {
+        !self.is_node() || path == FORMAT_PATH
     }
 
-    /// Reads the format or a checkpoint, and on a device mends either copy from the other.
+    /// Writes the format or a checkpoint, and its spare.
+    pub fn write_small_file(&self, path: &str, numbers: &[u64]) -> Result<()> {
+        write_numbers(&*self.disk, path, numbers)?;
+        if self.has_spare_of(path) { write_numbers(&*self.disk, &spare_path(path), numbers) } else { Ok(()) }
+    }
+
+    /// Reads the format or a checkpoint, and mends either copy from the other.
     pub fn read_small_file(&self, path: &str) -> Result<Option<Vec<u64>>> {
         let twins = Twins::read(&*self.disk, path)?;
-        twins.iter().filter(|_| !self.is_node()).for_each(|twins| twins.mend(&*self.disk, path, &self.mends));
+        twins.iter().filter(|_| self.has_spare_of(path)).for_each(|twins| twins.mend(&*self.disk, path, &self.mends));
         Ok(twins.map(|twins| twins.numbers))
     }
 

@@ -4,7 +4,7 @@ mod accord;
 
 use std::sync::Arc;
 
-use instep_disk::Job;
+use instep_disk::{Job, PAGE_BYTES};
 use instep_model::{Change, Root, SpaceId, TreeId, TypeName};
 use smallvec::SmallVec;
 
@@ -265,6 +265,17 @@ impl Store {
             return Err(Error::Invalid("a note is limited to 16 MiB"));
         }
         self.side.append(Ties::default(), |out| out.extend([NOTE].iter().chain(note)))
+    }
+
+    /// Has the log end where a block of parity does. An extent that began elsewhere would have each of its pages in two
+    /// blocks, and so bear half as many bad ones.
+    pub(crate) fn pad_log_to_a_page(&mut self) {
+        let end = self.log_end();
+        if !end.is_multiple_of(PAGE_BYTES) {
+            let body = end + HEADER_BYTES as u64;
+            let zeros = ((body + 1).next_multiple_of(PAGE_BYTES) - body - 1) as usize;
+            self.side.log.append(|out| out.extend(std::iter::once(NOTE).chain(std::iter::repeat_n(0, zeros))));
+        }
     }
 
     /// Whether the log has histories that 0.5.0 or earlier repaired. They cannot be read, so it has to be set apart.

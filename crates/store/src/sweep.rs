@@ -1,14 +1,17 @@
 //! Reading a node's log in order, in a job: that checks every record, mends what parity can, and renews the parity.
 
-use std::ops::Range;
+use std::{io, ops::Range};
 
 use instep_disk::{Job, Ticket};
 
 use crate::{
     Offset, Result, Store,
     copy::has_large_payload,
-    log::{Log, STRIPE_BYTES},
+    log::{Log, Parity, STRIPE_BYTES},
 };
+
+/// The metadata key of the offset up to which the log has had durable parity.
+const COVERED: &[u8] = b"covered";
 
 /// What one job has found.
 #[derive(Debug, Default)]
@@ -25,6 +28,8 @@ pub struct Swept {
     pub payloads: Vec<Offset>,
     /// Whether it came to the end of what was durable.
     pub is_at_end: bool,
+    /// Why it could not write the parity. All else is true all the same, except `covered`.
+    pub parity_error: Option<io::Error>,
 }
 
 fn sweep(log: &Log, range: Range<Offset>, covers: bool) -> Result<Swept> {
@@ -50,18 +55,21 @@ fn sweep(log: &Log, range: Range<Offset>, covers: bool) -> Result<Swept> {
     swept.next = range.start + bytes.len() as u64;
     swept.is_at_end = swept.next >= log.end();
     swept.covered = if swept.is_at_end { swept.next } else { swept.next - swept.next % STRIPE_BYTES };
-    let Some(parity) = log.segments().parity().filter(|_| covers) else { return Ok(swept) };
-    let (stripes, mut has_written) = (range.start.div_ceil(STRIPE_BYTES)..swept.covered.div_ceil(STRIPE_BYTES), false);
+    let parity = log.segments().parity().filter(|_| covers);
+    swept.parity_error = parity.and_then(|parity| cover(parity, &swept, range.start, &bytes).err());
+    Ok(swept)
+}
+
+/// Renews the parity of each stripe that starts among `bytes`, which were read at `offset`.
+fn cover(parity: &Parity, swept: &Swept, offset: Offset, bytes: &[u8]) -> io::Result<()> {
+    let (stripes, mut has_written) = (offset.div_ceil(STRIPE_BYTES)..swept.covered.div_ceil(STRIPE_BYTES), false);
     for stripe in stripes.clone() {
         let (start, end) = (stripe * STRIPE_BYTES, swept.covered.min((stripe + 1) * STRIPE_BYTES));
         let is_partly_lost = swept.damaged.iter().any(|lost| lost.start < end && start < lost.end);
-        let bytes = &bytes[(start - range.start) as usize..(end - range.start) as usize];
+        let bytes = &bytes[(start - offset) as usize..(end - offset) as usize];
         has_written |= parity.cover(stripe, bytes, is_partly_lost)?;
     }
-    if has_written {
-        parity.sync(stripes)?;
-    }
-    Ok(swept)
+    if has_written { parity.sync(stripes) } else { Ok(()) }
 }
 
 impl Store {
@@ -72,10 +80,38 @@ impl Store {
         Some(Job::new("sweep the log", move || (sweep(&log, range, covers), drop(folder)).0))
     }
 
+    /// Notes, in a commit, how far a sweep has left the log with durable parity.
+    pub fn note_parity(&mut self, covered: Offset) -> Result<()> {
+        self.put_meta(COVERED, &covered.to_le_bytes()).and_then(|()| self.commit())
+    }
+
+    /// What [`Store::note_parity`] was last told, unless the index is new.
+    fn noted_parity(&self) -> Option<Offset> {
+        Some(u64::from_le_bytes(self.meta(COVERED).ok()??.try_into().ok()?).min(self.log_end()))
+    }
+
     /// How far the log had parity when the store was opened, and where a sweep that adds to that starts.
     pub fn parity_at_opening(&self) -> (Offset, Offset) {
-        let covered = self.side.covered_at_opening;
+        // A power cut can leave the last stripe of a sweep whole, and tear those before it.
+        let covered = self.side.covered_at_opening.min(self.noted_parity().unwrap_or(Offset::MAX));
         (covered, (covered / STRIPE_BYTES).saturating_sub(1) * STRIPE_BYTES)
+    }
+
+    /// Counts the stripes that have had parity and lack it now, and has the next sweeps begin at the first.
+    /// Call it once the log has been read through, which mends it.
+    pub fn check_parity(&mut self) -> Result<u64> {
+        let (log, noted) = (self.side.log.segments().clone(), self.noted_parity().unwrap_or(0));
+        // The last stripe's parity is written again as it grows, and a power cut may tear that.
+        let end = if noted < self.log_end() { noted - noted % STRIPE_BYTES } else { noted };
+        let Some(parity) = log.parity() else { return Ok(0) };
+        let (mut first, mut count) = (None, 0);
+        for stripe in 0..end.div_ceil(STRIPE_BYTES) {
+            if !parity.protects(&log, stripe, end)? {
+                (first, count) = (first.or(Some(stripe)), count + 1);
+            }
+        }
+        first.map_or(Ok(()), |first| self.note_parity(first * STRIPE_BYTES).and_then(|()| self.sync()))?;
+        Ok(count)
     }
 
     /// How many blocks of the log have been mended from parity since opening.

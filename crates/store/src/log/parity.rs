@@ -110,10 +110,14 @@ impl Parity {
     /// Durably drops what covers bytes beyond `end`, which are about to be written anew. Returns how far the rest reaches.
     pub fn cut_off(&self, end: Offset) -> io::Result<Offset> {
         let stored_end = self.files.stored_end()?;
-        let Some(last) = stored_end.div_ceil(STORED_BYTES).checked_sub(1).map(|last| last.min(end / STRIPE_BYTES))
+        let Some(mut last) = stored_end.div_ceil(STORED_BYTES).checked_sub(1).map(|last| last.min(end / STRIPE_BYTES))
         else {
             return Ok(0);
         };
+        // Whatever is dropped here is made again at once, and the rest only when the scrub comes to it.
+        while last > 0 && self.head(last)?.is_none() && self.head(last - 1)?.is_none() {
+            last -= 1;
+        }
         let start = last * STRIPE_BYTES;
         let reach = self.head(last)?.map(|head| start + head.len as u64).filter(|reach| *reach <= end);
         let kept = (last + u64::from(reach.is_some())) * STORED_BYTES;
@@ -143,6 +147,17 @@ impl Parity {
         seal(&mut stored, 0, self.salt ^ stripe);
         stored.extend(parity);
         self.files.write(stripe * STORED_BYTES, &stored).map(|()| true)
+    }
+
+    /// Whether a stripe has sound parity for the `log` as it is, and as far as `end`.
+    pub fn protects(&self, log: &Segments, stripe: u64, end: Offset) -> io::Result<bool> {
+        let start = stripe * STRIPE_BYTES;
+        let Some(head) = self.head(stripe)?.filter(|it| it.len as u64 >= STRIPE_BYTES.min(end - start)) else {
+            return Ok(false);
+        };
+        let mut bytes = vec![0; head.len];
+        log.read(start, &mut bytes)?;
+        Ok(head.data == self.checks(&bytes) && head.parity == self.checks(&self.parity_blocks(stripe)?))
     }
 
     pub fn sync(&self, stripes: Range<u64>) -> io::Result<()> {

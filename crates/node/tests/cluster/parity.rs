@@ -1,0 +1,79 @@
+//! A node's parity: that `verify` misses it, that it bears what it promises, and that trouble with it stops nothing else.
+
+use instep_disk::{Disk, SimDisk};
+use instep_model::SpaceId;
+
+use crate::{
+    damage::{has_set_apart, is_mended},
+    network::{Cluster, seconds},
+};
+
+const PARITY: &str = "store/parity/00000000";
+
+/// Its logs have three stripes, with parity.
+fn covered() -> (Cluster, SpaceId) {
+    let mut cluster = Cluster::cold(3, 0);
+    cluster.machines.iter_mut().for_each(|machine| machine.config.parity_after = Some(seconds(1)));
+    (0..3).for_each(|node| cluster.start(node));
+    cluster.until_ready();
+    let space = cluster.create_space("depot");
+    cluster.write(0, space, 200, 12_000);
+    cluster.run(seconds(3));
+    (cluster, space)
+}
+
+#[test]
+fn verify_tells_of_lost_parity_and_the_next_start_makes_it_again() {
+    let (mut cluster, _) = covered();
+    let disk = cluster.machines[0].disk.clone();
+    let problems = |disk: &SimDisk| instep_node::verify(disk.shared()).unwrap().problems;
+    let harms: [fn(&SimDisk); 3] =
+        [|it| it.remove(PARITY).unwrap(), |it| it.flip_byte(PARITY, 10), |it| it.flip_byte(PARITY, 50_000)];
+    cluster.machines[0].config.scrub_trees_per_s = 0;
+    cluster.stop(0);
+    for harm in harms {
+        harm(&disk);
+        assert!(matches!(&problems(&disk)[..], [only] if only.contains("lost their parity")));
+        cluster.start(0);
+        cluster.run(seconds(3));
+        cluster.stop(0);
+        assert_eq!(problems(&disk), [""; 0]);
+        assert!(disk.open(PARITY).unwrap().len().unwrap() > 100_000);
+    }
+}
+
+#[test]
+fn a_copy_that_follows_other_records_bears_eight_bad_pages_in_a_mebibyte() {
+    let (mut cluster, _) = covered();
+    let (backup, disk) = (cluster.machines[0].disk.snapshot(), cluster.machines[0].disk.clone());
+    let second = cluster.create_space("yard");
+    cluster.write(1, second, 200, 12_000);
+    cluster.rewind(0, &backup);
+    // A node with no cursors asks what it could copy.
+    ["ledger-0", "ledger-1"].iter().for_each(|path| disk.remove(path).unwrap());
+    cluster.start(0);
+    cluster.until_ready();
+    cluster.run(seconds(3));
+    cluster.stop(0);
+    let (extent, _) = disk.files().into_iter().find(|(path, _)| path.contains("extent-")).unwrap();
+    (0..8).for_each(|page| disk.fail_reads(&extent, page * 5 * 4096..(page * 5 + 1) * 4096));
+    cluster.start(0);
+    cluster.until("the log is mended", seconds(5), |it| is_mended(it, 0));
+    assert!(!has_set_apart(&cluster, 0) && cluster.status(0).counters.mended_blocks == 8);
+}
+
+#[test]
+fn the_scrub_goes_on_where_parity_cannot_be_written() {
+    let (mut cluster, space) = covered();
+    let photo = cluster.write(0, space, 1, 100_000).remove(0);
+    cluster.run(seconds(2));
+    cluster.stop(0);
+    let (disk, path) = (cluster.machines[0].disk.clone(), cluster.payload_file(0, &photo).unwrap());
+    disk.flip_byte(&path, 10);
+    disk.remove(PARITY).unwrap();
+    cluster.start(0);
+    disk.set_capacity(Some(disk.used_bytes()));
+    cluster.until("the damage is found", seconds(60), |it| {
+        it.status(0).missing_payloads > 0 || it.payload_file(0, &photo).is_none()
+    });
+}
