@@ -36,6 +36,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has no link with node {{ $labels.peer }}."
 
+      - alert: InstepNodeHasTwin
+        expr: instep_peer_has_twin == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "Two processes have run with the key of node {{ $labels.peer }}. Keep the one at its address."
+
       - alert: InstepNodeLagging
         expr: instep_peer_behind_bytes > 100e6
         for: 10m

@@ -6,6 +6,8 @@ use instep_disk::Job;
 use instep_model::{ClusterMap, DeviceId, NodeInfo};
 use instep_wire::{ConnId, Frame};
 
+use crate::peers::Dial;
+
 /// How to run a node.
 #[derive(Debug, Clone)]
 pub struct Config {
@@ -71,6 +73,13 @@ impl Config {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct DialId(pub u64);
 
+impl DialId {
+    /// The same for all attempts at one link, of which the node needs only one to succeed.
+    pub fn purpose(self) -> Self {
+        Dial::of(self).map_or(self, |dial| dial.id(0))
+    }
+}
+
 /// Something for the driver to do.
 #[derive(Debug)]
 pub enum Output {
@@ -117,6 +126,9 @@ pub enum Error {
     /// The data folder, or a part of it, was taken away from the running node.
     #[error("{0}; start the node again, and it recovers from its peers")]
     Gone(io::Error),
+    /// A peer has found another process with this key at the node's address, or has counted one since this one started.
+    #[error("a second process has run with this node's key; run only one, at the address that the cluster file gives")]
+    Twin,
     /// The store failed.
     #[error(transparent)]
     Store(#[from] instep_store::Error),

@@ -80,6 +80,8 @@ pub(crate) enum Message {
     HandOver(Box<Parcel>),
     /// Follower: whether those are saved, with their payloads here. If not, they are to be offered again.
     HandedOver { name: Offset, is_saved: bool },
+    /// Both, last: another process has been counted under the key of the one with this boot, which has to stop.
+    Twin(BootId),
 }
 
 impl Message {

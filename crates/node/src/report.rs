@@ -47,9 +47,10 @@ impl Report<'_> {
             let shipper = self.saver.peers.shippers.get(&(follower.peer, Lane::Kept));
             PeerStatus {
                 index: follower.peer,
-                connected: follower.conn().is_some() && shipper.is_some(),
+                connected: follower.conn().is_some() && shipper.is_some_and(|shipper| shipper.is_counted()),
                 behind_bytes: follower.behind_bytes(),
                 unacknowledged_bytes: shipper.map_or(0, |shipper| shipper.unacknowledged_bytes(shared)),
+                has_twin: self.saver.peers.has_twin(follower.peer, shared.now),
             }
         };
         let places = shared.log.spaces().into_iter().map(|space| shared.peek_place(space));

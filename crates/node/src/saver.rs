@@ -136,6 +136,11 @@ impl Saver {
             self.stirred = true;
             match incoming.0 {
                 Frame::Heartbeat => true,
+                Frame::Peer(Message::Twin(boot), _) => {
+                    self.shared.fatal =
+                        (boot == self.shared.boot()).then_some(Error::Twin).or(self.shared.fatal.take());
+                    true
+                }
                 Frame::Peer(message, records) if following => self.hear_shipper(conn, lane, message, records),
                 Frame::Peer(message, _) => self.hear_follower(conn, lane, message),
                 Frame::Offer(_) | Frame::Part(_) | Frame::Device(_) | Frame::Piece(_) => false,
@@ -273,6 +278,7 @@ impl Saver {
                 peers.pinged(shared, lane, number, absorbed);
                 peers.witness(shared, lane, synced);
             }
+            Message::Held(_) if !peers.shippers.get(&lane).is_some_and(|it| it.is_counted()) => {}
             Message::Held(key) if !peers.works_with(lane.0, &shared.place(key.space)) => {}
             Message::Held(key) => self.intake.held(shared, peers, &mut self.payloads, conn, &key),
             Message::WhetherHeld(key) => {

@@ -106,6 +106,8 @@ pub struct PeerStatus {
     pub behind_bytes: u64,
     /// How much of this node's log the peer has yet to acknowledge; 0 while it is not connected.
     pub unacknowledged_bytes: u64,
+    /// Whether a second process with its key has been turned away in the last ten minutes.
+    pub has_twin: bool,
 }
 
 /// Totals since a node started.

@@ -131,8 +131,9 @@ fn counters(status: &Status, traffic: &Traffic) -> Vec<Figure<u64>> {
 
 type OfPeer = fn(&PeerStatus) -> u64;
 
-const PEER_GAUGES: [Figure<OfPeer>; 3] = [
+const PEER_GAUGES: [Figure<OfPeer>; 4] = [
     ("peer_connected", "1 if this node and the peer follow each other's logs.", |peer| peer.connected.into()),
+    ("peer_has_twin", "1 if a second process with the peer's key has lately been seen.", |peer| peer.has_twin.into()),
     ("peer_behind_bytes", "How much of the peer's log this node has yet to read.", |peer| peer.behind_bytes),
     ("peer_unacknowledged_bytes", "How much of this node's log the peer has yet to acknowledge.", |peer| {
         peer.unacknowledged_bytes

@@ -29,7 +29,7 @@ pub(crate) enum Dial {
 }
 
 impl Dial {
-    fn id(self, serial: u64) -> DialId {
+    pub fn id(self, serial: u64) -> DialId {
         DialId(match self {
             Self::Stream((peer, lane)) => serial << 24 | u64::from(peer) << 8 | lane as u64,
             Self::Copy(number) => number << 8 | LANES.len() as u64,
@@ -109,6 +109,7 @@ impl Peers {
             witnessed: shared.ledger.witnessed.get(&peer).copied(),
         };
         shared.send(conn, &Message::Follow(Box::new(follow)));
+        self.asks_address((peer, lane));
     }
 
     /// The stream that a node asks for, if the two are at the same stage.
@@ -131,6 +132,9 @@ impl Peers {
             shared.send(conn, &Message::Differ(Box::new(shared.view())));
             return shared.outputs.push_back(Output::Close { conn });
         };
+        if self.turns_away(shared, conn, lane.0, follow.boot) {
+            return;
+        }
         if let Some(earlier) = self.shippers.get(&lane).map(|shipper| shipper.conn) {
             self.close(shared, earlier);
         }
@@ -146,7 +150,8 @@ impl Peers {
                 shared.ledger.note_lost(position.boot);
             }
         }
-        self.shippers.insert(lane, Shipper::start(shared, conn, lane.0, follow));
+        let trust = self.trust(lane.0, follow.boot, shared.now);
+        self.shippers.insert(lane, Shipper::start(shared, conn, lane.0, follow, trust));
         self.conns.insert(conn, (lane, false));
         self.has_news = true;
         shared.send(conn, &Message::Agreement(shared.ledger.agreement.clone()));
@@ -154,8 +159,15 @@ impl Peers {
     }
 
     pub fn welcomed(&mut self, shared: &mut Shared, lane: LaneOf, boot: BootId, start: Offset, seen: Option<Position>) {
+        let Some(conn) = self.followers.get(&lane).and_then(|it| it.link.as_ref()).map(|link| link.conn) else {
+            return;
+        };
+        if self.turns_away(shared, conn, lane.0, boot) {
+            return;
+        }
         self.check_witness(shared, seen);
         self.followers.entry(lane).and_modify(|follower| follower.welcomed(boot, start));
+        self.found_at_address(shared, lane, boot);
     }
 
     /// Compares the log with what a peer was once told is durable. One recovery makes up for all of a lost boot, so a
@@ -174,7 +186,7 @@ impl Peers {
 
     /// Remembers how much of its log a follower says is durable. It has been told what was remembered before.
     pub fn witness(&self, shared: &mut Shared, lane: LaneOf, synced: Offset) {
-        let Some(shipper) = self.shippers.get(&lane) else { return };
+        let Some(shipper) = self.shippers.get(&lane).filter(|it| it.is_counted()) else { return };
         let durable = Position { node: lane.0, boot: shipper.need.boot, offset: synced };
         let known = shared.ledger.witnessed.entry(lane.0).or_insert(durable);
         if known.boot != durable.boot || known.offset < durable.offset {

@@ -15,6 +15,7 @@ mod review;
 mod round_starts;
 mod shipper;
 mod standby;
+mod twins;
 mod votes;
 mod withholding;
 mod words;
@@ -36,6 +37,7 @@ use pledges::Stopping;
 pub(crate) use pledges::{LINKS_UP, Pledges};
 use shipper::Shipper;
 use standby::Standby;
+use twins::{Identity, Trust};
 use votes::Votes;
 pub(crate) use withholding::{Floors, Spliced};
 use words::Exchange;
@@ -76,6 +78,7 @@ pub(crate) struct Peers {
     pub shippers: BTreeMap<LaneOf, Shipper>,
     /// The connections of both, and whether this node is the follower.
     conns: BTreeMap<ConnId, (LaneOf, bool)>,
+    identities: BTreeMap<NodeIndex, Identity>,
     /// Connections that have ended, for the other parts to forget.
     pub ended: Vec<(ConnId, LaneOf)>,
     /// Derived from the next three.
@@ -121,6 +124,7 @@ impl Peers {
             followers: BTreeMap::new(),
             shippers: BTreeMap::new(),
             conns: BTreeMap::new(),
+            identities: BTreeMap::new(),
             ended: Vec::new(),
             standing: Standing::default(),
             absorbed: Absorbed::default(),
@@ -210,7 +214,7 @@ impl Peers {
 
     fn all_sinks(&self, me: NodeIndex, place: &Placement) -> impl Iterator<Item = &Shipper> {
         let all = place.co_owners(me).filter_map(move |peer| self.shippers.get(&(peer, place.lane(peer, me)?)));
-        all.filter(|shipper| !shipper.need.withheld.contains(&place.space))
+        all.filter(|shipper| shipper.is_counted() && !shipper.need.withheld.contains(&place.space))
     }
 
     /// The links on which to ask for content of a space.
@@ -491,6 +495,7 @@ impl Peers {
         let links = links.chain(self.shippers.values().map(|shipper| (shipper.conn, shipper.heard)));
         let silent: Vec<_> = links.filter(|(_, heard)| shared.now >= *heard + SILENCE).collect();
         silent.into_iter().for_each(|(conn, _)| self.close(shared, conn));
+        self.end_doubts(shared);
         self.dial(shared);
     }
 

@@ -55,7 +55,10 @@ impl Facts for Beside<'_> {
     fn is_acknowledged(&self, side: Side, end: Offset) -> bool {
         let (peer, third) = (self.pair.on(side), self.pair.on(side.other()));
         self.shared.ledger.layout.voting_lanes().all(|lane| {
-            self.peers.shippers.get(&(peer, lane)).is_some_and(|it| it.acked >= end && !it.barred.contains(&third))
+            self.peers
+                .shippers
+                .get(&(peer, lane))
+                .is_some_and(|it| it.is_counted() && it.acked >= end && !it.barred.contains(&third))
         })
     }
 

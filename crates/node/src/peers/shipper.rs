@@ -12,7 +12,7 @@ use instep_store::{Offset, Result};
 use instep_wire::{ConnId, Now, Position};
 
 use super::{
-    Follower, HEARTBEAT, LaneOf,
+    Follower, HEARTBEAT, LaneOf, Trust,
     need::Need,
     pace::{TICK, floor},
     parts::Parts,
@@ -47,6 +47,7 @@ const LAZY_GAP: Duration = Duration::from_millis(20);
 pub(crate) struct Shipper {
     pub conn: ConnId,
     pub need: Need,
+    pub(super) trust: Trust,
     pub parts: Parts,
     pub heard: Now,
     /// The follower durably has all that it needs of the log before this.
@@ -94,10 +95,11 @@ impl Load {
 
 impl Shipper {
     /// Answers a `Follow`.
-    pub fn start(shared: &mut Shared, conn: ConnId, follower: NodeIndex, follow: &Follow) -> Self {
+    pub(super) fn start(shared: &mut Shared, conn: ConnId, follower: NodeIndex, follow: &Follow, trust: Trust) -> Self {
         let mut shipper = Self {
             conn,
             need: Need::new(shared, follower, follow),
+            trust,
             parts: Parts::default(),
             heard: shared.now,
             acked: 0,
@@ -127,6 +129,15 @@ impl Shipper {
 
     fn floor(&self, shared: &mut Shared, space: SpaceId) -> Option<Offset> {
         self.need.floor(&shared.ledger, &mut shared.places, space)
+    }
+
+    /// Whether the follower is the process at its node's address. Nothing that another one says counts.
+    pub fn is_counted(&self) -> bool {
+        self.trust == Trust::Counted
+    }
+
+    pub fn is_pinged(&self) -> bool {
+        !self.pongs.is_empty()
     }
 
     /// How far the stream may go. A copy takes saved changes only, so the follower can index them at once.
@@ -227,8 +238,8 @@ impl Shipper {
         if self.load.due.is_some_and(|due| hurry || due <= shared.now) && self.has_room() {
             self.ship(shared);
         }
-        if let Some((_, pong)) = std::iter::from_fn(|| self.pongs.pop_front_if(|(after, _)| *after <= self.next)).last()
-        {
+        let is_due = |(after, _): &mut (Offset, Pong)| *after <= self.next && !matches!(self.trust, Trust::Doubted(_));
+        if let Some((_, pong)) = std::iter::from_fn(|| self.pongs.pop_front_if(is_due)).last() {
             // A load that would leave soon anyway shares the write, and spares both nodes a wake-up. One that has passed only other
             // nodes' spaces just moves the cursor, which a busy link does soon enough.
             let is_busy = self.need.lane == Lane::Kept && shared.now < self.shipped_at + HEARTBEAT / 2;

@@ -79,6 +79,12 @@ pub struct Cluster {
     /// Each connection from the first node to the second passes one frame in 400 ms.
     pub slow: Option<(usize, usize)>,
     pub node_bytes: u64,
+    /// For a machine and a node's number, the machine that it finds at that node's address, if that is another.
+    pub routes: BTreeMap<(usize, usize), usize>,
+    /// The first machine cannot open a connection to the second, though the second can to the first.
+    pub cannot_dial: BTreeSet<(usize, usize)>,
+    /// The machines that have stopped because another has their key.
+    pub stopped_twins: Vec<usize>,
     ends: BTreeMap<ConnId, End>,
     dials: Vec<(usize, DialId, usize)>,
     serial: u64,
@@ -97,6 +103,9 @@ impl Cluster {
             loses_shipments: None,
             slow: None,
             node_bytes: 0,
+            routes: BTreeMap::new(),
+            cannot_dial: BTreeSet::new(),
+            stopped_twins: Vec::new(),
             ends: BTreeMap::new(),
             dials: Vec::new(),
             serial: seed << 32,
@@ -262,7 +271,10 @@ impl Cluster {
 
     fn answer_dials(&mut self) {
         for (from, dial, to) in std::mem::take(&mut self.dials) {
-            if self.blocked.contains(&(from, to)) || self.blocked.contains(&(to, from)) {
+            let to = self.routes.get(&(from, to)).copied().unwrap_or(to);
+            if [(from, to), (to, from)].iter().any(|way| self.blocked.contains(way))
+                || self.cannot_dial.contains(&(from, to))
+            {
                 continue;
             }
             let up = self.machines.get(to).is_some_and(|machine| machine.node.is_some());
@@ -271,8 +283,8 @@ impl Cluster {
             let (mut dialler, target) = (node(from), conn.map(|_| node(to)));
             match conn.zip(target) {
                 Some((conn, mut target)) => {
-                    target.connected(far(conn), info(from).id, None, self.now);
-                    dialler.connected(conn, info(to).id, Some(dial), self.now);
+                    target.connected(far(conn), self.machines[from].config.id, None, self.now);
+                    dialler.connected(conn, self.machines[to].config.id, Some(dial), self.now);
                     self.machines[to].node = Some(target);
                 }
                 None => dialler.dial_failed(dial, self.now),
@@ -336,6 +348,10 @@ impl Cluster {
                     self.reset_links(index);
                     drop(node);
                     return self.start(index);
+                }
+                Output::Fatal(Error::Twin) => {
+                    self.stopped_twins.push(index);
+                    return self.stop(index);
                 }
                 Output::Fatal(error) => panic!("node {index} has stopped: {error}"),
             }

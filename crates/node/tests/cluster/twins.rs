@@ -1,0 +1,88 @@
+//! A second process runs with the key of node 0.
+
+use instep_wire::Verdict;
+
+use crate::{
+    client::writer,
+    network::{Cluster, info, seconds},
+};
+
+/// Starts it on an empty disk, and returns its machine.
+fn start_twin(cluster: &mut Cluster) -> usize {
+    let twin = cluster.add_machine();
+    cluster.machines[twin].config.id = info(0).id;
+    cluster.start(twin);
+    twin
+}
+
+fn tells_of_twin(cluster: &Cluster, node: usize) -> bool {
+    cluster.status(node).peers.iter().any(|peer| peer.index == 0 && peer.has_twin)
+}
+
+#[test]
+fn a_twin_is_not_counted_and_is_told_to_stop_while_the_node_goes_on() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    let twin = start_twin(&mut cluster);
+    cluster.until("the twin stops", seconds(5), |it| it.stopped_twins == [twin]);
+    assert!(tells_of_twin(&cluster, 1) || tells_of_twin(&cluster, 2));
+    cluster.stop(2);
+    cluster.write(1, space, 1, 100);
+    assert!(!cluster.status(0).recovering && cluster.stopped_twins == [twin]);
+}
+
+#[test]
+fn a_change_that_only_a_twin_has_acknowledged_is_not_saved() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    cluster.run(seconds(2));
+    let backup = cluster.machines[0].disk.snapshot();
+    let twin = start_twin(&mut cluster);
+    cluster.rewind(twin, &backup);
+    cluster.start(twin);
+    cluster.cannot_dial.insert((0, 1));
+    cluster.run(seconds(1));
+    cluster.stop(2);
+    let record = cluster.client.create(&writer(), space, 100);
+    let conn = cluster.offer(1, space, std::slice::from_ref(&record));
+    cluster.run(seconds(5));
+    assert_ne!(cluster.verdict(conn, &record), Some(Verdict::Saved));
+}
+
+#[test]
+fn a_node_whose_address_was_taken_over_for_a_while_stops_instead_of_voting_without_what_was_saved() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    let twin = start_twin(&mut cluster);
+    (1..3).for_each(|node| cluster.cut(0, node));
+    cluster.routes.extend([((1, 0), twin), ((2, 0), twin)]);
+    cluster.until("the twin is ready", seconds(10), |it| it.status(twin).ready);
+    cluster.isolate(2);
+    cluster.write(1, space, 1, 100);
+    // The change is on node 1 and the twin. The first node 0 and node 2 must not answer for the space without it.
+    cluster.stop(twin);
+    cluster.routes.clear();
+    cluster.blocked.clear();
+    cluster.isolate(1);
+    cluster.run(seconds(2));
+    assert_ne!(cluster.read(2, space), Ok(0));
+    cluster.until("the first stops", seconds(10), |it| it.stopped_twins == [0]);
+    cluster.blocked.clear();
+    cluster.start(0);
+    cluster.until_ready();
+    assert_eq!(cluster.agree(space), 1);
+}
+
+#[test]
+fn a_node_starts_although_one_peer_cannot_dial_it() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    cluster.stop(0);
+    cluster.cannot_dial.insert((1, 0));
+    cluster.start(0);
+    cluster.until("it is ready", seconds(5), |it| it.status(0).ready);
+    cluster.write(0, space, 1, 100);
+    cluster.cannot_dial.clear();
+    cluster.run(seconds(5));
+    assert!(cluster.stopped_twins.is_empty() && !tells_of_twin(&cluster, 1));
+}
