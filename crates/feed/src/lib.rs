@@ -32,7 +32,7 @@ mod writers;
 
 pub use config::Config;
 pub use feed::{Feed, Output};
-pub use port::{Load, Port, Ports};
+pub use port::{KnownKeys, Load, Port, Ports};
 pub use seam::{Notice, Recorder, Shown, Source, Standing, last_changes};
 pub use stats::{Stats, Totals};
 pub use switchboard::{Action, Switchboard};

@@ -13,11 +13,20 @@ const RESERVE_BYTES_MAX: usize = 256 << 10;
 
 /// Reads one frame into an allocation of its own, so that keeping a frame keeps nothing else alive.
 pub(crate) async fn read(stream: &mut (impl AsyncRead + Unpin), limit: usize) -> Result<Bytes, LinkError> {
+    read_rationed(stream, limit, |_| std::future::ready(())).await.map(|(frame, ())| frame)
+}
+
+/// [`read`], which waits for `room` once it knows the frame's length, and gives that back with the frame.
+pub(crate) async fn read_rationed<R: Future>(
+    stream: &mut (impl AsyncRead + Unpin),
+    limit: usize,
+    room: impl FnOnce(usize) -> R,
+) -> Result<(Bytes, R::Output), LinkError> {
     let bytes = stream.read_u32_le().await? as usize;
     if bytes > limit {
         return Err(LinkError::FrameTooLarge { bytes, limit });
     }
-    let mut frame = Vec::new();
+    let (room, mut frame) = (room(bytes).await, Vec::new());
     while frame.len() < bytes {
         let missing = bytes - frame.len();
         if frame.len() == frame.capacity() {
@@ -27,7 +36,7 @@ pub(crate) async fn read(stream: &mut (impl AsyncRead + Unpin), limit: usize) ->
             return Err(LinkError::ClosedByPeer);
         }
     }
-    Ok(frame.into())
+    Ok((frame.into(), room))
 }
 
 /// Writes `frames` as one gathered write, so that small ones share a TLS record and a system call, and flushes.

@@ -173,12 +173,23 @@ impl Connection {
     /// Reading and writing wait for their own reports independently, so a slow consumer of frames pushes back on the
     /// other end without holding up what this end sends.
     pub async fn run<F: Future<Output = ()>>(self, outgoing: Outgoing, report: impl Fn(LinkEvent) -> F) {
+        self.run_rationed(outgoing, report, |_| std::future::ready(())).await;
+    }
+
+    /// [`Connection::run`], which reads a frame only once it has `room` for its length, and keeps that until the frame has
+    /// been reported.
+    pub async fn run_rationed<F: Future<Output = ()>, R: Future>(
+        self,
+        outgoing: Outgoing,
+        report: impl Fn(LinkEvent) -> F,
+        room: impl Fn(usize) -> R,
+    ) {
         let Outgoing { frames, queued, stop } = outgoing;
         report(LinkEvent::Connected(self.peer)).await;
         let given = self.stream.lock().get_ref().0.given.clone();
         let (reader, writer) = (self.stream.clone(), self.stream);
         let cause = tokio::select! {
-            Err(cause) = read_frames(reader, &given, self.frame_bytes_max, &report) => cause,
+            Err(cause) = read_frames(reader, &given, self.frame_bytes_max, &report, &room) => cause,
             Err(cause) = write_frames(writer, frames, &queued, self.turnstile, &report) => cause,
             cause = stopped(stop) => cause,
         };
@@ -227,16 +238,17 @@ async fn stopped(stop: oneshot::Receiver<LinkError>) -> LinkError {
 }
 
 /// Progress is counted in the bytes `given` to TLS, since one record of that takes seconds on a thin link.
-async fn read_frames<F: Future<Output = ()>>(
+async fn read_frames<F: Future<Output = ()>, R: Future>(
     mut stream: impl AsyncRead + Unpin,
     given: &AtomicU64,
     limit: usize,
     report: &impl Fn(LinkEvent) -> F,
+    room: &impl Fn(usize) -> R,
 ) -> Result<Infallible, LinkError> {
     loop {
         let (mut told, mut told_at) = (given.load(Relaxed), Instant::now());
-        let mut reading = pin!(frame::read(&mut stream, limit));
-        let frame = loop {
+        let mut reading = pin!(frame::read_rationed(&mut stream, limit, room));
+        let (frame, _room) = loop {
             let step = poll_fn(|context| match reading.as_mut().poll(context) {
                 Poll::Ready(frame) => Poll::Ready(Some(frame)),
                 Poll::Pending if given.load(Relaxed) > told && told_at.elapsed() >= ARRIVING_EVERY => Poll::Ready(None),

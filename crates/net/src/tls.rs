@@ -4,6 +4,7 @@
 use std::io;
 use std::net::Ipv4Addr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use instep_model::{DeviceId, SecretKey};
@@ -88,12 +89,23 @@ impl Endpoint {
 
     /// Dials `address`, and fails unless the other end holds the key `peer`.
     pub async fn connect(&self, dialer: &dyn Dialer, address: &str, peer: DeviceId) -> Result<Connection, LinkError> {
-        let outcome = self.connect_with(&self.connector, dialer, address, peer).await;
+        self.connect_telling(dialer, address, peer, &AtomicBool::default()).await
+    }
+
+    /// [`Endpoint::connect`], which sets `is_answered` once a stream is up and only the handshake is left.
+    pub async fn connect_telling(
+        &self,
+        dialer: &dyn Dialer,
+        address: &str,
+        peer: DeviceId,
+        is_answered: &AtomicBool,
+    ) -> Result<Connection, LinkError> {
+        let outcome = self.connect_with(&self.connector, dialer, address, peer, is_answered).await;
         let Err(LinkError::Version(mismatch)) = outcome else { return outcome };
         // Any TLS server may have sent that alert. Only a node takes one of the other versions, and has the key.
         let mut config = ClientConfig::clone(self.connector.config());
         config.alpn_protocols = hello::protocols_of(mismatch);
-        Err(match self.connect_with(&Arc::new(config).into(), dialer, address, peer).await {
+        Err(match self.connect_with(&Arc::new(config).into(), dialer, address, peer, is_answered).await {
             Ok(_) => LinkError::Version(mismatch),
             Err(LinkError::Version(_)) => hello::stranger(),
             Err(error) => error,
@@ -106,8 +118,10 @@ impl Endpoint {
         dialer: &dyn Dialer,
         address: &str,
         peer: DeviceId,
+        is_answered: &AtomicBool,
     ) -> Result<Connection, LinkError> {
         let greet = |stream| async {
+            is_answered.store(true, Relaxed);
             // Keys name the ends. An address in place of a host name keeps the name out of the clear-text hello.
             let name = ServerName::from(std::net::IpAddr::from(Ipv4Addr::UNSPECIFIED));
             let stream = connector.connect(name, Metered::new(stream, self.traffic.clone())).await;

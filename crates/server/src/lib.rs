@@ -5,6 +5,7 @@
 //! cannot slow the round trips that a save takes. They meet in the two threads' inboxes.
 
 mod accept;
+mod dials;
 mod disk_use;
 mod http;
 mod inbox;
@@ -15,6 +16,7 @@ mod saving;
 mod serving;
 mod sockets;
 mod state;
+mod strangers;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod threads;
@@ -113,7 +115,7 @@ impl Server {
         config.lacks_bbr = instep_net::check_bbr().inspect_err(accept::warn_of_loss).is_err();
         let address = listener.local_addr()?;
         let http_address = http.as_ref().map(TcpListener::local_addr).transpose()?;
-        let peers = config.map.nodes.iter().map(|node| node.id).collect();
+        let map = config.map.clone();
         let (saver, feed) = Saver::open(disk.clone(), config, rand::random(), Duration::ZERO)?;
         let span = tracing::info_span!("node", index = Report { saver: &saver, feed: &feed }.status().index);
 
@@ -131,7 +133,7 @@ impl Server {
             endpoint.clone(),
             dialer,
             inboxes.clone(),
-            peers,
+            &map,
             for_peers.iter().map(|it| it.handle().clone()).collect(),
             threads,
             sockets.clone(),

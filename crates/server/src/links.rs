@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use instep_model::{DeviceId, NodeInfo};
+use instep_model::{ClusterMap, DeviceId, NodeInfo};
 use instep_net::{Connection, Dialer, Endpoint, Link, LinkError, LinkEvent, Mismatch};
 use instep_node::{DialId, Sides};
 use instep_wire::{ConnId, limits::DEVICE_FRAME_BYTES};
@@ -20,9 +20,11 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinHandle;
 use tracing::{Instrument, debug, warn};
 
+use crate::dials::{Dial, Dials};
 use crate::inbox::{Inbox, Lane, Room};
 use crate::movable::Movable;
 use crate::sockets::{Socket, Sockets};
+use crate::strangers::Strangers;
 use crate::{saving, serving};
 
 /// A frame up to this long holds a few signatures at most, and is checked on the spot.
@@ -77,6 +79,7 @@ pub(crate) struct Links {
     inboxes: Inboxes,
     /// The keys of nodes, numbered. Every node dials every other, so dialling keeps this up to date with the map.
     peers: RwLock<HashMap<DeviceId, usize>>,
+    admin: DeviceId,
     /// The peers whose dials are failing in a way that has been logged.
     complained_of: Mutex<HashMap<DeviceId, Discriminant<LinkError>>>,
     /// When a caller of another version was last logged, and how many have called since.
@@ -86,6 +89,8 @@ pub(crate) struct Links {
     sockets: Arc<Sockets>,
     next_conn: AtomicU64,
     budgets: [LaneBudget; 2],
+    strangers: Strangers,
+    dials: Mutex<Dials>,
 }
 
 struct LaneBudget {
@@ -98,7 +103,7 @@ impl Links {
         endpoint: Endpoint,
         dialer: Arc<dyn Dialer>,
         inboxes: Inboxes,
-        peers: Vec<DeviceId>,
+        map: &ClusterMap,
         for_peers: Vec<Handle>,
         threads: NonZeroUsize,
         sockets: Arc<Sockets>,
@@ -109,13 +114,16 @@ impl Links {
             endpoint,
             dialer,
             inboxes,
-            peers: RwLock::new(peers.into_iter().zip(0..).collect()),
+            peers: RwLock::new(map.nodes.iter().map(|node| node.id).zip(0..).collect()),
+            admin: map.admin,
             complained_of: Mutex::default(),
             other_versions: Mutex::default(),
             for_peers,
             sockets,
             next_conn: AtomicU64::new(1),
             budgets: [budget(), budget()],
+            strangers: Strangers::new(threads),
+            dials: Mutex::default(),
         }
     }
 
@@ -132,13 +140,18 @@ impl Links {
             let next = peers.len();
             peers.entry(node.id).or_insert(next);
         }
-        if let Some(runtime) = self.runtime_for(&node.id) {
-            runtime.spawn(self.clone().connect(dial, node).in_current_span());
+        let attempt = self.dials.lock().unwrap_or_else(PoisonError::into_inner).begin(dial.purpose(), Instant::now());
+        if let Some((runtime, attempt)) = self.runtime_for(&node.id).zip(attempt) {
+            runtime.spawn(self.clone().connect(dial, node, attempt).in_current_span());
         }
     }
 
-    async fn connect(self: Arc<Self>, dial: DialId, node: NodeInfo) {
-        match self.endpoint.connect(&*self.dialer, &node.address, node.id).await {
+    async fn connect(self: Arc<Self>, dial: DialId, node: NodeInfo, Dial { is_answered, replaced }: Dial) {
+        let outcome = tokio::select! {
+            outcome = self.endpoint.connect_telling(&*self.dialer, &node.address, node.id, &is_answered) => outcome,
+            _ = replaced => return,
+        };
+        match outcome {
             Ok(connection) => {
                 self.complained_of.lock().unwrap_or_else(PoisonError::into_inner).remove(&node.id);
                 self.run(connection, Lane::Peers, Some(dial)).await;
@@ -202,7 +215,7 @@ impl Links {
         }
         saving.post(lane, saving::Input::Connected { conn, peer, dial, link });
         let bytes = Semaphore::new(CONNECTION_BYTES).into();
-        let relay = &Relay { links: self, conn, lane, socket, bytes, last_posting: Mutex::new(None) };
+        let relay = &Relay { links: self, conn, peer, lane, socket, bytes, last_posting: Mutex::new(None) };
         let report = |event| async move {
             match event {
                 LinkEvent::Connected(_) => debug!(conn = conn.0, %peer, "connected"),
@@ -215,6 +228,7 @@ impl Links {
                 }
             }
         };
+        let room = |bytes| self.strangers.room_for(bytes, || relay.is_known());
         let writing = async {
             if let Some(opened) = opened {
                 opened.keep_writing().await;
@@ -223,7 +237,7 @@ impl Links {
         };
         tokio::select! {
             biased;
-            () = connection.run(outgoing, report) => {}
+            () = connection.run_rationed(outgoing, report, room) => {}
             () = writing => {}
         }
     }
@@ -234,6 +248,7 @@ impl Links {
 struct Relay<'a> {
     links: &'a Links,
     conn: ConnId,
+    peer: DeviceId,
     lane: Lane,
     /// Unless this node has dialled.
     socket: Option<Arc<Socket>>,
@@ -242,6 +257,13 @@ struct Relay<'a> {
 }
 
 impl Relay<'_> {
+    /// Whether the other end is a node, the operator, or a member of some space.
+    fn is_known(&self) -> bool {
+        self.lane == Lane::Peers
+            || self.peer == self.links.admin
+            || self.socket.as_ref().is_some_and(|socket| socket.port.known_keys().has(&self.peer))
+    }
+
     async fn frame(&self, frame: Bytes) {
         let is_device = self.socket.as_ref().is_some_and(|socket| socket.heard()) && self.lane == Lane::Devices;
         if is_device && frame.is_empty() {
@@ -252,14 +274,17 @@ impl Relay<'_> {
         let len = if self.lane == Lane::Peers && instep_node::is_piece(&frame) { 0 } else { frame.len() };
         let cost = (len + FRAME_OVERHEAD_BYTES).min(CONNECTION_BYTES) as u32;
         let lane_cost = (len + FRAME_OVERHEAD_BYTES).min(LANE_BYTES) as u32;
-        let room = [acquire(&self.bytes, cost).await, acquire(&budget.bytes, lane_cost).await];
-        let conn = self.conn;
-        if len <= if self.lane == Lane::Peers { QUICK_PEER_FRAME_BYTES } else { QUICK_FRAME_BYTES } {
+        let is_long = len > if self.lane == Lane::Peers { QUICK_PEER_FRAME_BYTES } else { QUICK_FRAME_BYTES };
+        let own_room = acquire(&self.bytes, cost).await;
+        // Before the lane's room, so that only a few strangers are ever ahead of a member there.
+        let checker = self.links.strangers.checker(is_long, || self.is_known()).await;
+        let (conn, room) = (self.conn, [own_room, acquire(&budget.bytes, lane_cost).await]);
+        if !is_long {
             return self.post(decode(conn, frame, room));
         }
         let decoder = acquire(&budget.decoders, 1).await;
         let decoding = tokio::task::spawn_blocking(move || {
-            let _held = decoder;
+            let _held = (decoder, checker);
             decode(conn, frame, room)
         });
         self.post_later(async move { decoding.await.ok().flatten() });

@@ -9,7 +9,8 @@ use instep_model::limits::CHUNK_BYTES;
 use instep_model::{DeviceId, Payload, Role, SpaceId, chunk_hash, large_payload_hash};
 use instep_net::{Client, ClientError, Endpoint, LinkError, TcpDialer, generate_key};
 use instep_server::testing::{TestCluster, block_on, wait_for};
-use instep_wire::Refusal;
+use instep_wire::{Refusal, ToDevice, ToNode, Verdict, limits::DEVICE_FRAME_BYTES};
+use tokio::io::AsyncWriteExt;
 
 use crate::changes::{chain, first_change};
 
@@ -188,4 +189,45 @@ fn an_idle_node_finds_out_that_its_store_is_gone_and_recovers_at_its_next_start(
     cluster.restart(0);
     cluster.wait_ready();
     assert_eq!(cluster.agreed_digest(space), digest);
+}
+
+#[test]
+fn a_members_long_offer_passes_strangers_whose_frames_never_end() {
+    let cluster = TestCluster::start(3);
+    let (space, node, writer) = (cluster.create_space("north"), &cluster.map().nodes[0], generate_key());
+    cluster.grant(space, &[writer.id()], Role::Writer);
+    cluster.wait_ready();
+    block_on(async {
+        let mut session = Client::new(writer.clone(), cluster.map().clone()).session(node);
+        let mut save = async |count| {
+            let mut records = Vec::new();
+            chain(&writer, space, count).iter().for_each(|record| record.encode(&mut records));
+            session.send(&ToNode::Offer { space, standing: None, records: records.into() });
+            while !matches!(session.receive().await.unwrap(), ToDevice::Verdicts { verdicts, .. } if verdicts[0].1 == Verdict::Saved)
+            {
+            }
+        };
+        save(1).await;
+        let mut strangers = Vec::new();
+        for _ in 0..40 {
+            let stranger = Endpoint::new(&generate_key()).connect(&TcpDialer, &node.address, node.id).await.unwrap();
+            let mut stream = stranger.share();
+            stream.write_u32_le(DEVICE_FRAME_BYTES as u32).await.unwrap();
+            stream.flush().await.unwrap();
+            strangers.push(stream);
+        }
+        // They keep sending, or the node would drop them as silent.
+        let dribble = async {
+            loop {
+                for stream in &mut strangers {
+                    _ = (stream.write_u8(0).await, stream.flush().await);
+                }
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        };
+        tokio::select! {
+            () = save(500) => {}
+            () = dribble => {}
+        }
+    });
 }

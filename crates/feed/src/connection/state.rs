@@ -69,6 +69,7 @@ impl Connection {
     }
 
     pub fn push(&mut self, message: &ToDevice) {
+        self.port.known_keys().note(self.device, message);
         self.port.push(message);
     }
 

@@ -5,6 +5,7 @@
 //! serving thread has made for it alone. So a device in step needs no other thread, until its port [calls](Port::calls).
 
 mod hush;
+mod known;
 mod load;
 mod seat;
 mod slot;
@@ -26,6 +27,7 @@ use instep_wire::{
     Channel, Frame, Now, PayloadMessage, ToDevice, ToNode,
     limits::{DEVICE_SILENCE, FRAME_BYTES, HEARTBEAT, HUSHED_BEAT, SOUNDING_BYTES},
 };
+pub use known::KnownKeys;
 pub use load::Load;
 pub(crate) use seat::{Pass, Seat};
 pub(crate) use slot::{Audience, Piece, Slot};
@@ -55,11 +57,17 @@ pub struct Ports {
     /// The frames of all ports that their sockets have not taken.
     held_bytes: AtomicUsize,
     pulse_at_ms: AtomicU64,
+    known: KnownKeys,
 }
 
 impl Ports {
     pub(crate) fn new(window_bytes: usize) -> Arc<Self> {
-        Arc::new(Self { window_bytes, held_bytes: AtomicUsize::new(0), pulse_at_ms: AtomicU64::new(0) })
+        Arc::new(Self {
+            window_bytes,
+            held_bytes: AtomicUsize::new(0),
+            pulse_at_ms: AtomicU64::new(0),
+            known: KnownKeys::default(),
+        })
     }
 
     /// A port for a new connection. Give it to [`crate::Feed::open`].
@@ -167,6 +175,11 @@ pub(crate) enum Call {
 }
 
 impl Port {
+    /// The keys that the feed has let in, on any port.
+    pub fn known_keys(&self) -> &KnownKeys {
+        &self.all.known
+    }
+
     /// Some bytes have come from the device. Says whether the connection is still the feed's: it may have turned out to be
     /// a node's.
     pub fn heard(&self, now: Now) -> bool {

@@ -1,5 +1,6 @@
 //! The byte stream beneath TLS, and how to get one.
 
+mod lookup;
 mod proxy;
 mod race;
 mod socket;

@@ -8,7 +8,7 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use instep_wire::Approach;
 use tokio::net::TcpStream;
 
-use super::socket;
+use super::{lookup, socket};
 
 /// How long an address has to itself.
 const ADDRESS_LEAD: Duration = Duration::from_millis(250);
@@ -18,7 +18,7 @@ const KNOCKS: usize = 36;
 
 /// Connects to whichever of the addresses of `HOST:PORT` answers first.
 pub(super) async fn connect(address: &str, approach: Approach) -> io::Result<TcpStream> {
-    let addresses = alternating(tokio::net::lookup_host(address).await?.collect());
+    let addresses = alternating(lookup::addresses(address).await?);
     let knocks = if approach == Approach::Hurried { KNOCKS / addresses.len().max(1) } else { 1 };
     let attempts = addresses.into_iter().map(|address| insist(knocks, move || socket::connect(address, approach)));
     let join = |earlier: io::Error, later: io::Error| match earlier.to_string() == later.to_string() {
