@@ -1,5 +1,7 @@
 //! Damage to a device's own records. One copy's costs nothing. Both copies' costs only what it hits, and is told.
 
+use std::io::Read;
+
 use instep_disk::SimDisk;
 use instep_model::{ChangeId, Heads, Role, TreeId, codec::Reader};
 use instep_replica::{Error, Event, Problem, SaveState, State, Target, verify};
@@ -9,8 +11,8 @@ use serde_json::json;
 
 use crate::{
     Depot,
-    alone::{Alone, SPACE, note},
-    damaged_batches::{commit_bodies, flip_both},
+    alone::{Alone, SPACE, note, open},
+    damaged_batches::{commit_bodies, fixture, flip_both},
     ty,
 };
 
@@ -260,5 +262,46 @@ fn a_part_of_a_batch_that_is_back_after_a_restore_proves_nothing_of_the_rest() {
         depot.catch_up();
         let state = depot.world.replica(crew).save_state(space, ids[1]).unwrap();
         assert_eq!([depot.world.heads(office, log).has(&ids[1]), state == SaveState::Saved], [has_child; 2]);
+    }
+}
+
+/// Each release's own program has left these: three refused writes, and two batches and a photo that are unsaved.
+#[test]
+fn real_folders_of_earlier_releases_open_whole_wherever_the_upgrade_is_cut_short_and_gain_their_spares() {
+    let assert_whole = |disk: &SimDisk| {
+        let replica = open(disk).unwrap();
+        let space = replica.spaces()[0];
+        let unsaved = replica.unsaved(space, None, 99).unwrap().items.into_iter().map(|it| (it.object, it.id));
+        let refused = replica.refused(space, None, 99).unwrap().items.into_iter().map(|it| (it.object, it.id));
+        let status = replica.status(space, Default::default()).unwrap();
+        assert_eq!((status.unsaved, status.refused, status.counts.present, status.problem), (6, 3, 7, None));
+        for (object, change) in unsaved.chain(refused) {
+            assert!(replica.payload(space, object, change).unwrap().read_to_end(&mut Vec::new()).unwrap() > 0);
+        }
+    };
+    for release in ["0.5.0", "0.6.0", "0.7.0"] {
+        for writes in 0.. {
+            let disk = fixture(release, writes);
+            disk.crash_after(writes);
+            if let Ok(replica) = open(&disk) {
+                Alone { disk: disk.clone(), replica, now: Default::default() }.run();
+            }
+            let was_cut_short = disk.has_crashed();
+            if writes % 2 == 0 {
+                disk.power_loss()
+            } else {
+                disk.kill()
+            }
+            assert_eq!(verify(disk.snapshot().shared()).unwrap().problems, [""; 0]);
+            println!("{release}, cut short after {writes} writes");
+            assert_whole(&disk.snapshot());
+            if !was_cut_short {
+                assert!(writes > 20);
+                let originals = ["format", "index-1/checkpoint", "index-1/commits/00000000", "index-1/meta-1-1"];
+                originals.iter().for_each(|name| disk.shared().remove(&format!("store/{name}")).unwrap());
+                assert_whole(&disk);
+                break;
+            }
+        }
     }
 }

@@ -223,24 +223,23 @@ fn a_write_fails_if_damage_is_found_while_it_goes_on() {
     assert_eq!((alone.stored(b"o"), alone.unsaved(), alone.refused().len()), (0, 0, 0));
 }
 
-fn fixture() -> std::path::PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/0.4.0")
-}
-
-fn load(from: &Path, disk: &SimDisk) {
-    for path in fs::read_dir(from).unwrap().map(|entry| entry.unwrap().path()) {
-        match path.strip_prefix(fixture()).unwrap().to_str().unwrap() {
-            _ if path.is_dir() => load(&path, disk),
+/// A disk with the folder that this release has left in `tests/fixtures`.
+pub fn fixture(release: &str, seed: u64) -> SimDisk {
+    let (root, disk) = (Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(release), SimDisk::new(seed));
+    let mut paths = vec![root.clone()];
+    while let Some(path) = paths.pop() {
+        match path.strip_prefix(&root).unwrap().to_str().unwrap() {
+            _ if path.is_dir() => paths.extend(fs::read_dir(&path).unwrap().map(|entry| entry.unwrap().path())),
             name => disk.shared().replace(name, &fs::read(&path).unwrap()).unwrap(),
         }
     }
+    disk
 }
 
 /// The folder has a finished long write of 70 objects, an unfinished one of 70, and a note written after both.
 #[test]
 fn a_folder_of_0_4_0_keeps_its_finished_write_and_drops_its_unfinished_one() {
-    let disk = SimDisk::new(0);
-    load(&fixture(), &disk);
+    let disk = fixture("0.4.0", 0);
     assert_eq!(verify(disk.shared()).unwrap().problems, [""; 0]);
     let mut alone = Alone::on(disk);
     assert_eq!((alone.objects(), alone.unsaved()), (71, 71));

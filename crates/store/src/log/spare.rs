@@ -70,10 +70,8 @@ impl Spare {
             durable = sound_end;
         }
         locked(&spare.written).end = agreed;
-        // An earlier format has left unsaved writes with no copy, and damage may have.
-        if agreed < end || end == from && from < log.stored_end()? {
-            spare.insist_on(from);
-        }
+        // An earlier format, or damage, may have left unsaved writes with no durable copy.
+        spare.wanted.store(log.stored_end()?, Ordering::Release);
         let noted = spare.noted_length()?.min(log.stored_end()?.max(durable) + MOST_LOST_BYTES);
         Ok((spare, durable.max(noted)))
     }

@@ -1,0 +1,13 @@
+# A repair removes a running device's draft
+
+**Found by** a model testing the library.
+
+**Symptom.** A write failed, because a repair that then failed as locked had removed its payload's draft.
+
+**Cause.** The repair gave up the folder's lock before it cleared the drafts away.
+
+**Fix.** It holds the lock over that.
+
+**Cost.** None.
+
+**Test.** None in the project: the two steps were made one.
