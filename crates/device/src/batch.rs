@@ -5,13 +5,17 @@ use std::{
     mem, panic,
     sync::LazyLock,
     thread,
-    time::{Duration, SystemTime},
+    time::SystemTime,
 };
 
 use instep_model::{Heads, SpaceId, TreeId, TypeName};
 use instep_replica::{Commit, Edit, LongWrite, Now, Replica, Stager, Stored, Target};
 
-use crate::{Result, Written, driver::Driver, write::Staged};
+use crate::{
+    Result, Written,
+    driver::{DISK_PAUSE, Driver},
+    write::Staged,
+};
 
 /// More edits to new objects than this are stored in slices.
 const SHORT_EDITS: usize = 128;
@@ -23,8 +27,6 @@ const SIGNING_THREADS: usize = 8;
 /// The most objects that are looked up under one hold of the lock.
 const LOOKUPS: usize = 128;
 const FEW_EDITS: usize = 8;
-/// How long a write waits before it looks again at a disk that is behind.
-const DISK_PAUSE: Duration = Duration::from_millis(1);
 
 /// Writes that become visible in one commit.
 pub(crate) struct Batch<'a> {
@@ -78,6 +80,7 @@ impl<'a> Batch<'a> {
         let mut rest = Edits::sign(&driver.stager, space, waiting, time_ms)?;
         let type_of = |object| driver.read(|replica| replica.entry(space, object)).map(|entry| entry.ty);
         driver.stager.file_drafts(space, &mut rest.edits, type_of)?;
+        driver.wait_for_disk()?;
         let held = held_heads(driver, space, &rest.edits)?;
         sign_edits(&driver.stager, &mut rest.edits, held, time_ms);
         Ok(Closed { space, time_ms, long, rest, written })

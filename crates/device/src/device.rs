@@ -129,7 +129,7 @@ impl Device {
         self.driver.stop(Stop::Cleanly)
     }
 
-    /// Stops as a killed process would, with no last fsync or goodbye, and unlocks the folder.
+    /// Stops with no last fsync or goodbye, and unlocks the folder. Writes that are not durable yet fail.
     pub fn abort(&self) {
         let _ = self.driver.stop(Stop::Abruptly);
     }

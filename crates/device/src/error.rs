@@ -10,8 +10,8 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// Why a call failed.
 ///
-/// A write that fails has changed nothing, and can be made again. The exception is a crash right after a failed fsync,
-/// which may keep the write.
+/// A write that fails has changed nothing, and can be made again. The exception is a disk that fails an fsync and takes
+/// nothing more until the device has stopped or lost power: it may keep the write.
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
 pub enum Error {
@@ -146,6 +146,7 @@ impl From<instep_replica::Error> for Error {
             Cause::Deleted(_) => Self::Deleted(text),
             Cause::CursorExpired => Self::CursorExpired(text),
             Cause::KeyReused(_) => Self::KeyReused(text),
+            Cause::KeyRefused(..) => Self::Refused(text),
             Cause::UnsavedWrites { .. } => Self::UnsavedWrites(text),
             Cause::TooLarge(_) => Self::TooLarge(text),
             Cause::Invalid(_) => Self::Invalid(text),

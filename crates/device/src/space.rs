@@ -113,7 +113,8 @@ impl Space {
     }
 
     /// [`Space::create`], safe to repeat: if `key` has already created an object of this type on this device, it gives
-    /// that first change again, and writes nothing. Fails with [`Error::KeyReused`] if the payloads differ.
+    /// that first change again, and writes nothing. Fails with [`Error::KeyReused`] if the payloads differ, and
+    /// with [`Error::Refused`] while that change is on the refused list.
     pub fn create_keyed(&self, ty: &str, key: &str, content: Content<'_>) -> Result<Written> {
         let batch = self.stage([Write::create(ty.parse()?, content)])?;
         self.driver.commit(|replica, now| batch.commit_keyed(key, replica, now))
@@ -195,12 +196,20 @@ impl Space {
     }
 
     /// Waits until a change is on two nodes. Fails with [`Error::Refused`] or [`Error::TimedOut`]; after a time-out
-    /// the change stays queued.
+    /// the change stays queued. If it is neither queued here nor shown by its object, that is [`Error::NotFound`], or
+    /// [`Error::NotHeld`] while the object's history is not here.
     pub fn wait_saved(&self, written: &Written, timeout: Duration) -> Result<()> {
-        let wait = self.driver.inspect(|core, _| match core.replica.save_state(self.id, written.change)? {
-            SaveState::Saved => ensure_made(&core.replica, self.id, written).map(|()| None),
-            SaveState::Refused(reason) => Err(Error::Refused(reason)),
-            SaveState::Unsaved => Ok(Some(core.waiters.begin(Topic::Saved(written.change)))),
+        let wait = self.driver.inspect(|core, _| {
+            let check_shown = || core.replica.check_shown(self.id, written.id, written.change);
+            match core.replica.save_state(self.id, written.change)? {
+                SaveState::Saved => Ok(None),
+                SaveState::Unknown => Ok(check_shown().map(|()| None)?),
+                // One that was on its way when its author was revoked can be saved after all.
+                SaveState::Refused(reason) => check_shown().map(|()| None).map_err(|_| Error::Refused(reason)),
+                SaveState::Unsaved => {
+                    self.driver.ensure_writable().map(|()| Some(core.waiters.begin(Topic::Saved(written.change))))
+                }
+            }
         })?;
         wait.map_or(Ok(()), |wait| self.driver.finish(wait, timeout))
     }
@@ -216,25 +225,22 @@ impl Space {
     }
 
     /// Offers all refused changes again, with their ids and batches as they were written. Durable on return; works
-    /// offline. Those that follow a discarded change, or whose payload is lost, stay refused.
+    /// offline. A batch stays refused if it is no longer whole or a payload of it is lost, and so does what follows it.
     pub fn retry_refused(&self) -> Result<()> {
-        self.driver.commit(|replica, now| Ok((replica.retry_refused(self.id, now)?, ())))
+        let mut retry = self.driver.read(|replica| replica.begin_retry(self.id))?;
+        loop {
+            self.driver.wait_for_disk()?;
+            self.driver.commit(|replica, now| Ok((replica.retry_slice(&mut retry, now)?, ())))?;
+            if retry.is_done() {
+                return Ok(());
+            }
+        }
     }
 
     /// Takes a change off the refused list, and frees its payload.
     pub fn discard_refused(&self, change: ChangeId) -> Result<()> {
         self.driver.commit(|replica, _| Ok((replica.discard_refused(self.id, change)?, ())))
     }
-}
-
-/// The replica calls every change saved that it has no record of. One that was never made here shows by being absent
-/// from its object.
-fn ensure_made(replica: &Replica, space: SpaceId, written: &Written) -> Result<()> {
-    let entry = replica.entry(space, written.id)?;
-    if entry.state == State::Present && !entry.heads.has(&written.change) {
-        replica.payload(space, written.id, written.change)?;
-    }
-    Ok(())
 }
 
 /// # Reading

@@ -19,6 +19,7 @@ pub(crate) use self::room::{DiskRoom, Level};
 use crate::{
     Commit, Config, Error, Event, Output, Result, Stager,
     links::Links,
+    outbox::LatelySaved,
     replay::LongHistories,
     value::{Checkpoints, Waists},
 };
@@ -32,6 +33,9 @@ const UNSYNCED_BYTES_BESIDE_WRITES: u64 = 128 << 10;
 const WRITING_LULL: Duration = Duration::from_secs(10);
 /// An fsync that takes this long has hung.
 const HUNG_AFTER: Duration = Duration::from_secs(30);
+/// Time can jump: the process is frozen, or the clock is set. So an fsync is watched, and a gap between two looks counts
+/// for two of these at most.
+const WATCH_EVERY: Duration = Duration::from_secs(1);
 /// The pause after the disk has failed.
 pub(crate) const STORAGE_PAUSE: Duration = Duration::from_millis(500);
 
@@ -69,8 +73,8 @@ pub(crate) struct Durability {
     /// The last commit told of in an event.
     told: u64,
     unsynced_since: Option<Now>,
-    /// Since when an fsync has been due, with none ending.
-    syncing_since: Option<Now>,
+    /// While an fsync is due, with none ending: the last look at it, and for how long it has been watched.
+    watch: Option<(Now, Duration)>,
     /// Until when another local write is likely.
     writing_until: Now,
     events: VecDeque<(u64, Event)>,
@@ -93,6 +97,7 @@ pub(crate) struct Core {
     pub fetcher: Fetcher,
     /// Large payloads that reads have found missing or damaged.
     pub lost_payloads: Mutex<BTreeSet<PayloadKey>>,
+    pub lately_saved: LatelySaved,
     pub long_histories: LongHistories,
     pub checkpoints: Checkpoints,
     pub waists: Waists,
@@ -197,7 +202,7 @@ impl Core {
     /// Fails while fsyncs do or hang, so that writes which cannot be confirmed do not pile up.
     pub fn check_disk(&self) -> Result<()> {
         match &self.durability.failure {
-            None if self.durability.syncing_since.is_some_and(|since| self.clock.now >= since + HUNG_AFTER) => {
+            None if self.durability.watch.is_some_and(|(_, watched)| watched >= HUNG_AFTER) => {
                 Err(Error::Storage(std::io::Error::new(std::io::ErrorKind::TimedOut, "the disk does not answer")))
             }
             None => Ok(()),
@@ -207,35 +212,36 @@ impl Core {
     }
 
     /// Takes in the store's finished jobs, hands out new ones, and tells what has become durable.
-    /// Returns whether an fsync has failed.
-    pub fn collect_store_jobs(&mut self) -> bool {
+    /// If an fsync has failed, it gives the last durable commit. The writes after that have to be withdrawn at once.
+    pub fn collect_store_jobs(&mut self) -> Option<Commit> {
         self.store.put_off_merges(!self.clock.due(self.catching_up_until));
         while let Some(job) = self.store.next_job() {
             self.outputs.push_back(Output::Job(job));
         }
+        let (sync_error, any_error) = (self.store.take_sync_error(), self.store.take_job_error());
+        // Other threads move this on. One reading decides both which writes have succeeded and which have failed.
         let synced = self.store.synced();
         if synced > self.durability.told {
             self.durability.told = synced;
             self.tell(Event::Durable(Commit(synced)));
-            (self.durability.failure, self.durability.syncing_since) = (None, None);
+            (self.durability.failure, self.durability.watch) = (None, None);
             self.clock.again();
         }
         while let Some((_, event)) = self.durability.events.pop_front_if(|(commit, _)| *commit <= synced) {
             self.tell(event);
         }
-        if let Some(error) = self.store.take_job_error() {
-            tracing::warn!(%error, "the store's background work failed");
-            let (full, reason) = (matches!(error, instep_store::Error::Full), error.to_string());
-            if synced < self.store.committed() && !matches!(error, instep_store::Error::Damaged(_)) {
-                if full {
-                    self.room.note_refusal(self.clock.now);
-                }
-                self.tell(Event::StorageFailed { full, reason: reason.clone() });
-                self.durability.failure = Some(Failure { full, reason, retry_at: self.clock.now + STORAGE_PAUSE });
-                return true;
-            }
+        any_error.iter().for_each(|error| tracing::warn!(%error, "the store's background work failed"));
+        if synced == self.store.committed() {
+            return None;
         }
-        false
+        let is_full = |error: &instep_store::Error| matches!(error, instep_store::Error::Full);
+        if sync_error.iter().chain(&any_error).any(is_full) {
+            self.room.note_refusal(self.clock.now);
+        }
+        let (full, reason) = sync_error.map(|error| (is_full(&error), error.to_string()))?;
+        self.tell(Event::StorageFailed { full, reason: reason.clone() });
+        self.durability.failure = Some(Failure { full, reason, retry_at: self.clock.now + STORAGE_PAUSE });
+        Some(Commit(synced))
     }
 
     fn unsynced_bytes(&self) -> u64 {
@@ -266,7 +272,12 @@ impl Core {
         if !self.clock.due(at) {
             return;
         }
-        self.clock.due(*durability.syncing_since.get_or_insert(self.clock.now) + HUNG_AFTER);
+        let (looked_at, watched) = durability.watch.get_or_insert((self.clock.now, Duration::ZERO));
+        if *watched < HUNG_AFTER {
+            *watched +=
+                self.clock.now.saturating_sub(std::mem::replace(looked_at, self.clock.now)).min(2 * WATCH_EVERY);
+            self.clock.wake(self.clock.now + HUNG_AFTER.saturating_sub(*watched).min(WATCH_EVERY));
+        }
         if let Some(job) = self.store.sync_job() {
             durability.unsynced_since = None;
             self.outputs.push_back(Output::Job(job));

@@ -158,10 +158,8 @@ impl Replica {
     }
 
     fn collect_store_jobs(&mut self) {
-        if self.core.collect_store_jobs() {
-            self.spaces
-                .values_mut()
-                .for_each(|space| space.guarded(&mut self.core, |space, core| space.withdraw(core)));
+        if let Some(durable) = self.core.collect_store_jobs() {
+            self.withdraw_after(durable);
         }
     }
 

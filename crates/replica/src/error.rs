@@ -2,7 +2,7 @@
 
 use std::io;
 
-use instep_model::{InvalidChange, InvalidPatch, SpaceId, TreeId, TypeName};
+use instep_model::{ChangeId, InvalidChange, InvalidPatch, SpaceId, TreeId, TypeName};
 
 /// The result of a call on a replica.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -37,6 +37,9 @@ pub enum Error {
     /// The key has created this object, with another payload.
     #[error("the key has already created the object {0}, with another payload")]
     KeyReused(TreeId),
+    /// The key's write is this change, which is on the refused list for this reason.
+    #[error("{1} (this key's write is on the refused list as {0}: retry it, or discard it and write again)")]
+    KeyRefused(ChangeId, String),
     /// Leaving the space would lose local writes.
     #[error("leaving would lose writes ({unsaved} unsaved, {refused} refused): sync, and retry or discard the refused")]
     UnsavedWrites {
@@ -73,6 +76,7 @@ impl Error {
             Self::Deleted(_) => "deleted",
             Self::CursorExpired => "cursor_expired",
             Self::KeyReused(_) => "key_reused",
+            Self::KeyRefused(..) => "refused",
             Self::UnsavedWrites { .. } => "unsaved_writes",
             Self::TooLarge(_) => "too_large",
             Self::Invalid(_) => "invalid",

@@ -45,7 +45,7 @@ pub use event::{Commit, Event, Output, SyncToken};
 pub use instep_payload::DamagedPayload;
 pub use instep_store::{FSYNC_JOB, Report};
 pub use instep_wire::{ConnId, Now};
-pub use outbox::{Edit, LongWrite, Stored, Target, Written};
+pub use outbox::{Edit, LongWrite, Retry, Stored, Target, Written};
 pub use problem::Problem;
 pub use replica::Replica;
 pub use snapshot::Snapshot;

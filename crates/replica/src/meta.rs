@@ -36,7 +36,9 @@ pub(crate) enum Table {
     Batches = b'b',
     /// The same again. The outbox lies between the two, so a damaged range that takes both takes the changes too.
     BatchCopies = b'x',
-    /// A change id; the reason, the change's number and its batch's, then an encoded `Record`.
+    /// The big-endian number of a queued change that is saved; its id.
+    Verdicts = b'v',
+    /// A change id; the reason, the change's number and its batch's, that batch's length, then an encoded `Record`.
     Refused = b'r',
     /// The id of a refused change that the application has discarded; its number.
     Discarded = b'd',
@@ -58,7 +60,7 @@ pub(crate) struct Joined {
 
 impl Table {
     /// All that a joined space has records in.
-    pub const OF_A_SPACE: [Self; 14] = [
+    pub const OF_A_SPACE: [Self; 15] = [
         Self::Spaces,
         Self::Cursors,
         Self::Pins,
@@ -68,6 +70,7 @@ impl Table {
         Self::Receipts,
         Self::Batches,
         Self::BatchCopies,
+        Self::Verdicts,
         Self::Refused,
         Self::Discarded,
         Self::Keys,

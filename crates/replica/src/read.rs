@@ -12,11 +12,9 @@ use instep_wire::{Now, PayloadKey};
 pub(crate) use likely::LikelyTypes;
 
 use crate::{
-    ChangeInfo, Entry, Error, Filter, Object, Page, PayloadReader, Refused, Replica, Result, SaveState, State, Status,
-    Unsaved,
+    ChangeInfo, Entry, Error, Filter, Object, Page, PayloadReader, Refused, Replica, Result, State, Status, Unsaved,
     content::Source,
     core::Core,
-    meta::Table,
     outbox::{RefusedList, read_record},
     replay::Replay,
     space::Space,
@@ -346,21 +344,5 @@ impl Replica {
         self.space(space)?.check_loaded()?;
         let refused = self.space(space)?.refused_after(&self.core, after)?.take(limit.max(1).saturating_add(1));
         Ok(page(refused.collect::<Result<Vec<_>>>()?.into_iter(), limit, |refused| refused.id))
-    }
-
-    /// What became of a change that this device wrote.
-    pub fn save_state(&self, space: SpaceId, change: ChangeId) -> Result<SaveState> {
-        let space = self.space(space)?;
-        Ok(match space.refused.changes.get(&change) {
-            Some(rejection) => SaveState::Refused(rejection.reason.text()),
-            None if space.outbox.is_unsaved(&change) => SaveState::Unsaved,
-            None if space.refused.withdrawn.contains(&change) => {
-                SaveState::Refused("the disk failed to store it".into())
-            }
-            None if self.core.store.meta(&Table::Discarded.key(space.id, &change.0))?.is_some() => {
-                SaveState::Refused("it was refused, and has been discarded".into())
-            }
-            None => SaveState::Saved,
-        })
     }
 }

@@ -73,6 +73,7 @@ impl Replica {
             fetcher: Fetcher::new(files.clone()),
             files,
             lost_payloads: Default::default(),
+            lately_saved: Default::default(),
             long_histories: Default::default(),
             checkpoints: Default::default(),
             waists: Default::default(),
@@ -111,7 +112,13 @@ impl Replica {
     /// Makes every commit durable, blocking. For a clean shutdown; dropping the replica without it is a crash.
     pub fn flush(&mut self) -> Result<()> {
         self.stirred = true;
+        self.spaces.values_mut().for_each(|space| space.store_all_verdicts(&mut self.core));
         Ok(self.core.store.sync()?)
+    }
+
+    /// Whether so much waits in memory for a slow disk that a write should pause until one of the replica's jobs has ended.
+    pub fn is_overflowing(&self) -> bool {
+        self.core.store.is_overflowing() && self.core.check_disk().is_ok()
     }
 
     /// Has the next `poll` tell of an fsync that has ended, without the slice of work that a `tick` would do first.
@@ -245,12 +252,6 @@ impl Replica {
     pub fn discard_refused(&mut self, space: SpaceId, change: ChangeId) -> Result<Commit> {
         let (space, core) = self.enter(space, self.core.clock.now)?;
         space.discard_refused(core, change)
-    }
-
-    /// Offers all refused changes again, as they were written.
-    pub fn retry_refused(&mut self, space: SpaceId, now: Now) -> Result<Commit> {
-        let (space, core) = self.enter(space, now)?;
-        space.retry_refused(core)
     }
 
     /// What prepares content for `write`.

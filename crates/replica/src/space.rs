@@ -4,7 +4,6 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::Range,
     time::Duration,
 };
 
@@ -13,11 +12,11 @@ use instep_store::{Damage, Stub};
 use instep_wire::{Cursor, Cut, Goal};
 
 use crate::{
-    Commit, Error, Event, Result, State,
+    Error, Event, Result, State,
     changed::ChangedLog,
     core::Core,
     meta::{self, Joined, Table, undamaged},
-    outbox::{Marks, Offers, Outbox, RefusedList, Seq},
+    outbox::{Marks, Offers, Outbox, RefusedList, Unconfirmed},
     read::LikelyTypes,
     reclaim::Reclaim,
     route::{Backoff, Route},
@@ -69,8 +68,8 @@ pub(crate) struct Space {
     pub session: Option<Session>,
     pub denied: Option<Denial>,
     pub offers: Offers,
-    /// The latest writes, which may not be durable yet, each with the numbers of its changes.
-    pub unconfirmed: Vec<(Commit, Range<Seq>)>,
+    /// The latest writes, which may not be durable yet.
+    pub unconfirmed: Vec<Unconfirmed>,
     pub stash: Stash,
     pub lacked: Lacking,
     /// Pending trees that the application is waiting for.
@@ -168,6 +167,7 @@ impl Space {
                 space.advance_syncs(core)
             });
         }
+        self.store_verdicts(core);
         self.reclaim_payloads(core);
         self.report_progress(core);
     }

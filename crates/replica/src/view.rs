@@ -163,8 +163,10 @@ pub struct Refused {
 pub enum SaveState {
     /// It waits in the outbox.
     Unsaved,
-    /// It is neither waiting nor refused.
+    /// A node has said so.
     Saved,
+    /// No record of it is left. [`crate::Replica::check_shown`] may still find that it is saved.
+    Unknown,
     /// It was refused, for this reason.
     Refused(String),
 }

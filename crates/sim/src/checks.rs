@@ -169,7 +169,10 @@ impl World {
         }
         for (id, _) in self.record.owed().filter(|(_, change)| change.author == tablet && !corrupted) {
             let state = self.replica(tablet).save_state(tablet.space, *id);
-            assert!(!matches!(state, Ok(SaveState::Saved)), "{name} no longer has its unsaved {id:?}");
+            assert!(
+                !matches!(state, Ok(SaveState::Saved | SaveState::Unknown)),
+                "{name} no longer has its unsaved {id:?}"
+            );
         }
     }
 

@@ -132,6 +132,21 @@ impl<S: Side> StoreOf<S> {
         self.side.take_error().or_else(|| self.index.take_job_error())
     }
 
+    /// The failure of the last job that fsynced the commits, once. No other job's says anything about them.
+    pub fn take_sync_error(&mut self) -> Option<Error> {
+        self.index.take_sync_error()
+    }
+
+    /// Has the next commit taken however far the jobs are behind. [`Self::commit`] of metadata then needs no disk.
+    pub fn allow_overflow(&mut self) {
+        self.index.allow_overflow();
+    }
+
+    /// Whether jobs are so far behind that every writer should pause until one ends.
+    pub fn is_overflowing(&self) -> bool {
+        self.index.is_overflowing()
+    }
+
     /// Whether jobs are behind, so that bulk writers should pause until one ends.
     pub fn is_backlogged(&self) -> bool {
         self.index.is_backlogged()

@@ -47,7 +47,11 @@ impl Core {
     }
 
     pub(crate) fn when_durable(&mut self, commit: Commit, then: OnDurable) {
-        if commit <= self.replica.durable() { then(Ok(())) } else { self.waiters.await_commit(commit, then) }
+        if commit <= self.replica.durable() {
+            self.waiters.end_commit(then, Ok(()))
+        } else {
+            self.waiters.await_commit(commit, then)
+        }
     }
 
     /// Takes in what the links reported, does one slice of work, and says when to come back.
@@ -101,11 +105,19 @@ impl Core {
         }
     }
 
+    /// Tells the writes that are durable so, and withdraws the others, which then fail as closed.
+    pub(super) fn decide_writes(&mut self) {
+        let ((now, _), durable) = (self.clock.read(), self.replica.withdraw_unconfirmed());
+        self.waiters.tell(instep_replica::Event::Durable(durable), &self.replica, now);
+    }
+
     /// Makes every commit durable, and tells those who wait for that. No other work is started.
-    pub(super) fn flush(&mut self, now: Now) -> Result<()> {
-        self.replica.flush()?;
-        let waiters = &mut self.waiters;
-        waiters.tell(instep_replica::Event::Durable(self.replica.durable()), &self.replica, now);
+    pub(super) fn flush(&mut self) -> Result<()> {
+        let flushed = self.replica.flush();
+        self.decide_writes();
+        // If the disk works again, not even a power cut brings back what has just been withdrawn.
+        flushed.inspect_err(|_| drop(self.replica.flush()))?;
+        let ((now, _), waiters) = (self.clock.read(), &mut self.waiters);
         while let Some(output) = self.replica.poll(now) {
             if let Output::Event(event) = output {
                 waiters.tell(event, &self.replica, now);

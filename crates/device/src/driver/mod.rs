@@ -17,7 +17,7 @@ use std::{
     sync::{
         Arc, OnceLock,
         atomic::{
-            AtomicU64, AtomicUsize,
+            AtomicBool, AtomicU64, AtomicUsize,
             Ordering::{Relaxed, SeqCst},
         },
         mpsc,
@@ -54,12 +54,17 @@ const LOOKUP_THREADS: usize = 4;
 const IDLE: Duration = Duration::from_secs(3600);
 /// An app that has made no call for this long is taken to be done with a run of calls.
 const CALL_GAP: Duration = Duration::from_micros(50);
+/// How long a write waits before it looks again at a disk that is behind, and how long in all.
+pub(crate) const DISK_PAUSE: Duration = Duration::from_millis(1);
+const DISK_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Stop {
     Cleanly,
     Abruptly,
-    /// Abruptly, and closing says so.
+    /// Cleanly, since the replica is sound, and closing says why.
+    CallbackPanicked,
+    /// As in a crash, and closing says so.
     Panicked,
 }
 
@@ -81,6 +86,8 @@ struct Shared {
     signal: Arc<Signal>,
     /// How often the app has asked for the lock.
     calls: AtomicU64,
+    /// What [`Replica::is_overflowing`] last said, which a writer can read without the lock.
+    is_overflowing: AtomicBool,
     /// Shared by the app's threads while they run a job, which stopping has to wait for.
     app_jobs: RwLock<()>,
 }
@@ -113,6 +120,13 @@ impl Signal {
         self.work.notify_one();
     }
 
+    /// Runs one of the app's callbacks. Its panic must not unwind through the telling of other writes' outcomes.
+    fn call_back(&self, callback: impl FnOnce()) {
+        if panic::catch_unwind(AssertUnwindSafe(callback)).is_err() {
+            self.stop(Stop::CallbackPanicked);
+        }
+    }
+
     /// Runs `work`. If it panics the replica's memory cannot be trusted, so the device stops as in a crash, and those
     /// who wait get an error in place of waiting for ever.
     fn guard<T>(&self, work: impl FnOnce() -> T) -> T {
@@ -140,10 +154,10 @@ impl Driver {
         let (links, inbox) = Links::new(endpoint, &options, runtime.get().handle());
         let (stager, events) = (replica.stager(), Arc::new(EventLog::new()));
         let signal = Arc::new(Signal { waiting, ..Signal::default() });
-        let waiters = Waiters::new(options.observer, events.clone());
+        let waiters = Waiters::new(options.observer, events.clone(), signal.clone());
         let core = Core::new(replica, links, waiters, Jobs::new(signal.clone())?);
-        let (core, (calls, app_jobs)) = (Mutex::new(Some(core)), Default::default());
-        let shared = Arc::new(Shared { core, signal, calls, app_jobs });
+        let (core, (calls, is_overflowing, app_jobs)) = (Mutex::new(Some(core)), Default::default());
+        let shared = Arc::new(Shared { core, signal, calls, is_overflowing, app_jobs });
         let thread = thread::Builder::new().name("instep-device".into()).spawn({
             let shared = shared.clone();
             move || shared.run(runtime, inbox)
@@ -208,6 +222,17 @@ impl Driver {
         let result = self.shared.update(change);
         self.shared.signal.work.notify_one();
         result
+    }
+
+    /// Holds up a write while the disk is far behind. If that lasts, the write goes ahead: its fsync then shows whether
+    /// the disk is slow or hung.
+    pub(crate) fn wait_for_disk(&self) -> Result<()> {
+        let began = Instant::now();
+        while self.shared.is_overflowing.load(Relaxed) && began.elapsed() < DISK_PATIENCE {
+            thread::sleep(DISK_PAUSE);
+            self.ensure_writable()?;
+        }
+        Ok(())
     }
 
     /// Makes a commit, and waits until it is durable.
@@ -291,6 +316,7 @@ impl Shared {
             let now = core.now(&self.signal.work);
             let result = change(core, now);
             core.drain(now);
+            self.is_overflowing.store(core.replica.is_overflowing(), Relaxed);
             result
         });
         // Hands the lock to whoever waits, or a busy device would take it back before a reader had woken.
@@ -316,12 +342,13 @@ impl Shared {
         let served = panic::catch_unwind(AssertUnwindSafe(|| runtime.get().block_on(self.serve(inbox))));
         let mut core = self.core.lock().take().ok_or(Error::Closed)?;
         let outcome = match (served, self.signal.stop.get()) {
-            (Ok(()), Some(Stop::Cleanly)) => {
-                let (now, _) = core.clock.read();
-                core.flush(now)
-            }
+            (Ok(()), Some(Stop::Cleanly)) => core.flush(),
+            (Ok(()), Some(Stop::CallbackPanicked)) => core.flush().and(Err(panicked())),
             (Err(_), _) | (_, Some(Stop::Panicked)) => Err(panicked()),
-            (Ok(()), _) => Ok(()),
+            (Ok(()), _) => {
+                core.decide_writes();
+                Ok(())
+            }
         };
         let (replica, jobs) = core.into_parts();
         // Jobs that are running still write to the folder, so its lock, which the replica holds, outlasts them.

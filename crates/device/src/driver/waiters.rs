@@ -13,6 +13,7 @@ use std::{
 use instep_model::{ChangeId, SpaceId, TreeId};
 use instep_replica::{Commit, Event as Told, Link, Now, Replica};
 
+use super::Signal;
 use crate::{Error, Event, Observer, Progress, Result, SyncId, events::EventLog};
 
 /// Is told, once, whether a commit became durable.
@@ -66,10 +67,11 @@ pub(crate) struct Waiters {
     reported: HashMap<SpaceId, Reported>,
     observer: Option<Observer>,
     log: Arc<EventLog>,
+    signal: Arc<Signal>,
 }
 
 impl Waiters {
-    pub(super) fn new(observer: Option<Observer>, log: Arc<EventLog>) -> Self {
+    pub(super) fn new(observer: Option<Observer>, log: Arc<EventLog>, signal: Arc<Signal>) -> Self {
         Self {
             commits: VecDeque::new(),
             waits: BTreeMap::new(),
@@ -77,11 +79,23 @@ impl Waiters {
             reported: HashMap::new(),
             observer,
             log,
+            signal,
         }
     }
 
     pub(super) fn await_commit(&mut self, commit: Commit, then: OnDurable) {
         self.commits.push_back((commit, then));
+    }
+
+    pub(super) fn end_commit(&self, then: OnDurable, outcome: Result<()>) {
+        self.signal.call_back(|| then(outcome));
+    }
+
+    /// Tells the outcome of the commits up to `last`.
+    fn end_commits(&mut self, last: Commit, outcome: impl Fn() -> Result<()>) {
+        while let Some((_, then)) = self.commits.pop_front_if(|(commit, _)| *commit <= last) {
+            self.end_commit(then, outcome());
+        }
     }
 
     pub(crate) fn begin(&mut self, topic: Topic) -> Wait {
@@ -98,14 +112,11 @@ impl Waiters {
 
     pub(super) fn tell(&mut self, told: Told, replica: &Replica, now: Now) {
         match told {
-            Told::Durable(durable) => {
-                let reached = self.commits.partition_point(|(commit, _)| *commit <= durable);
-                self.commits.drain(..reached).for_each(|(_, then)| then(Ok(())));
-            }
+            Told::Durable(durable) => self.end_commits(durable, || Ok(())),
             Told::StorageFailed { full, reason } => {
                 tracing::warn!(reason, "the device cannot write to its disk");
                 let error = || if full { Error::StorageFull } else { Error::Io(io::Error::other(reason.clone())) };
-                self.commits.drain(..).for_each(|(_, then)| then(Err(error())));
+                self.end_commits(Commit(u64::MAX), || Err(error()));
             }
             Told::Changed { space, ty, objects } => {
                 let topics: Vec<_> = self.awaited_objects().filter(|object| objects.contains(object)).collect();
@@ -179,7 +190,7 @@ impl Waiters {
 
     fn publish(&self, space: SpaceId, event: Event) {
         if let Some(observer) = &self.observer {
-            observer(space, &event);
+            self.signal.call_back(|| observer(space, &event));
         }
         self.log.push(space, event);
     }
@@ -194,7 +205,7 @@ impl Waiters {
 
 impl Drop for Waiters {
     fn drop(&mut self) {
-        self.commits.drain(..).for_each(|(_, then)| then(Err(Error::Closed)));
+        self.end_commits(Commit(u64::MAX), || Err(Error::Closed));
         self.log.close();
     }
 }

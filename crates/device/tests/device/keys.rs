@@ -54,3 +54,15 @@ fn a_folder_says_whose_it_is_and_an_older_one_offers_no_other_keys_writes() {
     site.cluster.agreed_digest(site.space);
     assert_eq!(site.cluster.space(0, site.space).unwrap().objects, 0);
 }
+
+#[test]
+fn a_repeated_keyed_write_fails_while_the_first_is_refused() {
+    let (site, folder) = (Site::start(), tempfile::tempdir().unwrap());
+    Device::init(&folder, site.cluster.folder().cluster_file()).unwrap();
+    let stranger = Device::open_with(&folder, offline()).unwrap();
+    let first = stranger.join(site.space, only(["note"])).unwrap().create_keyed("note", "form", numbered(1)).unwrap();
+    stranger.close().unwrap();
+    let space = Device::open(&folder).unwrap().space(site.space).unwrap();
+    assert!(matches!(space.wait_saved(&first, WAIT), Err(Error::Refused(_))));
+    assert!(matches!(space.create_keyed("note", "form", numbered(1)), Err(Error::Refused(_))));
+}

@@ -118,3 +118,28 @@ fn a_panic_in_the_observer_stops_the_device_and_leaves_nobody_waiting() {
     assert!(device.close().is_err());
     assert_eq!(reopen(&folder).1.status().unwrap().unsaved, 1);
 }
+
+#[test]
+fn exactly_the_writes_that_succeed_are_kept_after_an_abort_or_a_callbacks_panic() {
+    for panics in [false, true] {
+        let (folder, device, space) = alone();
+        let (tell, told) = mpsc::channel();
+        let submit = |n| {
+            let tell = tell.clone();
+            space.submit(Write::create("note".parse().unwrap(), numbered(n)), move |outcome| {
+                tell.send((n, outcome.is_ok())).unwrap();
+                assert!(!panics || n != 100, "a fault in the app");
+            })
+        };
+        let written = Vec::from_iter((0..300).map_while(|n| submit(n).ok()));
+        if panics {
+            assert!(told.iter().any(|(n, _)| n == 100) && device.close().is_err());
+        } else {
+            device.abort();
+        }
+        let (_, space) = reopen(&folder);
+        let outcomes = Vec::from_iter(told.try_iter());
+        assert_eq!(outcomes.len(), written.len() - if panics { 101 } else { 0 });
+        outcomes.into_iter().for_each(|(n, is_ok)| assert_eq!(space.get(written[n].id).is_ok(), is_ok, "write {n}"));
+    }
+}

@@ -41,6 +41,9 @@ impl Space {
         let (space, written) = (self.id, Written::of(change));
         match self.created_with(core, &name)? {
             Some(old) if (old.is_patch, old.payload) != (is_patch, payload) => Err(Error::KeyReused(old.object)),
+            Some(Created { change, .. }) if self.refused.changes.contains_key(&change) => {
+                Err(Error::KeyRefused(change, self.refused.changes[&change].reason.text()))
+            }
             // The first write may still be waiting for its fsync.
             Some(Created { object, change, .. }) => {
                 core.check_disk()?;
@@ -48,20 +51,21 @@ impl Space {
             }
             None => {
                 let keep_key = |store: &mut _| Table::Keys.put(store, space, &name, &new);
-                Ok((self.write_with(core, edits, time_ms, Binder::default(), keep_key)?.0, written))
+                let (commit, _) = self.write_with(core, edits, time_ms, Binder::default(), keep_key)?;
+                self.unconfirmed.last_mut().into_iter().for_each(|write| write.key = Some(name.clone()));
+                Ok((commit, written))
             }
         }
     }
 
-    /// A write that was taken back, or refused and then discarded, has left no object, and its key is free again.
+    /// A write that was refused and then discarded has left no object, and its key is free again.
     fn created_with(&self, core: &Core, name: &[u8]) -> Result<Option<Created>> {
         let Some(record) = core.store.meta(&Table::Keys.key(self.id, name))? else { return Ok(None) };
         let created: Created = meta::decode(&record)?;
         if self.refused.changes.contains_key(&created.change) {
             return Ok(Some(created));
         }
-        let is_dropped = self.refused.withdrawn.contains(&created.change)
-            || core.store.meta(&Table::Discarded.key(self.id, &created.change.0))?.is_some();
+        let is_dropped = core.store.meta(&Table::Discarded.key(self.id, &created.change.0))?.is_some();
         match self.locate(core, created.object) {
             Ok(_) => Ok(Some(created)),
             Err(Error::NotFound(_)) => Ok(None),

@@ -12,7 +12,7 @@ use instep_model::{SpaceId, TreeId, TypeName};
 use instep_payload::Lease;
 
 use super::{
-    Lane, Outbox, Queued, Seq, Signed,
+    Lane, Outbox, Queued, Seq, Signed, Unconfirmed,
     batches::Binder,
     marks::{Deselected, Marks, SLICE_RECORDS, Tag, encode_tagged, split_tag},
     put_record,
@@ -150,7 +150,7 @@ impl Space {
             Marks::finish(store, space, tag, &seqs)
         })?;
         self.marks.note_finished(tag, seqs.clone());
-        self.unconfirmed.push((commit, seqs));
+        self.unconfirmed.push(Unconfirmed { commit, seqs, key: None });
         leases.into_iter().for_each(Lease::hand_over);
         apart.changes.values_mut().for_each(|queued| queued.commit = commit.0);
         self.outbox.absorb(apart);

@@ -8,8 +8,11 @@ mod long_write;
 mod marks;
 mod offers;
 mod refused;
+mod refusing;
+mod retry;
 mod settle;
 mod sign;
+mod withdraw;
 mod write;
 
 use std::{
@@ -25,9 +28,11 @@ use instep_store::{Offset, Stub, device::Store};
 use instep_wire::{PayloadKey, Record};
 pub use long_write::{LongWrite, Stored};
 pub(crate) use marks::Marks;
-pub(crate) use offers::Offers;
+pub(crate) use offers::{LatelySaved, Offers};
 pub(crate) use refused::{Reason, RefusedList};
+pub use retry::Retry;
 pub(crate) use sign::{Guess, Signed};
+pub(crate) use withdraw::Unconfirmed;
 pub use write::{Edit, Target, Written};
 
 use crate::{
@@ -365,7 +370,9 @@ impl Outbox {
         self.batches.dissolve(store, space, self.batches.last_of(seq))?;
         let Some(queued) = self.changes.remove(&seq) else { return Ok(()) };
         Table::Outbox.remove(store, space, &seq.to_be_bytes())?;
-        self.unsaved.remove(&seq);
+        if !self.unsaved.remove(&seq) {
+            Table::Verdicts.remove(store, space, &seq.to_be_bytes())?;
+        }
         self.seqs.remove(&queued.id);
         queued.payload_entry(seq).into_iter().for_each(|entry| _ = self.payloads.remove(&entry));
         queued.child_entries(seq).for_each(|entry| _ = self.children.remove(&entry));
@@ -493,9 +500,11 @@ impl Space {
     pub fn load_outbox(&mut self, core: &Core) -> Result<()> {
         self.marks = Marks::load(&core.store, self.id, &self.marks)?;
         let place = (self.id, core.config.key.id());
-        self.outbox = Outbox::load(&core.store, place, &self.outbox, &mut self.marks)?;
-        self.refused = RefusedList::load(&core.store, place, &mut self.outbox)?;
+        let outbox = Outbox::load(&core.store, place, &self.outbox, &mut self.marks)?;
+        let earlier = std::mem::replace(&mut self.outbox, outbox);
         self.offers.forget_batches();
+        self.load_verdicts(core, &earlier)?;
+        self.refused = RefusedList::load(&core.store, place, &mut self.outbox)?;
         Ok(())
     }
 }

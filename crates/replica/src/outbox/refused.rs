@@ -1,16 +1,17 @@
 //! Changes that the cluster refused. They stay readable, outside the heads and the digest, until they are retried or
-//! discarded. Each keeps its number and its batch, so a retry offers them as they were written.
+//! discarded. Each keeps its number and its batch, so a retry offers them as they were written. `refusing`
+//! brings them here, and `retry` takes them back.
 
 use std::{
     collections::{BTreeMap, BTreeSet, btree_map},
-    ops::Bound,
+    ops::{Bound, Range},
 };
 
 use instep_model::{ChangeId, DeviceId, SpaceId, TreeId, parents_first};
 use instep_store::device::Store;
-use instep_wire::{PayloadKey, Record, Refusal};
+use instep_wire::{PayloadKey, Record, Refusal, limits::BATCH_CHANGES};
 
-use super::{Lane, Outbox, Seq, batches::Binder, decode_record, read_record};
+use super::{Lane, Outbox, Seq, decode_record, refusing::Doomed};
 use crate::{
     Commit, Error, Event, Refused, Result,
     core::Core,
@@ -20,6 +21,9 @@ use crate::{
 
 /// Set in the stored reason if the change's number and its batch's follow. 0.5.0 stored neither.
 const NUMBERED: u8 = 0x80;
+
+/// Set if the length of its batch follows those. Up to 0.7.0 that was not stored.
+const SIZED: u8 = 0x40;
 
 /// Why a change was refused. The numbers are stored.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -71,26 +75,41 @@ impl From<Refusal> for Reason {
 pub(crate) struct Rejection {
     pub tree: TreeId,
     pub reason: Reason,
-    place: Place,
+    pub(super) place: Place,
     large: Option<Box<PayloadKey>>,
 }
 
-/// Where a change stood in the outbox: its number, and the last number of its batch.
-type Place = (Seq, Seq);
+/// Where a change stood in the outbox.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Place {
+    pub(super) seq: Seq,
+    /// The last number of its batch.
+    pub(super) last: Seq,
+    /// How many changes that had when it was written. With 0, nobody knows.
+    pub(super) changes: Option<u32>,
+}
+
+impl Place {
+    pub(super) fn alone(seq: Seq) -> Self {
+        Self { seq, last: seq, changes: Some(1) }
+    }
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct RefusedList {
     pub changes: BTreeMap<ChangeId, Rejection>,
     /// In the order of writing.
     order: BTreeSet<(Seq, ChangeId)>,
+    by_batch: BTreeSet<(Seq, Seq, ChangeId)>,
     by_tree: BTreeSet<(TreeId, ChangeId)>,
     /// How many of the changes have each large payload.
     pub payloads: BTreeMap<PayloadKey, usize>,
     /// Writes taken back after a failed fsync. The application never had them confirmed, so a restart may forget them.
     pub withdrawn: BTreeSet<ChangeId>,
     /// The changes that wait for a lost parent, and their parents.
-    orphans: BTreeSet<ChangeId>,
-    lost_parents: BTreeSet<ChangeId>,
+    pub(super) orphans: BTreeSet<ChangeId>,
+    pub(super) lost_parents: BTreeSet<ChangeId>,
+    pub(super) doomed: Doomed,
 }
 
 impl RefusedList {
@@ -98,14 +117,14 @@ impl RefusedList {
     pub(super) fn load(store: &Store, (space, me): (SpaceId, DeviceId), outbox: &mut Outbox) -> Result<Self> {
         // Only what has come back from the held content is known to have been saved.
         let or_foreign = |(reason, record, place): (Reason, Record, Option<Place>)| {
-            let is_foreign = record.change.author != me && place.is_none_or(|(seq, _)| Lane::of(seq) == Lane::Local);
+            let is_foreign = record.change.author != me && place.is_none_or(|place| Lane::of(place.seq) == Lane::Local);
             (if is_foreign { Reason::Foreign } else { reason }, record, place)
         };
         let (mut list, mut unnumbered) = (Self::default(), Vec::new());
         for entry in Table::Refused.scan(store, space) {
             match Self::decode(&entry?.1, space).map(or_foreign) {
                 Ok((reason, record, Some(place))) => {
-                    outbox.note_taken(place.1);
+                    outbox.note_taken(place.last);
                     list.add(space, &record, reason, place);
                 }
                 Ok((reason, record, None)) => unnumbered.push((reason, record)),
@@ -116,7 +135,7 @@ impl RefusedList {
         unnumbered.sort_by_key(|(_, record)| record.change.time_ms);
         for at in parents_first(unnumbered.iter().map(|(_, it)| (it.change.id(), &it.change.parents)), |_| ()) {
             let (seq, (reason, record)) = (outbox.take_seq(Lane::Lost), &unnumbered[at]);
-            list.add(space, record, *reason, (seq, seq));
+            list.add(space, record, *reason, Place::alone(seq));
         }
         Ok(list)
     }
@@ -129,14 +148,16 @@ impl RefusedList {
             self.lost_parents.extend(record.change.parents.iter());
         }
         large.iter().for_each(|key| *self.payloads.entry(key.clone()).or_default() += 1);
-        self.order.insert((place.0, id));
+        self.order.insert((place.seq, id));
+        self.by_batch.insert((place.last, place.seq, id));
         self.by_tree.insert((tree, id));
         self.changes.insert(id, Rejection { tree, reason, place, large: large.map(Box::new) });
     }
 
-    fn forget(&mut self, id: &ChangeId) -> Option<Rejection> {
+    pub(super) fn forget(&mut self, id: &ChangeId) -> Option<Rejection> {
         let rejection = self.changes.remove(id)?;
-        self.order.remove(&(rejection.place.0, *id));
+        self.order.remove(&(rejection.place.seq, *id));
+        self.by_batch.remove(&(rejection.place.last, rejection.place.seq, *id));
         self.by_tree.remove(&(rejection.tree, *id));
         self.orphans.remove(id);
         if let Some(btree_map::Entry::Occupied(mut uses)) = rejection.large.clone().map(|key| self.payloads.entry(*key))
@@ -149,20 +170,56 @@ impl RefusedList {
         Some(rejection)
     }
 
+    /// The last numbers of the batches, in order.
+    pub(super) fn batches(&self) -> BTreeSet<Seq> {
+        self.by_batch.iter().map(|(last, ..)| *last).collect()
+    }
+
+    /// The listed changes of a batch, in order.
+    pub(super) fn members(&self, last: Seq) -> impl DoubleEndedIterator<Item = (ChangeId, &Rejection)> {
+        let members = self.by_batch.range((last, 0, ChangeId([0; 32]))..=(last, Seq::MAX, ChangeId([u8::MAX; 32])));
+        members.map(|(.., id)| (*id, &self.changes[id]))
+    }
+
+    /// Whether all of a batch is listed. Damage or a discard may have taken some, and the cluster must not save a part.
+    pub(super) fn is_whole(&self, last: Seq) -> bool {
+        let members = Vec::from_iter(self.members(last).map(|(_, it)| it));
+        // Without a length, gaps in the numbers have to tell. A long write has one that is longer than any batch.
+        let has_gap =
+            |pair: &[&Rejection]| (2..BATCH_CHANGES as u64).contains(&(pair[1].place.seq - pair[0].place.seq));
+        let is_gapless = members.last().is_some_and(|it| it.place.seq == last) && !members.windows(2).any(has_gap);
+        members.iter().all(|it| match it.place.changes {
+            Some(changes) => changes as usize == members.len(),
+            None => is_gapless && !matches!(it.reason, Reason::BatchDamaged | Reason::BatchInDoubt),
+        })
+    }
+
     pub fn has_tree(&self, tree: TreeId) -> bool {
         self.by_tree.range((tree, ChangeId([0; 32]))..).next().is_some_and(|(first, _)| *first == tree)
     }
 
     pub fn decode(value: &[u8], space: SpaceId) -> Result<(Reason, Record, Option<Place>)> {
         let (number, mut record) = value.split_first().ok_or(Error::Damaged)?;
-        let mut read_seq = || {
-            let (seq, rest) = record.split_first_chunk().ok_or(Error::Damaged)?;
-            record = rest;
-            Ok::<_, Error>(Seq::from_be_bytes(*seq))
-        };
-        let place = if number & NUMBERED == 0 { None } else { Some((read_seq()?, read_seq()?)) };
-        let (reason, _) = REASONS.get(usize::from(number & !NUMBERED)).ok_or(Error::Damaged)?;
+        fn take<const N: usize>(bytes: &mut &[u8]) -> Result<[u8; N]> {
+            let (first, rest) = bytes.split_first_chunk().ok_or(Error::Damaged)?;
+            *bytes = rest;
+            Ok(*first)
+        }
+        let mut place = None;
+        if number & NUMBERED != 0 {
+            let (seq, last) = (Seq::from_be_bytes(take(&mut record)?), Seq::from_be_bytes(take(&mut record)?));
+            let changes = (number & SIZED != 0).then(|| take(&mut record).map(u32::from_be_bytes)).transpose()?;
+            place = Some(Place { seq, last, changes });
+        }
+        let (reason, _) = REASONS.get(usize::from(number & !(NUMBERED | SIZED))).ok_or(Error::Damaged)?;
         Ok((*reason, decode_record(record, space)?, place))
+    }
+
+    fn store(store: &mut Store, space: SpaceId, record: &Record, reason: Reason, place: Place) -> Result<()> {
+        let (seq, last, changes) = (place.seq.to_be_bytes(), place.last.to_be_bytes(), place.changes.unwrap_or(0));
+        let mut value = [&[reason as u8 | NUMBERED | SIZED][..], &seq, &last, &changes.to_be_bytes()].concat();
+        record.encode(&mut value);
+        Ok(store.put_meta(&Table::Refused.key(space, &record.change.id().0), &value)?)
     }
 
     pub fn read(store: &Store, space: SpaceId, id: ChangeId) -> Result<Record> {
@@ -175,7 +232,7 @@ impl Space {
     pub fn refused_after(&self, core: &Core, after: Option<ChangeId>) -> Result<impl Iterator<Item = Result<Refused>>> {
         let mut from = Bound::Unbounded;
         if let Some(id) = after {
-            let listed = self.refused.changes.get(&id).map(|rejection| rejection.place.0);
+            let listed = self.refused.changes.get(&id).map(|rejection| rejection.place.seq);
             let discarded =
                 core.store.meta(&Table::Discarded.key(self.id, &id.0))?.and_then(|it| meta::decode(&it).ok());
             let seq = listed.or(self.outbox.seqs.get(&id).copied()).or(discarded);
@@ -195,65 +252,23 @@ impl Space {
         }))
     }
 
-    /// Moves queued changes to the refused list, with the rest of their batches and all that follows any of them.
-    pub fn refuse(&mut self, core: &mut Core, seqs: impl IntoIterator<Item = Seq>, reason: Reason) -> Result<()> {
-        let outbox = &self.outbox;
-        let or_orphaned = |other| if reason == Reason::ParentLost { reason } else { other };
-        let mut doomed: BTreeMap<_, _> = seqs.into_iter().map(|seq| (seq, reason)).collect();
-        doomed.retain(|seq, _| outbox.changes.contains_key(seq));
-        let (mut next, mut batches) = (Vec::from_iter(doomed.keys().copied()), BTreeSet::new());
-        while let Some(seq) = next.pop() {
-            let last = outbox.batches.last_of(seq);
-            let mates = (outbox.batches.get(last).is_some() && batches.insert(last)).then(|| outbox.members(last));
-            let mates = mates.into_iter().flatten().filter(|mate| outbox.changes.contains_key(mate));
-            let children = outbox.children_of(&outbox.changes[&seq].id).map(|(child, _)| (child, Reason::Ancestor));
-            for (seq, reason) in children.chain(mates.map(|mate| (mate, Reason::Batch))) {
-                if let btree_map::Entry::Vacant(entry) = doomed.entry(seq) {
-                    entry.insert(or_orphaned(reason));
-                    next.push(seq);
-                }
-            }
-        }
-        for (&seq, &reason) in &doomed {
-            let (record, last) = (read_record(&core.store, self.id, seq)?, self.outbox.batches.last_of(seq));
-            self.list_refused(core, &record, reason, (seq, last))?;
-            self.offers.forget(last);
-            self.offers.note_gone(seq);
-        }
-        doomed.into_keys().try_for_each(|seq| self.outbox.take_back(&mut core.store, self.id, seq))
-    }
-
-    /// Refuses other keys' writes, and what damage has left of batches, since the cluster must not save a part of one.
-    pub(super) fn refuse_unfit(&mut self, core: &mut Core) -> Result<()> {
-        if self.outbox.broken.is_empty() && self.outbox.foreign.is_empty() {
-            return Ok(());
-        }
-        // A batch of which the index shows anything was saved.
-        self.refresh_overlays(core, true)?;
-        let foreign = std::mem::take(&mut self.outbox.foreign);
-        self.refuse(core, foreign, Reason::Foreign)?;
-        for last in std::mem::take(&mut self.outbox.broken) {
-            if self.outbox.batches.get(last).is_some() {
-                self.refuse(core, Vec::from_iter(self.outbox.members(last)), Reason::BatchDamaged)?;
-                self.outbox.batches.dissolve(&mut core.store, self.id, last)?;
-            }
-        }
-        Ok(())
-    }
-
     /// Lists a change that is not queued because its batch is in doubt, and the queued changes that follow it.
     pub(super) fn set_aside(&mut self, core: &mut Core, seq: Seq, record: &Record) -> Result<()> {
         let reason = if record.change.author == core.config.key.id() { Reason::BatchInDoubt } else { Reason::Foreign };
-        self.list_refused(core, record, reason, (seq, seq))?;
+        self.list_refused(core, record, reason, Place { changes: Some(0), ..Place::alone(seq) })?;
         let children = Vec::from_iter(self.outbox.children_of(&record.change.id()).map(|(seq, _)| seq));
         self.refuse(core, children, Reason::Ancestor)
     }
 
-    fn list_refused(&mut self, core: &mut Core, record: &Record, reason: Reason, place: Place) -> Result<()> {
+    pub(super) fn list_refused(
+        &mut self,
+        core: &mut Core,
+        record: &Record,
+        reason: Reason,
+        place: Place,
+    ) -> Result<()> {
         let (change, object) = (record.change.id(), record.change.tree());
-        let mut value = [&[reason as u8 | NUMBERED][..], &place.0.to_be_bytes(), &place.1.to_be_bytes()].concat();
-        record.encode(&mut value);
-        core.store.put_meta(&Table::Refused.key(self.id, &change.0), &value)?;
+        RefusedList::store(&mut core.store, self.id, record, reason, place)?;
         self.refused.add(self.id, record, reason, place);
         self.uncommitted.events.push(Event::Refused { space: self.id, object, change, reason: reason.text() });
         self.uncommitted.changed(&record.ty, object);
@@ -269,78 +284,60 @@ impl Space {
         }
         // Batches tie trees together, so all go back. Those that still lack a parent are set aside again.
         self.refused.lost_parents.clear();
-        self.take_up(core, Vec::from_iter(self.refused.orphans.iter().copied()))
+        let orphans = self.refused.orphans.iter().map(|id| self.refused.changes[id].place.last);
+        self.take_up(core, &mut orphans.collect(), usize::MAX)
     }
 
     /// Takes a change that has turned out to be saved off the list, with its ancestors there.
     fn unlist_saved(&mut self, core: &mut Core, id: ChangeId) -> Result<()> {
-        if !self.refused.changes.contains_key(&id) {
-            return Ok(());
-        }
-        let mut saved = vec![id];
+        let mut saved = Vec::from_iter(self.refused.changes.contains_key(&id).then_some(id));
         while let Some(change) = saved.pop() {
-            let Some(Rejection { tree, .. }) = self.refused.forget(&change) else { continue };
+            let Some(Rejection { tree, place, .. }) = self.refused.forget(&change) else { continue };
             saved.extend(RefusedList::read(&core.store, self.id, change)?.change.parents.iter());
             Table::Refused.remove(&mut core.store, self.id, &change.0)?;
+            core.lately_saved.add(change);
             self.uncommitted.events.push(Event::Saved { space: self.id, object: tree, change });
+            // The cluster has had all of its batch, so no retry can leave it with less of that than it has now.
+            let mates = Vec::from_iter(self.refused.members(place.last).map(|(id, it)| (id, it.reason, it.place.seq)));
+            for (mate, reason, seq) in mates {
+                let record = RefusedList::read(&core.store, self.id, mate)?;
+                RefusedList::store(&mut core.store, self.id, &record, reason, Place::alone(seq))?;
+                self.refused.add(self.id, &record, reason, Place::alone(seq));
+            }
         }
         Ok(())
     }
 
-    /// Puts all refused changes back in the outbox, in one commit.
-    pub fn retry_refused(&mut self, core: &mut Core) -> Result<Commit> {
-        self.check_outbox(core, self.refused.changes.len())?;
-        let ids =
-            self.refused.changes.iter().filter(|(_, it)| it.reason != Reason::Foreign).map(|(id, _)| *id).collect();
-        let taken_up = self.take_up(core, ids).and_then(|()| self.commit(core));
-        if taken_up.is_err() {
-            core.store.rollback();
-            self.reload(core);
-        }
-        // The device may have been granted again since it last asked.
-        self.ask_again();
-        taken_up.map(|()| core.hurry())
-    }
-
-    /// Moves refused changes back to their places in the outbox. Those that cannot be saved, because a parent has been
-    /// discarded or a payload is lost, are refused again.
-    fn take_up(&mut self, core: &mut Core, ids: Vec<ChangeId>) -> Result<()> {
-        let mut places: Vec<_> = ids.into_iter().filter_map(|id| Some((self.refused.forget(&id)?.place, id))).collect();
-        places.sort_unstable();
-        let (mut binders, mut orphaned, mut bare) = (BTreeMap::<Seq, Binder>::new(), Vec::new(), Vec::new());
-        for ((mut seq, last), id) in places {
-            let record = undamaged(RefusedList::read(&core.store, self.id, id))?;
+    /// Takes the changes with these numbers off the list, as if they had never been written.
+    pub(super) fn withdraw_refused(&mut self, core: &mut Core, seqs: &Range<Seq>) -> Result<()> {
+        let places = self.refused.order.range((seqs.start, ChangeId([0; 32]))..(seqs.end, ChangeId([0; 32])));
+        for id in Vec::from_iter(places.map(|(_, id)| *id)) {
             Table::Refused.remove(&mut core.store, self.id, &id.0)?;
-            let Some(record) = record.filter(|_| self.outbox.find(&id).is_none()) else { continue };
-            // Lost content may have been numbered anew, and has to stay behind its parents.
-            if seq < Lane::Local.start() || self.outbox.changes.contains_key(&seq) {
-                seq = self.outbox.take_seq(Lane::of(seq));
-            }
-            self.requeue(core, seq, &record)?;
-            binders.entry(last).or_default().add(seq, &self.outbox.changes[&seq]);
-            self.uncommitted.changed(&record.ty, record.change.tree());
-            for parent in record.change.parents.iter().filter(|parent| self.outbox.find(parent).is_none()) {
-                orphaned.extend(core.store.meta(&Table::Discarded.key(self.id, &parent.0))?.map(|_| seq));
-            }
-            bare.extend(record.large_payload(self.id).filter(|key| !core.files.has(key)).map(|_| seq));
+            self.reclaim.note_payload(self.refused.forget(&id).and_then(|it| it.large).as_deref());
+            self.refused.withdrawn.insert(id);
         }
-        for binder in binders.values() {
-            binder.store(&mut core.store, self.id)?;
-            self.outbox.batches.bind(binder);
-        }
-        self.meter.moved = true;
-        self.refuse(core, bare, Reason::PayloadLost)?;
-        self.refuse(core, orphaned, Reason::Ancestor)
+        Ok(())
     }
 
     pub fn discard_refused(&mut self, core: &mut Core, id: ChangeId) -> Result<Commit> {
         let rejection = self.refused.changes.get(&id).ok_or(Error::NotFound("refused change"))?;
+        // Where no length is stored, one of the rest has to show that the batch is no longer whole.
+        let mate = self.refused.members(rejection.place.last).rfind(|(other, _)| *other != id);
+        let mate = mate.filter(|(_, it)| it.place.changes.is_none()).map(|(other, it)| {
+            let record = RefusedList::read(&core.store, self.id, other)?;
+            Ok::<_, Error>((record, it.reason, Place { changes: Some(0), ..it.place }))
+        });
+        let mate = undamaged(mate.transpose())?.flatten();
         let commit = core.transact_freeing(|core| {
-            Table::Discarded.put(&mut core.store, self.id, &id.0, &rejection.place.0)?;
+            if let Some((record, reason, place)) = &mate {
+                RefusedList::store(&mut core.store, self.id, record, *reason, *place)?;
+            }
+            Table::Discarded.put(&mut core.store, self.id, &id.0, &rejection.place.seq)?;
             Table::Refused.remove(&mut core.store, self.id, &id.0)
         })?;
         self.reclaim.note_payload(rejection.large.as_deref());
         self.refused.forget(&id);
+        mate.into_iter().for_each(|(record, reason, place)| self.refused.add(self.id, &record, reason, place));
         self.meter.moved = true;
         Ok(commit)
     }

@@ -7,11 +7,8 @@ use instep_payload::Lease;
 use instep_store::device::Store;
 use instep_wire::Record;
 
-use super::{Lane, Overlay, Queued, Seq, Signed, batches::Binder, encode_record, put_record};
+use super::{Lane, Overlay, Queued, Seq, Signed, Unconfirmed, batches::Binder, encode_record, put_record};
 use crate::{Commit, Content, Error, Event, Result, State, core::Core, meta::undamaged, space::Space};
-
-/// A write of this many edits goes to the system at once. Each job that has to fsync it would otherwise take a copy.
-const MANY_EDITS: usize = 1024;
 
 /// The object that an [`Edit`] goes to.
 #[derive(Debug, Clone)]
@@ -100,11 +97,12 @@ impl Space {
             batch.trees.iter().for_each(|(tree, (ty, _))| changed.entry(ty.clone()).or_default().push(*tree));
             changed.iter().try_for_each(|(ty, objects)| self.log_changed(core, ty, objects))?;
             also(&mut core.store)?;
-            Ok(if count >= MANY_EDITS { core.store.commit_written() } else { Ok(()) }?)
+            // It can be read before its fsync ends, and a kill must not take back what has been read.
+            Ok(core.store.commit_written()?)
         })?;
         core.expect_writes();
-        self.unconfirmed.retain(|(earlier, _)| earlier.0 > core.store.synced());
-        self.unconfirmed.push((commit, first..self.outbox.next_seq(Lane::Local)));
+        self.unconfirmed.retain(|earlier| earlier.commit.0 > core.store.synced());
+        self.unconfirmed.push(Unconfirmed { commit, seqs: first..self.outbox.next_seq(Lane::Local), key: None });
         batch.leases.into_iter().for_each(Lease::hand_over);
         self.outbox.batches.bind(&batch.binder);
         self.outbox.trees.reserve(batch.trees.len());
@@ -131,21 +129,6 @@ impl Space {
             core.tell_durably(Event::Changed { space: self.id, ty, objects });
         }
         self.meter.moved = true;
-    }
-
-    /// Takes back the writes that are not durable, because the application has been told that they failed.
-    pub fn withdraw(&mut self, core: &mut Core) -> Result<()> {
-        let mut failed = std::mem::take(&mut self.unconfirmed);
-        failed.retain(|(commit, _)| commit.0 > core.store.synced());
-        let seqs = failed.into_iter().flat_map(|(_, seqs)| self.outbox.changes.range(seqs)).map(|(seq, _)| *seq);
-        for seq in Vec::from_iter(seqs) {
-            let Queued { id, tree, large, .. } = &self.outbox.changes[&seq];
-            self.refused.withdrawn.insert(*id);
-            self.reclaim.note_payload(large.as_deref());
-            self.uncommitted.changed(&self.outbox.trees[tree].ty, *tree);
-            self.outbox.take_back(&mut core.store, self.id, seq)?;
-        }
-        Ok(())
     }
 
     fn add_edit(&mut self, core: &mut Core, batch: &mut Batch, edit: Edit, time_ms: u64) -> Result<()> {

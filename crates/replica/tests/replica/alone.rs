@@ -258,14 +258,14 @@ fn a_power_cut_at_any_point_keeps_all_of_a_write_or_none() {
 }
 
 #[test]
-fn a_write_that_does_not_fit_is_withdrawn_and_later_ones_work_once_there_is_room() {
+fn a_write_that_does_not_fit_fails_and_later_ones_work_once_there_is_room() {
     let mut alone = Alone::new(5);
     let kept = alone.write_patch(note(), json!({"a": 1})).unwrap();
     alone.run();
     let edits = vec![alone.photo(&[1; 50_000]), alone.patch(after(kept.object, &[]), json!({"a": "x".repeat(9000)}))];
-    alone.disk.set_quota(alone.disk.used_bytes());
-    alone.write(edits).unwrap();
-    assert!(alone.run().iter().any(|event| matches!(event, Event::StorageFailed { full: true, .. })));
+    alone.disk.set_quota(0);
+    assert_eq!(alone.write(edits).unwrap_err().code(), "storage_full");
+    alone.run();
     assert_eq!(alone.replica.object(SPACE, kept.object).unwrap().value, json!({"a": 1}));
     assert!(alone.replica.status(SPACE, alone.now).unwrap().storage_full);
     alone.disk.set_quota(0);

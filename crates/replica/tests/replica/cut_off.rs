@@ -37,10 +37,9 @@ fn a_keyed_write_that_is_repeated_after_a_power_cut_makes_one_object() {
 fn the_key_of_a_write_whose_fsync_failed_is_free_again() {
     for restarts in [false, true] {
         let mut alone = Alone::new(5);
-        alone.disk.set_quota(alone.disk.used_bytes());
+        alone.disk.fail_syncs(1);
         let failed = create(&mut alone).unwrap();
         assert!(alone.run().iter().any(|event| matches!(event, Event::StorageFailed { .. })));
-        alone.disk.set_capacity(None);
         (0..3).for_each(|_| drop(alone.run()));
         let mut alone = if restarts { alone.lose_power() } else { alone };
         let made = create(&mut alone).unwrap();

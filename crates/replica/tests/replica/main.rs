@@ -11,6 +11,7 @@ mod fetching;
 mod leases;
 mod links;
 mod many_heads;
+mod outcomes;
 mod pins;
 mod retrying;
 mod saving;

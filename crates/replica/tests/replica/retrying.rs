@@ -1,7 +1,7 @@
 //! The refused list: its order, and retrying it.
 
 use instep_model::{ChangeId, Role, TreeId};
-use instep_replica::{Refused, Target};
+use instep_replica::{Refused, SaveState, Target};
 use instep_sim::{Crash, ms, secs};
 
 use crate::Depot;
@@ -81,7 +81,7 @@ fn a_list_that_0_5_0_stored_has_parents_first_and_can_be_retried() {
     depot.world.call(depot.crew, |replica, _| {
         let store = replica.store_mut();
         for (key, value) in store.scan_meta(b"r", b"r").map(Result::unwrap).collect::<Vec<_>>() {
-            store.put_meta(&key, &[&[value[0] & 0x7f], &value[17..]].concat()).unwrap();
+            store.put_meta(&key, &[&[value[0] & 0x3f], &value[21..]].concat()).unwrap();
         }
         store.commit_durably().unwrap();
     });
@@ -108,4 +108,106 @@ fn what_follows_a_discarded_change_stays_refused_with_its_batch_and_paging_goes_
     depot.retry();
     assert_eq!(depot.refused_ids(), [batch[0].change, batch[1].change]);
     assert!(depot.world.is_saved(before.change) && depot.world.is_saved(apart.change));
+}
+
+#[test]
+fn a_batch_that_has_lost_any_one_change_stays_refused_with_what_follows_it() {
+    // 0.7.0 stored no batch's length, so there damage to a batch's first change goes unseen.
+    let cases = (0..3).flat_map(|gone| [(gone, true, false), (gone, false, false), (gone, true, true)]);
+    for (gone, is_discarded, is_of_0_7_0) in cases.chain([(1, false, true), (2, false, true)]) {
+        let mut depot = Depot::new(3);
+        let (crew, space) = (depot.crew, depot.space);
+        let (batch, follower, whole) = depot.be_refused(|Depot { world, .. }| {
+            let mut write = || world.write_batch(crew, vec![(Target::Create(crate::ty("order")), None); 3]).unwrap();
+            let (batch, whole) = (write(), write());
+            let follower = world.edit(crew, batch[(gone + 1) % 3].object);
+            (batch, follower, whole)
+        });
+        depot.world.call(crew, |replica, _| {
+            let store = replica.store_mut();
+            for (key, value) in store.scan_meta(b"r", b"r").map(Result::unwrap).collect::<Vec<_>>() {
+                if !is_discarded && key.ends_with(&batch[gone].change.0) {
+                    store.remove_meta(&key).unwrap();
+                } else if is_of_0_7_0 {
+                    store.put_meta(&key, &[&[value[0] & !0x40], &value[1..17], &value[21..]].concat()).unwrap();
+                }
+            }
+            store.commit_durably().unwrap();
+        });
+        depot.restart_crew();
+        if is_discarded {
+            depot.world.call(crew, |replica, _| replica.discard_refused(space, batch[gone].change)).unwrap();
+            depot.restart_crew();
+        }
+        depot.set_role(Some(Role::Writer));
+        depot.retry();
+        let rest = batch.iter().map(|it| it.change).filter(|id| *id != batch[gone].change);
+        assert_eq!(depot.refused_ids(), Vec::from_iter(rest.chain([follower])));
+        assert!(whole.iter().all(|it| depot.world.is_saved(it.change)));
+    }
+}
+
+#[test]
+fn a_long_run_of_followers_is_retried_in_commits_of_bounded_size() {
+    const MOST_BYTES: u64 = 6 << 20;
+    let mut depot = Depot::new(4);
+    let (crew, space) = (depot.crew, depot.space);
+    depot.world.set_link(crew, instep_sim::Link::LAN);
+    let order = depot.publish("order", 1, 10)[0];
+    depot.world.sync(crew);
+    depot.world.isolate(crew);
+    for _ in 0..1000 {
+        depot.world.patch(crew, order, None, format!("{:?}", "x".repeat(16_000)));
+    }
+    depot.set_role(None);
+    depot.come_back();
+    depot.world.wait_until("all are refused", secs(30), |world| world.status(crew).refused == 1000);
+
+    depot.set_role(Some(Role::Writer));
+    let mut retry = depot.world.replica(crew).begin_retry(space).unwrap();
+    while !retry.is_done() {
+        let bytes = depot.world.call(crew, |replica, now| {
+            let before = replica.make_durable(now);
+            replica.retry_slice(&mut retry, now).unwrap().0 - before.0
+        });
+        assert!(bytes < MOST_BYTES, "{bytes}");
+    }
+    depot.world.settle();
+    assert_eq!(depot.refused(), []);
+}
+
+#[test]
+fn a_verdict_outlasts_a_kill_before_the_feed_has_shown_its_change() {
+    let Depot { mut world, space, crew, .. } = Depot::new(6);
+    world.isolate(crew);
+    let photo = world.try_create(crew, "order", Some(100_000)).unwrap();
+    // With its disk nearly full, a device applies nothing that the feed brings.
+    world.set_free_bytes(crew, Some(8000));
+    world.run_for(secs(2));
+    world.heal();
+    let state = |world: &instep_sim::World| world.replica(crew).save_state(space, photo.change).unwrap();
+    world.wait_until("it is told saved", secs(30), |world| state(world) == SaveState::Saved);
+    world.isolate(crew);
+    world.crash(crew, Crash::Kill);
+    world.start(crew);
+    assert_eq!((state(&world), world.status(crew).unsaved), (SaveState::Saved, 0));
+    world.settle();
+    assert_eq!(world.call(crew, |replica, _| replica.store_mut().scan_meta(b"v", b"v").count()), 0);
+}
+
+#[test]
+fn a_change_of_which_no_record_is_left_is_saved_only_if_its_object_shows_it() {
+    let mut depot = Depot::new(7);
+    let (crew, space) = (depot.crew, depot.space);
+    let saved = depot.world.create(crew, "order");
+    let discarded = depot.be_refused(|depot| depot.world.edit(crew, saved.object));
+    depot.world.call(crew, |replica, _| replica.discard_refused(space, discarded)).unwrap();
+    depot.set_role(Some(Role::Writer));
+    depot.world.call(crew, |replica, now| replica.leave(space, now)).unwrap();
+    depot.world.call(crew, |replica, now| replica.select(space, [].into_iter().collect(), now)).unwrap();
+    depot.world.wait_until("it has the heads", secs(5), |world| world.status(crew).in_step);
+    let replica = depot.world.replica(crew);
+    assert_eq!(replica.save_state(space, discarded).unwrap(), SaveState::Unknown);
+    assert_eq!(replica.check_shown(space, saved.object, discarded).unwrap_err().code(), "not_held");
+    replica.check_shown(space, saved.object, saved.change).unwrap();
 }

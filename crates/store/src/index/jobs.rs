@@ -186,10 +186,14 @@ pub struct Jobs {
     /// For syncing and cleaning.
     chore_backoff: Backoff,
     error: Option<Error>,
+    /// A copy of `error`, if that was of an fsync of the commits.
+    sync_error: Option<io::Error>,
+    /// Why the last flush failed, if it did.
+    flush_error: Option<io::ErrorKind>,
     /// The terms of hashes that no job has been given yet.
     pub lots: Vec<Arc<Lot>>,
     /// Whether the overlay has hit its hard limit.
-    pub overflowing: bool,
+    overflowing: bool,
 }
 
 impl Jobs {
@@ -295,6 +299,10 @@ impl Index {
         let jobs = &mut self.jobs;
         let mut new_runs = Vec::new();
         if let Some(result) = finished(&mut jobs.flushing) {
+            jobs.flush_error = result.as_ref().err().map(|error| match error {
+                Error::Full => io::ErrorKind::StorageFull,
+                _ => io::ErrorKind::Other,
+            });
             if let Some(runs) = jobs.flush_backoff.note(result, 16, &mut jobs.error) {
                 new_runs.extend(TableId::ALL.into_iter().zip(runs));
                 jobs.live = jobs.flush.take().and_then(|flush| flush.live);
@@ -319,6 +327,7 @@ impl Index {
             jobs.holes_at_flush = jobs.holes_at_flush.min(self.tables[TableId::Stubs as usize].holes());
         }
         if let Some(result) = finished(&mut jobs.syncing) {
+            jobs.sync_error = result.as_ref().err().map(|error| io::Error::new(error.kind(), error.to_string()));
             jobs.chore_backoff.note(result.map_err(Error::from), 16, &mut jobs.error);
             self.commits.trim();
         }
@@ -331,6 +340,26 @@ impl Index {
     pub fn take_job_error(&mut self) -> Option<Error> {
         self.collect();
         self.jobs.error.take()
+    }
+
+    pub fn take_sync_error(&mut self) -> Option<Error> {
+        self.collect();
+        self.jobs.sync_error.take().map(Error::from)
+    }
+
+    /// Whether the overlay is at its hard limit, behind a flush that is merely slow.
+    pub fn is_overflowing(&self) -> bool {
+        self.jobs.overflowing && self.jobs.flush_error.is_none()
+    }
+
+    /// Fails if the overlay may not grow. A device's writers wait for a slow flush, so only one that fails stops them.
+    pub(super) fn check_overflow(&self) -> Result<()> {
+        match self.jobs.flush_error {
+            _ if !self.jobs.overflowing => Ok(()),
+            _ if self.folder.is_node() => Err(Error::Full),
+            Some(kind) => Err(io::Error::new(kind, "the index cannot be written").into()),
+            None => Ok(()),
+        }
     }
 
     pub fn sync_job(&mut self) -> Option<Job> {

@@ -125,6 +125,7 @@ pub enum Reach {
 struct Uncommitted {
     must_settle: bool,
     must_flush: bool,
+    may_overflow: bool,
     cleanup: Vec<Cleanup>,
 }
 
@@ -345,6 +346,10 @@ impl Index {
         self.flush_next();
     }
 
+    pub fn allow_overflow(&mut self) {
+        self.uncommitted.may_overflow = true;
+    }
+
     /// Makes the next commit start a flush, or the first one that can.
     pub fn flush_next(&mut self) {
         self.settle_next();
@@ -381,8 +386,8 @@ impl Index {
     }
 
     fn try_commit(&mut self, reach: Reach) -> Result<()> {
-        if self.has_writes() && self.jobs.overflowing {
-            return Err(Error::Full);
+        if self.has_writes() && !self.uncommitted.may_overflow {
+            self.check_overflow()?;
         }
         if self.has_writes() {
             self.folder.reach(Upgrade::Begun)?;

@@ -8,6 +8,7 @@ mod confirming;
 mod hedging;
 mod parts;
 mod probing;
+mod stored_verdicts;
 mod turns;
 mod verdicts;
 mod vouching;
@@ -29,6 +30,8 @@ use instep_wire::{
 };
 use parts::{Parts, goes_in_parts};
 use probing::Probing;
+pub(crate) use stored_verdicts::LatelySaved;
+use stored_verdicts::Unstored;
 use turns::Turns;
 use window::Window;
 
@@ -133,6 +136,7 @@ pub(crate) struct Offers {
     begun: BTreeMap<Seq, NodeIndex>,
 
     confirmed: Confirmed,
+    unstored: Unstored,
     /// Changes that were saved since the last subscription.
     saved: BTreeSet<Seq>,
     /// Those saved before it, which a restored cluster may have lost. They are offered again if the feed does not show
@@ -404,6 +408,9 @@ impl Space {
             return Ok(());
         }
         self.refuse_unfit(core)?;
+        if self.is_refusing() {
+            return Ok(());
+        }
         self.offers.take_back_overdue(core, &self.route);
         if !self.offers.resting.is_empty() && core.clock.due(self.offers.rest.until) {
             self.offers.again.extend(self.offers.resting.drain(..));
@@ -493,8 +500,9 @@ impl Space {
         for last in Vec::from_iter(lasts.extract_if(.., is_begun)) {
             self.begin_parts(core, round, last);
         }
-        // A recall tells only that the node shows a change, and nothing of its large payloads.
-        lasts.retain(|last| self.outbox.size(*last).payload.is_none());
+        // A recall tells only that the node shows a change, and nothing of its large payloads. Nor does it tell of the rest
+        // of its batch, of which a restored cluster can have a part.
+        lasts.retain(|last| self.outbox.size(*last).payload.is_none() && self.outbox.batches.get(*last).is_none());
         if lasts.iter().map(|last| self.outbox.size(*last).bytes).sum::<usize>() <= 2 * core.links.frame_bytes() {
             return;
         }

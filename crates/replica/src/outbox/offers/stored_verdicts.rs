@@ -1,0 +1,154 @@
+//! Remembering that a change is saved for as long as it stays in the outbox, and finding out once it has left.
+//!
+//! Not knowing a change proves nothing: damage or leaving may have taken it. So it is called saved only on a verdict, or
+//! because the cluster has shown it.
+
+use std::{collections::VecDeque, time::Duration};
+
+use instep_model::{ChangeId, SpaceId, TreeId, TypeName};
+use instep_store::Stub;
+use instep_wire::Now;
+
+use super::Seq;
+use crate::{
+    Error, Replica, Result, SaveState, State,
+    core::Core,
+    meta::{self, Table},
+    outbox::Outbox,
+    space::Space,
+};
+
+/// How many verdicts one commit stores.
+const SLICE: usize = 1024;
+/// The pause after the disk has refused them.
+const PAUSE: Duration = Duration::from_secs(5);
+
+/// The saved changes whose verdicts are only in memory.
+#[derive(Debug, Default)]
+pub(super) struct Unstored {
+    pub seqs: Vec<Seq>,
+    paused_until: Now,
+}
+
+impl Space {
+    /// Stores a slice of the new verdicts, in a commit of its own: a disk that is full must not hold up saving.
+    pub fn store_verdicts(&mut self, core: &mut Core) {
+        let Unstored { seqs, paused_until } = &self.offers.unstored;
+        if seqs.is_empty() || self.must_reload || !core.clock.due(*paused_until) {
+            return;
+        }
+        match self.store_verdict_slice(core) {
+            Ok(()) if self.offers.unstored.seqs.is_empty() => {}
+            Ok(()) => core.clock.again(),
+            Err(error) => {
+                tracing::warn!(%error, "cannot store yet that changes are saved");
+                self.offers.unstored.paused_until = core.clock.now + PAUSE;
+                core.clock.wake(self.offers.unstored.paused_until);
+            }
+        }
+    }
+
+    /// Stores all of them that the disk takes, for a clean shutdown.
+    pub fn store_all_verdicts(&mut self, core: &mut Core) {
+        while !self.offers.unstored.seqs.is_empty() && self.store_verdict_slice(core).is_ok() {}
+    }
+
+    fn store_verdict_slice(&mut self, core: &mut Core) -> Result<()> {
+        let (seqs, outbox) = (&mut self.offers.unstored.seqs, &self.outbox);
+        let rest = seqs.len().saturating_sub(SLICE);
+        let saved = seqs[rest..].iter().filter(|seq| !outbox.unsaved.contains(seq));
+        let saved = Vec::from_iter(saved.filter_map(|seq| Some((seq.to_be_bytes(), outbox.changes.get(seq)?.id))));
+        if !saved.is_empty() {
+            core.commit(|core| {
+                saved.iter().try_for_each(|(seq, id)| Table::Verdicts.put(&mut core.store, self.id, seq, id))?;
+                Ok(core.store.commit_written()?)
+            })?;
+        }
+        seqs.truncate(rest);
+        Ok(())
+    }
+
+    /// Marks what is saved of an outbox that has just been read, by the store and by the `earlier` one in memory.
+    pub(in crate::outbox) fn load_verdicts(&mut self, core: &Core, earlier: &Outbox) -> Result<()> {
+        let known = earlier.changes.iter().filter(|(seq, _)| !earlier.unsaved.contains(seq));
+        for (seq, queued) in known {
+            self.recall_verdict(*seq, queued.id).then(|| self.offers.unstored.seqs.push(*seq));
+        }
+        for entry in Table::Verdicts.scan(&core.store, self.id) {
+            let (name, value) = entry?;
+            if let (Ok(seq), Ok(id)) = (name.try_into().map(Seq::from_be_bytes), meta::decode(&value)) {
+                self.recall_verdict(seq, id);
+            }
+        }
+        Ok(())
+    }
+
+    fn recall_verdict(&mut self, seq: Seq, id: ChangeId) -> bool {
+        let is_queued = self.outbox.changes.get(&seq).is_some_and(|queued| queued.id == id);
+        if is_queued {
+            self.outbox.unsaved.remove(&seq);
+            // The cluster may have been restored since.
+            self.offers.doubted.insert(seq);
+        }
+        is_queued
+    }
+
+    /// Whether the cluster has shown this change of a tree, as a head or as content.
+    pub fn is_shown(&self, core: &Core, ty: &TypeName, stub: Option<&Stub>, id: ChangeId) -> Result<bool> {
+        let Some(stub) = stub else { return Ok(false) };
+        Ok(stub.known.has(&id)
+            || stub.held.last.is_some() && core.store.missing(self.id, ty, stub.id, &stub.held, &[id])?.is_empty())
+    }
+}
+
+impl Replica {
+    /// What became of a change that this device wrote, as far as its records tell.
+    pub fn save_state(&self, space: SpaceId, change: ChangeId) -> Result<SaveState> {
+        let (core, space) = (&self.core, self.space(space)?);
+        space.check_loaded()?;
+        Ok(match space.refused.changes.get(&change) {
+            _ if space.outbox.is_unsaved(&change) => SaveState::Unsaved,
+            Some(rejection) => SaveState::Refused(rejection.reason.text()),
+            None if space.outbox.find(&change).is_some() || core.lately_saved.has(&change) => SaveState::Saved,
+            None if space.refused.withdrawn.contains(&change) => {
+                SaveState::Refused("the disk failed to store it".into())
+            }
+            None if core.store.meta(&Table::Discarded.key(space.id, &change.0))?.is_some() => {
+                SaveState::Refused("it was refused, and has been discarded".into())
+            }
+            None => SaveState::Unknown,
+        })
+    }
+
+    /// Succeeds if the cluster has shown this change of an object, which is then saved.
+    pub fn check_shown(&self, space: SpaceId, object: TreeId, change: ChangeId) -> Result<()> {
+        let (core, space) = (&self.core, self.space(space)?);
+        let (ty, stub) = space.locate(core, object)?;
+        if space.is_shown(core, &ty, stub.as_ref(), change)? {
+            return Ok(());
+        }
+        Err(match space.entry(ty, object, stub).state {
+            State::Present => Error::NotFound("change"),
+            _ => Error::NotHeld("the change is not waiting here, and only its object's history tells if it was saved"),
+        })
+    }
+}
+
+/// The last changes to be saved. A skipped object's heads may no longer show them by the time that the application asks.
+#[derive(Debug, Default)]
+pub(crate) struct LatelySaved(VecDeque<ChangeId>);
+
+impl LatelySaved {
+    const MOST: usize = 4096;
+
+    pub fn add(&mut self, id: ChangeId) {
+        if self.0.len() == Self::MOST {
+            self.0.pop_front();
+        }
+        self.0.push_back(id);
+    }
+
+    fn has(&self, id: &ChangeId) -> bool {
+        self.0.iter().rev().any(|saved| saved == id)
+    }
+}

@@ -1,0 +1,131 @@
+//! Moving refused changes back to the outbox: only whole batches, parents first, and a slice in each commit.
+
+use std::collections::BTreeSet;
+
+use instep_model::SpaceId;
+use instep_wire::{Now, Record};
+
+use super::{Lane, Reason, RefusedList, Seq, batches::Binder, refusing::SLICE_BYTES};
+use crate::{
+    Commit, Replica, Result,
+    core::Core,
+    meta::{Table, undamaged},
+    space::Space,
+};
+
+/// The batches that a retry has yet to offer again. One that is refused anew meanwhile is not among them.
+#[derive(Debug)]
+pub struct Retry {
+    space: SpaceId,
+    batches: BTreeSet<Seq>,
+}
+
+impl Retry {
+    /// Whether [`Replica::retry_slice`] has nothing left to do.
+    pub fn is_done(&self) -> bool {
+        self.batches.is_empty()
+    }
+}
+
+impl Replica {
+    /// Begins to offer all refused changes again, as they were written.
+    pub fn begin_retry(&self, space: SpaceId) -> Result<Retry> {
+        let Space { outbox, refused, .. } = self.space(space)?;
+        self.space(space)?.check_loaded()?;
+        outbox.check_room(refused.changes.len())?;
+        Ok(Retry { space, batches: refused.batches() })
+    }
+
+    /// Puts some of them back in the outbox.
+    pub fn retry_slice(&mut self, retry: &mut Retry, now: Now) -> Result<Commit> {
+        let (space, core) = self.enter(retry.space, now)?;
+        space.check_outbox(core, 0)?;
+        let taken_up = space.take_up(core, &mut retry.batches, SLICE_BYTES).and_then(|()| space.commit(core));
+        if taken_up.is_err() {
+            core.store.rollback();
+            space.reload(core);
+        }
+        // The device may have been granted again since it last asked.
+        space.ask_again();
+        taken_up.map(|()| core.hurry())
+    }
+
+    /// A whole retry, for a caller that has no others to let in between its slices.
+    pub fn retry_refused(&mut self, space: SpaceId, now: Now) -> Result<Commit> {
+        let mut retry = self.begin_retry(space)?;
+        loop {
+            let commit = self.retry_slice(&mut retry, now)?;
+            if retry.is_done() {
+                return Ok(commit);
+            }
+        }
+    }
+}
+
+impl Space {
+    /// Moves the first of these `batches` back to their places in the outbox, until they have `most_bytes`. Those that
+    /// cannot be saved, because a parent is discarded or stays refused or a payload is lost, are refused again.
+    pub(super) fn take_up(&mut self, core: &mut Core, batches: &mut BTreeSet<Seq>, most_bytes: usize) -> Result<()> {
+        let (mut taken, mut bytes) = (Vec::new(), 0);
+        while bytes < most_bytes
+            && let Some(last) = batches.pop_first()
+        {
+            let mut binder = Binder::default();
+            for (mut seq, record) in self.read_whole_batch(core, last)? {
+                let id = record.change.id();
+                self.refused.forget(&id);
+                Table::Refused.remove(&mut core.store, self.id, &id.0)?;
+                if self.outbox.find(&id).is_some() {
+                    continue;
+                }
+                // Lost content may have been numbered anew, and has to stay behind its parents.
+                if seq < Lane::Local.start() || self.outbox.changes.contains_key(&seq) {
+                    seq = self.outbox.take_seq(Lane::of(seq));
+                }
+                self.requeue(core, seq, &record)?;
+                // A power cut could otherwise put it back on the list after it has been offered.
+                self.outbox.changes.entry(seq).and_modify(|queued| queued.commit = core.store.committed() + 1);
+                binder.add(seq, &self.outbox.changes[&seq]);
+                bytes += self.outbox.changes[&seq].bytes as usize;
+                self.uncommitted.changed(&record.ty, record.change.tree());
+                taken.push(seq);
+            }
+            binder.store(&mut core.store, self.id)?;
+            self.outbox.batches.bind(&binder);
+        }
+        let (mut orphaned, mut bare) = (Vec::new(), Vec::new());
+        for seq in taken {
+            orphaned.extend(self.follows_refused(core, seq)?.then_some(seq));
+            bare.extend(self.outbox.changes[&seq].large.iter().filter(|key| core.files.lacks(key)).map(|_| seq));
+        }
+        self.meter.moved = true;
+        self.refuse(core, bare, Reason::PayloadLost)?;
+        self.refuse(core, orphaned, Reason::Ancestor)
+    }
+
+    /// The numbers and records of a refused batch, or none if it is not whole or not this device's to offer.
+    fn read_whole_batch(&self, core: &Core, last: Seq) -> Result<Vec<(Seq, Record)>> {
+        if !self.refused.is_whole(last) || self.refused.members(last).any(|(_, it)| it.reason == Reason::Foreign) {
+            return Ok(Vec::new());
+        }
+        let members = self.refused.members(last);
+        let records =
+            members.map(|(id, it)| RefusedList::read(&core.store, self.id, id).map(|record| (it.place.seq, record)));
+        Ok(undamaged(records.collect::<Result<_>>())?.unwrap_or_default())
+    }
+
+    /// Whether a parent of a queued change is still refused, or was discarded and has not turned out to be saved.
+    fn follows_refused(&self, core: &Core, seq: Seq) -> Result<bool> {
+        let queued = &self.outbox.changes[&seq];
+        let ty = &self.outbox.trees[&queued.tree].ty;
+        for &parent in queued.parents.iter().filter(|parent| self.outbox.find(parent).is_none()) {
+            if self.refused.changes.contains_key(&parent)
+                || core.store.meta(&Table::Discarded.key(self.id, &parent.0))?.is_some()
+                    && !self.is_shown(core, ty, core.store.stub(self.id, ty, queued.tree)?.as_ref(), parent)?
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}

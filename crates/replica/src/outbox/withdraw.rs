@@ -1,0 +1,75 @@
+//! Taking back the writes that the application is told have failed.
+//!
+//! Their commits stay in the log, and a later fsync would make them durable. So the commit that removes them must not be
+//! able to fail: it reads nothing, needs no room, and is made in the same step as the failure is told.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use super::Seq;
+use crate::{Commit, Event, Replica, Result, core::Core, meta::Table, space::Space};
+
+/// A write that may not be durable yet, or one run of numbers of a long one.
+#[derive(Debug)]
+pub(crate) struct Unconfirmed {
+    pub commit: Commit,
+    pub seqs: Range<Seq>,
+    /// Its name among the application's keys.
+    pub key: Option<Vec<u8>>,
+}
+
+impl Replica {
+    /// Withdraws every write that is not durable, and gives the last commit that is. For a driver that stops.
+    pub fn withdraw_unconfirmed(&mut self) -> Commit {
+        let durable = self.durable();
+        self.withdraw_after(durable);
+        durable
+    }
+
+    pub(crate) fn withdraw_after(&mut self, durable: Commit) {
+        let core = &mut self.core;
+        for space in self.spaces.values_mut() {
+            let mut failed = std::mem::take(&mut space.unconfirmed);
+            failed.retain(|write| write.commit > durable);
+            if failed.is_empty() {
+                continue;
+            }
+            core.store.allow_overflow();
+            space.withdraw(core, failed).expect("removing an outbox's worth of keys fits in a commit");
+            // The writes are with the system, so without this they would be back after a kill.
+            if core.store.commit_written().is_err() {
+                core.room.give_up_reserve();
+                core.store.commit_written().unwrap_or_else(|error| tracing::warn!(%error, "cannot write a withdrawal"));
+            }
+            space.guarded(core, |_, _| Ok(()));
+        }
+    }
+}
+
+impl Space {
+    fn withdraw(&mut self, core: &mut Core, failed: Vec<Unconfirmed>) -> Result<()> {
+        let mut changed = BTreeMap::<_, Vec<_>>::new();
+        for Unconfirmed { seqs, key, .. } in failed {
+            key.iter().try_for_each(|key| Table::Keys.remove(&mut core.store, self.id, key))?;
+            // It may have followed a change that has been refused since.
+            self.withdraw_refused(core, &seqs)?;
+            for seq in seqs {
+                if let Some(queued) = self.outbox.changes.get(&seq) {
+                    self.refused.withdrawn.insert(queued.id);
+                    self.reclaim.note_payload(queued.large.as_deref());
+                    changed.entry(self.outbox.trees[&queued.tree].ty.clone()).or_default().push(queued.tree);
+                    self.outbox.take_back(&mut core.store, self.id, seq)?;
+                } else {
+                    Table::Outbox.remove(&mut core.store, self.id, &seq.to_be_bytes())?;
+                }
+            }
+        }
+        for (ty, objects) in changed {
+            if let Err(error) = self.log_changed(core, &ty, &objects) {
+                tracing::warn!(%error, "cannot note the objects of a withdrawn write");
+            }
+            core.tell(Event::Changed { space: self.id, ty, objects });
+        }
+        self.meter.moved = true;
+        Ok(core.store.commit()?)
+    }
+}

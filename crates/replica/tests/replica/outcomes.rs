@@ -1,0 +1,166 @@
+//! A write has one outcome. One that is told to have failed is gone, and only its own fsync can fail it.
+
+use std::mem::take;
+
+use instep_disk::Job;
+use instep_replica::{Commit, Event, FSYNC_JOB, Now, Output, Replica};
+use serde_json::json;
+
+use crate::alone::{Alone, SPACE, after, config, note};
+
+impl Alone {
+    /// A device that flushes after nearly every write.
+    fn flushing(seed: u64) -> Self {
+        let Alone { disk, replica, now } = Alone::new(seed);
+        drop(replica);
+        let mut config = config();
+        config.overlay_bytes = Some(1000);
+        Self { replica: Replica::open(disk.shared(), config, seed, now).unwrap(), disk, now }
+    }
+
+    /// Takes a turn, and runs no job.
+    fn turn(&mut self) -> (Vec<Job>, Vec<Event>) {
+        let (mut jobs, mut events) = (Vec::new(), Vec::new());
+        self.replica.tick(self.now);
+        while let Some(output) = self.replica.poll(self.now) {
+            match output {
+                Output::Job(job) => jobs.push(job),
+                Output::Event(event) => events.push(event),
+                _ => {}
+            }
+        }
+        (jobs, events)
+    }
+
+    fn write_text(&mut self, bytes: usize) -> instep_replica::Result<Commit> {
+        let edit = self.patch(note(), json!("x".repeat(bytes)));
+        Ok(self.replica.write(SPACE, vec![edit], 1, self.now)?.0)
+    }
+
+    fn be_killed(self) -> Self {
+        self.disk.kill();
+        drop(self.replica);
+        Self::on(self.disk)
+    }
+
+    /// Writes until a flush is due, and gives that job without running it.
+    fn until_flush(&mut self) -> Job {
+        loop {
+            self.write_text(2000).unwrap();
+            let (mut flush, others): (Vec<_>, Vec<_>) =
+                self.turn().0.into_iter().partition(|job| job.label() == "flush");
+            others.into_iter().for_each(Job::run);
+            if let Some(flush) = flush.pop() {
+                self.run();
+                return flush;
+            }
+        }
+    }
+}
+
+fn has_failed(events: &[Event]) -> bool {
+    events.iter().any(|event| matches!(event, Event::StorageFailed { .. }))
+}
+
+#[test]
+fn a_flush_that_fails_fails_no_write() {
+    let mut alone = Alone::flushing(0);
+    let flush = alone.until_flush();
+    let commit = alone.write_text(10).unwrap();
+    let (fsyncs, _) = alone.turn();
+    alone.disk.set_quota(0);
+    flush.run();
+    alone.disk.set_capacity(None);
+    let (retries, events) = alone.turn();
+    assert!(!has_failed(&events));
+    fsyncs.into_iter().chain(retries).for_each(Job::run);
+    assert!(!has_failed(&alone.run()) && alone.replica.durable() >= commit);
+}
+
+#[test]
+fn a_failed_write_is_gone_even_if_nothing_can_be_read_as_it_fails_and_the_process_is_then_killed() {
+    for is_killed in [false, true] {
+        let mut alone = Alone::flushing(1);
+        let kept = alone.write_patch(note(), json!({"a": 1})).unwrap();
+        alone.replica.first_changed_cursor(SPACE, alone.now).unwrap();
+        alone.until_flush().run();
+        alone.run();
+        let before = alone.objects();
+        alone
+            .write(vec![alone.patch(note(), json!({})), alone.patch(after(kept.object, &[]), json!({"a": 2}))])
+            .unwrap();
+        alone.disk.fail_syncs(1);
+        let mut jobs = alone.turn().0;
+        jobs.extract_if(.., |job| job.label() == FSYNC_JOB).for_each(Job::run);
+        alone.disk.files().iter().for_each(|(path, len)| alone.disk.fail_reads(path, 0..*len));
+        let (more, events) = alone.turn();
+        assert!(has_failed(&events));
+        alone.disk.end_read_faults();
+        let mut alone = if is_killed {
+            drop((take(&mut jobs), more));
+            alone.be_killed()
+        } else {
+            jobs.into_iter().chain(more).for_each(Job::run);
+            alone
+        };
+        (0..20).for_each(|_| drop(alone.run()));
+        assert_eq!(alone.objects(), before);
+        assert_eq!(alone.replica.object(SPACE, kept.object).unwrap().value, json!({"a": 1}));
+    }
+}
+
+#[test]
+fn a_kill_takes_back_no_write_that_could_be_read() {
+    let mut alone = Alone::new(2);
+    alone.write_text(10).unwrap();
+    assert_eq!((alone.objects(), alone.be_killed().objects()), (1, 1));
+}
+
+#[test]
+fn a_slow_flush_has_writers_wait_and_is_not_called_a_full_disk() {
+    let mut alone = Alone::flushing(3);
+    let flush = alone.until_flush();
+    while !alone.replica.is_overflowing() {
+        alone.write_text(16_000).unwrap();
+    }
+    alone.write_text(10).unwrap();
+    flush.run();
+    alone.run();
+    assert!(!alone.replica.is_overflowing());
+}
+
+#[test]
+fn a_jump_of_time_is_no_hung_disk_and_an_fsync_that_is_watched_for_30_s_is() {
+    let mut alone = Alone::new(4);
+    alone.write_text(10).unwrap();
+    let _hanging = alone.turn();
+    alone.now += Now::from_secs(3600);
+    alone.turn();
+    alone.write_text(10).unwrap();
+    let jumped_to = alone.now;
+    while alone.write_text(10).is_ok() {
+        alone.turn();
+        alone.now = alone.replica.next_wake().unwrap();
+        alone.turn();
+    }
+    assert_eq!(alone.now - jumped_to, Now::from_secs(28), "the jump counts for 2 s");
+}
+
+#[test]
+fn a_long_run_of_followers_is_refused_in_several_commits_children_first() {
+    let mut alone = Alone::new(5);
+    let batch = alone.write(vec![alone.patch(note(), json!(1)), alone.patch(note(), json!(2))]).unwrap();
+    let edit = |_| alone.write_patch(after(batch[1].object, &[]), json!("x".repeat(16_000))).unwrap().change;
+    let followers = Vec::from_iter((0..1000).map(edit));
+    // Losing one record of the batch has the other refused.
+    let store = alone.replica.store_mut();
+    let (first, _) = store.scan_meta(b"o", b"o").next().unwrap().unwrap();
+    store.remove_meta(&first).and_then(|()| store.commit_durably()).unwrap();
+    let mut alone = alone.be_killed();
+    alone.replica.tick(alone.now);
+    let refused = |alone: &Alone| alone.replica.refused(SPACE, None, 2000).unwrap().items;
+    let some = Vec::from_iter(refused(&alone).iter().map(|it| it.id));
+    assert!((1..500).contains(&some.len()) && followers.ends_with(&some), "{}", some.len());
+    (0..9).for_each(|_| drop(alone.run()));
+    assert_eq!(refused(&alone).len(), 1001);
+}
