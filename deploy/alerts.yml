@@ -29,6 +29,20 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} is full or failing. It resumes by itself once writes succeed."
 
+      - alert: InstepNoRoomForPayloads
+        expr: instep_lacks_room == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has no room for large payloads. With two such owners a space saves none. Add room or nodes."
+
+      - alert: InstepCopyNotCurrent
+        expr: instep_spaces_behind + instep_spaces_lacking_payloads > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has no current copy of {{ $value }} spaces. `instep cluster status` says what each lacks."
+
       - alert: InstepPeerUnreachable
         expr: instep_peer_connected == 0
         for: 5m

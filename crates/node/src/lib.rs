@@ -53,5 +53,7 @@ pub use peers::TICK;
 pub use report::Report;
 pub use restore::{Closure, LossId};
 pub use saver::Saver;
-pub use status::{AdminReply, AdminRequest, Counters, PeerStatus, SpaceStatus, Status, Transition, Wait, WaitCause};
+pub use status::{
+    AdminReply, AdminRequest, Counters, Lack, PeerStatus, SpaceStatus, Status, Transition, Wait, WaitCause,
+};
 pub use verify::{is_node_folder, stored_address, verify};

@@ -4,11 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use instep_feed::Feed;
 use instep_model::{ClusterMap, DeviceId, NodeIndex, SpaceId};
+use instep_rules::Finding;
 use instep_store::Shown;
 use instep_wire::ConnId;
 
 use crate::{
-    AdminReply, AdminRequest, Counters, PeerStatus, Saver, SpaceStatus, Status, disk_watch::Health, layout::Lane,
+    AdminReply, AdminRequest, Counters, Lack, PeerStatus, Saver, SpaceStatus, Status, Wait, WaitCause,
+    disk_watch::Health,
+    layout::{Lane, Placement},
 };
 
 /// Both sides of a node at one moment.
@@ -55,9 +58,19 @@ impl Report<'_> {
         };
         let places = shared.log.spaces().into_iter().map(|space| shared.peek_place(space));
         let places: Vec<_> = places.filter(|place| place.is_holder(ledger.index)).collect();
-        let serves_all = places.iter().all(|it| !it.is_owner(ledger.index) || self.saver.peers.has_quorum(shared, it));
+        let (peers, owned) = (&self.saver.peers, || places.iter().filter(|place| place.is_owner(ledger.index)));
+        let serves_all = owned().all(|place| peers.has_quorum(shared, place) && peers.keeps_up(shared, place));
+        let lacks: Vec<_> = owned().filter_map(|place| self.lack(place)).collect();
+        let spaces_behind = lacks.iter().filter(|lack| **lack < Lack::Payloads).count();
+        let lacks_room = self.saver.payloads.fetcher.lacks_room();
+        let for_room = |wait: Wait| match wait.cause {
+            WaitCause::Payloads if lacks_room => Wait { cause: WaitCause::Room, ..wait },
+            _ => wait,
+        };
         let hears_voter = kept().any(|follower| {
-            follower.is_lively(shared.now) && follower.pong.as_ref().is_some_and(|pong| pong.is_whole_for(ledger.index))
+            follower.is_lively(shared.now)
+                && follower.has_answered(peers.first_recent_round(shared.now))
+                && follower.pong.as_ref().is_some_and(|pong| pong.is_whole_for(ledger.index))
         });
         let handing_over = self.saver.handover.spaces_left(shared) as u64;
         Status {
@@ -70,7 +83,7 @@ impl Report<'_> {
                 && !self.saver.intake.paused,
             recovering: !ledger.owed.is_empty() || ledger.lossy || shared.doubts_its_log(),
             awaited: self.saver.peers.standing.awaited.clone(),
-            waits: self.saver.peers.waits(),
+            waits: peers.waits().into_iter().map(for_room).collect(),
             can_restart_without: self.saver.peers.noted_absentees(shared),
             storage_full: self.saver.timers.is_disk_failing(),
             storage_stalled: self.saver.disk_watch.health() > Health::Sound,
@@ -84,6 +97,9 @@ impl Report<'_> {
             closure: ledger.losses.closure().clone(),
             has_loss: ledger.losses.own.is_some(),
             handing_over,
+            spaces_behind: spaces_behind as u64,
+            spaces_lacking_payloads: (lacks.len() - spaces_behind) as u64,
+            lacks_room,
             devices: feed.connections as u64,
             subscriptions: feed.subscriptions as u64,
             catching_up: feed.catching_up as u64,
@@ -132,6 +148,7 @@ impl Report<'_> {
                 digest,
                 objects,
                 serving: false,
+                lack: Some(Lack::Content),
                 closed: shared.is_closed(space),
             });
         }
@@ -144,6 +161,21 @@ impl Report<'_> {
             objects: types.map(|(_, summary)| summary.trees).sum(),
             closed: shared.is_closed(space),
             serving: self.saver.peers.is_clear(shared, &place),
+            lack: self.lack(&place),
+        })
+    }
+
+    fn lack(&self, place: &Placement) -> Option<Lack> {
+        let Saver { shared, peers, payloads, taking, .. } = self.saver;
+        Some(match () {
+            () if taking.shown(place.space).is_some() => Lack::Content,
+            () if !peers.is_clear(shared, place) => Lack::Confirmation,
+            () if !peers.is_current(shared, place) => Lack::Changes,
+            () => match payloads.lacking().worst(place.space, peers.recent_from(shared))? {
+                Finding::Lost => Lack::LostPayloads,
+                Finding::Owed if !payloads.fetcher.lacks_room() => Lack::Payloads,
+                Finding::Owed | Finding::Elsewhere(_) => Lack::Room,
+            },
         })
     }
 }

@@ -44,6 +44,12 @@ pub struct Status {
     pub has_loss: bool,
     /// How many closed spaces it has yet to hand over, since its backup is from before they moved.
     pub handing_over: u64,
+    /// In how many of those that it owns it has yet to catch up, or may lack a change that was saved over 3 s ago.
+    pub spaces_behind: u64,
+    /// In how many others it lacks the large payload of such a change.
+    pub spaces_lacking_payloads: u64,
+    /// Whether a large payload waits for room on its disk. Small writes may still fit.
+    pub lacks_room: bool,
     /// How many device connections it has.
     pub devices: u64,
     /// How many subscriptions they have.
@@ -89,6 +95,8 @@ pub enum WaitCause {
     Log,
     /// Large payloads that it may have.
     Payloads,
+    /// The same, and this node's disk has no room for them.
+    Room,
     /// Its word, or that of the third owner, that it has all of this node's log.
     Acknowledgement,
     /// The end of a pledge to it, before this node may work with the third owner again.
@@ -162,8 +170,28 @@ pub struct SpaceStatus {
     pub objects: u64,
     /// Whether the node owns it and has caught up on it.
     pub serving: bool,
+    /// Why its copy is not current. A current one has all that was saved over 3 s ago, payloads included.
+    pub lack: Option<Lack>,
     /// Whether two of its owners have lost data together, so that it admits no device until it is opened.
     pub closed: bool,
+}
+
+/// What a node's copy of a space lacks.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Lack {
+    /// The content of its digest, whose heads have come ahead from a co-owner. A restart forgets those.
+    Content,
+    /// Its co-owners' word that it has all, after a start or a change of map.
+    Confirmation,
+    /// Changes: it is behind a co-owner's log, or hears from none.
+    Changes,
+    /// Large payloads that it is fetching, or has yet to look for.
+    Payloads,
+    /// Large payloads for which its disk has no room.
+    Room,
+    /// Large payloads that no owner has. Only a device that holds them can bring them back.
+    LostPayloads,
 }
 
 /// A change of map, as one node sees it.

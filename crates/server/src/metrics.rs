@@ -93,6 +93,13 @@ fn gauges(status: &Status) -> Vec<Figure<u64>> {
         ("map_version", "The version of the cluster map in force.", status.map.version),
         ("map_changing", "1 while the cluster moves to a new map.", status.transition.is_some().into()),
         ("spaces", "Spaces on this node.", status.spaces),
+        ("spaces_behind", "Owned spaces in which the node may lack changes saved over 3 s ago.", status.spaces_behind),
+        (
+            "spaces_lacking_payloads",
+            "Others, in which it lacks such a change's payload.",
+            status.spaces_lacking_payloads,
+        ),
+        ("lacks_room", "1 while a large payload waits for room on the disk.", status.lacks_room.into()),
         ("device_connections", "Connected devices.", status.devices),
         ("subscriptions", "Open streams, one for each device and space.", status.subscriptions),
         ("subscriptions_catching_up", "Streams that are catching up.", status.catching_up),

@@ -173,6 +173,10 @@ impl Serving {
             saver.host(&mut self.feed, now);
             now = self.threads.now();
         }
+        // What the node says of itself depends on the time, and it may just have been frozen.
+        if !self.looks.is_empty() {
+            saver.tick(now);
+        }
         let report = Report { saver: &saver, feed: &self.feed };
         self.looks.drain(..).for_each(|look| look(report));
         self.state_log.look(report, now);

@@ -83,6 +83,9 @@ fn log_differences(old: &Status, new: &Status) {
         (true, false) => info!("the disk takes writes again"),
         _ => {}
     }
+    if new.lacks_room && !old.lacks_room {
+        warn!("the disk has no room for a large payload");
+    }
     if new.damaged_trees > old.damaged_trees {
         warn!(trees = new.damaged_trees, "saved changes follow from one that no owner has; their log is kept");
     }

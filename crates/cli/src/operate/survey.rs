@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use instep_model::{ClusterMap, NodeIndex, NodeInfo, OWNERS, SecretKey, SpaceId};
 use instep_net::{Client, read_key};
-use instep_node::{AdminReply, AdminRequest, Closure, SpaceStatus, Status};
+use instep_node::{AdminReply, AdminRequest, Closure, Lack, SpaceStatus, Status};
 use instep_wire::{ToDevice, ToNode};
 use serde::Serialize;
 use tokio::task::JoinSet;
@@ -52,9 +52,15 @@ pub struct SpaceSummary {
     /// Those connected to its owners.
     pub devices: u64,
     pub owners: [NodeIndex; OWNERS],
-    /// The owners that are down, lack the space, or have not caught up on it.
+    /// The owners that are down, lack the space, or have no current copy of it.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub missing_on: Vec<NodeIndex>,
+    /// What each of those lacks, if it has answered and has the space.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub lacks: BTreeMap<NodeIndex, Lack>,
+    /// How many owners serve it, current or not.
+    #[serde(skip)]
+    pub servers: usize,
     /// Two of its owners have lost data together, and it admits no device until the cluster is opened.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub closed: bool,
@@ -153,6 +159,8 @@ impl Survey {
                         devices: 0,
                         owners,
                         missing_on: owners.into(),
+                        lacks: BTreeMap::new(),
+                        servers: 0,
                         closed: false,
                     }
                 });
@@ -160,7 +168,11 @@ impl Survey {
                 summary.objects = summary.objects.max(space.objects);
                 summary.devices += space.devices;
                 summary.closed |= space.closed && !status.removed;
-                summary.missing_on.retain(|&owner| owner != status.index || !space.serving);
+                if summary.owners.contains(&status.index) {
+                    summary.servers += usize::from(space.serving);
+                    summary.lacks.extend(space.lack.map(|lack| (status.index, lack)));
+                    summary.missing_on.retain(|&owner| owner != status.index || space.lack.is_some());
+                }
             }
         }
         summaries.into_values().collect()

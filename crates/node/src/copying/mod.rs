@@ -18,6 +18,7 @@
 
 mod giving;
 mod heads_first;
+mod last_shown;
 mod parcels;
 mod sources;
 mod taking;

@@ -14,6 +14,7 @@ use instep_wire::ConnId;
 use super::{
     Note, Want, WantHeads,
     heads_first::{HeadsFirst, Step},
+    last_shown::LastShown,
     sources::{Class, Sources},
     transfer::{Transfer, Work},
 };
@@ -42,6 +43,7 @@ pub(crate) struct Taking {
     transfers: BTreeMap<u64, Transfer>,
     last_number: u64,
     shown: BTreeMap<SpaceId, Shown>,
+    last_shown: LastShown,
     /// Its transfers have no `spaces`, and never proceed.
     heads_first: HeadsFirst,
     /// Whether `sources` is worth a look before the next beat.
@@ -60,18 +62,29 @@ enum Failure {
 impl Taking {
     pub fn new(files: Files) -> Self {
         let with_payloads = files.spaces().into_iter().flatten().collect();
-        let (sources, streamed, transfers, shown, heads_first) = Default::default();
-        Self { files, with_payloads, sources, streamed, transfers, last_number: 0, shown, heads_first, has_news: false }
+        let (sources, streamed, transfers, shown, last_shown, heads_first) = Default::default();
+        Self {
+            files,
+            with_payloads,
+            sources,
+            streamed,
+            transfers,
+            last_number: 0,
+            shown,
+            last_shown,
+            heads_first,
+            has_news: false,
+        }
     }
 
     /// The spaces whose heads are here, and whose records are on their way.
     pub fn shown_spaces(&self) -> impl Iterator<Item = SpaceId> {
-        self.shown.keys().copied().chain(self.heads_first.spaces())
+        self.shown.keys().copied().chain(self.heads_first.spaces()).chain(self.last_shown.spaces())
     }
 
     /// What to report of such a space, in place of what the index has.
     pub fn shown(&self, space: SpaceId) -> Option<Shown> {
-        self.shown.get(&space).copied().or_else(|| self.heads_first.shown(space))
+        self.shown.get(&space).copied().or_else(|| self.heads_first.shown(space)).or_else(|| self.last_shown.get(space))
     }
 
     /// How much has come of the copies that a peer is giving.
@@ -176,9 +189,15 @@ impl Taking {
     pub fn advance(&mut self, shared: &mut Shared, peers: &mut Peers, beat: bool) {
         let (mut failed, mut silent) = (Vec::new(), Vec::new());
         for (&number, transfer) in &mut self.transfers {
-            let mut show = |shown: Shown| match self.heads_first.has(number) {
-                true => self.heads_first.show(number, shown),
-                false => _ = self.shown.insert(shown.space, shown),
+            let mut show = |shown: Shown| {
+                let reported = if self.heads_first.has(number) {
+                    self.heads_first.show(number, shown);
+                    self.heads_first.shown(shown.space)
+                } else {
+                    self.shown.insert(shown.space, shown);
+                    Some(shown)
+                };
+                reported.into_iter().for_each(|shown| self.last_shown.keep(shown));
             };
             let outcome = transfer.advance(shared, &self.files, beat, &mut show);
             let is_silent = transfer.covers.is_none() && shared.now >= transfer.heard + SILENCE;
@@ -195,6 +214,13 @@ impl Taking {
         }
         self.let_proceed(shared);
         self.take_heads_first(shared, peers, beat);
+        if beat {
+            // Those of a node that has fallen behind again were not reported when they came.
+            let reported = self.heads_first.spaces().filter_map(|space| self.heads_first.shown(space));
+            reported.for_each(|shown| self.last_shown.keep(shown));
+        }
+        let is_coming = |space| self.shown.contains_key(&space) || self.heads_first.shown(space).is_some();
+        self.last_shown.advance(shared, peers, beat, is_coming);
         if !std::mem::take(&mut self.has_news) && !beat {
             return;
         }
@@ -290,6 +316,7 @@ impl Taking {
         peers.copied(shared, Spliced::new(installed.extent, installed.landmarks, &covers), &covers);
         peers.stop_withholding(shared, &spaces);
         spaces.iter().for_each(|space| self.sources.remove(space));
+        spaces.iter().for_each(|space| self.last_shown.forget(space));
         self.end(shared, number);
         shared.busy = true;
         Some(spaces)

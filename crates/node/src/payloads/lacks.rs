@@ -114,6 +114,13 @@ impl<'a> Lacking<'a> {
         self.lacks.spaces.is_empty() && self.unknown_from.is_none()
     }
 
+    /// The gravest thing that is known of the payloads which a space's records before `end` lack, if they lack any.
+    pub fn worst(&self, space: SpaceId, end: Offset) -> Option<Finding> {
+        let findings = self.lacks.spaces.get(&space).into_iter().flatten();
+        let known = findings.filter(|(_, starts)| starts.first().is_some_and(|first| *first < end));
+        known.map(|(finding, _)| *finding).max().or(self.unknown_from.filter(|from| *from < end).map(|_| Finding::Owed))
+    }
+
     fn places(&self, shared: &Shared) -> impl Iterator<Item = Placement> {
         self.lacks.spaces().map(|space| shared.peek_place(space))
     }

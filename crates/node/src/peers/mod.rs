@@ -11,6 +11,7 @@ mod pace;
 mod parts;
 mod pledges;
 mod read_back;
+mod recency;
 mod review;
 mod round_starts;
 mod shipper;
@@ -35,6 +36,7 @@ use pace::Pace;
 pub use pace::TICK;
 use pledges::Stopping;
 pub(crate) use pledges::{LINKS_UP, Pledges};
+use recency::Recency;
 use shipper::Shipper;
 use standby::Standby;
 use twins::{Identity, Trust};
@@ -111,6 +113,7 @@ pub(crate) struct Peers {
     pub departure_known_to: BTreeSet<NodeIndex>,
     stage_began: Now,
     pinged: Round,
+    recency: Recency,
     pub round_starts: round_starts::RoundStarts,
     pub pace: Pace,
     standby: Standby,
@@ -144,6 +147,7 @@ impl Peers {
             guessing: BTreeSet::new(),
             stage_began: shared.now,
             pinged: 0,
+            recency: Recency::default(),
             round_starts: Default::default(),
             pace: Pace::new(shared.config.stream_after),
             standby: Standby::default(),
@@ -380,11 +384,16 @@ impl Peers {
         let waiting = self.followers.values().map(Follower::waiting_changes);
         let least = if self.standing.awaited.is_empty() { 0 } else { STARTING_TURN_CHANGES };
         let share = fair_share(shared.allowance.max(least), waiting).max(keeping_up(admitted));
+        let recent = self.first_recent_round(shared.now);
         for (lane, follower) in &mut self.followers {
             // Holding back only a peer that is not there to acknowledge bounds memory, and cannot deadlock.
             let crowded = shared.has_too_much_unsaved() && !self.shippers.contains_key(lane);
             if !crowded && !shared.log.store.is_backlogged() {
+                let was_behind = !follower.has_answered(recent);
                 follower.absorb(shared, share, &covered, &mut self.absorbed);
+                if was_behind && follower.has_answered(recent) {
+                    self.recency.note_caught_up(shared);
+                }
             }
             follower.look_ahead(shared, share, &covered);
             follower.acknowledge(shared, self.votes.acks_barred(lane.0), &mut self.absorbed);
@@ -449,6 +458,7 @@ impl Peers {
             self.ping(shared, heartbeat);
         }
         if heartbeat {
+            self.recency.note_beat(shared, self.pinged);
             self.heartbeat_at = pace::floor(shared.now + HEARTBEAT, TICK);
         }
     }

@@ -8,6 +8,7 @@ mod copying;
 mod damage;
 mod formats;
 mod going_on;
+mod health;
 mod holes;
 mod large;
 mod load;

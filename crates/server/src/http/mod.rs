@@ -116,6 +116,7 @@ pub fn condition(status: &Status) -> String {
     let waits = [
         (WaitCause::Log, "which may hold the only copy of a saved change"),
         (WaitCause::Payloads, "for large payloads"),
+        (WaitCause::Room, "for large payloads that this node's disk has no room for"),
         (WaitCause::Acknowledgement, "to confirm this node's log"),
         (WaitCause::Pledge, "to release this node from its pledge"),
     ];

@@ -58,6 +58,8 @@ function showSummary({ node, condition }) {
   const notices = [
     moving && `Moving to map version ${moving.target.version}: ${bytes(moving.done_bytes)} of ${bytes(moving.total_bytes)}`,
     node.lacks_bbr && "This node cannot use BBR, so devices on lossy links catch up slowly. Its log says why",
+    node.lacks_room && "The disk has no room for large payloads",
+    node.peers.some((peer) => peer.has_twin) && "A second process has run with a peer's key",
     node.set_apart_bytes && "A damaged log is set apart",
     node.damaged_trees && `Trees that lack a change which no owner has: ${count(node.damaged_trees)}`,
     node.missing_payloads && `Large payloads to fetch from peers: ${count(node.missing_payloads)}`,
@@ -92,7 +94,7 @@ function showSpaces({ node, spaces }) {
     [space.name ?? "", "name"],
     [space.space, "id"],
     [space.digest, "id"],
-    space.serving ? ["serving", "good"] : ["not serving", "bad"],
+    !space.serving ? ["not serving", "bad"] : space.lack ? [`serving, lacks ${space.lack.replace("_", " ")}`, "bad"] : ["serving", "good"],
     [count(space.objects), "number"],
     [count(space.devices), "number"],
   )));

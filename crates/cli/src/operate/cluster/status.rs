@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use clap::Args;
 use indicatif::HumanBytes;
-use instep_model::NodeIndex;
-use instep_node::{Status, Transition};
+use instep_model::{NodeIndex, OWNERS};
+use instep_node::{Lack, Status, Transition};
 use serde::Serialize;
 
 use super::{Folder, admin_client, open::why_unsettled};
@@ -31,7 +31,7 @@ pub struct Show {
 
 #[derive(Serialize)]
 struct Report {
-    /// Every node is ready, every space has its three copies, and the map is not changing.
+    /// Every node is ready and has room, every space has three current copies, payloads included, and the map is not changing.
     healthy: bool,
     map_version: u64,
     moving_to_version: Option<u64>,
@@ -54,6 +54,8 @@ struct NodeRow {
     zone: String,
     up: bool,
     ready: bool,
+    /// A large payload waits for room on its disk.
+    lacks_room: bool,
     state: String,
     /// The absent nodes that it has no need of at its next start.
     can_restart_without: Vec<NodeIndex>,
@@ -106,8 +108,8 @@ impl Report {
         spaces_lacking_a_copy.retain(|space| !space.missing_on.is_empty());
         let (closed, closed_spaces) =
             (!survey.closure().is_empty(), survey.spaces().into_iter().filter(|it| it.closed));
-        let (closed_spaces, closed_spaces_recovering) = closed_spaces.partition(|space| space.missing_on.len() <= 1);
-        let healthy = !changing && spaces_lacking_a_copy.is_empty() && nodes.iter().all(|node| node.ready);
+        let (closed_spaces, closed_spaces_recovering) = closed_spaces.partition(|space| space.servers >= OWNERS - 1);
+        let healthy = !changing && spaces_lacking_a_copy.is_empty() && nodes.iter().all(NodeRow::is_sound);
         let moving_to_version = changing.then_some(newest.version);
         Ok(Self {
             healthy,
@@ -149,7 +151,13 @@ impl Report {
             self.spaces,
             short.len()
         )?;
-        list(out, short, |space| format!("has no current copy on nodes {:?}", space.missing_on))?;
+        list(out, short, |space| {
+            let why = space.lacks.iter().map(|(node, lack)| format!("; node {node} {}", describe(*lack)));
+            format!("has no current copy on nodes {:?}{}", space.missing_on, why.collect::<String>())
+        })?;
+        if self.nodes.iter().filter(|node| !node.up).count() >= OWNERS {
+            writeln!(out, "  A space whose owners are all down is not counted.")?;
+        }
         if self.closed {
             writeln!(
                 out,
@@ -170,6 +178,17 @@ impl Report {
     }
 }
 
+fn describe(lack: Lack) -> &'static str {
+    match lack {
+        Lack::Content => "has the heads, and is fetching their content",
+        Lack::Confirmation => "has yet to catch up with its co-owners",
+        Lack::Changes => "is behind",
+        Lack::Payloads => "is fetching large payloads",
+        Lack::Room => "has no room for large payloads",
+        Lack::LostPayloads => "lacks large payloads that no owner has, until a device brings them",
+    }
+}
+
 fn list(out: &mut impl Write, spaces: &[SpaceSummary], state: impl Fn(&SpaceSummary) -> String) -> io::Result<()> {
     for space in spaces.iter().take(LISTED_SPACES) {
         writeln!(out, "  {} {}", space.label(), state(space))?;
@@ -181,6 +200,10 @@ fn list(out: &mut impl Write, spaces: &[SpaceSummary], state: impl Fn(&SpaceSumm
 }
 
 impl NodeRow {
+    fn is_sound(&self) -> bool {
+        self.ready && !self.lacks_room && self.damaged_trees == Some(0)
+    }
+
     fn answered(self, status: &Status) -> Self {
         let mut state = instep_server::condition(status);
         if let Some(Transition { done_bytes, total_bytes, .. }) = status.transition {
@@ -191,6 +214,12 @@ impl NodeRow {
         }
         if status.handing_over > 0 {
             state += &format!(", handing over {} spaces", status.handing_over);
+        }
+        if status.lacks_room {
+            state += ", no room for large payloads";
+        }
+        for twin in status.peers.iter().filter(|peer| peer.has_twin) {
+            state += &format!(", has turned away a second process with the key of node {}", twin.index);
         }
         if status.lacks_bbr {
             state += ", slow on lossy links for lack of BBR";
@@ -207,6 +236,7 @@ impl NodeRow {
         }
         Self {
             up: true,
+            lacks_room: status.lacks_room,
             ready: status.ready && !status.storage_full,
             state,
             can_restart_without: status.can_restart_without.clone(),

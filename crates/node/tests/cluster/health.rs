@@ -1,0 +1,78 @@
+//! What a node says of its copies while they are not current.
+
+use instep_model::SpaceId;
+use instep_node::Lack;
+
+use crate::network::{Cluster, STEP, seconds};
+
+fn lack(cluster: &Cluster, node: usize, space: SpaceId) -> Option<Lack> {
+    cluster.node(node).space(space).unwrap().lack
+}
+
+#[test]
+fn a_node_that_falls_behind_on_a_link_that_stays_up_is_neither_current_nor_ready() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    cluster.run(seconds(1));
+    assert_eq!((lack(&cluster, 2, space), cluster.status(2).spaces_behind), (None, 0));
+    cluster.cut(1, 2);
+    cluster.slow = Some((0, 2));
+    (0..40).for_each(|_| drop(cluster.write(0, space, 1, 10)));
+    cluster.run(seconds(4));
+    let status = cluster.status(2);
+    assert_eq!((lack(&cluster, 2, space), status.spaces_behind, status.ready), (Some(Lack::Changes), 1, false));
+    cluster.slow = None;
+    cluster.until("it is current", seconds(5), |it| lack(it, 2, space).is_none());
+    assert_eq!((cluster.status(2).ready, cluster.node(2).space(space).unwrap().objects), (true, 40));
+}
+
+#[test]
+fn a_node_that_was_frozen_is_not_ready_before_it_has_what_it_missed() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    cluster.freeze(2);
+    cluster.write(0, space, 1000, 15_000);
+    cluster.run(seconds(4));
+    cluster.thaw(2);
+    cluster.machines[2].turn_gap = 5 * STEP;
+    cluster.run(STEP);
+    cluster.until("it is ready", seconds(10), |it| it.status(2).ready);
+    assert!(cluster.status(2).log_bytes > 15_000_000);
+}
+
+#[test]
+fn a_node_without_room_for_a_saved_payload_stays_ready_and_says_what_it_lacks() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    let disk = cluster.machines[2].disk.clone();
+    disk.set_capacity(Some(disk.used_bytes() + 500_000));
+    cluster.write(0, space, 1, 900_000);
+    cluster.run(seconds(4));
+    let status = cluster.status(2);
+    assert!(status.ready && status.lacks_room && status.spaces_lacking_payloads == 1, "{status:?}");
+    assert_eq!([0, 1, 2].map(|node| lack(&cluster, node, space)), [None, None, Some(Lack::Room)]);
+    disk.set_capacity(None);
+    cluster.until("it is current", seconds(60), |it| lack(it, 2, space).is_none() && !it.status(2).lacks_room);
+}
+
+#[test]
+fn a_digest_that_is_ahead_of_the_records_is_marked_and_does_not_go_back_when_its_giver_dies() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    cluster.run(seconds(2));
+    cluster.stop(2);
+    cluster.write(0, space, 1000, 15_000);
+    let digest = |it: &Cluster, node| it.node(node).space(space).unwrap().digest;
+    let current = digest(&cluster, 0);
+    cluster.machines[2].config.far_behind_bytes = 1 << 20;
+    cluster.machines[2].held_label = Some("sync log");
+    cluster.start(2);
+    cluster.until("it has the heads", seconds(5), |it| digest(it, 2) == current);
+    (0..2).for_each(|node| cluster.stop(node));
+    cluster.machines[2].held_label = None;
+    cluster.run(seconds(5));
+    assert_eq!((digest(&cluster, 2), lack(&cluster, 2, space)), (current, Some(Lack::Content)));
+    (0..2).for_each(|node| cluster.start(node));
+    cluster.until("it is current", seconds(10), |it| lack(it, 2, space).is_none());
+    assert_eq!((digest(&cluster, 2), cluster.read(2, space)), (current, Ok(1000)));
+}
