@@ -67,7 +67,9 @@ impl Peers {
     }
 
     pub fn hear_losses(&mut self, shared: &mut Shared, peer: NodeIndex, theirs: &Losses) {
-        self.heard_losses.0.extend(theirs.own.map(|loss| (peer, loss)));
+        // A node that is being added starts empty. Kept until it is in the map, that would come to count as a loss.
+        let is_old = shared.ledger.layout.origin().node(peer).is_some();
+        self.heard_losses.0.extend(theirs.own.filter(|loss| loss.is_certain || is_old).map(|loss| (peer, loss)));
         self.change_losses(shared, |losses| losses.merge(theirs));
     }
 
