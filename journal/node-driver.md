@@ -58,7 +58,5 @@ saves a single change two thread hand-overs. The threshold is an estimate, and w
 
 ## Not bounded
 
-Frames waiting for the core have a budget, for each connection and in all. A frame that is still arriving does not count
-against it: that is at most 4 MiB for each connection, allocated only as its bytes come. Any key may connect and have
-its offers' signatures checked before its membership is. A node that faces hostile callers needs a limit on connections
-for each source in front of it.
+Frames waiting for the core have a budget, for each connection and in all. A member's frame that is still arriving does not count
+against it: that is at most 4 MiB for each connection, allocated only as its bytes come. Other keys have [a share of their own](bugs/strangers-can-exhaust-a-node.md).

@@ -1,0 +1,16 @@
+# One bad sector puts a node out, or stops its scrub
+
+**Found by** a model testing nodes, with a disk whose sector fails until it is written whole.
+
+**Symptom.** In the log's last page it made the node say `disk full` for good, and in a ledger or `format` it failed every start. In the parity it stopped the scrub, in silence. And five bad pages in a mebibyte set a refilled log apart, where eight are promised.
+
+**Cause.** The kernel reads a page before it changes a part of it. All eight copies inside `format` share one page. A failed write of parity failed the whole sweep, which began again at the same place; a full disk did the same.
+An extent began at any offset of the log, so each of its pages lay in two blocks of parity.
+
+**Fix.** A write or truncation that meets a bad sector writes the page whole, apart from other writers of the file. A node keeps a spare `format`. The scrub goes on when parity cannot be written, and warns. The log is padded to a page before a copy is installed.
+
+**Left.** An extent that 0.7.0 installed inside a page still bears only four scattered pages in a mebibyte. Past that the node refills, and is then aligned.
+
+**Cost.** Up to 4 KiB of log for each copy.
+
+**Test.** `parity` and `single_files` in `crates/node/tests/cluster`.

@@ -1,0 +1,13 @@
+# A far-behind owner reports a co-owner's digest, and then an older one
+
+**Found by** a review, and shown by a model testing stress.
+
+**Symptom.** An owner that took heads first reported their digest as if it were its own. When the givers died, it went back to that of its index.
+
+**Cause.** The digest lived only as long as its transfer. A failed copy did the same, and so did the hand-over to an index that was still up to 64 MiB short.
+
+**Fix.** The last such digest stays until a round begun after it has been answered and indexed (`node/src/copying/last_shown.rs`). The space says `"lack": "content"` for as long as its digest is ahead of its records.
+
+**Left.** A restart forgets those heads, and the node then reports what its index has, without that mark.
+
+**Test.** `health::a_digest_that_is_ahead…` in `crates/node/tests/cluster`.
